@@ -1,0 +1,35 @@
+cmake_minimum_required(VERSION 3.25)
+project(Quorate VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_CXX_SCAN_FOR_MODULES OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+
+add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-designated-field-initializers
+                    -fno-omit-frame-pointer)
+
+include(cmake/dependencies.cmake)
+include(cmake/layers.cmake)
+
+# Each layer lists the layers and libraries that it may include.
+add_layer(base fmt::fmt tl::expected Boost::headers absl::flat_hash_map absl::flat_hash_set
+          absl::btree absl::inlined_vector absl::function_ref absl::any_invocable absl::strings
+          absl::cleanup spdlog::spdlog isal)
+add_layer(runtime base Boost::context rocksdb OpenSSL::SSL Threads::Threads)
+add_layer(page base)
+add_layer(protocol page runtime)
+add_layer(btree page)
+add_layer(storage protocol)
+add_layer(writer protocol)
+add_layer(txn writer btree)
+add_layer(types base absl::time gmp)
+add_layer(sql types txn pg_query)
+add_layer(pgwire sql OpenSSL::Crypto)
+add_layer(node pgwire storage tomlplusplus::tomlplusplus)
+add_layer(cli node CLI11::CLI11 PostgreSQL::PostgreSQL nlohmann_json::nlohmann_json)
+
+enable_testing()
+add_subdirectory(tests)

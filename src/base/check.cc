@@ -1,0 +1,13 @@
+#include "base/check.h"
+
+#include <cstdio>
+#include <cstdlib>
+
+namespace quorate {
+
+void fail_check(const char* file, int line, const char* condition, std::string_view message) {
+  fmt::print(stderr, "{}:{}: CHECK({}) failed {}\n", file, line, condition, message);
+  std::abort();
+}
+
+}  // namespace quorate

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace quorate {
+
+consteval std::uint64_t pack_sqlstate(std::string_view sqlstate) {
+  std::uint64_t packed = 0;
+  for (const char character : sqlstate) {
+    packed = packed << 8U | static_cast<std::uint8_t>(character);
+  }
+  return packed;
+}
+
+// Every error has a PostgreSQL SQLSTATE. Sorted by SQLSTATE.
+enum class ErrorCode : std::uint64_t {
+  kConnectionFailure = pack_sqlstate("08006"),
+  kOutcomeUnknown = pack_sqlstate("08007"),
+  kProtocolViolation = pack_sqlstate("08P01"),
+  kFeatureNotSupported = pack_sqlstate("0A000"),
+  kCardinalityViolation = pack_sqlstate("21000"),
+  kStringDataRightTruncation = pack_sqlstate("22001"),
+  kNumericValueOutOfRange = pack_sqlstate("22003"),
+  kInvalidDatetimeFormat = pack_sqlstate("22007"),
+  kDatetimeFieldOverflow = pack_sqlstate("22008"),
+  kDivisionByZero = pack_sqlstate("22012"),
+  kCharacterNotInRepertoire = pack_sqlstate("22021"),
+  kInvalidParameterValue = pack_sqlstate("22023"),
+  kInvalidTextRepresentation = pack_sqlstate("22P02"),
+  kInvalidBinaryRepresentation = pack_sqlstate("22P03"),
+  kBadCopyFileFormat = pack_sqlstate("22P04"),
+  kNotNullViolation = pack_sqlstate("23502"),
+  kForeignKeyViolation = pack_sqlstate("23503"),
+  kUniqueViolation = pack_sqlstate("23505"),
+  kCheckViolation = pack_sqlstate("23514"),
+  kActiveSqlTransaction = pack_sqlstate("25001"),
+  kReadOnlySqlTransaction = pack_sqlstate("25006"),
+  kNoActiveSqlTransaction = pack_sqlstate("25P01"),
+  kInFailedSqlTransaction = pack_sqlstate("25P02"),
+  kInvalidSqlStatementName = pack_sqlstate("26000"),
+  kInvalidAuthorization = pack_sqlstate("28000"),
+  kInvalidPassword = pack_sqlstate("28P01"),
+  kInvalidCursorName = pack_sqlstate("34000"),
+  kInvalidCatalogName = pack_sqlstate("3D000"),
+  kSerializationFailure = pack_sqlstate("40001"),
+  kInsufficientPrivilege = pack_sqlstate("42501"),
+  kSyntaxError = pack_sqlstate("42601"),
+  kDuplicateColumn = pack_sqlstate("42701"),
+  kAmbiguousColumn = pack_sqlstate("42702"),
+  kUndefinedColumn = pack_sqlstate("42703"),
+  kUndefinedObject = pack_sqlstate("42704"),
+  kDuplicateObject = pack_sqlstate("42710"),
+  kAmbiguousFunction = pack_sqlstate("42725"),
+  kGroupingError = pack_sqlstate("42803"),
+  kDatatypeMismatch = pack_sqlstate("42804"),
+  kWrongObjectType = pack_sqlstate("42809"),
+  kCannotCoerce = pack_sqlstate("42846"),
+  kUndefinedFunction = pack_sqlstate("42883"),
+  kUndefinedTable = pack_sqlstate("42P01"),
+  kUndefinedParameter = pack_sqlstate("42P02"),
+  kDuplicateTable = pack_sqlstate("42P07"),
+  kDiskFull = pack_sqlstate("53100"),
+  kOutOfMemory = pack_sqlstate("53200"),
+  kTooManyConnections = pack_sqlstate("53300"),
+  kProgramLimitExceeded = pack_sqlstate("54000"),
+  kStatementTooComplex = pack_sqlstate("54001"),
+  kObjectNotInPrerequisiteState = pack_sqlstate("55000"),
+  kQueryCanceled = pack_sqlstate("57014"),
+  kAdminShutdown = pack_sqlstate("57P01"),
+  kUnavailable = pack_sqlstate("57P03"),
+  kIoError = pack_sqlstate("58030"),
+  kSnapshotTooOld = pack_sqlstate("72000"),
+  kConfigFileError = pack_sqlstate("F0000"),
+  kInternalError = pack_sqlstate("XX000"),
+  kDataCorrupted = pack_sqlstate("XX001"),
+};
+
+// Returns the five-character SQLSTATE of code.
+inline std::string get_sqlstate(ErrorCode code) {
+  std::string sqlstate;
+  for (auto packed = static_cast<std::uint64_t>(code); packed != 0; packed >>= 8U) {
+    sqlstate.insert(sqlstate.begin(), static_cast<char>(packed & 0xFFU));
+  }
+  return sqlstate;
+}
+
+}  // namespace quorate

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <chrono>
+#include <cstdint>
+
+namespace quorate {
+
+using Duration = std::chrono::microseconds;
+
+// Time since an arbitrary origin on a clock that never steps and includes suspension
+// (CLOCK_BOOTTIME). Not comparable between processes.
+using MonotonicTime = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+
+// Calendar time. It can step in either direction.
+using WallTime = std::chrono::time_point<std::chrono::system_clock, Duration>;
+
+using Task = absl::AnyInvocable<void()>;
+
+// The thread on which all of a node's logic runs, with its sources of nondeterminism. The
+// simulator supplies a seeded implementation. Not thread-safe.
+//
+// Tasks cannot be cancelled. An object that passes itself to a task lives as long as the loop runs.
+class EventLoop {
+ public:
+  virtual ~EventLoop() = default;
+
+  [[nodiscard]] virtual MonotonicTime get_time() const = 0;
+  [[nodiscard]] virtual WallTime get_wall_time() const = 0;
+
+  // Returns 64 random bits, distinct between processes. Not for cryptography.
+  virtual std::uint64_t generate_random() = 0;
+
+  // Runs task in the current iteration, after the tasks already posted.
+  virtual void post(Task task) = 0;
+
+  // Runs task at the end of the current iteration: after all ready input and posted tasks, and
+  // before buffered output is written. Batches are closed here.
+  virtual void defer(Task task) = 0;
+
+  // Runs task in a later iteration, at least delay from now. With a zero delay, pending input is
+  // handled first.
+  virtual void schedule(Duration delay, Task task) = 0;
+};
+
+}  // namespace quorate

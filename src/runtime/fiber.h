@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+
+#include "runtime/event_loop.h"
+
+namespace quorate {
+
+class Fiber;
+
+// Owns cooperative threads of control on one event loop. A fiber runs until it waits, so code
+// that needs a page, a commit or a socket is written sequentially and blocks only itself.
+class FiberGroup {
+ public:
+  // stack_bytes is address space, committed as it is used, and ends in a guard page.
+  FiberGroup(EventLoop& loop, std::size_t stack_bytes);
+
+  // Unwinds the stacks of unfinished fibers. Their pending wake-ups are ignored.
+  ~FiberGroup();
+
+  // Posts the start of a fiber that runs body.
+  void spawn(Task body);
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+// Suspends one fiber until another party wakes it. A notification without a waiter is lost, so
+// wait in a loop on the condition itself.
+class Waiter {
+ public:
+  Waiter() = default;
+  Waiter(const Waiter&) = delete;
+  Waiter& operator=(const Waiter&) = delete;
+  ~Waiter() = default;
+
+  // Requires a current fiber, and no other fiber waiting here.
+  void wait();
+
+  // Posts the resumption of the waiting fiber, if there is one.
+  void notify();
+
+  template <typename Predicate>
+  void wait_until(Predicate is_satisfied) {
+    while (!is_satisfied()) {
+      wait();
+    }
+  }
+
+ private:
+  Fiber* fiber_ = nullptr;
+};
+
+// Suspends the current fiber for at least duration. With a zero duration, lets pending input and
+// other fibers run.
+void sleep_fiber(Duration duration);
+
+}  // namespace quorate

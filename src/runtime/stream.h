@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "base/result.h"
+#include "runtime/event_loop.h"
+
+namespace quorate {
+
+// A client's byte stream. read and write suspend the calling fiber.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Waits for at least one byte and returns the byte count. Fails with kConnectionFailure at the
+  // end of the stream. Returns 0 if timeout elapses first.
+  virtual Result<std::size_t> read(std::span<char> buffer, std::optional<Duration> timeout) = 0;
+
+  // Writes all of data.
+  virtual Result<void> write(std::string_view data) = 0;
+
+  // Makes pending and later calls fail. Callable from any fiber or task on the loop.
+  virtual void close() = 0;
+};
+
+// A listening socket that can be closed and reopened on the same address.
+class Listener {
+ public:
+  using AcceptHandler = absl::AnyInvocable<void(std::unique_ptr<Stream>)>;
+
+  virtual ~Listener() = default;
+
+  virtual Result<void> open(AcceptHandler handler) = 0;
+
+  // New connections are refused until the next open. Accepted streams are unaffected.
+  virtual void close() = 0;
+};
+
+}  // namespace quorate

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "base/result.h"
+#include "btree/key_range.h"
+#include "page/page_id.h"
+
+namespace quorate {
+
+// Iterates over a key range. Must not outlive its transaction. A key that is present throughout
+// the scan is returned exactly once; the transaction's writes after the scan was opened may or
+// may not be seen.
+class Cursor {
+ public:
+  virtual ~Cursor() = default;
+
+  // Moves to the first or next entry. Returns false at the end of the range.
+  virtual Result<bool> advance() = 0;
+
+  // Valid until the next advance, even across writes.
+  [[nodiscard]] virtual std::string_view get_key() const = 0;
+  [[nodiscard]] virtual std::string_view get_value() const = 0;
+};
+
+enum class ReadMode : std::uint8_t {
+  // Reads the snapshot. Under SERIALIZABLE this is the same as kValidated.
+  kSnapshot,
+  // The commit fails if a leaf that was read has changed since the snapshot. Validated readers do
+  // not conflict with each other.
+  kValidated,
+  // Counts as a write to each leaf that was read (FOR UPDATE).
+  kExclusive,
+};
+
+enum class SavepointId : std::uint64_t {};
+
+// Ordered key-value trees at one snapshot, plus private buffered writes. Destruction without a
+// commit discards the writes.
+//
+// Any call that returns a Result can suspend the calling fiber. After a failure, the caller rolls
+// back to a savepoint or ends the transaction. A one-shot body must return every failure
+// unchanged, because kSerializationFailure also requests its re-execution.
+class Transaction {
+ public:
+  virtual ~Transaction() = default;
+
+  // The returned value is valid until the next call on this transaction.
+  virtual Result<std::optional<std::string_view>> get(TreeId tree, std::string_view key,
+                                                      ReadMode mode) = 0;
+
+  virtual std::unique_ptr<Cursor> scan(TreeId tree, KeyRange range, ScanDirection direction,
+                                       ReadMode mode) = 0;
+
+  // Writes fail with kProgramLimitExceeded above kMaxKeyBytes, kMaxEntryBytes or the transaction
+  // size limit. Replacing a value by one of equal size logs only the bytes that differ.
+
+  // Returns false, and writes nothing, if key exists.
+  virtual Result<bool> insert(TreeId tree, std::string_view key, std::string_view value) = 0;
+  // Inserts or replaces.
+  virtual Result<void> put(TreeId tree, std::string_view key, std::string_view value) = 0;
+  // Returns false if key does not exist.
+  virtual Result<bool> erase(TreeId tree, std::string_view key) = 0;
+
+  virtual Result<TreeId> create_tree() = 0;
+
+  // Declares that nothing refers to tree once this transaction commits.
+  virtual void drop_tree(TreeId tree) = 0;
+
+  // A savepoint stays valid after a rollback to it. Cursors opened after it do not.
+  virtual SavepointId create_savepoint() = 0;
+  virtual void roll_back_to(SavepointId savepoint) = 0;
+
+  // Declares that this transaction changes the definition of the relation stored in tree. The
+  // commit then returns only when every writer has applied it, and this writer has applied every
+  // commit that wrote tree under the old definition. No further such commit can succeed.
+  virtual void mark_schema_change(TreeId tree) = 0;
+
+  // Two transactions of this process with equal schema versions see the same committed schema
+  // changes, and neither sees another transaction's undecided one. Grows with the snapshot.
+  [[nodiscard]] virtual std::uint64_t get_schema_version() const = 0;
+
+  // Lets other fibers run if this one has used up its time slice, and fails if the runner was
+  // interrupted. Cheap enough to call for every row. Tree operations call it themselves.
+  virtual Result<void> check_for_interrupt() = 0;
+};
+
+}  // namespace quorate

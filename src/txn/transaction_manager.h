@@ -1,0 +1,92 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "txn/transaction.h"
+
+namespace quorate {
+
+struct TransactionOptions {
+  bool is_serializable = false;
+  // The snapshot includes every commit acknowledged, by any writer, before the transaction began.
+  bool is_strong = false;
+  // Re-executions of a one-shot transaction after lost conflicts.
+  std::uint32_t max_retries = 100;
+  // An interactive loser's kSerializationFailure waits until its pages are free, and the runner's
+  // next transaction inherits its claim. Clear this when the caller re-executes at once.
+  bool delays_conflict_error = true;
+};
+
+// Runs the transactions of one client, one at a time, on the calling fiber. Failures:
+//
+//   kSerializationFailure   lost a conflict; nothing was written
+//   kUnavailable            no quorum, or the staleness bound cannot be met; nothing was written
+//   kOutcomeUnknown         the transaction may or may not commit
+//   kSnapshotTooOld         a page version of the snapshot was collected
+class TransactionRunner {
+ public:
+  using Body = absl::FunctionRef<Result<void>(Transaction&)>;
+
+  virtual ~TransactionRunner() = default;
+
+  // Starts an interactive transaction. It sees committed data only, so its results may be sent at
+  // once. Without writes or validated reads, its commit is immediate and cannot fail.
+  virtual Result<std::unique_ptr<Transaction>> begin(const TransactionOptions& options) = 0;
+  virtual Result<void> commit(std::unique_ptr<Transaction> transaction) = 0;
+
+  // Executes body and commits it, or returns the failure of body. body may see undecided data and
+  // may be executed many times, so it must withhold its output and discard that of earlier
+  // executions. On return, everything that the last execution read is committed, unless the
+  // failure is one of the four above, in which case all its output must be discarded.
+  virtual Result<void> run_one_shot(const TransactionOptions& options, Body body) = 0;
+
+  // Waits until this writer has applied every commit acknowledged before the call.
+  virtual Result<void> synchronize() = 0;
+
+  // Makes the current and later operations fail with error, until called with nullopt. A commit
+  // that has started is not interrupted. Callable from any fiber or task on the loop.
+  virtual void set_interrupt(std::optional<Error> error) = 0;
+};
+
+// One process's tenure of a writer slot. No two processes ever have the same one.
+struct WriterTenure {
+  std::uint8_t slot = 0;
+  std::uint32_t epoch = 0;
+
+  auto operator<=>(const WriterTenure&) const = default;
+};
+
+// The transaction layer of one writer. Not thread-safe.
+class TransactionManager {
+ public:
+  virtual ~TransactionManager() = default;
+
+  // A runner may be used inside another runner's transaction, as an independent transaction.
+  virtual std::unique_ptr<TransactionRunner> create_runner() = 0;
+
+  // Returns whether transactions can start now.
+  [[nodiscard]] virtual bool is_available() const = 0;
+
+  // A transaction can commit only in the tenure in which its execution began.
+  [[nodiscard]] virtual WriterTenure get_tenure() const = 0;
+
+  // Returns true if tenure has ended and all its commits are in every later snapshot.
+  [[nodiscard]] virtual bool has_ended(WriterTenure tenure) const = 0;
+
+  // Sets the function that names a tree in conflict errors, such as `table "accounts"`. It must
+  // not suspend.
+  virtual void set_tree_describer(std::function<std::string(TreeId)> describe) = 0;
+};
+
+// Returns one of the trees that exist, empty, in a new volume. Requires index < 2^32.
+constexpr TreeId get_system_tree(std::uint64_t index) {
+  return TreeId{index + 1};
+}
+
+}  // namespace quorate

@@ -1,0 +1,35 @@
+include(GoogleTest)
+
+# Defines the executable <name>_test from every .cc file under tests/<name>/.
+function(add_layer_test name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${name}/*.cc)
+  if(NOT sources)
+    return()
+  endif()
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
+  target_compile_definitions(${name}_test PRIVATE QUORATE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
+  target_link_libraries(${name}_test PRIVATE quorate_${name} GTest::gmock_main ${ARGN})
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${name})
+endfunction()
+
+add_layer_test(base)
+
+add_layer_test(runtime)
+
+add_layer_test(page)
+add_layer_test(btree)
+
+add_layer_test(protocol)
+add_layer_test(storage)
+add_layer_test(writer)
+add_layer_test(txn)
+
+add_layer_test(types)
+
+add_layer_test(sql)
+
+add_layer_test(pgwire)
+
+add_layer_test(node)
+add_layer_test(cli)
