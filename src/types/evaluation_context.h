@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "types/time_zone.h"
+#include "types/type.h"
+
+namespace quorate {
+
+// Converts microseconds since 1970-01-01 to the representation of timestamptz.
+[[nodiscard]] constexpr std::int64_t make_timestamp_from_unix(std::int64_t unix_microseconds) {
+  return unix_microseconds - 946'684'800'000'000;
+}
+
+// The catalog lookups behind the text forms of regclass and regnamespace.
+class ObjectNameResolver {
+ public:
+  virtual ~ObjectNameResolver() = default;
+
+  // name is as the user wrote it: possibly quoted and qualified.
+  virtual Result<std::uint32_t> resolve_oid(TypeId type, std::string_view name) = 0;
+  virtual std::optional<std::string> find_name(TypeId type, std::uint32_t oid) = 0;
+};
+
+// A counter-mode generator: the output is a cryptographic hash of the seed and a counter, so a
+// copy of the generator repeats it, and earlier output does not reveal later output. Seeding is
+// as cheap as an assignment.
+struct RandomGenerator {
+  // Uniqueness of gen_random_uuid() requires a seed pair that no other transaction uses, such as
+  // 64 random bits for each session, and a random number incremented for each transaction.
+  std::uint64_t seed_high = 0;
+  std::uint64_t seed_low = 0;
+  std::uint64_t counter = 0;
+
+  std::uint64_t generate_bits();
+};
+
+// Everything besides its arguments that a function, cast or conversion depends on. Restoring the
+// timestamps and the generator makes a re-execution compute the same values.
+struct EvaluationContext {
+  TimeZone time_zone;
+  int extra_float_digits = 1;
+  // In the representation of timestamptz.
+  std::int64_t transaction_timestamp = 0;
+  std::int64_t statement_timestamp = 0;
+  // The source of clock_timestamp(), which returns statement_timestamp if this is empty.
+  std::function<std::int64_t()> read_clock;
+  RandomGenerator random;
+  // Without it, regclass and regnamespace are read and written as numbers.
+  ObjectNameResolver* object_names = nullptr;
+};
+
+}  // namespace quorate

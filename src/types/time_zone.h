@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace quorate {
+
+// A named zone of the system's time zone database, or a fixed offset. Defaults to UTC.
+class TimeZone {
+ public:
+  TimeZone() = default;
+
+  // Interprets name as SET TIME ZONE does: "Europe/Berlin" in any case, "UTC", a number of hours
+  // east of UTC, or a POSIX offset such as "GMT-05:30", which counts west of UTC.
+  static Result<TimeZone> parse(std::string_view name);
+
+  // Interprets name as timestamp input and AT TIME ZONE do, which also accept abbreviations.
+  static Result<TimeZone> parse_with_abbreviations(std::string_view name);
+
+  static TimeZone from_offset(std::int32_t seconds_east);
+
+  // Returns the spelling that SHOW reports.
+  [[nodiscard]] const std::string& get_name() const { return name_; }
+
+  // Both return seconds east of UTC. Arguments are finite microseconds since 2000-01-01. A skipped
+  // local time takes the offset before the transition, and a repeated one the offset after it.
+  [[nodiscard]] std::int32_t get_offset_at_utc(std::int64_t timestamp) const;
+  [[nodiscard]] std::int32_t get_offset_at_local(std::int64_t timestamp) const;
+
+  [[nodiscard]] std::string get_abbreviation(std::int64_t timestamp) const;
+
+ private:
+  TimeZone(std::string name, absl::TimeZone zone) : name_(std::move(name)), zone_(zone) {}
+
+  std::string name_ = "UTC";
+  absl::TimeZone zone_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,59 @@
+#include "types/value.h"
+
+#include <algorithm>
+#include <memory>
+#include <new>
+
+namespace quorate {
+
+template <typename Element>
+Value::SharedRange<Element> Value::allocate_range(std::size_t size) {
+  void* memory = ::operator new(sizeof(Block) + (size * sizeof(Element)));
+  return {.block = new (memory) Block{.reference_count = 1}, .size = size};
+}
+
+Value Value::from_string(std::string_view bytes) {
+  if (bytes.size() > kInlineCapacity) {
+    const auto string = allocate_range<char>(bytes.size());
+    std::ranges::copy(bytes, string.get_data());
+    return {Kind::kSharedString, string};
+  }
+  Value value;
+  std::ranges::copy(bytes, value.storage_.bytes.begin());
+  value.storage_.size = static_cast<std::uint8_t>(bytes.size());
+  value.storage_.kind = Kind::kInlineString;
+  return value;
+}
+
+Value Value::from_array(std::vector<Value> elements) {
+  const auto array = allocate_range<Value>(elements.size());
+  std::uninitialized_move(elements.begin(), elements.end(), array.get_data());
+  return {Kind::kSharedArray, array};
+}
+
+std::span<const Value> Value::get_array() const {
+  const auto array = load<SharedRange<Value>>();
+  return {array.get_data(), array.size};
+}
+
+std::size_t Value::get_heap_size() const {
+  if (!is_shared()) return 0;
+  if (storage_.kind == Kind::kSharedString) return sizeof(Block) + get_string().size();
+  std::size_t size = sizeof(Block);
+  for (const Value& element : get_array()) {
+    size += sizeof(Value) + element.get_heap_size();
+  }
+  return size;
+}
+
+void Value::release_block() noexcept {
+  Block* block = get_block();
+  if (--block->reference_count != 0) return;
+  if (storage_.kind == Kind::kSharedArray) {
+    const auto array = load<SharedRange<Value>>();
+    std::destroy_n(array.get_data(), array.size);
+  }
+  ::operator delete(block);
+}
+
+}  // namespace quorate

@@ -1,0 +1,146 @@
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <cstring>
+#include <span>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+namespace quorate {
+
+struct Interval {
+  std::int64_t microseconds = 0;
+  std::int32_t days = 0;
+  std::int32_t months = 0;
+};
+
+// The number coefficient / 10^scale.
+struct SmallDecimal {
+  std::int64_t coefficient = 0;
+  std::int32_t scale = 0;
+};
+
+// One immutable SQL value in 24 bytes. A Value does not know its SQL type, only its
+// representation; the caller must use the accessor that matches the type:
+//
+//   bool       boolean
+//   integer    smallint, integer, bigint, oid, reg*, xid8, date (days since 2000-01-01), time
+//              (microseconds), timestamp and timestamptz (microseconds since 2000-01-01)
+//   float      real, double precision
+//   string     text, varchar, char(n), name, "char", unknown, bytea, uuid (16 bytes), json, jsonb
+//   interval   interval
+//   array      every array type
+//   numeric    see types/numeric.h
+//
+// Long strings and arrays are shared between copies through a non-atomic reference count, so a
+// Value and its copies belong to one thread.
+class Value {
+ public:
+  static constexpr std::size_t kInlineCapacity = 22;
+
+  // Creates NULL.
+  Value() = default;
+  Value(const Value& other) : storage_(other.storage_) {
+    if (is_shared()) ++get_block()->reference_count;
+  }
+  Value(Value&& other) noexcept : storage_(other.storage_) { other.storage_.kind = Kind::kNull; }
+  Value& operator=(const Value& other) { return *this = Value(other); }
+  Value& operator=(Value&& other) noexcept {
+    const Storage incoming = other.storage_;
+    other.storage_.kind = Kind::kNull;
+    if (is_shared()) release_block();
+    storage_ = incoming;
+    return *this;
+  }
+  ~Value() {
+    if (is_shared()) release_block();
+  }
+
+  static Value from_bool(bool value) { return from_integer(value ? 1 : 0); }
+  static Value from_integer(std::int64_t value) { return {Kind::kInteger, value}; }
+  static Value from_float(double value) { return {Kind::kFloat, value}; }
+  static Value from_interval(Interval value) { return {Kind::kInterval, value}; }
+  static Value from_small_decimal(SmallDecimal value) { return {Kind::kSmallDecimal, value}; }
+  // Copies bytes, without validation.
+  static Value from_string(std::string_view bytes);
+  static Value from_array(std::vector<Value> elements);
+
+  [[nodiscard]] bool is_null() const { return storage_.kind == Kind::kNull; }
+  [[nodiscard]] bool is_small_decimal() const { return storage_.kind == Kind::kSmallDecimal; }
+
+  [[nodiscard]] bool get_bool() const { return get_integer() != 0; }
+  [[nodiscard]] std::int64_t get_integer() const { return load<std::int64_t>(); }
+  [[nodiscard]] double get_float() const { return load<double>(); }
+  [[nodiscard]] Interval get_interval() const { return load<Interval>(); }
+  [[nodiscard]] SmallDecimal get_small_decimal() const { return load<SmallDecimal>(); }
+  // The view can point into this object, so a move invalidates it.
+  [[nodiscard]] std::string_view get_string() const {
+    if (storage_.kind == Kind::kInlineString) return {storage_.bytes.data(), storage_.size};
+    const auto string = load<SharedRange<char>>();
+    return {string.get_data(), string.size};
+  }
+  [[nodiscard]] std::span<const Value> get_array() const;
+
+  // Returns the bytes held outside this object, for memory accounting.
+  [[nodiscard]] std::size_t get_heap_size() const;
+
+ private:
+  enum class Kind : std::uint8_t {
+    kNull,
+    kInteger,
+    kFloat,
+    kInterval,
+    kSmallDecimal,
+    kInlineString,
+    kSharedString,
+    kSharedArray,
+  };
+
+  struct alignas(8) Storage {
+    std::array<char, kInlineCapacity> bytes;
+    std::uint8_t size;
+    Kind kind;
+  };
+
+  // The header of an allocation, which the elements follow.
+  struct Block {
+    std::size_t reference_count;
+  };
+
+  template <typename Element>
+  struct SharedRange {
+    Block* block;
+    std::size_t size;
+
+    [[nodiscard]] Element* get_data() const { return std::bit_cast<Element*>(block + 1); }
+  };
+
+  template <typename Payload>
+  Value(Kind kind, const Payload& payload) {
+    std::memcpy(storage_.bytes.data(), &payload, sizeof(payload));
+    storage_.kind = kind;
+  }
+
+  template <typename Payload>
+  [[nodiscard]] Payload load() const {
+    Payload payload;
+    std::memcpy(&payload, storage_.bytes.data(), sizeof(payload));
+    return payload;
+  }
+
+  template <typename Element>
+  static SharedRange<Element> allocate_range(std::size_t size);
+
+  [[nodiscard]] bool is_shared() const { return storage_.kind >= Kind::kSharedString; }
+  [[nodiscard]] Block* get_block() const { return load<SharedRange<char>>().block; }
+  void release_block() noexcept;
+
+  Storage storage_{};
+};
+
+static_assert(sizeof(Value) == 24);
+
+}  // namespace quorate

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "types/evaluation_context.h"
+#include "types/type.h"
+#include "types/value.h"
+
+// PostgreSQL's text and binary formats. NULL has no representation here: the protocol marks it
+// with a length of -1.
+
+namespace quorate {
+
+// Both validate UTF-8, and apply type.typmod as an assignment does.
+Result<Value> parse_text(Type type, std::string_view text, const EvaluationContext& context);
+Result<Value> parse_binary(Type type, std::string_view bytes, const EvaluationContext& context);
+
+// Both require a non-null value, and append no length prefix.
+void append_text(TypeId type, const Value& value, const EvaluationContext& context,
+                 std::string& output);
+void append_binary(TypeId type, const Value& value, std::string& output);
+
+// Returns the text format, or "null". For messages.
+[[nodiscard]] std::string format_value(TypeId type, const Value& value,
+                                       const EvaluationContext& context);
+
+}  // namespace quorate
