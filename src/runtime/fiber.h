@@ -15,15 +15,20 @@ class FiberGroup {
   // stack_bytes is address space, committed as it is used, and ends in a guard page.
   FiberGroup(EventLoop& loop, std::size_t stack_bytes);
 
-  // Unwinds the stacks of unfinished fibers. Their pending wake-ups are ignored.
+  FiberGroup(const FiberGroup&) = delete;
+  FiberGroup& operator=(const FiberGroup&) = delete;
+
+  // Unwinds the stacks of unfinished fibers, so no destructor or noexcept function may suspend.
+  // Their pending wake-ups are ignored. Not callable from a fiber of this group.
   ~FiberGroup();
 
   // Posts the start of a fiber that runs body.
   void spawn(Task body);
 
  private:
+  friend class Fiber;
   struct State;
-  std::shared_ptr<State> state_;
+  std::unique_ptr<State> state_;
 };
 
 // Suspends one fiber until another party wakes it. A notification without a waiter is lost, so
@@ -33,7 +38,9 @@ class Waiter {
   Waiter() = default;
   Waiter(const Waiter&) = delete;
   Waiter& operator=(const Waiter&) = delete;
-  ~Waiter() = default;
+
+  // A fiber that is still waiting here remains suspended until its group is destroyed.
+  ~Waiter();
 
   // Requires a current fiber, and no other fiber waiting here.
   void wait();
@@ -49,6 +56,7 @@ class Waiter {
   }
 
  private:
+  friend class Fiber;
   Fiber* fiber_ = nullptr;
 };
 
