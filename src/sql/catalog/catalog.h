@@ -1,0 +1,83 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "base/result.h"
+#include "sql/catalog/schema.h"
+#include "sql/catalog/system_objects.h"
+
+namespace quorate {
+
+using CatalogObject = std::variant<TableSchema, ViewSchema, SequenceSchema>;
+
+struct IndexReference {
+  const TableSchema* table = nullptr;
+  const IndexSchema* index = nullptr;
+};
+
+struct ForeignKeyReference {
+  const TableSchema* table = nullptr;
+  const ForeignKey* foreign_key = nullptr;
+};
+
+// The objects that share PostgreSQL's relation namespace.
+using Relation = std::variant<const TableSchema*, const ViewSchema*, const SequenceSchema*,
+                              IndexReference, const VirtualTable*>;
+
+// One immutable version of the schema. Pointers into it are valid for as long as it lives.
+class Catalog {
+ public:
+  using ObjectMap = absl::btree_map<ObjectId, std::shared_ptr<const CatalogObject>>;
+
+  // system_objects must outlive the catalog.
+  Catalog(const SystemObjects& system_objects, ObjectMap objects);
+
+  // An empty namespace_name searches pg_catalog, then public.
+  [[nodiscard]] std::optional<Relation> find_relation(std::string_view namespace_name,
+                                                      std::string_view name) const;
+
+  // Like find_relation, but fails with kUndefinedTable.
+  [[nodiscard]] Result<Relation> resolve_relation(std::string_view namespace_name,
+                                                  std::string_view name) const;
+
+  // Returns nullptr if id is not a TableSchema, ViewSchema or SequenceSchema as given by Schema.
+  template <typename Schema>
+  [[nodiscard]] const Schema* find_object(ObjectId id) const {
+    const auto entry = objects_.find(id);
+    return entry == objects_.end() ? nullptr : std::get_if<Schema>(entry->second.get());
+  }
+
+  // Returns the objects of one kind in creation order.
+  template <typename Schema>
+  [[nodiscard]] std::vector<const Schema*> list_objects() const {
+    std::vector<const Schema*> schemas;
+    for (const auto& [id, object] : objects_) {
+      if (const auto* schema = std::get_if<Schema>(object.get())) schemas.push_back(schema);
+    }
+    return schemas;
+  }
+
+  // Returns the foreign keys whose parent is table_id.
+  [[nodiscard]] std::span<const ForeignKeyReference> get_referencing_keys(ObjectId table_id) const;
+
+  [[nodiscard]] const ObjectMap& get_objects() const { return objects_; }
+  [[nodiscard]] const SystemObjects& get_system_objects() const { return *system_objects_; }
+
+ private:
+  void add_table(const TableSchema& table);
+
+  const SystemObjects* system_objects_;
+  ObjectMap objects_;
+  absl::flat_hash_map<std::string, Relation> relations_by_name_;
+  absl::flat_hash_map<ObjectId, std::vector<ForeignKeyReference>> referencing_keys_;
+};
+
+}  // namespace quorate

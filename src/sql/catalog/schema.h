@@ -1,0 +1,144 @@
+#pragma once
+
+// The definitions of database objects. These structs are also the stored catalog format (see
+// base/codec.h), so a change to their fields needs a new kCatalogFormatVersion.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "page/page_id.h"
+#include "types/type.h"
+
+namespace quorate {
+
+// Identifies a table, index, view, sequence or constraint, and is its PostgreSQL OID. Never reused.
+using ObjectId = std::uint32_t;
+
+inline constexpr ObjectId kFirstUserObjectId = 16384;
+inline constexpr std::string_view kUserNamespace = "public";
+inline constexpr std::string_view kSystemNamespace = "pg_catalog";
+
+enum class IdentityKind : std::uint8_t { kNone, kByDefault, kAlways };
+
+struct ColumnSchema {
+  std::string name;
+  Type type;
+  // The column's field in stored rows, and its PostgreSQL attnum minus one. Never reused within a
+  // table, so adding or dropping a column rewrites no row.
+  std::uint16_t id = 0;
+  bool is_not_null = false;
+  // An SQL expression, or empty for NULL. Serial and identity columns call nextval here.
+  std::string default_sql;
+  IdentityKind identity = IdentityKind::kNone;
+  // The stored encoding of the value in rows that are older than the column. Absent for NULL.
+  std::optional<std::string> initial_value;
+};
+
+struct IndexColumn {
+  // An index into TableSchema::columns.
+  std::uint16_t column_index = 0;
+  bool is_descending = false;
+  bool are_nulls_first = false;
+};
+
+enum class IndexKind : std::uint8_t {
+  // The clustered index of a table without a primary key. It has no columns and no name.
+  kRowId,
+  kPrimaryKey,
+  kUniqueConstraint,
+  kUnique,
+  kNonUnique,
+};
+
+struct IndexSchema {
+  ObjectId id = 0;
+  std::string name;
+  IndexKind kind = IndexKind::kRowId;
+  TreeId tree = TreeId::kNone;
+  std::vector<IndexColumn> columns;
+  // False during an online build: writes maintain the index, but plans must not use it.
+  bool is_readable = true;
+
+  [[nodiscard]] bool is_clustered() const { return kind <= IndexKind::kPrimaryKey; }
+  [[nodiscard]] bool is_unique() const { return kind != IndexKind::kNonUnique && !columns.empty(); }
+  [[nodiscard]] bool is_constraint() const {
+    return kind == IndexKind::kPrimaryKey || kind == IndexKind::kUniqueConstraint;
+  }
+};
+
+struct CheckConstraint {
+  ObjectId id = 0;
+  std::string name;
+  // A boolean SQL expression over the columns of the table.
+  std::string sql;
+};
+
+enum class ReferentialAction : std::uint8_t {
+  kNoAction,
+  kRestrict,
+  kCascade,
+  kSetNull,
+  kSetDefault
+};
+
+struct ForeignKey {
+  ObjectId id = 0;
+  std::string name;
+  // Indexes into the referencing table's columns, one for each column of the parent index.
+  std::vector<std::uint16_t> column_indexes;
+  ObjectId parent_table_id = 0;
+  ObjectId parent_index_id = 0;
+  ReferentialAction on_delete = ReferentialAction::kNoAction;
+  ReferentialAction on_update = ReferentialAction::kNoAction;
+};
+
+struct TableSchema {
+  ObjectId id = 0;
+  std::string name;
+  // Without dropped columns. A row is one Value for each.
+  std::vector<ColumnSchema> columns;
+  // The clustered index, which holds the rows, then the secondary indexes.
+  std::vector<IndexSchema> indexes;
+  // Sorted by name, which is the order of evaluation.
+  std::vector<CheckConstraint> checks;
+  std::vector<ForeignKey> foreign_keys;
+  // Holds values that do not fit in a row.
+  TreeId overflow_tree = TreeId::kNone;
+  std::uint16_t next_column_id = 0;
+
+  [[nodiscard]] const IndexSchema& get_clustered_index() const { return indexes.front(); }
+  [[nodiscard]] std::optional<std::uint16_t> find_column(std::string_view column_name) const;
+  [[nodiscard]] const IndexSchema* find_index(ObjectId index_id) const;
+};
+
+struct ViewSchema {
+  ObjectId id = 0;
+  std::string name;
+  // A SELECT statement.
+  std::string sql;
+  // One for each result column of sql. Only name, type and id are set.
+  std::vector<ColumnSchema> columns;
+  // The tables and views that sql reads.
+  std::vector<ObjectId> dependencies;
+};
+
+struct SequenceSchema {
+  ObjectId id = 0;
+  std::string name;
+  Type type;
+  std::int64_t start = 1;
+  std::int64_t increment = 1;
+  std::int64_t minimum = 1;
+  std::int64_t maximum = 1;
+  bool is_cyclic = false;
+  // Names the stored counter. A restart switches to a new one, which discards cached ranges.
+  ObjectId counter_id = 0;
+  // The table and ColumnSchema::id with which the sequence is dropped. The table is 0 if none.
+  ObjectId owner_table_id = 0;
+  std::uint16_t owner_column_id = 0;
+};
+
+}  // namespace quorate

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "sql/catalog/catalog.h"
+#include "txn/transaction.h"
+#include "types/evaluation_context.h"
+#include "types/value.h"
+
+namespace quorate {
+
+// Distinct from every other in the volume. Consecutive ones of a session are adjacent in key order.
+using UniqueId = std::array<char, 13>;
+
+// A row change whose foreign key is enforced at the end of the statement.
+struct ForeignKeyEvent {
+  enum class Kind : std::uint8_t { kChildWrite, kParentDelete, kParentUpdate };
+
+  Kind kind;
+  ForeignKeyReference constraint;
+  // The referenced values, in the order of the parent index; before the change for a parent.
+  std::vector<Value> key;
+  // The referenced values after a kParentUpdate.
+  std::vector<Value> new_key;
+};
+
+// Everything that a running statement can reach. One object serves a whole session, and its
+// transaction and catalog can differ between statements.
+class StatementContext {
+ public:
+  virtual ~StatementContext() = default;
+
+  // For hidden row ids and overflow values.
+  virtual UniqueId generate_unique_id() = 0;
+
+  Transaction* transaction = nullptr;
+  // The catalog that the statement was planned with.
+  const Catalog* catalog = nullptr;
+  EvaluationContext evaluation;
+  std::string user_name;
+  std::string database_name;
+
+  // Table reads use at least this mode.
+  ReadMode minimum_read_mode = ReadMode::kSnapshot;
+  // Filled by TableWriter and drained by the session.
+  std::vector<ForeignKeyEvent> foreign_key_events;
+};
+
+}  // namespace quorate

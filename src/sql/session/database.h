@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+
+#include "runtime/event_loop.h"
+#include "sql/catalog/system_objects.h"
+#include "txn/transaction_manager.h"
+
+namespace quorate {
+
+struct SharedState;
+
+// The SQL layer of one writer: the state that its sessions share. Not thread-safe.
+class Database {
+ public:
+  // loop and transaction_manager must outlive the database, which must outlive its sessions.
+  Database(EventLoop& loop, TransactionManager& transaction_manager);
+  Database(const Database&) = delete;
+  Database& operator=(const Database&) = delete;
+  ~Database();
+
+  // Returns whether statements can be executed now.
+  [[nodiscard]] bool is_available() const;
+
+  // For adding tables and functions before the first session is created.
+  SystemObjects& get_system_objects();
+
+ private:
+  friend class Session;
+
+  std::unique_ptr<SharedState> state_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "runtime/event_loop.h"
+#include "sql/session/request.h"
+#include "sql/session/result_sink.h"
+
+namespace quorate {
+
+class Database;
+struct EvaluationContext;
+
+struct SettingValue {
+  std::string name;
+  std::string value;
+};
+
+struct SessionOptions {
+  std::string user_name;
+  std::string database_name;
+  // For pg_backend_pid.
+  std::int32_t process_id = 0;
+  // The remaining startup parameters. They become the values that RESET restores.
+  std::vector<SettingValue> settings;
+};
+
+// The values are those of ReadyForQuery.
+enum class TransactionStatus : char { kIdle = 'I', kInBlock = 'T', kFailed = 'E' };
+
+// The connection is to be closed with error if no message arrives within duration.
+struct IdleTimeout {
+  Duration duration;
+  Error error;
+};
+
+// The SQL state of one client connection. Used by that connection's fiber, except where noted.
+// Destruction rolls back an open transaction and does not suspend.
+//
+// A failure has already aborted the transaction. Its position counts characters of the failed
+// statement's text, as the protocol requires.
+class Session {
+ public:
+  // Waits until this writer has applied every commit acknowledged so far. database and sink must
+  // outlive the session.
+  static Result<std::unique_ptr<Session>> create(Database& database, ResultSink& sink,
+                                                 const SessionOptions& options);
+
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session();
+
+  // Executes the statements of a simple Query message, up to the first failure.
+  Result<void> execute_query(std::string_view sql);
+
+  // Executes requests up to the first failure, after which the caller skips to the next Sync. A
+  // Sync with no pending request is an empty batch.
+  Result<void> execute_batch(std::span<const Request> requests, BatchEnd end);
+
+  // Aborts the transaction as a failed statement would, for a failure outside the session.
+  void fail_transaction();
+
+  // Makes the current execute call, if there is one, fail with error. Callable from any fiber.
+  void interrupt(Error error);
+
+  [[nodiscard]] TransactionStatus get_transaction_status() const;
+
+  // Returns the ParameterStatus values that changed since the last call: at first, all of them.
+  std::vector<SettingValue> take_changed_settings();
+
+  // For formatting values. The reference stays valid and follows SET.
+  [[nodiscard]] const EvaluationContext& get_evaluation_context() const;
+
+  [[nodiscard]] std::optional<IdleTimeout> get_idle_timeout() const;
+
+ private:
+  struct State;
+  explicit Session(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace quorate

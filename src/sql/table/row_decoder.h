@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "sql/catalog/schema.h"
+#include "sql/catalog/statement_context.h"
+#include "types/value.h"
+
+namespace quorate {
+
+// Selects columns by their index in TableSchema::columns. Has one element for each column.
+using ColumnMask = std::vector<bool>;
+
+// An entry of a clustered index. The key identifies the row within its table.
+struct StoredRow {
+  std::string_view key;
+  std::string_view value;
+};
+
+// Extracts a fixed set of columns from stored rows. Immutable, so fibers can share one.
+class RowDecoder {
+ public:
+  // table must outlive the decoder.
+  RowDecoder(const TableSchema& table, const ColumnMask& columns);
+
+  // Sets the selected elements of row, which has one for each column, and leaves the others.
+  // Reads the transaction for overflow values, so stored_row must not be the result of a get.
+  Result<void> decode_row(StatementContext& context, StoredRow stored_row,
+                          std::span<Value> row) const;
+
+ private:
+  const TableSchema* table_;
+  // Which columns of the clustered index are read from the key, up to the last of them.
+  std::vector<bool> key_selection_;
+  // The columns that are read from the value, in field order.
+  std::vector<std::uint16_t> value_columns_;
+};
+
+}  // namespace quorate

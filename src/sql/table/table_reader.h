@@ -1,0 +1,76 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "sql/table/row_decoder.h"
+#include "txn/transaction.h"
+
+namespace quorate {
+
+struct IndexBound {
+  Value value;
+  bool is_inclusive = true;
+};
+
+// The rows whose first index columns equal prefix, and whose next index column is within the
+// bounds. Bounds are in SQL order, also on a descending column, and either one excludes NULL. As
+// in a comparison, a NULL in prefix or in a bound matches no row. Each value must have its column's
+// key encoding (see have_same_key_encoding). The default is every row.
+struct IndexRange {
+  std::span<const Value> prefix;
+  std::optional<IndexBound> lower;
+  std::optional<IndexBound> upper;
+};
+
+// Reads rows in the order of one index. A prefix that covers a unique index is a point lookup, and
+// a secondary index that has every needed column is read alone. Keep a reader between executions:
+// it reuses its buffers. Used by one fiber at a time.
+//
+// An open reader may or may not see later writes of its transaction. A statement that writes keys
+// of the scanned index must therefore finish the scan first.
+class TableReader {
+ public:
+  // table must outlive the reader, and index must be one of its indexes. Only with
+  // needs_stored_row may get_stored_row be called.
+  TableReader(const TableSchema& table, const IndexSchema& index, const ColumnMask& needed_columns,
+              bool needs_stored_row);
+
+  // Starts or restarts reading. context must stay valid until close.
+  void open(StatementContext& context, const IndexRange& range, ScanDirection direction,
+            ReadMode mode);
+
+  // Sets the needed elements of row, which has one for each column. Returns false at the end.
+  Result<bool> read_row(std::span<Value> row);
+
+  // Returns the row last read. Valid until the next call on this reader, even across writes.
+  [[nodiscard]] StoredRow get_stored_row() const { return stored_row_; }
+
+  // Must be called before the transaction ends. Harmless on a closed reader.
+  void close();
+
+ private:
+  Result<bool> read_index_entry();
+  Result<void> fetch_row(std::string_view row_key);
+
+  const TableSchema* table_;
+  const IndexSchema* index_;
+  // Reads the needed columns that are not taken from the key of a secondary index.
+  RowDecoder decoder_;
+  // Set if a secondary index has every needed column: which of its columns are needed.
+  std::optional<std::vector<bool>> index_selection_;
+
+  StatementContext* context_ = nullptr;
+  ReadMode mode_ = ReadMode::kSnapshot;
+  bool is_lookup_pending_ = false;
+  std::unique_ptr<Cursor> cursor_;
+  std::string lookup_key_;
+  std::string lookup_value_;
+  std::string fetched_value_;
+  StoredRow index_entry_;
+  StoredRow stored_row_;
+};
+
+}  // namespace quorate

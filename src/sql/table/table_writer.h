@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sql/table/row_decoder.h"
+
+namespace quorate {
+
+// Fails with kNotNullViolation. TableWriter checks this itself; call it before evaluating CHECK
+// constraints or looking for a conflict, so that errors come in PostgreSQL's order.
+Result<void> check_not_null(StatementContext& context, const TableSchema& table,
+                            std::span<const Value> row);
+
+// Returns the kCheckViolation for row.
+Failure make_check_violation(StatementContext& context, const TableSchema& table,
+                             const CheckConstraint& check, std::span<const Value> row);
+
+// Changes the rows of one table, maintains its indexes, and enforces NOT NULL, unique and foreign
+// key constraints. The caller evaluates defaults and CHECK constraints, and casts each value to
+// the exact Type of its column. Keep a writer between executions: it reuses its buffers. Used by
+// one fiber at a time.
+class TableWriter {
+ public:
+  // catalog and table must outlive the writer. updated_columns are those that update_row assigns;
+  // it may be empty if update_row is never called.
+  TableWriter(const Catalog& catalog, const TableSchema& table, ColumnMask updated_columns = {});
+
+  Result<void> insert_row(StatementContext& context, std::span<const Value> row);
+
+  // Reads only the updated columns of new_row. old_row must be the row's current version in the
+  // transaction, so a statement must not change one row twice.
+  Result<void> update_row(StatementContext& context, StoredRow old_row,
+                          std::span<const Value> new_row);
+
+  Result<void> delete_row(StatementContext& context, StoredRow old_row);
+
+  // Returns the row that has the same key as row in index, which must be unique. The result is
+  // valid until the next call of this function.
+  Result<std::optional<StoredRow>> find_conflicting_row(StatementContext& context,
+                                                        const IndexSchema& index,
+                                                        std::span<const Value> row);
+
+  // Returns the StoredRow::key of the row last inserted or updated.
+  [[nodiscard]] std::string_view get_written_key() const { return row_key_; }
+
+ private:
+  Result<void> load_old_row(StatementContext& context, const RowDecoder& decoder, StoredRow row);
+  Result<void> store_updated_row(StatementContext& context, StoredRow old_row);
+  Result<void> update_index(StatementContext& context, const IndexSchema& index,
+                            std::string_view old_row_key);
+
+  const TableSchema* table_;
+  std::span<const ForeignKeyReference> referencing_keys_;
+  ColumnMask updated_columns_;
+  bool updates_row_key_ = false;
+  // The secondary indexes that an update can change.
+  std::vector<const IndexSchema*> updated_indexes_;
+  // Whether an update can affect a foreign key, as child or as parent.
+  bool updates_foreign_keys_ = false;
+  // Read the old values that indexes and foreign keys need.
+  RowDecoder update_decoder_;
+  RowDecoder delete_decoder_;
+
+  std::vector<Value> old_values_;
+  std::vector<Value> new_values_;
+  std::string row_key_;
+  std::string row_value_;
+  std::string old_index_key_;
+  std::string index_key_;
+  std::string conflicting_key_;
+  std::string conflicting_value_;
+};
+
+}  // namespace quorate
