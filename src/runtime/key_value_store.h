@@ -37,7 +37,8 @@ class KeyValueStore {
   virtual void open(MergeFunction merge, bool discards_contents, Completion<void> completion) = 0;
 
   // Calls fill on a background thread, then applies the batch atomically and durably. fill adds
-  // keys in strictly ascending order. Writes execute one at a time, in call order.
+  // keys in strictly ascending order. Writes execute one at a time, in call order. After a failure
+  // the batch may or may not have been applied, and later writes can succeed.
   virtual void write(absl::AnyInvocable<void(Batch&)> fill, Completion<void> completion) = 0;
 
   // Returns the merged value, or an empty string for an absent key. Reads and scans run

@@ -27,6 +27,13 @@ class Stream {
 
   // Makes pending and later calls fail. Callable from any fiber or task on the loop.
   virtual void close() = 0;
+
+  [[nodiscard]] virtual bool supports_tls() const { return false; }
+
+  // Performs the TLS handshake, after which all data is encrypted. Requires supports_tls().
+  virtual Result<void> start_tls(Duration /*timeout*/) {
+    return make_error(ErrorCode::kFeatureNotSupported, "TLS is not configured");
+  }
 };
 
 // A listening socket that can be closed and reopened on the same address.
