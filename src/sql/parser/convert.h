@@ -1,0 +1,56 @@
+#pragma once
+
+// Conversion from PostgreSQL's raw parse tree to ast. A depth parameter counts the enclosing nodes
+// and is compared with kMaxNestingDepth before each recursion.
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "sql/parser/parser.h"
+#include "sql/parser/postgres_nodes.h"
+
+namespace quorate {
+
+// Returns the error "<feature> is not supported" at a node's location.
+Failure make_unsupported_error(std::string_view feature, int location = -1);
+
+// Returns kSyntaxError with message at a node's location.
+Failure make_syntax_error(std::string_view message, int location = -1);
+
+Result<void> check_depth(int depth);
+
+// Converts a list of String nodes.
+std::vector<std::string> convert_strings(const List* list);
+
+// Converts a list of one or two String nodes.
+Result<ast::QualifiedName> convert_qualified_name(const List* names, int location = -1);
+Result<ast::QualifiedName> convert_table_name(const RangeVar& relation);
+Result<ast::TypeName> convert_type_name(const TypeName& type_name);
+
+// Fails unless names is a collation with byte order.
+Result<void> check_collation(const List* names, int location);
+
+// Returns the value of an option such as `ANALYZE`, `ANALYZE off` or `HEADER 1`.
+Result<bool> convert_boolean_option(const DefElem& option);
+
+Result<ast::Expression> convert_expression(const Node* node, int depth = 0);
+// Returns nullopt for a null node.
+Result<std::optional<ast::Expression>> convert_optional_expression(const Node* node, int depth = 0);
+Result<std::vector<ast::Expression>> convert_expressions(const List* list, int depth = 0);
+Result<std::vector<ast::SortItem>> convert_sort_items(const List* list, int depth);
+Result<ast::WindowDefinition> convert_window(const WindowDef& window, int depth);
+
+// Converts a SelectStmt, InsertStmt, UpdateStmt or DeleteStmt.
+Result<ast::QueryPointer> convert_query(const Node* node, int depth = 0);
+
+Result<ast::CopyStatement> convert_copy(const CopyStmt& statement);
+
+// Converts any statement other than a query, EXPLAIN or COPY. text is the whole parsed text, to
+// which node locations refer, and statement_text is this statement's part of it.
+Result<ast::UtilityStatement> convert_utility_statement(const Node* node, std::string_view text,
+                                                        std::string_view statement_text);
+
+}  // namespace quorate

@@ -1,0 +1,303 @@
+#include "sql/parser/convert.h"
+
+namespace quorate {
+namespace {
+
+// Every stage uses several stack frames for a query, so one counts as this many expression levels.
+constexpr int kSubqueryDepth = 4;
+
+ast::Alias convert_alias(const Alias* alias) {
+  if (alias == nullptr) return {};
+  return {.name = alias->aliasname, .column_names = convert_strings(alias->colnames)};
+}
+
+Result<ast::FromItem> convert_from_item(const Node* node, int depth);
+
+Result<ast::FromItem> convert_join(const JoinExpr& node, int depth) {
+  if (node.join_using_alias != nullptr) return make_unsupported_error("an alias of USING");
+  ast::Join join{.using_columns = convert_strings(node.usingClause), .is_natural = node.isNatural};
+  if (node.jointype == JOIN_LEFT) join.kind = ast::JoinKind::kLeft;
+  if (node.jointype == JOIN_RIGHT) join.kind = ast::JoinKind::kRight;
+  if (node.jointype == JOIN_FULL) join.kind = ast::JoinKind::kFull;
+  join.inputs.push_back(TRY(convert_from_item(node.larg, depth)));
+  join.inputs.push_back(TRY(convert_from_item(node.rarg, depth)));
+  join.condition = TRY(convert_optional_expression(node.quals, depth));
+  return ast::FromItem{std::move(join), convert_alias(node.alias)};
+}
+
+Result<ast::FromItem> convert_table_function(const RangeFunction& node, int depth) {
+  ast::TableFunction function{.has_ordinality = node.ordinality};
+  // Each element is a call and its column definition list.
+  for (const List* element : get_elements<List>(node.functions)) {
+    const auto parts = get_elements(element);
+    if (parts[1] != nullptr || node.coldeflist != nullptr) {
+      return make_unsupported_error("a column definition list");
+    }
+    function.calls.push_back(TRY(convert_expression(parts[0], depth)));
+  }
+  return ast::FromItem{std::move(function), convert_alias(node.alias)};
+}
+
+Result<ast::FromItem> convert_from_item(const Node* node, int depth) {
+  TRY(check_depth(++depth));
+  switch (get_tag(node)) {
+    case T_RangeVar: {
+      const auto& relation = cast_node<RangeVar>(node);
+      return ast::FromItem{TRY(convert_table_name(relation)), convert_alias(relation.alias)};
+    }
+    case T_RangeSubselect: {
+      const auto& derived = cast_node<RangeSubselect>(node);
+      return ast::FromItem{
+          ast::DerivedTable{TRY(convert_query(derived.subquery, depth)), derived.lateral},
+          convert_alias(derived.alias)};
+    }
+    case T_JoinExpr:
+      return convert_join(cast_node<JoinExpr>(node), depth);
+    case T_RangeFunction:
+      return convert_table_function(cast_node<RangeFunction>(node), depth);
+    case T_RangeTableSample:
+      return make_unsupported_error("TABLESAMPLE");
+    default:
+      return make_unsupported_error("XMLTABLE");
+  }
+}
+
+Result<std::vector<ast::FromItem>> convert_from_clause(const List* list, int depth) {
+  std::vector<ast::FromItem> items;
+  for (const Node* node : get_elements(list)) {
+    items.push_back(TRY(convert_from_item(node, depth)));
+  }
+  return items;
+}
+
+Result<std::vector<ast::SelectItem>> convert_select_items(const List* list, int depth) {
+  std::vector<ast::SelectItem> items;
+  items.reserve(list_length(list));
+  for (const ResTarget* target : get_elements<ResTarget>(list)) {
+    items.push_back({TRY(convert_expression(target->val, depth)), copy_string(target->name)});
+  }
+  return items;
+}
+
+Result<void> convert_with_clause(const WithClause* clause, ast::Query& query, int depth) {
+  if (clause == nullptr) return {};
+  query.is_recursive = clause->recursive;
+  for (const CommonTableExpr* table : get_elements<CommonTableExpr>(clause->ctes)) {
+    if (table->search_clause != nullptr || table->cycle_clause != nullptr) {
+      return make_unsupported_error("SEARCH or CYCLE", table->location);
+    }
+    query.with.push_back({.alias = {table->ctename, convert_strings(table->aliascolnames)},
+                          .query = TRY(convert_query(table->ctequery, depth)),
+                          .is_materialized = table->ctematerialized == CTEMaterializeAlways,
+                          .position = get_position(table->location)});
+  }
+  return {};
+}
+
+Result<ast::LockingClause> convert_locking_clause(const LockingClause& clause) {
+  // NOWAIT is always satisfied, because conflicts are detected at commit and nothing waits.
+  if (clause.waitPolicy == LockWaitSkip) return make_unsupported_error("SKIP LOCKED");
+  ast::LockingClause result{.is_exclusive = clause.strength >= LCS_FORNOKEYUPDATE};
+  for (const RangeVar* relation : get_elements<RangeVar>(clause.lockedRels)) {
+    result.tables.push_back(TRY(convert_table_name(*relation)));
+  }
+  return result;
+}
+
+Result<void> convert_select_core(const SelectStmt& node, ast::Select& select, int depth) {
+  if (node.intoClause != nullptr) return make_unsupported_error("SELECT INTO");
+  // Plain DISTINCT is a list of one null element.
+  select.is_distinct =
+      node.distinctClause != nullptr && get_elements(node.distinctClause)[0] == nullptr;
+  if (!select.is_distinct)
+    select.distinct_on = TRY(convert_expressions(node.distinctClause, depth));
+  select.items = TRY(convert_select_items(node.targetList, depth));
+  select.from = TRY(convert_from_clause(node.fromClause, depth));
+  select.where = TRY(convert_optional_expression(node.whereClause, depth));
+  select.group_by = TRY(convert_expressions(node.groupClause, depth));
+  select.having = TRY(convert_optional_expression(node.havingClause, depth));
+  for (const WindowDef* window : get_elements<WindowDef>(node.windowClause)) {
+    select.windows.push_back(TRY(convert_window(*window, depth)));
+  }
+  return {};
+}
+
+Result<ast::QueryPointer> convert_query_node(const void* node, int depth);
+
+Result<void> convert_set_operation(const SelectStmt& node, ast::SetOperation& operation,
+                                   int depth) {
+  if (node.op == SETOP_INTERSECT) operation.set_operator = ast::SetOperator::kIntersect;
+  if (node.op == SETOP_EXCEPT) operation.set_operator = ast::SetOperator::kExcept;
+  operation.is_all = node.all;
+  operation.left = TRY(convert_query_node(node.larg, depth + 1));
+  operation.right = TRY(convert_query_node(node.rarg, depth + 1));
+  return {};
+}
+
+Result<void> convert_result_clauses(const SelectStmt& node, ast::Query& query, int depth) {
+  if (node.limitOption == LIMIT_OPTION_WITH_TIES) return make_unsupported_error("WITH TIES");
+  query.order_by = TRY(convert_sort_items(node.sortClause, depth));
+  query.limit = TRY(convert_optional_expression(node.limitCount, depth));
+  query.offset = TRY(convert_optional_expression(node.limitOffset, depth));
+  for (const LockingClause* clause : get_elements<LockingClause>(node.lockingClause)) {
+    query.locking.push_back(TRY(convert_locking_clause(*clause)));
+  }
+  return {};
+}
+
+Result<void> convert_select(const SelectStmt& node, ast::Query& query, int depth) {
+  TRY(convert_with_clause(node.withClause, query, depth));
+  if (node.op != SETOP_NONE) {
+    TRY(convert_set_operation(node, query.body.emplace<ast::SetOperation>(), depth));
+  } else if (node.valuesLists != nullptr) {
+    auto& rows = query.body.emplace<ast::Values>().rows;
+    for (const List* row : get_elements<List>(node.valuesLists)) {
+      rows.push_back(TRY(convert_expressions(row, depth)));
+    }
+  } else {
+    TRY(convert_select_core(node, query.body.emplace<ast::Select>(), depth));
+  }
+  return convert_result_clauses(node, query, depth);
+}
+
+Result<ast::TargetTable> convert_target_table(const RangeVar& relation) {
+  return ast::TargetTable{TRY(convert_table_name(relation)), convert_alias(relation.alias).name};
+}
+
+Result<ast::ColumnName> convert_target_column(const ResTarget& target) {
+  if (target.indirection != nullptr) {
+    return make_unsupported_error("assignment to a part of a column", target.location);
+  }
+  return ast::ColumnName{target.name, get_position(target.location)};
+}
+
+// The grammar reports `(a, b) = source` as one target per column, each of which refers to source.
+Result<void> append_multiple_assignment(ast::ColumnName column, const MultiAssignRef& reference,
+                                        std::vector<ast::Assignment>& assignments, int depth) {
+  if (get_tag(reference.source) == T_RowExpr) {
+    const auto& row = cast_node<RowExpr>(reference.source);
+    if (list_length(row.args) != reference.ncolumns) {
+      return make_syntax_error("number of columns does not match number of values", row.location);
+    }
+    const Node* value = get_elements(row.args)[reference.colno - 1];
+    assignments.push_back({{std::move(column)}, TRY(convert_expression(value, depth))});
+    return {};
+  }
+  if (get_tag(reference.source) != T_SubLink ||
+      cast_node<SubLink>(reference.source).subLinkType != EXPR_SUBLINK) {
+    return make_unsupported_error("a multiple-column assignment without a subquery or ROW");
+  }
+  if (reference.colno == 1) {
+    assignments.push_back({.value = TRY(convert_expression(reference.source, depth))});
+  }
+  assignments.back().columns.push_back(std::move(column));
+  return {};
+}
+
+Result<std::vector<ast::Assignment>> convert_assignments(const List* list, int depth) {
+  std::vector<ast::Assignment> assignments;
+  for (const ResTarget* target : get_elements<ResTarget>(list)) {
+    ast::ColumnName column = TRY(convert_target_column(*target));
+    if (get_tag(target->val) == T_MultiAssignRef) {
+      TRY(append_multiple_assignment(std::move(column), cast_node<MultiAssignRef>(target->val),
+                                     assignments, depth));
+    } else {
+      assignments.push_back({{std::move(column)}, TRY(convert_expression(target->val, depth))});
+    }
+  }
+  return assignments;
+}
+
+Result<ast::OnConflict> convert_on_conflict(const OnConflictClause& clause, int depth) {
+  ast::OnConflict result;
+  if (const InferClause* target = clause.infer; target != nullptr) {
+    if (target->whereClause != nullptr) {
+      return make_unsupported_error("an index predicate in ON CONFLICT", target->location);
+    }
+    result.constraint_name = copy_string(target->conname);
+    for (const IndexElem* element : get_elements<IndexElem>(target->indexElems)) {
+      if (element->name == nullptr || element->collation != nullptr ||
+          element->opclass != nullptr) {
+        return make_unsupported_error("a conflict target other than columns", target->location);
+      }
+      result.columns.push_back({element->name, get_position(target->location)});
+    }
+  } else if (clause.action == ONCONFLICT_UPDATE) {
+    return make_syntax_error("ON CONFLICT DO UPDATE requires columns or a constraint name",
+                             clause.location);
+  }
+  result.assignments = TRY(convert_assignments(clause.targetList, depth));
+  result.where = TRY(convert_optional_expression(clause.whereClause, depth));
+  return result;
+}
+
+Result<void> convert_insert(const InsertStmt& node, ast::Query& query, int depth) {
+  using Overriding = ast::Insert::Overriding;
+  TRY(convert_with_clause(node.withClause, query, depth));
+  auto& insert = query.body.emplace<ast::Insert>();
+  insert.table = TRY(convert_target_table(*node.relation));
+  for (const ResTarget* target : get_elements<ResTarget>(node.cols)) {
+    insert.columns.push_back(TRY(convert_target_column(*target)));
+  }
+  if (node.override == OVERRIDING_SYSTEM_VALUE) insert.overriding = Overriding::kSystemValue;
+  if (node.override == OVERRIDING_USER_VALUE) insert.overriding = Overriding::kUserValue;
+  if (node.selectStmt != nullptr) insert.source = TRY(convert_query(node.selectStmt, depth));
+  if (node.onConflictClause != nullptr) {
+    insert.on_conflict = TRY(convert_on_conflict(*node.onConflictClause, depth));
+  }
+  insert.returning = TRY(convert_select_items(node.returningList, depth));
+  return {};
+}
+
+// Converts the clauses that UPDATE and DELETE have in common.
+template <typename Body, typename Statement>
+Result<void> convert_searched_statement(const Statement& node, const List* from, ast::Query& query,
+                                        int depth) {
+  TRY(convert_with_clause(node.withClause, query, depth));
+  auto& body = query.body.emplace<Body>();
+  body.table = TRY(convert_target_table(*node.relation));
+  body.from = TRY(convert_from_clause(from, depth));
+  body.where = TRY(convert_optional_expression(node.whereClause, depth));
+  body.returning = TRY(convert_select_items(node.returningList, depth));
+  return {};
+}
+
+Result<void> convert_update(const UpdateStmt& node, ast::Query& query, int depth) {
+  TRY(convert_searched_statement<ast::Update>(node, node.fromClause, query, depth));
+  std::get<ast::Update>(query.body).assignments = TRY(convert_assignments(node.targetList, depth));
+  return {};
+}
+
+Result<ast::QueryPointer> convert_query_node(const void* node, int depth) {
+  TRY(check_depth(depth));
+  auto query = std::make_shared<ast::Query>();
+  switch (get_tag(node)) {
+    case T_SelectStmt:
+      TRY(convert_select(cast_node<SelectStmt>(node), *query, depth));
+      break;
+    case T_InsertStmt:
+      TRY(convert_insert(cast_node<InsertStmt>(node), *query, depth));
+      break;
+    case T_UpdateStmt:
+      TRY(convert_update(cast_node<UpdateStmt>(node), *query, depth));
+      break;
+    case T_DeleteStmt: {
+      const auto& statement = cast_node<DeleteStmt>(node);
+      TRY(convert_searched_statement<ast::Delete>(statement, statement.usingClause, *query, depth));
+      break;
+    }
+    case T_MergeStmt:
+      return make_unsupported_error("MERGE");
+    default:
+      return make_unsupported_error("a utility statement in place of a query");
+  }
+  return query;
+}
+
+}  // namespace
+
+Result<ast::QueryPointer> convert_query(const Node* node, int depth) {
+  return convert_query_node(node, depth + kSubqueryDepth);
+}
+
+}  // namespace quorate

@@ -1,0 +1,7 @@
+#pragma once
+
+namespace quorate::ast {
+
+struct CopyStatement {};
+
+}  // namespace quorate::ast

@@ -1,0 +1,123 @@
+#include "sql/parser/parser.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <cstdlib>
+
+#include "sql/parser/convert.h"
+
+namespace quorate {
+namespace {
+
+Result<ast::Explain> convert_explain(const ExplainStmt& statement) {
+  ast::Explain explain;
+  for (const DefElem* option : get_elements<DefElem>(statement.options)) {
+    const std::string_view name = option->defname;
+    if (name == "analyze") {
+      explain.is_analyze = TRY(convert_boolean_option(*option));
+      continue;
+    }
+    // Plans are always printed as text, with none of the optional details.
+    const bool is_default = name == "format"
+                                ? option->arg != nullptr && get_tag(option->arg) == T_String &&
+                                      get_string(option->arg) == "text"
+                                : !TRY(convert_boolean_option(*option));
+    if (!is_default) {
+      return make_unsupported_error(fmt::format("EXPLAIN option \"{}\"", name), option->location);
+    }
+  }
+  explain.query = TRY(convert_query(statement.query));
+  return explain;
+}
+
+Result<ast::Statement> convert_statement(const RawStmt& raw, std::string_view text) {
+  ast::Statement statement;
+  statement.offset = raw.stmt_location;
+  // The length of a final statement without a semicolon is reported as 0.
+  statement.length = raw.stmt_len == 0 ? text.size() - statement.offset : raw.stmt_len;
+  switch (get_tag(raw.stmt)) {
+    case T_SelectStmt:
+    case T_InsertStmt:
+    case T_UpdateStmt:
+    case T_DeleteStmt:
+    case T_MergeStmt:
+      statement.body = TRY(convert_query(raw.stmt));
+      break;
+    case T_ExplainStmt:
+      statement.body = TRY(convert_explain(cast_node<ExplainStmt>(raw.stmt)));
+      break;
+    case T_CopyStmt:
+      statement.body = TRY(convert_copy(cast_node<CopyStmt>(raw.stmt)));
+      break;
+    default:
+      statement.body = TRY(convert_utility_statement(
+          raw.stmt, text, text.substr(statement.offset, statement.length)));
+  }
+  return statement;
+}
+
+// libpg_query reports positions in characters, and ErrorFields holds them in bytes.
+int get_byte_position(std::string_view text, int character_position) {
+  if (character_position <= 0) return 0;
+  int position = 0;
+  for (const char byte : text) {
+    ++position;
+    const bool is_continuation = (static_cast<std::uint8_t>(byte) & 0xC0U) == 0x80U;
+    if (!is_continuation && --character_position == 0) return position;
+  }
+  return position + 1;
+}
+
+Failure convert_error(const PgQueryError& error, std::string_view text) {
+  // The library drops the SQLSTATE, so it is derived from the message.
+  const std::string_view message = error.message;
+  ErrorCode code = ErrorCode::kSyntaxError;
+  if (message.starts_with("memory exhausted")) {
+    code = ErrorCode::kStatementTooComplex;
+  } else if (message.starts_with("invalid byte sequence")) {
+    code = ErrorCode::kCharacterNotInRepertoire;
+  }
+  return Failure(Error({.code = code,
+                        .message = std::string(message),
+                        .position = get_byte_position(text, error.cursorpos)}));
+}
+
+}  // namespace
+
+Result<std::vector<ast::Statement>> parse_statements(std::string_view text) {
+  const std::string terminated_text(text);
+  // The memory context is per thread, so nothing below may suspend the fiber.
+  MemoryContext context = pg_query_enter_memory_context();
+  const PgQueryInternalParsetreeAndError parsed = pg_query_raw_parse(terminated_text.c_str());
+  const absl::Cleanup cleanup = [&] {
+    if (parsed.error != nullptr) pg_query_free_error(parsed.error);
+    std::free(parsed.stderr_buffer);  // NOLINT(cppcoreguidelines-no-malloc)
+    pg_query_exit_memory_context(context);
+  };
+  if (parsed.error != nullptr) return convert_error(*parsed.error, text);
+
+  std::vector<ast::Statement> statements;
+  for (const RawStmt* raw : get_elements<RawStmt>(parsed.tree)) {
+    statements.push_back(TRY(convert_statement(*raw, text)));
+  }
+  return statements;
+}
+
+Result<ast::QueryPointer> parse_query(std::string_view text) {
+  const std::vector<ast::Statement> statements = TRY(parse_statements(text));
+  if (statements.size() != 1 || !std::holds_alternative<ast::QueryPointer>(statements[0].body)) {
+    return make_syntax_error("expected exactly one query");
+  }
+  return std::get<ast::QueryPointer>(statements[0].body);
+}
+
+Result<ast::Expression> parse_expression(std::string_view text) {
+  const ast::QueryPointer query = TRY(parse_query(fmt::format("SELECT ({}\n)", text)));
+  const auto* select = std::get_if<ast::Select>(&query->body);
+  if (select == nullptr || select->items.size() != 1 || !select->from.empty()) {
+    return make_syntax_error("expected exactly one expression");
+  }
+  return select->items[0].expression;
+}
+
+}  // namespace quorate

@@ -1,0 +1,7 @@
+#pragma once
+
+namespace quorate::ast {
+
+struct UtilityStatement {};
+
+}  // namespace quorate::ast

@@ -1,0 +1,142 @@
+#include "sql/plan/expression.h"
+
+#include <algorithm>
+
+#include "types/wire_format.h"
+
+namespace quorate::plan {
+namespace {
+
+// Equal values can differ, as 1.0 and 1.00 do, so constants are compared by their encoding.
+std::string encode_constant(TypeId type, const Value& value) {
+  if (value.is_null()) return {};
+  std::string encoding = "+";
+  append_binary(type == TypeId::kUnknown ? TypeId::kText : type, value, encoding);
+  return encoding;
+}
+
+// Compares the nodes of two expressions, without their operands.
+struct NodeEquivalence {
+  TypeId left_type;
+  TypeId right_type;
+
+  bool operator()(const Constant& left, const Constant& right) const {
+    return encode_constant(left_type, left.value) == encode_constant(right_type, right.value) &&
+           get_type_info(left_type).category == get_type_info(right_type).category;
+  }
+  bool operator()(SlotReference left, SlotReference right) const { return left.slot == right.slot; }
+  bool operator()(ParameterReference left, ParameterReference right) const {
+    return left.index == right.index;
+  }
+  bool operator()(const FunctionCall& left, const FunctionCall& right) const {
+    return left.function->implementation == right.function->implementation &&
+           left.function->argument_types == right.function->argument_types &&
+           left.function->result_type == right.function->result_type;
+  }
+  bool operator()(SystemCall left, SystemCall right) const {
+    return left.function == right.function;
+  }
+  bool operator()(Comparison left, Comparison right) const { return left == right; }
+  bool operator()(const ArrayComparison& left, const ArrayComparison& right) const {
+    return left.is_all == right.is_all && std::visit(*this, left.predicate, right.predicate);
+  }
+  bool operator()(const SubqueryReference& left, const SubqueryReference& right) const {
+    return left.index == right.index;
+  }
+  bool operator()(Construct left, Construct right) const { return left == right; }
+
+  template <typename Left, typename Right>
+  bool operator()(const Left& /*left*/, const Right& /*right*/) const {
+    return false;
+  }
+};
+
+}  // namespace
+
+bool is_subset(const SlotSet& subset, const SlotSet& superset) {
+  return std::ranges::all_of(subset, [&](Slot slot) { return superset.contains(slot); });
+}
+
+bool has_intersection(const SlotSet& left, const SlotSet& right) {
+  return std::ranges::any_of(left, [&](Slot slot) { return right.contains(slot); });
+}
+
+void add_slots(const SlotSet& source, SlotSet& target) {
+  for (const Slot slot : source) {
+    target.insert(slot);
+  }
+}
+
+ComparisonOperator commute_operator(ComparisonOperator comparison) {
+  const auto orderings = static_cast<unsigned>(comparison);
+  return static_cast<ComparisonOperator>((orderings & 2U) | (orderings & 1U) << 2U |
+                                         orderings >> 2U);
+}
+
+std::string_view get_operator_name(ComparisonOperator comparison) {
+  constexpr std::array<std::string_view, 6> kNames{"<", "=", "<=", ">", "<>", ">="};
+  return kNames.at(static_cast<std::size_t>(comparison) - 1);
+}
+
+const Comparison* get_equality(const Predicate& predicate) {
+  const auto* comparison = std::get_if<Comparison>(&predicate);
+  return comparison != nullptr && comparison->comparison == ComparisonOperator::kEqual ? comparison
+                                                                                       : nullptr;
+}
+
+bool contains_expression(const Expression& expression,
+                         absl::FunctionRef<bool(const Expression&)> predicate) {
+  return predicate(expression) ||
+         std::ranges::any_of(expression.operands, [&](const Expression& operand) {
+           return contains_expression(operand, predicate);
+         });
+}
+
+bool is_volatile(const Expression& expression) {
+  return contains_expression(expression, [](const Expression& part) {
+    if (const auto* call = part.get_if<FunctionCall>()) {
+      return call->function->volatility == Volatility::kVolatile;
+    }
+    if (const auto* call = part.get_if<SystemCall>()) return call->function->is_volatile;
+    const auto* subquery = part.get_if<SubqueryReference>();
+    return subquery != nullptr && subquery->is_volatile;
+  });
+}
+
+bool is_equivalent(const Expression& left, const Expression& right) {
+  return left.node.index() == right.node.index() &&
+         std::visit(NodeEquivalence{left.type.id, right.type.id}, left.node, right.node) &&
+         are_equivalent(left.operands, right.operands);
+}
+
+bool are_equivalent(std::span<const Expression> left, std::span<const Expression> right) {
+  return std::ranges::equal(left, right, is_equivalent);
+}
+
+void add_read_slots(const Expression& expression, SlotSet& slots) {
+  if (const auto* reference = expression.get_if<SlotReference>()) slots.insert(reference->slot);
+  if (const auto* subquery = expression.get_if<SubqueryReference>()) {
+    slots.insert(subquery->outer_slots.begin(), subquery->outer_slots.end());
+  }
+  for (const Expression& operand : expression.operands) {
+    add_read_slots(operand, slots);
+  }
+}
+
+SlotSet get_read_slots(const Expression& expression) {
+  SlotSet slots;
+  add_read_slots(expression, slots);
+  return slots;
+}
+
+void append_conjuncts(Expression condition, std::vector<Expression>& conjuncts) {
+  if (!condition.is(Construct::kAnd)) {
+    conjuncts.push_back(std::move(condition));
+    return;
+  }
+  for (Expression& operand : condition.operands) {
+    append_conjuncts(std::move(operand), conjuncts);
+  }
+}
+
+}  // namespace quorate::plan

@@ -1,0 +1,329 @@
+#pragma once
+
+// The relational operations. The binder builds a tree that follows the text of the statement, and
+// the planner rewrites it and sets the fields marked "Planned".
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "btree/key_range.h"
+#include "sql/catalog/schema.h"
+#include "sql/plan/expression.h"
+#include "txn/transaction.h"
+#include "types/key_encoding.h"
+
+namespace quorate::plan {
+
+struct Column {
+  Slot slot = 0;
+  TypeId type = TypeId::kUnknown;
+};
+
+struct Assignment {
+  Slot slot = 0;
+  Expression value;
+};
+
+struct SortKey {
+  Column column;
+  KeyOrder order;
+};
+
+// The value of one index column.
+struct SearchKey {
+  Expression value;
+  // value is an array, each element of which is searched for.
+  bool is_list = false;
+};
+
+struct SearchBound {
+  Expression value;
+  bool is_inclusive = true;
+};
+
+// Writes consecutive slots: the columns of the table, the stored key and the stored value.
+struct TableScan {
+  const TableSchema* table = nullptr;
+  Slot first_slot = 0;
+
+  // Planned.
+  const IndexSchema* index = nullptr;
+  std::vector<SearchKey> prefix;
+  std::optional<SearchBound> lower;
+  std::optional<SearchBound> upper;
+  ScanDirection direction = ScanDirection::kForward;
+  std::vector<bool> needed_columns;
+  bool needs_key = false;
+  bool needs_value = false;
+
+  [[nodiscard]] Slot get_key_slot() const {
+    return first_slot + static_cast<Slot>(table->columns.size());
+  }
+  [[nodiscard]] Slot get_value_slot() const { return get_key_slot() + 1; }
+};
+
+struct VirtualScan {
+  const VirtualTable* table = nullptr;
+  Slot first_slot = 0;
+};
+
+struct ValuesScan {
+  std::vector<Slot> slots;
+  std::vector<std::vector<Expression>> rows;
+};
+
+struct SetFunctionCall {
+  std::string name;
+  SetFunction function;
+  std::vector<Expression> arguments;
+  // The first of the consecutive slots for the function's columns.
+  Slot first_slot = 0;
+};
+
+// Advances all calls together until the last is exhausted. An exhausted call gives NULLs.
+struct FunctionScan {
+  std::vector<SetFunctionCall> calls;
+  std::optional<Slot> ordinality_slot;
+};
+
+struct CommonTableScan {
+  // An index into Plan::common_tables.
+  std::uint32_t index = 0;
+  // Reads the previous iteration of the table's RecursiveUnion, instead of the table's result.
+  bool reads_working_table = false;
+  std::vector<Slot> slots;
+  // The rows can differ whenever one of these slots is written.
+  std::vector<Slot> outer_slots;
+};
+
+struct Filter {
+  std::vector<Expression> conjuncts;
+};
+
+// Adds columns. Those of the input stay visible.
+struct Project {
+  std::vector<Assignment> assignments;
+};
+
+enum class JoinKind : std::uint8_t { kInner, kLeft, kFull, kSemi, kAnti };
+
+struct JoinKey {
+  Expression left;
+  Expression right;
+  TypeId type = TypeId::kUnknown;
+};
+
+// The right input can read the slots of the left, unless is_hashed. Keeps the left input's order.
+struct Join {
+  JoinKind kind = JoinKind::kInner;
+  std::vector<Expression> conjuncts;
+
+  // Planned. A hashed join reads its right input once, even without keys. Any other join restarts
+  // the right input for each left row.
+  bool is_hashed = false;
+  std::vector<JoinKey> keys;
+  // The hash table stays valid when the join is restarted.
+  bool is_right_invariant = false;
+  // The needed outputs of each input.
+  std::vector<Slot> left_slots;
+  std::vector<Slot> right_slots;
+};
+
+struct AggregateCall {
+  std::string name;
+  Aggregate aggregate;
+  std::vector<Expression> arguments;
+  bool is_distinct = false;
+  std::vector<Expression> sort_values;
+  std::vector<KeyOrder> sort_orders;
+  std::optional<Expression> filter;
+  Slot slot = 0;
+};
+
+// Outputs the keys in the slots that it reads them from.
+struct Aggregation {
+  std::vector<Column> keys;
+  // Columns that the keys determine, such as the rest of a table grouped by its primary key.
+  std::vector<Slot> dependent_slots;
+  std::vector<AggregateCall> calls;
+
+  // Planned. The rows of each group are adjacent in the input.
+  bool is_streaming = false;
+};
+
+// Passes the first row for each value of keys.
+struct Distinct {
+  std::vector<Column> keys;
+};
+
+struct FrameBound {
+  enum class Kind : std::uint8_t { kUnbounded, kPeers, kPreceding, kFollowing };
+  Kind kind = Kind::kUnbounded;
+  // The row count of kPreceding and kFollowing.
+  std::optional<Expression> offset;
+};
+
+struct WindowCall {
+  enum class Kind : std::uint8_t {
+    kAggregate,
+    kRowNumber,
+    kRank,
+    kDenseRank,
+    kLag,
+    kLead,
+    kFirstValue,
+    kLastValue,
+  };
+
+  Kind kind = Kind::kAggregate;
+  // Holds the name, arguments and slot for every kind.
+  AggregateCall call;
+  FrameBound start;
+  FrameBound end;
+};
+
+// Requires input sorted by partition_keys, then order_keys.
+struct Window {
+  std::vector<Column> partition_keys;
+  std::vector<Column> order_keys;
+  std::vector<WindowCall> calls;
+
+  // Planned.
+  std::vector<Slot> buffered_slots;
+};
+
+// Stable.
+struct Sort {
+  std::vector<SortKey> keys;
+
+  // Planned.
+  std::vector<Slot> buffered_slots;
+};
+
+struct Limit {
+  std::optional<Expression> count;
+  std::optional<Expression> offset;
+};
+
+// Concatenates inputs that all write the same slots.
+struct Append {
+  std::vector<Slot> slots;
+};
+
+// INTERSECT or EXCEPT of two inputs that write the same slots.
+struct SetOperation {
+  bool is_intersect = false;
+  bool is_all = false;
+  std::vector<Column> columns;
+};
+
+// Returns the first input, then the second one repeatedly, with the rows of the previous iteration
+// as the working table of a common table. Both inputs write the same slots.
+struct RecursiveUnion {
+  std::uint32_t common_table_index = 0;
+  bool is_all = false;
+  std::vector<Column> columns;
+};
+
+// Discards the rows of common tables whenever it is restarted.
+struct With {
+  std::vector<std::uint32_t> common_table_indexes;
+};
+
+struct LockedTable {
+  const TableSchema* table = nullptr;
+  Slot key_slot = 0;
+  ReadMode mode = ReadMode::kExclusive;
+};
+
+// FOR UPDATE and FOR SHARE.
+struct Lock {
+  std::vector<LockedTable> tables;
+};
+
+struct RowCheck {
+  const CheckConstraint* constraint = nullptr;
+  Expression condition;
+};
+
+// Computes a new version of a row in consecutive slots, one for each column of the table.
+struct NewRow {
+  Slot first_slot = 0;
+  std::vector<Assignment> assignments;
+  // If there are any, every column is assigned.
+  std::vector<RowCheck> checks;
+};
+
+struct OnConflict {
+  std::vector<const IndexSchema*> arbiters;
+  // Absent for DO NOTHING. Assigns every column.
+  std::optional<NewRow> updated_row;
+  // The first of the consecutive slots for the conflicting row.
+  Slot old_first_slot = 0;
+  std::vector<Expression> conjuncts;
+};
+
+// Changes one table, and outputs a row for each changed row.
+struct Modify {
+  enum class Kind : std::uint8_t { kInsert, kUpdate, kDelete };
+
+  Kind kind = Kind::kInsert;
+  const TableSchema* table = nullptr;
+  // Unused by kDelete. After a conflict that updates a row, these slots hold the updated row.
+  NewRow new_row;
+  // The columns in SET, also that of ON CONFLICT.
+  std::vector<bool> updated_columns;
+  // The stored row that kUpdate or kDelete changes.
+  Slot key_slot = 0;
+  Slot value_slot = 0;
+  std::optional<OnConflict> on_conflict;
+
+  // Planned. No part of a statement may see its writes, so they wait until its end unless the
+  // planner shows that nothing would read them.
+  bool is_deferred = true;
+};
+
+struct Node {
+  std::variant<ValuesScan, TableScan, VirtualScan, FunctionScan, CommonTableScan, Filter, Project,
+               Join, Aggregation, Distinct, Window, Sort, Limit, Append, SetOperation,
+               RecursiveUnion, With, Lock, Modify>
+      operation;
+  std::vector<Node> inputs;
+
+  template <typename Operation>
+  [[nodiscard]] Operation* get_if() {
+    return std::get_if<Operation>(&operation);
+  }
+
+  template <typename Operation>
+  [[nodiscard]] const Operation* get_if() const {
+    return std::get_if<Operation>(&operation);
+  }
+};
+
+template <typename... Inputs>
+Node make_node(decltype(Node::operation) operation, Inputs... inputs) {
+  Node node{.operation = std::move(operation)};
+  node.inputs.reserve(sizeof...(inputs));
+  (node.inputs.push_back(std::move(inputs)), ...);
+  return node;
+}
+
+// Returns a source of one row without columns.
+inline Node make_single_row() {
+  return make_node(ValuesScan{.rows = {{}}});
+}
+
+// These return input itself if there is nothing to add.
+Node add_filter(Node input, std::vector<Expression> conjuncts);
+Node add_projection(Node input, std::vector<Assignment> assignments);
+
+// A tree, and the expressions that compute a result row from its slots.
+struct Query {
+  Node root;
+  std::vector<Expression> outputs;
+};
+
+}  // namespace quorate::plan

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "sql/plan/node.h"
+
+namespace quorate {
+
+struct ResultColumn {
+  std::string name;
+  Type type;
+};
+
+enum class QueryCommand : std::uint8_t { kSelect, kInsert, kUpdate, kDelete };
+
+// A use of a table or view that the statement names. What a view reads is not included.
+struct RelationAccess {
+  ObjectId id = 0;
+  QueryCommand command = QueryCommand::kSelect;
+};
+
+enum class ExplainMode : std::uint8_t { kNone, kPlan, kAnalyze };
+
+namespace plan {
+
+struct CommonTable {
+  std::string name;
+  Query query;
+  std::uint32_t scan_count = 0;
+  // A single scan may be replaced by the query.
+  bool is_inlinable = false;
+  // Runs to completion, whether or not it is scanned.
+  bool is_modifying = false;
+};
+
+}  // namespace plan
+
+// An immutable statement that any number of executions can share. It points into the Catalog that
+// it was planned with, which must outlive it. It does not depend on settings.
+struct Plan {
+  // Under EXPLAIN, the explained command.
+  QueryCommand command = QueryCommand::kSelect;
+  ExplainMode explain_mode = ExplainMode::kNone;
+  // No type is unknown.
+  std::vector<Type> parameter_types;
+  // False for INSERT, UPDATE and DELETE without RETURNING. A SELECT can have no columns.
+  bool returns_rows = true;
+  std::vector<ResultColumn> columns;
+  // Has an INSERT, UPDATE or DELETE, possibly in WITH.
+  bool is_modifying = false;
+  // Modifies, locks rows or calls a SystemFunction that writes.
+  bool is_writing = false;
+  std::vector<RelationAccess> accesses;
+
+  plan::Query query;
+  std::vector<plan::Query> subqueries;
+  std::vector<plan::CommonTable> common_tables;
+  std::uint32_t slot_count = 0;
+  std::uint32_t cached_value_count = 0;
+};
+
+}  // namespace quorate

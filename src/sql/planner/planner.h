@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/result.h"
+#include "sql/catalog/statement_context.h"
+#include "sql/parser/ast.h"
+#include "sql/plan/plan.h"
+
+namespace quorate {
+
+// Binds and optimizes query against context.catalog. Does not use context.transaction, and does
+// not suspend. A parameter that is beyond parameter_types, or has the unknown type there, gets the
+// type that its first use implies.
+Result<std::shared_ptr<const Plan>> plan_query(const ast::Query& query, StatementContext& context,
+                                               std::span<const Type> parameter_types = {},
+                                               ExplainMode explain_mode = ExplainMode::kNone);
+
+// The result of the plan is one text column.
+inline Result<std::shared_ptr<const Plan>> plan_explain(
+    const ast::Explain& explain, StatementContext& context,
+    std::span<const Type> parameter_types = {}) {
+  return plan_query(*explain.query, context, parameter_types,
+                    explain.is_analyze ? ExplainMode::kAnalyze : ExplainMode::kPlan);
+}
+
+}  // namespace quorate
