@@ -25,7 +25,11 @@ add_layer_test(storage)
 add_layer_test(writer)
 add_layer_test(txn)
 
-add_layer_test(types)
+add_library(postgres_server STATIC support/postgres_server.cc)
+target_include_directories(postgres_server PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(postgres_server PUBLIC quorate_base PostgreSQL::PostgreSQL)
+
+add_layer_test(types postgres_server)
 
 add_layer_test(sql)
 
