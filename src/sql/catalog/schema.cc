@@ -4,6 +4,12 @@
 
 namespace quorate {
 
+std::vector<std::uint16_t> IndexSchema::get_column_indexes() const {
+  std::vector<std::uint16_t> column_indexes(columns.size());
+  std::ranges::transform(columns, column_indexes.begin(), &IndexColumn::column_index);
+  return column_indexes;
+}
+
 std::optional<std::uint16_t> TableSchema::find_column(std::string_view column_name) const {
   const auto column = std::ranges::find(columns, column_name, &ColumnSchema::name);
   if (column == columns.end()) return std::nullopt;

@@ -67,6 +67,7 @@ struct IndexSchema {
   [[nodiscard]] bool is_constraint() const {
     return kind == IndexKind::kPrimaryKey || kind == IndexKind::kUniqueConstraint;
   }
+  [[nodiscard]] std::vector<std::uint16_t> get_column_indexes() const;
 };
 
 struct CheckConstraint {

@@ -52,8 +52,11 @@ class TableReader {
   void close();
 
  private:
+  [[nodiscard]] ReadMode get_index_mode() const;
   Result<bool> read_index_entry();
-  Result<void> fetch_row(std::string_view row_key);
+  // Sets stored_row_ from index_entry_. Returns false if the transaction has deleted the row since
+  // the scan was opened.
+  Result<bool> fetch_row();
 
   const TableSchema* table_;
   const IndexSchema* index_;

@@ -5,18 +5,10 @@
 #include <string>
 #include <vector>
 
+#include "sql/table/constraint_violation.h"
 #include "sql/table/row_decoder.h"
 
 namespace quorate {
-
-// Fails with kNotNullViolation. TableWriter checks this itself; call it before evaluating CHECK
-// constraints or looking for a conflict, so that errors come in PostgreSQL's order.
-Result<void> check_not_null(StatementContext& context, const TableSchema& table,
-                            std::span<const Value> row);
-
-// Returns the kCheckViolation for row.
-Failure make_check_violation(StatementContext& context, const TableSchema& table,
-                             const CheckConstraint& check, std::span<const Value> row);
 
 // Changes the rows of one table, maintains its indexes, and enforces NOT NULL, unique and foreign
 // key constraints. The caller evaluates defaults and CHECK constraints, and casts each value to
@@ -26,7 +18,8 @@ class TableWriter {
  public:
   // catalog and table must outlive the writer. updated_columns are those that update_row assigns;
   // it may be empty if update_row is never called.
-  TableWriter(const Catalog& catalog, const TableSchema& table, ColumnMask updated_columns = {});
+  TableWriter(const Catalog& catalog, const TableSchema& table,
+              const ColumnMask& updated_columns = {});
 
   Result<void> insert_row(StatementContext& context, std::span<const Value> row);
 
@@ -47,22 +40,33 @@ class TableWriter {
   [[nodiscard]] std::string_view get_written_key() const { return row_key_; }
 
  private:
-  Result<void> load_old_row(StatementContext& context, const RowDecoder& decoder, StoredRow row);
-  Result<void> store_updated_row(StatementContext& context, StoredRow old_row);
-  Result<void> update_index(StatementContext& context, const IndexSchema& index,
-                            std::string_view old_row_key);
+  enum class FieldSource : std::uint8_t { kKey, kOldRow, kNewRow };
+
+  Result<void> check_updated_columns(StatementContext& context, StoredRow old_row,
+                                     std::span<const Value> new_row);
+  Result<void> encode_updated_row(StatementContext& context, std::string_view old_fields,
+                                  std::span<const Value> new_row);
+  Result<void> fit_row(StatementContext& context);
+  Result<void> insert_encoded_row(StatementContext& context, std::span<const Value> row);
+  Result<void> insert_index_entry(StatementContext& context, const IndexSchema& index,
+                                  std::span<const Value> row);
+  Result<void> erase_index_entry(StatementContext& context, const IndexSchema& index,
+                                 std::string_view row_key);
+  Result<void> update_index_entry(StatementContext& context, const IndexSchema& index,
+                                  std::string_view old_row_key);
 
   const TableSchema* table_;
   std::span<const ForeignKeyReference> referencing_keys_;
-  ColumnMask updated_columns_;
+  // For each column, where an update takes its field from.
+  std::vector<FieldSource> field_sources_;
+  std::vector<std::uint16_t> updated_columns_;
   bool updates_row_key_ = false;
   // The secondary indexes that an update can change.
   std::vector<const IndexSchema*> updated_indexes_;
   // Whether an update can affect a foreign key, as child or as parent.
   bool updates_foreign_keys_ = false;
-  // Read the old values that indexes and foreign keys need.
-  RowDecoder update_decoder_;
-  RowDecoder delete_decoder_;
+  // Reads the columns of all indexes and foreign keys into old_values_.
+  RowDecoder key_decoder_;
 
   std::vector<Value> old_values_;
   std::vector<Value> new_values_;

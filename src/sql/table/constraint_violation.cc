@@ -1,0 +1,83 @@
+#include "sql/table/constraint_violation.h"
+
+#include <fmt/format.h>
+
+#include <vector>
+
+#include "sql/table/foreign_key.h"
+#include "types/utf8.h"
+#include "types/wire_format.h"
+
+namespace quorate {
+namespace {
+
+std::string describe_failing_row(StatementContext& context, const TableSchema& table,
+                                 std::span<const Value> row) {
+  constexpr std::size_t kMaxValueBytes = 64;
+  std::vector<std::string> values;
+  for (std::size_t column_index = 0; column_index < table.columns.size(); ++column_index) {
+    const std::string text =
+        format_value(table.columns[column_index].type.id, row[column_index], context.evaluation);
+    values.push_back(fmt::format("{}{}", truncate_to_bytes(text, kMaxValueBytes),
+                                 text.size() > kMaxValueBytes ? "..." : ""));
+  }
+  return fmt::format("Failing row contains ({}).", fmt::join(values, ", "));
+}
+
+}  // namespace
+
+Result<void> check_not_null(StatementContext& context, const TableSchema& table,
+                            std::span<const Value> row) {
+  for (std::size_t column_index = 0; column_index < table.columns.size(); ++column_index) {
+    if (!row[column_index].is_null() || !table.columns[column_index].is_not_null) continue;
+    const std::string& column_name = table.columns[column_index].name;
+    return Failure(
+        Error({.code = ErrorCode::kNotNullViolation,
+               .message = fmt::format(
+                   R"(null value in column "{}" of relation "{}" violates not-null constraint)",
+                   column_name, table.name),
+               .detail = describe_failing_row(context, table, row),
+               .table_name = table.name,
+               .column_name = column_name}));
+  }
+  return {};
+}
+
+Failure make_check_violation(StatementContext& context, const TableSchema& table,
+                             const CheckConstraint& check, std::span<const Value> row) {
+  return Failure(
+      Error({.code = ErrorCode::kCheckViolation,
+             .message = fmt::format(R"(new row for relation "{}" violates check constraint "{}")",
+                                    table.name, check.name),
+             .detail = describe_failing_row(context, table, row),
+             .table_name = table.name,
+             .constraint_name = check.name}));
+}
+
+Failure make_unique_violation(StatementContext& context, const TableSchema& table,
+                              const IndexSchema& index, std::span<const Value> row) {
+  const std::vector<std::uint16_t> column_indexes = index.get_column_indexes();
+  const std::string key =
+      describe_key(context, table, column_indexes, select_values(row, column_indexes));
+  return Failure(Error(
+      {.code = ErrorCode::kUniqueViolation,
+       .message = fmt::format(R"(duplicate key value violates unique constraint "{}")", index.name),
+       .detail = fmt::format("Key {} already exists.", key),
+       .table_name = table.name,
+       .constraint_name = index.name}));
+}
+
+std::string describe_key(StatementContext& context, const TableSchema& table,
+                         std::span<const std::uint16_t> column_indexes,
+                         std::span<const Value> key) {
+  std::vector<std::string_view> names;
+  std::vector<std::string> values;
+  for (std::size_t position = 0; position < key.size(); ++position) {
+    const ColumnSchema& column = table.columns[column_indexes[position]];
+    names.emplace_back(column.name);
+    values.push_back(format_value(column.type.id, key[position], context.evaluation));
+  }
+  return fmt::format("({})=({})", fmt::join(names, ", "), fmt::join(values, ", "));
+}
+
+}  // namespace quorate

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "base/result.h"
+#include "sql/catalog/statement_context.h"
+
+namespace quorate {
+
+// Fails with kNotNullViolation. TableWriter checks this itself; call it before evaluating CHECK
+// constraints or looking for a conflict, so that errors come in PostgreSQL's order.
+Result<void> check_not_null(StatementContext& context, const TableSchema& table,
+                            std::span<const Value> row);
+
+// Returns the kCheckViolation for row.
+Failure make_check_violation(StatementContext& context, const TableSchema& table,
+                             const CheckConstraint& check, std::span<const Value> row);
+
+// Returns the kUniqueViolation for the indexed columns of row.
+Failure make_unique_violation(StatementContext& context, const TableSchema& table,
+                              const IndexSchema& index, std::span<const Value> row);
+
+// Returns text such as `(a, b)=(1, 2)`. key has one value for each of column_indexes.
+std::string describe_key(StatementContext& context, const TableSchema& table,
+                         std::span<const std::uint16_t> column_indexes, std::span<const Value> key);
+
+}  // namespace quorate

@@ -1,0 +1,36 @@
+#pragma once
+
+// The per-row half of foreign keys. Whatever cannot be settled at once becomes a ForeignKeyEvent.
+//
+// A child write validates its read of the parent, and a parent change validates its search for
+// children. So children of one parent never conflict with each other, and of a concurrent child
+// write and parent delete, at most one commits.
+
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+#include "sql/catalog/statement_context.h"
+
+namespace quorate {
+
+[[nodiscard]] std::vector<Value> select_values(std::span<const Value> row,
+                                               std::span<const std::uint16_t> column_indexes);
+
+[[nodiscard]] IndexReference get_parent_index(const Catalog& catalog,
+                                              const ForeignKey& foreign_key);
+
+// key has no NULL, and one value for each column of the parent index.
+Result<bool> has_parent_row(StatementContext& context, const ForeignKey& foreign_key,
+                            std::span<const Value> key);
+
+// Handles the keys of table for a row that was written. old_row is empty for an insert.
+Result<void> record_child_write(StatementContext& context, const TableSchema& table,
+                                std::span<const Value> old_row, std::span<const Value> new_row);
+
+// Handles the keys that refer to a row that was changed. new_row is empty for a delete.
+void record_parent_change(StatementContext& context,
+                          std::span<const ForeignKeyReference> referencing_keys,
+                          std::span<const Value> old_row, std::span<const Value> new_row);
+
+}  // namespace quorate

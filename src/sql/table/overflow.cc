@@ -1,0 +1,97 @@
+#include "sql/table/overflow.h"
+
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+#include <deque>
+#include <vector>
+
+#include "base/codec.h"
+#include "sql/table/row_format.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kChunkBytes = kMaxEntryBytes - sizeof(UniqueId) - sizeof(std::uint32_t);
+
+struct OverflowReference {
+  std::string_view id;
+  std::uint64_t size = 0;
+};
+
+// Moving a field that is no larger than its reference would gain nothing.
+constexpr std::size_t kMaxReferenceBytes = sizeof(UniqueId) + 6;
+
+std::string make_chunk_key(const OverflowReference& reference, std::size_t offset) {
+  std::array<unsigned char, sizeof(std::uint32_t)> chunk_number{};
+  boost::endian::store_big_u32(chunk_number.data(), offset / kChunkBytes);
+  return std::string(reference.id).append(chunk_number.begin(), chunk_number.end());
+}
+
+// Returns the encoded reference.
+Result<std::string> write_overflow_value(StatementContext& context, const TableSchema& table,
+                                         std::string_view bytes) {
+  const UniqueId id = context.generate_unique_id();
+  const OverflowReference reference{.id = {id.data(), id.size()}, .size = bytes.size()};
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kChunkBytes) {
+    TRY(context.transaction->put(table.overflow_tree, make_chunk_key(reference, offset),
+                                 bytes.substr(offset, kChunkBytes)));
+  }
+  return encode(reference);
+}
+
+}  // namespace
+
+Result<void> move_fields_to_overflow(StatementContext& context, const TableSchema& table,
+                                     std::size_t max_size, std::string& fields) {
+  const std::string original = fields;
+  std::vector<Field> parsed_fields;
+  for (std::string_view remaining = original; !remaining.empty();) {
+    parsed_fields.push_back(TRY(read_field(remaining)));
+  }
+  std::deque<std::string> references;
+  while (fields.size() > max_size) {
+    const auto largest = std::ranges::max_element(
+        parsed_fields, {}, [](const Field& field) { return field.payload.size(); });
+    if (largest->payload.size() <= kMaxReferenceBytes) {
+      return make_error(ErrorCode::kProgramLimitExceeded,
+                        R"(row of table "{}" is too big: size {}, maximum size {})", table.name,
+                        fields.size(), max_size);
+    }
+    references.push_back(TRY(write_overflow_value(context, table, largest->payload)));
+    *largest = {.payload = references.back(), .is_overflow = true};
+    fields.clear();
+    for (const Field& field : parsed_fields) {
+      append_field(field, fields);
+    }
+  }
+  return {};
+}
+
+Result<std::string> read_overflow_value(StatementContext& context, const TableSchema& table,
+                                        std::string_view reference) {
+  const auto decoded = TRY(decode<OverflowReference>(reference));
+  std::string bytes;
+  while (bytes.size() < decoded.size) {
+    // Chunks never change while their row refers to them, so the read of the row covers them.
+    const std::optional<std::string_view> chunk = TRY(context.transaction->get(
+        table.overflow_tree, make_chunk_key(decoded, bytes.size()), ReadMode::kSnapshot));
+    if (!chunk || chunk->empty()) {
+      return make_error(ErrorCode::kDataCorrupted,
+                        R"(overflow value of table "{}" ends at byte {} of {})", table.name,
+                        bytes.size(), decoded.size);
+    }
+    bytes.append(*chunk);
+  }
+  return bytes;
+}
+
+Result<void> erase_overflow_value(StatementContext& context, const TableSchema& table,
+                                  std::string_view reference) {
+  const auto decoded = TRY(decode<OverflowReference>(reference));
+  for (std::size_t offset = 0; offset < decoded.size; offset += kChunkBytes) {
+    TRY(context.transaction->erase(table.overflow_tree, make_chunk_key(decoded, offset)));
+  }
+  return {};
+}
+
+}  // namespace quorate

@@ -1,0 +1,24 @@
+#pragma once
+
+// A value that does not fit in its row is stored in TableSchema::overflow_tree, as chunks keyed by
+// a UniqueId and a chunk number. The row keeps a reference: the id and the size of the value.
+
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "sql/catalog/statement_context.h"
+
+namespace quorate {
+
+// Moves the largest of fields to the overflow tree until fields has at most max_size bytes.
+Result<void> move_fields_to_overflow(StatementContext& context, const TableSchema& table,
+                                     std::size_t max_size, std::string& fields);
+
+Result<std::string> read_overflow_value(StatementContext& context, const TableSchema& table,
+                                        std::string_view reference);
+
+Result<void> erase_overflow_value(StatementContext& context, const TableSchema& table,
+                                  std::string_view reference);
+
+}  // namespace quorate

@@ -1,0 +1,37 @@
+#pragma once
+
+// The value of a stored row is one field for each ColumnSchema::id, in order. A field is a LEB128
+// tag, 2 * size + is_overflow, followed by size bytes. Tag 0 stands for NULL, for a dropped column
+// and for a column that is read from the key. Columns beyond the last field have their
+// initial_value. Fields carry no type, so those of dropped columns can be skipped.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "sql/catalog/schema.h"
+#include "types/value.h"
+
+namespace quorate {
+
+struct Field {
+  // The stored encoding of the value, or an overflow reference. Empty for NULL.
+  std::string_view payload;
+  bool is_overflow = false;
+};
+
+// Consumes one field from the front of fields, which must not be empty.
+Result<Field> read_field(std::string_view& fields);
+
+void append_field(Field field, std::string& fields);
+
+void append_value_field(Type type, const Value& value, std::string& fields);
+
+// Returns the field of column in a row that was written before the column was added.
+[[nodiscard]] Field get_initial_field(const ColumnSchema& column);
+
+// Returns whether the column is read from the key, and so has an empty field.
+[[nodiscard]] bool is_stored_in_key(const TableSchema& table, std::size_t column_index);
+
+}  // namespace quorate

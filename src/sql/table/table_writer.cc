@@ -1,0 +1,259 @@
+#include "sql/table/table_writer.h"
+
+#include <algorithm>
+
+#include "sql/table/foreign_key.h"
+#include "sql/table/index_key.h"
+#include "sql/table/overflow.h"
+#include "sql/table/row_format.h"
+
+namespace quorate {
+namespace {
+
+std::span<const IndexSchema> get_secondary_indexes(const TableSchema& table) {
+  return std::span(table.indexes).subspan(1);
+}
+
+ColumnMask get_key_columns(const TableSchema& table) {
+  ColumnMask columns(table.columns.size());
+  for (const IndexSchema& index : table.indexes) {
+    for (const IndexColumn& column : index.columns) {
+      columns[column.column_index] = true;
+    }
+  }
+  for (const ForeignKey& foreign_key : table.foreign_keys) {
+    for (const std::uint16_t column_index : foreign_key.column_indexes) {
+      columns[column_index] = true;
+    }
+  }
+  return columns;
+}
+
+// Consumes one field of an old row, and frees its overflow value.
+Result<void> discard_field(StatementContext& context, const TableSchema& table,
+                           std::string_view& fields) {
+  if (fields.empty()) return {};
+  const Field field = TRY(read_field(fields));
+  if (!field.is_overflow) return {};
+  return erase_overflow_value(context, table, field.payload);
+}
+
+Result<void> discard_fields(StatementContext& context, const TableSchema& table,
+                            std::string_view fields) {
+  while (!fields.empty()) {
+    TRY(discard_field(context, table, fields));
+  }
+  return {};
+}
+
+}  // namespace
+
+TableWriter::TableWriter(const Catalog& catalog, const TableSchema& table,
+                         const ColumnMask& updated_columns)
+    : table_(&table),
+      referencing_keys_(catalog.get_referencing_keys(table.id)),
+      key_decoder_(table, get_key_columns(table)),
+      old_values_(table.columns.size()) {
+  const auto is_updated = [&](std::size_t column_index) {
+    return !updated_columns.empty() && updated_columns[column_index];
+  };
+  const auto is_index_updated = [&](const IndexSchema& index) {
+    return std::ranges::any_of(index.columns, is_updated, &IndexColumn::column_index);
+  };
+  for (std::size_t column_index = 0; column_index < table.columns.size(); ++column_index) {
+    if (is_updated(column_index)) updated_columns_.push_back(column_index);
+    if (is_stored_in_key(table, column_index)) {
+      field_sources_.push_back(FieldSource::kKey);
+    } else {
+      field_sources_.push_back(is_updated(column_index) ? FieldSource::kNewRow
+                                                        : FieldSource::kOldRow);
+    }
+  }
+  updates_row_key_ = is_index_updated(table.get_clustered_index());
+  for (const IndexSchema& index : get_secondary_indexes(table)) {
+    if (updates_row_key_ || is_index_updated(index)) updated_indexes_.push_back(&index);
+  }
+  for (const ForeignKey& foreign_key : table.foreign_keys) {
+    if (std::ranges::any_of(foreign_key.column_indexes, is_updated)) updates_foreign_keys_ = true;
+  }
+}
+
+Result<void> TableWriter::insert_row(StatementContext& context, std::span<const Value> row) {
+  TRY(check_not_null(context, *table_, row));
+  if (const IndexSchema& index = table_->get_clustered_index(); index.columns.empty()) {
+    const UniqueId row_id = context.generate_unique_id();
+    row_key_.assign(row_id.data(), row_id.size());
+  } else {
+    encode_key_columns(*table_, index, row, row_key_);
+  }
+  row_value_.clear();
+  std::size_t field_count = 0;
+  for (std::size_t column_index = 0; column_index < field_sources_.size(); ++column_index) {
+    const ColumnSchema& column = table_->columns[column_index];
+    for (; field_count < column.id; ++field_count) {
+      append_field({}, row_value_);
+    }
+    if (field_sources_[column_index] == FieldSource::kKey) continue;
+    append_value_field(column.type, row[column_index], row_value_);
+    ++field_count;
+  }
+  TRY(insert_encoded_row(context, row));
+  for (const IndexSchema& index : get_secondary_indexes(*table_)) {
+    TRY(insert_index_entry(context, index, row));
+  }
+  if (table_->foreign_keys.empty()) return {};
+  return record_child_write(context, *table_, {}, row);
+}
+
+Result<void> TableWriter::update_row(StatementContext& context, StoredRow old_row,
+                                     std::span<const Value> new_row) {
+  TRY(check_updated_columns(context, old_row, new_row));
+  const bool updates_keys = updates_row_key_ || !updated_indexes_.empty() || updates_foreign_keys_;
+  if (updates_keys) {
+    TRY(key_decoder_.decode_row(context, old_row, old_values_));
+    new_values_ = old_values_;
+    for (const std::uint16_t column_index : updated_columns_) {
+      new_values_[column_index] = new_row[column_index];
+    }
+  }
+  TRY(encode_updated_row(context, old_row.value, new_row));
+
+  const IndexSchema& clustered_index = table_->get_clustered_index();
+  if (updates_row_key_) {
+    encode_key_columns(*table_, clustered_index, new_values_, row_key_);
+  } else {
+    row_key_.assign(old_row.key);
+  }
+  if (updates_row_key_ && row_key_ != old_row.key) {
+    TRY(context.transaction->erase(clustered_index.tree, old_row.key));
+    TRY(insert_encoded_row(context, new_values_));
+  } else {
+    TRY(fit_row(context));
+    TRY(context.transaction->put(clustered_index.tree, row_key_, row_value_));
+  }
+  if (!updates_keys) return {};
+
+  for (const IndexSchema* index : updated_indexes_) {
+    TRY(update_index_entry(context, *index, old_row.key));
+  }
+  record_parent_change(context, referencing_keys_, old_values_, new_values_);
+  return record_child_write(context, *table_, old_values_, new_values_);
+}
+
+Result<void> TableWriter::delete_row(StatementContext& context, StoredRow old_row) {
+  if (table_->indexes.size() > 1 || !referencing_keys_.empty()) {
+    TRY(key_decoder_.decode_row(context, old_row, old_values_));
+  }
+  TRY(discard_fields(context, *table_, old_row.value));
+  TRY(context.transaction->erase(table_->get_clustered_index().tree, old_row.key));
+  for (const IndexSchema& index : get_secondary_indexes(*table_)) {
+    TRY(erase_index_entry(context, index, old_row.key));
+  }
+  record_parent_change(context, referencing_keys_, old_values_, {});
+  return {};
+}
+
+Result<std::optional<StoredRow>> TableWriter::find_conflicting_row(StatementContext& context,
+                                                                   const IndexSchema& index,
+                                                                   std::span<const Value> row) {
+  if (encode_key_columns(*table_, index, row, conflicting_key_)) return std::nullopt;
+  Transaction& transaction = *context.transaction;
+  std::optional<std::string_view> value =
+      TRY(transaction.get(index.tree, conflicting_key_, ReadMode::kSnapshot));
+  if (value && !index.is_clustered()) {
+    conflicting_key_.assign(*value);
+    value = TRY(
+        transaction.get(table_->get_clustered_index().tree, conflicting_key_, ReadMode::kSnapshot));
+  }
+  if (!value) return std::nullopt;
+  conflicting_value_.assign(*value);
+  return StoredRow{.key = conflicting_key_, .value = conflicting_value_};
+}
+
+Result<void> TableWriter::check_updated_columns(StatementContext& context, StoredRow old_row,
+                                                std::span<const Value> new_row) {
+  const auto violates_not_null = [&](std::uint16_t column_index) {
+    return new_row[column_index].is_null() && table_->columns[column_index].is_not_null;
+  };
+  if (std::ranges::none_of(updated_columns_, violates_not_null)) return {};
+  // The error shows the whole row.
+  std::vector<Value> row(table_->columns.size());
+  TRY(RowDecoder(*table_, ColumnMask(row.size(), true)).decode_row(context, old_row, row));
+  for (const std::uint16_t column_index : updated_columns_) {
+    row[column_index] = new_row[column_index];
+  }
+  return check_not_null(context, *table_, row);
+}
+
+// Copies the fields that are not updated without decoding them.
+Result<void> TableWriter::encode_updated_row(StatementContext& context, std::string_view old_fields,
+                                             std::span<const Value> new_row) {
+  row_value_.clear();
+  std::size_t field_count = 0;
+  for (std::size_t column_index = 0; column_index < field_sources_.size(); ++column_index) {
+    const ColumnSchema& column = table_->columns[column_index];
+    for (; field_count < column.id; ++field_count) {
+      TRY(discard_field(context, *table_, old_fields));
+      append_field({}, row_value_);
+    }
+    if (field_sources_[column_index] == FieldSource::kKey) continue;
+    if (field_sources_[column_index] == FieldSource::kNewRow) {
+      TRY(discard_field(context, *table_, old_fields));
+      append_value_field(column.type, new_row[column_index], row_value_);
+    } else {
+      append_field(old_fields.empty() ? get_initial_field(column) : TRY(read_field(old_fields)),
+                   row_value_);
+    }
+    ++field_count;
+  }
+  return discard_fields(context, *table_, old_fields);
+}
+
+Result<void> TableWriter::fit_row(StatementContext& context) {
+  // The transaction rejects a key that is too large, with a more specific error.
+  if (row_key_.size() + row_value_.size() <= kMaxEntryBytes || row_key_.size() > kMaxKeyBytes) {
+    return {};
+  }
+  return move_fields_to_overflow(context, *table_, kMaxEntryBytes - row_key_.size(), row_value_);
+}
+
+Result<void> TableWriter::insert_encoded_row(StatementContext& context,
+                                             std::span<const Value> row) {
+  TRY(fit_row(context));
+  const IndexSchema& index = table_->get_clustered_index();
+  if (TRY(context.transaction->insert(index.tree, row_key_, row_value_))) return {};
+  return make_unique_violation(context, *table_, index, row);
+}
+
+Result<void> TableWriter::insert_index_entry(StatementContext& context, const IndexSchema& index,
+                                             std::span<const Value> row) {
+  const std::string_view value = encode_index_entry(*table_, index, row, row_key_, index_key_);
+  if (TRY(context.transaction->insert(index.tree, index_key_, value))) return {};
+  return make_unique_violation(context, *table_, index, row);
+}
+
+Result<void> TableWriter::erase_index_entry(StatementContext& context, const IndexSchema& index,
+                                            std::string_view row_key) {
+  const std::string_view value =
+      encode_index_entry(*table_, index, old_values_, row_key, old_index_key_);
+  // Until a unique index is complete, its entry may belong to a duplicate of this row.
+  if (!index.is_readable &&
+      TRY(context.transaction->get(index.tree, old_index_key_, ReadMode::kSnapshot)) != value) {
+    return {};
+  }
+  TRY(context.transaction->erase(index.tree, old_index_key_));
+  return {};
+}
+
+Result<void> TableWriter::update_index_entry(StatementContext& context, const IndexSchema& index,
+                                             std::string_view old_row_key) {
+  if (old_row_key == row_key_) {
+    encode_key_columns(*table_, index, old_values_, old_index_key_);
+    encode_key_columns(*table_, index, new_values_, index_key_);
+    if (old_index_key_ == index_key_) return {};
+  }
+  TRY(erase_index_entry(context, index, old_row_key));
+  return insert_index_entry(context, index, new_values_);
+}
+
+}  // namespace quorate
