@@ -31,9 +31,12 @@ target_link_libraries(postgres_server PUBLIC quorate_base PostgreSQL::PostgreSQL
 
 add_layer_test(types postgres_server)
 
-add_layer_test(sql)
+add_library(quorate_sql_test_support STATIC support/memory_transaction_manager.cc)
+target_include_directories(quorate_sql_test_support PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(quorate_sql_test_support PUBLIC quorate_sql)
+add_layer_test(sql quorate_sql_test_support)
 
-add_layer_test(pgwire)
+add_layer_test(pgwire quorate_sql_test_support)
 
 add_layer_test(node)
 add_layer_test(cli)
