@@ -21,6 +21,8 @@ struct ServerOptions {
   std::string user;
   std::string password;
   std::string database_name;
+  // Refuses sessions on unencrypted connections.
+  bool requires_tls = false;
   // Authenticated connections beyond this count are refused with kTooManyConnections.
   std::size_t max_connections = 10'000;
   // A connection that has not authenticated within this time is closed.

@@ -1,0 +1,131 @@
+#include "pgwire/command_loop.h"
+
+#include <string>
+#include <utility>
+
+#include "pgwire/error_response.h"
+#include "pgwire/limits.h"
+#include "pgwire/request_decoder.h"
+
+namespace quorate::pgwire {
+namespace {
+
+bool belongs_to_batch(FrontendType type) {
+  return is_request(type) || type == FrontendType::kSync || type == FrontendType::kFlush;
+}
+
+// The remainder of a failed COPY FROM STDIN, which the client sent before it saw the error.
+bool is_copy_message(FrontendType type) {
+  return type == FrontendType::kCopyData || type == FrontendType::kCopyDone ||
+         type == FrontendType::kCopyFail;
+}
+
+}  // namespace
+
+Result<void> CommandLoop::run() {
+  TRY(send_ready_for_query());
+  while (true) {
+    const Message message = TRY(wait_for_message());
+    if (message.type == FrontendType::kSync) is_skipping_to_sync_ = false;
+    if (belongs_to_batch(message.type) && !is_skipping_to_sync_) {
+      TRY(serve_batch());
+      continue;
+    }
+    reader_.consume(message.get_wire_size());
+    if (message.type == FrontendType::kTerminate) return {};
+    if (is_skipping_to_sync_ || is_copy_message(message.type)) continue;
+    if (message.type == FrontendType::kQuery) {
+      TRY(serve_query(message.body));
+    } else if (message.type == FrontendType::kFunctionCall) {
+      TRY(report_outcome(reject_message(
+          make_error(ErrorCode::kFeatureNotSupported, "the FunctionCall message is not supported")
+              .value())));
+      TRY(send_ready_for_query());
+    } else {
+      return make_error(ErrorCode::kProtocolViolation, "unexpected message type '{}'",
+                        static_cast<char>(message.type));
+    }
+  }
+}
+
+Result<Message> CommandLoop::wait_for_message() {
+  reader_.release_memory();
+  if (std::optional<IdleTimeout> timeout = session_.get_idle_timeout()) {
+    reader_.set_deadline(timeout->duration, std::move(timeout->error));
+  }
+  Result<Message> message = reader_.peek_message(0);
+  reader_.clear_deadline();
+  return message;
+}
+
+Result<void> CommandLoop::serve_query(std::string_view body) {
+  Result<std::string_view> sql = decode_query(body);
+  TRY(report_outcome(sql ? session_.execute_query(*sql) : reject_message(std::move(sql.error()))));
+  copy_transfer_.take_copy_in_flag();
+  return send_ready_for_query();
+}
+
+Result<void> CommandLoop::serve_batch() {
+  const Batch batch = TRY(read_batch());
+  const Result<void> outcome = execute_batch(batch);
+  TRY(report_outcome(outcome));
+  // A Sync that follows the Execute of a COPY FROM STDIN arrives in copy-in mode, which ignores
+  // it. The client sends another one after the data.
+  const bool has_copied_in = copy_transfer_.take_copy_in_flag();
+  if (batch.end == BatchEnd::kSync && !has_copied_in) return send_ready_for_query();
+  is_skipping_to_sync_ = !outcome;
+  return writer_.flush();
+}
+
+Result<CommandLoop::Batch> CommandLoop::read_batch() {
+  std::size_t size = 0;
+  // A Flush ends the batch only if the client may be waiting for it, so a transaction whose Sync
+  // has also arrived remains one-shot.
+  bool has_flush = false;
+  while (size < kMaxBatchBytes && (!has_flush || reader_.has_message(size))) {
+    const Message message = TRY(reader_.peek_message(size));
+    if (!belongs_to_batch(message.type)) break;
+    size += message.get_wire_size();
+    if (message.type == FrontendType::kSync) return Batch{reader_.consume(size), BatchEnd::kSync};
+    has_flush = has_flush || message.type == FrontendType::kFlush;
+  }
+  return Batch{reader_.consume(size), BatchEnd::kFlush};
+}
+
+Result<void> CommandLoop::execute_batch(Batch batch) {
+  RequestDecoder decoder;
+  Result<void> decoded = decoder.decode(batch.messages);
+  if (decoded) return session_.execute_batch(decoder.get_requests(), batch.end);
+  // The requests before the malformed one take effect, but its Sync must not commit them.
+  TRY(session_.execute_batch(decoder.get_requests(), BatchEnd::kFlush));
+  return reject_message(std::move(decoded.error()));
+}
+
+Failure CommandLoop::reject_message(Error error) {
+  session_.fail_transaction();
+  return Failure(std::move(error));
+}
+
+Result<void> CommandLoop::report_outcome(const Result<void>& outcome) {
+  if (outcome) return {};
+  if (reader_.get_failure()) return Failure(*reader_.get_failure());
+  add_report(writer_, Severity::kError, outcome.error());
+  return {};
+}
+
+Result<void> CommandLoop::send_ready_for_query() {
+  for (const SettingValue& setting : session_.take_changed_settings()) {
+    writer_.add_message(BackendType::kParameterStatus, [&](std::string& output) {
+      append_string(setting.name, output);
+      append_string(setting.value, output);
+    });
+  }
+  writer_.add_message(BackendType::kReadyForQuery, [&](std::string& output) {
+    output.push_back(static_cast<char>(session_.get_transaction_status()));
+  });
+  TRY(writer_.flush());
+  writer_.release_memory();
+  return {};
+}
+
+}  // namespace quorate::pgwire

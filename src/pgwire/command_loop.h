@@ -1,0 +1,54 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/result.h"
+#include "pgwire/copy_transfer.h"
+#include "pgwire/message_reader.h"
+#include "pgwire/message_writer.h"
+#include "sql/session/session.h"
+
+namespace quorate::pgwire {
+
+// The simple and extended query protocols of one authenticated connection.
+//
+// PostgreSQL executes each extended query message on arrival. This class collects them up to the
+// next Sync or Flush, so that the session sees a whole transaction before it starts one.
+class CommandLoop {
+ public:
+  CommandLoop(MessageReader& reader, MessageWriter& writer, CopyTransfer& copy_transfer,
+              Session& session)
+      : reader_(reader), writer_(writer), copy_transfer_(copy_transfer), session_(session) {}
+
+  // Sends the first ReadyForQuery and serves the client until its Terminate. A failure is fatal
+  // to the connection.
+  Result<void> run();
+
+ private:
+  struct Batch {
+    // Complete messages.
+    std::string_view messages;
+    BatchEnd end;
+  };
+
+  Result<Message> wait_for_message();
+  Result<void> serve_query(std::string_view body);
+  Result<void> serve_batch();
+  Result<Batch> read_batch();
+  Result<void> execute_batch(Batch batch);
+
+  // Aborts the transaction because of a message that never reached the session.
+  Failure reject_message(Error error);
+  // Sends the failure, if any, of a command. Fails if the connection cannot continue.
+  Result<void> report_outcome(const Result<void>& outcome);
+  Result<void> send_ready_for_query();
+
+  MessageReader& reader_;
+  MessageWriter& writer_;
+  CopyTransfer& copy_transfer_;
+  Session& session_;
+  // After a failed request, the protocol discards every message up to the next Sync.
+  bool is_skipping_to_sync_ = false;
+};
+
+}  // namespace quorate::pgwire

@@ -1,0 +1,88 @@
+#include "pgwire/connection.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <tuple>
+#include <utility>
+#include <variant>
+
+#include "pgwire/command_loop.h"
+#include "pgwire/error_response.h"
+#include "pgwire/startup.h"
+
+namespace quorate::pgwire {
+
+Connection::Connection(ConnectionEnvironment& environment, std::unique_ptr<Stream> stream)
+    : environment_(environment),
+      stream_(std::move(stream)),
+      reader_(*environment.loop, *stream_),
+      writer_(*stream_),
+      copy_transfer_(reader_, writer_),
+      result_encoder_(writer_, copy_transfer_),
+      cancel_key_(environment.registry.add_connection(*this)) {}
+
+Connection::~Connection() {
+  environment_.registry.remove_connection(cancel_key_);
+}
+
+void Connection::run() {
+  const Result<void> outcome = serve_client();
+  // The transaction ends now, because the last write can wait for a client that never reads.
+  session_.reset();
+  if (!outcome && outcome.error()->code != ErrorCode::kConnectionFailure) {
+    add_report(writer_, Severity::kFatal, outcome.error());
+    std::ignore = writer_.flush();
+  }
+  stream_->close();
+}
+
+void Connection::cancel_statement() {
+  if (!session_) return;
+  session_->interrupt(
+      make_error(ErrorCode::kQueryCanceled, "canceling statement due to user request").value());
+}
+
+void Connection::terminate(const Error& error) {
+  reader_.fail(error);
+  stream_->close();
+  if (session_) session_->interrupt(error);
+}
+
+Result<void> Connection::serve_client() {
+  reader_.set_deadline(
+      environment_.startup_timeout,
+      make_error(ErrorCode::kQueryCanceled, "canceling authentication due to timeout").value());
+  StartupRequest request =
+      TRY(read_startup_request(*stream_, environment_.requires_tls, reader_, writer_));
+  if (const auto* key = std::get_if<CancelKey>(&request)) {
+    environment_.registry.cancel_statement(*key);
+    return {};
+  }
+  auto& options = std::get<SessionOptions>(request);
+  TRY(environment_.authenticator.authenticate(options.user_name, reader_, writer_));
+  reader_.clear_deadline();
+  reader_.allow_large_messages();
+  return serve_session(std::move(options));
+}
+
+Result<void> Connection::serve_session(SessionOptions options) {
+  if (options.database_name != environment_.database_name) {
+    Failure failure = make_error(ErrorCode::kInvalidCatalogName, "database \"{}\" does not exist",
+                                 options.database_name);
+    failure.value()->hint = fmt::format("The only database is \"{}\".", environment_.database_name);
+    return failure;
+  }
+  TRY(environment_.registry.reserve_session());
+  const absl::Cleanup release_session = [this] { environment_.registry.release_session(); };
+
+  options.process_id = cancel_key_.process_id;
+  session_ = TRY(Session::create(*environment_.database, result_encoder_, options));
+  result_encoder_.set_context(session_->get_evaluation_context());
+  writer_.add_message(BackendType::kBackendKeyData, [this](std::string& output) {
+    append_big_endian(cancel_key_.process_id, output);
+    output.append(cancel_key_.secret);
+  });
+  return CommandLoop(reader_, writer_, copy_transfer_, *session_).run();
+}
+
+}  // namespace quorate::pgwire

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+
+#include "pgwire/authenticator.h"
+#include "pgwire/connection_registry.h"
+#include "pgwire/copy_transfer.h"
+#include "pgwire/message_reader.h"
+#include "pgwire/message_writer.h"
+#include "pgwire/result_encoder.h"
+#include "sql/session/session.h"
+
+namespace quorate::pgwire {
+
+// What the connections of one server share.
+struct ConnectionEnvironment {
+  EventLoop* loop;
+  Database* database;
+  std::string database_name;
+  bool requires_tls;
+  Duration startup_timeout;
+  Authenticator authenticator;
+  ConnectionRegistry registry;
+};
+
+// One client connection, from accept to close. It is in the registry for its whole lifetime.
+class Connection {
+ public:
+  Connection(ConnectionEnvironment& environment, std::unique_ptr<Stream> stream);
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  ~Connection();
+
+  // Serves the client on the calling fiber until the connection ends.
+  void run();
+
+  // These two are callable from any fiber or task, and do not suspend.
+  void cancel_statement();
+  void terminate(const Error& error);
+
+ private:
+  Result<void> serve_client();
+  Result<void> serve_session(SessionOptions options);
+
+  ConnectionEnvironment& environment_;
+  std::unique_ptr<Stream> stream_;
+  MessageReader reader_;
+  MessageWriter writer_;
+  CopyTransfer copy_transfer_;
+  ResultEncoder result_encoder_;
+  CancelKey cancel_key_;
+  // Null until the client has authenticated.
+  std::unique_ptr<Session> session_;
+};
+
+}  // namespace quorate::pgwire

@@ -1,0 +1,66 @@
+#include "pgwire/copy_transfer.h"
+
+#include <cstdint>
+#include <string>
+
+#include "pgwire/field_reader.h"
+
+namespace quorate::pgwire {
+
+Result<void> CopyTransfer::begin_copy_in(ValueFormat format, std::size_t column_count) {
+  // The session still refers to the messages that requested the COPY.
+  reader_.pin_consumed_input();
+  has_begun_copy_in_ = true;
+  add_copy_response(BackendType::kCopyInResponse, format, column_count);
+  return writer_.flush();
+}
+
+Result<std::optional<std::string_view>> CopyTransfer::read_chunk() {
+  while (true) {
+    const Message message = TRY(reader_.read_message());
+    switch (message.type) {
+      case FrontendType::kCopyData:
+        return message.body;
+      case FrontendType::kCopyDone:
+        return std::nullopt;
+      case FrontendType::kCopyFail:
+        return make_error(ErrorCode::kQueryCanceled, "COPY from stdin failed: {}",
+                          FieldReader(message.body).read_string());
+      case FrontendType::kFlush:
+      case FrontendType::kSync:
+        // A client library sends these before it knows that the statement is a COPY.
+        break;
+      default:
+        return reader_.fail(make_error(ErrorCode::kProtocolViolation,
+                                       "unexpected message type '{}' during COPY from stdin",
+                                       static_cast<char>(message.type))
+                                .value());
+    }
+  }
+}
+
+void CopyTransfer::begin_copy_out(ValueFormat format, std::size_t column_count) {
+  add_copy_response(BackendType::kCopyOutResponse, format, column_count);
+}
+
+Result<void> CopyTransfer::write_chunk(std::string_view chunk) {
+  writer_.add_message(BackendType::kCopyData, chunk);
+  return writer_.flush_if_full();
+}
+
+void CopyTransfer::end_copy_out() {
+  writer_.add_message(BackendType::kCopyDone);
+}
+
+void CopyTransfer::add_copy_response(BackendType type, ValueFormat format,
+                                     std::size_t column_count) {
+  writer_.add_message(type, [&](std::string& output) {
+    output.push_back(static_cast<char>(format));
+    append_big_endian(static_cast<std::uint16_t>(column_count), output);
+    for (std::size_t index = 0; index < column_count; ++index) {
+      append_big_endian(static_cast<std::uint16_t>(format), output);
+    }
+  });
+}
+
+}  // namespace quorate::pgwire

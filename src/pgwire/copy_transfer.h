@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <string_view>
+#include <utility>
+
+#include "pgwire/message_reader.h"
+#include "pgwire/message_writer.h"
+#include "sql/copy/copy_channel.h"
+
+namespace quorate::pgwire {
+
+// The copy-in and copy-out modes of the protocol.
+class CopyTransfer final : public CopyChannel {
+ public:
+  CopyTransfer(MessageReader& reader, MessageWriter& writer) : reader_(reader), writer_(writer) {}
+
+  Result<void> begin_copy_in(ValueFormat format, std::size_t column_count) override;
+  Result<std::optional<std::string_view>> read_chunk() override;
+
+  void begin_copy_out(ValueFormat format, std::size_t column_count) override;
+  Result<void> write_chunk(std::string_view chunk) override;
+  void end_copy_out() override;
+
+  // Returns whether copy-in mode was entered since the last call.
+  bool take_copy_in_flag() { return std::exchange(has_begun_copy_in_, false); }
+
+ private:
+  void add_copy_response(BackendType type, ValueFormat format, std::size_t column_count);
+
+  MessageReader& reader_;
+  MessageWriter& writer_;
+  bool has_begun_copy_in_ = false;
+};
+
+}  // namespace quorate::pgwire

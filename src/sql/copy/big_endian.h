@@ -1,0 +1,48 @@
+#pragma once
+
+#include <array>
+#include <boost/endian/conversion.hpp>
+#include <concepts>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <string>
+
+// Network byte order, as used by the binary COPY format and the protocol around it.
+
+namespace quorate {
+
+template <std::integral Integer>
+[[nodiscard]] Integer load_big_endian(const char* bytes) {
+  Integer value = 0;
+  std::memcpy(&value, bytes, sizeof(value));
+  return boost::endian::big_to_native(value);
+}
+
+template <std::integral Integer>
+void store_big_endian(Integer value, char* bytes) {
+  boost::endian::native_to_big_inplace(value);
+  std::memcpy(bytes, &value, sizeof(value));
+}
+
+template <std::integral Integer>
+void append_big_endian(Integer value, std::string& output) {
+  std::array<char, sizeof(value)> bytes{};
+  store_big_endian(value, bytes.data());
+  output.append(bytes.data(), bytes.size());
+}
+
+// Appends what append_content appends to output, preceded by its size as a 32-bit integer.
+template <std::invocable AppendContent>
+void append_with_length(std::string& output, AppendContent append_content) {
+  append_big_endian<std::int32_t>(0, output);
+  const std::size_t start = output.size();
+  append_content();
+  store_big_endian(static_cast<std::int32_t>(output.size() - start),
+                   &output[start - sizeof(std::int32_t)]);
+}
+
+// Stands for NULL where the length of a value is expected.
+inline constexpr std::int32_t kNullLength = -1;
+
+}  // namespace quorate

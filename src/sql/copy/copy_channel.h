@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <string_view>
+
+#include "base/result.h"
+#include "sql/session/request.h"
+
+namespace quorate {
+
+// A sequence of byte chunks. Chunk boundaries carry no meaning.
+class ChunkSource {
+ public:
+  virtual ~ChunkSource() = default;
+
+  // Returns nullopt at the end, and must not be called after that. The chunk is valid until the
+  // next call.
+  virtual Result<std::optional<std::string_view>> read_chunk() = 0;
+};
+
+// The client's side of COPY FROM STDIN and COPY TO STDOUT. Calls can suspend. A failed COPY needs
+// no cleanup.
+class CopyChannel : public ChunkSource {
+ public:
+  // Asks the client for the data that read_chunk then returns.
+  virtual Result<void> begin_copy_in(ValueFormat format, std::size_t column_count) = 0;
+
+  virtual void begin_copy_out(ValueFormat format, std::size_t column_count) = 0;
+  // Clients expect one row in each chunk.
+  virtual Result<void> write_chunk(std::string_view chunk) = 0;
+  virtual void end_copy_out() = 0;
+};
+
+}  // namespace quorate

@@ -1,0 +1,158 @@
+#include "sql/copy/copy_plan.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <set>
+#include <utility>
+
+#include "sql/copy/copy_encoder.h"
+#include "sql/executor/execution.h"
+#include "sql/planner/planner.h"
+
+namespace quorate {
+namespace {
+
+Result<const std::vector<ColumnSchema>*> resolve_table_columns(const ast::CopyStatement& statement,
+                                                               const Catalog& catalog) {
+  const ast::QualifiedName& name = statement.table;
+  const Relation relation = TRY(catalog.resolve_relation(name.schema, name.name));
+  if (const auto* table = std::get_if<const TableSchema*>(&relation)) return &(*table)->columns;
+  Failure failure =
+      make_error(ErrorCode::kWrongObjectType, "cannot copy {} non-table relation \"{}\"",
+                 statement.is_from ? "to" : "from", name.name);
+  if (!statement.is_from) failure.value()->hint = "Use COPY (SELECT ...) TO.";
+  return failure;
+}
+
+Result<CopyLayout> resolve_layout(const ast::CopyStatement& statement, const Catalog& catalog) {
+  const std::vector<ColumnSchema>& columns = *TRY(resolve_table_columns(statement, catalog));
+  CopyLayout layout{.table_name = statement.table.name};
+  if (statement.columns.empty()) {
+    for (const ColumnSchema& column : columns) {
+      layout.add_column(column.name, column.type);
+    }
+  }
+  std::set<std::string_view> listed_names;
+  for (const ast::ColumnName& name : statement.columns) {
+    const auto column = std::ranges::find(columns, name.name, &ColumnSchema::name);
+    if (column == columns.end()) {
+      return make_error(ErrorCode::kUndefinedColumn,
+                        R"(column "{}" of relation "{}" does not exist)", name.name,
+                        layout.table_name);
+    }
+    if (!listed_names.insert(name.name).second) {
+      return make_error(ErrorCode::kDuplicateColumn, "column \"{}\" specified more than once",
+                        name.name);
+    }
+    layout.add_column(column->name, column->type);
+  }
+  return layout;
+}
+
+// Returns SELECT <the columns of layout> FROM source.
+ast::Select build_select(ast::FromItem source, const CopyLayout& layout) {
+  ast::Select select{.from = {std::move(source)}};
+  for (const std::string& name : layout.column_names) {
+    select.items.push_back({.expression = {.node = ast::ColumnReference{.column = name}}});
+  }
+  return select;
+}
+
+template <typename Body>
+ast::QueryPointer make_query(Body body) {
+  return std::make_shared<const ast::Query>(ast::Query{.body = std::move(body)});
+}
+
+// Returns INSERT INTO <table> (<columns>) VALUES ($1, ...), filtered by the WHERE clause.
+ast::QueryPointer build_insert(const ast::CopyStatement& statement, const CopyLayout& layout) {
+  ast::Insert insert{.table = {.name = statement.table},
+                     .overriding = ast::Insert::Overriding::kSystemValue};
+  std::vector<ast::Expression> parameters;
+  for (const std::string& name : layout.column_names) {
+    insert.columns.push_back({.name = name});
+    parameters.push_back({.node = ast::Parameter{static_cast<int>(insert.columns.size())}});
+  }
+  insert.source = make_query(ast::Values{.rows = {std::move(parameters)}});
+  if (statement.where) {
+    ast::Select filter =
+        build_select({.source = ast::DerivedTable{.query = insert.source},
+                      .alias = {.name = layout.table_name, .column_names = layout.column_names}},
+                     layout);
+    filter.where = statement.where;
+    insert.source = make_query(std::move(filter));
+  }
+  return make_query(std::move(insert));
+}
+
+Result<void> plan_rows(const ast::CopyStatement& statement, StatementContext& context,
+                       CopyPlan& plan) {
+  if (statement.query) {
+    plan.query = TRY(plan_query(*statement.query, context));
+    if (!plan.query->returns_rows) {
+      return make_error(ErrorCode::kFeatureNotSupported, "COPY query must have a RETURNING clause");
+    }
+    for (const ResultColumn& column : plan.query->columns) {
+      plan.layout.add_column(column.name, column.type);
+    }
+    return {};
+  }
+  plan.layout = TRY(resolve_layout(statement, *context.catalog));
+  if (statement.is_from) {
+    plan.query =
+        TRY(plan_query(*build_insert(statement, plan.layout), context, plan.layout.column_types));
+  } else {
+    const ast::Query select{.body = build_select({.source = statement.table}, plan.layout)};
+    plan.query = TRY(plan_query(select, context));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<CopyPlan> plan_copy(const ast::CopyStatement& statement, StatementContext& context) {
+  CopyPlan plan{.options = TRY(resolve_copy_options(statement))};
+  TRY(plan_rows(statement, context, plan));
+  const std::size_t parameter_count = statement.is_from ? plan.layout.column_types.size() : 0;
+  if (plan.query->parameter_types.size() > parameter_count) {
+    return make_error(ErrorCode::kUndefinedParameter, "COPY cannot have parameters");
+  }
+  // Reported now, because the client has not yet started to send its data.
+  TRY(plan.options.force_not_null.resolve(plan.layout.column_names));
+  TRY(plan.options.force_null.resolve(plan.layout.column_names));
+  return plan;
+}
+
+Result<std::uint64_t> execute_copy_from(const CopyPlan& plan, StatementContext& context,
+                                        ChunkSource& input) {
+  CopyDecoder decoder =
+      TRY(CopyDecoder::create(input, plan.options, plan.layout, context.evaluation));
+  Execution insert(plan.query);
+  std::vector<Value> row(plan.layout.column_types.size());
+  std::uint64_t row_count = 0;
+  while (TRY(decoder.read_row(row))) {
+    const absl::Cleanup close_insert = [&insert] { insert.close(); };
+    if (Result<void> inserted = insert.open(context, row); !inserted) {
+      return decoder.locate_error(std::move(inserted.error()));
+    }
+    row_count += insert.get_row_count();
+    TRY(context.transaction->check_for_interrupt());
+  }
+  return row_count;
+}
+
+Result<std::uint64_t> execute_copy_to(const CopyPlan& plan, StatementContext& context,
+                                      CopyChannel& channel) {
+  Execution query(plan.query);
+  const absl::Cleanup close_query = [&query] { query.close(); };
+  TRY(query.open(context, {}));
+  CopyEncoder encoder =
+      TRY(CopyEncoder::begin_output(channel, plan.options, plan.layout, context.evaluation));
+  std::uint64_t row_count = 0;
+  for (; TRY(query.advance()); ++row_count) {
+    TRY(encoder.write_row(query.get_row()));
+  }
+  TRY(encoder.end_output());
+  return row_count;
+}
+
+}  // namespace quorate

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace quorate {
+
+inline constexpr std::size_t kScramSaltBytes = 16;
+inline constexpr std::size_t kScramKeyBytes = 32;
+inline constexpr std::uint32_t kScramIterationCount = 4096;
+
+// What a server stores to check a password with SCRAM-SHA-256 (RFC 5802, RFC 7677). All strings
+// are raw bytes.
+struct ScramVerifier {
+  std::uint32_t iteration_count = kScramIterationCount;
+  std::string salt;
+  std::string stored_key;
+  std::string server_key;
+};
+
+// Takes about a millisecond, so it must not run for each connection.
+[[nodiscard]] ScramVerifier derive_scram_verifier(std::string_view password, std::string salt);
+
+// Parses "SCRAM-SHA-256$<iteration count>:<salt>$<stored key>:<server key>", the form in which
+// psql's \password sends a password.
+[[nodiscard]] std::optional<ScramVerifier> parse_scram_verifier(std::string_view text);
+
+[[nodiscard]] std::string compute_sha256(std::string_view data);
+[[nodiscard]] std::string compute_hmac_sha256(std::string_view key, std::string_view data);
+
+// Returns bytes from a cryptographic generator.
+[[nodiscard]] std::string generate_secret_bytes(std::size_t size);
+
+// The running time depends only on the sizes.
+[[nodiscard]] bool are_secrets_equal(std::string_view left, std::string_view right);
+
+}  // namespace quorate
