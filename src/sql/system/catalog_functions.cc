@@ -1,0 +1,155 @@
+#include <algorithm>
+#include <initializer_list>
+#include <utility>
+
+#include "sql/parser/format.h"
+#include "sql/system/catalog_listing.h"
+#include "sql/system/definitions.h"
+#include "sql/system/system_catalog.h"
+#include "sql/system/table_builder.h"
+#include "types/wire_format.h"
+
+namespace quorate {
+namespace {
+
+using enum TypeId;
+using Arguments = std::span<const Value>;
+using Implementation = Result<Value> (*)(StatementContext&, Arguments);
+
+ObjectId get_object_id(const Value& value) {
+  return static_cast<ObjectId>(value.get_integer());
+}
+
+// Returns the element of entries with the given id.
+template <typename Entry>
+std::optional<Entry> find_entry(const std::vector<Entry>& entries, const Value& id) {
+  const auto entry = std::ranges::find(entries, get_object_id(id), &Entry::id);
+  return entry == entries.end() ? std::nullopt : std::optional(*entry);
+}
+
+Result<Value> evaluate_format_type(StatementContext& /*context*/, Arguments arguments) {
+  if (arguments[0].is_null()) return Value();
+  const ObjectId oid = get_object_id(arguments[0]);
+  const std::optional<TypeId> type = find_type_by_oid(oid);
+  if (!type) return make_value(oid == 0 ? "-" : "???");
+  const auto typmod = arguments[1].is_null() ? kNoTypmod : arguments[1].get_integer();
+  return make_value(format_type({*type, static_cast<std::int32_t>(typmod)}));
+}
+
+Result<Value> evaluate_table_is_visible(StatementContext& context, Arguments arguments) {
+  const ObjectId id = get_object_id(arguments[0]);
+  if (context.catalog->get_objects().contains(id)) return make_value(true);
+  const std::optional<RelationEntry> relation = find_entry(list_relations(context), arguments[0]);
+  return relation ? make_value(relation->namespace_name != kInformationSchema) : Value();
+}
+
+Result<Value> evaluate_type_is_visible(StatementContext& /*context*/, Arguments arguments) {
+  return find_type_by_oid(get_object_id(arguments[0])) ? make_value(true) : Value();
+}
+
+// The optional arguments are a one-based column number, or 0 for the statement, and a flag that
+// omits the namespace.
+Result<Value> evaluate_get_indexdef(StatementContext& context, Arguments arguments) {
+  const std::optional<RelationEntry> relation = find_entry(list_relations(context), arguments[0]);
+  if (!relation || relation->index == nullptr) return Value();
+  const IndexReference index{relation->table, relation->index};
+  if (arguments.size() == 1) return make_value(format_index_definition(index, true));
+  const auto number = static_cast<std::size_t>(arguments[1].get_integer());
+  if (number == 0) return make_value(format_index_definition(index, !arguments[2].get_bool()));
+  const ColumnList columns = get_index_columns(index);
+  return make_value(number > columns.size() ? "" : quote_identifier(columns[number - 1]->name));
+}
+
+Result<Value> evaluate_get_constraintdef(StatementContext& context, Arguments arguments) {
+  const auto constraint = find_entry(list_constraints(context), arguments[0]);
+  return constraint ? make_value(format_constraint_definition(*constraint)) : Value();
+}
+
+Result<Value> evaluate_get_viewdef(StatementContext& context, Arguments arguments) {
+  const auto* view = context.catalog->find_object<ViewSchema>(get_object_id(arguments[0]));
+  return view == nullptr ? Value() : make_value(view->sql + ";");
+}
+
+Result<Value> evaluate_get_serial_sequence(StatementContext& context, Arguments arguments) {
+  const ObjectId table_id =
+      get_object_id(TRY(parse_text({kRegclass}, arguments[0].get_string(), context.evaluation)));
+  const std::string_view column_name = arguments[1].get_string();
+  const auto* table = context.catalog->find_object<TableSchema>(table_id);
+  if (table != nullptr && !table->find_column(column_name)) {
+    return make_error(ErrorCode::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)",
+                      column_name, table->name);
+  }
+  for (const auto [sequence, column] : list_owned_sequences(context)) {
+    if (sequence->owner_table_id == table_id && column->name == column_name) {
+      return make_value(fmt::format("{}.{}", kUserNamespace, quote_identifier(sequence->name)));
+    }
+  }
+  return Value();
+}
+
+Result<Value> evaluate_encoding_to_char(StatementContext& /*context*/, Arguments arguments) {
+  return make_value(arguments[0].get_integer() == kUtf8EncodingId ? "UTF8" : "");
+}
+
+Result<Value> evaluate_get_userbyid(StatementContext& context, Arguments /*arguments*/) {
+  return make_value(context.user_name);
+}
+
+Result<Value> return_first_argument(StatementContext& /*context*/, Arguments arguments) {
+  return arguments[0];
+}
+
+Result<Value> return_null(StatementContext& /*context*/, Arguments /*arguments*/) {
+  return Value();
+}
+
+Result<Value> return_false(StatementContext& /*context*/, Arguments /*arguments*/) {
+  return make_value(false);
+}
+
+void add_overloads(SystemObjects& objects, const std::string& name,
+                   std::initializer_list<std::initializer_list<TypeId>> overloads,
+                   TypeId result_type, Implementation implementation) {
+  for (const std::initializer_list<TypeId> argument_types : overloads) {
+    SystemFunction function{.name = name, .result_type = {result_type}, .evaluate = implementation};
+    for (const TypeId type : argument_types) {
+      function.argument_types.push_back({type});
+    }
+    objects.add_function(std::move(function));
+  }
+}
+
+}  // namespace
+
+void add_catalog_functions(SystemObjects& objects) {
+  objects.add_function({.name = "format_type",
+                        .argument_types = {{kOid}, {kInt4}},
+                        .result_type = {kText},
+                        .is_strict = false,
+                        .evaluate = evaluate_format_type});
+  add_overloads(objects, "pg_table_is_visible", {{kOid}}, kBool, evaluate_table_is_visible);
+  add_overloads(objects, "pg_type_is_visible", {{kOid}}, kBool, evaluate_type_is_visible);
+  add_overloads(objects, "pg_get_indexdef", {{kOid}, {kOid, kInt4, kBool}}, kText,
+                evaluate_get_indexdef);
+  add_overloads(objects, "pg_get_constraintdef", {{kOid}, {kOid, kBool}}, kText,
+                evaluate_get_constraintdef);
+  add_overloads(objects, "pg_get_viewdef", {{kOid}, {kOid, kBool}}, kText, evaluate_get_viewdef);
+  add_overloads(objects, "pg_get_serial_sequence", {{kText, kText}}, kText,
+                evaluate_get_serial_sequence);
+  add_overloads(objects, "pg_encoding_to_char", {{kInt4}}, kName, evaluate_encoding_to_char);
+  add_overloads(objects, "pg_get_userbyid", {{kOid}}, kName, evaluate_get_userbyid);
+  // The catalog tables hold expressions as SQL text already.
+  add_overloads(objects, "pg_get_expr", {{kText, kOid}, {kText, kOid, kBool}}, kText,
+                return_first_argument);
+
+  // There are no comments, triggers, statistics objects or publications.
+  add_overloads(objects, "obj_description", {{kOid}, {kOid, kName}}, kText, return_null);
+  add_overloads(objects, "col_description", {{kOid, kInt4}}, kText, return_null);
+  add_overloads(objects, "pg_get_triggerdef", {{kOid}, {kOid, kBool}}, kText, return_null);
+  add_overloads(objects, "pg_get_statisticsobjdef_columns", {{kOid}}, kText, return_null);
+  add_overloads(objects, "pg_relation_is_publishable", {{kRegclass}}, kBool, return_false);
+  // Sizes are not tracked. NULL leaves that column of psql's \dt+ blank.
+  add_overloads(objects, "pg_table_size", {{kRegclass}}, kInt8, return_null);
+}
+
+}  // namespace quorate

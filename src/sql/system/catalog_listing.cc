@@ -1,0 +1,158 @@
+#include "sql/system/catalog_listing.h"
+
+#include <algorithm>
+#include <array>
+
+namespace quorate {
+namespace {
+
+constexpr std::array<NamespaceEntry, 3> kNamespaces = {
+    {{11, kSystemNamespace}, {2200, kUserNamespace}, {13000, kInformationSchema}}};
+
+void add_table_relations(const Catalog& catalog, const TableSchema& table,
+                         std::vector<RelationEntry>& relations) {
+  relations.push_back(
+      {.id = table.id,
+       .name = table.name,
+       .columns = table.columns,
+       .table = &table,
+       .has_foreign_key_relationship =
+           !table.foreign_keys.empty() || !catalog.get_referencing_keys(table.id).empty()});
+  for (const IndexSchema& index : table.indexes) {
+    if (index.kind == IndexKind::kRowId) continue;
+    relations.push_back({.id = index.id,
+                         .name = index.name,
+                         .kind = RelationKind::kIndex,
+                         .table = &table,
+                         .index = &index});
+  }
+}
+
+ConstraintEntry describe_foreign_key(const Catalog& catalog, const TableSchema& table,
+                                     const ForeignKey& foreign_key) {
+  const auto* parent = catalog.find_object<TableSchema>(foreign_key.parent_table_id);
+  ConstraintEntry entry{.id = foreign_key.id,
+                        .name = foreign_key.name,
+                        .kind = ConstraintKind::kForeignKey,
+                        .table = &table,
+                        .index = {parent, parent->find_index(foreign_key.parent_index_id)},
+                        .foreign_key = &foreign_key};
+  for (const std::uint16_t column_index : foreign_key.column_indexes) {
+    entry.columns.push_back(&table.columns[column_index]);
+  }
+  return entry;
+}
+
+}  // namespace
+
+std::vector<NamespaceEntry> list_namespaces(const StatementContext& /*context*/) {
+  return {kNamespaces.begin(), kNamespaces.end()};
+}
+
+std::vector<RelationEntry> list_relations(const StatementContext& context) {
+  std::vector<RelationEntry> relations;
+  for (const TableSchema* table : list_schemas<TableSchema>(context)) {
+    add_table_relations(*context.catalog, *table, relations);
+  }
+  for (const ViewSchema* view : list_schemas<ViewSchema>(context)) {
+    relations.push_back({.id = view->id,
+                         .name = view->name,
+                         .kind = RelationKind::kView,
+                         .columns = view->columns});
+  }
+  for (const SequenceSchema* sequence : list_schemas<SequenceSchema>(context)) {
+    relations.push_back(
+        {.id = sequence->id, .name = sequence->name, .kind = RelationKind::kSequence});
+  }
+  for (const auto& [name, table] : context.catalog->get_system_objects().get_tables()) {
+    relations.push_back({.id = table.id,
+                         .name = table.name,
+                         .namespace_name = table.namespace_name,
+                         .kind = RelationKind::kView,
+                         .columns = table.columns});
+  }
+  return relations;
+}
+
+std::vector<ColumnEntry> list_columns(const StatementContext& context) {
+  std::vector<ColumnEntry> entries;
+  for (const RelationEntry& relation : list_relations(context)) {
+    for (const ColumnSchema& column : relation.columns) {
+      entries.push_back({relation, &column, get_attribute_number(column)});
+    }
+    if (relation.index == nullptr) continue;
+    std::int16_t attribute_number = 0;
+    for (const ColumnSchema* column : get_index_columns({relation.table, relation.index})) {
+      entries.push_back({relation, column, ++attribute_number});
+    }
+  }
+  return entries;
+}
+
+std::vector<IndexReference> list_indexes(const StatementContext& context) {
+  std::vector<IndexReference> indexes;
+  for (const RelationEntry& relation : list_relations(context)) {
+    if (relation.index != nullptr) indexes.push_back({relation.table, relation.index});
+  }
+  return indexes;
+}
+
+std::vector<ConstraintEntry> list_constraints(const StatementContext& context) {
+  std::vector<ConstraintEntry> entries;
+  for (const auto [table, index] : list_indexes(context)) {
+    if (!index->is_constraint()) continue;
+    entries.push_back({.id = index->id,
+                       .name = index->name,
+                       .kind = index->kind == IndexKind::kPrimaryKey ? ConstraintKind::kPrimaryKey
+                                                                     : ConstraintKind::kUnique,
+                       .table = table,
+                       .columns = get_index_columns({table, index}),
+                       .index = {table, index}});
+  }
+  for (const TableSchema* table : list_schemas<TableSchema>(context)) {
+    for (const CheckConstraint& check : table->checks) {
+      entries.push_back({.id = check.id, .name = check.name, .table = table, .check = &check});
+    }
+    for (const ForeignKey& foreign_key : table->foreign_keys) {
+      entries.push_back(describe_foreign_key(*context.catalog, *table, foreign_key));
+    }
+  }
+  return entries;
+}
+
+std::vector<OwnedSequenceEntry> list_owned_sequences(const StatementContext& context) {
+  std::vector<OwnedSequenceEntry> entries;
+  for (const SequenceSchema* sequence : list_schemas<SequenceSchema>(context)) {
+    const auto* table = context.catalog->find_object<TableSchema>(sequence->owner_table_id);
+    if (table == nullptr) continue;
+    const auto column =
+        std::ranges::find(table->columns, sequence->owner_column_id, &ColumnSchema::id);
+    if (column != table->columns.end()) entries.push_back({sequence, &*column});
+  }
+  return entries;
+}
+
+ObjectId get_collation_id(TypeId type) {
+  const TypeId element_type = get_type_info(type).element_type.value_or(type);
+  return get_type_info(element_type).category == TypeCategory::kString ? kDefaultCollationId : 0;
+}
+
+bool has_default(const ColumnEntry& entry) {
+  return entry.relation.kind == RelationKind::kTable && !entry.column->default_sql.empty() &&
+         entry.column->identity == IdentityKind::kNone;
+}
+
+ObjectId get_namespace_id(std::string_view namespace_name) {
+  const auto* entry = std::ranges::find(kNamespaces, namespace_name, &NamespaceEntry::name);
+  return entry == kNamespaces.end() ? 0 : entry->id;
+}
+
+ColumnList get_index_columns(IndexReference index) {
+  ColumnList columns;
+  for (const IndexColumn& column : index.index->columns) {
+    columns.push_back(&index.table->columns[column.column_index]);
+  }
+  return columns;
+}
+
+}  // namespace quorate

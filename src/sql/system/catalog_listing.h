@@ -1,0 +1,107 @@
+#pragma once
+
+// The objects of a Catalog as PostgreSQL's system catalogs classify them. Each list points into
+// context.catalog.
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/statement_context.h"
+
+namespace quorate {
+
+inline constexpr std::string_view kInformationSchema = "information_schema";
+
+// OIDs that are fixed in PostgreSQL.
+inline constexpr ObjectId kSuperuserId = 10;
+inline constexpr ObjectId kPgClassId = 1259;
+inline constexpr ObjectId kHeapAccessMethodId = 2;
+inline constexpr ObjectId kBtreeAccessMethodId = 403;
+inline constexpr ObjectId kDefaultCollationId = 100;
+inline constexpr std::int32_t kUtf8EncodingId = 6;
+
+struct NamespaceEntry {
+  ObjectId id;
+  std::string_view name;
+};
+
+// Each value is the pg_class.relkind code.
+enum class RelationKind : char { kTable = 'r', kIndex = 'i', kSequence = 'S', kView = 'v' };
+
+struct RelationEntry {
+  ObjectId id = 0;
+  std::string_view name;
+  std::string_view namespace_name = kUserNamespace;
+  RelationKind kind = RelationKind::kTable;
+  // Empty for an index or a sequence.
+  std::span<const ColumnSchema> columns;
+  // Set for a stored table and its indexes.
+  const TableSchema* table = nullptr;
+  const IndexSchema* index = nullptr;
+  bool has_foreign_key_relationship = false;
+};
+
+struct ColumnEntry {
+  RelationEntry relation;
+  const ColumnSchema* column = nullptr;
+  std::int16_t attribute_number = 0;
+};
+
+// Each value is the pg_constraint.contype code.
+enum class ConstraintKind : char {
+  kCheck = 'c',
+  kForeignKey = 'f',
+  kPrimaryKey = 'p',
+  kUnique = 'u',
+};
+
+using ColumnList = std::vector<const ColumnSchema*>;
+
+struct ConstraintEntry {
+  ObjectId id = 0;
+  std::string_view name;
+  ConstraintKind kind = ConstraintKind::kCheck;
+  const TableSchema* table = nullptr;
+  // Empty for a check constraint.
+  ColumnList columns;
+  // The index that enforces a key, or that a foreign key refers to, and its table.
+  IndexReference index;
+  const CheckConstraint* check = nullptr;
+  const ForeignKey* foreign_key = nullptr;
+};
+
+struct OwnedSequenceEntry {
+  const SequenceSchema* sequence = nullptr;
+  const ColumnSchema* column = nullptr;
+};
+
+std::vector<NamespaceEntry> list_namespaces(const StatementContext& context);
+// Includes the virtual tables.
+std::vector<RelationEntry> list_relations(const StatementContext& context);
+std::vector<ColumnEntry> list_columns(const StatementContext& context);
+std::vector<IndexReference> list_indexes(const StatementContext& context);
+std::vector<ConstraintEntry> list_constraints(const StatementContext& context);
+std::vector<OwnedSequenceEntry> list_owned_sequences(const StatementContext& context);
+
+template <typename Schema>
+std::vector<const Schema*> list_schemas(const StatementContext& context) {
+  return context.catalog->list_objects<Schema>();
+}
+
+[[nodiscard]] ObjectId get_namespace_id(std::string_view namespace_name);
+[[nodiscard]] ColumnList get_index_columns(IndexReference index);
+
+// Returns 0 for a type that has no collation.
+[[nodiscard]] ObjectId get_collation_id(TypeId type);
+
+// The default of an identity column does not count.
+[[nodiscard]] bool has_default(const ColumnEntry& entry);
+
+[[nodiscard]] inline std::int16_t get_attribute_number(const ColumnSchema& column) {
+  return static_cast<std::int16_t>(column.id + 1);
+}
+
+}  // namespace quorate

@@ -1,0 +1,78 @@
+#include "sql/system/definitions.h"
+
+#include <fmt/format.h>
+
+#include "sql/parser/format.h"
+
+namespace quorate {
+namespace {
+
+std::string format_column_list(const ColumnList& columns) {
+  std::vector<std::string> names;
+  for (const ColumnSchema* column : columns) {
+    names.push_back(quote_identifier(column->name));
+  }
+  return fmt::format("({})", fmt::join(names, ", "));
+}
+
+std::string format_index_column(const TableSchema& table, const IndexColumn& column) {
+  std::string text = quote_identifier(table.columns[column.column_index].name);
+  if (column.is_descending) text += " DESC";
+  if (column.are_nulls_first != column.is_descending) {
+    text += column.are_nulls_first ? " NULLS FIRST" : " NULLS LAST";
+  }
+  return text;
+}
+
+std::string format_action(std::string_view event, ReferentialAction action) {
+  if (action == ReferentialAction::kNoAction) return {};
+  return fmt::format(" ON {} {}", event, get_action_name(action).sql);
+}
+
+}  // namespace
+
+std::string format_index_definition(IndexReference index, bool is_qualified) {
+  std::vector<std::string> columns;
+  for (const IndexColumn& column : index.index->columns) {
+    columns.push_back(format_index_column(*index.table, column));
+  }
+  return fmt::format("CREATE {}INDEX {} ON {}{} USING btree ({})",
+                     index.index->is_unique() ? "UNIQUE " : "", quote_identifier(index.index->name),
+                     is_qualified ? fmt::format("{}.", kUserNamespace) : "",
+                     quote_identifier(index.table->name), fmt::join(columns, ", "));
+}
+
+std::string format_constraint_definition(const ConstraintEntry& constraint) {
+  switch (constraint.kind) {
+    case ConstraintKind::kCheck:
+      return fmt::format("CHECK ({})", constraint.check->sql);
+    case ConstraintKind::kPrimaryKey:
+      return "PRIMARY KEY " + format_column_list(constraint.columns);
+    case ConstraintKind::kUnique:
+      return "UNIQUE " + format_column_list(constraint.columns);
+    case ConstraintKind::kForeignKey:
+      return fmt::format("FOREIGN KEY {} REFERENCES {}{}{}{}",
+                         format_column_list(constraint.columns),
+                         quote_identifier(constraint.index.table->name),
+                         format_column_list(get_index_columns(constraint.index)),
+                         format_action("UPDATE", constraint.foreign_key->on_update),
+                         format_action("DELETE", constraint.foreign_key->on_delete));
+  }
+}
+
+ReferentialActionName get_action_name(ReferentialAction action) {
+  switch (action) {
+    case ReferentialAction::kNoAction:
+      return {'a', "NO ACTION"};
+    case ReferentialAction::kRestrict:
+      return {'r', "RESTRICT"};
+    case ReferentialAction::kCascade:
+      return {'c', "CASCADE"};
+    case ReferentialAction::kSetNull:
+      return {'n', "SET NULL"};
+    case ReferentialAction::kSetDefault:
+      return {'d', "SET DEFAULT"};
+  }
+}
+
+}  // namespace quorate

@@ -1,0 +1,25 @@
+#pragma once
+
+// Definitions as SQL text, spelled as PostgreSQL spells them, because clients parse them.
+
+#include <string>
+#include <string_view>
+
+#include "sql/system/catalog_listing.h"
+
+namespace quorate {
+
+// Returns a CREATE INDEX statement. is_qualified adds the namespace to the table name.
+[[nodiscard]] std::string format_index_definition(IndexReference index, bool is_qualified);
+
+// Returns what follows CONSTRAINT <name> in a table definition.
+[[nodiscard]] std::string format_constraint_definition(const ConstraintEntry& constraint);
+
+struct ReferentialActionName {
+  char catalog_code;
+  std::string_view sql;
+};
+
+[[nodiscard]] ReferentialActionName get_action_name(ReferentialAction action);
+
+}  // namespace quorate

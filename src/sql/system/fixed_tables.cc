@@ -1,0 +1,120 @@
+#include "sql/system/catalog_listing.h"
+#include "sql/system/system_catalog.h"
+#include "sql/system/table_builder.h"
+
+namespace quorate {
+namespace {
+
+using enum TypeId;
+constexpr std::nullopt_t kNull = std::nullopt;
+
+struct NamedObject {
+  ObjectId id;
+  std::string_view name;
+};
+
+std::vector<TypeInfo> list_types(const StatementContext& /*context*/) {
+  return {get_all_types().begin(), get_all_types().end()};
+}
+
+ObjectId get_optional_oid(std::optional<TypeId> type) {
+  return type ? get_oid(*type) : 0;
+}
+
+// JDBC recognizes an array type by this name.
+std::string_view get_input_function(const TypeInfo& type) {
+  return type.element_type ? "array_in" : "-";
+}
+
+void add_pg_type(SystemObjects& objects) {
+  using Item = TypeInfo;
+  add_virtual_table<Item>(
+      objects, {1247, "pg_type"}, list_types,
+      {{"oid", kOid, [](const Item& item) { return get_oid(item.id); }},
+       {"typname", kName, &Item::name},
+       {"typnamespace", kOid, get_namespace_id(kSystemNamespace)},
+       {"typowner", kOid, kSuperuserId},
+       {"typlen", kInt2, &Item::length},
+       {"typtype", kChar,
+        [](const Item& item) {
+          return item.category == TypeCategory::kPseudo || item.id == kUnknown ? 'p' : 'b';
+        }},
+       {"typcategory", kChar, [](const Item& item) { return static_cast<char>(item.category); }},
+       {"typispreferred", kBool, &Item::is_preferred},
+       {"typisdefined", kBool, true},
+       {"typdelim", kChar, ','},
+       {"typrelid", kOid, 0},
+       {"typelem", kOid, [](const Item& item) { return get_optional_oid(item.element_type); }},
+       {"typarray", kOid, [](const Item& item) { return get_optional_oid(item.array_type); }},
+       {"typinput", kText, get_input_function},
+       {"typnotnull", kBool, false},
+       {"typbasetype", kOid, 0},
+       {"typtypmod", kInt4, kNoTypmod},
+       {"typndims", kInt4, 0},
+       {"typcollation", kOid, [](const Item& item) { return get_collation_id(item.id); }},
+       {"typdefault", kText, kNull}});
+}
+
+void add_pg_namespace(SystemObjects& objects) {
+  add_virtual_table<NamespaceEntry>(objects, {2615, "pg_namespace"}, list_namespaces,
+                                    {{"oid", kOid, &NamespaceEntry::id},
+                                     {"nspname", kName, &NamespaceEntry::name},
+                                     {"nspowner", kOid, kSuperuserId},
+                                     {"nspacl", kTextArray, kNull}});
+}
+
+std::vector<NamedObject> list_databases(const StatementContext& context) {
+  return {{1, context.database_name}};
+}
+
+void add_pg_database(SystemObjects& objects) {
+  add_virtual_table<NamedObject>(objects, {1262, "pg_database"}, list_databases,
+                                 {{"oid", kOid, &NamedObject::id},
+                                  {"datname", kName, &NamedObject::name},
+                                  {"datdba", kOid, kSuperuserId},
+                                  {"encoding", kInt4, kUtf8EncodingId},
+                                  {"datlocprovider", kChar, 'c'},
+                                  {"datistemplate", kBool, false},
+                                  {"datallowconn", kBool, true},
+                                  {"datconnlimit", kInt4, -1},
+                                  {"datcollate", kText, "C"},
+                                  {"datctype", kText, "C"},
+                                  {"daticulocale", kText, kNull},
+                                  {"datacl", kTextArray, kNull}});
+}
+
+std::vector<NamedObject> list_access_methods(const StatementContext& /*context*/) {
+  return {{kHeapAccessMethodId, "heap"}, {kBtreeAccessMethodId, "btree"}};
+}
+
+void add_pg_am(SystemObjects& objects) {
+  add_virtual_table<NamedObject>(objects, {2601, "pg_am"}, list_access_methods,
+                                 {{"oid", kOid, &NamedObject::id},
+                                  {"amname", kName, &NamedObject::name},
+                                  {"amtype", kChar, [](NamedObject item) {
+                                     return item.id == kHeapAccessMethodId ? 't' : 'i';
+                                   }}});
+}
+
+std::vector<NamedObject> list_collations(const StatementContext& /*context*/) {
+  return {{kDefaultCollationId, "default"}, {950, "C"}, {951, "POSIX"}};
+}
+
+void add_pg_collation(SystemObjects& objects) {
+  add_virtual_table<NamedObject>(objects, {3456, "pg_collation"}, list_collations,
+                                 {{"oid", kOid, &NamedObject::id},
+                                  {"collname", kName, &NamedObject::name},
+                                  {"collnamespace", kOid, get_namespace_id(kSystemNamespace)}});
+}
+
+}  // namespace
+
+void add_fixed_tables(SystemObjects& objects) {
+  add_pg_type(objects);
+  add_pg_namespace(objects);
+  add_pg_database(objects);
+  add_pg_am(objects);
+  add_pg_collation(objects);
+}
+
+}  // namespace quorate

@@ -1,0 +1,225 @@
+#include <limits>
+
+#include "sql/system/catalog_listing.h"
+#include "sql/system/definitions.h"
+#include "sql/system/system_catalog.h"
+#include "sql/system/table_builder.h"
+
+namespace quorate {
+namespace {
+
+using enum TypeId;
+
+// A typmod of varchar, char or numeric is its content plus this constant.
+constexpr std::int32_t kTypmodOffset = 4;
+
+// Adds a view whose first column, named catalog_column, is the name of the database.
+template <typename Item>
+void add_view(SystemObjects& objects, ObjectId id, std::string name, std::string catalog_column,
+              std::vector<Item> (*list_items)(const StatementContext&),
+              std::vector<VirtualColumn<Item>> columns) {
+  columns.insert(columns.begin(),
+                 {std::move(catalog_column), kName, &StatementContext::database_name});
+  add_virtual_table<Item>(objects, {id, std::move(name), kInformationSchema}, list_items,
+                          std::move(columns));
+}
+
+std::string_view format_flag(bool flag) {
+  return flag ? "YES" : "NO";
+}
+
+bool has_rows(const RelationEntry& relation) {
+  return relation.kind == RelationKind::kTable || relation.kind == RelationKind::kView;
+}
+
+std::vector<RelationEntry> list_tables_and_views(const StatementContext& context) {
+  std::vector<RelationEntry> relations = list_relations(context);
+  std::erase_if(relations, std::not_fn(has_rows));
+  return relations;
+}
+
+void add_relation_views(SystemObjects& objects) {
+  add_view<NamespaceEntry>(objects, 13001, "schemata", "catalog_name", list_namespaces,
+                           {{"schema_name", kName, &NamespaceEntry::name}});
+  add_view<RelationEntry>(objects, 13002, "tables", "table_catalog", list_tables_and_views,
+                          {{"table_schema", kName, &RelationEntry::namespace_name},
+                           {"table_name", kName, &RelationEntry::name},
+                           {"table_type", kVarchar, [](const RelationEntry& relation) {
+                              return relation.table ? "BASE TABLE" : "VIEW";
+                            }}});
+  add_view<const ViewSchema*>(objects, 13003, "views", "table_catalog", list_schemas<ViewSchema>,
+                              {{"table_schema", kName, kUserNamespace},
+                               {"table_name", kName, &ViewSchema::name},
+                               {"view_definition", kVarchar, &ViewSchema::sql}});
+}
+
+std::vector<ColumnEntry> list_table_columns(const StatementContext& context) {
+  std::vector<ColumnEntry> entries = list_columns(context);
+  std::erase_if(entries, [](const ColumnEntry& entry) { return !has_rows(entry.relation); });
+  return entries;
+}
+
+std::optional<int> get_maximum_length(const ColumnEntry& entry) {
+  const auto [id, typmod] = entry.column->type;
+  return make_optional_if((id == kVarchar || id == kBpchar) && typmod != kNoTypmod,
+                          typmod - kTypmodOffset);
+}
+
+// Counts decimal digits for numeric, and bits for the other types.
+std::optional<int> get_numeric_precision(const ColumnEntry& entry) {
+  const auto [id, typmod] = entry.column->type;
+  if (id == kInt2 || id == kInt4 || id == kInt8) return 8 * get_type_info(id).length;
+  if (id == kFloat4) return std::numeric_limits<float>::digits;
+  if (id == kFloat8) return std::numeric_limits<double>::digits;
+  return make_optional_if(id == kNumeric && typmod != kNoTypmod, (typmod - kTypmodOffset) >> 16);
+}
+
+std::optional<int> get_numeric_scale(const ColumnEntry& entry) {
+  const auto [id, typmod] = entry.column->type;
+  if (id == kInt2 || id == kInt4 || id == kInt8) return 0;
+  return make_optional_if(id == kNumeric && typmod != kNoTypmod, (typmod - kTypmodOffset) & 0xFFFF);
+}
+
+std::optional<int> get_datetime_precision(const ColumnEntry& entry) {
+  constexpr int kMicrosecondDigits = 6;
+  const auto [id, typmod] = entry.column->type;
+  if (id == kDate) return 0;
+  if (id == kInterval) return kMicrosecondDigits;
+  return make_optional_if(id == kTime || id == kTimestamp || id == kTimestampTz,
+                          typmod == kNoTypmod ? kMicrosecondDigits : typmod);
+}
+
+void add_columns_view(SystemObjects& objects) {
+  using Item = ColumnEntry;
+  const auto is_identity = [](const Item& item) {
+    return item.column->identity != IdentityKind::kNone;
+  };
+  add_view<Item>(
+      objects, 13004, "columns", "table_catalog", list_table_columns,
+      {{"table_schema", kName, [](const Item& item) { return item.relation.namespace_name; }},
+       {"table_name", kName, [](const Item& item) { return item.relation.name; }},
+       {"column_name", kName, [](const Item& item) { return item.column->name; }},
+       {"ordinal_position", kInt4, &Item::attribute_number},
+       {"column_default", kVarchar,
+        [](const Item& item) {
+          return make_optional_if(has_default(item), item.column->default_sql);
+        }},
+       {"is_nullable", kVarchar,
+        [](const Item& item) { return format_flag(!item.column->is_not_null); }},
+       {"data_type", kVarchar,
+        [](const Item& item) {
+          const TypeInfo& type = get_type_info(item.column->type.id);
+          return type.element_type ? "ARRAY" : type.sql_name;
+        }},
+       {"character_maximum_length", kInt4, get_maximum_length},
+       {"numeric_precision", kInt4, get_numeric_precision},
+       {"numeric_scale", kInt4, get_numeric_scale},
+       {"datetime_precision", kInt4, get_datetime_precision},
+       {"udt_schema", kName, kSystemNamespace},
+       {"udt_name", kName,
+        [](const Item& item) { return get_type_info(item.column->type.id).name; }},
+       {"is_identity", kVarchar, [=](const Item& item) { return format_flag(is_identity(item)); }},
+       {"identity_generation", kVarchar,
+        [=](const Item& item) {
+          const bool is_always = item.column->identity == IdentityKind::kAlways;
+          return make_optional_if(is_identity(item), is_always ? "ALWAYS" : "BY DEFAULT");
+        }},
+       {"is_generated", kVarchar, "NEVER"}});
+}
+
+std::string_view get_constraint_type(const ConstraintEntry& constraint) {
+  if (constraint.check != nullptr) return "CHECK";
+  if (constraint.foreign_key != nullptr) return "FOREIGN KEY";
+  return constraint.kind == ConstraintKind::kPrimaryKey ? "PRIMARY KEY" : "UNIQUE";
+}
+
+std::vector<ConstraintEntry> list_foreign_keys(const StatementContext& context) {
+  std::vector<ConstraintEntry> entries = list_constraints(context);
+  std::erase_if(entries, [](const ConstraintEntry& entry) { return entry.foreign_key == nullptr; });
+  return entries;
+}
+
+void add_constraint_views(SystemObjects& objects) {
+  using Item = ConstraintEntry;
+  const VirtualColumn<Item> schema_column("constraint_schema", kName, kUserNamespace);
+  const VirtualColumn<Item> name_column("constraint_name", kName, &Item::name);
+  add_view<Item>(objects, 13005, "table_constraints", "constraint_catalog", list_constraints,
+                 {schema_column,
+                  name_column,
+                  {"table_schema", kName, kUserNamespace},
+                  {"table_name", kName, [](const Item& item) { return item.table->name; }},
+                  {"constraint_type", kVarchar, get_constraint_type},
+                  {"is_deferrable", kVarchar, "NO"},
+                  {"initially_deferred", kVarchar, "NO"}});
+  add_view<Item>(
+      objects, 13006, "referential_constraints", "constraint_catalog", list_foreign_keys,
+      {schema_column,
+       name_column,
+       {"unique_constraint_schema", kName, kUserNamespace},
+       {"unique_constraint_name", kName, [](const Item& item) { return item.index.index->name; }},
+       {"match_option", kVarchar, "NONE"},
+       {"update_rule", kVarchar,
+        [](const Item& item) { return get_action_name(item.foreign_key->on_update).sql; }},
+       {"delete_rule", kVarchar,
+        [](const Item& item) { return get_action_name(item.foreign_key->on_delete).sql; }}});
+}
+
+struct KeyColumnEntry {
+  std::string_view constraint_name;
+  bool is_foreign_key;
+  int position;
+  std::string_view table_name;
+  std::string_view column_name;
+  // The same as the two above, except in a foreign key.
+  std::string_view referenced_table_name;
+  std::string_view referenced_column_name;
+};
+
+std::vector<KeyColumnEntry> list_key_columns(const StatementContext& context) {
+  std::vector<KeyColumnEntry> entries;
+  for (const ConstraintEntry& constraint : list_constraints(context)) {
+    if (constraint.check != nullptr) continue;
+    const ColumnList referenced_columns = get_index_columns(constraint.index);
+    for (std::size_t index = 0; index < constraint.columns.size(); ++index) {
+      entries.push_back({.constraint_name = constraint.name,
+                         .is_foreign_key = constraint.foreign_key != nullptr,
+                         .position = static_cast<int>(index) + 1,
+                         .table_name = constraint.table->name,
+                         .column_name = constraint.columns[index]->name,
+                         .referenced_table_name = constraint.index.table->name,
+                         .referenced_column_name = referenced_columns[index]->name});
+    }
+  }
+  return entries;
+}
+
+void add_key_column_views(SystemObjects& objects) {
+  using Item = KeyColumnEntry;
+  add_view<Item>(objects, 13007, "key_column_usage", "constraint_catalog", list_key_columns,
+                 {{"constraint_schema", kName, kUserNamespace},
+                  {"constraint_name", kName, &Item::constraint_name},
+                  {"table_schema", kName, kUserNamespace},
+                  {"table_name", kName, &Item::table_name},
+                  {"column_name", kName, &Item::column_name},
+                  {"ordinal_position", kInt4, &Item::position},
+                  {"position_in_unique_constraint", kInt4, [](const Item& item) {
+                     return make_optional_if(item.is_foreign_key, item.position);
+                   }}});
+  add_view<Item>(objects, 13008, "constraint_column_usage", "table_catalog", list_key_columns,
+                 {{"table_schema", kName, kUserNamespace},
+                  {"table_name", kName, &Item::referenced_table_name},
+                  {"column_name", kName, &Item::referenced_column_name},
+                  {"constraint_schema", kName, kUserNamespace},
+                  {"constraint_name", kName, &Item::constraint_name}});
+}
+
+}  // namespace
+
+void add_information_schema(SystemObjects& objects) {
+  add_relation_views(objects);
+  add_columns_view(objects);
+  add_constraint_views(objects);
+  add_key_column_views(objects);
+}
+
+}  // namespace quorate

@@ -1,0 +1,270 @@
+#include <algorithm>
+
+#include "sql/system/catalog_listing.h"
+#include "sql/system/definitions.h"
+#include "sql/system/system_catalog.h"
+#include "sql/system/table_builder.h"
+
+namespace quorate {
+namespace {
+
+using enum TypeId;
+constexpr std::nullopt_t kNull = std::nullopt;
+
+std::vector<std::int16_t> get_attribute_numbers(const ColumnList& columns) {
+  std::vector<std::int16_t> numbers;
+  for (const ColumnSchema* column : columns) {
+    numbers.push_back(get_attribute_number(*column));
+  }
+  return numbers;
+}
+
+ObjectId get_access_method(const RelationEntry& relation) {
+  if (relation.table == nullptr) return 0;
+  return relation.index == nullptr ? kHeapAccessMethodId : kBtreeAccessMethodId;
+}
+
+bool is_stored_table(const RelationEntry& relation) {
+  return relation.kind == RelationKind::kTable;
+}
+
+void add_pg_class(SystemObjects& objects) {
+  using Item = RelationEntry;
+  add_virtual_table<Item>(
+      objects, {kPgClassId, "pg_class"}, list_relations,
+      {{"oid", kOid, &Item::id},
+       {"relname", kName, &Item::name},
+       {"relnamespace", kOid,
+        [](const Item& item) { return get_namespace_id(item.namespace_name); }},
+       {"reltype", kOid, 0},
+       {"reloftype", kOid, 0},
+       {"relowner", kOid, kSuperuserId},
+       {"relam", kOid, get_access_method},
+       {"reltablespace", kOid, 0},
+       // PostgreSQL's values for a relation without statistics.
+       {"relpages", kInt4, 0},
+       {"reltuples", kFloat4, -1.0},
+       {"reltoastrelid", kOid, 0},
+       {"relhasindex", kBool,
+        [](const Item& item) {
+          return is_stored_table(item) &&
+                 (item.table->indexes.size() > 1 || item.table->get_clustered_index().is_unique());
+        }},
+       {"relisshared", kBool, false},
+       {"relpersistence", kChar, 'p'},
+       {"relkind", kChar, [](const Item& item) { return static_cast<char>(item.kind); }},
+       {"relchecks", kInt2,
+        [](const Item& item) { return is_stored_table(item) ? item.table->checks.size() : 0; }},
+       {"relhasrules", kBool, false},
+       // PostgreSQL enforces foreign keys by triggers, and psql looks for them only if this is set.
+       {"relhastriggers", kBool, &Item::has_foreign_key_relationship},
+       {"relhassubclass", kBool, false},
+       {"relrowsecurity", kBool, false},
+       {"relforcerowsecurity", kBool, false},
+       {"relispopulated", kBool, true},
+       {"relreplident", kChar, [](const Item& item) { return is_stored_table(item) ? 'd' : 'n'; }},
+       {"relispartition", kBool, false},
+       {"relacl", kTextArray, kNull},
+       {"reloptions", kTextArray, kNull},
+       {"relpartbound", kText, kNull}});
+}
+
+char get_identity_code(const ColumnEntry& entry) {
+  if (!is_stored_table(entry.relation) || entry.column->identity == IdentityKind::kNone)
+    return '\0';
+  return entry.column->identity == IdentityKind::kAlways ? 'a' : 'd';
+}
+
+void add_pg_attribute(SystemObjects& objects) {
+  using Item = ColumnEntry;
+  const auto get_length = [](const Item& item) {
+    return get_type_info(item.column->type.id).length;
+  };
+  add_virtual_table<Item>(
+      objects, {1249, "pg_attribute"}, list_columns,
+      {{"attrelid", kOid, [](const Item& item) { return item.relation.id; }},
+       {"attname", kName, [](const Item& item) { return item.column->name; }},
+       {"atttypid", kOid, [](const Item& item) { return get_oid(item.column->type.id); }},
+       {"attstattarget", kInt4, -1},
+       {"attlen", kInt2, get_length},
+       {"attnum", kInt2, &Item::attribute_number},
+       {"attndims", kInt4,
+        [](const Item& item) { return is_array_type(item.column->type.id) ? 1 : 0; }},
+       {"atttypmod", kInt4, [](const Item& item) { return item.column->type.typmod; }},
+       {"attstorage", kChar, [=](const Item& item) { return get_length(item) < 0 ? 'x' : 'p'; }},
+       {"attcompression", kChar, '\0'},
+       {"attnotnull", kBool,
+        [](const Item& item) {
+          return is_stored_table(item.relation) && item.column->is_not_null;
+        }},
+       {"atthasdef", kBool, has_default},
+       {"attidentity", kChar, get_identity_code},
+       {"attgenerated", kChar, '\0'},
+       {"attisdropped", kBool, false},
+       {"attislocal", kBool, true},
+       {"attinhcount", kInt4, 0},
+       {"attcollation", kOid,
+        [](const Item& item) { return get_collation_id(item.column->type.id); }},
+       {"attacl", kTextArray, kNull},
+       {"attoptions", kTextArray, kNull},
+       {"attfdwoptions", kTextArray, kNull}});
+}
+
+std::vector<ColumnEntry> list_defaults(const StatementContext& context) {
+  std::vector<ColumnEntry> entries = list_columns(context);
+  std::erase_if(entries, std::not_fn(has_default));
+  return entries;
+}
+
+// An expression column, which has the type pg_node_tree in PostgreSQL, holds SQL text.
+void add_pg_attrdef(SystemObjects& objects) {
+  using Item = ColumnEntry;
+  add_virtual_table<Item>(
+      objects, {2604, "pg_attrdef"}, list_defaults,
+      {{"adrelid", kOid, [](const Item& item) { return item.relation.id; }},
+       {"adnum", kInt2, &Item::attribute_number},
+       {"adbin", kText, [](const Item& item) { return item.column->default_sql; }}});
+}
+
+std::vector<int> get_index_options(const IndexReference& reference) {
+  constexpr int kDescending = 1;
+  constexpr int kNullsFirst = 2;
+  std::vector<int> options;
+  for (const IndexColumn& column : reference.index->columns) {
+    options.push_back((column.is_descending ? kDescending : 0) +
+                      (column.are_nulls_first ? kNullsFirst : 0));
+  }
+  return options;
+}
+
+void add_pg_index(SystemObjects& objects) {
+  using Item = IndexReference;
+  const auto count_columns = [](const Item& item) { return item.index->columns.size(); };
+  add_virtual_table<Item>(
+      objects, {2610, "pg_index"}, list_indexes,
+      {{"indexrelid", kOid, [](const Item& item) { return item.index->id; }},
+       {"indrelid", kOid, [](const Item& item) { return item.table->id; }},
+       {"indnatts", kInt2, count_columns},
+       {"indnkeyatts", kInt2, count_columns},
+       {"indisunique", kBool, [](const Item& item) { return item.index->is_unique(); }},
+       {"indnullsnotdistinct", kBool, false},
+       {"indisprimary", kBool,
+        [](const Item& item) { return item.index->kind == IndexKind::kPrimaryKey; }},
+       {"indisexclusion", kBool, false},
+       {"indimmediate", kBool, true},
+       {"indisclustered", kBool, false},
+       {"indisvalid", kBool, [](const Item& item) { return item.index->is_readable; }},
+       {"indisready", kBool, true},
+       {"indislive", kBool, true},
+       {"indisreplident", kBool, false},
+       {"indkey", kInt2Vector,
+        [](const Item& item) { return get_attribute_numbers(get_index_columns(item)); }},
+       {"indoption", kInt2Vector, get_index_options},
+       {"indexprs", kText, kNull},
+       {"indpred", kText, kNull}});
+}
+
+char get_action_code(const ConstraintEntry& entry, ReferentialAction ForeignKey::* action) {
+  if (entry.foreign_key == nullptr) return ' ';
+  return get_action_name(entry.foreign_key->*action).catalog_code;
+}
+
+std::optional<std::vector<std::int16_t>> get_referenced_numbers(const ConstraintEntry& entry) {
+  if (entry.foreign_key == nullptr) return kNull;
+  return get_attribute_numbers(get_index_columns(entry.index));
+}
+
+void add_pg_constraint(SystemObjects& objects) {
+  using Item = ConstraintEntry;
+  add_virtual_table<Item>(
+      objects, {2606, "pg_constraint"}, list_constraints,
+      {{"oid", kOid, &Item::id},
+       {"conname", kName, &Item::name},
+       {"connamespace", kOid, get_namespace_id(kUserNamespace)},
+       {"contype", kChar, [](const Item& item) { return static_cast<char>(item.kind); }},
+       {"condeferrable", kBool, false},
+       {"condeferred", kBool, false},
+       {"convalidated", kBool, true},
+       {"conrelid", kOid, [](const Item& item) { return item.table->id; }},
+       {"contypid", kOid, 0},
+       {"conindid", kOid, [](const Item& item) { return item.check ? 0 : item.index.index->id; }},
+       {"conparentid", kOid, 0},
+       {"confrelid", kOid,
+        [](const Item& item) { return item.foreign_key ? item.index.table->id : 0; }},
+       {"confupdtype", kChar,
+        [](const Item& item) { return get_action_code(item, &ForeignKey::on_update); }},
+       {"confdeltype", kChar,
+        [](const Item& item) { return get_action_code(item, &ForeignKey::on_delete); }},
+       {"confmatchtype", kChar, [](const Item& item) { return item.foreign_key ? 's' : ' '; }},
+       {"conislocal", kBool, true},
+       {"coninhcount", kInt4, 0},
+       {"conkey", kInt2Array,
+        [](const Item& item) {
+          return make_optional_if(!item.columns.empty(), get_attribute_numbers(item.columns));
+        }},
+       {"confkey", kInt2Array, get_referenced_numbers},
+       {"conbin", kText,
+        [](const Item& item) { return item.check ? std::optional(item.check->sql) : kNull; }}});
+}
+
+void add_pg_sequence(SystemObjects& objects) {
+  using Item = const SequenceSchema*;
+  add_virtual_table<Item>(objects, {2224, "pg_sequence"}, list_schemas<SequenceSchema>,
+                          {{"seqrelid", kOid, &SequenceSchema::id},
+                           {"seqtypid", kOid, [](Item item) { return get_oid(item->type.id); }},
+                           {"seqstart", kInt8, &SequenceSchema::start},
+                           {"seqincrement", kInt8, &SequenceSchema::increment},
+                           {"seqmax", kInt8, &SequenceSchema::maximum},
+                           {"seqmin", kInt8, &SequenceSchema::minimum},
+                           {"seqcache", kInt8, 1},
+                           {"seqcycle", kBool, &SequenceSchema::is_cyclic}});
+}
+
+// Lists only the dependencies of sequences on their columns.
+void add_pg_depend(SystemObjects& objects) {
+  using Item = OwnedSequenceEntry;
+  add_virtual_table<Item>(
+      objects, {2608, "pg_depend"}, list_owned_sequences,
+      {{"classid", kOid, kPgClassId},
+       {"objid", kOid, [](const Item& item) { return item.sequence->id; }},
+       {"objsubid", kInt4, 0},
+       {"refclassid", kOid, kPgClassId},
+       {"refobjid", kOid, [](const Item& item) { return item.sequence->owner_table_id; }},
+       {"refobjsubid", kInt4, [](const Item& item) { return get_attribute_number(*item.column); }},
+       {"deptype", kChar, [](const Item& item) {
+          return item.column->identity == IdentityKind::kNone ? 'a' : 'i';
+        }}});
+}
+
+void add_convenience_views(SystemObjects& objects) {
+  add_virtual_table<const TableSchema*>(
+      objects, {12001, "pg_tables"}, list_schemas<TableSchema>,
+      {{"schemaname", kName, kUserNamespace}, {"tablename", kName, &TableSchema::name}});
+  add_virtual_table<const ViewSchema*>(objects, {12002, "pg_views"}, list_schemas<ViewSchema>,
+                                       {{"schemaname", kName, kUserNamespace},
+                                        {"viewname", kName, &ViewSchema::name},
+                                        {"definition", kText, &ViewSchema::sql}});
+  using Index = IndexReference;
+  add_virtual_table<Index>(
+      objects, {12003, "pg_indexes"}, list_indexes,
+      {{"schemaname", kName, kUserNamespace},
+       {"tablename", kName, [](Index index) { return index.table->name; }},
+       {"indexname", kName, [](Index index) { return index.index->name; }},
+       {"tablespace", kName, kNull},
+       {"indexdef", kText, [](Index index) { return format_index_definition(index, true); }}});
+}
+
+}  // namespace
+
+void add_relation_tables(SystemObjects& objects) {
+  add_pg_class(objects);
+  add_pg_attribute(objects);
+  add_pg_attrdef(objects);
+  add_pg_index(objects);
+  add_pg_constraint(objects);
+  add_pg_sequence(objects);
+  add_pg_depend(objects);
+  add_convenience_views(objects);
+}
+
+}  // namespace quorate

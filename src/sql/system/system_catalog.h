@@ -1,0 +1,32 @@
+#pragma once
+
+// The parts of pg_catalog and information_schema that PostgreSQL clients query. A table has the
+// columns that clients use, with PostgreSQL's names and in its order.
+
+#include "sql/catalog/system_objects.h"
+
+namespace quorate {
+
+// pg_class, pg_attribute, pg_index, pg_constraint and the other descriptions of relations.
+void add_relation_tables(SystemObjects& objects);
+
+// pg_type, pg_namespace, pg_database and the other tables that no statement changes.
+void add_fixed_tables(SystemObjects& objects);
+
+// Tables of PostgreSQL features that do not exist here, and that clients join all the same.
+void add_empty_tables(SystemObjects& objects);
+
+void add_information_schema(SystemObjects& objects);
+
+// format_type, pg_get_indexdef and the other functions that describe objects.
+void add_catalog_functions(SystemObjects& objects);
+
+inline void add_system_catalog(SystemObjects& objects) {
+  add_relation_tables(objects);
+  add_fixed_tables(objects);
+  add_empty_tables(objects);
+  add_information_schema(objects);
+  add_catalog_functions(objects);
+}
+
+}  // namespace quorate
