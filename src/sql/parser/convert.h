@@ -40,6 +40,7 @@ Result<ast::Expression> convert_expression(const Node* node, int depth = 0);
 // Returns nullopt for a null node.
 Result<std::optional<ast::Expression>> convert_optional_expression(const Node* node, int depth = 0);
 Result<std::vector<ast::Expression>> convert_expressions(const List* list, int depth = 0);
+ast::SortDirection convert_sort_direction(SortByDir direction, SortByNulls nulls);
 Result<std::vector<ast::SortItem>> convert_sort_items(const List* list, int depth);
 Result<ast::WindowDefinition> convert_window(const WindowDef& window, int depth);
 
@@ -48,9 +49,8 @@ Result<ast::QueryPointer> convert_query(const Node* node, int depth = 0);
 
 Result<ast::CopyStatement> convert_copy(const CopyStmt& statement);
 
-// Converts any statement other than a query, EXPLAIN or COPY. text is the whole parsed text, to
-// which node locations refer, and statement_text is this statement's part of it.
-Result<ast::UtilityStatement> convert_utility_statement(const Node* node, std::string_view text,
+// Converts any statement other than a query, EXPLAIN or COPY.
+Result<ast::UtilityStatement> convert_utility_statement(const Node* node,
                                                         std::string_view statement_text);
 
 }  // namespace quorate

@@ -344,17 +344,21 @@ Result<std::vector<Expression>> convert_expressions(const List* list, int depth)
   return expressions;
 }
 
+ast::SortDirection convert_sort_direction(SortByDir direction, SortByNulls nulls) {
+  const bool is_descending = direction == SORTBY_DESC;
+  return {.is_descending = is_descending,
+          .are_nulls_first =
+              nulls == SORTBY_NULLS_DEFAULT ? is_descending : nulls == SORTBY_NULLS_FIRST};
+}
+
 Result<std::vector<ast::SortItem>> convert_sort_items(const List* list, int depth) {
   std::vector<ast::SortItem> items;
   for (const SortBy* item : get_elements<SortBy>(list)) {
     if (item->sortby_dir == SORTBY_USING) {
       return make_unsupported_error("ORDER BY ... USING", item->location);
     }
-    const bool is_descending = item->sortby_dir == SORTBY_DESC;
-    const bool are_nulls_first = item->sortby_nulls == SORTBY_NULLS_DEFAULT
-                                     ? is_descending
-                                     : item->sortby_nulls == SORTBY_NULLS_FIRST;
-    items.push_back({TRY(convert_expression(item->node, depth)), {is_descending, are_nulls_first}});
+    items.push_back({TRY(convert_expression(item->node, depth)),
+                     convert_sort_direction(item->sortby_dir, item->sortby_nulls)});
   }
   return items;
 }

@@ -1,11 +1,185 @@
-#include "sql/parser/convert.h"
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "sql/parser/convert_ddl.h"
+#include "sql/parser/keywords.h"
 
 namespace quorate {
+namespace {
 
-Result<ast::UtilityStatement> convert_utility_statement(const Node* /*node*/,
-                                                        std::string_view /*text*/,
-                                                        std::string_view /*statement_text*/) {
-  return make_unsupported_error("this statement");
+// The lock mode of a plain SELECT.
+constexpr int kAccessShareLockMode = 1;
+
+template <typename Body>
+Result<ast::UtilityStatement> wrap_statement(Result<Body> body) {
+  return ast::UtilityStatement{TRY(std::move(body))};
+}
+
+Result<std::string> convert_setting_argument(const Node* argument) {
+  if (get_tag(argument) != T_A_Const) return make_unsupported_error("an INTERVAL setting value");
+  return convert_value_to_text(&cast_node<A_Const>(argument).val.node);
+}
+
+// prefix is "default_" for the modes of later transactions.
+Result<std::vector<ast::SettingAssignment>> convert_transaction_modes(const List* options,
+                                                                      std::string_view prefix) {
+  std::vector<ast::SettingAssignment> modes;
+  for (const DefElem* option : get_elements<DefElem>(options)) {
+    modes.push_back({.name = fmt::format("{}{}", prefix, option->defname),
+                     .value = TRY(convert_setting_argument(option->arg))});
+  }
+  return modes;
+}
+
+Result<ast::UtilityStatement> convert_transaction_statement(const TransactionStmt& statement) {
+  using Kind = ast::SavepointCommand::Kind;
+  const auto make_savepoint_command = [&](Kind kind) {
+    return ast::UtilityStatement{ast::SavepointCommand{kind, statement.savepoint_name}};
+  };
+  switch (statement.kind) {
+    case TRANS_STMT_BEGIN:
+    case TRANS_STMT_START:
+      return ast::UtilityStatement{ast::BeginTransaction{
+          .modes = TRY(convert_transaction_modes(statement.options, "")),
+          .tag = statement.kind == TRANS_STMT_BEGIN ? "BEGIN" : "START TRANSACTION"}};
+    case TRANS_STMT_COMMIT:
+    case TRANS_STMT_ROLLBACK:
+      return ast::UtilityStatement{ast::EndTransaction{
+          .commits = statement.kind == TRANS_STMT_COMMIT, .chains = statement.chain}};
+    case TRANS_STMT_SAVEPOINT:
+      return make_savepoint_command(Kind::kCreate);
+    case TRANS_STMT_RELEASE:
+      return make_savepoint_command(Kind::kRelease);
+    case TRANS_STMT_ROLLBACK_TO:
+      return make_savepoint_command(Kind::kRollBack);
+    default:
+      return make_unsupported_error("two-phase commit");
+  }
+}
+
+Result<ast::SetSettings> convert_set(const VariableSetStmt& statement) {
+  const bool is_reset = statement.kind == VAR_RESET || statement.kind == VAR_RESET_ALL;
+  ast::SetSettings result{.is_local = statement.is_local, .tag = is_reset ? "RESET" : "SET"};
+  const std::string name = copy_string(statement.name);
+  TRY(reject_unsupported({{statement.kind == VAR_SET_CURRENT, "SET FROM CURRENT"},
+                          {name == "TRANSACTION SNAPSHOT", "SET TRANSACTION SNAPSHOT"}}));
+  if (statement.kind == VAR_SET_MULTI) {
+    result.is_local = result.is_local || name == "TRANSACTION";
+    result.assignments =
+        TRY(convert_transaction_modes(statement.args, name == "TRANSACTION" ? "" : "default_"));
+    return result;
+  }
+  ast::SettingAssignment& assignment = result.assignments.emplace_back();
+  assignment.name = name;
+  if (statement.kind == VAR_SET_VALUE) {
+    std::vector<std::string> values;
+    for (const Node* argument : get_elements(statement.args)) {
+      values.push_back(TRY(convert_setting_argument(argument)));
+    }
+    assignment.value = fmt::format("{}", fmt::join(values, ", "));
+  }
+  return result;
+}
+
+Result<ast::Prepare> convert_prepare(const PrepareStmt& statement) {
+  ast::Prepare result{.name = statement.name, .query = TRY(convert_query(statement.query))};
+  for (const TypeName* type : get_elements<TypeName>(statement.argtypes)) {
+    result.parameter_types.push_back(TRY(convert_type_name(*type)));
+  }
+  return result;
+}
+
+ast::Discard convert_discard(const DiscardStmt& statement) {
+  switch (statement.target) {
+    case DISCARD_ALL:
+      return {ast::Discard::Kind::kAll};
+    case DISCARD_PLANS:
+      return {ast::Discard::Kind::kPlans};
+    case DISCARD_SEQUENCES:
+      return {ast::Discard::Kind::kSequences};
+    default:
+      return {ast::Discard::Kind::kTemporary};
+  }
+}
+
+Result<ast::DeclareCursor> convert_declare_cursor(const DeclareCursorStmt& statement) {
+  const auto has_option = [&](unsigned option) {
+    return (static_cast<unsigned>(statement.options) & option) != 0;
+  };
+  TRY(reject_unsupported({{has_option(CURSOR_OPT_BINARY), "a BINARY cursor"},
+                          {has_option(CURSOR_OPT_SCROLL), "a SCROLL cursor"}}));
+  return ast::DeclareCursor{.name = statement.portalname,
+                            .query = TRY(convert_query(statement.query)),
+                            .is_holdable = has_option(CURSOR_OPT_HOLD)};
+}
+
+Result<ast::Fetch> convert_fetch(const FetchStmt& statement) {
+  TRY(reject_unsupported({{statement.direction != FETCH_FORWARD || statement.howMany <= 0,
+                           "moving a cursor other than forward"}}));
+  ast::Fetch result{.cursor_name = statement.portalname, .is_move = statement.ismove};
+  if (statement.howMany != FETCH_ALL) result.row_count = statement.howMany;
+  return result;
+}
+
+Result<ast::NoOperation> convert_vacuum(const VacuumStmt& statement) {
+  ast::NoOperation result{.tag = statement.is_vacuumcmd ? "VACUUM" : "ANALYZE"};
+  for (const VacuumRelation* relation : get_elements<VacuumRelation>(statement.rels)) {
+    result.tables.push_back(TRY(convert_table_name(*relation->relation)));
+  }
+  return result;
+}
+
+Result<ast::NoOperation> convert_lock(const LockStmt& statement) {
+  TRY(reject_unsupported(
+      {{statement.mode != kAccessShareLockMode, "LOCK TABLE in a mode other than ACCESS SHARE"}}));
+  return ast::NoOperation{.tables = TRY(convert_table_names(statement.relations)),
+                          .tag = "LOCK TABLE"};
+}
+
+}  // namespace
+
+Result<ast::UtilityStatement> convert_utility_statement(const Node* node,
+                                                        std::string_view statement_text) {
+  using Statement = ast::UtilityStatement;
+  switch (get_tag(node)) {
+    case T_TransactionStmt:
+      return convert_transaction_statement(cast_node<TransactionStmt>(node));
+    case T_VariableSetStmt:
+      return wrap_statement(convert_set(cast_node<VariableSetStmt>(node)));
+    case T_VariableShowStmt: {
+      const std::string name = cast_node<VariableShowStmt>(node).name;
+      return Statement{ast::ShowSetting{name == "all" ? "" : name}};
+    }
+    case T_PrepareStmt:
+      return wrap_statement(convert_prepare(cast_node<PrepareStmt>(node)));
+    case T_ExecuteStmt:
+      return Statement{ast::Execute{cast_node<ExecuteStmt>(node).name,
+                                    TRY(convert_expressions(cast_node<ExecuteStmt>(node).params))}};
+    case T_DeallocateStmt:
+      return Statement{ast::Deallocate{copy_string(cast_node<DeallocateStmt>(node).name)}};
+    case T_DiscardStmt:
+      return Statement{convert_discard(cast_node<DiscardStmt>(node))};
+    case T_DeclareCursorStmt:
+      return wrap_statement(convert_declare_cursor(cast_node<DeclareCursorStmt>(node)));
+    case T_FetchStmt:
+      return wrap_statement(convert_fetch(cast_node<FetchStmt>(node)));
+    case T_ClosePortalStmt:
+      return Statement{ast::CloseCursor{copy_string(cast_node<ClosePortalStmt>(node).portalname)}};
+    case T_VacuumStmt:
+      return wrap_statement(convert_vacuum(cast_node<VacuumStmt>(node)));
+    case T_LockStmt:
+      return wrap_statement(convert_lock(cast_node<LockStmt>(node)));
+    case T_CheckPointStmt:
+      return Statement{ast::NoOperation{.tag = "CHECKPOINT"}};
+    case T_UnlistenStmt:
+      return Statement{ast::NoOperation{.tag = "UNLISTEN"}};
+    default:
+      std::optional<ast::DdlStatement> ddl = TRY(convert_ddl_statement(node, statement_text));
+      if (!ddl) return make_unsupported_error(get_command_name(statement_text));
+      return Statement{std::move(*ddl)};
+  }
 }
 
 }  // namespace quorate

@@ -50,8 +50,8 @@ Result<ast::Statement> convert_statement(const RawStmt& raw, std::string_view te
       statement.body = TRY(convert_copy(cast_node<CopyStmt>(raw.stmt)));
       break;
     default:
-      statement.body = TRY(convert_utility_statement(
-          raw.stmt, text, text.substr(statement.offset, statement.length)));
+      statement.body =
+          TRY(convert_utility_statement(raw.stmt, text.substr(statement.offset, statement.length)));
   }
   return statement;
 }

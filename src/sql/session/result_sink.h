@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "sql/plan/plan.h"
 #include "sql/session/request.h"
 #include "types/type.h"
 #include "types/value.h"
@@ -27,10 +28,7 @@ enum class Acknowledgement : std::uint8_t {
 
 enum class NoticeSeverity : std::uint8_t { kNotice, kWarning };
 
-struct ColumnDescription {
-  std::string name;
-  Type type;
-};
+using ColumnDescription = ResultColumn;
 
 // Receives the responses of one session, in order.
 class ResultSink {

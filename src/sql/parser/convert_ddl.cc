@@ -1,0 +1,277 @@
+#include "sql/parser/convert_ddl.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
+
+#include "sql/parser/keywords.h"
+
+namespace quorate {
+namespace {
+
+struct ObjectKindName {
+  ObjectType type;
+  ast::ObjectKind kind;
+  std::string_view keyword;
+};
+
+const ObjectKindName* find_object_kind(ObjectType type) {
+  static constexpr std::array<ObjectKindName, 4> kKinds = {{
+      {OBJECT_TABLE, ast::ObjectKind::kTable, "TABLE"},
+      {OBJECT_INDEX, ast::ObjectKind::kIndex, "INDEX"},
+      {OBJECT_VIEW, ast::ObjectKind::kView, "VIEW"},
+      {OBJECT_SEQUENCE, ast::ObjectKind::kSequence, "SEQUENCE"},
+  }};
+  const auto* kind = std::ranges::find(kKinds, type, &ObjectKindName::type);
+  return kind == kKinds.end() ? nullptr : kind;
+}
+
+Result<ast::QualifiedName> convert_new_name(const RangeVar& relation) {
+  // An UNLOGGED table is accepted: it is simply more durable than was asked for.
+  TRY(reject_unsupported({{relation.relpersistence == 't', "a temporary object"}}));
+  return convert_table_name(relation);
+}
+
+Result<ast::DdlStatement> convert_create_table(const CreateStmt& statement) {
+  TRY(reject_unsupported(
+      {{statement.partbound != nullptr || statement.partspec != nullptr, "table partitioning"},
+       {statement.inhRelations != nullptr, "table inheritance"},
+       {statement.ofTypename != nullptr, "a typed table"},
+       {statement.oncommit != ONCOMMIT_NOOP, "ON COMMIT"},
+       {statement.tablespacename != nullptr, "TABLESPACE"},
+       {statement.accessMethod != nullptr, "a table access method"}}));
+  TRY(check_storage_parameters(statement.options));
+  ast::CreateTable result{.name = TRY(convert_new_name(*statement.relation)),
+                          .if_not_exists = statement.if_not_exists};
+  for (const Node* element : get_elements(statement.tableElts)) {
+    if (get_tag(element) == T_ColumnDef) {
+      TRY(convert_column(cast_node<ColumnDef>(element), result.elements));
+    } else if (get_tag(element) == T_Constraint) {
+      result.elements.constraints.push_back(
+          TRY(convert_constraint(cast_node<Constraint>(element))));
+    } else {
+      return make_unsupported_error("CREATE TABLE ... LIKE");
+    }
+  }
+  return ast::DdlStatement{std::move(result), "CREATE TABLE"};
+}
+
+Result<ast::DdlStatement> convert_create_table_as(const CreateTableAsStmt& statement) {
+  const IntoClause& target = *statement.into;
+  TRY(reject_unsupported({{statement.objtype != OBJECT_TABLE, "a materialized view"},
+                          {get_tag(statement.query) != T_SelectStmt, "CREATE TABLE AS EXECUTE"},
+                          {target.onCommit != ONCOMMIT_NOOP, "ON COMMIT"},
+                          {target.tableSpaceName != nullptr, "TABLESPACE"},
+                          {target.accessMethod != nullptr, "a table access method"}}));
+  TRY(check_storage_parameters(target.options));
+  return ast::DdlStatement{ast::CreateTableAs{.name = TRY(convert_new_name(*target.rel)),
+                                              .if_not_exists = statement.if_not_exists,
+                                              .column_names = convert_strings(target.colNames),
+                                              .query = TRY(convert_query(statement.query)),
+                                              .skips_data = target.skipData},
+                           "CREATE TABLE AS"};
+}
+
+Result<ast::DdlStatement> convert_create_index(const IndexStmt& statement) {
+  TRY(reject_unsupported(
+      {{copy_string(statement.accessMethod) != "btree", "an index method other than btree"},
+       {statement.whereClause != nullptr, "a partial index"},
+       {statement.indexIncludingParams != nullptr, "INCLUDE"},
+       {statement.nulls_not_distinct, "NULLS NOT DISTINCT"},
+       {statement.tableSpace != nullptr, "TABLESPACE"}}));
+  TRY(check_storage_parameters(statement.options));
+  ast::CreateIndex result{
+      .table = TRY(convert_table_name(*statement.relation)),
+      .if_not_exists = statement.if_not_exists,
+      .is_concurrent = statement.concurrent,
+      .index = {.name = copy_string(statement.idxname),
+                .kind = statement.unique ? IndexKind::kUnique : IndexKind::kNonUnique}};
+  for (const IndexElem* element : get_elements<IndexElem>(statement.indexParams)) {
+    result.index.columns.push_back(TRY(convert_key_column(*element)));
+  }
+  return ast::DdlStatement{std::move(result), "CREATE INDEX"};
+}
+
+Result<ast::DdlStatement> convert_create_view(const ViewStmt& statement, std::string_view text) {
+  TRY(reject_unsupported({{statement.withCheckOption != NO_CHECK_OPTION, "WITH CHECK OPTION"},
+                          {statement.options != nullptr, "a view option"}}));
+  const SplitText split = split_at_as_keyword(text);
+  TRY(reject_unsupported({{split.has_recursive_keyword, "CREATE RECURSIVE VIEW"}}));
+  return ast::DdlStatement{ast::CreateView{.name = TRY(convert_new_name(*statement.view)),
+                                           .replaces = statement.replace,
+                                           .column_names = convert_strings(statement.aliases),
+                                           .query = TRY(convert_query(statement.query)),
+                                           .query_sql = std::string(split.remainder)},
+                           "CREATE VIEW"};
+}
+
+Result<ast::DdlStatement> convert_create_sequence(const CreateSeqStmt& statement) {
+  return ast::DdlStatement{
+      ast::CreateSequence{.name = TRY(convert_new_name(*statement.sequence)),
+                          .if_not_exists = statement.if_not_exists,
+                          .options = TRY(convert_sequence_options(statement.options))},
+      "CREATE SEQUENCE"};
+}
+
+Result<ast::DdlStatement> convert_alter_sequence(const AlterSeqStmt& statement) {
+  return ast::DdlStatement{
+      ast::AlterSequence{.name = TRY(convert_table_name(*statement.sequence)),
+                         .if_exists = statement.missing_ok,
+                         .options = TRY(convert_sequence_options(statement.options))},
+      "ALTER SEQUENCE"};
+}
+
+Result<ast::DdlStatement> convert_drop(const DropStmt& statement, const ObjectKindName& kind) {
+  ast::DropObjects result{.kind = kind.kind,
+                          .if_exists = statement.missing_ok,
+                          .cascades = statement.behavior == DROP_CASCADE};
+  for (const List* names : get_elements<List>(statement.objects)) {
+    result.names.push_back(TRY(convert_qualified_name(names)));
+  }
+  return ast::DdlStatement{std::move(result), fmt::format("DROP {}", kind.keyword)};
+}
+
+Result<ast::DdlStatement> convert_truncate(const TruncateStmt& statement) {
+  return ast::DdlStatement{ast::Truncate{.tables = TRY(convert_table_names(statement.relations)),
+                                         .restarts_sequences = statement.restart_seqs,
+                                         .cascades = statement.behavior == DROP_CASCADE},
+                           "TRUNCATE TABLE"};
+}
+
+Result<ast::TableAction> convert_table_action(const AlterTableCmd& command) {
+  const std::string name = copy_string(command.name);
+  const bool cascades = command.behavior == DROP_CASCADE;
+  switch (command.subtype) {
+    case AT_AddColumn: {
+      ast::AddColumn action{.if_not_exists = command.missing_ok};
+      TRY(convert_column(cast_node<ColumnDef>(command.def), action.elements));
+      return action;
+    }
+    case AT_DropColumn:
+      return ast::DropColumn{.name = name, .if_exists = command.missing_ok, .cascades = cascades};
+    case AT_AddConstraint:
+      return TRY(convert_constraint(cast_node<Constraint>(command.def)));
+    case AT_DropConstraint:
+      return ast::DropConstraint{
+          .name = name, .if_exists = command.missing_ok, .cascades = cascades};
+    case AT_ValidateConstraint:
+      return ast::ValidateConstraint{name};
+    case AT_ColumnDefault:
+      return ast::SetColumnDefault{name, TRY(convert_optional_expression(command.def))};
+    case AT_SetNotNull:
+    case AT_DropNotNull:
+      return ast::SetColumnNotNull{name, command.subtype == AT_SetNotNull};
+    case AT_AlterColumnType: {
+      const auto& column = cast_node<ColumnDef>(command.def);
+      if (column.collClause != nullptr) TRY(check_collation(column.collClause->collname, -1));
+      return ast::SetColumnType{name, TRY(convert_type_name(*column.typeName)),
+                                TRY(convert_optional_expression(column.raw_default))};
+    }
+    default:
+      return make_unsupported_error("this form of ALTER TABLE");
+  }
+}
+
+Result<ast::DdlStatement> convert_alter_table(const AlterTableStmt& statement) {
+  ast::AlterTable result{.table = TRY(convert_table_name(*statement.relation)),
+                         .if_exists = statement.missing_ok};
+  for (const AlterTableCmd* command : get_elements<AlterTableCmd>(statement.cmds)) {
+    result.actions.push_back(TRY(convert_table_action(*command)));
+  }
+  return ast::DdlStatement{std::move(result), "ALTER TABLE"};
+}
+
+Result<std::optional<ast::DdlStatement>> convert_rename(const RenameStmt& statement) {
+  if (const ObjectKindName* kind = find_object_kind(statement.renameType)) {
+    return ast::DdlStatement{ast::RenameObject{.kind = kind->kind,
+                                               .name = TRY(convert_table_name(*statement.relation)),
+                                               .if_exists = statement.missing_ok,
+                                               .new_name = statement.newname},
+                             fmt::format("ALTER {}", kind->keyword)};
+  }
+  ast::AlterTable result{.if_exists = statement.missing_ok};
+  if (statement.renameType == OBJECT_COLUMN && statement.relationType == OBJECT_TABLE) {
+    result.actions.emplace_back(ast::RenameColumn{statement.subname, statement.newname});
+  } else if (statement.renameType == OBJECT_TABCONSTRAINT) {
+    result.actions.emplace_back(ast::RenameConstraint{statement.subname, statement.newname});
+  } else {
+    return std::nullopt;
+  }
+  result.table = TRY(convert_table_name(*statement.relation));
+  return ast::DdlStatement{std::move(result), "ALTER TABLE"};
+}
+
+}  // namespace
+
+Result<void> reject_unsupported(std::initializer_list<UnsupportedSyntax> syntax) {
+  const auto* used = std::ranges::find_if(syntax, &UnsupportedSyntax::is_used);
+  if (used == syntax.end()) return {};
+  return make_unsupported_error(used->feature);
+}
+
+Result<void> check_storage_parameters(const List* options) {
+  for (const DefElem* option : get_elements<DefElem>(options)) {
+    const std::string_view name = option->defname;
+    if (name != "fillfactor" && !name.starts_with("autovacuum_")) {
+      return make_unsupported_error(fmt::format(R"(storage parameter "{}")", name),
+                                    option->location);
+    }
+  }
+  return {};
+}
+
+Result<std::vector<ast::QualifiedName>> convert_table_names(const List* relations) {
+  std::vector<ast::QualifiedName> names;
+  for (const RangeVar* relation : get_elements<RangeVar>(relations)) {
+    names.push_back(TRY(convert_table_name(*relation)));
+  }
+  return names;
+}
+
+std::string convert_value_to_text(const Node* node) {
+  switch (get_tag(node)) {
+    case T_Integer:
+      return std::to_string(cast_node<Integer>(node).ival);
+    case T_Float:
+      return cast_node<Float>(node).fval;
+    case T_Boolean:
+      return cast_node<Boolean>(node).boolval ? "true" : "false";
+    default:
+      return std::string(get_string(node));
+  }
+}
+
+Result<std::optional<ast::DdlStatement>> convert_ddl_statement(const Node* node,
+                                                               std::string_view statement_text) {
+  switch (get_tag(node)) {
+    case T_CreateStmt:
+      return convert_create_table(cast_node<CreateStmt>(node));
+    case T_CreateTableAsStmt:
+      return convert_create_table_as(cast_node<CreateTableAsStmt>(node));
+    case T_IndexStmt:
+      return convert_create_index(cast_node<IndexStmt>(node));
+    case T_ViewStmt:
+      return convert_create_view(cast_node<ViewStmt>(node), statement_text);
+    case T_CreateSeqStmt:
+      return convert_create_sequence(cast_node<CreateSeqStmt>(node));
+    case T_AlterSeqStmt:
+      return convert_alter_sequence(cast_node<AlterSeqStmt>(node));
+    case T_DropStmt: {
+      const ObjectKindName* kind = find_object_kind(cast_node<DropStmt>(node).removeType);
+      if (kind == nullptr) return std::nullopt;
+      return convert_drop(cast_node<DropStmt>(node), *kind);
+    }
+    case T_TruncateStmt:
+      return convert_truncate(cast_node<TruncateStmt>(node));
+    case T_AlterTableStmt:
+      if (cast_node<AlterTableStmt>(node).objtype != OBJECT_TABLE) return std::nullopt;
+      return convert_alter_table(cast_node<AlterTableStmt>(node));
+    case T_RenameStmt:
+      return convert_rename(cast_node<RenameStmt>(node));
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace quorate

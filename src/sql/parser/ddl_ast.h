@@ -1,0 +1,213 @@
+#pragma once
+
+// Syntax trees of the statements that change the catalog.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "sql/catalog/schema.h"
+#include "sql/parser/ast.h"
+
+namespace quorate::ast {
+
+enum class ObjectKind : std::uint8_t { kTable, kIndex, kView, kSequence };
+
+// An option that was not given is absent. The inner value is absent for NO MINVALUE, NO MAXVALUE
+// and RESTART without a value.
+struct SequenceOptions {
+  std::optional<TypeName> type;
+  std::optional<std::int64_t> increment;
+  std::optional<std::int64_t> start;
+  std::optional<std::optional<std::int64_t>> minimum;
+  std::optional<std::optional<std::int64_t>> maximum;
+  std::optional<std::optional<std::int64_t>> restart;
+  std::optional<bool> is_cyclic;
+  // An empty column stands for OWNED BY NONE.
+  struct Owner {
+    QualifiedName table;
+    std::string column;
+  };
+  std::optional<Owner> owner;
+};
+
+struct ColumnDefinition {
+  std::string name;
+  TypeName type;
+  bool is_not_null = false;
+  std::optional<Expression> default_value;
+  // Set for serial and identity columns.
+  std::optional<SequenceOptions> sequence;
+  IdentityKind identity = IdentityKind::kNone;
+};
+
+struct KeyColumn {
+  std::string name;
+  SortDirection direction;
+};
+
+// In the three kinds of constraint, an empty name asks for a generated one.
+
+struct IndexDefinition {
+  std::string name;
+  IndexKind kind = IndexKind::kNonUnique;
+  std::vector<KeyColumn> columns;
+};
+
+struct CheckDefinition {
+  std::string name;
+  Expression condition;
+  bool skips_validation = false;
+};
+
+struct ForeignKeyDefinition {
+  std::string name;
+  std::vector<std::string> columns;
+  QualifiedName parent_table;
+  // Empty for the primary key.
+  std::vector<std::string> parent_columns;
+  ReferentialAction on_delete = ReferentialAction::kNoAction;
+  ReferentialAction on_update = ReferentialAction::kNoAction;
+  bool skips_validation = false;
+};
+
+using ConstraintDefinition = std::variant<IndexDefinition, CheckDefinition, ForeignKeyDefinition>;
+
+// Column constraints are listed in their table form.
+struct TableElements {
+  std::vector<ColumnDefinition> columns;
+  std::vector<ConstraintDefinition> constraints;
+};
+
+struct CreateTable {
+  QualifiedName name;
+  bool if_not_exists = false;
+  TableElements elements;
+};
+
+struct CreateTableAs {
+  QualifiedName name;
+  bool if_not_exists = false;
+  std::vector<std::string> column_names;
+  QueryPointer query;
+  bool skips_data = false;
+};
+
+struct CreateIndex {
+  QualifiedName table;
+  bool if_not_exists = false;
+  bool is_concurrent = false;
+  IndexDefinition index;
+};
+
+struct CreateView {
+  QualifiedName name;
+  bool replaces = false;
+  std::vector<std::string> column_names;
+  QueryPointer query;
+  std::string query_sql;
+};
+
+struct CreateSequence {
+  QualifiedName name;
+  bool if_not_exists = false;
+  SequenceOptions options;
+};
+
+struct AlterSequence {
+  QualifiedName name;
+  bool if_exists = false;
+  SequenceOptions options;
+};
+
+struct DropObjects {
+  ObjectKind kind = ObjectKind::kTable;
+  std::vector<QualifiedName> names;
+  bool if_exists = false;
+  bool cascades = false;
+};
+
+struct Truncate {
+  std::vector<QualifiedName> tables;
+  bool restarts_sequences = false;
+  bool cascades = false;
+};
+
+struct AddColumn {
+  // Has one column.
+  TableElements elements;
+  bool if_not_exists = false;
+};
+
+struct DropColumn {
+  std::string name;
+  bool if_exists = false;
+  bool cascades = false;
+};
+
+struct DropConstraint {
+  std::string name;
+  bool if_exists = false;
+  bool cascades = false;
+};
+
+struct ValidateConstraint {
+  std::string name;
+};
+
+struct SetColumnDefault {
+  std::string column;
+  // Absent for DROP DEFAULT.
+  std::optional<Expression> value;
+};
+
+struct SetColumnNotNull {
+  std::string column;
+  bool is_not_null = true;
+};
+
+struct SetColumnType {
+  std::string column;
+  TypeName type;
+  // The USING clause.
+  std::optional<Expression> conversion;
+};
+
+struct RenameColumn {
+  std::string old_name;
+  std::string new_name;
+};
+
+struct RenameConstraint {
+  std::string old_name;
+  std::string new_name;
+};
+
+using TableAction =
+    std::variant<AddColumn, DropColumn, ConstraintDefinition, DropConstraint, ValidateConstraint,
+                 SetColumnDefault, SetColumnNotNull, SetColumnType, RenameColumn, RenameConstraint>;
+
+struct AlterTable {
+  QualifiedName table;
+  bool if_exists = false;
+  std::vector<TableAction> actions;
+};
+
+struct RenameObject {
+  ObjectKind kind = ObjectKind::kTable;
+  QualifiedName name;
+  bool if_exists = false;
+  std::string new_name;
+};
+
+struct DdlStatement {
+  std::variant<CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSequence, AlterSequence,
+               DropObjects, Truncate, AlterTable, RenameObject>
+      body;
+  // The command tag, such as "DROP INDEX".
+  std::string tag;
+};
+
+}  // namespace quorate::ast

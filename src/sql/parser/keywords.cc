@@ -1,0 +1,70 @@
+#include "sql/parser/keywords.h"
+
+#include <absl/strings/ascii.h>
+#include <pg_query.h>
+#include <pg_query/pg_query.pb-c.h>
+
+#include <span>
+#include <vector>
+
+#include "base/check.h"
+
+namespace quorate {
+namespace {
+
+struct Token {
+  PgQuery__Token kind;
+  std::string_view text;
+};
+
+// Omits comments.
+std::vector<Token> scan_tokens(std::string_view statement) {
+  const PgQueryScanResult scan = pg_query_scan(std::string(statement).c_str());
+  CHECK(scan.error == nullptr);
+  PgQuery__ScanResult* result = pg_query__scan_result__unpack(
+      nullptr, scan.pbuf.len, static_cast<const std::uint8_t*>(static_cast<void*>(scan.pbuf.data)));
+  std::vector<Token> tokens;
+  for (const PgQuery__ScanToken* token : std::span(result->tokens, result->n_tokens)) {
+    if (token->token != PG_QUERY__TOKEN__SQL_COMMENT &&
+        token->token != PG_QUERY__TOKEN__C_COMMENT) {
+      tokens.push_back({token->token, statement.substr(token->start, token->end - token->start)});
+    }
+  }
+  pg_query__scan_result__free_unpacked(result, nullptr);
+  pg_query_free_scan_result(scan);
+  return tokens;
+}
+
+}  // namespace
+
+SplitText split_at_as_keyword(std::string_view statement) {
+  const std::vector<Token> tokens = scan_tokens(statement);
+  SplitText split;
+  for (std::size_t index = 1; index + 1 < tokens.size(); ++index) {
+    // After a dot, a keyword is a name.
+    if (tokens[index - 1].text == ".") continue;
+    if (tokens[index].kind == PG_QUERY__TOKEN__RECURSIVE &&
+        tokens[index + 1].kind == PG_QUERY__TOKEN__VIEW) {
+      split.has_recursive_keyword = true;
+    } else if (tokens[index].kind == PG_QUERY__TOKEN__AS) {
+      split.remainder = statement.substr(tokens[index + 1].text.data() - statement.data());
+      break;
+    }
+  }
+  return split;
+}
+
+std::string get_command_name(std::string_view statement) {
+  std::string name;
+  for (const Token& token : scan_tokens(statement)) {
+    name.append(name.empty() ? "" : " ").append(token.text);
+    if (token.kind != PG_QUERY__TOKEN__CREATE && token.kind != PG_QUERY__TOKEN__ALTER &&
+        token.kind != PG_QUERY__TOKEN__DROP && token.kind != PG_QUERY__TOKEN__SET &&
+        token.kind != PG_QUERY__TOKEN__OR && token.kind != PG_QUERY__TOKEN__REPLACE) {
+      break;
+    }
+  }
+  return absl::AsciiStrToUpper(name);
+}
+
+}  // namespace quorate
