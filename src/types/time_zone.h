@@ -3,6 +3,7 @@
 #include <absl/time/time.h>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -35,10 +36,12 @@ class TimeZone {
   [[nodiscard]] std::string get_abbreviation(std::int64_t timestamp) const;
 
  private:
-  TimeZone(std::string name, absl::TimeZone zone) : name_(std::move(name)), zone_(zone) {}
+  static std::optional<TimeZone> find_by_name(std::string_view name);
 
   std::string name_ = "UTC";
-  absl::TimeZone zone_;
+  // Empty for a fixed offset.
+  std::optional<absl::TimeZone> rules_;
+  std::int32_t fixed_offset_ = 0;
 };
 
 }  // namespace quorate

@@ -21,6 +21,7 @@ enum class TypeId : std::uint16_t {
   kInt2 = 21,
   kInt2Vector = 22,
   kInt4 = 23,
+  kRegproc = 24,  // Held as the name: there is no catalog of functions.
   kText = 25,
   kOid = 26,
   kOidVector = 30,

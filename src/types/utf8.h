@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <string>
 #include <string_view>
 
 #include "base/result.h"
@@ -19,5 +20,18 @@ Result<void> validate_utf8(std::string_view text);
 
 // Returns the longest prefix of whole characters that has at most byte_count bytes.
 [[nodiscard]] std::string_view truncate_to_bytes(std::string_view text, std::size_t byte_count);
+
+// Removes and returns the first character, if there is one.
+inline std::string_view pop_character(std::string_view& text) {
+  const std::string_view character = take_characters(text, 1);
+  text.remove_prefix(character.size());
+  return character;
+}
+
+// Requires a non-empty text.
+[[nodiscard]] char32_t decode_first_character(std::string_view text);
+
+// Requires a Unicode scalar value.
+void append_character(char32_t code_point, std::string& output);
 
 }  // namespace quorate

@@ -1,0 +1,131 @@
+#include "types/cast.h"
+
+#include <algorithm>
+
+#include "types/array.h"
+#include "types/conversion.h"
+#include "types/typmod.h"
+
+namespace quorate {
+namespace {
+
+std::optional<Conversion> find_conversion(TypeId source, TypeId target);
+
+Function make_step(TypeId source, Type target, FunctionPointer implementation,
+                   Volatility volatility) {
+  return {{.argument_types = {source}, .result_type = target}, implementation, true, volatility};
+}
+
+Result<Value> convert_elements(const Call& call) {
+  const std::optional<Cast> cast =
+      find_cast({get_element_type(call.signature.argument_types.front())},
+                {get_element_type(call.signature.result_type.id)}, CastContext::kExplicit);
+  if (!cast) return make_error(ErrorCode::kInternalError, "array elements have no cast");
+  return transform_array(call.arguments.front(),
+                         [&](const Value& element) { return cast->apply(element, call.context); });
+}
+
+template <LengthOverflow kOverflow>
+Result<Value> coerce_to_typmod(const Call& call) {
+  return apply_typmod(call.signature.result_type, call.arguments.front(), kOverflow);
+}
+
+std::optional<Conversion> find_conversion(TypeId source, TypeId target) {
+  const TypeInfo& source_info = get_type_info(source);
+  const TypeInfo& target_info = get_type_info(target);
+  if (source == target) return Conversion{CastContext::kImplicit};
+  if (source == TypeId::kUnknown) {
+    if (target == TypeId::kText || target == TypeId::kVarchar) {
+      return Conversion{CastContext::kImplicit};
+    }
+    return make_text_conversion(source, target, CastContext::kImplicit);
+  }
+  if (const auto conversion = find_dedicated_conversion(source, target)) return conversion;
+
+  if (source_info.element_type && target_info.element_type && !is_vector_type(target)) {
+    auto conversion = find_conversion(*source_info.element_type, *target_info.element_type);
+    if (conversion && conversion->implementation != nullptr) {
+      conversion->implementation = convert_elements;
+    }
+    return conversion;
+  }
+  if (target_info.category == TypeCategory::kString) {
+    return make_text_conversion(source, target, CastContext::kAssignment);
+  }
+  if (source_info.category == TypeCategory::kString) {
+    return make_text_conversion(source, target, CastContext::kExplicit);
+  }
+  return std::nullopt;
+}
+
+// Returns the candidate that PostgreSQL prefers once it has seen next.
+Result<TypeId> merge_candidate(TypeId candidate, TypeId next, std::string_view construct) {
+  if (candidate == TypeId::kUnknown) return next;
+  if (next == TypeId::kUnknown || next == candidate) return candidate;
+  const TypeInfo& info = get_type_info(candidate);
+  if (info.category != get_type_info(next).category) {
+    return make_error(ErrorCode::kDatatypeMismatch, "{} types {} and {} cannot be matched",
+                      construct, info.sql_name, get_type_info(next).sql_name);
+  }
+  const bool is_next_wider = can_cast(candidate, next, CastContext::kImplicit) &&
+                             !can_cast(next, candidate, CastContext::kImplicit);
+  return is_next_wider && !info.is_preferred ? next : candidate;
+}
+
+}  // namespace
+
+Result<Value> Cast::apply(Value value, EvaluationContext& context) const {
+  for (const Function& step : steps) {
+    value = TRY(step.evaluate({&value, 1}, context));
+  }
+  return value;
+}
+
+Volatility Cast::get_volatility() const {
+  Volatility volatility = Volatility::kImmutable;
+  for (const Function& step : steps) {
+    volatility = std::max(volatility, step.volatility);
+  }
+  return volatility;
+}
+
+std::optional<Cast> find_cast(Type source, Type target, CastContext context) {
+  const std::optional<Conversion> conversion = find_conversion(source.id, target.id);
+  if (!conversion || conversion->context > context) return std::nullopt;
+  Cast cast;
+  if (conversion->implementation != nullptr) {
+    cast.steps.push_back(
+        make_step(source.id, target, conversion->implementation, conversion->volatility));
+  }
+  if (target.typmod != kNoTypmod && target != source) {
+    cast.steps.push_back(make_step(target.id, target,
+                                   context == CastContext::kExplicit
+                                       ? coerce_to_typmod<LengthOverflow::kTruncate>
+                                       : coerce_to_typmod<LengthOverflow::kFail>,
+                                   Volatility::kImmutable));
+  }
+  return cast;
+}
+
+bool can_cast(TypeId source, TypeId target, CastContext context) {
+  const std::optional<Conversion> conversion = find_conversion(source, target);
+  return conversion && conversion->context <= context;
+}
+
+Result<Type> select_common_type(std::span<const Type> types, std::string_view construct) {
+  TypeId common = TypeId::kUnknown;
+  for (const Type type : types) {
+    common = TRY(merge_candidate(common, type.id, construct));
+  }
+  if (common == TypeId::kUnknown) return Type{TypeId::kText};
+  for (const Type type : types) {
+    if (!can_cast(type.id, common, CastContext::kImplicit)) {
+      return make_error(ErrorCode::kCannotCoerce, "{} could not convert type {} to {}", construct,
+                        format_type({type.id}), format_type({common}));
+    }
+  }
+  const bool are_identical = std::ranges::count(types, types.front()) == std::ssize(types);
+  return are_identical ? types.front() : Type{common};
+}
+
+}  // namespace quorate

@@ -1,0 +1,253 @@
+#include "types/conversion.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "types/datetime/calendar.h"
+#include "types/formats/float_format.h"
+#include "types/functions/adapter.h"
+#include "types/integer_range.h"
+#include "types/json/json_view.h"
+#include "types/numeric/numeric.h"
+#include "types/numeric/numeric_format.h"
+#include "types/representation.h"
+#include "types/wire_format.h"
+
+namespace quorate {
+namespace {
+
+using enum TypeId;
+using enum CastContext;
+
+// Each converts implicitly to those after it, and by assignment to those before it.
+constexpr std::array kNumberTypes = {kInt2, kInt4, kInt8, kNumeric, kFloat4, kFloat8};
+
+TypeId get_source(const Call& call) {
+  return call.signature.argument_types.front();
+}
+
+TypeId get_target(const Call& call) {
+  return call.signature.result_type.id;
+}
+
+Result<Value> convert_through_text(const Value& value, const Call& call) {
+  // Only an interval is parsed differently depending on its typmod.
+  const Type target = get_target(call) == kInterval && get_source(call) == kUnknown
+                          ? call.signature.result_type
+                          : Type{get_target(call)};
+  return parse_text(target, format_value(get_source(call), value, call.context), call.context);
+}
+
+Result<std::int64_t> narrow_integer(std::int64_t integer, const Call& call) {
+  return check_integer_range(get_target(call), integer);
+}
+
+double convert_integer_to_float(std::int64_t integer, const Call& call) {
+  return get_target(call) == kFloat4 ? static_cast<float>(integer) : static_cast<double>(integer);
+}
+
+Result<std::int64_t> round_float_to_integer(double number, const Call& call) {
+  if (!(std::abs(number) < 0x1p64)) return make_out_of_range_error(get_target(call));
+  return check_integer_range(get_target(call), static_cast<__int128>(std::rint(number)));
+}
+
+Result<double> narrow_float(double number) {
+  const auto narrowed = static_cast<float>(number);
+  if ((std::isinf(narrowed) && !std::isinf(number)) || (narrowed == 0 && number != 0)) {
+    return make_out_of_range_error(kFloat4);
+  }
+  return narrowed;
+}
+
+// Keeps only the digits that every value of the float type has.
+Result<Value> convert_float_to_numeric(double number, const Call& call) {
+  std::string text;
+  append_float(get_source(call), number, 0, text);
+  return parse_numeric(text);
+}
+
+Result<std::int64_t> round_numeric_to_integer(const Value& number, const Call& call) {
+  if (!is_finite_numeric(number)) {
+    return make_error(ErrorCode::kFeatureNotSupported, "cannot convert {} to {}",
+                      format_value(kNumeric, number, call.context),
+                      format_type({get_target(call)}));
+  }
+  const std::optional<std::int64_t> integer = convert_numeric_to_integer(number);
+  if (!integer) return make_out_of_range_error(get_target(call));
+  return narrow_integer(*integer, call);
+}
+
+FunctionPointer find_number_converter(TypeId source, TypeId target, bool is_widening) {
+  if (is_integer_type(source)) {
+    if (is_integer_type(target)) return is_widening ? nullptr : adapt<narrow_integer>();
+    if (is_float_type(target)) return adapt<convert_integer_to_float>();
+    return adapt([](std::int64_t integer) { return make_numeric(integer); });
+  }
+  if (is_float_type(source)) {
+    if (is_float_type(target)) return is_widening ? nullptr : adapt<narrow_float>();
+    return target == kNumeric ? adapt<convert_float_to_numeric>() : adapt<round_float_to_integer>();
+  }
+  return is_float_type(target) ? adapt<convert_through_text>() : adapt<round_numeric_to_integer>();
+}
+
+std::optional<Conversion> find_number_conversion(TypeId source, TypeId target) {
+  const auto* source_rank = std::ranges::find(kNumberTypes, source);
+  const auto* target_rank = std::ranges::find(kNumberTypes, target);
+  if (source_rank == kNumberTypes.end() || target_rank == kNumberTypes.end()) return std::nullopt;
+  const bool is_widening = source_rank < target_rank;
+  return Conversion{is_widening ? kImplicit : kAssignment,
+                    find_number_converter(source, target, is_widening)};
+}
+
+std::optional<Conversion> find_oid_conversion(TypeId source, TypeId target) {
+  if (is_oid_type(target)) {
+    if (source == kInt8) return Conversion{kImplicit, adapt<narrow_integer>()};
+    if (is_integer_type(source)) {
+      return Conversion{kImplicit, adapt([](std::int64_t integer) {
+                          return static_cast<std::uint32_t>(integer);
+                        })};
+    }
+    if (is_oid_type(source) && (source == kOid || target == kOid)) return Conversion{kImplicit};
+    if (target == kRegclass && (source == kText || source == kVarchar)) {
+      return make_text_conversion(source, target, kImplicit);
+    }
+  }
+  if (is_oid_type(source) && target == kInt8) return Conversion{kAssignment};
+  if (is_oid_type(source) && target == kInt4) {
+    return Conversion{kAssignment,
+                      adapt([](std::int64_t oid) { return static_cast<std::int32_t>(oid); })};
+  }
+  return std::nullopt;
+}
+
+Result<Value> convert_padded_string(std::string_view text, const Call& call) {
+  return parse_text({get_target(call)}, trim_padding(text), call.context);
+}
+
+std::optional<Conversion> find_string_conversion(TypeId source, TypeId target) {
+  const auto is_text_type = [](TypeId type) {
+    return type == kText || type == kVarchar || type == kBpchar;
+  };
+  if (is_text_type(source) && (is_text_type(target) || target == kName)) {
+    if (source == kBpchar) return Conversion{kImplicit, adapt<convert_padded_string>()};
+    return target == kName ? make_text_conversion(source, target, kImplicit)
+                           : Conversion{kImplicit};
+  }
+  if (is_text_type(source) && target == kChar) {
+    return make_text_conversion(source, target, kAssignment);
+  }
+  if (!is_text_type(target)) return std::nullopt;
+  const CastContext context = target == kText ? kImplicit : kAssignment;
+  if (source == kName) return Conversion{context};
+  if (source == kChar) return make_text_conversion(source, target, context);
+  if (source != kBool) return std::nullopt;
+  return Conversion{kAssignment, adapt([](bool value) { return value ? "true" : "false"; })};
+}
+
+// Converts among date, timestamp, timestamptz and, as a target, time.
+Result<std::optional<std::int64_t>> convert_datetime(std::int64_t value, const Call& call) {
+  const TimeZone& zone = call.context.time_zone;
+  std::int64_t local = value;
+  if (get_source(call) == kDate) local = TRY(convert_date_to_timestamp(value));
+  if (get_source(call) == kTimestampTz) local = TRY(convert_utc_to_local(value, zone));
+  switch (get_target(call)) {
+    case kDate:
+      return convert_timestamp_to_date(local);
+    case kTime:
+      return is_finite_timestamp(local) ? std::optional(get_time_of(local)) : std::nullopt;
+    case kTimestampTz:
+      return TRY(convert_local_to_utc(local, zone));
+    default:
+      return local;
+  }
+}
+
+std::optional<Conversion> find_datetime_conversion(TypeId source, TypeId target) {
+  if (source == kTime && target == kInterval) {
+    return Conversion{kImplicit,
+                      adapt([](std::int64_t time) { return Interval{.microseconds = time}; })};
+  }
+  if (source == kInterval && target == kTime) {
+    return Conversion{kAssignment,
+                      adapt([](Interval interval) { return get_time_of(interval.microseconds); })};
+  }
+  const auto is_datetime = [](TypeId type) {
+    return get_type_info(type).category == TypeCategory::kDatetime;
+  };
+  if (!is_datetime(source) || !is_datetime(target) || source == kTime ||
+      (source == kDate && target == kTime)) {
+    return std::nullopt;
+  }
+  return Conversion{source == kDate || target == kTimestampTz ? kImplicit : kAssignment,
+                    adapt<convert_datetime>(),
+                    source == kTimestampTz || target == kTimestampTz ? Volatility::kStable
+                                                                     : Volatility::kImmutable};
+}
+
+Result<Value> convert_jsonb_scalar(std::string_view text, const Call& call) {
+  const JsonView json(text);
+  const TypeId target = get_target(call);
+  if (json.get_kind() != (target == kBool ? JsonKind::kBoolean : JsonKind::kNumber)) {
+    return make_error(ErrorCode::kInvalidParameterValue, "cannot cast jsonb {} to type {}",
+                      json.get_kind_name(), format_type({target}));
+  }
+  if (!is_integer_type(target)) return parse_text({target}, text, call.context);
+  return Value::from_integer(TRY(round_numeric_to_integer(TRY(parse_numeric(text)), call)));
+}
+
+std::optional<Conversion> find_json_conversion(TypeId source, TypeId target) {
+  if (source == kJson && target == kJsonb) return make_text_conversion(source, target, kAssignment);
+  if (source != kJsonb) return std::nullopt;
+  if (target == kJson) return Conversion{kAssignment};
+  if (target != kBool && std::ranges::count(kNumberTypes, target) == 0) return std::nullopt;
+  return Conversion{kExplicit, adapt<convert_jsonb_scalar>()};
+}
+
+Result<std::string> convert_integer_to_char(std::int64_t code) {
+  if (!std::in_range<std::int8_t>(code)) return make_out_of_range_error(kChar);
+  return std::string(code != 0 ? 1 : 0, static_cast<char>(code));
+}
+
+std::optional<Conversion> find_integer_code_conversion(TypeId source, TypeId target) {
+  if (source == kBool && target == kInt4) return Conversion{kExplicit};
+  if (source == kInt4 && target == kBool) {
+    return Conversion{kExplicit, adapt([](std::int64_t integer) { return integer != 0; })};
+  }
+  if (source == kChar && target == kInt4) {
+    return Conversion{kExplicit, adapt([](std::string_view byte) {
+                        return static_cast<std::int8_t>(byte.empty() ? '\0' : byte.front());
+                      })};
+  }
+  if (source != kInt4 || target != kChar) return std::nullopt;
+  return Conversion{kExplicit, adapt<convert_integer_to_char>()};
+}
+
+// Returns whether the text format depends on a setting, the clock or the catalog.
+bool is_text_format_stable(TypeId type, bool is_input) {
+  const TypeInfo& info = get_type_info(type);
+  if (info.element_type) return is_text_format_stable(*info.element_type, is_input);
+  if (is_input && info.category == TypeCategory::kDatetime) return true;
+  return type == kTimestampTz || type == kRegclass || type == kRegnamespace ||
+         (is_float_type(type) && !is_input);
+}
+
+}  // namespace
+
+std::optional<Conversion> find_dedicated_conversion(TypeId source, TypeId target) {
+  for (const auto find_conversion :
+       {find_number_conversion, find_oid_conversion, find_string_conversion,
+        find_datetime_conversion, find_json_conversion, find_integer_code_conversion}) {
+    if (const auto conversion = find_conversion(source, target)) return conversion;
+  }
+  return std::nullopt;
+}
+
+Conversion make_text_conversion(TypeId source, TypeId target, CastContext context) {
+  const bool is_stable = is_text_format_stable(source, /*is_input=*/false) ||
+                         is_text_format_stable(target, /*is_input=*/true);
+  return {context, adapt<convert_through_text>(),
+          is_stable ? Volatility::kStable : Volatility::kImmutable};
+}
+
+}  // namespace quorate

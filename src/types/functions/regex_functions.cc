@@ -1,0 +1,289 @@
+#include <absl/container/flat_hash_map.h>
+#include <re2/re2.h>
+
+#include <algorithm>
+#include <memory>
+#include <vector>
+
+#include "types/functions/registry.h"
+#include "types/text.h"
+#include "types/utf8.h"
+
+// POSIX regular expressions, matched by RE2 in time linear in the text.
+
+namespace quorate {
+namespace {
+
+using enum TypeId;
+using std::string_view;
+
+constexpr std::size_t kMaxCachedPatterns = 32;
+
+Failure make_unsupported_error(string_view construct) {
+  return make_error(ErrorCode::kFeatureNotSupported,
+                    "\"{}\" is not supported in a regular expression", construct);
+}
+
+// Rewrites a PostgreSQL pattern for RE2, and rejects what RE2 lacks or would read differently.
+class PatternTranslator {
+ public:
+  explicit PatternTranslator(string_view pattern) : scanner_(pattern) {}
+
+  Result<std::string> translate_pattern() {
+    if (scanner_.get_remainder().starts_with("(?i)")) output_ += scanner_.take_bytes(4);
+    while (!scanner_.is_at_end()) {
+      if (scanner_.consume_character('\\')) {
+        TRY(translate_escape(/*is_in_brackets=*/false));
+      } else if (scanner_.consume_character('[')) {
+        TRY(translate_brackets());
+      } else {
+        TRY(translate_character());
+      }
+    }
+    return std::move(output_);
+  }
+
+  [[nodiscard]] bool has_lazy_quantifier() const { return has_lazy_quantifier_; }
+
+ private:
+  Result<void> translate_character() {
+    const string_view next = scanner_.get_remainder().substr(0, 3);
+    if ((next.starts_with("(?") && next != "(?:") || next == "***") {
+      return make_unsupported_error(next);
+    }
+    if (scanner_.peek_character(1) == '?' && next.find_first_of("*+?}") == 0) {
+      has_lazy_quantifier_ = true;
+    }
+    output_ += scanner_.take_bytes(1);
+    return {};
+  }
+
+  Result<void> translate_escape(bool is_in_brackets) {
+    const char letter = scanner_.peek_character();
+    const string_view escaped = scanner_.take_bytes(1);
+    if (letter == 's') {
+      output_ += is_in_brackets ? "[:space:]" : "[[:space:]]";
+    } else if (letter == 'S') {
+      output_ += is_in_brackets ? "[:^space:]" : "[[:^space:]]";
+    } else if (letter == 'y' || letter == 'Y') {
+      output_ += letter == 'y' ? "\\b" : "\\B";
+    } else if (letter == 'Z') {
+      output_ += "\\z";
+    } else if ((is_letter(letter) || is_digit(letter)) &&
+               escaped.find_first_of("AadDfnrtvwW") != 0) {
+      return make_unsupported_error(fmt::format("\\{}", letter));
+    } else {
+      output_.append("\\").append(escaped);
+    }
+    return {};
+  }
+
+  Result<void> translate_brackets() {
+    output_ += '[';
+    if (scanner_.consume_character('^')) output_ += '^';
+    if (scanner_.consume_character(']')) output_ += ']';
+    while (!scanner_.is_at_end() && scanner_.peek_character() != ']') {
+      const string_view rest = scanner_.get_remainder();
+      if (rest.starts_with("[.") || rest.starts_with("[=") || rest.starts_with("[:<") ||
+          rest.starts_with("[:>")) {
+        return make_unsupported_error(rest.substr(0, 2));
+      }
+      if (rest.starts_with("[:")) {
+        output_ += scanner_.take_while([](char character) { return character != ']'; });
+        output_ += scanner_.take_bytes(1);
+      } else if (scanner_.consume_character('\\')) {
+        TRY(translate_escape(/*is_in_brackets=*/true));
+      } else {
+        output_ += scanner_.take_bytes(1);
+      }
+    }
+    return {};
+  }
+
+  TextScanner scanner_;
+  std::string output_;
+  bool has_lazy_quantifier_ = false;
+};
+
+// The result is valid until the next call.
+Result<const RE2*> compile_pattern(string_view pattern, bool ignores_case) {
+  thread_local absl::flat_hash_map<std::pair<std::string, bool>, std::unique_ptr<RE2>> cache;
+  std::pair<std::string, bool> key(pattern, ignores_case);
+  if (const auto entry = cache.find(key); entry != cache.end()) return entry->second.get();
+
+  PatternTranslator translator(pattern);
+  const std::string translated = TRY(translator.translate_pattern());
+  RE2::Options options;
+  options.set_log_errors(false);
+  options.set_dot_nl(true);
+  options.set_case_sensitive(!ignores_case);
+  options.set_longest_match(!translator.has_lazy_quantifier());
+  auto regex = std::make_unique<RE2>(translated, options);
+  if (!regex->ok()) {
+    return make_error(ErrorCode::kInvalidRegularExpression, "invalid regular expression: {}",
+                      regex->error());
+  }
+  if (cache.size() == kMaxCachedPatterns) cache.clear();
+  return cache.emplace(std::move(key), std::move(regex)).first->second.get();
+}
+
+// Finds the successive matches of a pattern in a text.
+class Matcher {
+ public:
+  // flags can hold i (ignore case), c (respect case) and, if allows_global, g.
+  static Result<Matcher> create(string_view text, string_view pattern,
+                                std::optional<string_view> flags, bool allows_global = false) {
+    bool ignores_case = false;
+    for (const char flag : flags.value_or("")) {
+      if (flag == 'i' || flag == 'c') {
+        ignores_case = flag == 'i';
+      } else if (flag != 'g' || !allows_global) {
+        const bool is_known = string_view("bemnpqstwx").find(flag) != string_view::npos;
+        return make_error(
+            is_known ? ErrorCode::kFeatureNotSupported : ErrorCode::kInvalidParameterValue,
+            "regular expression flags \"{}\" are not supported here", *flags);
+      }
+    }
+    return Matcher(text, *TRY(compile_pattern(pattern, ignores_case)));
+  }
+
+  bool find_next() {
+    if (search_offset_ > text_.size() ||
+        !regex_->Match(text_, search_offset_, text_.size(), RE2::UNANCHORED, groups_.data(),
+                       static_cast<int>(groups_.size()))) {
+      return false;
+    }
+    search_offset_ = get_match_end();
+    if (groups_.front().empty()) {
+      search_offset_ +=
+          std::max<std::size_t>(take_characters(text_.substr(search_offset_), 1).size(), 1);
+    }
+    return true;
+  }
+
+  [[nodiscard]] std::size_t get_match_start() const {
+    return static_cast<std::size_t>(groups_.front().data() - text_.data());
+  }
+  [[nodiscard]] std::size_t get_match_end() const {
+    return get_match_start() + groups_.front().size();
+  }
+
+  // Group 0 is the whole match. Returns nothing for a group that took no part in it.
+  [[nodiscard]] std::optional<string_view> get_group(std::size_t index) const {
+    if (index >= groups_.size() || groups_[index].data() == nullptr) return std::nullopt;
+    return string_view(groups_[index].data(), groups_[index].size());
+  }
+
+  // Returns the parenthesized groups, or the whole match if the pattern has none.
+  [[nodiscard]] std::vector<Value> get_captures() const {
+    std::vector<Value> captures;
+    for (std::size_t index = groups_.size() > 1 ? 1 : 0; index < groups_.size(); ++index) {
+      const std::optional<string_view> group = get_group(index);
+      captures.push_back(group ? Value::from_string(*group) : Value());
+    }
+    return captures;
+  }
+
+ private:
+  Matcher(string_view text, const RE2& regex)
+      : text_(text), regex_(&regex), groups_(1 + regex.NumberOfCapturingGroups()) {}
+
+  string_view text_;
+  const RE2* regex_;
+  std::vector<re2::StringPiece> groups_;
+  std::size_t search_offset_ = 0;
+};
+
+template <bool kIgnoresCase, bool kIsNegated>
+Result<bool> test_match(string_view text, string_view pattern) {
+  return kIsNegated != RE2::PartialMatch(text, *TRY(compile_pattern(pattern, kIgnoresCase)));
+}
+
+Result<bool> test_match_with_flags(string_view text, string_view pattern,
+                                   std::optional<string_view> flags) {
+  return TRY(Matcher::create(text, pattern, flags)).find_next();
+}
+
+Result<std::optional<std::vector<Value>>> find_captures(string_view text, string_view pattern,
+                                                        std::optional<string_view> flags) {
+  Matcher matcher = TRY(Matcher::create(text, pattern, flags));
+  return matcher.find_next() ? std::optional(matcher.get_captures()) : std::nullopt;
+}
+
+Result<Value> find_first_capture(string_view text, string_view pattern) {
+  const auto captures = TRY(find_captures(text, pattern, std::nullopt));
+  return captures ? captures->front() : Value();
+}
+
+// Expands \1 to \9, \& and \\. Any other backslash stands for itself.
+Result<void> append_replacement(string_view replacement, const Matcher& matcher,
+                                std::string& output) {
+  for (TextScanner scanner(replacement); !scanner.is_at_end();) {
+    const char next = scanner.peek_character(1);
+    if (!scanner.consume_character('\\')) {
+      output += scanner.take_bytes(1);
+    } else if (next == '&' || (next >= '1' && next <= '9')) {
+      scanner.take_bytes(1);
+      output += matcher.get_group(next == '&' ? 0 : next - '0').value_or("");
+    } else {
+      scanner.consume_character('\\');
+      output += '\\';
+    }
+    TRY(check_value_size(output.size()));
+  }
+  return {};
+}
+
+Result<std::string> replace_matches(string_view text, string_view pattern, string_view replacement,
+                                    std::optional<string_view> flags) {
+  Matcher matcher = TRY(Matcher::create(text, pattern, flags, /*allows_global=*/true));
+  const bool is_global = flags.value_or("").find('g') != string_view::npos;
+  std::string result;
+  std::size_t copied_size = 0;
+  while (matcher.find_next()) {
+    result += text.substr(copied_size, matcher.get_match_start() - copied_size);
+    TRY(append_replacement(replacement, matcher, result));
+    copied_size = matcher.get_match_end();
+    if (!is_global) break;
+  }
+  return result.append(text.substr(copied_size));
+}
+
+// Ignores a match at the end of the text, and an empty one at the start of a part.
+Result<std::vector<Value>> split_at_matches(string_view text, string_view pattern,
+                                            std::optional<string_view> flags) {
+  Matcher matcher = TRY(Matcher::create(text, pattern, flags));
+  std::vector<Value> parts;
+  std::size_t start = 0;
+  while (matcher.find_next() && matcher.get_match_start() < text.size()) {
+    if (matcher.get_match_end() == start) continue;
+    parts.push_back(Value::from_string(text.substr(start, matcher.get_match_start() - start)));
+    TRY(check_array_size(parts.size()));
+    start = matcher.get_match_end();
+  }
+  parts.push_back(Value::from_string(text.substr(start)));
+  return parts;
+}
+
+}  // namespace
+
+void register_regex_functions(Registry& registry) {
+  for (const TypeId type : {kText, kBpchar, kName}) {
+    registry.add_operator("~", {type, kText}, kBool, adapt<test_match<false, false>>());
+    registry.add_operator("!~", {type, kText}, kBool, adapt<test_match<false, true>>());
+    registry.add_operator("~*", {type, kText}, kBool, adapt<test_match<true, false>>());
+    registry.add_operator("!~*", {type, kText}, kBool, adapt<test_match<true, true>>());
+  }
+  for (const TypeIds parameters : {TypeIds{kText, kText}, {kText, kText, kText}}) {
+    registry.add_function("regexp_like", parameters, kBool, adapt<test_match_with_flags>());
+    registry.add_function("regexp_match", parameters, kTextArray, adapt<find_captures>());
+    registry.add_function("regexp_split_to_array", parameters, kTextArray,
+                          adapt<split_at_matches>());
+  }
+  registry.add_function("regexp_replace", {kText, kText, kText}, kText, adapt<replace_matches>());
+  registry.add_function("regexp_replace", {kText, kText, kText, kText}, kText,
+                        adapt<replace_matches>());
+  registry.add_function("substring", {kText, kText}, kText, adapt<find_first_capture>());
+}
+
+}  // namespace quorate

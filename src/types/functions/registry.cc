@@ -1,0 +1,62 @@
+#include "types/functions/registry.h"
+
+namespace quorate {
+namespace {
+
+void add_scalar(OverloadTable<Function>& table, std::string_view name, TypeIds parameters,
+                TypeId result, FunctionPointer implementation, FunctionOptions options) {
+  table.add_overload(name, {parameters, result, options.is_variadic},
+                     {{}, implementation, options.is_strict, options.volatility});
+}
+
+Registry build_registry() {
+  Registry registry;
+  for (const auto register_routines : {
+           register_aggregates,
+           register_array_functions,
+           register_comparison_operators,
+           register_datetime_arithmetic,
+           register_datetime_fields,
+           register_datetime_functions,
+           register_encoding_functions,
+           register_float_functions,
+           register_integer_functions,
+           register_json_functions,
+           register_jsonb_functions,
+           register_like_operators,
+           register_template_functions,
+           register_numeric_functions,
+           register_regex_functions,
+           register_set_functions,
+           register_statistical_aggregates,
+           register_string_formatting,
+           register_string_functions,
+       }) {
+    register_routines(registry);
+  }
+  return registry;
+}
+
+}  // namespace
+
+void Registry::add_function(std::string_view name, TypeIds parameters, TypeId result,
+                            FunctionPointer implementation, FunctionOptions options) {
+  add_scalar(functions, name, parameters, result, implementation, options);
+}
+
+void Registry::add_operator(std::string_view name, TypeIds parameters, TypeId result,
+                            FunctionPointer implementation, FunctionOptions options) {
+  add_scalar(operators, name, parameters, result, implementation, options);
+}
+
+void Registry::add_aggregate(std::string_view name, TypeIds parameters, TypeId result,
+                             decltype(Aggregate::create_accumulator) create_accumulator) {
+  aggregates.add_overload(name, {parameters, result}, {{}, create_accumulator});
+}
+
+const Registry& get_registry() {
+  static const Registry kRegistry = build_registry();
+  return kRegistry;
+}
+
+}  // namespace quorate

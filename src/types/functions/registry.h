@@ -1,0 +1,111 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "types/function.h"
+#include "types/functions/adapter.h"
+#include "types/overload.h"
+
+namespace quorate {
+
+struct FunctionOptions {
+  bool is_strict = true;
+  Volatility volatility = Volatility::kImmutable;
+  bool is_variadic = false;
+};
+
+inline constexpr FunctionOptions kNonStrict = {.is_strict = false};
+inline constexpr FunctionOptions kStableFunction = {.volatility = Volatility::kStable};
+inline constexpr FunctionOptions kVolatileFunction = {.volatility = Volatility::kVolatile};
+
+// The overloads of each name. Routine is Function, Aggregate or SetFunction.
+template <typename Routine>
+class OverloadTable {
+ public:
+  // The Signature of routine is filled in on resolution.
+  void add_overload(std::string_view name, Overload overload, Routine routine) {
+    Entry& entry = entries_[std::string(name)];
+    entry.overloads.push_back(std::move(overload));
+    entry.routines.push_back(std::move(routine));
+  }
+
+  [[nodiscard]] bool has_name(std::string_view name) const {
+    return entries_.contains(std::string(name));
+  }
+
+  Result<Routine> resolve_call(std::string_view name, CallSyntax syntax,
+                               std::span<const TypeId> argument_types) const {
+    static const Entry kNoOverloads;
+    const auto found = entries_.find(std::string(name));
+    const Entry& entry = found != entries_.end() ? found->second : kNoOverloads;
+    SelectedOverload selected = TRY(select_overload(name, syntax, entry.overloads, argument_types));
+    Routine routine = entry.routines[selected.index];
+    static_cast<Signature&>(routine) = std::move(selected.signature);
+    return routine;
+  }
+
+  template <typename Visitor>
+  void visit_overloads(Visitor visit) const {
+    for (const auto& [name, entry] : entries_) {
+      for (const Overload& overload : entry.overloads) {
+        visit(name, overload);
+      }
+    }
+  }
+
+ private:
+  // Parallel vectors, because select_overload takes a span.
+  struct Entry {
+    std::vector<Overload> overloads;
+    std::vector<Routine> routines;
+  };
+
+  absl::flat_hash_map<std::string, Entry> entries_;
+};
+
+using TypeIds = std::initializer_list<TypeId>;
+
+struct Registry {
+  OverloadTable<Function> functions;
+  OverloadTable<Function> operators;
+  OverloadTable<Aggregate> aggregates;
+  OverloadTable<SetFunction> set_functions;
+
+  void add_function(std::string_view name, TypeIds parameters, TypeId result,
+                    FunctionPointer implementation, FunctionOptions options = {});
+  void add_operator(std::string_view name, TypeIds parameters, TypeId result,
+                    FunctionPointer implementation, FunctionOptions options = {});
+  void add_aggregate(std::string_view name, TypeIds parameters, TypeId result,
+                     decltype(Aggregate::create_accumulator) create_accumulator);
+};
+
+// Returns all built-in routines.
+[[nodiscard]] const Registry& get_registry();
+
+// Each is defined in the file of the same name.
+void register_aggregates(Registry& registry);
+void register_array_functions(Registry& registry);
+void register_comparison_operators(Registry& registry);
+void register_datetime_arithmetic(Registry& registry);
+void register_datetime_fields(Registry& registry);
+void register_datetime_functions(Registry& registry);
+void register_encoding_functions(Registry& registry);
+void register_float_functions(Registry& registry);
+void register_integer_functions(Registry& registry);
+void register_json_functions(Registry& registry);
+void register_jsonb_functions(Registry& registry);
+void register_like_operators(Registry& registry);
+void register_template_functions(Registry& registry);
+void register_numeric_functions(Registry& registry);
+void register_regex_functions(Registry& registry);
+void register_set_functions(Registry& registry);
+void register_statistical_aggregates(Registry& registry);
+void register_string_formatting(Registry& registry);
+void register_string_functions(Registry& registry);
+
+}  // namespace quorate

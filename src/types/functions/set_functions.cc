@@ -1,0 +1,189 @@
+#include <algorithm>
+#include <memory>
+#include <vector>
+
+#include "types/array.h"
+#include "types/comparison.h"
+#include "types/datetime/arithmetic.h"
+#include "types/datetime/calendar.h"
+#include "types/functions/registry.h"
+#include "types/json/json_access.h"
+#include "types/numeric/numeric.h"
+
+namespace quorate {
+namespace {
+
+using enum TypeId;
+using Generator = Result<std::unique_ptr<RowGenerator>>;
+
+// Returns rows that were computed in advance.
+class StoredRows final : public RowGenerator {
+ public:
+  // values holds the rows one after another.
+  explicit StoredRows(std::vector<Value> values) : values_(std::move(values)) {}
+
+  Result<bool> generate_row(std::span<Value> row) override {
+    if (next_index_ == values_.size()) return false;
+    for (Value& column : row) {
+      column = std::move(values_[next_index_++]);
+    }
+    return true;
+  }
+
+ private:
+  std::vector<Value> values_;
+  std::size_t next_index_ = 0;
+};
+
+class Series final : public RowGenerator {
+ public:
+  Series(const Call& call, Value step, bool is_ascending)
+      : type_(call.signature.result_type.id),
+        zone_(type_ == kTimestampTz ? &call.context.time_zone : nullptr),
+        next_(call.arguments[0]),
+        stop_(call.arguments[1]),
+        step_(std::move(step)),
+        is_ascending_(is_ascending) {}
+
+  Result<bool> generate_row(std::span<Value> row) override {
+    if (next_.is_null()) return false;
+    const std::weak_ordering order = compare_values(type_, next_, stop_);
+    if (is_ascending_ ? order > 0 : order < 0) return false;
+    row.front() = std::exchange(next_, TRY(add_step()));
+    return true;
+  }
+
+ private:
+  // Returns NULL if an integer overflows, which ends the series.
+  [[nodiscard]] Result<Value> add_step() const {
+    if (type_ == kNumeric) return add_numerics(next_, step_);
+    if (type_ == kTimestamp || type_ == kTimestampTz) {
+      return Value::from_integer(
+          TRY(add_interval(next_.get_integer(), step_.get_interval(), zone_)));
+    }
+    std::int64_t sum = 0;
+    if (__builtin_add_overflow(next_.get_integer(), step_.get_integer(), &sum)) return Value();
+    return Value::from_integer(sum);
+  }
+
+  TypeId type_;
+  const TimeZone* zone_;
+  Value next_;
+  Value stop_;
+  Value step_;
+  bool is_ascending_;
+};
+
+Value make_step(TypeId type, int size) {
+  if (type == kNumeric) return make_numeric(size);
+  return type == kInterval ? Value::from_interval({.days = size}) : Value::from_integer(size);
+}
+
+Generator create_series(const Call& call) {
+  const TypeId step_type = call.signature.argument_types.back();
+  if (step_type == kNumeric && !std::ranges::all_of(call.arguments, is_finite_numeric)) {
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "the arguments of generate_series must be finite");
+  }
+  Value step = call.arguments.size() == 3 ? call.arguments[2] : make_step(step_type, 1);
+  const std::weak_ordering direction = compare_values(step_type, step, make_step(step_type, 0));
+  if (direction == 0) {
+    return make_error(ErrorCode::kInvalidParameterValue, "step size cannot equal zero");
+  }
+  return std::make_unique<Series>(call, std::move(step), direction > 0);
+}
+
+Generator list_elements(const Call& call) {
+  const std::span<const Value> elements = call.arguments[0].get_array();
+  return std::make_unique<StoredRows>(std::vector(elements.begin(), elements.end()));
+}
+
+Generator list_subscripts(const Call& call) {
+  std::vector<Value> subscripts;
+  if (call.arguments[1].get_integer() == 1) subscripts.resize(call.arguments[0].get_array().size());
+  std::ranges::generate(subscripts,
+                        [next = get_lower_bound(call.signature.argument_types[0])]() mutable {
+                          return Value::from_integer(next++);
+                        });
+  return std::make_unique<StoredRows>(std::move(subscripts));
+}
+
+Generator list_numbered_elements(const Call& call) {
+  std::vector<Value> values;
+  for (const Value& element : call.arguments[0].get_array()) {
+    values.push_back(element);
+    values.push_back(Value::from_integer((std::ssize(values) + 1) / 2));
+  }
+  return std::make_unique<StoredRows>(std::move(values));
+}
+
+Generator list_json_elements(const Call& call) {
+  const JsonView json(call.arguments[0].get_string());
+  TRY(check_json_kind(json, JsonKind::kArray));
+  const std::vector<JsonView> elements = json.get_elements();
+  std::vector<Value> values(elements.size());
+  std::ranges::transform(elements, values.begin(), [&call](JsonView element) {
+    return convert_json_part(element, call.signature.result_type.id);
+  });
+  return std::make_unique<StoredRows>(std::move(values));
+}
+
+// kValueType is the type of the second column, or kVoid if there is none.
+template <TypeId kValueType>
+Generator list_json_members(const Call& call) {
+  const JsonView json(call.arguments[0].get_string());
+  TRY(check_json_kind(json, JsonKind::kObject));
+  std::vector<Value> values;
+  for (const JsonMember& member : json.get_members()) {
+    values.push_back(Value::from_string(member.key));
+    if (kValueType != kVoid) values.push_back(convert_json_part(member.value, kValueType));
+  }
+  return std::make_unique<StoredRows>(std::move(values));
+}
+
+void add_set_function(Registry& registry, std::string_view name, TypeIds parameters,
+                      std::vector<SetFunctionColumn> columns, Generator (*create)(const Call&)) {
+  Overload overload = {parameters, columns.front().type};
+  registry.set_functions.add_overload(name, std::move(overload), {{}, std::move(columns), create});
+}
+
+template <TypeId kType>
+void add_json_functions(Registry& registry) {
+  const auto add_function = [&](std::string_view suffix, std::vector<SetFunctionColumn> columns,
+                                Generator (*create)(const Call&)) {
+    add_set_function(registry, fmt::format("{}_{}", get_type_info(kType).name, suffix), {kType},
+                     std::move(columns), create);
+  };
+  add_function("array_elements", {{"value", kType}}, list_json_elements);
+  add_function("array_elements_text", {{"value", kText}}, list_json_elements);
+  add_function("object_keys", {{"", kText}}, list_json_members<kVoid>);
+  add_function("each", {{"key", kText}, {"value", kType}}, list_json_members<kType>);
+  add_function("each_text", {{"key", kText}, {"value", kText}}, list_json_members<kText>);
+}
+
+}  // namespace
+
+void register_set_functions(Registry& registry) {
+  for (const TypeId type : {kInt4, kInt8, kNumeric}) {
+    add_set_function(registry, "generate_series", {type, type}, {{"", type}}, create_series);
+    add_set_function(registry, "generate_series", {type, type, type}, {{"", type}}, create_series);
+  }
+  for (const TypeId type : {kTimestamp, kTimestampTz}) {
+    add_set_function(registry, "generate_series", {type, type, kInterval}, {{"", type}},
+                     create_series);
+  }
+  add_set_function(registry, "unnest", {kAnyArray}, {{"", kAnyElement}}, list_elements);
+  add_set_function(registry, "generate_subscripts", {kAnyArray, kInt4}, {{"", kInt4}},
+                   list_subscripts);
+  add_json_functions<kJson>(registry);
+  add_json_functions<kJsonb>(registry);
+
+  // The JDBC driver and psql call these two. No table is partitioned.
+  add_set_function(registry, "_pg_expandarray", {kAnyArray}, {{"x", kAnyElement}, {"n", kInt4}},
+                   list_numbered_elements);
+  add_set_function(
+      registry, "pg_partition_ancestors", {kRegclass}, {{"relid", kRegclass}},
+      [](const Call&) -> Generator { return std::make_unique<StoredRows>(std::vector<Value>()); });
+}
+
+}  // namespace quorate

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+// Both json and jsonb are held as valid JSON text: json as it was written, and jsonb in its
+// canonical output format.
+
+namespace quorate {
+
+// In the sort order of jsonb.
+enum class JsonKind : std::uint8_t { kNull, kString, kNumber, kBoolean, kArray, kObject };
+
+struct JsonMember;
+
+// One value within valid JSON text. Listing its children takes one pass over its text.
+class JsonView {
+ public:
+  explicit JsonView(std::string_view text);
+
+  [[nodiscard]] std::string_view get_text() const { return text_; }
+  [[nodiscard]] JsonKind get_kind() const;
+  [[nodiscard]] std::string_view get_kind_name() const;
+  [[nodiscard]] bool is_scalar() const { return get_kind() < JsonKind::kArray; }
+
+  // Returns the content of a string, and the text of any other value.
+  [[nodiscard]] std::string decode_text() const;
+
+  // Each is empty for a value of another kind.
+  [[nodiscard]] std::vector<JsonView> get_elements() const;
+  [[nodiscard]] std::vector<JsonMember> get_members() const;
+
+ private:
+  // Returns the elements of an array, or the alternating keys and values of an object.
+  [[nodiscard]] std::vector<JsonView> split_children() const;
+
+  std::string_view text_;
+};
+
+struct JsonMember {
+  std::string key;
+  JsonView value;
+};
+
+}  // namespace quorate

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/result.h"
+
+namespace quorate {
+
+// Bounds what one function call can allocate, and so how long it can hold the event loop.
+inline constexpr std::size_t kMaxValueBytes = std::size_t{64} << 20U;
+inline constexpr std::size_t kMaxArrayElements = 2'000'000;
+inline constexpr std::size_t kMaxJsonDepth = 128;
+inline constexpr std::size_t kMaxNameBytes = 63;
+
+inline Result<void> check_value_size(std::size_t byte_count) {
+  if (byte_count <= kMaxValueBytes) return {};
+  return make_error(ErrorCode::kProgramLimitExceeded, "value of {} bytes exceeds the limit of {}",
+                    byte_count, kMaxValueBytes);
+}
+
+inline Result<void> check_array_size(std::size_t element_count) {
+  if (element_count <= kMaxArrayElements) return {};
+  return make_error(ErrorCode::kProgramLimitExceeded,
+                    "array of {} elements exceeds the limit of {}", element_count,
+                    kMaxArrayElements);
+}
+
+}  // namespace quorate

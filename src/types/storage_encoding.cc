@@ -1,0 +1,161 @@
+#include "types/storage_encoding.h"
+
+#include <cstdint>
+#include <limits>
+#include <vector>
+
+#include "base/check.h"
+#include "types/array.h"
+#include "types/bytes.h"
+#include "types/formats/fixed_width_format.h"
+#include "types/numeric/big_decimal.h"
+#include "types/representation.h"
+#include "types/typmod.h"
+
+// docs/types.md specifies the bytes.
+
+namespace quorate {
+namespace {
+
+// No SmallDecimal has this coefficient.
+constexpr std::int64_t kNanCoefficient = std::numeric_limits<std::int64_t>::min();
+// Differs from every NumericClass, with which the other numerics start.
+constexpr char kSmallDecimalTag = 0x7F;
+
+// Returns the scale, if every number of the type is a SmallDecimal with that scale.
+std::optional<int> get_fixed_scale(Type type) {
+  if (type.id != TypeId::kNumeric || type.typmod == kNoTypmod) return std::nullopt;
+  const auto [precision, scale] = decode_numeric_typmod(type.typmod);
+  return precision <= kMaxSmallDecimalDigits && scale >= 0 ? std::optional(scale) : std::nullopt;
+}
+
+void append_sized(std::string_view bytes, std::string& row) {
+  std::size_t size = bytes.size();
+  for (; size >= 0x80; size >>= 7U) {
+    row += static_cast<char>(size | 0x80U);
+  }
+  row += static_cast<char>(size);
+  row += bytes;
+}
+
+std::string_view read_sized(ByteReader& reader) {
+  std::size_t size = 0;
+  for (unsigned shift = 0; shift < 35; shift += 7) {
+    const std::size_t byte = reader.read_big_endian<std::uint8_t>();
+    size |= (byte & 0x7FU) << shift;
+    if (byte < 0x80) return reader.read_bytes(size);
+  }
+  reader.mark_failed();
+  return {};
+}
+
+void append_coefficient(const Value& value, int scale, std::string& row) {
+  const bool is_nan = get_numeric_class(value) == NumericClass::kNan;
+  CHECK(is_nan || (value.is_small_decimal() && value.get_small_decimal().scale == scale),
+        "numeric value was not cast to the scale {} of its column", scale);
+  append_big_endian(is_nan ? kNanCoefficient : value.get_small_decimal().coefficient, row);
+}
+
+Value read_coefficient(ByteReader& reader, int scale) {
+  const auto coefficient = reader.read_big_endian<std::int64_t>();
+  if (coefficient == kNanCoefficient) return make_special_numeric(NumericClass::kNan);
+  return Value::from_small_decimal({.coefficient = coefficient, .scale = scale});
+}
+
+std::string encode_small_decimal(SmallDecimal decimal) {
+  std::string bytes(1, kSmallDecimalTag);
+  append_big_endian(static_cast<std::uint16_t>(decimal.scale), bytes);
+  append_big_endian(decimal.coefficient, bytes);
+  return bytes;
+}
+
+std::string encode_array(Type type, const Value& array) {
+  std::string bytes;
+  for (const Value& element : array.get_array()) {
+    bytes += static_cast<char>(element.is_null());
+    if (!element.is_null()) append_stored({get_element_type(type.id), type.typmod}, element, bytes);
+  }
+  return bytes;
+}
+
+Value read_value(Type type, ByteReader& reader);
+
+Value read_numeric(ByteReader& content) {
+  if (content.get_remainder().starts_with(kSmallDecimalTag)) {
+    content.read_bytes(1);
+    return read_coefficient(content, content.read_big_endian<std::uint16_t>());
+  }
+  if (!is_valid_packed_decimal(content.get_remainder())) content.mark_failed();
+  return Value::from_string(content.get_remainder());
+}
+
+Value read_array(Type type, ByteReader& content) {
+  std::vector<Value> elements;
+  while (!content.get_remainder().empty()) {
+    const bool is_null = content.read_big_endian<std::uint8_t>() != 0;
+    elements.push_back(is_null ? Value()
+                               : read_value({get_element_type(type.id), type.typmod}, content));
+  }
+  return Value::from_array(std::move(elements));
+}
+
+Value read_value(Type type, ByteReader& reader) {
+  if (get_fixed_width(type.id)) return read_fixed_width(type.id, reader);
+  if (const auto scale = get_fixed_scale(type)) return read_coefficient(reader, *scale);
+  ByteReader content(read_sized(reader));
+  const bool is_numeric = type.id == TypeId::kNumeric;
+  if (!is_numeric && get_representation(type.id) != Representation::kArray) {
+    return Value::from_string(content.get_remainder());
+  }
+  Value value = is_numeric ? read_numeric(content) : read_array(type, content);
+  if (content.has_failed()) reader.mark_failed();
+  return value;
+}
+
+Result<void> finish_value(Type type, const ByteReader& reader, std::string_view& row) {
+  if (reader.has_failed()) [[unlikely]] {
+    return make_error(ErrorCode::kDataCorrupted, "malformed stored value of type {}",
+                      format_type(type));
+  }
+  row = reader.get_remainder();
+  return {};
+}
+
+}  // namespace
+
+std::optional<std::size_t> get_fixed_stored_size(Type type) {
+  return get_fixed_scale(type) ? sizeof(std::int64_t) : get_fixed_width(type.id);
+}
+
+void append_stored(Type type, const Value& value, std::string& row) {
+  if (get_fixed_width(type.id)) {
+    append_fixed_width(type.id, value, row);
+  } else if (const auto scale = get_fixed_scale(type)) {
+    append_coefficient(value, *scale, row);
+  } else if (value.is_small_decimal()) {
+    append_sized(encode_small_decimal(value.get_small_decimal()), row);
+  } else if (get_representation(type.id) == Representation::kArray) {
+    append_sized(encode_array(type, value), row);
+  } else {
+    append_sized(value.get_string(), row);
+  }
+}
+
+Result<Value> read_stored(Type type, std::string_view& row) {
+  ByteReader reader(row);
+  Value value = read_value(type, reader);
+  TRY(finish_value(type, reader, row));
+  return value;
+}
+
+Result<void> skip_stored(Type type, std::string_view& row) {
+  ByteReader reader(row);
+  if (const std::optional<std::size_t> size = get_fixed_stored_size(type)) {
+    reader.read_bytes(*size);
+  } else {
+    read_sized(reader);
+  }
+  return finish_value(type, reader, row);
+}
+
+}  // namespace quorate

@@ -1,0 +1,218 @@
+#include "types/wire_format.h"
+
+#include "types/datetime/calendar.h"
+#include "types/datetime/datetime_format.h"
+#include "types/datetime/datetime_parser.h"
+#include "types/datetime/interval_parser.h"
+#include "types/formats/array_format.h"
+#include "types/formats/bytes_format.h"
+#include "types/formats/fixed_width_format.h"
+#include "types/formats/float_format.h"
+#include "types/formats/integer_format.h"
+#include "types/json/json_format.h"
+#include "types/numeric/numeric_format.h"
+#include "types/representation.h"
+#include "types/size_limits.h"
+#include "types/text.h"
+#include "types/typmod.h"
+#include "types/utf8.h"
+
+namespace quorate {
+namespace {
+
+using enum TypeId;
+
+constexpr char kJsonbWireVersion = 1;
+
+Result<Value> parse_valid_text(Type type, std::string_view text, const EvaluationContext& context) {
+  switch (type.id) {
+    case kBool:
+      return Value::from_bool(TRY(parse_bool(text)));
+    case kInt2:
+    case kInt4:
+    case kInt8:
+    case kOid:
+    case kXid8:
+      return Value::from_integer(TRY(parse_integer(type.id, text)));
+    case kRegclass:
+    case kRegtype:
+    case kRegnamespace:
+      return Value::from_integer(TRY(parse_object_name(type.id, text, context)));
+    case kFloat4:
+    case kFloat8:
+      return Value::from_float(TRY(parse_float(type.id, text)));
+    case kNumeric:
+      return parse_numeric(text);
+    case kText:
+    case kVarchar:
+    case kBpchar:
+    case kUnknown:
+      return Value::from_string(text);
+    case kName:
+      return Value::from_string(truncate_to_bytes(text, kMaxNameBytes));
+    case kRegproc:
+      return Value::from_string(
+          text.substr(text.starts_with("pg_catalog.") ? text.find('.') + 1 : 0));
+    case kChar:
+      return Value::from_string(parse_char(text));
+    case kBytea:
+      return Value::from_string(TRY(parse_bytea(text)));
+    case kUuid:
+      return Value::from_string(TRY(parse_uuid(text)));
+    case kDate:
+    case kTime:
+    case kTimestamp:
+    case kTimestampTz:
+      return Value::from_integer(TRY(parse_datetime(type.id, text, context)));
+    case kInterval:
+      return Value::from_interval(TRY(parse_interval(text, type.typmod)));
+    case kJson:
+      TRY(validate_json(text));
+      return Value::from_string(text);
+    case kJsonb:
+      TRY(validate_json(text));
+      return make_jsonb(text);
+    case kVoid:
+      return Value::from_string("");
+    default:
+      if (is_array_type(type.id)) return parse_array(type.id, text, context);
+      return make_error(ErrorCode::kFeatureNotSupported, "cannot accept a value of type {}",
+                        format_type(type));
+  }
+}
+
+Result<void> check_datetime_range(TypeId type, const Value& value) {
+  const std::int64_t integer = value.get_integer();
+  if (type == kDate && is_finite_date(integer)) TRY(check_date(integer));
+  if ((type == kTimestamp || type == kTimestampTz) && is_finite_timestamp(integer)) {
+    TRY(check_timestamp(integer));
+  }
+  if (type == kTime && (integer < 0 || integer > kMicrosecondsPerDay)) {
+    return make_error(ErrorCode::kDatetimeFieldOverflow, "time out of range");
+  }
+  return {};
+}
+
+Result<Value> read_binary(TypeId type, ByteReader& reader, const EvaluationContext& context) {
+  if (get_fixed_width(type)) {
+    Value value = read_fixed_width(type, reader);
+    TRY(check_datetime_range(type, value));
+    return value;
+  }
+  if (type == kNumeric) return read_binary_numeric(reader);
+  if (is_array_type(type)) return read_binary_array(type, reader, context);
+  if (type == kJsonb && reader.read_big_endian<char>() != kJsonbWireVersion) {
+    return make_error(ErrorCode::kInvalidBinaryRepresentation, "unsupported jsonb version number");
+  }
+  const std::string_view bytes = reader.read_bytes(reader.get_remainder().size());
+  if (type == kBytea) return Value::from_string(bytes);
+  return parse_text({type}, bytes, context);
+}
+
+Result<Value> apply_input_typmod(Type type, Result<Value> value) {
+  if (!value || type.typmod == kNoTypmod) return value;
+  return apply_typmod(type, *value, LengthOverflow::kFail);
+}
+
+}  // namespace
+
+Result<Value> parse_text(Type type, std::string_view text, const EvaluationContext& context) {
+  TRY(check_value_size(text.size()));
+  TRY(validate_utf8(text));
+  return apply_input_typmod(type, parse_valid_text(type, text, context));
+}
+
+Result<Value> parse_binary(Type type, std::string_view bytes, const EvaluationContext& context) {
+  TRY(check_value_size(bytes.size()));
+  ByteReader reader(bytes);
+  Result<Value> value = read_binary(type.id, reader, context);
+  if (value && (reader.has_failed() || !reader.get_remainder().empty())) {
+    return make_error(reader.has_failed() ? ErrorCode::kProtocolViolation
+                                          : ErrorCode::kInvalidBinaryRepresentation,
+                      "incorrect binary data format: {} bytes for type {}", bytes.size(),
+                      format_type(type));
+  }
+  return apply_input_typmod(type, std::move(value));
+}
+
+void append_text(TypeId type, const Value& value, const EvaluationContext& context,
+                 std::string& output) {
+  switch (type) {
+    case kBool:
+      output += value.get_bool() ? 't' : 'f';
+      break;
+    case kInt2:
+    case kInt4:
+    case kInt8:
+    case kOid:
+      append_integer(value.get_integer(), output);
+      break;
+    case kXid8:
+      output += std::to_string(static_cast<std::uint64_t>(value.get_integer()));
+      break;
+    case kRegclass:
+    case kRegtype:
+    case kRegnamespace:
+      append_object_name(type, static_cast<std::uint32_t>(value.get_integer()), context, output);
+      break;
+    case kFloat4:
+    case kFloat8:
+      append_float(type, value.get_float(), context.extra_float_digits, output);
+      break;
+    case kNumeric:
+      append_numeric(value, output);
+      break;
+    case kChar:
+      append_char(value.get_string(), output);
+      break;
+    case kBytea:
+      append_hex(value.get_string(), output += "\\x");
+      break;
+    case kUuid:
+      append_uuid(value.get_string(), output);
+      break;
+    case kDate:
+      append_date(value.get_integer(), output);
+      break;
+    case kTime:
+      append_time(static_cast<std::uint64_t>(value.get_integer()), output);
+      break;
+    case kTimestamp:
+      append_timestamp(value.get_integer(), nullptr, output);
+      break;
+    case kTimestampTz:
+      append_timestamp(value.get_integer(), &context.time_zone, output);
+      break;
+    case kInterval:
+      append_interval(value.get_interval(), output);
+      break;
+    default:
+      if (get_representation(type) == Representation::kArray) {
+        append_array(type, value, context, output);
+      } else {
+        output += value.get_string();
+      }
+  }
+}
+
+void append_binary(TypeId type, const Value& value, std::string& output) {
+  if (get_fixed_width(type)) {
+    append_fixed_width(type, value, output);
+  } else if (type == kNumeric) {
+    append_binary_numeric(value, output);
+  } else if (is_array_type(type)) {
+    append_binary_array(type, value, output);
+  } else {
+    if (type == kJsonb) output += kJsonbWireVersion;
+    output += value.get_string();
+  }
+}
+
+std::string format_value(TypeId type, const Value& value, const EvaluationContext& context) {
+  if (value.is_null()) return "null";
+  std::string text;
+  append_text(type, value, context, text);
+  return text;
+}
+
+}  // namespace quorate
