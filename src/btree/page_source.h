@@ -1,0 +1,60 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "page/redo.h"
+
+namespace quorate {
+
+// One version of a page, as a transaction sees it.
+struct PageHandle {
+  PageId id = PageId::kNone;
+  PageVersion version = 0;
+  PageRef image;
+  // False for the transaction's own changes and for undecided versions.
+  bool is_committed = false;
+};
+
+// The link that a page's parent needs after a split: keys from `key` upwards are in `page`.
+struct Separator {
+  TreeId tree = PageId::kNone;
+  // The level of `page`.
+  std::uint8_t level = 0;
+  std::string key;
+  PageId page = PageId::kNone;
+
+  auto operator<=>(const Separator&) const = default;
+};
+
+// Supplies one transaction's pages to the B-link tree algorithms.
+class PageSource {
+ public:
+  virtual ~PageSource() = default;
+
+  // May suspend the calling fiber.
+  virtual Result<PageHandle> read_page(PageId id) = 0;
+
+  // handle is the latest result of read_page for its page. The editor is valid until the next call
+  // on this source.
+  virtual PageEditor edit_page(PageHandle handle) = 0;
+
+  // Returns an empty leaf that nothing refers to.
+  virtual PageHandle allocate_page() = 0;
+
+  // Reports a split by this transaction. Its separator is added to the parent by a later one.
+  virtual void report_split(Separator separator) = 0;
+
+  // Reports that a search followed the right link of a committed page, so the parent lacks
+  // separator.
+  virtual void report_missing_separator(Separator separator) = 0;
+
+  // Returns the highest separator below key among those passed to report_split for the level, if
+  // any. Without it, a transaction that splits n pages would follow O(n^2) right links.
+  [[nodiscard]] virtual const Separator* find_own_split(TreeId tree, std::uint8_t level,
+                                                        std::string_view key) const = 0;
+};
+
+}  // namespace quorate

@@ -1,0 +1,106 @@
+#include "btree/split.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/probe.h"
+#include "btree/key_range.h"
+
+namespace quorate {
+namespace {
+
+static_assert(kMaxKeyBytes + 2 * (kMaxEntryBytes + Page::kEntryOverhead) <= Page::kCapacity,
+              "a page without room must hold two entries, so that it can be split");
+
+// The left page keeps the entries below index, and separator becomes its high key.
+struct SplitPoint {
+  std::size_t index = 0;
+  std::string separator;
+};
+
+std::size_t count_bytes_below(const Page& page, std::size_t end_index) {
+  std::size_t bytes = 0;
+  for (std::size_t index = 0; index < end_index; ++index) {
+    bytes += page.get_entry_bytes(index);
+  }
+  return bytes;
+}
+
+std::size_t find_middle_index(const Page& page) {
+  const std::size_t half_bytes = count_bytes_below(page, page.get_entry_count()) / 2;
+  std::size_t index = 1;
+  for (std::size_t bytes = page.get_entry_bytes(0); bytes < half_bytes; ++index) {
+    bytes += page.get_entry_bytes(index);
+  }
+  return index;
+}
+
+// Returns whether key continues a run of ascending insertions.
+bool is_ascending_insertion(const Page& page, std::size_t index) {
+  return index == page.get_entry_count() || (index > 0 && page.is_newest_entry(index - 1));
+}
+
+// An ascending run splits where it inserts. That leaves full pages behind it, and gives each of
+// several runs in one tree a leaf of its own.
+SplitPoint choose_split_point(const Page& page, std::string_view key) {
+  const std::size_t entry_count = page.get_entry_count();
+  std::size_t index = page.find_lower_bound(key);
+  if (!is_ascending_insertion(page, index)) {
+    index = find_middle_index(page);
+  } else if (index == entry_count && page.is_leaf() &&
+             count_bytes_below(page, index) + key.size() <= Page::kCapacity) {
+    return {index, std::string(key)};
+  }
+  index = std::min(index, entry_count - 1);
+  while (count_bytes_below(page, index) + page.get_key(index).size() > Page::kCapacity) {
+    --index;
+  }
+  return {index, std::string(page.get_key(index))};
+}
+
+// Returns a new page with the entries of original in [begin, end).
+PageId copy_entries(PageSource& source, const Page& original, std::size_t begin, std::size_t end,
+                    PageId right_sibling, std::string_view high_key) {
+  PageHandle page = source.allocate_page();
+  const PageId id = page.id;
+  PageEditor editor = source.edit_page(std::move(page));
+  editor.apply(FormatPage{
+      .level = original.get_level(), .right_sibling = right_sibling, .high_key = high_key});
+  for (std::size_t index = begin; index < end; ++index) {
+    editor.apply(InsertEntry{.index = static_cast<std::uint16_t>(index - begin),
+                             .key = original.get_key(index),
+                             .value = original.get_value(index)});
+  }
+  return id;
+}
+
+void split_page(PageSource& source, TreeId tree, PageHandle page, SplitPoint point) {
+  const Page& image = *page.image;
+  const std::uint8_t level = image.get_level();
+  const PageId right = copy_entries(source, image, point.index, image.get_entry_count(),
+                                    image.get_right_sibling(), image.get_high_key());
+  if (page.id == tree) {
+    PROBE("btree.split_root");
+    const PageId left = copy_entries(source, image, 0, point.index, right, point.separator);
+    PageEditor root = source.edit_page(std::move(page));
+    root.apply(FormatPage{.level = static_cast<std::uint8_t>(level + 1)});
+    root.apply(InsertEntry{.index = 0, .key = "", .value = encode(left)});
+    root.apply(InsertEntry{.index = 1, .key = point.separator, .value = encode(right)});
+    return;
+  }
+  source.edit_page(std::move(page))
+      .apply(TruncatePage{.entry_count = static_cast<std::uint16_t>(point.index),
+                          .right_sibling = right,
+                          .high_key = point.separator});
+  source.report_split(
+      {.tree = tree, .level = level, .key = std::move(point.separator), .page = right});
+}
+
+}  // namespace
+
+void split_for_insertion(PageSource& source, TreeId tree, PageHandle page, std::string_view key) {
+  SplitPoint point = choose_split_point(*page.image, key);
+  split_page(source, tree, std::move(page), std::move(point));
+}
+
+}  // namespace quorate

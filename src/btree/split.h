@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string_view>
+
+#include "btree/page_source.h"
+
+namespace quorate {
+
+// Splits page, which has no room for an entry with key. Writes only the page and new pages. The
+// root keeps its id and gains a level. One split may not make enough room for a large entry.
+void split_for_insertion(PageSource& source, TreeId tree, PageHandle page, std::string_view key);
+
+}  // namespace quorate

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+#include <string_view>
+
+#include "btree/key_range.h"
+#include "btree/page_source.h"
+
+namespace quorate {
+
+// Iterates over the entries of a key range. It keeps the version of the current leaf that it first
+// read, so later writes and splits neither repeat nor skip a key.
+class TreeCursor {
+ public:
+  // Receives every leaf whose key range overlaps the part of the range scanned so far.
+  using LeafObserver = absl::FunctionRef<void(const PageHandle&)>;
+
+  TreeCursor(PageSource& source, TreeId tree, KeyRange range, ScanDirection direction)
+      : source_(source), tree_(tree), remaining_(std::move(range)), direction_(direction) {}
+
+  // Moves to the first or next entry. Returns false at the end of the range.
+  Result<bool> advance(LeafObserver observe_leaf);
+
+  [[nodiscard]] std::string_view get_key() const { return leaf_.image->get_key(index_); }
+  [[nodiscard]] std::string_view get_value() const { return leaf_.image->get_value(index_); }
+
+ private:
+  // Reads the next leaf and removes its key range from remaining_.
+  Result<void> read_next_leaf();
+
+  PageSource& source_;
+  TreeId tree_;
+  KeyRange remaining_;
+  ScanDirection direction_;
+  bool is_last_leaf_ = false;
+  PageHandle leaf_;
+  std::size_t index_ = 0;
+  // The entries of leaf_ that are yet to be returned.
+  std::size_t begin_index_ = 0;
+  std::size_t end_index_ = 0;
+};
+
+}  // namespace quorate

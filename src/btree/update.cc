@@ -1,0 +1,79 @@
+#include "btree/update.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "btree/key_range.h"
+#include "btree/search.h"
+#include "btree/split.h"
+
+namespace quorate {
+namespace {
+
+// Returns the smallest patch that turns old_value into new_value, which has the same size.
+PatchValue make_patch(std::uint16_t index, std::string_view old_value, std::string_view new_value) {
+  const auto begin = std::ranges::mismatch(new_value, old_value).in1 - new_value.begin();
+  new_value.remove_prefix(begin);
+  new_value.remove_suffix(
+      std::mismatch(new_value.rbegin(), new_value.rend(), old_value.rbegin()).first -
+      new_value.rbegin());
+  return {.index = index, .offset = static_cast<std::uint16_t>(begin), .bytes = new_value};
+}
+
+Result<bool> store_at_level(PageSource& source, TreeId tree, std::uint8_t level,
+                            std::string_view key, std::string_view value,
+                            OnExistingKey on_existing_key) {
+  while (true) {
+    PageHandle page = TRY(find_page(source, tree, key, level));
+    const Page& image = *page.image;
+    const auto index = static_cast<std::uint16_t>(image.find_lower_bound(key));
+    const bool exists = index < image.get_entry_count() && image.get_key(index) == key;
+    if (exists && on_existing_key == OnExistingKey::kKeep) return false;
+    if (exists && image.get_value(index).size() == value.size()) {
+      const PatchValue patch = make_patch(index, image.get_value(index), value);
+      source.edit_page(std::move(page)).apply(patch);
+      return false;
+    }
+    const std::size_t room = image.get_free_bytes() + (exists ? image.get_entry_bytes(index) : 0);
+    if (Page::kEntryOverhead + key.size() + value.size() > room) {
+      split_for_insertion(source, tree, std::move(page), key);
+      continue;
+    }
+    PageEditor editor = source.edit_page(std::move(page));
+    if (exists) editor.apply(EraseEntry{.index = index});
+    editor.apply(InsertEntry{.index = index, .key = key, .value = value});
+    return !exists;
+  }
+}
+
+}  // namespace
+
+Result<bool> store_entry(PageSource& source, TreeId tree, std::string_view key,
+                         std::string_view value, OnExistingKey on_existing_key) {
+  if (key.size() > kMaxKeyBytes) {
+    return make_error(ErrorCode::kProgramLimitExceeded,
+                      "key size {} exceeds the maximum of {} bytes", key.size(), kMaxKeyBytes);
+  }
+  if (key.size() + value.size() > kMaxEntryBytes) {
+    return make_error(ErrorCode::kProgramLimitExceeded,
+                      "entry size {} exceeds the maximum of {} bytes", key.size() + value.size(),
+                      kMaxEntryBytes);
+  }
+  return store_at_level(source, tree, 0, key, value, on_existing_key);
+}
+
+Result<bool> erase_entry(PageSource& source, TreeId tree, std::string_view key) {
+  PageHandle leaf = TRY(find_page(source, tree, key));
+  const std::optional<std::size_t> index = find_entry(*leaf.image, key);
+  if (!index) return false;
+  source.edit_page(std::move(leaf)).apply(EraseEntry{.index = static_cast<std::uint16_t>(*index)});
+  return true;
+}
+
+Result<void> post_separator(PageSource& source, const Separator& separator) {
+  TRY(store_at_level(source, separator.tree, separator.level + 1, separator.key,
+                     encode(separator.page), OnExistingKey::kKeep));
+  return {};
+}
+
+}  // namespace quorate

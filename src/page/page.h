@@ -1,0 +1,116 @@
+#pragma once
+
+#include <array>
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
+#include <cstdint>
+#include <cstring>
+#include <string_view>
+
+#include "page/page_id.h"
+
+namespace quorate {
+
+inline constexpr std::size_t kPageBytes = 8192;
+
+// A node of a B-link tree: sorted entries, and a link to the right sibling, whose keys are at least
+// the high key. This is the in-memory form only. Pages travel and rest as redo (see redo.h), and
+// whether an entry fits depends only on the logical contents, so every node reaches the same
+// result.
+//
+// The reference count is not atomic: a page belongs to one thread.
+class Page : public boost::intrusive_ref_counter<Page, boost::thread_unsafe_counter> {
+ public:
+  // The bytes available to entries and the high key. Part of the storage format.
+  static constexpr std::size_t kCapacity = 8160;
+  static constexpr std::size_t kEntryOverhead = 6;
+
+  // Constructs an empty leaf.
+  Page() {}  // NOLINT(*-member-init, modernize-use-equals-default): data_ needs no initialization.
+
+  // Leaves have level 0.
+  [[nodiscard]] std::uint8_t get_level() const { return level_; }
+  [[nodiscard]] bool is_leaf() const { return level_ == 0; }
+
+  // PageId::kNone on the rightmost page of a level, which has no high key.
+  [[nodiscard]] PageId get_right_sibling() const { return right_sibling_; }
+  [[nodiscard]] std::string_view get_high_key() const {
+    return {data_.data() + kCapacity - high_key_bytes_, high_key_bytes_};
+  }
+
+  [[nodiscard]] std::size_t get_entry_count() const { return entry_count_; }
+  [[nodiscard]] std::size_t get_free_bytes() const { return kCapacity - used_bytes_; }
+
+  [[nodiscard]] std::string_view get_key(std::size_t index) const {
+    const std::size_t offset = get_cell_offset(index);
+    return {data_.data() + offset + kCellHeaderBytes, load_uint16(offset)};
+  }
+
+  [[nodiscard]] std::string_view get_value(std::size_t index) const {
+    const std::string_view key = get_key(index);
+    return {key.data() + key.size(), load_uint16(get_cell_offset(index) + 2)};
+  }
+
+  // Returns the share of kCapacity that an entry takes.
+  [[nodiscard]] std::size_t get_entry_bytes(std::size_t index) const {
+    return kEntryOverhead + get_key(index).size() + get_value(index).size();
+  }
+
+  // Returns the index of the first entry whose key is not less than key.
+  [[nodiscard]] std::size_t find_lower_bound(std::string_view key) const;
+
+  // Returns whether the entry is likely the most recent insertion. A hint for choosing splits.
+  [[nodiscard]] bool is_newest_entry(std::size_t index) const {
+    return get_cell_offset(index) == heap_begin_;
+  }
+
+  // The mutators require valid indexes, enough free bytes, and arguments that do not point into
+  // this page. Call them through apply_redo.
+
+  void format(std::uint8_t level, PageId right_sibling, std::string_view high_key);
+  void insert_entry(std::size_t index, std::string_view key, std::string_view value);
+  void erase_entry(std::size_t index);
+  void patch_value(std::size_t index, std::size_t offset, std::string_view bytes);
+
+  // Keeps the first entry_count entries and replaces the link.
+  void truncate(std::size_t entry_count, PageId right_sibling, std::string_view high_key);
+
+ private:
+  static constexpr std::size_t kOffsetBytes = 2;
+  static constexpr std::size_t kCellHeaderBytes = kEntryOverhead - kOffsetBytes;
+
+  [[nodiscard]] std::size_t load_uint16(std::size_t offset) const {
+    std::uint16_t number = 0;
+    std::memcpy(&number, data_.data() + offset, sizeof(number));
+    return number;
+  }
+
+  void store_uint16(std::size_t offset, std::size_t number) {
+    const auto narrowed = static_cast<std::uint16_t>(number);
+    std::memcpy(data_.data() + offset, &narrowed, sizeof(narrowed));
+  }
+
+  [[nodiscard]] std::size_t get_cell_offset(std::size_t index) const {
+    return load_uint16(index * kOffsetBytes);
+  }
+
+  std::uint16_t entry_count_ = 0;
+  std::uint16_t high_key_bytes_ = 0;
+  PageId right_sibling_ = PageId::kNone;
+  std::uint16_t heap_begin_ = kCapacity;
+  std::uint16_t used_bytes_ = 0;
+  std::uint8_t level_ = 0;
+  // Cell offsets in key order, free space, cells (key size, value size, key, value), high key.
+  alignas(16) std::array<char, kCapacity> data_;
+};
+static_assert(sizeof(Page) == kPageBytes);
+
+// A shared page is immutable.
+using PageRef = boost::intrusive_ptr<const Page>;
+
+PageRef create_empty_page();
+
+// Returns the page for modification, first replacing it by a copy if it is shared.
+Page& make_exclusive(PageRef& page);
+
+}  // namespace quorate

@@ -1,0 +1,84 @@
+#include "page/redo.h"
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace quorate {
+namespace {
+
+// Each overload returns false, and changes nothing, if the operation does not fit the page.
+
+bool apply_operation(Page& page, const FormatPage& operation) {
+  if (operation.high_key.size() > Page::kCapacity) return false;
+  page.format(operation.level, operation.right_sibling, operation.high_key);
+  return true;
+}
+
+bool apply_operation(Page& page, const InsertEntry& operation) {
+  const std::size_t bytes = Page::kEntryOverhead + operation.key.size() + operation.value.size();
+  if (operation.index > page.get_entry_count() || bytes > page.get_free_bytes()) return false;
+  page.insert_entry(operation.index, operation.key, operation.value);
+  return true;
+}
+
+bool apply_operation(Page& page, const EraseEntry& operation) {
+  if (operation.index >= page.get_entry_count()) return false;
+  page.erase_entry(operation.index);
+  return true;
+}
+
+bool apply_operation(Page& page, const PatchValue& operation) {
+  if (operation.index >= page.get_entry_count() ||
+      operation.offset + operation.bytes.size() > page.get_value(operation.index).size()) {
+    return false;
+  }
+  page.patch_value(operation.index, operation.offset, operation.bytes);
+  return true;
+}
+
+bool apply_operation(Page& page, const TruncatePage& operation) {
+  if (operation.entry_count > page.get_entry_count()) return false;
+  std::size_t bytes = operation.high_key.size();
+  for (std::size_t index = 0; index < operation.entry_count; ++index) {
+    bytes += page.get_entry_bytes(index);
+  }
+  if (bytes > Page::kCapacity) return false;
+  page.truncate(operation.entry_count, operation.right_sibling, operation.high_key);
+  return true;
+}
+
+}  // namespace
+
+Result<void> apply_redo(Page& page, std::string_view redo) {
+  const auto apply = [&](const auto& operation) { return apply_operation(page, operation); };
+  for (Decoder decoder(redo); !decoder.is_at_end();) {
+    const std::size_t offset = redo.size() - decoder.get_remainder().size();
+    PageOperation operation;
+    if (!decoder.read(operation) || !std::visit(apply, operation)) {
+      return make_error(ErrorCode::kDataCorrupted, "invalid redo operation at offset {}", offset);
+    }
+  }
+  return {};
+}
+
+std::string encode_page_image(const Page& page) {
+  std::string redo;
+  redo.reserve(kPageBytes - page.get_free_bytes());
+  encode_to(redo, PageOperation(FormatPage{.level = page.get_level(),
+                                           .right_sibling = page.get_right_sibling(),
+                                           .high_key = page.get_high_key()}));
+  for (std::size_t index = 0; index < page.get_entry_count(); ++index) {
+    encode_to(redo, PageOperation(InsertEntry{.index = static_cast<std::uint16_t>(index),
+                                              .key = page.get_key(index),
+                                              .value = page.get_value(index)}));
+  }
+  return redo;
+}
+
+void PageEditor::apply(const PageOperation& operation) {
+  const std::size_t offset = redo_.size();
+  encode_to(redo_, operation);
+  CHECK(apply_redo(page_, std::string_view(redo_).substr(offset)));
+}
+
+}  // namespace quorate

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <variant>
+
+#include "base/result.h"
+#include "page/page.h"
+
+namespace quorate {
+
+// Removes every entry and sets the header.
+struct FormatPage {
+  std::uint8_t level = 0;
+  PageId right_sibling = PageId::kNone;
+  std::string_view high_key;
+};
+
+struct InsertEntry {
+  std::uint16_t index = 0;
+  std::string_view key;
+  std::string_view value;
+};
+
+struct EraseEntry {
+  std::uint16_t index = 0;
+};
+
+// Overwrites part of a value.
+struct PatchValue {
+  std::uint16_t index = 0;
+  std::uint16_t offset = 0;
+  std::string_view bytes;
+};
+
+// Keeps the first entry_count entries and links the page to the sibling that took the others.
+struct TruncatePage {
+  std::uint16_t entry_count = 0;
+  PageId right_sibling = PageId::kNone;
+  std::string_view high_key;
+};
+
+// Redo is a sequence of encoded operations. The order of the alternatives is part of the format.
+using PageOperation = std::variant<FormatPage, InsertEntry, EraseEntry, PatchValue, TruncatePage>;
+
+// The one function by which writers and replicas change pages. Fails with kDataCorrupted, leaving
+// the page partly changed, if redo is malformed or does not fit the page.
+Result<void> apply_redo(Page& page, std::string_view redo);
+
+// Returns redo that turns any page into a copy of page.
+std::string encode_page_image(const Page& page);
+
+// Changes a page and records the redo.
+class PageEditor {
+ public:
+  PageEditor(Page& page, std::string& redo) : page_(page), redo_(redo) {}
+
+  [[nodiscard]] const Page& get_page() const { return page_; }
+
+  // Requires a valid operation. Its arguments may point into the page.
+  void apply(const PageOperation& operation);
+
+ private:
+  Page& page_;
+  std::string& redo_;
+};
+
+}  // namespace quorate

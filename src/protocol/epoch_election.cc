@@ -1,0 +1,108 @@
+#include "protocol/epoch_election.h"
+
+#include "base/probe.h"
+
+namespace quorate {
+namespace {
+
+// Doubles with each failure, so that an election completes however slow the disks are.
+constexpr std::uint64_t kInitialTimeoutTicks = 25;
+constexpr std::uint32_t kMaxTimeoutDoublings = 4;
+constexpr std::uint64_t kMaxBackoffTicks = 5;
+
+}  // namespace
+
+void EpochElection::start() {
+  if (phase_ != Phase::kIdle) return;
+  failure_count_ = 0;
+  enter_phase(Phase::kPolling);
+}
+
+void EpochElection::enter_phase(Phase phase) {
+  phase_ = phase;
+  phase_ticks_ = 0;
+  replies_ = {};
+  if (phase == Phase::kBackingOff) {
+    PROBE("election.backed_off");
+    ++failure_count_;
+    phase_limit_ticks_ = 1 + context_.get_loop().generate_random() % kMaxBackoffTicks;
+    return;
+  }
+  phase_limit_ticks_ = kInitialTimeoutTicks << std::min(failure_count_, kMaxTimeoutDoublings);
+  send_requests();
+}
+
+void EpochElection::send_requests() {
+  const ReplicaSet& replicas = context_.get_placement().get_log_replicas(slot_);
+  // While the marker is in flight, the repeated request keeps this candidate the live owner.
+  context_.send(replicas, EpochRequest{.slot = slot_,
+                                       .candidate = context_.get_process(),
+                                       .epoch = phase_ == Phase::kPolling ? 0 : epoch_});
+  if (phase_ == Phase::kAppending) context_.send(replicas, marker_request_);
+}
+
+void EpochElection::tick() {
+  if (phase_ == Phase::kIdle) return;
+  if (++phase_ticks_ >= phase_limit_ticks_) {
+    enter_phase(is_past_poll() ? Phase::kBackingOff : Phase::kPolling);
+  } else if (phase_ != Phase::kBackingOff && phase_ticks_ % 2 == 0) {
+    send_requests();
+  }
+}
+
+std::optional<std::size_t> EpochElection::find_index(NodeId node) const {
+  return find_replica_index(context_.get_placement().get_log_replicas(slot_), node);
+}
+
+void EpochElection::handle(NodeId sender, const EpochReply& reply) {
+  const std::optional<std::size_t> replica_index = find_index(sender);
+  const bool is_expected = (phase_ == Phase::kPolling && reply.requested_epoch == 0) ||
+                           (phase_ == Phase::kRequesting && reply.requested_epoch == epoch_);
+  if (!replica_index || !is_expected || reply.candidate != context_.get_process()) return;
+  highest_seen_epoch_ = std::max(highest_seen_epoch_, reply.status.promised_epoch);
+  replies_.record(*replica_index, reply.status.incarnations, reply);
+
+  const std::size_t grant_count = replies_.count_if(std::mem_fn(&EpochReply::is_granted));
+  const std::size_t refusal_count = replies_.count_if(std::not_fn(&EpochReply::is_granted));
+  if (grant_count >= kQuorum && phase_ == Phase::kPolling) {
+    epoch_ = std::max(epoch_, highest_seen_epoch_) + 1;
+    enter_phase(Phase::kRequesting);
+  } else if (grant_count >= kQuorum) {
+    append_marker();
+  } else if (phase_ == Phase::kRequesting && refusal_count > 0 &&
+             grant_count + refusal_count >= kQuorum) {
+    // The remaining replicas may be down, so a contested epoch is not worth waiting for.
+    enter_phase(Phase::kBackingOff);
+  }
+}
+
+void EpochElection::append_marker() {
+  EntryHeader previous;
+  for (const std::optional<EpochReply>& reply : replies_.get_replies()) {
+    if (reply && reply->is_granted && reply->last_header.position > previous.position) {
+      previous = reply->last_header;
+    }
+  }
+  marker_request_ = {
+      .slot = slot_,
+      .previous = previous.position,
+      .entry = {.header = {.position = {.epoch = epoch_, .index = previous.position.index + 1},
+                           .kind = marker_kind_,
+                           .dependencies = previous.dependencies,
+                           .next_page_number = previous.next_page_number}}};
+  enter_phase(Phase::kAppending);
+}
+
+void EpochElection::handle(NodeId sender, const LogStatusReport& report) {
+  const std::optional<std::size_t> replica_index = find_index(sender);
+  if (!replica_index || phase_ != Phase::kAppending) return;
+  tracker_.record(*replica_index, report.status);
+  if (tracker_.get_chosen().epoch == epoch_) {
+    phase_ = Phase::kIdle;
+    on_success_(marker_request_.entry.header);
+  } else if (report.status.promised_epoch > epoch_) {
+    enter_phase(Phase::kBackingOff);
+  }
+}
+
+}  // namespace quorate

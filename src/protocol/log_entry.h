@@ -1,0 +1,87 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "page/page_id.h"
+#include "protocol/snapshot.h"
+
+namespace quorate {
+
+// Numbers the attempts of one epoch.
+using AttemptSequence = std::uint64_t;
+
+// Orders contending transactions: lower is older, and goes first. Unique across writers.
+using Priority = std::uint64_t;
+
+enum class RecordKind : std::uint8_t {
+  // Turns base_version into base_version + 1.
+  kWrite,
+  // Asserts that base_version is current. Voted on, but not logged.
+  kRead,
+};
+
+struct Record {
+  PageId page = PageId::kNone;
+  PageVersion base_version = 0;
+  RecordKind kind = RecordKind::kWrite;
+  std::string_view redo;
+};
+
+// An attempt, or the part of it that concerns one storage node.
+struct AttemptRecords {
+  AttemptSequence sequence = 0;
+  // Zero in log entries.
+  Priority priority = 0;
+  absl::InlinedVector<Record, 4> records;
+};
+
+// Calls visit with each AttemptRecords in a concatenation of their encodings. Requires valid input,
+// which the checksums of the network and the WAL ensure.
+template <typename Visitor>
+void for_each_attempt(std::string_view encoded_attempts, Visitor visit) {
+  AttemptRecords attempt;
+  for (Decoder decoder(encoded_attempts); !decoder.is_at_end();) {
+    CHECK(decoder.read(attempt));
+    visit(attempt);
+  }
+}
+
+enum class EntryKind : std::uint8_t {
+  // The only entry of an epoch in which a storage node ended its predecessor.
+  kCloseMarker,
+  // The first entry of a writer's epoch.
+  kOpenMarker,
+  kCommit,
+};
+
+// The default value stands for the entry before the first one.
+struct EntryHeader {
+  LogPosition position;
+  EntryKind kind = EntryKind::kCloseMarker;
+  // The writer's applied snapshot. It includes the dependencies of every earlier entry of the log.
+  Snapshot dependencies;
+  // Every attempt of this epoch with a lower sequence is in the log up to here, or is aborted.
+  AttemptSequence low_water_mark = 0;
+  // No page of this slot with this number or a higher one has been committed.
+  std::uint64_t next_page_number = 0;
+  // The trees whose definition this entry changes.
+  std::vector<TreeId> altered_trees;
+};
+
+struct LogEntry {
+  EntryHeader header;
+  // Encoded AttemptRecords, in commit order.
+  std::string attempts;
+
+  // Returns the approximate memory use.
+  [[nodiscard]] std::size_t get_bytes() const { return sizeof(LogEntry) + attempts.size(); }
+};
+
+}  // namespace quorate

@@ -1,0 +1,99 @@
+#include "protocol/log_fetcher.h"
+
+#include "base/probe.h"
+
+namespace quorate {
+namespace {
+
+using std::chrono_literals::operator""ms;
+
+// A required entry is usually already on its way by the faster path.
+constexpr Duration kGracePeriod = 1ms;
+constexpr Duration kInitialTimeout = 10ms;
+constexpr std::uint32_t kMaxTimeoutDoublings = 4;
+// After this long, the ranking reflects whatever caused a timeout.
+constexpr Duration kRankResetDelay = 500ms;
+
+}  // namespace
+
+void LogFetcher::require(Slot slot, LogPosition position) {
+  LogState& log = logs_.at(slot);
+  log.required_position = std::max(log.required_position, position);
+  start_timer(slot);
+}
+
+void LogFetcher::require(EntryId entry) {
+  LogState& log = logs_.at(entry.slot);
+  log.required_index = std::max(log.required_index, entry.index);
+  start_timer(entry.slot);
+}
+
+void LogFetcher::poll(Slot slot) {
+  if (!logs_.at(slot).is_request_open) send_request(slot);
+}
+
+bool LogFetcher::is_behind(Slot slot) const {
+  const LogPosition received = consumer_.get_received(slot);
+  return received < logs_.at(slot).required_position ||
+         received.index < logs_.at(slot).required_index;
+}
+
+void LogFetcher::start_timer(Slot slot) {
+  if (!logs_.at(slot).is_timer_set && is_behind(slot)) {
+    schedule_check(slot, kGracePeriod, std::nullopt);
+  }
+}
+
+// The check counts as a timeout if the consumer is then still at stalled_index.
+void LogFetcher::schedule_check(Slot slot, Duration delay, std::optional<LogIndex> stalled_index) {
+  logs_.at(slot).is_timer_set = true;
+  context_.get_loop().schedule(delay, [this, slot, stalled_index] {
+    LogState& log = logs_.at(slot);
+    log.is_timer_set = false;
+    const LogIndex received_index = consumer_.get_received(slot).index;
+    const bool has_timed_out = is_behind(slot) && received_index == stalled_index;
+    log.timeout_count = has_timed_out ? log.timeout_count + 1 : 0;
+    if (!is_behind(slot)) return;
+    if (has_timed_out) {
+      PROBE("fetcher.changed_replica");
+      ++log.rank;
+      log.last_timeout = context_.get_time();
+    }
+    // A request that outlived a whole check without a reply may have been lost.
+    if (stalled_index || !log.is_request_open) send_request(slot);
+    schedule_check(slot,
+                   kInitialTimeout * (1U << std::min(log.timeout_count, kMaxTimeoutDoublings)),
+                   received_index);
+  });
+}
+
+void LogFetcher::send_request(Slot slot) {
+  LogState& log = logs_.at(slot);
+  if (context_.get_time() - log.last_timeout > kRankResetDelay) log.rank = 0;
+  log.is_request_open = true;
+  const LogIndex received_index = consumer_.get_received(slot).index;
+  context_.send(ranking_.choose_replica(context_.get_placement().get_log_replicas(slot), log.rank),
+                FetchRequest{.slot = slot,
+                             .after_index = received_index,
+                             .skips_history = skips_history_ && received_index == 0});
+}
+
+void LogFetcher::handle(FetchReply reply) {
+  const Slot slot = reply.slot;
+  logs_.at(slot).is_request_open = false;
+  const LogIndex initial_index = consumer_.get_received(slot).index;
+  if (reply.skipped_through && reply.skipped_through->position.index > initial_index) {
+    consumer_.skip_through(slot, *reply.skipped_through);
+  }
+  for (LogEntry& entry : reply.entries) {
+    if (entry.header.position.index == consumer_.get_received(slot).index + 1) {
+      consumer_.receive_entry(slot, std::move(entry));
+    }
+  }
+  if (consumer_.get_received(slot).index > initial_index) {
+    PROBE("fetcher.received_entries");
+    send_request(slot);
+  }
+}
+
+}  // namespace quorate

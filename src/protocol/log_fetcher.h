@@ -1,0 +1,68 @@
+#pragma once
+
+#include <array>
+
+#include "protocol/node_context.h"
+#include "protocol/replica_ranking.h"
+
+namespace quorate {
+
+// Receives the chosen entries of every log, in index order.
+class LogConsumer {
+ public:
+  virtual ~LogConsumer() = default;
+
+  // Returns the position of the last entry received or skipped.
+  [[nodiscard]] virtual LogPosition get_received(Slot slot) const = 0;
+
+  // entry directly follows get_received(slot). A consumer that has no room ignores it.
+  virtual void receive_entry(Slot slot, LogEntry entry) = 0;
+
+  // The entries after get_received(slot), up to and including header, will not be delivered.
+  virtual void skip_through(Slot slot, const EntryHeader& header) = 0;
+};
+
+// Reads chosen entries from log replicas when they do not arrive by the faster path: the stream at
+// a writer, commit notices at a storage node. It keeps a request open for as long as replies bring
+// entries that the consumer lacks, which amounts to a subscription while that path lags.
+class LogFetcher {
+ public:
+  // With skips_history, a consumer that has received nothing of a log starts at its end.
+  LogFetcher(NodeContext& context, const ReplicaRanking& ranking, LogConsumer& consumer,
+             bool skips_history)
+      : context_(context), ranking_(ranking), consumer_(consumer), skips_history_(skips_history) {}
+
+  // Fetches until the consumer has received position or a higher one, or the given entry.
+  void require(Slot slot, LogPosition position);
+  void require(EntryId entry);
+
+  // Asks once for the next entry of slot, which may not exist yet.
+  void poll(Slot slot);
+
+  void handle(FetchReply reply);
+
+ private:
+  struct LogState {
+    LogPosition required_position;
+    LogIndex required_index = 0;
+    bool is_request_open = false;
+    bool is_timer_set = false;
+    // Consecutive timeouts, which lengthen the next one.
+    std::uint32_t timeout_count = 0;
+    std::size_t rank = 0;
+    MonotonicTime last_timeout;
+  };
+
+  [[nodiscard]] bool is_behind(Slot slot) const;
+  void start_timer(Slot slot);
+  void schedule_check(Slot slot, Duration delay, std::optional<LogIndex> stalled_index);
+  void send_request(Slot slot);
+
+  NodeContext& context_;
+  const ReplicaRanking& ranking_;
+  LogConsumer& consumer_;
+  bool skips_history_;
+  std::array<LogState, kSlotCount> logs_{};
+};
+
+}  // namespace quorate

@@ -1,0 +1,56 @@
+#include "protocol/log_prober.h"
+
+#include <algorithm>
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kRetainedRoundCount = 64;
+
+// A chosen entry is on four replicas, so at least two of any four report it.
+constexpr std::size_t kQuorumOverlap = 2 * kQuorum - kReplicaCount;
+
+}  // namespace
+
+LogProber::LogProber(NodeContext& context, ReplicaRanking& ranking, TargetHandler on_targets)
+    : context_(context),
+      ranking_(ranking),
+      on_targets_(std::move(on_targets)),
+      nonce_offset_(context.get_loop().generate_random()) {}
+
+void LogProber::start_round() {
+  if (rounds_.size() == kRetainedRoundCount) rounds_.pop_front();
+  rounds_.push_back({.start_time = context_.get_time()});
+  context_.send(context_.get_placement().get_storage_nodes(),
+                SyncRequest{.nonce = nonce_offset_ + next_round_++});
+}
+
+void LogProber::handle(NodeId sender, const SyncReply& reply) {
+  const std::uint64_t number = reply.nonce - nonce_offset_;
+  if (number >= next_round_ || next_round_ - number > rounds_.size()) return;
+  Round& round = rounds_[rounds_.size() - (next_round_ - number)];
+  if (round.senders.test(get_node_index(sender))) return;
+  round.senders.set(get_node_index(sender));
+  ranking_.record_reply(sender, context_.get_time() - round.start_time, reply.is_serving_pages);
+  if (number <= last_answered_round_) return;
+
+  bool is_answered = true;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    auto& positions = round.last_positions.at(slot);
+    const std::optional<LogPosition>& position = reply.last_positions.at(slot);
+    if (position && positions.size() < kQuorum) positions.push_back(*position);
+    is_answered = is_answered && positions.size() == kQuorum;
+  }
+  if (!is_answered) return;
+
+  SyncTargets targets{.round = number, .start_time = round.start_time};
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    auto& positions = round.last_positions.at(slot);
+    std::ranges::sort(positions, std::ranges::greater());
+    targets.positions.at(slot) = positions[kQuorumOverlap - 1];
+  }
+  last_answered_round_ = number;
+  on_targets_(targets);
+}
+
+}  // namespace quorate

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+
+#include "protocol/node_context.h"
+#include "protocol/replica_ranking.h"
+
+namespace quorate {
+
+// The outcome of the first half of sync_logs (S2).
+struct SyncTargets {
+  std::uint64_t round = 0;
+  MonotonicTime start_time;
+  // Every entry that was chosen when the round started is at or below its log's position. Each
+  // position will be reached or passed.
+  std::array<LogPosition, kSlotCount> positions{};
+};
+
+// Asks the replicas of every log for their last positions. Rounds overlap, and a later round makes
+// the earlier ones unnecessary, so nothing is retransmitted.
+class LogProber {
+ public:
+  // Called with increasing round numbers.
+  using TargetHandler = absl::AnyInvocable<void(const SyncTargets&)>;
+
+  LogProber(NodeContext& context, ReplicaRanking& ranking, TargetHandler on_targets);
+
+  void start_round();
+
+  // Rounds are numbered from 1.
+  [[nodiscard]] std::uint64_t get_next_round() const { return next_round_; }
+  [[nodiscard]] std::uint64_t get_outstanding_count() const {
+    return next_round_ - 1 - last_answered_round_;
+  }
+
+  void handle(NodeId sender, const SyncReply& reply);
+
+ private:
+  struct Round {
+    MonotonicTime start_time;
+    NodeSet senders;
+    std::array<absl::InlinedVector<LogPosition, kQuorum>, kSlotCount> last_positions;
+  };
+
+  NodeContext& context_;
+  ReplicaRanking& ranking_;
+  TargetHandler on_targets_;
+  // A round's nonce is its number plus this.
+  Nonce nonce_offset_;
+  std::uint64_t next_round_ = 1;
+  std::uint64_t last_answered_round_ = 0;
+  // The most recent rounds, ending at next_round_ - 1.
+  std::deque<Round> rounds_;
+};
+
+}  // namespace quorate

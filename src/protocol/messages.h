@@ -1,0 +1,277 @@
+#pragma once
+
+// Every message between nodes. Any of them can be lost, duplicated or reordered. The labels refer
+// to docs/protocol.md. A string_view points into the buffer from which the message was decoded.
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "protocol/incarnations.h"
+#include "protocol/log_entry.h"
+
+namespace quorate {
+
+// Random, and drawn anew at each start of a node.
+enum class ProcessId : std::uint64_t { kNone = 0 };
+
+// Random. Matches a reply to a request of this process.
+using Nonce = std::uint64_t;
+
+// --- Vote round ---
+
+struct VoteRequest {
+  Slot slot = 0;
+  Epoch epoch = 0;
+  // No entry in this snapshot has a version above any of the base versions.
+  Snapshot snapshot;
+  // Encoded AttemptRecords.
+  std::string_view attempts;
+};
+
+enum class RejectionReason : std::uint8_t {
+  kStaleBase,        // V1
+  kConflictingVote,  // V2
+  kBelowFloor,       // V3
+  kClaimed,
+};
+
+struct Rejection {
+  AttemptSequence sequence = 0;
+  RejectionReason reason = RejectionReason::kStaleBase;
+  PageId page = PageId::kNone;
+  // The index is set only for kStaleBase and kBelowFloor. Apply that entry before retrying.
+  EntryId rival;
+};
+
+struct VoteReply {
+  Epoch epoch = 0;
+  std::vector<AttemptSequence> acceptances;
+  std::vector<Rejection> rejections;
+};
+
+struct AbortNotice {
+  Slot slot = 0;
+  Epoch epoch = 0;
+  std::vector<AttemptSequence> sequences;
+};
+
+// The entry at position is chosen. Of all the attempts logged after previous_index and up to it,
+// only those listed, which are in that entry, have records for the receiver.
+struct CommitNotice {
+  Slot slot = 0;
+  LogIndex previous_index = 0;
+  LogPosition position;
+  AttemptSequence low_water_mark = 0;
+  std::vector<AttemptSequence> sequences;
+};
+
+// V6
+struct FenceRequest {
+  ProcessId replica = ProcessId::kNone;
+};
+
+struct FenceReply {
+  ProcessId replica = ProcessId::kNone;
+  Slot slot = 0;
+  Epoch epoch = 0;
+  AttemptSequence next_sequence = 0;
+};
+
+// --- Contention ---
+
+struct Claim {
+  PageId page = PageId::kNone;
+  // Distinguishes this claim from the writer's earlier ones on the page.
+  std::uint64_t id = 0;
+  Priority priority = 0;
+};
+
+// Releases claims, then places or renews claims.
+struct ClaimUpdate {
+  Slot slot = 0;
+  std::vector<PageId> releases;
+  std::vector<Claim> claims;
+};
+
+// The receiver's claim is the oldest on the page. It should retry once it has applied version.
+struct TurnNotice {
+  PageId page = PageId::kNone;
+  std::uint64_t claim_id = 0;
+  PageVersion version = 0;
+  // The slot that wrote version, or is about to.
+  Slot author = 0;
+  // Another writer has claimed the page or holds a vote on it.
+  bool has_rivals = false;
+};
+
+// --- Commit logs ---
+
+// Durable state of one log replica.
+struct LogStatus {
+  Slot slot = 0;
+  Incarnations incarnations{};
+  Epoch promised_epoch = 0;
+  LogPosition last;
+  LogPosition chosen;
+};
+
+struct AppendRequest {
+  Slot slot = 0;
+  LogPosition previous;
+  LogEntry entry;
+};
+
+// The reply to an AppendRequest, and gossip among the replicas.
+struct LogStatusReport {
+  LogStatus status;
+};
+
+// Asks for a grant of epoch. With epoch 0, only polls.
+struct EpochRequest {
+  Slot slot = 0;
+  ProcessId candidate = ProcessId::kNone;
+  Epoch epoch = 0;
+};
+
+struct EpochReply {
+  ProcessId candidate = ProcessId::kNone;
+  Epoch requested_epoch = 0;
+  // For a poll: the log has no other live owner.
+  bool is_granted = false;
+  LogStatus status;
+  EntryHeader last_header;
+};
+
+struct Heartbeat {
+  Slot slot = 0;
+  ProcessId owner = ProcessId::kNone;
+  Epoch epoch = 0;
+  // No transaction of this writer reads at an earlier snapshot.
+  Snapshot oldest_snapshot;
+};
+
+// L5
+struct CopyLogRequest {
+  Slot slot = 0;
+  LogIndex after_index = 0;
+};
+
+// Holds either chosen entries only, or everything to the end of the sender's log.
+struct CopyLogReply {
+  Slot slot = 0;
+  // The header of the entry before `entries`.
+  EntryHeader previous;
+  // The sender has dropped `previous` and everything before it.
+  bool is_truncated = false;
+  std::vector<LogEntry> entries;
+  LogIndex chosen_index = 0;
+};
+
+// R1. With incarnation 0, only asks.
+struct RestartRequest {
+  Slot slot = 0;
+  Nonce nonce = 0;
+  Incarnation incarnation = 0;
+};
+
+struct RestartReply {
+  Nonce nonce = 0;
+  bool is_active = false;
+  bool is_empty = false;
+  LogStatus status;
+};
+
+// --- Following the logs ---
+
+// The writer-to-writer stream.
+struct ChosenEntry {
+  Slot slot = 0;
+  LogEntry entry;
+};
+
+// Answered as soon as an entry after after_index is chosen.
+struct FetchRequest {
+  Slot slot = 0;
+  LogIndex after_index = 0;
+  // The requester has no state to update, so the header of the last chosen entry suffices.
+  bool skips_history = false;
+};
+
+struct FetchReply {
+  Slot slot = 0;
+  // Set if the entries up to and including this one are not sent.
+  std::optional<EntryHeader> skipped_through;
+  std::vector<LogEntry> entries;
+};
+
+// S2
+struct SyncRequest {
+  Nonce nonce = 0;
+};
+
+struct SyncReply {
+  Nonce nonce = 0;
+  bool is_serving_pages = false;
+  // Set for each log of which the sender is an active replica.
+  std::array<std::optional<LogPosition>, kSlotCount> last_positions;
+};
+
+// --- Pages ---
+
+struct PageRequest {
+  Nonce nonce = 0;
+  PageId page = PageId::kNone;
+  Snapshot snapshot;
+};
+
+enum class PageReplyStatus : std::uint8_t { kFound, kSnapshotTooOld, kUnavailable };
+
+struct PageReply {
+  Nonce nonce = 0;
+  PageReplyStatus status = PageReplyStatus::kUnavailable;
+  PageVersion version = 0;
+  // The entry that wrote version.
+  EntryId origin;
+  // See encode_page_image.
+  std::string_view image;
+};
+
+// The sender's page store holds every record of these entries for its segments (T1).
+struct CheckpointReport {
+  Snapshot checkpointed;
+};
+
+// T2. Asks for the pages of first_page's segment, from first_page on, that changed after `since`.
+struct CopyPagesRequest {
+  Nonce nonce = 0;
+  PageId first_page = PageId::kNone;
+  // Closed.
+  Snapshot since;
+};
+
+struct CopiedPage {
+  PageId page = PageId::kNone;
+  std::string history;
+};
+
+struct CopyPagesReply {
+  Nonce nonce = 0;
+  // The sender's checkpoint before it read the pages.
+  Snapshot checkpointed;
+  std::vector<CopiedPage> pages;
+  // Absent at the end of the segment.
+  std::optional<PageId> next_page;
+};
+
+// The order of the alternatives is part of the wire format.
+using Message =
+    std::variant<VoteRequest, VoteReply, AbortNotice, CommitNotice, FenceRequest, FenceReply,
+                 ClaimUpdate, TurnNotice, AppendRequest, LogStatusReport, EpochRequest, EpochReply,
+                 Heartbeat, CopyLogRequest, CopyLogReply, RestartRequest, RestartReply, ChosenEntry,
+                 FetchRequest, FetchReply, SyncRequest, SyncReply, PageRequest, PageReply,
+                 CheckpointReport, CopyPagesRequest, CopyPagesReply>;
+
+}  // namespace quorate

@@ -1,0 +1,28 @@
+#include "protocol/replica_ranking.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace quorate {
+namespace {
+
+constexpr Duration kSampleLifetime = 3 * kTicksPerHeartbeat * kTickInterval;
+
+}  // namespace
+
+void ReplicaRanking::record_reply(NodeId node, Duration round_trip, bool is_serving_pages) {
+  Sample& sample = samples_.at(get_node_index(node));
+  sample.round_trip = (3 * sample.round_trip + round_trip) / 4;
+  sample.expiry = is_serving_pages ? context_.get_time() + kSampleLifetime : MonotonicTime::min();
+}
+
+NodeId ReplicaRanking::choose_replica(ReplicaSet replicas, std::size_t rank) const {
+  const MonotonicTime now = context_.get_time();
+  std::ranges::sort(replicas, {}, [&](NodeId node) {
+    const Sample& sample = samples_.at(get_node_index(node));
+    return std::tuple(sample.expiry <= now, sample.round_trip, node);
+  });
+  return replicas.at(rank % kReplicaCount);
+}
+
+}  // namespace quorate

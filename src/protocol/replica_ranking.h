@@ -1,0 +1,32 @@
+#pragma once
+
+#include <array>
+
+#include "protocol/node_context.h"
+
+namespace quorate {
+
+// Orders storage nodes by measured round-trip time, so that requests which need one replica go to
+// a near and healthy one.
+class ReplicaRanking {
+ public:
+  explicit ReplicaRanking(const NodeContext& context) : context_(context) {}
+
+  void record_reply(NodeId node, Duration round_trip, bool is_serving_pages);
+  void record_disconnect(NodeId node) { samples_.at(get_node_index(node)) = {}; }
+
+  // Returns the replica with the given rank, modulo kReplicaCount. Rank 0 is the best.
+  [[nodiscard]] NodeId choose_replica(ReplicaSet replicas, std::size_t rank) const;
+
+ private:
+  struct Sample {
+    Duration round_trip{};
+    // The node ranks last from this time on.
+    MonotonicTime expiry = MonotonicTime::min();
+  };
+
+  const NodeContext& context_;
+  std::array<Sample, kMaxNodeCount> samples_{};
+};
+
+}  // namespace quorate
