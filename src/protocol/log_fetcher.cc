@@ -75,7 +75,7 @@ void LogFetcher::send_request(Slot slot) {
   context_.send(ranking_.choose_replica(context_.get_placement().get_log_replicas(slot), log.rank),
                 FetchRequest{.slot = slot,
                              .after_index = received_index,
-                             .skips_history = skips_history_ && received_index == 0});
+                             .skips_history = !consumer_.needs_history() && received_index == 0});
 }
 
 void LogFetcher::handle(FetchReply reply) {

@@ -15,6 +15,10 @@ class LogConsumer {
   // Returns the position of the last entry received or skipped.
   [[nodiscard]] virtual LogPosition get_received(Slot slot) const = 0;
 
+  // Returns false if the consumer has no state that older entries could change, so that it can
+  // start at the end of each log.
+  [[nodiscard]] virtual bool needs_history() const = 0;
+
   // entry directly follows get_received(slot). A consumer that has no room ignores it.
   virtual void receive_entry(Slot slot, LogEntry entry) = 0;
 
@@ -27,10 +31,8 @@ class LogConsumer {
 // entries that the consumer lacks, which amounts to a subscription while that path lags.
 class LogFetcher {
  public:
-  // With skips_history, a consumer that has received nothing of a log starts at its end.
-  LogFetcher(NodeContext& context, const ReplicaRanking& ranking, LogConsumer& consumer,
-             bool skips_history)
-      : context_(context), ranking_(ranking), consumer_(consumer), skips_history_(skips_history) {}
+  LogFetcher(NodeContext& context, const ReplicaRanking& ranking, LogConsumer& consumer)
+      : context_(context), ranking_(ranking), consumer_(consumer) {}
 
   // Fetches until the consumer has received position or a higher one, or the given entry.
   void require(Slot slot, LogPosition position);
@@ -61,7 +63,7 @@ class LogFetcher {
   NodeContext& context_;
   const ReplicaRanking& ranking_;
   LogConsumer& consumer_;
-  bool skips_history_;
+
   std::array<LogState, kSlotCount> logs_{};
 };
 

@@ -32,6 +32,10 @@ constexpr PageId get_first_page(SegmentId segment) {
   return PageId{std::uint64_t{segment} << kSegmentShift};
 }
 
+constexpr PageId get_next_page(PageId page) {
+  return PageId{static_cast<std::uint64_t>(page) + 1};
+}
+
 // Returns the index of node in replicas, if it is one of them.
 std::optional<std::size_t> find_replica_index(const ReplicaSet& replicas, NodeId node);
 

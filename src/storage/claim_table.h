@@ -1,0 +1,57 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include "protocol/node_context.h"
+
+namespace quorate {
+
+// The writers that are waiting for each contended page, and the turn notices to the oldest. Claims
+// are hints: they only cause rejections, and they expire.
+class ClaimTable {
+ public:
+  // What a claimant must wait for on a page.
+  struct Precondition {
+    PageVersion version = 0;
+    Slot author = 0;
+    bool has_rival_write_vote = false;
+    bool has_rival_read_vote = false;
+  };
+  using PreconditionReader = absl::AnyInvocable<Precondition(PageId page, Slot claimant)>;
+
+  ClaimTable(NodeContext& context, PreconditionReader get_precondition);
+
+  // Returns the slot whose claim takes precedence over a record of slot with priority, if any.
+  [[nodiscard]] std::optional<Slot> find_older_claimant(PageId page, Slot slot,
+                                                        Priority priority) const;
+
+  // Call when the votes or the version of page change.
+  void mark_changed(PageId page);
+
+  void handle(NodeId sender, const ClaimUpdate& update);
+  void tick();
+
+ private:
+  struct Claimant {
+    NodeId node{};
+    Slot slot = 0;
+    Claim claim;
+    std::uint64_t expiry_tick = 0;
+    std::optional<PageVersion> notified_version;
+  };
+
+  // Oldest first, at most one per slot.
+  using Claimants = absl::InlinedVector<Claimant, 2>;
+
+  void remove_claim(PageId page, Slot slot);
+  void send_notices();
+
+  NodeContext& context_;
+  PreconditionReader get_precondition_;
+  absl::btree_map<PageId, Claimants> pages_;
+  std::vector<PageId> changed_pages_;
+  DeferredCall send_notices_;
+};
+
+}  // namespace quorate

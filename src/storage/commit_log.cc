@@ -1,0 +1,60 @@
+#include "storage/commit_log.h"
+
+#include "base/probe.h"
+
+namespace quorate {
+
+const EntryHeader& CommitLog::get_header(LogIndex index) const {
+  return index == base_.position.index ? base_ : get_entry(index).header;
+}
+
+bool CommitLog::contains(LogPosition position) const {
+  return position.index >= base_.position.index && position.index <= get_last().index &&
+         get_header(position.index).position == position;
+}
+
+std::vector<LogEntry> CommitLog::read_entries(LogIndex after_index, std::size_t byte_limit,
+                                              bool includes_unchosen) const {
+  std::vector<LogEntry> entries;
+  std::size_t bytes = 0;
+  const LogIndex last_index = includes_unchosen ? get_last().index : chosen_index_;
+  for (LogIndex index = after_index + 1; index <= last_index; ++index) {
+    if (bytes >= byte_limit && index <= chosen_index_ + 1) break;
+    bytes += entries.emplace_back(get_entry(index)).get_bytes();
+  }
+  return entries;
+}
+
+void CommitLog::append(LogEntry entry) {
+  const LogIndex index = entry.header.position.index;
+  CHECK(index > chosen_index_ && index <= get_last().index + 1, "index {}, chosen {}, last {}",
+        index, chosen_index_, get_last().index);
+  while (get_last().index >= index) {
+    PROBE("log.replaced_entry");
+    bytes_ -= entries_.back().get_bytes();
+    entries_.pop_back();
+  }
+  bytes_ += entry.get_bytes();
+  entries_.push_back(std::move(entry));
+}
+
+void CommitLog::mark_chosen(LogPosition position) {
+  // The entries of one epoch have one author, so a shorter log of that epoch is a prefix.
+  if (position.epoch == get_last().epoch) position = std::min(position, get_last());
+  if (position.index > chosen_index_ && contains(position)) chosen_index_ = position.index;
+}
+
+void CommitLog::truncate_through(const EntryHeader& header) {
+  CHECK(header.position.index >= base_.position.index);
+  EntryHeader base = header;
+  const std::size_t dropped_count =
+      contains(base.position) ? base.position.index - base_.position.index : entries_.size();
+  for (std::size_t count = 0; count < dropped_count; ++count) {
+    bytes_ -= entries_.front().get_bytes();
+    entries_.pop_front();
+  }
+  base_ = std::move(base);
+  chosen_index_ = std::max(chosen_index_, base_.position.index);
+}
+
+}  // namespace quorate

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "protocol/log_entry.h"
+
+namespace quorate {
+
+// One replica's copy of the retained entries of one log. Two logs that have an entry at the same
+// position are equal up to it.
+class CommitLog {
+ public:
+  // The header of the last entry that was dropped. It is chosen.
+  [[nodiscard]] const EntryHeader& get_base() const { return base_; }
+
+  // Requires an index from that of the base to that of the last entry.
+  [[nodiscard]] const EntryHeader& get_header(LogIndex index) const;
+
+  [[nodiscard]] const EntryHeader& get_last_header() const {
+    return entries_.empty() ? base_ : entries_.back().header;
+  }
+  [[nodiscard]] LogPosition get_last() const { return get_last_header().position; }
+  [[nodiscard]] LogPosition get_chosen() const { return get_header(chosen_index_).position; }
+  [[nodiscard]] std::size_t get_bytes() const { return bytes_; }
+
+  // Returns false for a position before the base.
+  [[nodiscard]] bool contains(LogPosition position) const;
+
+  // Returns the chosen entries that follow after_index, up to about byte_limit. With
+  // includes_unchosen, if those are all of them, the rest of the log follows.
+  [[nodiscard]] std::vector<LogEntry> read_entries(LogIndex after_index, std::size_t byte_limit,
+                                                   bool includes_unchosen) const;
+
+  // Replaces the entries from the index of entry on. Requires that none of them is chosen, and that
+  // the log contains the predecessor of entry.
+  void append(LogEntry entry);
+
+  // Records that position, which need not be in this log, is chosen.
+  void mark_chosen(LogPosition position);
+
+  // Makes the chosen entry header the base. If the log does not contain it, drops every entry.
+  void truncate_through(const EntryHeader& header);
+
+ private:
+  [[nodiscard]] const LogEntry& get_entry(LogIndex index) const {
+    return entries_.at(index - base_.position.index - 1);
+  }
+
+  EntryHeader base_;
+  std::deque<LogEntry> entries_;
+  LogIndex chosen_index_ = 0;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace quorate

@@ -1,0 +1,97 @@
+#include "storage/durable_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+
+namespace quorate {
+
+void ReplayedLog::apply(LogStateRecord record) {
+  entries.erase(entries.upper_bound(record.last_index), entries.end());
+  entries.erase(entries.begin(), entries.upper_bound(record.base.position.index));
+  state = std::move(record);
+}
+
+void ReplayedLog::apply(LogEntryRecord record) {
+  state.last_index = record.entry.header.position.index;
+  entries.erase(entries.lower_bound(state.last_index), entries.end());
+  entries.emplace(state.last_index, std::move(record.entry));
+}
+
+DurableLog::DurableLog(Slot slot, WriteAheadLog& wal, ReplayedLog replayed)
+    : slot_(slot),
+      wal_(wal),
+      is_empty_(replayed.state.is_empty),
+      promised_epoch_(replayed.state.promised_epoch),
+      incarnations_(replayed.state.incarnations) {
+  log_.truncate_through(replayed.state.base);
+  const LogIndex base_index = log_.get_last().index;
+  if (replayed.entries.size() != replayed.state.last_index - base_index ||
+      (!replayed.entries.empty() && replayed.entries.begin()->first != base_index + 1)) {
+    PROBE("log.found_damaged_wal");
+    spdlog::error("log {}: the WAL lacks entries between {} and {}", slot, base_index,
+                  replayed.state.last_index);
+    is_empty_ = true;
+    replayed.entries.clear();
+  }
+  for (auto& [index, entry] : replayed.entries) {
+    append_in_memory(std::move(entry));
+  }
+}
+
+LogStatus DurableLog::get_status() const {
+  return {.slot = slot_,
+          .incarnations = incarnations_,
+          .promised_epoch = promised_epoch_,
+          .last = log_.get_last(),
+          .chosen = log_.get_chosen()};
+}
+
+void DurableLog::raise_promise(Epoch epoch) {
+  if (epoch <= promised_epoch_) return;
+  promised_epoch_ = epoch;
+  write_state();
+}
+
+void DurableLog::learn_incarnations(const Incarnations& incarnations) {
+  const Incarnations previous = incarnations_;
+  merge_incarnations(incarnations_, incarnations);
+  if (incarnations_ != previous) write_state();
+}
+
+void DurableLog::mark_non_empty() {
+  is_empty_ = false;
+  write_state();
+}
+
+void DurableLog::append(LogEntry entry) {
+  WalRecord record = LogEntryRecord{.slot = slot_, .entry = std::move(entry)};
+  wal_.append(record);
+  append_in_memory(std::move(std::get<LogEntryRecord>(record).entry));
+}
+
+void DurableLog::append_in_memory(LogEntry entry) {
+  promised_epoch_ = std::max(promised_epoch_, entry.header.position.epoch);
+  // A writer applies only chosen entries, its own included.
+  const LogIndex chosen_index = entry.header.dependencies[slot_];
+  log_.append(std::move(entry));
+  if (chosen_index > log_.get_chosen().index)
+    log_.mark_chosen(log_.get_header(chosen_index).position);
+}
+
+void DurableLog::skip_through(const EntryHeader& header) {
+  promised_epoch_ = std::max(promised_epoch_, header.position.epoch);
+  log_.truncate_through(header);
+  write_state();
+}
+
+void DurableLog::write_state() {
+  wal_.append(WalRecord(LogStateRecord{.slot = slot_,
+                                       .is_empty = is_empty_,
+                                       .promised_epoch = promised_epoch_,
+                                       .incarnations = incarnations_,
+                                       .base = log_.get_base(),
+                                       .last_index = log_.get_last().index}));
+}
+
+}  // namespace quorate

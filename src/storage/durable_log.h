@@ -1,0 +1,79 @@
+#pragma once
+
+#include <map>
+#include <variant>
+
+#include "protocol/messages.h"
+#include "storage/commit_log.h"
+#include "storage/write_ahead_log.h"
+
+namespace quorate {
+
+// Everything about a log replica except its entries.
+struct LogStateRecord {
+  Slot slot = 0;
+  // The disk was wiped or damaged, and the replica has not recovered since (R4).
+  bool is_empty = true;
+  Epoch promised_epoch = 0;
+  Incarnations incarnations{};
+  EntryHeader base;
+  LogIndex last_index = 0;
+};
+
+// Replaces the entries from its index on.
+struct LogEntryRecord {
+  Slot slot = 0;
+  LogEntry entry;
+};
+
+// The order of the alternatives is part of the storage format.
+using WalRecord = std::variant<LogStateRecord, LogEntryRecord>;
+
+// What the WAL holds of one log.
+struct ReplayedLog {
+  void apply(LogStateRecord record);
+  void apply(LogEntryRecord record);
+
+  LogStateRecord state;
+  std::map<LogIndex, LogEntry> entries;
+};
+
+// The state of a log replica that survives a restart. Changes take effect at once and are appended
+// to the WAL; a reply that reports them must wait for WriteAheadLog::run_when_durable.
+class DurableLog {
+ public:
+  DurableLog(Slot slot, WriteAheadLog& wal, ReplayedLog replayed);
+
+  [[nodiscard]] const CommitLog& get_entries() const { return log_; }
+  [[nodiscard]] bool is_empty() const { return is_empty_; }
+  [[nodiscard]] Epoch get_promised_epoch() const { return promised_epoch_; }
+  [[nodiscard]] const Incarnations& get_incarnations() const { return incarnations_; }
+  [[nodiscard]] LogStatus get_status() const;
+
+  void raise_promise(Epoch epoch);
+  void learn_incarnations(const Incarnations& incarnations);
+  void mark_non_empty();
+
+  // See CommitLog. append also raises the promise to the epoch of entry.
+  void append(LogEntry entry);
+  void mark_chosen(LogPosition position) { log_.mark_chosen(position); }
+  void skip_through(const EntryHeader& header);
+
+  // Drops chosen entries from memory. They stay in the WAL until the next write_state.
+  void truncate_through(LogIndex index) { log_.truncate_through(log_.get_header(index)); }
+
+  // Makes every earlier WAL record obsolete, except those of the retained entries.
+  void write_state();
+
+ private:
+  void append_in_memory(LogEntry entry);
+
+  Slot slot_;
+  WriteAheadLog& wal_;
+  bool is_empty_;
+  Epoch promised_epoch_;
+  Incarnations incarnations_;
+  CommitLog log_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,72 @@
+#include "storage/log_copier.h"
+
+#include "base/probe.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::uint64_t kRequestTimeoutTicks = 3;
+
+}  // namespace
+
+void LogCopier::tick() {
+  const LogPosition last = log_.get_entries().get_last();
+  if (std::exchange(position_at_last_tick_, last) == last) request_copy();
+}
+
+void LogCopier::request_copy() {
+  if (context_.get_tick_count() < next_request_tick_) return;
+  const CommitLog& entries = log_.get_entries();
+  const ReplicaSet& replicas = context_.get_placement().get_log_replicas(slot_);
+  absl::InlinedVector<NodeId, kReplicaCount> sources;
+  for (std::size_t index = 0; index < kReplicaCount; ++index) {
+    if (peer_positions_.at(index) > entries.get_last()) sources.push_back(replicas.at(index));
+  }
+  if (sources.empty()) return;
+  next_request_tick_ = context_.get_tick_count() + kRequestTimeoutTicks;
+  context_.send(sources[context_.get_loop().generate_random() % sources.size()],
+                CopyLogRequest{.slot = slot_, .after_index = entries.get_chosen().index});
+}
+
+void LogCopier::handle(NodeId sender, const CopyLogRequest& request) {
+  const CommitLog& entries = log_.get_entries();
+  const LogIndex previous_index = std::max(request.after_index, entries.get_base().position.index);
+  if (previous_index > entries.get_last().index) return;
+  context_.send(sender,
+                CopyLogReply{.slot = slot_,
+                             .previous = entries.get_header(previous_index),
+                             .is_truncated = previous_index > request.after_index,
+                             .entries = entries.read_entries(previous_index, transfer_bytes_, true),
+                             .chosen_index = entries.get_chosen().index});
+}
+
+void LogCopier::handle(CopyLogReply reply) {
+  const CommitLog& entries = log_.get_entries();
+  const LogPosition initial_chosen = entries.get_chosen();
+  LogPosition previous = reply.previous.position;
+  if (reply.is_truncated && previous.index > initial_chosen.index && !entries.contains(previous)) {
+    PROBE("log.skipped_truncated_entries");
+    log_.skip_through(reply.previous);
+  }
+  if (previous.index <= reply.chosen_index) log_.mark_chosen(previous);
+
+  const bool is_ahead =
+      !reply.entries.empty() && reply.entries.back().header.position > entries.get_last();
+  for (LogEntry& entry : reply.entries) {
+    const LogPosition position = entry.header.position;
+    const bool is_chosen = position.index <= reply.chosen_index;
+    if ((is_chosen || is_ahead) && position.index > entries.get_chosen().index &&
+        entries.contains(previous) && !entries.contains(position)) {
+      PROBE("log.copied_entry");
+      log_.append(std::move(entry));
+    }
+    if (is_chosen) log_.mark_chosen(position);
+    previous = position;
+  }
+  if (entries.get_chosen() > initial_chosen) {
+    next_request_tick_ = 0;
+    request_copy();
+  }
+}
+
+}  // namespace quorate

@@ -1,0 +1,220 @@
+#include "storage/log_replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kMaxBufferedAppendCount = 256;
+// Replicas start closing an epoch one after another, so that their elections rarely collide.
+constexpr std::uint64_t kClosingStaggerTicks = 2;
+
+}  // namespace
+
+LogReplica::LogReplica(NodeContext& context, Slot slot, WriteAheadLog& wal, ReplayedLog replayed,
+                       std::size_t transfer_bytes)
+    : context_(context),
+      slot_(slot),
+      replica_index_(find_index(context.get_self()).value_or(kReplicaCount)),
+      transfer_bytes_(transfer_bytes),
+      wal_(wal),
+      log_(slot, wal, std::move(replayed)),
+      copier_(context, slot, log_, transfer_bytes),
+      restart_(context, slot, replica_index_, wal, log_, copier_,
+               [this] {
+                 durable_status_.reset();
+                 publish_status(std::nullopt);
+               }),
+      closer_(context, slot, EntryKind::kCloseMarker, [this](const EntryHeader& marker) {
+        PROBE("log.closed_epoch");
+        spdlog::info("log {}: closed at epoch {}", slot_, marker.position.epoch);
+        mark_chosen(marker.position);
+      }) {
+  CHECK(replica_index_ < kReplicaCount);
+}
+
+std::optional<std::size_t> LogReplica::find_index(NodeId node) const {
+  return find_replica_index(context_.get_placement().get_log_replicas(slot_), node);
+}
+
+std::optional<LogPosition> LogReplica::get_durable_position() const {
+  if (!restart_.is_active() || !durable_status_) return std::nullopt;
+  return durable_status_->last;
+}
+
+bool LogReplica::is_closed() const {
+  const CommitLog& entries = log_.get_entries();
+  return entries.get_last_header().kind == EntryKind::kCloseMarker &&
+         entries.get_chosen() == entries.get_last();
+}
+
+ProcessId LogReplica::get_owner() const {
+  return lease_.get_owner(log_.get_entries().get_last().epoch + (is_closed() ? 1 : 0));
+}
+
+void LogReplica::tick() {
+  lease_.tick();
+  restart_.tick();
+  if (!wal_.is_backlogged()) copier_.tick();
+  gossip();
+  close_if_abandoned();
+}
+
+void LogReplica::gossip() {
+  if (!restart_.is_active() || !durable_status_) return;
+  durable_status_->chosen = log_.get_entries().get_chosen();
+  // A quiet log is mentioned rarely, because most slots are unused.
+  const std::uint64_t interval_ticks = is_closed() ? 5 * kTicksPerHeartbeat : kTicksPerHeartbeat;
+  if (durable_status_->chosen != last_gossiped_position_ ||
+      durable_status_->last != last_gossiped_position_ ||
+      context_.get_tick_count() % interval_ticks == 0) {
+    last_gossiped_position_ = durable_status_->chosen;
+    context_.send(context_.get_placement().get_log_replicas(slot_),
+                  LogStatusReport{*durable_status_});
+  }
+}
+
+void LogReplica::close_if_abandoned() {
+  const bool is_abandoned = restart_.is_active() && !is_closed() && get_owner() == ProcessId::kNone;
+  abandoned_ticks_ = is_abandoned ? abandoned_ticks_ + 1 : 0;
+  if (abandoned_ticks_ > replica_index_ * kClosingStaggerTicks) {
+    closer_.start();
+  } else if (!closer_.is_past_poll()) {
+    closer_.cancel();
+  }
+  closer_.tick();
+}
+
+void LogReplica::handle(NodeId sender, const Heartbeat& heartbeat) {
+  lease_.renew(sender, heartbeat.owner, heartbeat.epoch, OwnerLease::kWriterTicks);
+}
+
+void LogReplica::handle(NodeId sender, const EpochRequest& request) {
+  if (!restart_.is_active()) return;
+  bool is_granted = false;
+  if (request.epoch == 0) {
+    is_granted = get_owner() == ProcessId::kNone || get_owner() == request.candidate;
+  } else {
+    if (request.epoch > log_.get_promised_epoch()) {
+      log_.raise_promise(request.epoch);
+      grant_ = {.epoch = request.epoch, .grantee = request.candidate};
+      publish_status(std::nullopt);
+    }
+    is_granted = request.epoch == log_.get_promised_epoch() && request.epoch == grant_.epoch &&
+                 request.candidate == grant_.grantee;
+    if (is_granted) {
+      lease_.renew(sender, request.candidate, request.epoch, OwnerLease::kCandidateTicks);
+    }
+  }
+  wal_.run_when_durable([this, sender,
+                         reply = EpochReply{.candidate = request.candidate,
+                                            .requested_epoch = request.epoch,
+                                            .is_granted = is_granted,
+                                            .status = log_.get_status(),
+                                            .last_header = log_.get_entries().get_last_header()}] {
+    context_.send(sender, reply);
+  });
+}
+
+void LogReplica::handle(NodeId sender, AppendRequest request) {
+  const LogPosition position = request.entry.header.position;
+  if (buffered_appends_.size() == kMaxBufferedAppendCount) {
+    buffered_appends_.erase(buffered_appends_.begin());
+  }
+  buffered_appends_.try_emplace(position, std::move(request));
+  if (!restart_.is_active()) return;
+  log_.raise_promise(position.epoch);
+  append_buffered_entries();
+  if (!buffered_appends_.empty()) copier_.request_copy();
+  publish_status(sender);
+}
+
+void LogReplica::append_buffered_entries() {
+  const CommitLog& entries = log_.get_entries();
+  for (; !buffered_appends_.empty(); buffered_appends_.erase(buffered_appends_.begin())) {
+    auto& [position, request] = *buffered_appends_.begin();
+    if (position.epoch < log_.get_promised_epoch() || position <= entries.get_last() ||
+        position.index <= entries.get_chosen().index) {
+      continue;
+    }
+    if (!entries.contains(request.previous)) break;
+    log_.append(std::move(request.entry));
+  }
+  answer_fetches();
+}
+
+void LogReplica::publish_status(std::optional<NodeId> destination) {
+  wal_.run_when_durable([this, destination, status = log_.get_status()] {
+    durable_status_ = status;
+    if (destination) context_.send(*destination, LogStatusReport{status});
+  });
+}
+
+void LogReplica::handle(NodeId sender, const LogStatusReport& report) {
+  const std::optional<std::size_t> sender_index = find_index(sender);
+  if (!sender_index) return;
+  log_.learn_incarnations(report.status.incarnations);
+  copier_.record_peer_position(*sender_index, report.status.last);
+  tracker_.record(*sender_index, report.status);
+  mark_chosen(tracker_.get_chosen());
+  closer_.handle(sender, report);
+}
+
+void LogReplica::handle(NodeId /*sender*/, CopyLogReply reply) {
+  copier_.handle(std::move(reply));
+  restart_.check_merge();
+  if (restart_.is_active()) {
+    append_buffered_entries();
+    publish_status(std::nullopt);
+  }
+  answer_fetches();
+}
+
+void LogReplica::handle(NodeId sender, const RestartRequest& request) {
+  if (const std::optional<std::size_t> sender_index = find_index(sender)) {
+    restart_.handle(*sender_index, request);
+  }
+}
+
+void LogReplica::handle(NodeId sender, const RestartReply& reply) {
+  if (const std::optional<std::size_t> sender_index = find_index(sender)) {
+    restart_.handle(*sender_index, reply);
+  }
+}
+
+void LogReplica::handle(NodeId /*sender*/, const CommitNotice& notice) {
+  mark_chosen(notice.position);
+}
+
+void LogReplica::mark_chosen(LogPosition position) {
+  log_.mark_chosen(position);
+  answer_fetches();
+}
+
+void LogReplica::handle(NodeId sender, const FetchRequest& request) {
+  open_fetches_[sender] = request;
+  answer_fetches();
+}
+
+void LogReplica::answer_fetches() {
+  const CommitLog& entries = log_.get_entries();
+  std::erase_if(open_fetches_, [&](const auto& open_fetch) {
+    const auto& [requester, request] = open_fetch;
+    const LogIndex chosen_index = entries.get_chosen().index;
+    if (request.after_index >= chosen_index) return false;
+    const LogIndex previous_index =
+        request.skips_history ? chosen_index
+                              : std::max(request.after_index, entries.get_base().position.index);
+    FetchReply reply{.slot = slot_,
+                     .entries = entries.read_entries(previous_index, transfer_bytes_, false)};
+    if (previous_index > request.after_index) {
+      reply.skipped_through = entries.get_header(previous_index);
+    }
+    context_.send(requester, std::move(reply));
+    return true;
+  });
+}
+
+}  // namespace quorate

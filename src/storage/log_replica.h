@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/chosen_tracker.h"
+#include "protocol/epoch_election.h"
+#include "storage/log_restart.h"
+#include "storage/owner_lease.h"
+
+namespace quorate {
+
+// One of the six replicas of one commit log: grants epochs, accepts appends, gossips, serves chosen
+// entries, and ends the epoch of a writer that has gone silent.
+class LogReplica {
+ public:
+  LogReplica(NodeContext& context, Slot slot, WriteAheadLog& wal, ReplayedLog replayed,
+             std::size_t transfer_bytes);
+
+  [[nodiscard]] DurableLog& get_log() { return log_; }
+  [[nodiscard]] const DurableLog& get_log() const { return log_; }
+
+  // Returns the last durable position, or nothing until the replica is active.
+  [[nodiscard]] std::optional<LogPosition> get_durable_position() const;
+
+  void tick();
+  void handle_disconnect(NodeId peer) { lease_.handle_disconnect(peer); }
+
+  // These can append to the WAL.
+  void handle(NodeId sender, AppendRequest request);
+  void handle(NodeId sender, const EpochRequest& request);
+  void handle(NodeId sender, const LogStatusReport& report);
+  void handle(NodeId sender, CopyLogReply reply);
+  void handle(NodeId sender, const RestartRequest& request);
+  void handle(NodeId sender, const RestartReply& reply);
+
+  void handle(NodeId sender, const EpochReply& reply) { closer_.handle(sender, reply); }
+  void handle(NodeId sender, const CopyLogRequest& request) { copier_.handle(sender, request); }
+  void handle(NodeId sender, const Heartbeat& heartbeat);
+  void handle(NodeId sender, const CommitNotice& notice);
+  void handle(NodeId sender, const FetchRequest& request);
+
+ private:
+  struct Grant {
+    Epoch epoch = 0;
+    ProcessId grantee = ProcessId::kNone;
+  };
+
+  [[nodiscard]] std::optional<std::size_t> find_index(NodeId node) const;
+  [[nodiscard]] bool is_closed() const;
+  [[nodiscard]] ProcessId get_owner() const;
+
+  void append_buffered_entries();
+  // Once the current state is durable, makes it the reported status and sends it to destination.
+  void publish_status(std::optional<NodeId> destination);
+  void mark_chosen(LogPosition position);
+  void answer_fetches();
+  void gossip();
+  void close_if_abandoned();
+
+  NodeContext& context_;
+  Slot slot_;
+  std::size_t replica_index_;
+  std::size_t transfer_bytes_;
+  WriteAheadLog& wal_;
+  DurableLog log_;
+  LogCopier copier_;
+  LogRestart restart_;
+  OwnerLease lease_;
+  EpochElection closer_;
+  ChosenTracker tracker_;
+
+  // L1: deliberately not durable.
+  Grant grant_;
+  std::optional<LogStatus> durable_status_;
+  // Appends whose predecessor has not arrived.
+  std::map<LogPosition, AppendRequest> buffered_appends_;
+  std::map<NodeId, FetchRequest> open_fetches_;
+  LogPosition last_gossiped_position_;
+  std::uint64_t abandoned_ticks_ = 0;
+};
+
+}  // namespace quorate

@@ -1,0 +1,124 @@
+#include "storage/log_store.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace quorate {
+
+Result<void> LogStore::open() {
+  std::array<ReplayedLog, kSlotCount> logs;
+  bool is_disk_empty = true;
+  TRY(wal_.replay([&](std::string_view records) -> Result<void> {
+    is_disk_empty = false;
+    for (Decoder decoder(records); !decoder.is_at_end();) {
+      WalRecord record;
+      if (!decoder.read(record)) return make_error(ErrorCode::kDataCorrupted, "invalid WAL record");
+      std::visit([&](auto& fields) { logs.at(fields.slot).apply(std::move(fields)); }, record);
+    }
+    return {};
+  }));
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (!find_replica_index(context_.get_placement().get_log_replicas(slot), context_.get_self())) {
+      continue;
+    }
+    ReplayedLog& log = logs.at(slot);
+    if (options_.creates_volume && is_disk_empty) log.state.is_empty = false;
+    replicas_.try_emplace(slot, context_, slot, wal_, std::move(log), options_.transfer_bytes)
+        .first->second.get_log()
+        .write_state();
+  }
+  return {};
+}
+
+LogReplica* LogStore::find_replica(Slot slot) {
+  const auto replica = replicas_.find(slot);
+  return replica == replicas_.end() ? nullptr : &replica->second;
+}
+
+std::size_t LogStore::get_bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& [slot, replica] : replicas_) {
+    bytes += replica.get_log().get_entries().get_bytes();
+  }
+  return bytes;
+}
+
+bool LogStore::is_active() const {
+  return std::ranges::all_of(
+      replicas_, [](const auto& entry) { return entry.second.get_durable_position().has_value(); });
+}
+
+std::array<std::optional<LogPosition>, kSlotCount> LogStore::get_durable_positions() const {
+  std::array<std::optional<LogPosition>, kSlotCount> positions;
+  for (const auto& [slot, replica] : replicas_) {
+    positions.at(slot) = replica.get_durable_position();
+  }
+  return positions;
+}
+
+void LogStore::handle_disconnect(NodeId peer) {
+  for (auto& [slot, replica] : replicas_) {
+    replica.handle_disconnect(peer);
+  }
+}
+
+void LogStore::tick() {
+  for (auto& [slot, replica] : replicas_) {
+    replica.tick();
+  }
+  if (context_.is_heartbeat_tick()) {
+    truncate_logs();
+    if (!wal_.is_backlogged()) release_wal_files();
+  }
+}
+
+void LogStore::truncate_logs() {
+  // T1 permits dropping `permitted`. Of that, only what nobody needs is dropped without pressure.
+  const Snapshot permitted = progress_.get_checkpointed_by(kQuorum);
+  Snapshot unneeded = progress_.get_checkpointed_by(kReplicaCount);
+  unneeded.intersect(progress_.get_oldest_snapshot().value_or(unneeded));
+  const double retained_share = std::min(1.0, static_cast<double>(options_.log_retention_bytes) /
+                                                  static_cast<double>(get_bytes() + 1));
+
+  for (auto& [slot, replica] : replicas_) {
+    DurableLog& log = replica.get_log();
+    const CommitLog& entries = log.get_entries();
+    const auto byte_limit =
+        static_cast<std::size_t>(retained_share * static_cast<double>(entries.get_bytes()));
+    const LogIndex limit = std::min(permitted[slot], entries.get_chosen().index);
+    for (LogIndex index = entries.get_base().position.index + 1; index <= limit; ++index) {
+      if (index > unneeded[slot]) {
+        if (entries.get_bytes() <= byte_limit) break;
+        PROBE("log.truncated_past_lagging_node");
+      }
+      log.truncate_through(index);
+    }
+  }
+}
+
+void LogStore::release_wal_files() {
+  Snapshot base_indexes;
+  Snapshot last_indexes;
+  for (const auto& [slot, replica] : replicas_) {
+    base_indexes[slot] = replica.get_log().get_entries().get_base().position.index;
+    last_indexes[slot] = replica.get_log().get_entries().get_last().index;
+  }
+  if (std::exchange(last_seen_file_, wal_.get_current_file()) != wal_.get_current_file()) {
+    file_boundaries_.push_back({.file = last_seen_file_, .last_indexes = last_indexes});
+  }
+
+  std::optional<WriteAheadLog::FileSequence> first_needed_file;
+  while (!file_boundaries_.empty() &&
+         base_indexes.includes(file_boundaries_.front().last_indexes)) {
+    first_needed_file = file_boundaries_.front().file;
+    file_boundaries_.pop_front();
+  }
+  if (!first_needed_file) return;
+  for (auto& [slot, replica] : replicas_) {
+    replica.get_log().write_state();
+  }
+  wal_.run_when_durable([this, file = *first_needed_file] { wal_.release_files_before(file); });
+}
+
+}  // namespace quorate

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "storage/cluster_progress.h"
+#include "storage/log_replica.h"
+#include "storage/storage_options.h"
+
+namespace quorate {
+
+// The log replicas of one storage node, their shared WAL, and its truncation.
+class LogStore {
+ public:
+  LogStore(NodeContext& context, const StorageOptions& options, Disk& disk,
+           const ClusterProgress& progress)
+      : context_(context),
+        options_(options),
+        progress_(progress),
+        wal_(context.get_loop(), disk, options.wal_file_bytes) {}
+
+  // Replays the WAL and starts the replicas' restart procedure.
+  Result<void> open();
+
+  // Returns nullptr if this node does not hold the log.
+  [[nodiscard]] LogReplica* find_replica(Slot slot);
+
+  // Returns whether messages that add to the logs may be handled.
+  [[nodiscard]] bool has_room() const {
+    return !wal_.is_backlogged() && get_bytes() <= options_.max_log_bytes;
+  }
+
+  [[nodiscard]] const WriteAheadLog& get_wal() const { return wal_; }
+  [[nodiscard]] std::size_t get_bytes() const;
+  [[nodiscard]] bool is_active() const;
+  [[nodiscard]] std::array<std::optional<LogPosition>, kSlotCount> get_durable_positions() const;
+
+  void tick();
+  void handle_disconnect(NodeId peer);
+
+ private:
+  // The files before `file` hold no entry after last_indexes.
+  struct FileBoundary {
+    WriteAheadLog::FileSequence file = 0;
+    Snapshot last_indexes;
+  };
+
+  void truncate_logs();
+  void release_wal_files();
+
+  NodeContext& context_;
+  const StorageOptions& options_;
+  const ClusterProgress& progress_;
+  WriteAheadLog wal_;
+  std::map<Slot, LogReplica> replicas_;
+  std::deque<FileBoundary> file_boundaries_;
+  WriteAheadLog::FileSequence last_seen_file_ = 0;
+};
+
+}  // namespace quorate

@@ -1,0 +1,116 @@
+#include "storage/page_history.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/codec.h"
+#include "page/redo.h"
+
+namespace quorate {
+namespace {
+
+using Revisions = std::span<const PageRevision>;
+
+// Returns one revision per version, in ascending order, preferring images.
+Result<std::vector<PageRevision>> decode_revisions(std::span<const std::string_view> histories) {
+  std::vector<PageRevision> revisions;
+  for (const std::string_view history : histories) {
+    for (Decoder decoder(history); !decoder.is_at_end();) {
+      PageRevision& revision = revisions.emplace_back();
+      if (!decoder.read(revision) || revision.origin.slot >= kSlotCount) {
+        return make_error(ErrorCode::kDataCorrupted, "invalid page revision");
+      }
+    }
+  }
+  std::ranges::sort(revisions, {}, [](const PageRevision& revision) {
+    return std::pair(revision.version, !revision.is_image);
+  });
+  revisions.erase(std::ranges::unique(revisions, {}, &PageRevision::version).begin(),
+                  revisions.end());
+  return revisions;
+}
+
+// The indexes of the revisions that build the latest version in a snapshot from nothing.
+struct Chain {
+  std::size_t begin = 0;
+  std::size_t end = 0;
+  PageVersion version = 0;
+};
+
+Chain find_chain(Revisions revisions, const Snapshot& snapshot) {
+  Chain chain;
+  for (std::size_t index = 0; index < revisions.size(); ++index) {
+    const PageRevision& revision = revisions[index];
+    if (!snapshot.includes(revision.origin)) continue;
+    if (revision.is_image) {
+      chain = {.begin = index, .end = index + 1, .version = revision.version};
+    } else if (revision.version == chain.version + 1) {
+      chain = {.begin = chain.begin, .end = index + 1, .version = revision.version};
+    }
+  }
+  return chain;
+}
+
+Result<MaterializedPage> build_page(Revisions revisions, Chain chain) {
+  MaterializedPage result{.version = chain.version};
+  if (chain.end > 0) result.origin = revisions[chain.end - 1].origin;
+  if (chain.end == chain.begin + 1) {
+    result.image = revisions[chain.begin].redo;
+    return result;
+  }
+  Page page;
+  for (const PageRevision& revision : revisions.subspan(chain.begin, chain.end - chain.begin)) {
+    TRY(apply_redo(page, revision.redo));
+  }
+  result.image = encode_page_image(page);
+  return result;
+}
+
+Result<std::string> try_compact(std::span<const std::string_view> histories,
+                                const Snapshot& horizon) {
+  const std::vector<PageRevision> revisions = TRY(decode_revisions(histories));
+  const Chain chain = find_chain(revisions, horizon);
+  std::string history;
+  if (chain.end > 0) {
+    const MaterializedPage page = TRY(build_page(revisions, chain));
+    encode_to(
+        history,
+        PageRevision{
+            .version = page.version, .origin = page.origin, .is_image = true, .redo = page.image});
+  }
+  for (const PageRevision& revision : Revisions(revisions).subspan(chain.end)) {
+    encode_to(history, revision);
+  }
+  return history;
+}
+
+}  // namespace
+
+Result<MaterializedPage> materialize_page(std::string_view history, const Snapshot& snapshot) {
+  const std::vector<PageRevision> revisions = TRY(decode_revisions({&history, 1}));
+  const Chain chain = find_chain(revisions, snapshot);
+  // Only a successor outside the snapshot proves that the chain ends at the right version.
+  if (chain.end < revisions.size() && revisions[chain.end].version != chain.version + 1) {
+    return make_error(ErrorCode::kSnapshotTooOld, "versions before {} have been collected",
+                      revisions[chain.end].version);
+  }
+  return build_page(revisions, chain);
+}
+
+std::string compact_histories(std::span<const std::string_view> histories,
+                              const Snapshot& horizon) {
+  Result<std::string> history = try_compact(histories, horizon);
+  if (history) return std::move(*history);
+  std::string concatenation;
+  for (const std::string_view part : histories) {
+    concatenation += part;
+  }
+  return concatenation;
+}
+
+bool has_changed_since(std::string_view history, const Snapshot& snapshot) {
+  const Result<std::vector<PageRevision>> revisions = decode_revisions({&history, 1});
+  return !revisions || (!revisions->empty() && !snapshot.includes(revisions->back().origin));
+}
+
+}  // namespace quorate

@@ -1,0 +1,44 @@
+#pragma once
+
+// A page is stored as its history: encoded revisions, concatenated in any order and possibly
+// repeated. The concatenation of two histories is therefore a history, so redo is stored without
+// reading the page, and copies from several peers combine.
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "page/page.h"
+#include "protocol/snapshot.h"
+
+namespace quorate {
+
+struct PageRevision {
+  PageVersion version = 0;
+  EntryId origin;
+  // redo is the whole page, and does not need the previous version.
+  bool is_image = false;
+  std::string_view redo;
+};
+
+struct MaterializedPage {
+  PageVersion version = 0;
+  EntryId origin;
+  // See encode_page_image.
+  std::string image;
+};
+
+// Returns the page as of a closed snapshot. Requires a history that covers every entry of snapshot.
+// Fails with kSnapshotTooOld if that version has been collected (S7), or with kDataCorrupted.
+Result<MaterializedPage> materialize_page(std::string_view history, const Snapshot& snapshot);
+
+// Combines histories, and replaces the revisions that horizon includes by one image if their base
+// is among them. Leaves damaged input as it is, for a reader to detect.
+std::string compact_histories(std::span<const std::string_view> histories, const Snapshot& horizon);
+
+// Returns whether history has a revision outside the closed snapshot, or is damaged.
+bool has_changed_since(std::string_view history, const Snapshot& snapshot);
+
+}  // namespace quorate

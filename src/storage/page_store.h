@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+
+#include "protocol/node_context.h"
+#include "storage/page_database.h"
+#include "storage/storage_options.h"
+
+namespace quorate {
+
+// The committed pages of one storage node: two generations of redo in memory over the database on
+// disk. Committing a record touches memory only.
+class PageStore {
+ public:
+  // Requires an open database.
+  PageStore(NodeContext& context, const StorageOptions& options, PageDatabase& database);
+
+  void add(PageId page, const PageRevision& revision) { active_->add(page, revision); }
+
+  // Covers every version committed by an entry that has been applied and is not in the floor (V3).
+  [[nodiscard]] KnownVersion get_newest_version(PageId page) const;
+  [[nodiscard]] const Snapshot& get_floor() const { return floor_; }
+
+  // Call when an entry is skipped instead of applied.
+  void raise_floor(EntryId entry);
+
+  // While this holds, nothing more may be added, which bounds memory on a hung or full disk.
+  [[nodiscard]] bool is_full() const;
+
+  // Returns when the unfinished checkpoint was first tried.
+  [[nodiscard]] std::optional<MonotonicTime> get_write_start_time() const {
+    return write_start_time_;
+  }
+
+  // Starts a checkpoint if one is due. Everything added so far is from the entries in `applied`,
+  // and checkpoint describes the database once that is written.
+  void checkpoint_if_due(const Snapshot& applied, const Checkpoint& checkpoint, bool is_urgent);
+
+  // Requires that every entry of snapshot has been applied.
+  void read_page(PageId page, const Snapshot& snapshot, Completion<MaterializedPage> completion);
+
+ private:
+  NodeContext& context_;
+  const StorageOptions& options_;
+  PageDatabase& database_;
+
+  std::shared_ptr<RedoBuffer> active_ = std::make_shared<RedoBuffer>(0);
+  // Being written, or written and kept for its versions.
+  std::shared_ptr<const RedoBuffer> previous_ = std::make_shared<RedoBuffer>(0);
+  // The entries applied before previous_ and active_ were started.
+  Snapshot floor_;
+  Snapshot next_floor_;
+
+  // Set until previous_ is durable.
+  std::optional<MonotonicTime> write_start_time_;
+  bool is_writing_ = false;
+  MonotonicTime next_checkpoint_time_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,59 @@
+#include "storage/redo_buffer.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kChunkBytes = std::size_t{64} << 10U;
+// The encoding of a PageRevision exceeds its redo by less than this.
+constexpr std::size_t kMaxRevisionOverhead = 40;
+
+}  // namespace
+
+void RedoBuffer::add(PageId page, const PageRevision& revision) {
+  const std::size_t max_bytes = revision.redo.size() + kMaxRevisionOverhead;
+  if (chunks_.empty() || chunks_.back().capacity() - chunks_.back().size() < max_bytes) {
+    chunks_.emplace_back().reserve(std::max(kChunkBytes, max_bytes));
+  }
+  std::string& chunk = chunks_.back();
+  const std::size_t offset = chunk.size();
+  encode_to(chunk, revision);
+
+  PageState& state = pages_[page];
+  links_.push_back({.data = chunk.data() + offset,
+                    .size = static_cast<std::uint32_t>(chunk.size() - offset),
+                    .previous = state.last_link});
+  state.last_link = links_.size() - 1;
+  // Logs are applied independently, so the versions of a page can arrive in any order.
+  if (revision.version > state.newest.version) state.newest = {revision.version, revision.origin};
+  bytes_ += links_.back().size + sizeof(Link);
+}
+
+KnownVersion RedoBuffer::get_newest_version(PageId page) const {
+  const auto state = pages_.find(page);
+  return state == pages_.end() ? KnownVersion() : state->second.newest;
+}
+
+void RedoBuffer::append_history(PageId page, std::string& history) const {
+  const auto state = pages_.find(page);
+  if (state == pages_.end()) return;
+  for (std::uint32_t index = state->second.last_link; index != kNoLink;
+       index = links_[index].previous) {
+    history.append(links_[index].data, links_[index].size);
+  }
+}
+
+std::vector<PageId> RedoBuffer::get_sorted_pages() const {
+  std::vector<PageId> pages;
+  pages.reserve(pages_.size());
+  for (const auto& [page, state] : pages_) {
+    pages.push_back(page);
+  }
+  std::ranges::sort(pages);
+  return pages;
+}
+
+}  // namespace quorate

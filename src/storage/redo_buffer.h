@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <limits>
+#include <string>
+#include <vector>
+
+#include "storage/page_history.h"
+
+namespace quorate {
+
+// The newest committed version of a page that a replica knows.
+struct KnownVersion {
+  PageVersion version = 0;
+  EntryId origin;
+};
+
+// The page revisions committed during one checkpoint interval, in memory.
+class RedoBuffer {
+ public:
+  explicit RedoBuffer(std::size_t expected_page_count) { pages_.reserve(expected_page_count); }
+
+  void add(PageId page, const PageRevision& revision);
+
+  // Returns version 0 for a page without revisions here.
+  [[nodiscard]] KnownVersion get_newest_version(PageId page) const;
+
+  // Appends the revisions of page to history.
+  void append_history(PageId page, std::string& history) const;
+
+  [[nodiscard]] std::vector<PageId> get_sorted_pages() const;
+  [[nodiscard]] std::size_t get_page_count() const { return pages_.size(); }
+  [[nodiscard]] std::size_t get_bytes() const { return bytes_; }
+
+ private:
+  static constexpr std::uint32_t kNoLink = std::numeric_limits<std::uint32_t>::max();
+
+  // An encoded revision in chunks_, and the index of the page's previous link.
+  struct Link {
+    const char* data = nullptr;
+    std::uint32_t size = 0;
+    std::uint32_t previous = kNoLink;
+  };
+
+  struct PageState {
+    KnownVersion newest;
+    std::uint32_t last_link = kNoLink;
+  };
+
+  absl::flat_hash_map<PageId, PageState> pages_;
+  std::deque<Link> links_;
+  // No chunk grows beyond its initial capacity, so the links stay valid.
+  std::deque<std::string> chunks_;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace quorate

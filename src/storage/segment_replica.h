@@ -1,0 +1,88 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/log_fetcher.h"
+#include "storage/page_copier.h"
+#include "storage/vote_table.h"
+#include "storage/voting_fence.h"
+
+namespace quorate {
+
+// A storage node's replicas of all its segments: votes on records, applies the committed ones, and
+// serves pages. It follows each log separately; dependencies matter only to readers.
+class SegmentReplica final : private LogConsumer {
+ public:
+  // Requires an open database.
+  SegmentReplica(NodeContext& context, const StorageOptions& options, PageDatabase& database,
+                 const ClusterProgress& progress);
+
+  [[nodiscard]] bool is_voting() const { return is_fence_passed_ && !pages_.is_full(); }
+  [[nodiscard]] bool is_serving_pages() const { return is_voting() && copier_.is_complete(); }
+
+  // Returns whether the node has recovered durably whatever it held before it started.
+  [[nodiscard]] bool has_recovered() const;
+
+  [[nodiscard]] const PageStore& get_pages() const { return pages_; }
+  [[nodiscard]] Snapshot get_applied() const { return get_indexes(applied_); }
+  [[nodiscard]] std::size_t get_held_bytes() const { return votes_.get_held_bytes(); }
+
+  void tick();
+  void handle_disconnect(NodeId peer) { ranking_.record_disconnect(peer); }
+  void handle_database_damage() { copier_.add_gaps(get_applied()); }
+
+  void handle(NodeId sender, const VoteRequest& request);
+  void handle(NodeId sender, const AbortNotice& notice);
+  void handle(NodeId sender, const CommitNotice& notice);
+  void handle(NodeId sender, const Heartbeat& heartbeat);
+  void handle(NodeId sender, const FenceReply& reply);
+  void handle(NodeId sender, const PageRequest& request);
+  void handle(NodeId sender, const ClaimUpdate& update) {
+    votes_.get_claims().handle(sender, update);
+  }
+  void handle(NodeId sender, const SyncReply& reply) { prober_.handle(sender, reply); }
+  void handle(NodeId /*sender*/, FetchReply reply) { fetcher_.handle(std::move(reply)); }
+  void handle(NodeId sender, const CopyPagesRequest& request) { copier_.handle(sender, request); }
+  void handle(NodeId /*sender*/, CopyPagesReply reply) { copier_.handle(std::move(reply)); }
+
+ private:
+  struct WaitingRead {
+    NodeId requester{};
+    PageRequest request;
+    std::uint64_t arrival_tick = 0;
+  };
+
+  [[nodiscard]] LogPosition get_received(Slot slot) const override {
+    return applied_.at(slot).position;
+  }
+  [[nodiscard]] bool needs_history() const override { return true; }
+  void receive_entry(Slot slot, LogEntry entry) override;
+  void skip_through(Slot slot, const EntryHeader& header) override;
+
+  void handle_targets(const SyncTargets& targets);
+  void apply_attempts(Slot slot, LogPosition position, std::string_view encoded_attempts);
+  void advance(Slot slot, const LogProgress& progress);
+  void serve_waiting_reads();
+  void serve_read(NodeId requester, const PageRequest& request);
+  [[nodiscard]] Checkpoint make_checkpoint() const;
+
+  NodeContext& context_;
+  PageDatabase& database_;
+  const ClusterProgress& progress_;
+  PageStore pages_;
+  VoteTable votes_;
+  PageCopier copier_;
+  VotingFence fence_;
+  ReplicaRanking ranking_;
+  LogProber prober_;
+  LogFetcher fetcher_;
+  DeferredCall serve_waiting_reads_;
+
+  AppliedLogs applied_;
+  bool is_fence_passed_ = false;
+  std::optional<SyncTargets> previous_targets_;
+  std::deque<WaitingRead> waiting_reads_;
+  std::size_t running_read_count_ = 0;
+};
+
+}  // namespace quorate

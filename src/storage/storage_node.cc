@@ -1,0 +1,113 @@
+#include "storage/storage_node.h"
+
+namespace quorate {
+namespace {
+
+constexpr Duration kDiskStallThreshold = std::chrono::seconds(3);
+
+template <typename Receiver, typename T>
+concept Handles =
+    requires(Receiver& receiver, T message) { receiver.handle(NodeId{}, std::move(message)); };
+
+template <typename T, typename... Types>
+concept OneOf = (std::same_as<T, Types> || ...);
+
+template <typename T>
+Slot get_slot(const T& message) {
+  if constexpr (requires { message.slot; }) {
+    return message.slot;
+  } else {
+    return message.status.slot;
+  }
+}
+
+}  // namespace
+
+StorageNode::StorageNode(const Topology& topology, NodeId self, StorageOptions options,
+                         EventLoop& loop, Network& network, Disk& disk, KeyValueStore& store)
+    : options_(options),
+      network_(network),
+      context_(topology, self, loop, network),
+      progress_(context_),
+      logs_(context_, options_, disk, progress_),
+      database_(
+          loop, store,
+          [this] {
+            if (!segments_) segments_.emplace(context_, options_, database_, progress_);
+          },
+          [this] {
+            if (segments_) segments_->handle_database_damage();
+          }),
+      scrubber_(database_, options.scrub_bytes) {}
+
+Result<void> StorageNode::start() {
+  network_.set_receiver(*this);
+  TRY(logs_.open());
+  database_.open();
+  context_.start_ticking([this] { tick(); });
+  return {};
+}
+
+void StorageNode::tick() {
+  logs_.tick();
+  if (segments_) segments_->tick();
+  if (context_.is_heartbeat_tick()) scrubber_.start_step();
+}
+
+StorageStatus StorageNode::get_status() const {
+  const auto is_stalled = [now = context_.get_time()](std::optional<MonotonicTime> start_time) {
+    return start_time && now - *start_time > kDiskStallThreshold;
+  };
+  StorageStatus status{.is_disk_stalled = is_stalled(logs_.get_wal().get_write_start_time()),
+                       .log_bytes = logs_.get_bytes(),
+                       .checkpointed = get_indexes(database_.get_checkpoint().logs)};
+  if (segments_) {
+    status.is_ready = logs_.is_active() && segments_->has_recovered();
+    status.is_disk_stalled |= is_stalled(segments_->get_pages().get_write_start_time());
+    status.held_attempt_bytes = segments_->get_held_bytes();
+    status.applied = segments_->get_applied();
+  }
+  return status;
+}
+
+void StorageNode::handle_disconnect(NodeId peer) {
+  logs_.handle_disconnect(peer);
+  if (segments_) segments_->handle_disconnect(peer);
+}
+
+void StorageNode::handle_message(NodeId sender, std::string_view encoded) {
+  if (std::optional<Message> message = decode_message(sender, encoded)) {
+    std::visit([&](auto& alternative) { dispatch(sender, alternative); }, *message);
+  }
+}
+
+// Passes message to every component that has a handler for it.
+template <typename T>
+void StorageNode::dispatch(NodeId sender, T& message) {
+  if constexpr (Handles<ClusterProgress, T>) progress_.handle(sender, message);
+  if constexpr (Handles<LogReplica, T>) {
+    if constexpr (OneOf<T, AppendRequest, CopyLogReply>) {
+      if (!logs_.has_room()) return;
+    } else if constexpr (OneOf<T, EpochRequest, RestartRequest, RestartReply>) {
+      if (logs_.get_wal().is_backlogged()) return;
+    }
+    if (LogReplica* const replica = logs_.find_replica(get_slot(message))) {
+      if constexpr (Handles<SegmentReplica, T>) {
+        replica->handle(sender, message);
+      } else {
+        replica->handle(sender, std::move(message));
+      }
+    }
+  }
+  if constexpr (Handles<SegmentReplica, T>) {
+    if (segments_) segments_->handle(sender, std::move(message));
+  }
+}
+
+void StorageNode::dispatch(NodeId sender, SyncRequest& request) {
+  context_.send(sender, SyncReply{.nonce = request.nonce,
+                                  .is_serving_pages = segments_ && segments_->is_serving_pages(),
+                                  .last_positions = logs_.get_durable_positions()});
+}
+
+}  // namespace quorate

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+
+#include "storage/log_store.h"
+#include "storage/page_scrubber.h"
+#include "storage/segment_replica.h"
+
+namespace quorate {
+
+struct StorageStatus {
+  // The node takes part in every quorum and holds durably what it held before it started. Until
+  // then it counts against the limit of three failed replicas.
+  bool is_ready = false;
+  // A disk write has hung or failed for more than a few seconds.
+  bool is_disk_stalled = false;
+  // The size of the retained log entries, and of the undecided attempts.
+  std::size_t log_bytes = 0;
+  std::size_t held_attempt_bytes = 0;
+  Snapshot applied;
+  Snapshot checkpointed;
+};
+
+// One storage process: replicas of commit logs and of segments.
+class StorageNode final : private MessageReceiver {
+ public:
+  StorageNode(const Topology& topology, NodeId self, StorageOptions options, EventLoop& loop,
+              Network& network, Disk& disk, KeyValueStore& store);
+
+  // Fails if the WAL cannot be read. Recovery continues in the background.
+  Result<void> start();
+
+  [[nodiscard]] StorageStatus get_status() const;
+
+ private:
+  void handle_message(NodeId sender, std::string_view encoded) override;
+  void handle_disconnect(NodeId peer) override;
+  void tick();
+
+  template <typename T>
+  void dispatch(NodeId sender, T& message);
+  void dispatch(NodeId sender, SyncRequest& request);
+
+  StorageOptions options_;
+  Network& network_;
+  NodeContext context_;
+  ClusterProgress progress_;
+  LogStore logs_;
+  PageDatabase database_;
+  PageScrubber scrubber_;
+  // Absent until database_ has opened.
+  std::optional<SegmentReplica> segments_;
+};
+
+}  // namespace quorate

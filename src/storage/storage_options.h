@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstddef>
+
+#include "runtime/event_loop.h"
+
+namespace quorate {
+
+struct StorageOptions {
+  // Set only at the first start of a new volume. Otherwise an empty disk is taken to be wiped.
+  bool creates_volume = false;
+
+  // The WAL moves to another file after this many bytes.
+  std::size_t wal_file_bytes = std::size_t{16} << 20U;
+
+  // Log entries are kept for lagging replicas and writers up to this total. Whoever is further
+  // behind copies pages or drops its cache.
+  std::size_t log_retention_bytes = std::size_t{256} << 20U;
+
+  // Appends are refused while the entries that cannot be dropped yet exceed this.
+  std::size_t max_log_bytes = std::size_t{1024} << 20U;
+
+  // Committed redo is written to the page store after about this long or this many bytes.
+  Duration checkpoint_interval = std::chrono::seconds(3);
+  std::size_t checkpoint_bytes = std::size_t{64} << 20U;
+
+  // The payload of one reply that carries log entries or copied pages, unless one item is larger.
+  std::size_t transfer_bytes = std::size_t{1} << 20U;
+
+  // How much of the page store is verified every 100 ms.
+  std::size_t scrub_bytes = std::size_t{256} << 10U;
+};
+
+}  // namespace quorate

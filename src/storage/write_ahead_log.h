@@ -1,0 +1,87 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+#include "protocol/node_context.h"
+#include "runtime/disk.h"
+
+namespace quorate {
+
+// One node's write-ahead log, with group commit: whatever is appended during one disk write goes
+// into the next. Files are reused, because overwriting is synced faster than appending.
+class WriteAheadLog {
+ public:
+  // Numbers the files in the order of their use.
+  using FileSequence = std::uint64_t;
+
+  WriteAheadLog(EventLoop& loop, Disk& disk, std::size_t file_bytes);
+
+  // Calls visit with the records of each intact frame, oldest first. A file ends at its first
+  // damaged frame. Released files may be included. Precedes every other call.
+  Result<void> replay(absl::FunctionRef<Result<void>(std::string_view records)> visit);
+
+  template <typename WalRecord>
+  void append(const WalRecord& record) {
+    encode_to(pending_.frame, record);
+    start_write_.request();
+  }
+
+  // Runs task once everything appended so far is durable, possibly inside this call.
+  void run_when_durable(Task task);
+
+  // Records appended from now on go to this file or a later one.
+  [[nodiscard]] FileSequence get_current_file() const { return file_.sequence; }
+
+  // Declares the records in earlier files obsolete.
+  void release_files_before(FileSequence sequence);
+
+  // While this holds, callers must not append, which bounds memory on a hung or full disk.
+  [[nodiscard]] bool is_backlogged() const;
+
+  // Returns when the oldest unfinished write was first tried.
+  [[nodiscard]] std::optional<MonotonicTime> get_write_start_time() const {
+    return write_start_time_;
+  }
+
+ private:
+  struct Batch {
+    Batch();
+    // Space for the frame header, then records.
+    std::string frame;
+    std::vector<Task> tasks;
+  };
+
+  struct File {
+    FileSequence sequence = 0;
+    std::string name;
+    // Random. Tells this use of the file from the frames of earlier uses.
+    std::uint64_t salt = 0;
+    std::uint64_t size = 0;
+  };
+
+  void start_file(FileSequence sequence);
+  void start_write();
+  void write_frame();
+  void finish_write();
+
+  EventLoop& loop_;
+  Disk& disk_;
+  std::size_t file_bytes_;
+  DeferredCall start_write_;
+
+  File file_;
+  std::map<FileSequence, std::string> full_files_;
+  std::vector<std::string> spare_files_;
+
+  Batch pending_;
+  std::optional<Batch> writing_;
+  std::optional<MonotonicTime> write_start_time_;
+};
+
+}  // namespace quorate
