@@ -1,0 +1,57 @@
+#include "txn/client_fiber.h"
+
+namespace quorate {
+namespace {
+
+constexpr Duration kTimeSlice = std::chrono::microseconds(500);
+// Counted from when the writer was last available, so that a long outage is reported at once.
+constexpr Duration kAvailabilityTimeout = std::chrono::seconds(2);
+// Enough for one election and sync_logs round after a pause of this process.
+constexpr std::uint64_t kMinWaitTicks = 10;
+
+Failure make_unavailable_error() {
+  return make_error(ErrorCode::kUnavailable,
+                    "this writer has not reached a quorum of storage nodes in the last second");
+}
+
+}  // namespace
+
+void ClientFiber::set_interrupt(std::optional<Error> error) {
+  interrupt_ = std::move(error);
+  waiter_->notify();
+}
+
+Result<void> ClientFiber::wait_until_available() {
+  if (writer_.is_available()) return get_interrupt();
+  const NodeContext& context = writer_.get_context();
+  const std::uint64_t first_timeout_tick = context.get_tick_count() + kMinWaitTicks;
+  TRY(wait_interruptibly(writer_.get_progress_waiters(), [&] {
+    return writer_.is_available() ||
+           (context.get_tick_count() >= first_timeout_tick &&
+            context.get_time() - writer_.get_last_available_time() > kAvailabilityTimeout);
+  }));
+  if (!writer_.is_available()) return make_unavailable_error();
+  return {};
+}
+
+Result<void> ClientFiber::synchronize() {
+  LogSync& sync = writer_.get_sync();
+  const std::uint64_t round = sync.request_round();
+  while (!sync.is_complete(round)) {
+    TRY(wait_until_available());
+    TRY(wait_interruptibly(writer_.get_progress_waiters(),
+                           [&] { return sync.is_complete(round) || !writer_.is_available(); }));
+  }
+  return {};
+}
+
+bool ClientFiber::yield_if_slice_ended() {
+  const MonotonicTime now = writer_.get_context().get_time();
+  if (!slice_end_) slice_end_ = now + kTimeSlice;
+  if (now < *slice_end_) return false;
+  sleep_fiber(Duration::zero());
+  slice_end_.reset();
+  return true;
+}
+
+}  // namespace quorate

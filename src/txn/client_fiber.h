@@ -1,0 +1,63 @@
+#pragma once
+
+#include <optional>
+
+#include "writer/writer.h"
+
+namespace quorate {
+
+// The fiber on which one runner's transactions execute: how it waits, yields and is interrupted.
+class ClientFiber {
+ public:
+  explicit ClientFiber(Writer& writer) : writer_(writer) {}
+
+  [[nodiscard]] const WaiterRef& get_waiter() const { return waiter_; }
+
+  void set_interrupt(std::optional<Error> error);
+
+  [[nodiscard]] Result<void> get_interrupt() const {
+    if (interrupt_) return Failure(*interrupt_);
+    return {};
+  }
+
+  // Suspends until is_satisfied, which is tested whenever event is notified.
+  template <typename Predicate>
+  void wait_until(WaitList& event, Predicate is_satisfied) {
+    while (!is_satisfied()) {
+      event.add(waiter_);
+      waiter_->wait();
+      slice_end_.reset();
+    }
+  }
+
+  // Like wait_until, but fails when the runner is interrupted.
+  template <typename Predicate>
+  Result<void> wait_interruptibly(WaitList& event, Predicate is_satisfied) {
+    wait_until(event, [&] { return interrupt_ || is_satisfied(); });
+    return get_interrupt();
+  }
+
+  // Waits briefly for a writer that is recovering. Fails with kUnavailable.
+  Result<void> wait_until_available();
+
+  // Waits for a sync_logs round that starts after this call (S3). Fails with kUnavailable.
+  Result<void> synchronize();
+
+  void start_time_slice() { slice_end_.reset(); }
+
+  // Lets other fibers run if this one has used up its time slice. Returns whether it did.
+  bool yield_if_due() { return ++call_count_ % kCallsPerClockRead == 0 && yield_if_slice_ended(); }
+
+ private:
+  static constexpr std::uint32_t kCallsPerClockRead = 64;
+
+  bool yield_if_slice_ended();
+
+  Writer& writer_;
+  WaiterRef waiter_ = std::make_shared<Waiter>();
+  std::optional<Error> interrupt_;
+  std::uint32_t call_count_ = 0;
+  std::optional<MonotonicTime> slice_end_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,211 @@
+#include "txn/contention_scheduler.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::uint64_t kRivalryTicks = 5;
+constexpr std::uint64_t kRenewalTicks = 2;
+
+}  // namespace
+
+ContentionScheduler::ContentionScheduler(Writer& writer)
+    : writer_(writer),
+      run_queues_(writer.get_context().get_loop(), [this] { run_queues(); }),
+      last_claim_id_(writer.get_context().get_loop().generate_random() >> 32U) {}
+
+Priority ContentionScheduler::make_priority() {
+  const auto now = writer_.get_context().get_loop().get_wall_time().time_since_epoch().count();
+  last_priority_time_ = std::max(last_priority_time_ + 1, static_cast<std::uint64_t>(now));
+  return last_priority_time_ * kSlotCount + writer_.get_slot();
+}
+
+std::unique_ptr<ContentionScheduler::Ticket> ContentionScheduler::enqueue(Request request) {
+  PROBE("contention.queued");
+  std::unique_ptr<Ticket> ticket(new Ticket(*this));
+  ticket->priority_ = request.priority;
+  ticket->kind_ = request.kind;
+  ticket->pages_ = std::move(request.pages);
+  ticket->turn_duration_ = request.turn_duration;
+  ticket->deadline_ = writer_.get_context().get_time() + request.wait_timeout;
+  CHECK(tickets_.emplace(request.priority, ticket.get()).second);
+
+  PageCache& cache = writer_.get_cache();
+  for (const PageId page : ticket->pages_) {
+    PageQueue& queue = queues_[page];
+    if (queue.priorities.empty()) queue.claim_id = ++last_claim_id_;
+    if (queue.pin_generation != cache.get_generation() && cache.pin(page)) {
+      queue.pin_generation = cache.get_generation();
+    }
+    if (queue.priorities.insert(request.priority).first == queue.priorities.begin()) {
+      changed_claims_.insert(page);
+    }
+    if (request.kind == TurnKind::kExclusive) queue.exclusive_priorities.insert(request.priority);
+  }
+  run_queues_.request();
+  return ticket;
+}
+
+void ContentionScheduler::remove(Ticket& ticket) {
+  if (ticket.state_ > Ticket::State::kGranted) return;
+  const bool was_granted = ticket.state_ == Ticket::State::kGranted;
+  ticket.state_ = was_granted ? Ticket::State::kExpired : Ticket::State::kTimedOut;
+  tickets_.erase(ticket.priority_);
+  for (const PageId page : ticket.pages_) {
+    PageQueue& queue = queues_.at(page);
+    const bool was_oldest = *queue.priorities.begin() == ticket.priority_;
+    queue.priorities.erase(ticket.priority_);
+    queue.exclusive_priorities.erase(ticket.priority_);
+    if (was_granted) {
+      --queue.granted_count;
+      queue.holder.reset();
+    }
+    if (queue.granted_count == 0 && (was_granted || was_oldest)) {
+      // The turn has ended, and whoever is left needs a new one.
+      queue.claim_id = ++last_claim_id_;
+      queue.notice.reset();
+      changed_claims_.insert(page);
+    }
+  }
+  run_queues_.request();
+}
+
+std::vector<PageId> ContentionScheduler::find_blocked_pages(const Attempt& attempt,
+                                                            bool avoids_rivals) const {
+  std::vector<PageId> pages;
+  for (const PageAccess& access : attempt.pages) {
+    const auto queue = queues_.find(access.page);
+    if (queue != queues_.end() && is_blocked(queue->second, attempt.priority, avoids_rivals)) {
+      pages.push_back(access.page);
+    }
+  }
+  return pages;
+}
+
+bool ContentionScheduler::is_blocked(const PageQueue& queue, Priority priority,
+                                     bool avoids_rivals) const {
+  if (queue.holder) return *queue.holder != priority;
+  if (queue.granted_count > 0) return false;
+  if (!queue.priorities.empty() && *queue.priorities.begin() < priority) return true;
+  return avoids_rivals && writer_.get_context().get_tick_count() < queue.rivalry_end_tick;
+}
+
+void ContentionScheduler::handle(const TurnNotice& notice) {
+  const auto entry = queues_.find(notice.page);
+  if (entry == queues_.end() || entry->second.claim_id != notice.claim_id) return;
+  PageQueue& queue = entry->second;
+  if (notice.has_rivals) {
+    queue.rivalry_end_tick = writer_.get_context().get_tick_count() + kRivalryTicks;
+  }
+  // A replica that missed an abort notice names a version that will never exist.
+  if (!queue.notice || notice.version < queue.notice->version) queue.notice = notice;
+  run_queues_.request();
+}
+
+void ContentionScheduler::handle_page_changes() {
+  if (!tickets_.empty()) run_queues_.request();
+}
+
+bool ContentionScheduler::has_page_turn(PageId page, const PageQueue& queue) const {
+  if (!queue.notice) return false;
+  const CommittedPage* const newest = writer_.get_cache().find_version(page);
+  return newest == nullptr || newest->version >= queue.notice->version;
+}
+
+bool ContentionScheduler::can_grant(const Ticket& ticket) const {
+  const UndecidedPages& undecided = writer_.get_undecided();
+  return std::ranges::all_of(ticket.pages_, [&](PageId page) {
+    const PageQueue& queue = queues_.at(page);
+    if (queue.holder || !has_page_turn(page, queue)) return false;
+    const UndecidedPages::Access* const newest_write = undecided.find_newest_write(page);
+    if (ticket.kind_ == TurnKind::kExclusive) {
+      return *queue.priorities.begin() == ticket.priority_ && queue.granted_count == 0 &&
+             newest_write == nullptr;
+    }
+    return newest_write == undecided.find_readable_write(page) &&
+           (queue.exclusive_priorities.empty() ||
+            *queue.exclusive_priorities.begin() > ticket.priority_);
+  });
+}
+
+void ContentionScheduler::grant(Ticket& ticket) {
+  ticket.state_ = Ticket::State::kGranted;
+  ticket.deadline_ = writer_.get_context().get_time() + ticket.turn_duration_;
+  for (const PageId page : ticket.pages_) {
+    PageQueue& queue = queues_.at(page);
+    ++queue.granted_count;
+    if (ticket.kind_ == TurnKind::kExclusive) queue.holder = ticket.priority_;
+  }
+  ticket.waiters_.notify_all();
+}
+
+void ContentionScheduler::run_queues() {
+  for (const auto& [priority, ticket] : tickets_) {
+    if (ticket->is_waiting() && can_grant(*ticket)) grant(*ticket);
+  }
+  send_claims();
+}
+
+void ContentionScheduler::send_claims() {
+  if (changed_claims_.empty()) return;
+  // The records of a turn must reach the replicas before the release of its claim.
+  writer_.flush_votes();
+  NodeContext& context = writer_.get_context();
+  for (const std::vector<NodeId>& nodes : context.get_placement().get_node_classes()) {
+    ClaimUpdate update{.slot = writer_.get_slot()};
+    for (const PageId page : changed_claims_) {
+      if (!context.get_placement().stores_page(nodes.front(), page)) continue;
+      const auto queue = queues_.find(page);
+      if (queue == queues_.end() || queue->second.priorities.empty()) {
+        update.releases.push_back(page);
+      } else {
+        update.claims.push_back({page, queue->second.claim_id, *queue->second.priorities.begin()});
+      }
+    }
+    if (!update.releases.empty() || !update.claims.empty()) context.send(nodes, std::move(update));
+  }
+  changed_claims_.clear();
+}
+
+void ContentionScheduler::tick() {
+  expire_tickets();
+  maintain_queues();
+  if (!changed_claims_.empty()) run_queues_.request();
+}
+
+void ContentionScheduler::expire_tickets() {
+  const MonotonicTime now = writer_.get_context().get_time();
+  const bool is_available = writer_.is_available();
+  std::vector<Ticket*> expired;
+  for (const auto& [priority, ticket] : tickets_) {
+    if (now >= ticket->deadline_ || !is_available) expired.push_back(ticket);
+  }
+  for (Ticket* const ticket : expired) {
+    PROBE("contention.ticket_expired");
+    remove(*ticket);
+    ticket->waiters_.notify_all();
+  }
+}
+
+void ContentionScheduler::maintain_queues() {
+  const std::uint64_t now = writer_.get_context().get_tick_count();
+  PageCache& cache = writer_.get_cache();
+  for (auto entry = queues_.begin(); entry != queues_.end();) {
+    auto& [page, queue] = *entry;
+    if (queue.priorities.empty() && now >= queue.rivalry_end_tick) {
+      if (queue.pin_generation == cache.get_generation()) cache.unpin(page);
+      entry = queues_.erase(entry);
+      continue;
+    }
+    if (!queue.priorities.empty() && now % kRenewalTicks == 0) changed_claims_.insert(page);
+    if (queue.notice && !has_page_turn(page, queue)) {
+      writer_.get_applier().get_fetcher().poll(queue.notice->author);
+    }
+    ++entry;
+  }
+}
+
+}  // namespace quorate

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <memory>
+#include <vector>
+
+#include "writer/writer.h"
+
+namespace quorate {
+
+enum class TurnKind : std::uint8_t {
+  // A short one-shot transaction. It runs on the undecided versions of the others in its turn.
+  kShared,
+  // A transaction that reads committed versions only, and so needs its pages to itself.
+  kExclusive,
+};
+
+// Orders this writer's transactions that have lost on a page, and claims the page for the oldest at
+// the replicas. See "Contention" in docs/protocol.md. Safety depends on none of this.
+class ContentionScheduler {
+ public:
+  // A transaction's position in the queues of its pages, and then its turn. Destruction ends both.
+  class Ticket {
+   public:
+    Ticket(const Ticket&) = delete;
+    Ticket& operator=(const Ticket&) = delete;
+    ~Ticket() { scheduler_.remove(*this); }
+
+    [[nodiscard]] bool is_waiting() const { return state_ == State::kWaiting; }
+    // Notified when is_waiting becomes false, because the turn has come or the wait timed out.
+    [[nodiscard]] WaitList& get_waiters() { return waiters_; }
+    [[nodiscard]] bool has_timed_out() const { return state_ == State::kTimedOut; }
+
+   private:
+    friend class ContentionScheduler;
+    enum class State : std::uint8_t { kWaiting, kGranted, kExpired, kTimedOut };
+
+    explicit Ticket(ContentionScheduler& scheduler) : scheduler_(scheduler) {}
+
+    ContentionScheduler& scheduler_;
+    Priority priority_ = 0;
+    TurnKind kind_ = TurnKind::kShared;
+    std::vector<PageId> pages_;
+    Duration turn_duration_{};
+    State state_ = State::kWaiting;
+    // The end of the wait, and then of the turn.
+    MonotonicTime deadline_;
+    WaitList waiters_;
+  };
+
+  struct Request {
+    Priority priority = 0;
+    TurnKind kind = TurnKind::kShared;
+    // Distinct.
+    std::vector<PageId> pages;
+    Duration wait_timeout{};
+    Duration turn_duration{};
+  };
+
+  explicit ContentionScheduler(Writer& writer);
+
+  // Returns a priority younger than all earlier ones.
+  Priority make_priority();
+
+  // Requires that no other ticket has the same priority.
+  std::unique_ptr<Ticket> enqueue(Request request);
+
+  // Returns the pages of attempt for which it should queue instead of being submitted now. With
+  // avoids_rivals, that includes pages for which other writers have competed recently.
+  [[nodiscard]] std::vector<PageId> find_blocked_pages(const Attempt& attempt,
+                                                       bool avoids_rivals) const;
+
+  void handle(const TurnNotice& notice);
+  void handle_page_changes();
+  void tick();
+
+ private:
+  struct PageQueue {
+    // Waiting and granted tickets, and the exclusive ones among them.
+    absl::btree_set<Priority> priorities;
+    absl::btree_set<Priority> exclusive_priorities;
+    std::size_t granted_count = 0;
+    // Set during an exclusive turn.
+    std::optional<Priority> holder;
+    std::uint64_t claim_id = 0;
+    // The least demanding notice for claim_id.
+    std::optional<TurnNotice> notice;
+    std::uint64_t rivalry_end_tick = 0;
+    // The cache generation of the pin that keeps the page's version known.
+    std::optional<std::uint64_t> pin_generation;
+  };
+
+  [[nodiscard]] bool is_blocked(const PageQueue& queue, Priority priority,
+                                bool avoids_rivals) const;
+  [[nodiscard]] bool has_page_turn(PageId page, const PageQueue& queue) const;
+  [[nodiscard]] bool can_grant(const Ticket& ticket) const;
+  void grant(Ticket& ticket);
+  void remove(Ticket& ticket);
+  void run_queues();
+  void send_claims();
+  void expire_tickets();
+  void maintain_queues();
+
+  Writer& writer_;
+  DeferredCall run_queues_;
+  std::uint64_t last_priority_time_ = 0;
+  std::uint64_t last_claim_id_;
+  absl::btree_map<Priority, Ticket*> tickets_;
+  // A queue outlives its tickets until its rivalry ends.
+  absl::btree_map<PageId, PageQueue> queues_;
+  absl::btree_set<PageId> changed_claims_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,282 @@
+#include "txn/page_transaction.h"
+
+#include "base/probe.h"
+#include "btree/search.h"
+#include "btree/tree_cursor.h"
+#include "btree/update.h"
+
+namespace quorate {
+namespace {
+
+// The limits apply to the pages that existed before the transaction, because those that it
+// allocated are spilled.
+constexpr std::size_t kMaxPageCount = 262'144;
+constexpr std::size_t kMaxRedoBytes = std::size_t{96} << 20U;
+constexpr std::size_t kSpillPageCount = 2048;
+constexpr std::size_t kPagesPerSpillAttempt = 256;
+
+}  // namespace
+
+class PageTransaction::RangeCursor final : public Cursor {
+ public:
+  RangeCursor(PageTransaction& transaction, TreeId tree, KeyRange range, ScanDirection direction,
+              ReadMode mode)
+      : transaction_(transaction),
+        tree_(tree),
+        mode_(mode),
+        cursor_(transaction, tree, std::move(range), direction) {}
+
+  Result<bool> advance() override {
+    TRY(transaction_.begin_operation(tree_));
+    return cursor_.advance(
+        [this](const PageHandle& leaf) { transaction_.observe_leaf(tree_, leaf, mode_); });
+  }
+
+  [[nodiscard]] std::string_view get_key() const override { return cursor_.get_key(); }
+  [[nodiscard]] std::string_view get_value() const override { return cursor_.get_value(); }
+
+ private:
+  PageTransaction& transaction_;
+  TreeId tree_;
+  ReadMode mode_;
+  TreeCursor cursor_;
+};
+
+PageTransaction::PageTransaction(Writer& writer, ClientFiber& fiber, SeparatorQueue& separators,
+                                 Visibility visibility, bool is_serializable)
+    : writer_(writer),
+      fiber_(fiber),
+      separators_(separators),
+      is_serializable_(is_serializable),
+      start_time_(writer.get_context().get_time()),
+      recovery_count_(writer.get_recovery_count()),
+      cache_generation_(writer.get_cache().get_generation()),
+      schema_version_(writer.get_schema().get_version()),
+      view_(writer, fiber, visibility),
+      next_spill_page_count_(kSpillPageCount) {
+  fiber.start_time_slice();
+}
+
+PageTransaction::~PageTransaction() {
+  if (writer_.get_cache().get_generation() != cache_generation_) return;
+  for (const PageId page : pinned_pages_) {
+    writer_.get_cache().unpin(page);
+  }
+}
+
+// --- Transaction ---
+
+Result<void> PageTransaction::check_for_interrupt() {
+  if (fiber_.yield_if_due()) is_long_ = true;
+  return fiber_.get_interrupt();
+}
+
+Result<void> PageTransaction::begin_operation(TreeId tree) {
+  tree_ = tree;
+  if (buffer_.get_page_count() > kMaxPageCount) {
+    return make_error(ErrorCode::kProgramLimitExceeded,
+                      "transaction writes or validates more than {} pages", kMaxPageCount);
+  }
+  return check_for_interrupt();
+}
+
+Result<std::optional<std::string_view>> PageTransaction::get(TreeId tree, std::string_view key,
+                                                             ReadMode mode) {
+  TRY(begin_operation(tree));
+  PageHandle leaf = TRY(find_page(*this, tree, key));
+  observe_leaf(tree, leaf, mode);
+  const std::optional<std::size_t> index = find_entry(*leaf.image, key);
+  last_leaf_ = std::move(leaf.image);
+  if (!index) return std::nullopt;
+  return last_leaf_->get_value(*index);
+}
+
+std::unique_ptr<Cursor> PageTransaction::scan(TreeId tree, KeyRange range, ScanDirection direction,
+                                              ReadMode mode) {
+  return std::make_unique<RangeCursor>(*this, tree, std::move(range), direction, mode);
+}
+
+Result<bool> PageTransaction::insert(TreeId tree, std::string_view key, std::string_view value) {
+  TRY(begin_operation(tree));
+  last_leaf_.reset();
+  const bool is_inserted = TRY(store_entry(*this, tree, key, value, OnExistingKey::kKeep));
+  TRY(is_inserted ? finish_write() : observe_key(tree, key));
+  return is_inserted;
+}
+
+Result<void> PageTransaction::put(TreeId tree, std::string_view key, std::string_view value) {
+  TRY(begin_operation(tree));
+  last_leaf_.reset();
+  TRY(store_entry(*this, tree, key, value, OnExistingKey::kReplace));
+  return finish_write();
+}
+
+Result<bool> PageTransaction::erase(TreeId tree, std::string_view key) {
+  TRY(begin_operation(tree));
+  last_leaf_.reset();
+  const bool is_erased = TRY(erase_entry(*this, tree, key));
+  if (!is_erased) TRY(observe_key(tree, key));
+  return is_erased;
+}
+
+Result<TreeId> PageTransaction::create_tree() {
+  PageHandle root = allocate_page();
+  const TreeId tree = root.id;
+  TRY(begin_operation(tree));
+  edit_page(std::move(root)).apply(FormatPage());
+  return tree;
+}
+
+Result<void> PageTransaction::add_separator(const Separator& separator) {
+  TRY(begin_operation(separator.tree));
+  TRY(post_separator(*this, separator));
+  return finish_write();
+}
+
+void PageTransaction::observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode mode) {
+  if (private_pages_.contains(leaf.id)) return;
+  if (mode == ReadMode::kExclusive) lock_page(tree, leaf);
+  if ((mode == ReadMode::kValidated || is_serializable_) && buffer_.validate_page(tree, leaf)) {
+    pin_page(leaf.id);
+  }
+}
+
+// A write that changed nothing has still told the caller whether key exists.
+Result<void> PageTransaction::observe_key(TreeId tree, std::string_view key) {
+  if (is_serializable_) observe_leaf(tree, TRY(find_page(*this, tree, key)), ReadMode::kValidated);
+  return {};
+}
+
+Result<void> PageTransaction::finish_write() {
+  while (!unposted_splits_.empty()) {
+    const Separator split = std::move(unposted_splits_.back());
+    unposted_splits_.pop_back();
+    TRY(post_separator(*this, split));
+  }
+  if (buffer_.get_page_count() >= next_spill_page_count_) return spill_private_pages();
+  return {};
+}
+
+// Commits the pages that this transaction allocated ahead of it. Nothing refers to them until it
+// commits, so that is invisible, and a bulk load needs neither much memory nor a huge log entry.
+Result<void> PageTransaction::spill_private_pages() {
+  // A rollback makes the pages allocated since the last savepoint unreachable, but restores others.
+  std::vector<PageAccess> pages = buffer_.take_pages([&](PageId page) {
+    const auto allocation = private_pages_.find(page);
+    return allocation != private_pages_.end() &&
+           allocation->second == buffer_.get_savepoint_generation();
+  });
+  next_spill_page_count_ = buffer_.get_page_count() + kSpillPageCount;
+  for (auto page = pages.begin(); page != pages.end();) {
+    PROBE("txn.spilled_pages");
+    const auto attempt = std::make_shared<Attempt>();
+    for (; page != pages.end() && attempt->pages.size() < kPagesPerSpillAttempt; ++page) {
+      attempt->pages.push_back(std::move(*page));
+    }
+    if (writer_.get_recovery_count() == recovery_count_) {
+      writer_.submit(attempt);
+      fiber_.wait_until(attempt->on_settled, [&] { return attempt->is_settled(); });
+    }
+    if (attempt->state != AttemptState::kCommitted) {
+      has_lost_pages_ = true;
+      return make_error(ErrorCode::kUnavailable,
+                        "could not store the pages of a large transaction");
+    }
+  }
+  is_long_ = true;
+  return {};
+}
+
+// --- PageSource ---
+
+Result<PageHandle> PageTransaction::read_page(PageId id) {
+  const PageAccess* const access = buffer_.find_access(id);
+  if (access != nullptr && access->kind == RecordKind::kWrite) {
+    return PageHandle{.id = id, .version = access->base_version, .image = access->image};
+  }
+  if (!private_pages_.contains(id)) return view_.read_page(id);
+  PageHandle spilled = TRY(view_.read_newest_page(id));
+  spilled.is_committed = false;
+  return spilled;
+}
+
+void PageTransaction::lock_page(TreeId tree, const PageHandle& page) {
+  const bool is_private = private_pages_.contains(page.id);
+  if (buffer_.lock_page(tree, page, is_private) && !is_private) pin_page(page.id);
+}
+
+void PageTransaction::pin_page(PageId page) {
+  PageCache& cache = writer_.get_cache();
+  if (cache.get_generation() == cache_generation_ && cache.pin(page)) pinned_pages_.push_back(page);
+}
+
+PageEditor PageTransaction::edit_page(PageHandle handle) {
+  lock_page(tree_, handle);
+  if (is_serializable_) buffer_.validate_page(tree_, handle);
+  // Without this reference, a page that is already a private copy is changed in place.
+  handle.image.reset();
+  return buffer_.edit_page(handle.id);
+}
+
+PageHandle PageTransaction::allocate_page() {
+  const PageId id = writer_.allocate_page();
+  private_pages_.emplace(id, buffer_.get_savepoint_generation());
+  return {.id = id, .image = create_empty_page()};
+}
+
+void PageTransaction::report_split(Separator separator) {
+  const PageAccess* const root = buffer_.find_access(separator.tree);
+  if (private_pages_.contains(separator.tree) ||
+      (root != nullptr && root->kind == RecordKind::kWrite)) {
+    unposted_splits_.push_back(std::move(separator));
+  } else {
+    buffer_.add_split(std::move(separator));
+  }
+}
+
+// --- Binding ---
+
+Result<AttemptRef> PageTransaction::bind() {
+  auto attempt = std::make_shared<Attempt>();
+  buffer_.move_into(*attempt);
+  if (attempt->get_redo_bytes() > kMaxRedoBytes) {
+    return make_error(ErrorCode::kProgramLimitExceeded,
+                      "transaction changes {} bytes of existing pages, more than the maximum of {}",
+                      attempt->get_redo_bytes(), kMaxRedoBytes);
+  }
+  attempt->predecessors = view_.get_predecessors();
+  if (!attempt->pages.empty() || !attempt->altered_trees.empty()) {
+    attempt->abort_reason = find_conflict(*attempt);
+  }
+  return attempt;
+}
+
+std::optional<AbortReason> PageTransaction::find_conflict(const Attempt& attempt) const {
+  if (writer_.get_recovery_count() != recovery_count_ || has_lost_pages_) {
+    return AbortReason{.cause = AbortCause::kWriterRecovered};
+  }
+  if (std::ranges::any_of(attempt.predecessors, [](const AttemptRef& predecessor) {
+        return predecessor->state == AttemptState::kAborted;
+      })) {
+    return AbortReason{.cause = AbortCause::kPredecessorAborted};
+  }
+  for (const PageAccess& access : attempt.pages) {
+    if (writer_.get_schema().has_changed_since(access.tree, schema_version_)) {
+      return AbortReason{.cause = AbortCause::kSchemaChanged};
+    }
+    if (access.is_private) continue;
+    if (const auto* const write = writer_.get_undecided().find_newest_write(access.page)) {
+      if (write->page->base_version + 1 == access.base_version) continue;
+      return AbortReason{.page = access.page, .rival = writer_.get_slot()};
+    }
+    // A page that is not cached was read at a version that was already superseded.
+    const CommittedPage* const newest = writer_.get_cache().find_version(access.page);
+    if (newest == nullptr) return AbortReason{.page = access.page};
+    if (newest->version != access.base_version) {
+      return AbortReason{.page = access.page, .rival = newest->origin.slot};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace quorate

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "txn/read_view.h"
+#include "txn/separator_queue.h"
+#include "txn/write_buffer.h"
+
+namespace quorate {
+
+// One execution of a transaction: B-link tree operations over a read view and a write buffer.
+class PageTransaction final : public Transaction, private PageSource {
+ public:
+  // Requires an available writer.
+  PageTransaction(Writer& writer, ClientFiber& fiber, SeparatorQueue& separators,
+                  Visibility visibility, bool is_serializable);
+  PageTransaction(const PageTransaction&) = delete;
+  PageTransaction& operator=(const PageTransaction&) = delete;
+  ~PageTransaction() override;
+
+  Result<std::optional<std::string_view>> get(TreeId tree, std::string_view key,
+                                              ReadMode mode) override;
+  std::unique_ptr<Cursor> scan(TreeId tree, KeyRange range, ScanDirection direction,
+                               ReadMode mode) override;
+  Result<bool> insert(TreeId tree, std::string_view key, std::string_view value) override;
+  Result<void> put(TreeId tree, std::string_view key, std::string_view value) override;
+  Result<bool> erase(TreeId tree, std::string_view key) override;
+  Result<TreeId> create_tree() override;
+  void drop_tree(TreeId tree) override { mark_schema_change(tree); }
+  SavepointId create_savepoint() override { return buffer_.create_savepoint(); }
+  void roll_back_to(SavepointId savepoint) override { buffer_.roll_back_to(savepoint); }
+  void mark_schema_change(TreeId tree) override { buffer_.mark_schema_change(tree); }
+  [[nodiscard]] std::uint64_t get_schema_version() const override { return schema_version_; }
+  Result<void> check_for_interrupt() override;
+
+  Result<void> add_separator(const Separator& separator);
+
+  [[nodiscard]] const ReadView& get_view() const { return view_; }
+  [[nodiscard]] const std::vector<Separator>& get_splits() const { return buffer_.get_splits(); }
+  [[nodiscard]] MonotonicTime get_start_time() const { return start_time_; }
+
+  // Returns whether the execution outlasted a time slice.
+  [[nodiscard]] bool is_long() const { return is_long_; }
+
+  // Ends the execution. Returns its attempt, with abort_reason set if it cannot be submitted (W1,
+  // C1). Fails with kProgramLimitExceeded.
+  Result<AttemptRef> bind();
+
+ private:
+  class RangeCursor;
+
+  Result<PageHandle> read_page(PageId id) override;
+  PageEditor edit_page(PageHandle handle) override;
+  PageHandle allocate_page() override;
+  void report_split(Separator separator) override;
+  void report_missing_separator(Separator separator) override {
+    separators_.add(std::move(separator));
+  }
+  [[nodiscard]] const Separator* find_own_split(TreeId tree, std::uint8_t level,
+                                                std::string_view key) const override {
+    return buffer_.find_split(tree, level, key);
+  }
+
+  Result<void> begin_operation(TreeId tree);
+  Result<void> finish_write();
+  Result<void> spill_private_pages();
+  void observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode mode);
+  Result<void> observe_key(TreeId tree, std::string_view key);
+  void lock_page(TreeId tree, const PageHandle& page);
+  void pin_page(PageId page);
+  [[nodiscard]] std::optional<AbortReason> find_conflict(const Attempt& attempt) const;
+
+  Writer& writer_;
+  ClientFiber& fiber_;
+  SeparatorQueue& separators_;
+  bool is_serializable_;
+  MonotonicTime start_time_;
+  std::uint64_t recovery_count_;
+  std::uint64_t cache_generation_;
+  std::uint64_t schema_version_;
+  ReadView view_;
+  WriteBuffer buffer_;
+
+  // The tree of the running operation.
+  TreeId tree_ = PageId::kNone;
+  // Keeps the result of get valid.
+  PageRef last_leaf_;
+  absl::InlinedVector<PageId, 4> pinned_pages_;
+  // The pages that this transaction allocated, with the savepoint generation at that time.
+  absl::flat_hash_map<PageId, std::uint64_t> private_pages_;
+  // Splits in trees whose root this transaction has written, to be added to their parents by
+  // itself.
+  std::vector<Separator> unposted_splits_;
+  std::size_t next_spill_page_count_;
+  bool is_long_ = false;
+  // A spill failed, so the transaction cannot commit even after a rollback to a savepoint.
+  bool has_lost_pages_ = false;
+};
+
+}  // namespace quorate

@@ -1,0 +1,101 @@
+#include "txn/read_view.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kMaxOldPageCount = 128;
+
+PageHandle make_handle(PageId id, const CommittedPage& page) {
+  return {.id = id, .version = page.version, .image = page.image, .is_committed = true};
+}
+
+}  // namespace
+
+ReadView::ReadView(Writer& writer, ClientFiber& fiber, Visibility visibility)
+    : writer_(writer),
+      fiber_(fiber),
+      snapshot_(writer.get_snapshots(), writer.get_applier().get_snapshot(),
+                writer.get_context().get_time()),
+      visibility_(visibility),
+      change_count_(writer.get_change_count()) {}
+
+Result<void> ReadView::check_for_changes() {
+  if (writer_.get_change_count() == change_count_) return {};
+  if (predecessors_.empty()) {
+    visibility_ = Visibility::kCommitted;
+    return {};
+  }
+  PROBE("txn.restarted_after_suspension");
+  needs_restart_ = true;
+  return make_error(ErrorCode::kSerializationFailure, "the transaction must be re-executed");
+}
+
+std::optional<PageHandle> ReadView::find_undecided(PageId page) {
+  const UndecidedPages::Access* const write = writer_.get_undecided().find_readable_write(page);
+  if (write == nullptr) return std::nullopt;
+  if (visibility_ == Visibility::kUndecidedLeaves && !write->page->image->is_leaf()) {
+    // A committed leaf under an undecided internal page is a root that is being split.
+    const CommittedPage* const committed = writer_.get_cache().find_newest(page);
+    if (committed != nullptr && !committed->image->is_leaf()) return std::nullopt;
+  }
+  if (std::ranges::find(predecessors_, write->attempt) == predecessors_.end()) {
+    predecessors_.push_back(write->attempt);
+  }
+  return PageHandle{
+      .id = page, .version = write->page->base_version + 1, .image = write->page->image};
+}
+
+Result<PageHandle> ReadView::read_page(PageId page) {
+  if (visibility_ != Visibility::kCommitted) TRY(check_for_changes());
+  if (visibility_ != Visibility::kCommitted) {
+    if (std::optional<PageHandle> handle = find_undecided(page)) return std::move(*handle);
+  }
+  PageCache& cache = writer_.get_cache();
+  const Snapshot& snapshot = snapshot_.get_snapshot();
+  if (const CommittedPage* const cached = cache.find_at(page, snapshot)) {
+    return make_handle(page, *cached);
+  }
+  // No undecided attempt had written the page when the view was taken, so from here on the version
+  // at the snapshot is right even if the wait brings changes.
+  if (const auto old = old_pages_.find(page); old != old_pages_.end()) {
+    return make_handle(page, old->second);
+  }
+  if (cache.find_newest(page) == nullptr && writer_.get_applier().is_consistent()) {
+    TRY(load_page(page));
+    if (const CommittedPage* const loaded = cache.find_at(page, snapshot)) {
+      return make_handle(page, *loaded);
+    }
+  }
+  PROBE("txn.fetched_old_version");
+  const CommittedPage old = TRY(wait_for_page(writer_.get_page_fetcher().fetch(page, snapshot)));
+  if (old_pages_.size() == kMaxOldPageCount) old_pages_.clear();
+  old_pages_.emplace(page, old);
+  return make_handle(page, old);
+}
+
+Result<PageHandle> ReadView::read_newest_page(PageId page) {
+  while (true) {
+    if (const CommittedPage* const cached = writer_.get_cache().find_newest(page)) {
+      return make_handle(page, *cached);
+    }
+    TRY(fiber_.wait_until_available());
+    TRY(load_page(page));
+  }
+}
+
+Result<void> ReadView::load_page(PageId page) {
+  TRY(wait_for_page(writer_.get_page_fetcher().load(page, writer_.get_applier().get_snapshot())));
+  return {};
+}
+
+Result<CommittedPage> ReadView::wait_for_page(const std::shared_ptr<PageFetch>& fetch) {
+  TRY(fiber_.wait_interruptibly(fetch->on_result, [&] { return fetch->result.has_value(); }));
+  CHECK(fetch->result);
+  return *fetch->result;
+}
+
+}  // namespace quorate

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "btree/page_source.h"
+#include "txn/client_fiber.h"
+
+namespace quorate {
+
+enum class Visibility : std::uint8_t {
+  kCommitted,
+  // Also this writer's undecided leaves, so that one-shot transactions on a page form a chain.
+  // Internal pages only guide searches, and depending on them would spread aborts.
+  kUndecidedLeaves,
+  kUndecidedPages,
+};
+
+// The page versions that one execution of a transaction sees: the applied snapshot at its start,
+// plus whole undecided attempts.
+//
+// Undecided versions are consistent only while nothing changes, which holds until the fiber is
+// first suspended. After that, a view that has seen none continues at its snapshot, and one that
+// has must be restarted.
+class ReadView {
+ public:
+  // Requires an available writer.
+  ReadView(Writer& writer, ClientFiber& fiber, Visibility visibility);
+
+  // Fails with kSerializationFailure if the execution must be restarted.
+  Result<PageHandle> read_page(PageId page);
+
+  // Returns the newest committed version, whatever the snapshot.
+  Result<PageHandle> read_newest_page(PageId page);
+
+  [[nodiscard]] bool needs_restart() const { return needs_restart_; }
+
+  // The undecided attempts that the view has read from.
+  [[nodiscard]] const absl::InlinedVector<AttemptRef, 2>& get_predecessors() const {
+    return predecessors_;
+  }
+
+ private:
+  std::optional<PageHandle> find_undecided(PageId page);
+  Result<void> check_for_changes();
+  Result<void> load_page(PageId page);
+  Result<CommittedPage> wait_for_page(const std::shared_ptr<PageFetch>& fetch);
+
+  Writer& writer_;
+  ClientFiber& fiber_;
+  SnapshotRegistry::Pin snapshot_;
+  Visibility visibility_;
+  std::uint64_t change_count_;
+  bool needs_restart_ = false;
+  absl::InlinedVector<AttemptRef, 2> predecessors_;
+  // Recently fetched versions that are too old for the shared cache.
+  absl::flat_hash_map<PageId, CommittedPage> old_pages_;
+};
+
+}  // namespace quorate

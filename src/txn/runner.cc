@@ -1,0 +1,268 @@
+#include "txn/runner.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace quorate {
+namespace {
+
+using std::chrono_literals::operator""ms;
+
+// After this many restarts, a one-shot transaction stops reading undecided versions.
+constexpr std::uint32_t kMaxRestartCount = 3;
+// A transaction with more pages than this claims them all after its first loss.
+constexpr std::size_t kLargePageCount = 16;
+constexpr std::size_t kMaxClaimedPageCount = 32'768;
+
+constexpr Duration kOneShotWaitTimeout = 10'000ms;
+constexpr Duration kInteractiveWaitTimeout = 1000ms;
+constexpr Duration kRetryWindow = 1000ms;
+constexpr Duration kSchemaChangeTimeout = 15'000ms;
+
+// A turn lasts twice as long as the last execution did, plus the slack, up to the maximum.
+constexpr Duration kTurnSlack = 10ms;
+constexpr Duration kMaxTurnDuration = 5000ms;
+
+Failure make_unknown_outcome_error(std::string_view cause) {
+  return make_error(ErrorCode::kOutcomeUnknown, "the outcome of the commit is unknown: {}", cause);
+}
+
+}  // namespace
+
+Runner::Contender Runner::take_contender() {
+  Contender previous = std::exchange(contender_, {});
+  const MonotonicTime deadline = std::exchange(retry_deadline_, MonotonicTime::min());
+  if (deadline != MonotonicTime::min() && writer_.get_context().get_time() < deadline)
+    return previous;
+  return {.priority = scheduler_.make_priority()};
+}
+
+// --- Interactive transactions ---
+
+Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& options) {
+  if (options.is_strong) TRY(fiber_.synchronize());
+  TRY(fiber_.wait_until_available());
+  delays_conflict_error_ = options.delays_conflict_error;
+  contender_ = take_contender();
+  contender_.kind = TurnKind::kExclusive;
+  return std::make_unique<PageTransaction>(writer_, fiber_, separators_, Visibility::kCommitted,
+                                           options.is_serializable);
+}
+
+Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
+  Contender contender = std::exchange(contender_, {});
+  const Outcome outcome = TRY(try_commit(
+      std::unique_ptr<PageTransaction>(&dynamic_cast<PageTransaction&>(*transaction.release())),
+      contender, false));
+  if (outcome.kind == Outcome::Kind::kCommitted) return {};
+  PROBE("txn.interactive_loss");
+  ++contender.loss_count;
+  Failure error = make_loss_error(outcome);
+  if (delays_conflict_error_) {
+    TRY(wait_for_turn(contender, outcome, kInteractiveWaitTimeout));
+    contender_ = std::move(contender);
+    retry_deadline_ = writer_.get_context().get_time() + kRetryWindow;
+  }
+  return error;
+}
+
+// --- One-shot transactions ---
+
+Result<void> Runner::run_one_shot(const TransactionOptions& options, Body body) {
+  return run_with_retries(options, Visibility::kUndecidedLeaves,
+                          [&](PageTransaction& transaction) { return body(transaction); });
+}
+
+Result<void> Runner::post_separators(const std::vector<Separator>& separators) {
+  return run_with_retries({}, Visibility::kUndecidedPages,
+                          [&](PageTransaction& transaction) -> Result<void> {
+                            for (const Separator& separator : separators) {
+                              TRY(transaction.add_separator(separator));
+                            }
+                            return {};
+                          });
+}
+
+Result<void> Runner::run_with_retries(const TransactionOptions& options, Visibility visibility,
+                                      PageBody body) {
+  if (options.is_strong) TRY(fiber_.synchronize());
+  Contender contender = take_contender();
+  contender.kind = TurnKind::kShared;
+  std::uint32_t retry_count = 0;
+  std::uint32_t restart_count = 0;
+  while (true) {
+    TRY(fiber_.wait_until_available());
+    auto transaction = std::make_unique<PageTransaction>(
+        writer_, fiber_, separators_,
+        contender.kind == TurnKind::kShared ? visibility : Visibility::kCommitted,
+        options.is_serializable);
+    Result<void> result = body(*transaction);
+    const bool needs_restart = transaction->get_view().needs_restart();
+    if (transaction->is_long() || (needs_restart && ++restart_count == kMaxRestartCount)) {
+      contender.kind = TurnKind::kExclusive;
+    }
+    if (needs_restart) continue;
+
+    if (!result) {
+      const auto predecessors = transaction->get_view().get_predecessors();
+      transaction.reset();
+      contender.ticket.reset();
+      if (TRY(wait_for_predecessors(predecessors))) return result;
+      // Reading committed versions makes the next failure final.
+      contender.kind = TurnKind::kExclusive;
+      continue;
+    }
+
+    const Outcome outcome = TRY(try_commit(std::move(transaction), contender, true));
+    if (outcome.kind == Outcome::Kind::kCommitted) return {};
+    if (outcome.kind == Outcome::Kind::kAborted) {
+      if (outcome.get_cause() == AbortCause::kNoQuorum || retry_count++ == options.max_retries) {
+        return make_loss_error(outcome);
+      }
+      PROBE("txn.re_executed");
+      if (outcome.get_cause() == AbortCause::kPageConflict) ++contender.loss_count;
+      if (outcome.get_cause() == AbortCause::kWriterRecovered) TRY(fiber_.synchronize());
+    }
+    TRY(wait_for_turn(contender, outcome, kOneShotWaitTimeout));
+  }
+}
+
+// --- Committing ---
+
+Result<Runner::Outcome> Runner::try_commit(std::unique_ptr<PageTransaction> transaction,
+                                           Contender& contender, bool is_one_shot) {
+  auto ticket = std::move(contender.ticket);
+  contender.duration = writer_.get_context().get_time() - transaction->get_start_time();
+  Outcome outcome{.kind = Outcome::Kind::kAborted, .attempt = TRY(transaction->bind())};
+  Attempt& attempt = *outcome.attempt;
+  attempt.priority = contender.priority;
+  std::vector<Separator> splits = transaction->get_splits();
+  transaction.reset();
+  if (attempt.abort_reason) return outcome;
+
+  const auto predecessors = attempt.predecessors;
+  if (!attempt.pages.empty() || !attempt.altered_trees.empty()) {
+    if (!ticket || !ticket->has_timed_out()) {
+      outcome.blocked_pages = scheduler_.find_blocked_pages(attempt, is_one_shot);
+    }
+    if (!outcome.blocked_pages.empty()) {
+      outcome.kind = Outcome::Kind::kBlocked;
+      return outcome;
+    }
+    if (!writer_.is_available()) {
+      attempt.abort_reason = {.cause = AbortCause::kNoQuorum};
+      return outcome;
+    }
+    writer_.submit(outcome.attempt);
+    ticket.reset();
+    fiber_.wait_until(attempt.on_settled, [&] { return attempt.is_settled(); });
+    if (attempt.state == AttemptState::kAborted) return outcome;
+    if (attempt.state != AttemptState::kCommitted) {
+      return make_unknown_outcome_error("its log entry did not reach a quorum in time");
+    }
+  }
+  if (!TRY(wait_for_predecessors(predecessors))) {
+    attempt.abort_reason = {.cause = AbortCause::kPredecessorAborted};
+    return outcome;
+  }
+  for (Separator& split : splits) {
+    separators_.add(std::move(split));
+  }
+  if (!attempt.altered_trees.empty()) TRY(wait_for_schema_change(attempt));
+  return Outcome{.kind = Outcome::Kind::kCommitted};
+}
+
+Result<bool> Runner::wait_for_predecessors(std::span<const AttemptRef> predecessors) {
+  for (const AttemptRef& predecessor : predecessors) {
+    fiber_.wait_until(predecessor->on_settled, [&] { return predecessor->is_settled(); });
+    if (predecessor->state == AttemptState::kAborted) return false;
+    if (predecessor->state != AttemptState::kCommitted) {
+      return make_error(ErrorCode::kUnavailable, "this writer's log has no quorum");
+    }
+  }
+  return true;
+}
+
+Result<void> Runner::wait_for_schema_change(const Attempt& attempt) {
+  // A slot that is closed after this round applies the change before it opens again (C2).
+  const std::uint64_t round = writer_.get_sync().request_round();
+  const auto is_acknowledged = [&] {
+    return writer_.get_sync().is_complete(round) &&
+           writer_.is_acknowledged_by_all({.slot = writer_.get_slot(), .index = attempt.log_index});
+  };
+  const MonotonicTime deadline = writer_.get_context().get_time() + kSchemaChangeTimeout;
+  fiber_.wait_until(writer_.get_progress_waiters(), [&] {
+    return is_acknowledged() || writer_.get_context().get_time() > deadline;
+  });
+  if (is_acknowledged()) return {};
+  return make_unknown_outcome_error("not every writer has confirmed the schema change");
+}
+
+// --- Losing ---
+
+Result<void> Runner::wait_for_turn(Contender& contender, const Outcome& outcome, Duration timeout) {
+  std::vector<PageId>& pages = contender.pages;
+  if (outcome.kind == Outcome::Kind::kBlocked) {
+    std::ranges::copy(outcome.blocked_pages, std::back_inserter(pages));
+  } else if (outcome.get_cause() == AbortCause::kPageConflict) {
+    pages.push_back(outcome.get_reason().page);
+  } else {
+    return {};
+  }
+  // A transaction that keeps losing may do so on a different page each time.
+  if (contender.loss_count > 1 ||
+      (contender.loss_count == 1 && outcome.attempt->pages.size() > kLargePageCount)) {
+    for (const PageAccess& access : outcome.attempt->pages) {
+      if (!access.is_private && pages.size() < kMaxClaimedPageCount) pages.push_back(access.page);
+    }
+  }
+  std::ranges::sort(pages);
+  pages.erase(std::ranges::unique(pages).begin(), pages.end());
+
+  contender.ticket = scheduler_.enqueue(
+      {.priority = contender.priority,
+       .kind = contender.kind,
+       .pages = pages,
+       .wait_timeout = timeout,
+       .turn_duration = std::min(2 * contender.duration + kTurnSlack, kMaxTurnDuration)});
+  return fiber_.wait_interruptibly(contender.ticket->get_waiters(),
+                                   [&] { return !contender.ticket->is_waiting(); });
+}
+
+Failure Runner::make_loss_error(const Outcome& outcome) const {
+  const AbortReason reason =
+      outcome.kind == Outcome::Kind::kBlocked
+          ? AbortReason{.page = outcome.blocked_pages.front(), .rival = writer_.get_slot()}
+          : outcome.get_reason();
+  const auto make_conflict_error = [](std::string_view cause) {
+    Failure error =
+        make_error(ErrorCode::kSerializationFailure, "could not serialize access due to {}", cause);
+    error.value()->hint = "Nothing was written. Retry the transaction.";
+    return error;
+  };
+  switch (reason.cause) {
+    case AbortCause::kNoQuorum:
+      return make_error(ErrorCode::kUnavailable, "no write quorum; nothing was written");
+    case AbortCause::kPredecessorAborted:
+      return make_conflict_error("the abort of a transaction that this one followed");
+    case AbortCause::kSchemaChanged:
+      return make_conflict_error("a concurrent schema change");
+    case AbortCause::kWriterRecovered:
+      return make_conflict_error("a recovery of this writer");
+    case AbortCause::kPageConflict:
+      break;
+  }
+  const auto* const access =
+      std::ranges::find(outcome.attempt->pages, reason.page, &PageAccess::page);
+  const std::vector<NodeInfo>& writers =
+      writer_.get_context().get_placement().get_topology().writers;
+  return make_conflict_error(fmt::format(
+      "concurrent update of {} on {}",
+      describe_tree_ && access != outcome.attempt->pages.end() ? describe_tree_(access->tree)
+                                                               : "a page",
+      reason.rival && *reason.rival < writers.size() ? writers[*reason.rival].name
+                                                     : "an unknown writer"));
+}
+
+}  // namespace quorate

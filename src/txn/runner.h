@@ -1,0 +1,98 @@
+#pragma once
+
+#include <functional>
+
+#include "txn/contention_scheduler.h"
+#include "txn/page_transaction.h"
+#include "txn/transaction_manager.h"
+
+namespace quorate {
+
+// Executes, commits and re-executes the transactions of one client.
+class Runner final : public TransactionRunner {
+ public:
+  using TreeDescriber = std::function<std::string(TreeId)>;
+
+  Runner(Writer& writer, ContentionScheduler& scheduler, SeparatorQueue& separators,
+         const TreeDescriber& describe_tree)
+      : writer_(writer),
+        scheduler_(scheduler),
+        separators_(separators),
+        describe_tree_(describe_tree),
+        fiber_(writer) {}
+
+  Result<std::unique_ptr<Transaction>> begin(const TransactionOptions& options) override;
+  Result<void> commit(std::unique_ptr<Transaction> transaction) override;
+  Result<void> run_one_shot(const TransactionOptions& options, Body body) override;
+  Result<void> synchronize() override { return fiber_.synchronize(); }
+  void set_interrupt(std::optional<Error> error) override {
+    fiber_.set_interrupt(std::move(error));
+  }
+
+  // Adds separators to their parent pages in one transaction.
+  Result<void> post_separators(const std::vector<Separator>& separators);
+
+ private:
+  // What one transaction carries from each execution to the next.
+  struct Contender {
+    Priority priority = 0;
+    TurnKind kind = TurnKind::kShared;
+    std::uint32_t loss_count = 0;
+    // The pages for which it queues.
+    std::vector<PageId> pages;
+    std::unique_ptr<ContentionScheduler::Ticket> ticket;
+    // How long its last execution took.
+    Duration duration{};
+  };
+
+  // The end of one execution that did not fail.
+  struct Outcome {
+    enum class Kind : std::uint8_t {
+      kCommitted,
+      // Not submitted, because older transactions are waiting for blocked_pages.
+      kBlocked,
+      kAborted,
+    };
+    Kind kind = Kind::kCommitted;
+    AttemptRef attempt;
+    std::vector<PageId> blocked_pages;
+
+    // Both require kAborted.
+    [[nodiscard]] AbortReason get_reason() const {
+      return attempt->abort_reason.value_or(AbortReason());
+    }
+    [[nodiscard]] AbortCause get_cause() const { return get_reason().cause; }
+  };
+
+  using PageBody = absl::FunctionRef<Result<void>(PageTransaction&)>;
+
+  Result<void> run_with_retries(const TransactionOptions& options, Visibility visibility,
+                                PageBody body);
+
+  Contender take_contender();
+
+  // Destroys the transaction before it waits, so that its snapshot is not retained meanwhile.
+  Result<Outcome> try_commit(std::unique_ptr<PageTransaction> transaction, Contender& contender,
+                             bool is_one_shot);
+
+  // Returns whether every attempt committed (W6).
+  Result<bool> wait_for_predecessors(std::span<const AttemptRef> predecessors);
+  Result<void> wait_for_schema_change(const Attempt& attempt);
+  Result<void> wait_for_turn(Contender& contender, const Outcome& outcome, Duration timeout);
+  [[nodiscard]] Failure make_loss_error(const Outcome& outcome) const;
+
+  Writer& writer_;
+  ContentionScheduler& scheduler_;
+  SeparatorQueue& separators_;
+  const TreeDescriber& describe_tree_;
+  ClientFiber fiber_;
+
+  // Of the open interactive transaction.
+  bool delays_conflict_error_ = true;
+  // Of the open interactive transaction, or left by a loser for the client's retry until the
+  // deadline.
+  Contender contender_;
+  MonotonicTime retry_deadline_ = MonotonicTime::min();
+};
+
+}  // namespace quorate

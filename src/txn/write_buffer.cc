@@ -1,0 +1,123 @@
+#include "txn/write_buffer.h"
+
+namespace quorate {
+namespace {
+
+PageAccess make_read(PageId page, TreeId tree, PageVersion version) {
+  return {.page = page, .tree = tree, .base_version = version, .kind = RecordKind::kRead};
+}
+
+}  // namespace
+
+const PageAccess* WriteBuffer::find_access(PageId page) const {
+  const auto buffered = pages_.find(page);
+  return buffered == pages_.end() ? nullptr : &buffered->second.access;
+}
+
+// A rollback does not undo this, because the client may have seen what was read.
+bool WriteBuffer::validate_page(TreeId tree, const PageHandle& handle) {
+  const auto [entry, is_new] = pages_.try_emplace(handle.id);
+  if (is_new) entry->second.access = make_read(handle.id, tree, handle.version);
+  entry->second.was_read = true;
+  return is_new;
+}
+
+bool WriteBuffer::lock_page(TreeId tree, const PageHandle& handle, bool is_private) {
+  const auto [entry, is_new] = pages_.try_emplace(handle.id);
+  BufferedPage& page = entry->second;
+  if (!savepoints_.empty() && (is_new || page.generation != generation_)) {
+    undo_log_.push_back(
+        {.page = handle.id, .previous = is_new ? std::nullopt : std::optional(page)});
+  }
+  page.generation = generation_;
+  if (is_new || page.access.kind == RecordKind::kRead) {
+    page.access = {.page = handle.id,
+                   .tree = tree,
+                   .base_version = handle.version,
+                   .is_private = is_private,
+                   .image = handle.image};
+  }
+  return is_new;
+}
+
+PageEditor WriteBuffer::edit_page(PageId page) {
+  BufferedPage& buffered = pages_.at(page);
+  if (buffered.access.redo.size() > kPageBytes) {
+    buffered.needs_image = true;
+    buffered.access.redo.clear();
+  }
+  return {make_exclusive(buffered.access.image), buffered.access.redo};
+}
+
+void WriteBuffer::add_split(Separator separator) {
+  sorted_splits_.insert(separator);
+  splits_.push_back(std::move(separator));
+}
+
+const Separator* WriteBuffer::find_split(TreeId tree, std::uint8_t level,
+                                         std::string_view key) const {
+  if (sorted_splits_.empty()) return nullptr;
+  auto split = sorted_splits_.lower_bound({.tree = tree, .level = level, .key = std::string(key)});
+  if (split == sorted_splits_.begin()) return nullptr;
+  --split;
+  return split->tree == tree && split->level == level ? &*split : nullptr;
+}
+
+SavepointId WriteBuffer::create_savepoint() {
+  ++generation_;
+  savepoints_.push_back({undo_log_.size(), splits_.size(), altered_trees_.size()});
+  return SavepointId{savepoints_.size() - 1};
+}
+
+void WriteBuffer::roll_back_to(SavepointId savepoint) {
+  ++generation_;
+  savepoints_.resize(static_cast<std::size_t>(savepoint) + 1);
+  const Savepoint& target = savepoints_.back();
+  for (; undo_log_.size() > target.undo_count; undo_log_.pop_back()) {
+    UndoRecord& record = undo_log_.back();
+    const auto page = pages_.find(record.page);
+    if (record.previous) {
+      record.previous->was_read |= page != pages_.end() && page->second.was_read;
+      pages_[record.page] = std::move(*record.previous);
+    } else if (page != pages_.end() && page->second.was_read && !page->second.access.is_private) {
+      PageAccess& access = page->second.access;
+      page->second = {.access = make_read(access.page, access.tree, access.base_version),
+                      .was_read = true};
+    } else {
+      pages_.erase(record.page);
+    }
+  }
+  for (; splits_.size() > target.split_count; splits_.pop_back()) {
+    sorted_splits_.erase(splits_.back());
+  }
+  altered_trees_.resize(target.altered_tree_count);
+}
+
+PageAccess WriteBuffer::finish_page(BufferedPage page) {
+  if (page.needs_image) page.access.redo = encode_page_image(*page.access.image);
+  return std::move(page.access);
+}
+
+std::vector<PageAccess> WriteBuffer::take_pages(absl::FunctionRef<bool(PageId)> is_selected) {
+  std::vector<PageAccess> accesses;
+  for (auto page = pages_.begin(); page != pages_.end();) {
+    if (page->second.access.kind == RecordKind::kWrite && is_selected(page->first)) {
+      accesses.push_back(finish_page(std::move(page->second)));
+      page = pages_.erase(page);
+    } else {
+      ++page;
+    }
+  }
+  return accesses;
+}
+
+void WriteBuffer::move_into(Attempt& attempt) {
+  attempt.pages.reserve(pages_.size());
+  for (auto& [id, page] : pages_) {
+    attempt.pages.push_back(finish_page(std::move(page)));
+  }
+  pages_.clear();
+  attempt.altered_trees = std::move(altered_trees_);
+}
+
+}  // namespace quorate

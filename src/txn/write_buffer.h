@@ -1,0 +1,83 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
+
+#include <vector>
+
+#include "btree/page_source.h"
+#include "txn/transaction.h"
+#include "writer/attempt.h"
+
+namespace quorate {
+
+// A transaction's private copies of the pages that it writes, the versions that it must validate,
+// and its savepoints.
+class WriteBuffer {
+ public:
+  // Returns nullptr unless the transaction has written or validated page.
+  [[nodiscard]] const PageAccess* find_access(PageId page) const;
+  [[nodiscard]] std::size_t get_page_count() const { return pages_.size(); }
+
+  // handle is the version that the transaction sees. Each returns whether the page was absent.
+  bool validate_page(TreeId tree, const PageHandle& handle);
+  bool lock_page(TreeId tree, const PageHandle& handle, bool is_private);
+
+  // Requires a preceding lock_page with no savepoint in between.
+  PageEditor edit_page(PageId page);
+
+  void add_split(Separator separator);
+  [[nodiscard]] const Separator* find_split(TreeId tree, std::uint8_t level,
+                                            std::string_view key) const;
+  [[nodiscard]] const std::vector<Separator>& get_splits() const { return splits_; }
+
+  void mark_schema_change(TreeId tree) { altered_trees_.push_back(tree); }
+
+  SavepointId create_savepoint();
+  void roll_back_to(SavepointId savepoint);
+
+  // Increases with each savepoint and rollback.
+  [[nodiscard]] std::uint64_t get_savepoint_generation() const { return generation_; }
+
+  // Removes the written pages for which is_selected holds and returns them ready to commit.
+  std::vector<PageAccess> take_pages(absl::FunctionRef<bool(PageId)> is_selected);
+
+  // Moves everything into attempt.
+  void move_into(Attempt& attempt);
+
+ private:
+  struct BufferedPage {
+    PageAccess access;
+    // The redo is incomplete, because a page image is smaller.
+    bool needs_image = false;
+    // The page must be validated even if its writes are rolled back.
+    bool was_read = false;
+    // The generation in which the previous state was last saved for rollback.
+    std::uint64_t generation = 0;
+  };
+
+  struct UndoRecord {
+    PageId page = PageId::kNone;
+    std::optional<BufferedPage> previous;
+  };
+
+  struct Savepoint {
+    std::size_t undo_count = 0;
+    std::size_t split_count = 0;
+    std::size_t altered_tree_count = 0;
+  };
+
+  static PageAccess finish_page(BufferedPage page);
+
+  // Ordered, so that attempts are reproducible.
+  absl::btree_map<PageId, BufferedPage> pages_;
+  std::vector<Separator> splits_;
+  absl::btree_set<Separator> sorted_splits_;
+  std::vector<TreeId> altered_trees_;
+  std::vector<UndoRecord> undo_log_;
+  std::vector<Savepoint> savepoints_;
+  std::uint64_t generation_ = 0;
+};
+
+}  // namespace quorate

@@ -1,0 +1,157 @@
+#include "writer/log_appender.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::uint64_t kResendTicks = 3;
+constexpr std::uint64_t kOverdueTicks = 250;
+// A large entry is resent one tick later per this many bytes.
+constexpr std::size_t kBytesPerTick = std::size_t{256} << 10U;
+
+}  // namespace
+
+LogAppender::LogAppender(NodeContext& context, Slot slot) : context_(context), slot_(slot) {
+  const std::vector<NodeInfo>& writers = context.get_placement().get_topology().writers;
+  for (std::size_t index = 0; index < writers.size(); ++index) {
+    if (index != slot) other_writers_.push_back(writers[index].id);
+  }
+}
+
+void LogAppender::start_epoch(const EntryHeader& marker) {
+  CHECK(pending_.empty());
+  is_sending_ = true;
+  last_header_ = marker;
+  last_notice_ = {.slot = slot_, .position = marker.position};
+  notified_indexes_.assign(context_.get_placement().get_node_classes().size(),
+                           marker.position.index);
+}
+
+void LogAppender::append(EntryHeader header, std::vector<AttemptRef> attempts) {
+  const LogPosition previous = last_header_.position;
+  header.position = {.epoch = previous.epoch, .index = previous.index + 1};
+  std::string encoded;
+  for (const AttemptRef& attempt : attempts) {
+    attempt->log_index = header.position.index;
+    std::ranges::copy(attempt->altered_trees, std::back_inserter(header.altered_trees));
+    AttemptRecords logged{.sequence = attempt->sequence};
+    for (const PageAccess& access : attempt->pages) {
+      if (access.kind == RecordKind::kWrite) logged.records.push_back(access.to_record());
+    }
+    encode_to(encoded, logged);
+  }
+  last_header_ = header;
+  pending_.push_back({.request = {slot_, previous, {std::move(header), std::move(encoded)}},
+                      .position = last_header_.position,
+                      .attempts = std::move(attempts),
+                      .append_tick = context_.get_tick_count()});
+  send_entry(pending_.back());
+}
+
+void LogAppender::send_entry(PendingEntry& pending) {
+  const std::uint64_t now = context_.get_tick_count();
+  pending.resend_tick = now + kResendTicks + pending.request.entry.get_bytes() / kBytesPerTick +
+                        std::min(now - pending.append_tick, 2 * kTicksPerHeartbeat);
+  context_.send(context_.get_placement().get_log_replicas(slot_), pending.request);
+}
+
+void LogAppender::tick() {
+  const std::uint64_t now = context_.get_tick_count();
+  for (PendingEntry& pending : pending_) {
+    if (is_sending_ && !pending.is_chosen && now >= pending.resend_tick) send_entry(pending);
+    if (now - pending.append_tick != kOverdueTicks) continue;
+    for (const AttemptRef& attempt : pending.attempts) {
+      PROBE("commit.outcome_overdue");
+      attempt->is_overdue = true;
+      attempt->on_settled.notify_all();
+    }
+  }
+  // Nodes that recent entries did not concern learn here that they are up to date.
+  for (std::size_t index = 0; index < notified_indexes_.size(); ++index) {
+    if (notified_indexes_[index] < last_notice_.position.index) send_commit_notice(index, {});
+  }
+}
+
+std::vector<LogEntry> LogAppender::handle(NodeId sender, const LogStatusReport& report) {
+  const auto replica_index =
+      find_replica_index(context_.get_placement().get_log_replicas(slot_), sender);
+  if (!replica_index) return {};
+  tracker_.record(*replica_index, report.status);
+  const LogPosition chosen = tracker_.get_chosen();
+  std::vector<LogEntry> entries;
+  for (PendingEntry& pending : pending_) {
+    if (pending.position.epoch != chosen.epoch || pending.position > chosen) break;
+    if (!std::exchange(pending.is_chosen, true))
+      entries.push_back(std::move(pending.request.entry));
+  }
+  return entries;
+}
+
+std::optional<std::vector<AttemptRef>> LogAppender::resolve(LogEntry& chosen) {
+  if (pending_.empty() || chosen.header.position < pending_.front().position) return std::nullopt;
+  if (chosen.header.position != pending_.front().position) {
+    for (const PendingEntry& pending : std::exchange(pending_, {})) {
+      for (const AttemptRef& attempt : pending.attempts) {
+        PROBE("commit.entry_lost_with_epoch");
+        attempt->abort_reason = {.cause = AbortCause::kWriterRecovered};
+        attempt->settle(AttemptState::kAborted);
+      }
+    }
+    return std::nullopt;
+  }
+  std::vector<AttemptRef> attempts = std::move(pending_.front().attempts);
+  pending_.pop_front();
+  send_commit_notices(chosen.header, attempts);
+  context_.send(other_writers_, ChosenEntry{slot_, chosen});
+  return attempts;
+}
+
+std::vector<AttemptRef> LogAppender::resolve_skipped(const EntryHeader& header) {
+  std::vector<AttemptRef> attempts;
+  for (; !pending_.empty() && pending_.front().position <= header.position; pending_.pop_front()) {
+    const bool is_committed = pending_.front().position.epoch == header.position.epoch;
+    for (AttemptRef& attempt : pending_.front().attempts) {
+      PROBE("commit.own_entry_skipped");
+      attempt->settle(is_committed ? AttemptState::kCommitted : AttemptState::kUnknown);
+      attempts.push_back(std::move(attempt));
+    }
+    // The next notices must show a gap, because the replicas were not told about this entry.
+    std::ranges::fill(notified_indexes_, header.position.index);
+  }
+  return attempts;
+}
+
+void LogAppender::send_commit_notices(const EntryHeader& header,
+                                      const std::vector<AttemptRef>& attempts) {
+  last_notice_.position = header.position;
+  last_notice_.low_water_mark = header.low_water_mark;
+  const Placement& placement = context_.get_placement();
+  for (std::size_t index = 0; index < notified_indexes_.size(); ++index) {
+    const std::vector<NodeId>& nodes = placement.get_node_classes()[index];
+    std::vector<AttemptSequence> sequences;
+    for (const AttemptRef& attempt : attempts) {
+      if (std::ranges::any_of(attempt->pages, [&](const PageAccess& access) {
+            return placement.stores_page(nodes.front(), access.page);
+          })) {
+        sequences.push_back(attempt->sequence);
+      }
+    }
+    if (!sequences.empty() ||
+        std::ranges::find_first_of(nodes, placement.get_log_replicas(slot_)) != nodes.end()) {
+      send_commit_notice(index, std::move(sequences));
+    }
+  }
+}
+
+void LogAppender::send_commit_notice(std::size_t class_index,
+                                     std::vector<AttemptSequence> sequences) {
+  CommitNotice notice = last_notice_;
+  notice.previous_index = std::exchange(notified_indexes_[class_index], notice.position.index);
+  notice.sequences = std::move(sequences);
+  context_.send(context_.get_placement().get_node_classes()[class_index], std::move(notice));
+}
+
+}  // namespace quorate

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/chosen_tracker.h"
+#include "protocol/node_context.h"
+#include "writer/attempt.h"
+
+namespace quorate {
+
+// The entries that this writer has appended to its log and not yet applied. Sends them until they
+// are chosen (L3), and then tells the storage nodes and the other writers.
+class LogAppender {
+ public:
+  LogAppender(NodeContext& context, Slot slot);
+
+  // Requires that the marker is chosen and that no entry is pending.
+  void start_epoch(const EntryHeader& marker);
+
+  // Stops sending. The pending entries keep waiting for their outcome, which the log will show.
+  void end_epoch() { is_sending_ = false; }
+
+  [[nodiscard]] std::size_t get_pending_count() const { return pending_.size(); }
+  [[nodiscard]] const EntryHeader& get_last_header() const { return last_header_; }
+
+  // Sets the position and the altered trees of header, and appends the entry.
+  void append(EntryHeader header, std::vector<AttemptRef> attempts);
+
+  // Returns the pending entries that report shows to be chosen, once each.
+  std::vector<LogEntry> handle(NodeId sender, const LogStatusReport& report);
+
+  // Call with each chosen entry of this slot, in order. If it is a pending one, publishes it and
+  // returns its attempts, for the caller to apply and settle. An entry of a later epoch aborts the
+  // pending attempts.
+  std::optional<std::vector<AttemptRef>> resolve(LogEntry& chosen);
+
+  // Call when the entries up to header are skipped. Settles the pending attempts that it decides,
+  // or makes unknowable, and returns them.
+  std::vector<AttemptRef> resolve_skipped(const EntryHeader& header);
+
+  void tick();
+
+ private:
+  struct PendingEntry {
+    // The entry is moved out when it is chosen.
+    AppendRequest request;
+    LogPosition position;
+    std::vector<AttemptRef> attempts;
+    bool is_chosen = false;
+    std::uint64_t append_tick = 0;
+    std::uint64_t resend_tick = 0;
+  };
+
+  void send_entry(PendingEntry& pending);
+  void send_commit_notices(const EntryHeader& header, const std::vector<AttemptRef>& attempts);
+  void send_commit_notice(std::size_t class_index, std::vector<AttemptSequence> sequences);
+
+  NodeContext& context_;
+  Slot slot_;
+  std::vector<NodeId> other_writers_;
+  bool is_sending_ = false;
+  EntryHeader last_header_;
+  std::deque<PendingEntry> pending_;
+  ChosenTracker tracker_;
+
+  // The last entry published, and per node class the last one announced to it.
+  CommitNotice last_notice_;
+  std::vector<LogIndex> notified_indexes_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,72 @@
+#include "writer/log_sync.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::uint64_t kMaxOutstandingRoundCount = 8;
+constexpr std::size_t kMaxAnsweredRoundCount = 64;
+constexpr std::uint64_t kQuorumTimeoutTicks = 25;
+
+}  // namespace
+
+LogSync::LogSync(NodeContext& context, ReplicaRanking& ranking, LogApplier& applier,
+                 Task on_completion)
+    : context_(context),
+      applier_(applier),
+      on_completion_(std::move(on_completion)),
+      prober_(context, ranking, [this](const SyncTargets& targets) { handle_targets(targets); }),
+      start_requested_round_(context.get_loop(), [this] { start_requested_round(); }) {}
+
+std::uint64_t LogSync::request_round() {
+  requested_round_ = prober_.get_next_round();
+  start_requested_round_.request();
+  return requested_round_;
+}
+
+void LogSync::start_requested_round() {
+  if (requested_round_ == prober_.get_next_round() &&
+      prober_.get_outstanding_count() < kMaxOutstandingRoundCount) {
+    prober_.start_round();
+  }
+}
+
+void LogSync::tick() {
+  if (context_.is_heartbeat_tick()) prober_.start_round();
+}
+
+Duration LogSync::get_staleness() const {
+  return completed_round_ == 0 ? Duration::max() : context_.get_time() - completed_start_time_;
+}
+
+bool LogSync::has_quorum() const {
+  return last_answer_tick_ && context_.get_tick_count() - *last_answer_tick_ <= kQuorumTimeoutTicks;
+}
+
+void LogSync::handle_targets(const SyncTargets& targets) {
+  last_answer_tick_ = context_.get_tick_count();
+  if (answered_rounds_.size() == kMaxAnsweredRoundCount) answered_rounds_.pop_back();
+  answered_rounds_.push_back(targets);
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    applier_.get_fetcher().require(slot, targets.positions.at(slot));
+  }
+  start_requested_round();
+  complete_rounds();
+}
+
+void LogSync::complete_rounds() {
+  const auto is_applied = [&](const SyncTargets& targets) {
+    for (Slot slot = 0; slot < kSlotCount; ++slot) {
+      if (applier_.get_applied(slot).position < targets.positions.at(slot)) return false;
+    }
+    return applier_.is_consistent();
+  };
+  const std::uint64_t initial_round = completed_round_;
+  for (; !answered_rounds_.empty() && is_applied(answered_rounds_.front());
+       answered_rounds_.pop_front()) {
+    completed_round_ = answered_rounds_.front().round;
+    completed_start_time_ = answered_rounds_.front().start_time;
+  }
+  if (completed_round_ != initial_round) on_completion_();
+}
+
+}  // namespace quorate

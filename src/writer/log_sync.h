@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/log_prober.h"
+#include "writer/log_applier.h"
+
+namespace quorate {
+
+// sync_logs (S2): rounds that complete once the writer has applied everything that was chosen
+// before they started. One round serves every caller that asked before it.
+class LogSync {
+ public:
+  LogSync(NodeContext& context, ReplicaRanking& ranking, LogApplier& applier, Task on_completion);
+
+  // Returns the number of a round that starts after this call.
+  std::uint64_t request_round();
+  [[nodiscard]] bool is_complete(std::uint64_t round) const { return completed_round_ >= round; }
+
+  // Returns how long ago the last completed round started, which bounds the writer's staleness.
+  [[nodiscard]] Duration get_staleness() const;
+
+  // Returns whether four replicas of every log have answered recently.
+  [[nodiscard]] bool has_quorum() const;
+
+  // Call when entries have been applied.
+  void complete_rounds();
+
+  void tick();
+  void handle(NodeId sender, const SyncReply& reply) { prober_.handle(sender, reply); }
+
+ private:
+  void start_requested_round();
+  void handle_targets(const SyncTargets& targets);
+
+  NodeContext& context_;
+  LogApplier& applier_;
+  Task on_completion_;
+  LogProber prober_;
+  DeferredCall start_requested_round_;
+
+  std::uint64_t requested_round_ = 0;
+  std::deque<SyncTargets> answered_rounds_;
+  std::optional<std::uint64_t> last_answer_tick_;
+  std::uint64_t completed_round_ = 0;
+  MonotonicTime completed_start_time_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "page/page.h"
+#include "protocol/node_context.h"
+#include "writer/snapshot_registry.h"
+
+namespace quorate {
+
+struct CommittedPage {
+  PageRef image;
+  PageVersion version = 0;
+  // The entry that wrote this version.
+  EntryId origin;
+};
+
+// Committed page versions: the newest as of the applied snapshot, and superseded ones that a
+// running transaction may still read. Pointers into the cache are valid until it is next changed.
+class PageCache {
+ public:
+  PageCache(EventLoop& loop, std::size_t capacity_bytes, const SnapshotRegistry& snapshots);
+
+  // Returns nullptr unless the page's image is cached.
+  const CommittedPage* find_newest(PageId page);
+  const CommittedPage* find_at(PageId page, const Snapshot& snapshot);
+
+  // Like find_newest, but the result has no image if the page is only pinned.
+  [[nodiscard]] const CommittedPage* find_version(PageId page) const;
+
+  // Keeps the version of a cached page tracked even if its image is evicted. Returns false if the
+  // page is not cached. Pins do not survive clear; get_generation tells.
+  bool pin(PageId page);
+  void unpin(PageId page);
+  [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
+
+  // Applies a committed write record. A non-null image is its result, and is cached even if the
+  // page was not.
+  void apply(const Record& record, EntryId origin, PageRef image);
+
+  // From begin_load on, the page's records are kept. finish_load applies them to `loaded`, which is
+  // the page as of begin_load, and caches the result (S6). Without `loaded` it gives up.
+  void begin_load(PageId page) { loads_.try_emplace(page); }
+  void finish_load(PageId page, std::optional<CommittedPage> loaded);
+
+  // Also abandons the loads.
+  void clear();
+
+  [[nodiscard]] std::size_t get_bytes() const {
+    return (clock_.size() + old_version_queue_.size()) * kPageBytes;
+  }
+
+ private:
+  struct Entry {
+    CommittedPage newest;
+    std::uint32_t pin_count = 0;
+    bool is_referenced = false;
+  };
+
+  struct OldVersion {
+    CommittedPage page;
+    // The entry that replaced it.
+    EntryId successor;
+  };
+
+  struct BufferedRecord {
+    PageVersion base_version = 0;
+    EntryId origin;
+    std::string redo;
+  };
+
+  void set_image(PageId page, Entry& entry, PageRef image);
+  void advance(PageId page, Entry& entry, const Record& record, EntryId origin, PageRef image);
+  void evict();
+  void drop_old_versions();
+
+  std::size_t capacity_pages_;
+  const SnapshotRegistry& snapshots_;
+  // Deferred, so that a page outlives the wake-up of the fibers that waited for it.
+  DeferredCall evict_;
+  std::uint64_t generation_ = 0;
+
+  absl::flat_hash_map<PageId, Entry> entries_;
+  // The pages that have an image, in second-chance eviction order.
+  std::deque<PageId> clock_;
+  // Oldest first, within a page and in the queue.
+  absl::flat_hash_map<PageId, absl::InlinedVector<OldVersion, 1>> old_versions_;
+  std::deque<PageId> old_version_queue_;
+  absl::flat_hash_map<PageId, std::vector<BufferedRecord>> loads_;
+};
+
+}  // namespace quorate

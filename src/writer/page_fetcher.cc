@@ -1,0 +1,93 @@
+#include "writer/page_fetcher.h"
+
+#include "base/probe.h"
+#include "page/redo.h"
+
+namespace quorate {
+namespace {
+
+using std::chrono_literals::operator""ms;
+
+constexpr Duration kMinHedgeDelay = 3ms;
+constexpr Duration kMaxHedgeDelay = 200ms;
+constexpr Duration kFetchTimeout = 5000ms;
+constexpr std::size_t kNearestReplicaCount = kReplicaCount / kZoneCount;
+
+}  // namespace
+
+std::shared_ptr<PageFetch> PageFetcher::fetch(PageId page, const Snapshot& snapshot) {
+  PROBE("pages.fetched");
+  const Nonce nonce = context_.get_loop().generate_random();
+  auto fetch = std::make_shared<PageFetch>();
+  send_request(requests_
+                   .emplace(nonce, Request{.message = {nonce, page, snapshot},
+                                           .fetch = fetch,
+                                           .start_time = context_.get_time(),
+                                           .first_rank = nonce % kNearestReplicaCount})
+                   .first);
+  return fetch;
+}
+
+std::shared_ptr<PageFetch> PageFetcher::load(PageId page, const Snapshot& applied) {
+  std::shared_ptr<PageFetch>& load = loads_[page];
+  if (!load) {
+    cache_.begin_load(page);
+    load = fetch(page, applied);
+  }
+  return load;
+}
+
+void PageFetcher::send_request(Requests::iterator request) {
+  Request& state = request->second;
+  context_.send(
+      ranking_.choose_replica(context_.get_placement().get_page_replicas(state.message.page),
+                              state.first_rank + state.try_count),
+      state.message);
+  const std::size_t try_count = ++state.try_count;
+  const Duration delay = std::max(kMinHedgeDelay, 4 * mean_latency_) * static_cast<int>(try_count);
+  context_.get_loop().schedule(std::min(delay, kMaxHedgeDelay), [this, nonce = request->first,
+                                                                 try_count] {
+    const auto overdue = requests_.find(nonce);
+    if (overdue == requests_.end() || overdue->second.try_count != try_count) return;
+    if (context_.get_time() - overdue->second.start_time < kFetchTimeout ||
+        try_count < kReplicaCount) {
+      PROBE("pages.hedged_fetch");
+      send_request(overdue);
+    } else {
+      finish(overdue, make_error(ErrorCode::kUnavailable, "no replica of segment {} is available",
+                                 get_segment(overdue->second.message.page)));
+    }
+  });
+}
+
+void PageFetcher::handle(const PageReply& reply) {
+  const auto request = requests_.find(reply.nonce);
+  if (request == requests_.end()) return;
+  Request& state = request->second;
+  if (reply.status == PageReplyStatus::kFound) {
+    mean_latency_ = (15 * mean_latency_ + (context_.get_time() - state.start_time)) / 16;
+    PageRef image = create_empty_page();
+    CHECK(apply_redo(make_exclusive(image), reply.image));
+    finish(request, CommittedPage{std::move(image), reply.version, reply.origin});
+  } else if (reply.status == PageReplyStatus::kSnapshotTooOld &&
+             ++state.too_old_count == kReplicaCount) {
+    PROBE("pages.snapshot_too_old");
+    finish(request, make_error(ErrorCode::kSnapshotTooOld, "snapshot too old"));
+  } else if (state.try_count < kReplicaCount) {
+    send_request(request);
+  }
+}
+
+void PageFetcher::finish(Requests::iterator request, Result<CommittedPage> result) {
+  const PageId page = request->second.message.page;
+  const std::shared_ptr<PageFetch> fetch = std::move(request->second.fetch);
+  requests_.erase(request);
+  if (const auto load = loads_.find(page); load != loads_.end() && load->second == fetch) {
+    loads_.erase(load);
+    cache_.finish_load(page, result ? std::optional(*result) : std::nullopt);
+  }
+  fetch->result = std::move(result);
+  fetch->on_result.notify_all();
+}
+
+}  // namespace quorate

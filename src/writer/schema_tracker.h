@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+
+#include "page/page_id.h"
+
+namespace quorate {
+
+// Numbers the schema changes that this writer has applied, so that a transaction can tell whether
+// the definition of a tree that it wrote has changed since its snapshot (C1).
+class SchemaTracker {
+ public:
+  [[nodiscard]] std::uint64_t get_version() const { return version_; }
+
+  [[nodiscard]] bool has_changed_since(TreeId tree, std::uint64_t version) const {
+    if (version == version_) return false;
+    const auto change = last_changes_.find(tree);
+    return version < forgotten_version_ ||
+           (change != last_changes_.end() && change->second > version);
+  }
+
+  void record_change(std::span<const TreeId> trees) {
+    if (last_changes_.size() > kMaxTreeCount) record_unknown_changes();
+    ++version_;
+    for (const TreeId tree : trees) {
+      last_changes_[tree] = version_;
+    }
+  }
+
+  // Treats every tree as changed.
+  void record_unknown_changes() {
+    forgotten_version_ = ++version_;
+    last_changes_.clear();
+  }
+
+ private:
+  static constexpr std::size_t kMaxTreeCount = 100'000;
+
+  std::uint64_t version_ = 0;
+  std::uint64_t forgotten_version_ = 0;
+  absl::flat_hash_map<TreeId, std::uint64_t> last_changes_;
+};
+
+}  // namespace quorate

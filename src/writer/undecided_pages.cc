@@ -1,0 +1,59 @@
+#include "writer/undecided_pages.h"
+
+#include <algorithm>
+
+namespace quorate {
+namespace {
+
+using Access = UndecidedPages::Access;
+
+template <typename Predicate>
+const Access* find_last_write(std::span<const Access> accesses, Predicate is_eligible) {
+  const auto access =
+      std::find_if(accesses.rbegin(), accesses.rend(), [&](const Access& candidate) {
+        return candidate.page->kind == RecordKind::kWrite && is_eligible(*candidate.attempt);
+      });
+  return access == accesses.rend() ? nullptr : &*access;
+}
+
+}  // namespace
+
+std::span<const Access> UndecidedPages::find_accesses(PageId page) const {
+  const auto accesses = pages_.find(page);
+  if (accesses == pages_.end()) return {};
+  return {accesses->second.data(), accesses->second.size()};
+}
+
+const Access* UndecidedPages::find_newest_write(PageId page) const {
+  return find_last_write(find_accesses(page), [](const Attempt&) { return true; });
+}
+
+const Access* UndecidedPages::find_readable_write(PageId page) const {
+  return find_last_write(find_accesses(page),
+                         [](const Attempt& attempt) { return attempt.altered_trees.empty(); });
+}
+
+void UndecidedPages::add(const AttemptRef& attempt) {
+  ++change_count_;
+  for (const PageAccess& access : attempt->pages) {
+    pages_[access.page].push_back({.attempt = attempt, .page = &access});
+  }
+}
+
+void UndecidedPages::remove(const Attempt& attempt) {
+  ++change_count_;
+  for (const PageAccess& access : attempt.pages) {
+    const auto accesses = pages_.find(access.page);
+    if (accesses == pages_.end()) continue;
+    const auto* const own = std::ranges::find(accesses->second, &access, &Access::page);
+    if (own != accesses->second.end()) accesses->second.erase(own);
+    if (accesses->second.empty()) pages_.erase(accesses);
+  }
+}
+
+void UndecidedPages::clear() {
+  ++change_count_;
+  pages_.clear();
+}
+
+}  // namespace quorate

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+
+#include "writer/attempt.h"
+
+namespace quorate {
+
+// Finds this writer's undecided attempts by page.
+class UndecidedPages {
+ public:
+  struct Access {
+    AttemptRef attempt;
+    const PageAccess* page = nullptr;
+  };
+
+  // Returns the accesses to page, oldest first. The writes among them form a chain of versions.
+  [[nodiscard]] std::span<const Access> find_accesses(PageId page) const;
+
+  // Returns the last write of the chain, or nullptr.
+  [[nodiscard]] const Access* find_newest_write(PageId page) const;
+
+  // Like find_newest_write, but ignores a schema change, which nothing may see before it commits.
+  [[nodiscard]] const Access* find_readable_write(PageId page) const;
+
+  void add(const AttemptRef& attempt);
+  // Has no effect on an attempt that is absent.
+  void remove(const Attempt& attempt);
+  void clear();
+
+  // Changes whenever an attempt is added or removed.
+  [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
+
+ private:
+  absl::flat_hash_map<PageId, absl::InlinedVector<Access, 1>> pages_;
+  std::uint64_t change_count_ = 0;
+};
+
+}  // namespace quorate

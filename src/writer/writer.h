@@ -1,0 +1,139 @@
+#pragma once
+
+#include "protocol/epoch_election.h"
+#include "writer/log_appender.h"
+#include "writer/log_sync.h"
+#include "writer/page_fetcher.h"
+#include "writer/schema_tracker.h"
+#include "writer/vote_round.h"
+
+namespace quorate {
+
+// The page-level half of a writer process: it owns a slot's epoch, commits attempts, and keeps a
+// cache of committed pages up to date with every log.
+class Writer final : private MessageReceiver, private LogApplier::Observer {
+ public:
+  // The layer above.
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    // Entries were applied or attempts aborted.
+    virtual void handle_page_changes() = 0;
+    virtual void handle(const TurnNotice& notice) = 0;
+    virtual void tick() = 0;
+  };
+
+  Writer(const Topology& topology, Slot slot, std::size_t cache_bytes, EventLoop& loop,
+         Network& network, Observer& observer);
+
+  void start();
+
+  [[nodiscard]] NodeContext& get_context() { return context_; }
+  [[nodiscard]] Slot get_slot() const { return slot_; }
+
+  // --- Availability ---
+
+  // Returns whether snapshots may be taken (S4) and attempts submitted.
+  [[nodiscard]] bool is_available() const;
+  // Returns when is_available was last seen to hold, or the start time.
+  [[nodiscard]] MonotonicTime get_last_available_time() const { return last_available_time_; }
+
+  // The epoch that the writer holds or last held.
+  [[nodiscard]] Epoch get_epoch() const { return marker_.position.epoch; }
+
+  // Changes when the writer loses its epoch or skips entries. Work that began before cannot commit.
+  [[nodiscard]] std::uint64_t get_recovery_count() const { return recovery_count_; }
+
+  // Notified at each tick, completed sync_logs round and applied schema acknowledgement.
+  [[nodiscard]] WaitList& get_progress_waiters() { return progress_waiters_; }
+
+  // --- Reading ---
+
+  [[nodiscard]] LogSync& get_sync() { return sync_; }
+  [[nodiscard]] const LogSync& get_sync() const { return sync_; }
+  [[nodiscard]] LogApplier& get_applier() { return applier_; }
+  [[nodiscard]] const LogApplier& get_applier() const { return applier_; }
+  [[nodiscard]] SnapshotRegistry& get_snapshots() { return snapshots_; }
+  [[nodiscard]] PageCache& get_cache() { return cache_; }
+  [[nodiscard]] const PageCache& get_cache() const { return cache_; }
+  [[nodiscard]] PageFetcher& get_page_fetcher() { return page_fetcher_; }
+  [[nodiscard]] const UndecidedPages& get_undecided() const { return undecided_; }
+  [[nodiscard]] const SchemaTracker& get_schema() const { return schema_; }
+
+  // Changes whenever the newest version of any page, committed or undecided, may have changed.
+  [[nodiscard]] std::uint64_t get_change_count() const {
+    return applied_count_ + undecided_.get_change_count();
+  }
+
+  // Returns whether every log is closed or has an applied entry that depends on entry (C2).
+  [[nodiscard]] bool is_acknowledged_by_all(EntryId entry) const;
+
+  // --- Committing ---
+
+  PageId allocate_page() {
+    return context_.get_placement().make_page_id(slot_, next_page_number_++);
+  }
+
+  // Requires that the transaction began at the current recovery count, and VoteRound::submit's
+  // precondition.
+  void submit(const AttemptRef& attempt) { votes_.submit(attempt); }
+  void flush_votes() { votes_.flush(); }
+
+ private:
+  enum class Phase : std::uint8_t {
+    kElecting,
+    // The open marker is chosen, but what preceded it may not be applied.
+    kSyncing,
+    kOpen,
+  };
+
+  void handle_message(NodeId sender, std::string_view encoded) override;
+  void handle_disconnect(NodeId peer) override { ranking_.record_disconnect(peer); }
+  void handle_status(NodeId sender, const LogStatusReport& report);
+  void tick();
+  void send_heartbeat();
+
+  void handle_election(const EntryHeader& marker);
+  void handle_sync_completion();
+  void lose_epoch();
+  void abort_all();
+
+  void apply_entry(Slot slot, LogEntry& entry) override;
+  void skip_entries(Slot slot, const EntryHeader& header) override;
+  void handle_progress() override;
+  void apply_own_attempts(EntryId origin, const std::vector<AttemptRef>& attempts);
+  void apply_foreign_attempts(EntryId origin, std::string_view encoded_attempts);
+  void apply_schema_change(const std::vector<TreeId>& trees);
+
+  void append_winners();
+
+  Slot slot_;
+  Network& network_;
+  Observer& observer_;
+  NodeContext context_;
+  ReplicaRanking ranking_;
+  SnapshotRegistry snapshots_;
+  PageCache cache_;
+  PageFetcher page_fetcher_;
+  LogApplier applier_;
+  LogSync sync_;
+  UndecidedPages undecided_;
+  VoteRound votes_;
+  LogAppender appender_;
+  EpochElection election_;
+  SchemaTracker schema_;
+  DeferredCall append_winners_;
+  WaitList progress_waiters_;
+
+  Phase phase_ = Phase::kElecting;
+  EntryHeader marker_;
+  std::uint64_t opening_round_ = 0;
+  std::uint64_t recovery_count_ = 0;
+  std::uint64_t applied_count_ = 0;
+  std::uint64_t next_page_number_ = 0;
+  // An entry must be appended even if no attempt has won.
+  bool needs_entry_ = false;
+  MonotonicTime last_available_time_;
+};
+
+}  // namespace quorate
