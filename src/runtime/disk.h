@@ -23,7 +23,7 @@ class Disk {
  public:
   virtual ~Disk() = default;
 
-  // These two block, and are for use at start only.
+  // These two block, and are for use at start only. Zero bytes can follow the last write to a file.
   virtual Result<std::vector<std::string>> list_files() = 0;
   virtual Result<std::string> read_file(const std::string& name) = 0;
 

@@ -28,6 +28,9 @@ class Stream {
   // Makes pending and later calls fail. Callable from any fiber or task on the loop.
   virtual void close() = 0;
 
+  // Like close, but writes still succeed. Data that has already arrived may still be read.
+  virtual void close_input() { close(); }
+
   [[nodiscard]] virtual bool supports_tls() const { return false; }
 
   // Performs the TLS handshake, after which all data is encrypted. Requires supports_tls().

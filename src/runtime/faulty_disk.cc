@@ -1,0 +1,118 @@
+#include "runtime/faulty_disk.h"
+
+namespace quorate {
+
+template <typename T, typename Function>
+void DiskFaultInjector::submit(bool needs_space, Completion<T> completion, Function start) {
+  Completion<T> finish = [this, completion = std::move(completion)](Result<T> result) mutable {
+    completion(std::move(result));
+    --running_count_;
+    start_operations();
+  };
+  auto start_or_fail = [this, start = std::move(start),
+                        finish = std::move(finish)](bool is_full) mutable {
+    if (is_full) {
+      loop_.post([finish = std::move(finish)]() mutable {
+        finish(make_error(ErrorCode::kDiskFull, "no space left on device (injected fault)"));
+      });
+    } else {
+      start(std::move(finish));
+    }
+  };
+  waiting_operations_.push_back({std::move(start_or_fail), needs_space});
+  start_operations();
+}
+
+void DiskFaultInjector::start_operations() {
+  while (!waiting_operations_.empty() && condition_ != DiskCondition::kStalled) {
+    const bool is_full =
+        condition_ == DiskCondition::kFull && waiting_operations_.front().needs_space;
+    // An injected failure must not overtake the completion of an earlier operation.
+    if (is_full && running_count_ > 0) return;
+    Operation operation = std::move(waiting_operations_.front());
+    waiting_operations_.pop_front();
+    ++running_count_;
+    operation.start(is_full);
+  }
+}
+
+void DiskFaultInjector::set_condition(DiskCondition condition) {
+  condition_ = condition;
+  start_operations();
+}
+
+class DiskFaultInjector::FaultyDisk final : public Disk {
+ public:
+  FaultyDisk(DiskFaultInjector& injector, std::unique_ptr<Disk> disk)
+      : injector_(injector), disk_(std::move(disk)) {}
+
+  Result<std::vector<std::string>> list_files() override { return disk_->list_files(); }
+
+  Result<std::string> read_file(const std::string& name) override { return disk_->read_file(name); }
+
+  void write_durably(const std::string& name, std::uint64_t offset, std::string data,
+                     Completion<void> completion) override {
+    injector_.submit(/*needs_space=*/true, std::move(completion),
+                     [this, name, offset, data = std::move(data)](auto finish) mutable {
+                       disk_->write_durably(name, offset, std::move(data), std::move(finish));
+                     });
+  }
+
+  void remove_file(const std::string& name, Completion<void> completion) override {
+    injector_.submit(/*needs_space=*/false, std::move(completion),
+                     [this, name](auto finish) { disk_->remove_file(name, std::move(finish)); });
+  }
+
+ private:
+  DiskFaultInjector& injector_;
+  std::unique_ptr<Disk> disk_;
+};
+
+class DiskFaultInjector::FaultyStore final : public KeyValueStore {
+ public:
+  FaultyStore(DiskFaultInjector& injector, std::unique_ptr<KeyValueStore> store)
+      : injector_(injector), store_(std::move(store)) {}
+
+  void open(MergeFunction merge, bool discards_contents, Completion<void> completion) override {
+    injector_.submit(/*needs_space=*/true, std::move(completion),
+                     [this, merge = std::move(merge), discards_contents](auto finish) {
+                       store_->open(merge, discards_contents, std::move(finish));
+                     });
+  }
+
+  void write(absl::AnyInvocable<void(Batch&)> fill, Completion<void> completion) override {
+    injector_.submit(/*needs_space=*/true, std::move(completion),
+                     [this, fill = std::move(fill)](auto finish) mutable {
+                       store_->write(std::move(fill), std::move(finish));
+                     });
+  }
+
+  void read(std::string key, Completion<std::string> completion) override {
+    injector_.submit(
+        /*needs_space=*/false, std::move(completion),
+        [this, key = std::move(key)](auto finish) { store_->read(key, std::move(finish)); });
+  }
+
+  void scan(std::string begin, std::string end, std::size_t byte_limit,
+            Completion<std::vector<KeyValue>> completion) override {
+    injector_.submit(
+        /*needs_space=*/false, std::move(completion),
+        [this, begin = std::move(begin), end = std::move(end), byte_limit](auto finish) {
+          store_->scan(begin, end, byte_limit, std::move(finish));
+        });
+  }
+
+ private:
+  DiskFaultInjector& injector_;
+  std::unique_ptr<KeyValueStore> store_;
+};
+
+std::unique_ptr<Disk> DiskFaultInjector::decorate(std::unique_ptr<Disk> disk) {
+  return std::make_unique<FaultyDisk>(*this, std::move(disk));
+}
+
+std::unique_ptr<KeyValueStore> DiskFaultInjector::decorate(std::unique_ptr<KeyValueStore> store) {
+  return std::make_unique<FaultyStore>(*this, std::move(store));
+}
+
+}  // namespace quorate

@@ -1,0 +1,94 @@
+#include "runtime/file.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <system_error>
+
+namespace quorate {
+
+Failure make_file_error(std::string_view operation, const std::filesystem::path& path,
+                        int error_number) {
+  const bool is_full = error_number == ENOSPC || error_number == EDQUOT;
+  return make_error(is_full ? ErrorCode::kDiskFull : ErrorCode::kIoError, "cannot {} {}: {}",
+                    operation, path.native(), std::generic_category().message(error_number));
+}
+
+FileDescriptor::~FileDescriptor() {
+  if (number_ >= 0) close(number_);
+}
+
+Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags) {
+  const int number = open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  if (number < 0) return make_file_error("open", path);
+  return FileDescriptor(number);
+}
+
+Result<void> write_at_offset(const FileDescriptor& file, const std::filesystem::path& path,
+                             std::uint64_t offset, std::string_view data) {
+  while (!data.empty()) {
+    const ssize_t byte_count = TEMP_FAILURE_RETRY(
+        pwrite(file.get_number(), data.data(), data.size(), static_cast<off_t>(offset)));
+    if (byte_count < 0) return make_file_error("write", path);
+    data.remove_prefix(byte_count);
+    offset += byte_count;
+  }
+  return {};
+}
+
+Result<std::string> read_whole_file(const std::filesystem::path& path) {
+  const FileDescriptor file = TRY(open_file(path, O_RDONLY));
+  std::string contents;
+  std::array<char, 64 * 1024> buffer{};
+  while (true) {
+    const ssize_t byte_count =
+        TEMP_FAILURE_RETRY(read(file.get_number(), buffer.data(), buffer.size()));
+    if (byte_count < 0) return make_file_error("read", path);
+    if (byte_count == 0) return contents;
+    contents.append(buffer.data(), byte_count);
+  }
+}
+
+Result<void> replace_file(const std::filesystem::path& path, std::string_view contents) {
+  const std::filesystem::path temporary_path = path.native() + ".tmp";
+  const FileDescriptor file = TRY(open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC));
+  TRY(write_at_offset(file, temporary_path, 0, contents));
+  if (fsync(file.get_number()) != 0) return make_file_error("sync", temporary_path);
+  if (rename(temporary_path.c_str(), path.c_str()) != 0) return make_file_error("replace", path);
+  return sync_parent_directory(path);
+}
+
+Result<void> remove_file_durably(const std::filesystem::path& path) {
+  if (unlink(path.c_str()) != 0 && errno != ENOENT) return make_file_error("remove", path);
+  return sync_parent_directory(path);
+}
+
+Result<void> ensure_directory(const std::filesystem::path& path) {
+  if (path.empty() || is_existing_path(path)) return {};
+  TRY(ensure_directory(path.parent_path()));
+  if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) return make_file_error("create", path);
+  return sync_parent_directory(path);
+}
+
+Result<void> sync_parent_directory(const std::filesystem::path& path) {
+  const std::filesystem::path parent_path = path.has_parent_path() ? path.parent_path() : ".";
+  const FileDescriptor directory = TRY(open_file(parent_path, O_RDONLY | O_DIRECTORY));
+  if (fsync(directory.get_number()) != 0) return make_file_error("sync", parent_path);
+  return {};
+}
+
+bool is_existing_path(const std::filesystem::path& path) {
+  return access(path.c_str(), F_OK) == 0;
+}
+
+Result<std::optional<FileDescriptor>> try_lock_file(const std::filesystem::path& path) {
+  FileDescriptor file = TRY(open_file(path, O_RDWR | O_CREAT));
+  if (flock(file.get_number(), LOCK_EX | LOCK_NB) == 0) return file;
+  if (errno == EWOULDBLOCK) return std::nullopt;
+  return make_file_error("lock", path);
+}
+
+}  // namespace quorate

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cerrno>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/result.h"
+
+// Blocking file operations. Created files and directories are accessible to their owner only.
+
+namespace quorate {
+
+// Returns kDiskFull or kIoError, with a message of the form "cannot <operation> <path>: <cause>".
+Failure make_file_error(std::string_view operation, const std::filesystem::path& path,
+                        int error_number = errno);
+
+class FileDescriptor {
+ public:
+  explicit FileDescriptor(int number = -1) : number_(number) {}
+  FileDescriptor(FileDescriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  FileDescriptor& operator=(FileDescriptor&& other) noexcept {
+    std::swap(number_, other.number_);
+    return *this;
+  }
+  ~FileDescriptor();
+
+  [[nodiscard]] int get_number() const { return number_; }
+
+ private:
+  int number_;
+};
+
+// flags are those of open(2). O_CLOEXEC is implied.
+Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags);
+
+// Writes all of data at offset. path is for error messages.
+Result<void> write_at_offset(const FileDescriptor& file, const std::filesystem::path& path,
+                             std::uint64_t offset, std::string_view data);
+
+Result<std::string> read_whole_file(const std::filesystem::path& path);
+
+// Creates or replaces the file atomically and durably.
+Result<void> replace_file(const std::filesystem::path& path, std::string_view contents);
+
+// Durably removes the file, if it exists.
+Result<void> remove_file_durably(const std::filesystem::path& path);
+
+// Durably creates the directory and its missing ancestors.
+Result<void> ensure_directory(const std::filesystem::path& path);
+
+// Makes the creation or removal of path durable.
+Result<void> sync_parent_directory(const std::filesystem::path& path);
+
+// Returns false also if the existence of path cannot be determined.
+[[nodiscard]] bool is_existing_path(const std::filesystem::path& path);
+
+// Creates the file if necessary and locks it until the descriptor is closed or the process ends.
+// Returns nullopt if another descriptor holds the lock.
+Result<std::optional<FileDescriptor>> try_lock_file(const std::filesystem::path& path);
+
+}  // namespace quorate

@@ -1,0 +1,108 @@
+#include "runtime/rocksdb_options.h"
+
+#include <absl/container/inlined_vector.h>
+#include <rocksdb/cache.h>
+#include <rocksdb/env.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/merge_operator.h>
+#include <rocksdb/table.h>
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <cstdio>
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kMebibyte = std::size_t{1} << 20U;
+
+class MergeAdapter final : public rocksdb::MergeOperator {
+ public:
+  explicit MergeAdapter(KeyValueStore::MergeFunction merge) : merge_(std::move(merge)) {}
+
+  [[nodiscard]] const char* Name() const override { return "quorate.merge"; }
+
+  bool FullMergeV2(const MergeOperationInput& input, MergeOperationOutput* output) const override {
+    output->new_value = merge_values(input.existing_value, input.operand_list);
+    return true;
+  }
+
+  bool PartialMergeMulti(const rocksdb::Slice& /*key*/, const std::deque<rocksdb::Slice>& operands,
+                         std::string* new_value, rocksdb::Logger* /*logger*/) const override {
+    *new_value = merge_values(nullptr, operands);
+    return true;
+  }
+
+ private:
+  std::string merge_values(const rocksdb::Slice* base_value, const auto& operands) const {
+    absl::InlinedVector<std::string_view, 16> values;
+    if (base_value != nullptr) values.push_back(base_value->ToStringView());
+    for (const rocksdb::Slice& operand : operands) {
+      values.push_back(operand.ToStringView());
+    }
+    return merge_({values.data(), values.size()});
+  }
+
+  KeyValueStore::MergeFunction merge_;
+};
+
+// Replaces RocksDB's own log file, whose writer fails an assertion after a write to a full disk.
+class LogAdapter final : public rocksdb::Logger {
+ public:
+  LogAdapter() : Logger(rocksdb::WARN_LEVEL) {}
+
+  using Logger::Logv;
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, 1024> message{};
+    std::vsnprintf(message.data(), message.size(), format, arguments);
+    spdlog::warn("rocksdb: {}", message.data());
+  }
+
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+};
+
+rocksdb::BlockBasedTableOptions create_table_options(std::size_t cache_bytes) {
+  rocksdb::BlockBasedTableOptions options;
+  options.block_size = 16 * 1024;
+  options.block_cache = rocksdb::NewLRUCache(cache_bytes);
+  options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(/*bits_per_key=*/10));
+  // Partitioned and cached, indexes and filters take bounded memory at any database size.
+  options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  options.partition_filters = true;
+  options.cache_index_and_filter_blocks = true;
+  return options;
+}
+
+}  // namespace
+
+rocksdb::Options create_rocksdb_options(KeyValueStore::MergeFunction merge,
+                                        std::size_t cache_bytes) {
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.merge_operator = std::make_shared<MergeAdapter>(std::move(merge));
+  options.table_factory.reset(
+      rocksdb::NewBlockBasedTableFactory(create_table_options(cache_bytes)));
+  options.compression = rocksdb::kLZ4Compression;
+
+  options.compaction_style = rocksdb::kCompactionStyleUniversal;
+  options.level0_file_num_compaction_trigger = 8;
+  options.compaction_options_universal.size_ratio = 20;
+  options.compaction_options_universal.max_size_amplification_percent = 100;
+  options.target_file_size_base = 256 * kMebibyte;
+  options.compaction_readahead_size = 2 * kMebibyte;
+  // Small compactions proceed beside a long one.
+  options.max_background_compactions = 2;
+  options.env->LowerThreadPoolCPUPriority();
+  // A burst of write-back would delay the write-ahead log on the same device.
+  options.bytes_per_sync = kMebibyte;
+
+  options.max_open_files = 1024;
+  options.allow_fallocate = false;
+  options.max_manifest_file_size = 16 * kMebibyte;
+  options.info_log = std::make_shared<LogAdapter>();
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+}  // namespace quorate

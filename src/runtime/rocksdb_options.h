@@ -1,0 +1,14 @@
+#pragma once
+
+#include <rocksdb/options.h>
+
+#include "runtime/key_value_store.h"
+
+namespace quorate {
+
+// Returns the options of a database that is written by file ingestion only. The measurements
+// behind them are in journal/rocksdb-settings.md.
+rocksdb::Options create_rocksdb_options(KeyValueStore::MergeFunction merge,
+                                        std::size_t cache_bytes);
+
+}  // namespace quorate

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "runtime/handshake.h"
+#include "runtime/peer_link.h"
+
+namespace quorate {
+
+struct NodeAddress {
+  NodeId id{};
+  // For log messages.
+  std::string name;
+  SocketAddress address;
+};
+
+// A Network with one TCP connection for each pair of nodes, which the node with the lower id opens
+// and reopens. The same port serves control requests.
+class TcpNetwork final : public Network {
+ public:
+  // Returns the reply to one request.
+  using ControlHandler = std::function<std::string(std::string_view request)>;
+
+  // nodes may include the local node.
+  TcpNetwork(AsioEventLoop& loop, Credentials credentials, const std::vector<NodeAddress>& nodes);
+
+  // Listens and starts connecting. Requires a receiver by the time the loop runs.
+  Result<void> start(const SocketAddress& listen_address, ControlHandler control_handler);
+
+  void set_receiver(MessageReceiver& receiver) override { receiver_ = &receiver; }
+  void send(NodeId destination, std::string_view message) override;
+  void send_lazily(NodeId destination, std::string_view message) override;
+
+ private:
+  struct Peer {
+    NodeAddress node;
+    PeerLink link;
+  };
+
+  void send_to_self(std::string_view message);
+  void maintain_connection(Peer& peer);
+  Result<void> handle_accepted_stream(FramedStream stream);
+  void serve_peer(Peer& peer, FramedStream stream);
+  void tick();
+
+  AsioEventLoop& loop_;
+  Credentials credentials_;
+  absl::flat_hash_map<NodeId, std::unique_ptr<Peer>> peers_;
+  MessageReceiver* receiver_ = nullptr;
+  ControlHandler control_handler_;
+  FrameBuilder local_queue_;
+  // Rejected connections are not logged before this time.
+  MonotonicTime next_rejection_log_time_;
+  std::unique_ptr<Listener> listener_;
+  FiberGroup fibers_;
+};
+
+// Sends request to the control handler of node, and returns the reply. Suspends the calling fiber.
+// Requires credentials.local_id == kControlClientId.
+Result<std::string> send_control_request(AsioEventLoop& loop, const Credentials& credentials,
+                                         const NodeAddress& node, std::string_view request);
+
+}  // namespace quorate

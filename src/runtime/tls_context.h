@@ -1,0 +1,33 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "base/result.h"
+
+namespace boost::asio::ssl {
+class context;
+}  // namespace boost::asio::ssl
+
+namespace quorate {
+
+// Null where TLS is not used.
+using TlsContext = std::shared_ptr<boost::asio::ssl::context>;
+
+// Paths of PEM files.
+struct TlsFiles {
+  std::filesystem::path ca_certificate;
+  std::filesystem::path certificate;
+  std::filesystem::path private_key;
+};
+
+enum class TlsPeerVerification {
+  // For SQL clients, which authenticate with a password.
+  kNone,
+  // The peer must present a certificate issued by ca_certificate.
+  kRequired,
+};
+
+Result<TlsContext> load_tls_context(const TlsFiles& files, TlsPeerVerification verification);
+
+}  // namespace quorate

@@ -1,0 +1,84 @@
+#include "runtime/asio_event_loop.h"
+
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <string>
+
+#include "runtime/worker_pool.h"
+#include "tests/runtime/real_loop.h"
+
+namespace quorate {
+namespace {
+
+using namespace std::chrono_literals;
+
+class AsioEventLoopTest : public testing::Test {
+ protected:
+  Task record_event(std::string event) {
+    return [this, event = std::move(event)] { events_.push_back(event); };
+  }
+
+  AsioEventLoop loop_;
+  std::vector<std::string> events_;
+};
+
+TEST_F(AsioEventLoopTest, IterationRunsPostedThenDeferredThenOutputTasks) {
+  loop_.post([&] {
+    loop_.schedule(0us, record_event("next iteration"));
+    loop_.defer_output(record_event("output"));
+    loop_.defer([&] {
+      loop_.defer(record_event("deferred by deferred"));
+      loop_.post(record_event("posted by deferred"));
+    });
+    loop_.post(record_event("posted"));
+  });
+  ASSERT_TRUE(run_with_timeout(loop_, [&] { return events_.size() == 5; }));
+  EXPECT_THAT(events_, testing::ElementsAre("posted", "posted by deferred", "deferred by deferred",
+                                            "output", "next iteration"));
+}
+
+TEST_F(AsioEventLoopTest, TimersNeverFireEarly) {
+  int fired_count = 0;
+  loop_.schedule(Duration::max(), [] { ADD_FAILURE() << "the deadline overflowed"; });
+  for (const Duration delay : {5000us, 100us, 2000us, 0us}) {
+    loop_.schedule(delay, [&, deadline = loop_.get_time() + delay] {
+      EXPECT_GE(loop_.get_time(), deadline);
+      ++fired_count;
+    });
+  }
+  EXPECT_TRUE(run_with_timeout(loop_, [&] { return fired_count == 4; }));
+}
+
+TEST_F(AsioEventLoopTest, InputPrecedesZeroDelayTimer) {
+  loop_.post([&] {
+    loop_.schedule(0us, record_event("timer"));
+    loop_.post_from_any_thread(record_event("input"));
+  });
+  ASSERT_TRUE(run_with_timeout(loop_, [&] { return events_.size() == 2; }));
+  EXPECT_THAT(events_, testing::ElementsAre("input", "timer"));
+}
+
+TEST_F(AsioEventLoopTest, SignalPostsTask) {
+  loop_.handle_signals({SIGUSR1}, record_event("signal"));
+  raise(SIGUSR1);
+  EXPECT_TRUE(run_with_timeout(loop_, [&] { return events_.size() == 1; }));
+}
+
+TEST_F(AsioEventLoopTest, WorkerPoolCompletesEveryJobOnTheLoopThread) {
+  constexpr int kJobCount = 10'000;
+  WorkerPool pool(loop_, 4, "test");
+  int completed_count = 0;
+  for (int index = 0; index < kJobCount; ++index) {
+    pool.submit([] { return std::this_thread::get_id(); },
+                [&, loop_thread = std::this_thread::get_id()](std::thread::id job_thread) {
+                  EXPECT_NE(job_thread, loop_thread);
+                  EXPECT_EQ(std::this_thread::get_id(), loop_thread);
+                  ++completed_count;
+                });
+  }
+  EXPECT_TRUE(run_with_timeout(loop_, [&] { return completed_count == kJobCount; }));
+}
+
+}  // namespace
+}  // namespace quorate

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/check.h"
+#include "runtime/asio_event_loop.h"
+#include "runtime/disk.h"
+
+namespace quorate {
+
+// Runs loop until is_satisfied returns true. Returns false if timeout elapses first.
+[[nodiscard]] inline bool run_with_timeout(AsioEventLoop& loop,
+                                           absl::FunctionRef<bool()> is_satisfied,
+                                           Duration timeout = std::chrono::seconds(60)) {
+  const auto is_timed_out = std::make_shared<bool>(false);
+  loop.schedule(timeout, [is_timed_out] { *is_timed_out = true; });
+  loop.run_until([&] { return *is_timed_out || is_satisfied(); });
+  return !*is_timed_out;
+}
+
+// Calls start with a completion, and runs loop until that has been called.
+template <typename T>
+Result<T> await_completion(AsioEventLoop& loop, absl::FunctionRef<void(Completion<T>)> start) {
+  std::optional<Result<T>> outcome;
+  start([&](Result<T> result) { outcome.emplace(std::move(result)); });
+  CHECK(!outcome, "the completion was called synchronously");
+  CHECK(run_with_timeout(loop, [&] { return outcome.has_value(); }));
+  return std::move(*outcome);
+}
+
+}  // namespace quorate

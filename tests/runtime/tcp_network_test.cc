@@ -1,0 +1,183 @@
+#include "runtime/tcp_network.h"
+
+#include <gmock/gmock.h>
+
+#include "base/probe.h"
+#include "runtime/certificates.h"
+#include "tests/runtime/real_loop.h"
+#include "tests/runtime/recording_receiver.h"
+#include "tests/support/port_range.h"
+#include "tests/support/result_assertions.h"
+#include "tests/support/temporary_directory.h"
+
+namespace quorate {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr NodeId kFirst{1};
+constexpr NodeId kSecond{2};
+
+Credentials create_credentials(NodeId id) {
+  return {.local_id = id, .secret = "the cluster secret", .fingerprint = 7};
+}
+
+// Stands for a process: it runs only while a test runs its loop.
+struct TestNode {
+  TestNode(const Credentials& credentials, const std::vector<NodeAddress>& nodes,
+           const SocketAddress& address)
+      : network(loop, credentials, nodes) {
+    network.set_receiver(receiver);
+    CHECK(network.start(address, [](auto request) { return "re: " + std::string(request); }));
+  }
+
+  AsioEventLoop loop;
+  RecordingReceiver receiver;
+  TcpNetwork network;
+};
+
+class TcpNetworkTest : public testing::Test {
+ protected:
+  // Runs the loops of the existing nodes in turn.
+  [[nodiscard]] bool run_nodes_until(absl::FunctionRef<bool()> is_satisfied) {
+    const auto deadline = std::chrono::steady_clock::now() + 60s;
+    while (!is_satisfied() && std::chrono::steady_clock::now() < deadline) {
+      for (std::optional<TestNode>* node : {&first_, &second_}) {
+        if (*node) (void)run_with_timeout((*node)->loop, [] { return false; }, 500us);
+      }
+    }
+    return is_satisfied();
+  }
+
+  // Repeats a message, because the network may drop it while there is no connection.
+  void wait_for_connection() {
+    second_->receiver.messages.clear();
+    ASSERT_TRUE(run_nodes_until([&] {
+      first_->network.send(kSecond, "probe");
+      return !second_->receiver.messages.empty();
+    }));
+    first_->network.send(kSecond, "last");
+    ASSERT_TRUE(run_nodes_until([&] { return second_->receiver.messages.back() == "1:last"; }));
+    second_->receiver.messages.clear();
+  }
+
+  Result<std::string> call_second_node(const Credentials& credentials,
+                                       NodeId expected_id = kSecond) {
+    std::optional<Result<std::string>> reply;
+    FiberGroup fibers(first_->loop, std::size_t{1} << 20U);
+    fibers.spawn([&] {
+      reply = send_control_request(first_->loop, credentials,
+                                   {.id = expected_id, .address = nodes_[1].address}, "status");
+    });
+    CHECK(run_nodes_until([&] { return reply.has_value(); }));
+    return *reply;
+  }
+
+  PortRange ports_;
+  std::vector<NodeAddress> nodes_ = {{kFirst, "first", ports_.get_address(1)},
+                                     {kSecond, "second", ports_.get_address(2)}};
+  std::optional<TestNode> first_{std::in_place, create_credentials(kFirst), nodes_,
+                                 nodes_[0].address};
+  std::optional<TestNode> second_{std::in_place, create_credentials(kSecond), nodes_,
+                                  nodes_[1].address};
+};
+
+TEST_F(TcpNetworkTest, DeliversInOrderInBothDirectionsAndToSelf) {
+  wait_for_connection();
+  first_->network.send_lazily(kSecond, "lazy");
+  first_->network.send(kSecond, "");
+  first_->network.send(kSecond, "eager");
+  second_->network.send_lazily(kFirst, "only lazy");
+  first_->network.send(kFirst, "self");
+  EXPECT_TRUE(first_->receiver.messages.empty());
+
+  ASSERT_TRUE(run_nodes_until([&] {
+    return first_->receiver.messages.size() == 2 && second_->receiver.messages.size() == 3;
+  }));
+  EXPECT_THAT(second_->receiver.messages, ElementsAre("1:lazy", "1:", "1:eager"));
+  EXPECT_THAT(first_->receiver.messages, testing::UnorderedElementsAre("1:self", "2:only lazy"));
+}
+
+TEST_F(TcpNetworkTest, ReportsDisconnectAndReconnectsToRestartedPeer) {
+  wait_for_connection();
+  second_.reset();
+  ASSERT_TRUE(run_nodes_until([&] { return !first_->receiver.disconnected_peers.empty(); }));
+  EXPECT_THAT(first_->receiver.disconnected_peers, ElementsAre(kSecond));
+  second_.emplace(create_credentials(kSecond), nodes_, nodes_[1].address);
+  wait_for_connection();
+}
+
+TEST_F(TcpNetworkTest, NewConnectionReplacesOneThatStillLooksOpen) {
+  wait_for_connection();
+  const std::uint64_t replaced_count = Probe::get_counts()["network.connection_replaced"];
+  TestNode successor(create_credentials(kFirst), nodes_, ports_.get_address(3));
+  const bool is_delivered = run_with_timeout(successor.loop, [&] {
+    second_->network.send(kFirst, "hello");
+    (void)run_with_timeout(second_->loop, [] { return false; }, 500us);
+    successor.loop.post([] {});
+    return !successor.receiver.messages.empty();
+  });
+  EXPECT_TRUE(is_delivered);
+  EXPECT_EQ(Probe::get_counts()["network.connection_replaced"], replaced_count + 1);
+}
+
+TEST_F(TcpNetworkTest, PausedPeerGetsBoundedQueueAndIsDisconnected) {
+  wait_for_connection();
+  const std::uint64_t dropped_count = Probe::get_counts()["network.queue_full"];
+  const std::string message(PeerLink::kMaxQueuedBytes / 4, 'x');
+  for (int index = 0; index < 6; ++index) {
+    first_->network.send(kSecond, message);
+  }
+  EXPECT_EQ(Probe::get_counts()["network.queue_full"], dropped_count + 2);
+
+  ASSERT_TRUE(
+      run_with_timeout(first_->loop, [&] { return !first_->receiver.disconnected_peers.empty(); }));
+  wait_for_connection();
+}
+
+TEST_F(TcpNetworkTest, IdleConnectionStaysOpen) {
+  wait_for_connection();
+  const MonotonicTime end =
+      first_->loop.get_time() + (PeerLink::kMaxSilentTicks + 2) * PeerLink::kTickInterval;
+  ASSERT_TRUE(run_nodes_until([&] { return first_->loop.get_time() > end; }));
+  EXPECT_TRUE(first_->receiver.disconnected_peers.empty());
+}
+
+TEST_F(TcpNetworkTest, HandshakeChecksSecretFingerprintAndIdentity) {
+  const Credentials valid = create_credentials(kControlClientId);
+  EXPECT_EQ(call_second_node(valid).value(), "re: status");
+  EXPECT_THAT(call_second_node(valid, kFirst).error()->message, HasSubstr("node id 2, expected 1"));
+
+  Credentials other_secret = valid;
+  other_secret.secret += "!";
+  EXPECT_EQ(get_result_sqlstate(call_second_node(other_secret)), "28000");
+
+  Credentials other_topology = valid;
+  ++other_topology.fingerprint;
+  EXPECT_THAT(call_second_node(other_topology).error()->message, HasSubstr("cluster file"));
+}
+
+TEST_F(TcpNetworkTest, TlsRequiresCertificateFromTheSameAuthority) {
+  const TemporaryDirectory directory;
+  const auto create_tls_credentials = [&](NodeId id, const std::string& authority) {
+    const std::filesystem::path path = directory.get_path() / authority;
+    CHECK(is_existing_path(path) || create_certificates(path, {{.name = "node"}}));
+    Credentials credentials = create_credentials(id);
+    TlsFiles files = get_tls_files(path, "node");
+    files.ca_certificate = directory.get_path() / "cluster" / "ca.crt";
+    credentials.tls = load_tls_context(files, TlsPeerVerification::kRequired).value();
+    return credentials;
+  };
+  first_.emplace(create_tls_credentials(kFirst, "cluster"), nodes_, nodes_[0].address);
+  second_.emplace(create_tls_credentials(kSecond, "cluster"), nodes_, nodes_[1].address);
+  wait_for_connection();
+
+  EXPECT_TRUE(is_success(call_second_node(create_tls_credentials(kControlClientId, "cluster"))));
+  EXPECT_FALSE(call_second_node(create_tls_credentials(kControlClientId, "other")));
+  EXPECT_FALSE(call_second_node(create_credentials(kControlClientId)));
+}
+
+}  // namespace
+}  // namespace quorate
