@@ -1,0 +1,173 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <random>
+#include <set>
+
+#include "btree/search.h"
+#include "btree/tree_cursor.h"
+#include "btree/update.h"
+
+namespace quorate {
+namespace {
+
+constexpr TreeId kTree{1};
+
+class MemoryPageSource final : public PageSource {
+ public:
+  Result<PageHandle> read_page(PageId id) override {
+    PageRef& page = pages.try_emplace(id, create_empty_page()).first->second;
+    return PageHandle{.id = id, .image = page, .is_committed = true};
+  }
+
+  PageEditor edit_page(PageHandle handle) override {
+    handle.image.reset();
+    return {make_exclusive(pages.at(handle.id)), redo[handle.id]};
+  }
+
+  PageHandle allocate_page() override { return read_page(PageId{pages.size() + 1}).value(); }
+  void report_split(Separator separator) override { splits.insert(std::move(separator)); }
+  void report_missing_separator(Separator separator) override {
+    missing.insert(std::move(separator));
+  }
+
+  [[nodiscard]] const Separator* find_own_split(TreeId /*tree*/, std::uint8_t /*level*/,
+                                                std::string_view /*key*/) const override {
+    return nullptr;
+  }
+
+  void post_splits() {
+    while (!splits.empty()) {
+      ASSERT_TRUE(post_separator(*this, splits.extract(splits.begin()).value()));
+    }
+  }
+
+  std::map<PageId, PageRef> pages;
+  std::map<PageId, std::string> redo;
+  std::set<Separator> splits;
+  std::set<Separator> missing;
+};
+
+using Entries = std::vector<std::pair<std::string, std::string>>;
+
+Entries scan(PageSource& source, KeyRange range, ScanDirection direction) {
+  Entries entries;
+  TreeCursor cursor(source, kTree, std::move(range), direction);
+  while (cursor.advance([](const PageHandle&) {}).value()) {
+    entries.emplace_back(cursor.get_key(), cursor.get_value());
+  }
+  return entries;
+}
+
+void put(PageSource& source, std::string_view key, std::string_view value) {
+  ASSERT_TRUE(store_entry(source, kTree, key, value, OnExistingKey::kReplace));
+}
+
+class BtreeRandomTest : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(BtreeRandomTest, BehavesLikeAnOrderedMap) {
+  const std::size_t max_key_padding = GetParam();
+  std::mt19937_64 random(max_key_padding);
+  const auto make_key = [&] {
+    const std::size_t number = random() % 3000;
+    return fmt::format("{:04}", number) + std::string(number * 7919 % (max_key_padding + 1), 'k');
+  };
+  MemoryPageSource source;
+  std::map<std::string, std::string> expected;
+  for (int step = 1; step <= 12'000; ++step) {
+    const std::string key = make_key();
+    if (random() % 4 == 0) {
+      ASSERT_EQ(erase_entry(source, kTree, key).value(), expected.erase(key) == 1);
+    } else {
+      const std::size_t max_size = random() % 8 == 0 ? kMaxEntryBytes - key.size() : 3;
+      const std::string value(random() % (max_size + 1), static_cast<char>(random()));
+      ASSERT_EQ(store_entry(source, kTree, key, value, OnExistingKey::kReplace).value(),
+                expected.insert_or_assign(key, value).second);
+    }
+    if (step % 500 == 0) source.post_splits();
+    if (step % 97 != 0) continue;
+    const std::string end = std::max(key, make_key());
+    Entries range(expected.lower_bound(key), expected.lower_bound(end));
+    ASSERT_EQ(scan(source, {key, end}, ScanDirection::kForward), range);
+    std::ranges::reverse(range);
+    ASSERT_EQ(scan(source, {key, end}, ScanDirection::kBackward), range);
+  }
+  EXPECT_EQ(scan(source, {}, ScanDirection::kBackward),
+            Entries(expected.rbegin(), expected.rend()));
+
+  for (const auto& [id, redo] : source.redo) {
+    Page replica;
+    ASSERT_TRUE(apply_redo(replica, redo));
+    ASSERT_EQ(encode_page_image(replica), encode_page_image(*source.pages.at(id)));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(KeyPaddings, BtreeRandomTest, testing::Values(0, 100, kMaxKeyBytes - 4));
+
+TEST(BtreeTest, InterleavedAscendingRunsFillTheirPages) {
+  constexpr int kRunCount = 10;
+  constexpr int kRowCount = 3000;
+  const std::string value(90, 'v');
+  MemoryPageSource source;
+  for (int row = 0; row < kRowCount; ++row) {
+    for (int run = 0; run < kRunCount; ++run) {
+      put(source, fmt::format("{}{:05}", run, row), value);
+    }
+    source.post_splits();
+  }
+  const std::size_t bytes = (Page::kEntryOverhead + 6 + value.size()) * kRunCount * kRowCount;
+  EXPECT_LT(source.pages.size() * Page::kCapacity, bytes * 11 / 10);
+}
+
+TEST(BtreeTest, SearchReportsAnUnpostedSplitUntilItIsPosted) {
+  MemoryPageSource source;
+  for (int row = 0; source.splits.empty(); ++row) {
+    put(source, fmt::format("{:05}", row), std::string(500, 'v'));
+  }
+  ASSERT_TRUE(find_page(source, kTree, "99999"));
+  EXPECT_EQ(source.missing, source.splits);
+
+  source.post_splits();
+  source.missing.clear();
+  ASSERT_TRUE(find_page(source, kTree, "99999"));
+  EXPECT_TRUE(source.missing.empty());
+}
+
+TEST(BtreeTest, CursorReturnsEachKeyOnceWhileItsUpdatesSplitPages) {
+  MemoryPageSource source;
+  for (int row = 0; row < 2000; ++row) {
+    put(source, fmt::format("{:05}", row), "short");
+  }
+  int row_count = 0;
+  TreeCursor cursor(source, kTree, {}, ScanDirection::kForward);
+  for (; cursor.advance([](const PageHandle&) {}).value(); ++row_count) {
+    ASSERT_EQ(cursor.get_key(), fmt::format("{:05}", row_count));
+    put(source, cursor.get_key(), std::string(300, 'v'));
+  }
+  EXPECT_EQ(row_count, 2000);
+}
+
+TEST(BtreeTest, SameSizeUpdateLogsOnlyTheChangedBytes) {
+  MemoryPageSource source;
+  std::string value(1000, 'v');
+  put(source, "key", value);
+  source.redo.clear();
+  value[500] = 'x';
+  put(source, "key", value);
+  EXPECT_LT(source.redo.at(kTree).size(), 10);
+}
+
+TEST(BtreeTest, OversizedEntriesAreRefused) {
+  MemoryPageSource source;
+  for (const auto& [key_bytes, value_bytes] :
+       {std::pair(kMaxKeyBytes + 1, std::size_t{0}), std::pair(std::size_t{1}, kMaxEntryBytes)}) {
+    const Result<bool> result = store_entry(source, kTree, std::string(key_bytes, 'k'),
+                                            std::string(value_bytes, 'v'), OnExistingKey::kKeep);
+    ASSERT_FALSE(result);
+    EXPECT_EQ(result.error()->code, ErrorCode::kProgramLimitExceeded);
+  }
+}
+
+}  // namespace
+}  // namespace quorate

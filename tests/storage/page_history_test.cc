@@ -1,0 +1,65 @@
+#include "storage/page_history.h"
+
+#include <gtest/gtest.h>
+
+#include "base/codec.h"
+#include "page/redo.h"
+
+namespace quorate {
+namespace {
+
+// Version n adds the nth entry of the page, and is written by entry n of slot 0.
+std::string make_revision(PageVersion version) {
+  const std::string key = std::to_string(version);
+  const std::string redo = encode(
+      PageOperation(InsertEntry{.index = static_cast<std::uint16_t>(version - 1), .key = key}));
+  return encode(PageRevision{.version = version, .origin = {.index = version}, .redo = redo});
+}
+
+Snapshot make_snapshot(LogIndex index) {
+  return {.indexes = {index}};
+}
+
+std::string compact(std::string_view history, LogIndex horizon) {
+  return compact_histories({&history, 1}, make_snapshot(horizon));
+}
+
+Result<std::size_t> count_entries(std::string_view history, LogIndex snapshot_index) {
+  Page page;
+  TRY(apply_redo(page, TRY(materialize_page(history, make_snapshot(snapshot_index))).image));
+  return page.get_entry_count();
+}
+
+TEST(PageHistoryTest, OrderAndDuplicatesDoNotMatter) {
+  const std::string history =
+      make_revision(3) + make_revision(1) + make_revision(2) + make_revision(1);
+  for (LogIndex index = 0; index <= 3; ++index) {
+    EXPECT_EQ(count_entries(history, index).value(), index);
+  }
+}
+
+TEST(PageHistoryTest, CompactionKeepsExactlyTheVersionsFromTheHorizonOn) {
+  const std::string history = compact(make_revision(1) + make_revision(2) + make_revision(3), 2);
+
+  EXPECT_EQ(count_entries(history, 3).value(), 3);
+  EXPECT_EQ(count_entries(history, 2).value(), 2);
+  EXPECT_EQ(count_entries(history, 1).error()->code, ErrorCode::kSnapshotTooOld);
+}
+
+TEST(PageHistoryTest, RevisionsWithoutTheirBaseSurviveCompaction) {
+  const std::string later = compact(make_revision(2) + make_revision(3), 3);
+  EXPECT_EQ(count_entries(make_revision(1) + later, 3).value(), 3);
+}
+
+TEST(PageHistoryTest, OldVersionIsNotServedInPlaceOfOneThatACopiedImageReplaced) {
+  const std::string image = compact(make_revision(1) + make_revision(2) + make_revision(3), 3);
+  EXPECT_EQ(count_entries(make_revision(1) + image, 2).error()->code, ErrorCode::kSnapshotTooOld);
+}
+
+TEST(PageHistoryTest, DamageIsReportedAndNotCompactedAway) {
+  const std::string damaged = make_revision(1) + make_revision(2).substr(0, 5);
+  EXPECT_EQ(count_entries(compact(damaged, 2), 2).error()->code, ErrorCode::kDataCorrupted);
+}
+
+}  // namespace
+}  // namespace quorate

@@ -1,0 +1,78 @@
+#include "writer/page_cache.h"
+
+#include <gtest/gtest.h>
+
+#include "page/redo.h"
+#include "tests/support/manual_event_loop.h"
+
+namespace quorate {
+namespace {
+
+constexpr PageId kPage{1};
+
+class PageCacheTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kCapacityPages = 8;
+
+  void load(PageId page) {
+    cache_.begin_load(page);
+    cache_.finish_load(page, CommittedPage{.image = create_empty_page()});
+  }
+
+  // Version n adds the nth entry of the page, and is written by entry n of slot 0.
+  void commit(PageVersion version) {
+    const std::string redo = encode(PageOperation(InsertEntry{.key = "key"}));
+    cache_.apply({.page = kPage, .base_version = version - 1, .redo = redo}, {.index = version},
+                 nullptr);
+  }
+
+  ManualEventLoop loop_;
+  SnapshotRegistry snapshots_;
+  PageCache cache_{loop_, kCapacityPages* kPageBytes, snapshots_};
+};
+
+TEST_F(PageCacheTest, RecordsAppliedDuringALoadReachTheLoadedPage) {
+  cache_.begin_load(kPage);
+  commit(1);
+  commit(2);
+  cache_.finish_load(kPage, CommittedPage{.image = create_empty_page()});
+
+  EXPECT_EQ(cache_.find_newest(kPage)->image->get_entry_count(), 2);
+  EXPECT_EQ(cache_.find_at(kPage, {.indexes = {1}}), nullptr);
+}
+
+TEST_F(PageCacheTest, SupersededVersionIsKeptOnlyWhileASnapshotReadsIt) {
+  load(kPage);
+  commit(1);
+  const Snapshot snapshot{.indexes = {1}};
+  {
+    const SnapshotRegistry::Pin pin(snapshots_, snapshot, loop_.get_time());
+    commit(2);
+    commit(3);
+    loop_.run_until_idle();
+    EXPECT_EQ(cache_.find_at(kPage, snapshot)->image->get_entry_count(), 1);
+    EXPECT_EQ(cache_.get_bytes(), 2 * kPageBytes);
+  }
+  commit(4);
+  loop_.run_until_idle();
+  EXPECT_EQ(cache_.find_at(kPage, snapshot), nullptr);
+}
+
+TEST_F(PageCacheTest, EvictionBoundsMemoryAndKeepsTrackingPinnedVersions) {
+  load(kPage);
+  ASSERT_TRUE(cache_.pin(kPage));
+  for (std::uint64_t id = 2; id < 100; ++id) {
+    load(PageId{id});
+  }
+  loop_.run_until_idle();
+  commit(1);
+
+  EXPECT_EQ(cache_.get_bytes(), kCapacityPages * kPageBytes);
+  EXPECT_EQ(cache_.find_newest(kPage), nullptr);
+  EXPECT_EQ(cache_.find_version(kPage)->version, 1);
+  cache_.unpin(kPage);
+  EXPECT_EQ(cache_.find_version(kPage), nullptr);
+}
+
+}  // namespace
+}  // namespace quorate
