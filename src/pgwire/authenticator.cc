@@ -7,6 +7,7 @@
 
 #include "pgwire/field_reader.h"
 #include "pgwire/scram_exchange.h"
+#include "runtime/crypto.h"
 
 namespace quorate::pgwire {
 namespace {

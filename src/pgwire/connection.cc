@@ -44,7 +44,7 @@ void Connection::cancel_statement() {
 
 void Connection::terminate(const Error& error) {
   reader_.fail(error);
-  stream_->close();
+  stream_->close_input();
   if (session_) session_->interrupt(error);
 }
 

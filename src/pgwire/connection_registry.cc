@@ -3,8 +3,8 @@
 #include <limits>
 
 #include "pgwire/connection.h"
+#include "runtime/crypto.h"
 #include "sql/copy/big_endian.h"
-#include "sql/system/scram_verifier.h"
 
 namespace quorate::pgwire {
 namespace {

@@ -25,7 +25,7 @@ BackendType get_message_type(Acknowledgement acknowledgement) {
   }
 }
 
-void append_column(const ColumnDescription& column, ValueFormat format, std::string& output) {
+void append_column(const ResultColumn& column, ValueFormat format, std::string& output) {
   append_string(column.name, output);
   append_big_endian<std::uint32_t>(0, output);  // The source table is not reported.
   append_big_endian<std::int16_t>(0, output);   // Nor is the source column.
@@ -50,8 +50,7 @@ void ResultEncoder::add_parameter_description(std::span<const Type> types) {
   });
 }
 
-void ResultEncoder::add_row_description(std::span<const ColumnDescription> columns,
-                                        FormatList formats) {
+void ResultEncoder::add_row_description(std::span<const ResultColumn> columns, FormatList formats) {
   writer_.add_message(BackendType::kRowDescription, [&](std::string& output) {
     append_big_endian(static_cast<std::uint16_t>(columns.size()), output);
     for (std::size_t index = 0; index < columns.size(); ++index) {
@@ -61,8 +60,7 @@ void ResultEncoder::add_row_description(std::span<const ColumnDescription> colum
 }
 
 Result<void> ResultEncoder::add_row(std::span<const Value> row,
-                                    std::span<const ColumnDescription> columns,
-                                    FormatList formats) {
+                                    std::span<const ResultColumn> columns, FormatList formats) {
   writer_.add_message(BackendType::kDataRow, [&](std::string& output) {
     append_big_endian(static_cast<std::uint16_t>(columns.size()), output);
     for (std::size_t index = 0; index < columns.size(); ++index) {

@@ -17,8 +17,8 @@ class ResultEncoder final : public ResultSink {
 
   void add_acknowledgement(Acknowledgement acknowledgement) override;
   void add_parameter_description(std::span<const Type> types) override;
-  void add_row_description(std::span<const ColumnDescription> columns, FormatList formats) override;
-  Result<void> add_row(std::span<const Value> row, std::span<const ColumnDescription> columns,
+  void add_row_description(std::span<const ResultColumn> columns, FormatList formats) override;
+  Result<void> add_row(std::span<const Value> row, std::span<const ResultColumn> columns,
                        FormatList formats) override;
   void add_command_complete(std::string_view tag, std::optional<std::uint64_t> row_count) override;
   void add_notice(NoticeSeverity severity, const ErrorFields& notice) override;

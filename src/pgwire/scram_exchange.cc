@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "runtime/crypto.h"
+
 namespace quorate::pgwire {
 namespace {
 

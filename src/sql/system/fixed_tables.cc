@@ -46,7 +46,7 @@ void add_pg_type(SystemObjects& objects) {
        {"typrelid", kOid, 0},
        {"typelem", kOid, [](const Item& item) { return get_optional_oid(item.element_type); }},
        {"typarray", kOid, [](const Item& item) { return get_optional_oid(item.array_type); }},
-       {"typinput", kText, get_input_function},
+       {"typinput", kRegproc, get_input_function},
        {"typnotnull", kBool, false},
        {"typbasetype", kOid, 0},
        {"typtypmod", kInt4, kNoTypmod},

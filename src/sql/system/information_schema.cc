@@ -4,14 +4,12 @@
 #include "sql/system/definitions.h"
 #include "sql/system/system_catalog.h"
 #include "sql/system/table_builder.h"
+#include "types/typmod.h"
 
 namespace quorate {
 namespace {
 
 using enum TypeId;
-
-// A typmod of varchar, char or numeric is its content plus this constant.
-constexpr std::int32_t kTypmodOffset = 4;
 
 // Adds a view whose first column, named catalog_column, is the name of the database.
 template <typename Item>
@@ -71,13 +69,15 @@ std::optional<int> get_numeric_precision(const ColumnEntry& entry) {
   if (id == kInt2 || id == kInt4 || id == kInt8) return 8 * get_type_info(id).length;
   if (id == kFloat4) return std::numeric_limits<float>::digits;
   if (id == kFloat8) return std::numeric_limits<double>::digits;
-  return make_optional_if(id == kNumeric && typmod != kNoTypmod, (typmod - kTypmodOffset) >> 16);
+  if (id != kNumeric || typmod == kNoTypmod) return std::nullopt;
+  return decode_numeric_typmod(typmod).precision;
 }
 
 std::optional<int> get_numeric_scale(const ColumnEntry& entry) {
   const auto [id, typmod] = entry.column->type;
   if (id == kInt2 || id == kInt4 || id == kInt8) return 0;
-  return make_optional_if(id == kNumeric && typmod != kNoTypmod, (typmod - kTypmodOffset) & 0xFFFF);
+  if (id != kNumeric || typmod == kNoTypmod) return std::nullopt;
+  return decode_numeric_typmod(typmod).scale;
 }
 
 std::optional<int> get_datetime_precision(const ColumnEntry& entry) {

@@ -3,10 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <openssl/crypto.h>
 #include <openssl/evp.h>
-#include <openssl/hmac.h>
-#include <openssl/rand.h>
 #include <stringprep.h>
 
 #include <bit>
@@ -16,6 +13,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "runtime/crypto.h"
 #include "types/utf8.h"
 
 namespace quorate {
@@ -23,10 +21,6 @@ namespace {
 
 unsigned char* get_bytes(std::string& buffer) {
   return std::bit_cast<unsigned char*>(buffer.data());
-}
-
-const unsigned char* get_bytes(std::string_view data) {
-  return std::bit_cast<const unsigned char*>(data.data());
 }
 
 // Applies SASLprep (RFC 4013). As in PostgreSQL and its clients, a password that the profile
@@ -67,30 +61,6 @@ std::optional<ScramVerifier> parse_scram_verifier(std::string_view text) {
                         verifier.server_key.size() == kScramKeyBytes;
   if (!is_valid) return std::nullopt;
   return verifier;
-}
-
-std::string compute_sha256(std::string_view data) {
-  std::string digest(kScramKeyBytes, '\0');
-  CHECK(EVP_Digest(data.data(), data.size(), get_bytes(digest), nullptr, EVP_sha256(), nullptr) ==
-        1);
-  return digest;
-}
-
-std::string compute_hmac_sha256(std::string_view key, std::string_view data) {
-  std::string digest(kScramKeyBytes, '\0');
-  CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), get_bytes(data), data.size(),
-             get_bytes(digest), nullptr) != nullptr);
-  return digest;
-}
-
-std::string generate_secret_bytes(std::size_t size) {
-  std::string bytes(size, '\0');
-  CHECK(RAND_bytes(get_bytes(bytes), static_cast<int>(size)) == 1);
-  return bytes;
-}
-
-bool are_secrets_equal(std::string_view left, std::string_view right) {
-  return left.size() == right.size() && CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
 }
 
 }  // namespace quorate

@@ -28,13 +28,4 @@ struct ScramVerifier {
 // psql's \password sends a password.
 [[nodiscard]] std::optional<ScramVerifier> parse_scram_verifier(std::string_view text);
 
-[[nodiscard]] std::string compute_sha256(std::string_view data);
-[[nodiscard]] std::string compute_hmac_sha256(std::string_view key, std::string_view data);
-
-// Returns bytes from a cryptographic generator.
-[[nodiscard]] std::string generate_secret_bytes(std::size_t size);
-
-// The running time depends only on the sizes.
-[[nodiscard]] bool are_secrets_equal(std::string_view left, std::string_view right);
-
 }  // namespace quorate
