@@ -39,4 +39,6 @@ add_layer_test(sql quorate_sql_test_support)
 add_layer_test(pgwire quorate_sql_test_support)
 
 add_layer_test(node)
-add_layer_test(cli)
+add_layer_test(cli postgres_server)
+
+add_subdirectory(promises)

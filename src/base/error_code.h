@@ -6,7 +6,7 @@
 
 namespace quorate {
 
-consteval std::uint64_t pack_sqlstate(std::string_view sqlstate) {
+constexpr std::uint64_t pack_sqlstate(std::string_view sqlstate) {
   std::uint64_t packed = 0;
   for (const char character : sqlstate) {
     packed = packed << 8U | static_cast<std::uint8_t>(character);
@@ -64,6 +64,7 @@ enum class ErrorCode : std::uint64_t {
   kInvalidCatalogName = pack_sqlstate("3D000"),
   kInvalidSchemaName = pack_sqlstate("3F000"),
   kSerializationFailure = pack_sqlstate("40001"),
+  kDeadlockDetected = pack_sqlstate("40P01"),
   kInsufficientPrivilege = pack_sqlstate("42501"),
   kSyntaxError = pack_sqlstate("42601"),
   kInvalidName = pack_sqlstate("42602"),

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <libpq-fe.h>
+
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "cli/bench/socket_waiter.h"
+
+namespace quorate::bench {
+
+// Values in text format. NULL is the empty string.
+using Row = std::vector<std::string>;
+using Rows = std::vector<Row>;
+
+// A libpq connection on which every wait has a timeout.
+//
+// Server errors keep their SQLSTATE. A lost connection and an elapsed timeout fail with
+// kConnectionFailure, after which the connection must be discarded.
+class Connection {
+ public:
+  using ResultHandler = std::function<void(PGresult&)>;
+
+  // timeout limits connecting and, until set_timeout, each later call.
+  static Result<Connection> open(const std::string& dsn, Clock::duration timeout,
+                                 SocketWaiter& waiter = get_blocking_waiter());
+
+  void set_timeout(Clock::duration timeout) { timeout_ = timeout; }
+
+  // Sends sql as one simple query and returns the rows of all its statements.
+  Result<Rows> execute(const std::string& sql);
+
+  // Like execute, but returns each statement's rows separately.
+  Result<std::vector<Rows>> execute_statements(const std::string& sql);
+
+  // Runs sql, a COPY FROM STDIN statement, with data as its input.
+  Result<void> copy_from(const std::string& sql, std::string_view data);
+
+  // These add a message to the pipeline, which run_pipeline sends.
+  Result<void> enqueue_prepare(const std::string& statement_name, const std::string& sql);
+  Result<void> enqueue_execute(const std::string& statement_name,
+                               std::span<const char* const> parameters = {});
+
+  // Sends the pipeline and a Sync, and passes each successful result to handle_result.
+  Result<void> run_pipeline(const ResultHandler& handle_result);
+
+  // Ends the transaction block, if one is open or has failed.
+  Result<void> roll_back();
+
+ private:
+  using Handle = std::unique_ptr<PGconn, decltype(&PQfinish)>;
+  using ResultHandle = std::unique_ptr<PGresult, decltype(&PQclear)>;
+
+  Connection(Handle handle, Clock::duration timeout, SocketWaiter& waiter)
+      : handle_(std::move(handle)), timeout_(timeout), waiter_(&waiter) {}
+
+  Result<void> complete_handshake();
+  Result<void> send_query(const std::string& sql);
+  Result<void> read_query_results(const ResultHandler& handle_result);
+  Result<ResultHandle> read_result();
+  Result<void> flush_output();
+  Result<void> wait_for(SocketEvent event);
+  Result<void> require_success(bool is_successful) const;
+
+  Handle handle_;
+  Clock::duration timeout_;
+  Clock::time_point deadline_;
+  SocketWaiter* waiter_;
+};
+
+// Formats error as "SQLSTATE: message".
+std::string describe_error(const Error& error);
+
+}  // namespace quorate::bench

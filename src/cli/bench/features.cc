@@ -1,0 +1,114 @@
+// Optional extensions of the freight workload. Each adds a pattern that is common in applications
+// and hard for page-level optimistic concurrency.
+
+#include "cli/bench/workload.h"
+
+namespace quorate::bench {
+namespace {
+
+using enum InvariantScope;
+
+Workload define_tracking() {
+  return {
+      .description = "an index of events by shipment, and the read-only class \"track\"",
+      .schema = {"CREATE INDEX scan_events_by_shipment ON scan_events (region_id, shipment_id)"},
+      // The second statement returns no row if a scan is partly visible.
+      .classes = {{"track",
+                   {.statements = {R"(
+          SELECT s.status, a.name, r.distance_km, d.name
+          FROM shipments s
+          JOIN accounts a ON a.region_id = s.region_id AND a.account_id = s.account_id
+          JOIN routes r ON r.region_id = s.region_id AND r.route_id = s.route_id
+          JOIN depots d ON d.depot_id = r.depot_id
+          WHERE s.region_id = :region_id AND s.shipment_id = :shipment_id)",
+                                   R"(
+          SELECT s.scan_count, max(e.scanned_at)
+          FROM shipments s
+          LEFT JOIN scan_events e ON e.region_id = s.region_id AND e.shipment_id = s.shipment_id
+          WHERE s.region_id = :region_id AND s.shipment_id = :shipment_id
+          GROUP BY s.scan_count HAVING count(e.event_id) = s.scan_count)"}}}}};
+}
+
+Workload define_random_index() {
+  return {
+      .description = "a unique index on random keys, which every booking inserts into",
+      .schema = {R"(CREATE TABLE labels (
+                          region_id integer, shipment_id bigint, tracking_code bigint NOT NULL,
+                          PRIMARY KEY (region_id, shipment_id)))",
+                 "CREATE UNIQUE INDEX labels_by_tracking_code ON labels (tracking_code)"},
+      .tables = {{.table_name = "labels",
+                  .row_count_per_scale = kShipmentsPerScale,
+                  .format_row =
+                      [](std::int64_t index, const Variables& row) {
+                        return fmt::format("{}\t{}\t{}\n", row.region_id, index, row.tracking_code);
+                      }}},
+      .classes = {{"book",
+                   {.statements =
+                        {"INSERT INTO labels VALUES (:region_id, :request_id, :tracking_code)"}}}},
+      .invariants = {{"each shipment has a label in labels_by_tracking_code",
+                      kOnce,
+                      {"SELECT count(*) FROM labels WHERE tracking_code < 0",
+                       "SELECT count(*) FROM labels WHERE tracking_code >= 0"},
+                      {"SELECT count(*) FROM shipments"}}}};
+}
+
+Workload define_timestamp_index() {
+  return {.description = "an index on the time of a scan, which every writer appends to",
+          .schema = {"CREATE INDEX scan_events_by_time ON scan_events (scanned_at)"},
+          .invariants = {{"scan_events_by_time covers its table",
+                          kOnce,
+                          {"SELECT count(*) FROM scan_events WHERE scanned_at > '2000-01-01'"},
+                          {"SELECT count(*) FROM scan_events"}}}};
+}
+
+Workload define_status_index() {
+  return {.description = "an index on the shipment status, which every scan changes",
+          .schema = {"CREATE INDEX shipments_by_status ON shipments (region_id, status)"},
+          .invariants = {{"shipments_by_status covers its table",
+                          kEachRegion,
+                          {R"(SELECT status, count(*) FROM shipments
+                              WHERE region_id = :region_id AND status > 0 GROUP BY status)"},
+                          {R"(SELECT status, count(*) FROM shipments
+                              WHERE region_id = :region_id AND scan_count > 0 GROUP BY status)"}}}};
+}
+
+Workload define_upserts() {
+  const TransactionClass upsert = {.statements = {R"(
+      INSERT INTO depot_totals VALUES (:depot_id, 1)
+      ON CONFLICT (depot_id) DO UPDATE SET scan_count = depot_totals.scan_count + 1)"}};
+  return {.description = "an upsert of a per-depot total in every scan",
+          .schema = {"CREATE TABLE depot_totals (depot_id integer PRIMARY KEY, scan_count bigint)"},
+          .classes = {{"scan", upsert}, {"cross_region_scan", upsert}},
+          .invariants = {{"depot totals equal events per depot",
+                          kOnce,
+                          {"SELECT depot_id, scan_count FROM depot_totals"},
+                          {"SELECT depot_id, count(*) FROM scan_events GROUP BY depot_id"}}}};
+}
+
+Workload define_serial_keys() {
+  return {.description = "a table with a serial primary key, which every booking inserts into",
+          .schema = {"CREATE TABLE audit_log (entry_id bigserial PRIMARY KEY, shipment_id bigint)"},
+          .classes = {{"book",
+                       {.statements = {R"(INSERT INTO audit_log (shipment_id) VALUES (:request_id)
+                        RETURNING entry_id)"}}}},
+          .invariants = {{"each booking has one audit log entry",
+                          kOnce,
+                          {"SELECT shipment_id, 1 FROM audit_log"},
+                          {"SELECT shipment_id, 1 FROM invoice_lines"}}}};
+}
+
+}  // namespace
+
+const std::map<std::string, Workload>& get_features() {
+  static const std::map<std::string, Workload> kFeatures = {
+      {"tracking", define_tracking()},
+      {"random-index", define_random_index()},
+      {"timestamp-index", define_timestamp_index()},
+      {"status-index", define_status_index()},
+      {"upserts", define_upserts()},
+      {"serial-keys", define_serial_keys()},
+  };
+  return kFeatures;
+}
+
+}  // namespace quorate::bench

@@ -1,0 +1,186 @@
+#include "cli/bench/load_client.h"
+
+#include <absl/container/inlined_vector.h>
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cli/bench/workload.h"
+
+namespace quorate::bench {
+namespace {
+
+using std::chrono::milliseconds;
+
+// The pause after every writer has failed once.
+constexpr auto kReconnectDelay = milliseconds(100);
+// How long after the end of the run a client still tries to resolve an unknown outcome.
+constexpr auto kResolutionTimeout = std::chrono::seconds(30);
+// Startup, when all clients connect at once, and bulk updates get this instead of timeout_ms.
+constexpr auto kLongTimeout = std::chrono::seconds(60);
+
+bool is_conflict(ErrorCode code) {
+  return code == ErrorCode::kSerializationFailure || code == ErrorCode::kDeadlockDetected;
+}
+
+bool hides_outcome(ErrorCode code) {
+  return code == ErrorCode::kConnectionFailure || code == ErrorCode::kOutcomeUnknown;
+}
+
+Result<void> enqueue_statement(Connection& connection, const PlannedStatement& statement,
+                               const Variables& variables) {
+  constexpr std::size_t kInlineCount = 8;
+  absl::InlinedVector<std::array<char, 24>, kInlineCount> texts(statement.sql.parameters.size());
+  absl::InlinedVector<const char*, kInlineCount> parameters;
+  for (const VariablePointer variable : statement.sql.parameters) {
+    char* text = texts[parameters.size()].data();
+    *fmt::format_to(text, "{}", variables.*variable) = '\0';
+    parameters.push_back(text);
+  }
+  return connection.enqueue_execute(statement.name, parameters);
+}
+
+}  // namespace
+
+LoadClient::LoadClient(RunContext& context, const PlannedClient& client, FiberWaiter& waiter)
+    : context_(context),
+      waiter_(waiter),
+      variable_generator_(client.constants, context.plan.scale, client.seed),
+      random_(scramble_bits(client.seed)),
+      region_(client.constants.region_id),
+      writer_index_(client.writer_index) {
+  std::vector<int> weights;
+  std::ranges::transform(context.plan.classes, std::back_inserter(weights), &PlannedClass::weight);
+  class_distribution_ = {weights.begin(), weights.end()};
+}
+
+Result<void> LoadClient::connect_to_any_writer() {
+  for (std::size_t try_count = 1;; ++try_count) {
+    Result<void> result = connect_to_writer();
+    if (result) return result;
+    switch_writer();
+    if (try_count == context_.plan.dsns.size()) return result;
+  }
+}
+
+Result<void> LoadClient::connect_to_writer() {
+  const RunPlan& plan = context_.plan;
+  const bool is_starting = context_.end_time.load() == Clock::time_point::max();
+  connection_ = TRY(Connection::open(
+      plan.dsns[writer_index_], is_starting ? kLongTimeout : milliseconds(plan.options.timeout_ms),
+      waiter_));
+  for (const std::string& statement : plan.set_statements) {
+    TRY(connection_->execute(statement));
+  }
+  TRY(connection_->enqueue_prepare("begin", "BEGIN"));
+  TRY(connection_->enqueue_prepare("commit", "COMMIT"));
+  for (const PlannedClass& transaction : plan.classes) {
+    for (const PlannedStatement& statement : transaction.statements) {
+      TRY(connection_->enqueue_prepare(statement.name, statement.sql.sql));
+    }
+  }
+  return connection_->run_pipeline([](const PGresult& /*result*/) {});
+}
+
+void LoadClient::switch_writer() {
+  connection_.reset();
+  waiter_.forget_socket();
+  writer_index_ = (writer_index_ + 1) % context_.plan.dsns.size();
+}
+
+void LoadClient::run_transaction(std::size_t class_index, Clock::time_point scheduled_time) {
+  TransactionResult result = {
+      .class_index = class_index, .region = region_, .scheduled_time = scheduled_time};
+  result.outcome = retry_until_decided(context_.plan.classes[class_index], result);
+  result.writer_index = writer_index_;
+  result.finish_time = Clock::now();
+  context_.statistics.record_transaction(result);
+}
+
+Outcome LoadClient::retry_until_decided(const PlannedClass& transaction,
+                                        TransactionResult& result) {
+  const RunOptions& options = context_.plan.options;
+  const Variables& variables = variable_generator_.draw_variables();
+  const bool is_interactive =
+      std::bernoulli_distribution(options.interactive_percent / 100)(random_);
+  // Whether an earlier attempt may have committed.
+  bool is_in_doubt = false;
+  const auto run_attempt = [&]() -> Result<void> {
+    is_commit_sent_ = false;
+    if (!connection_) TRY(connect_to_any_writer());
+    connection_->set_timeout(
+        transaction.name == kBulkUpdateClass ? kLongTimeout : milliseconds(options.timeout_ms));
+    if (is_interactive) return execute_interactive(transaction, variables);
+    is_commit_sent_ = true;
+    return execute_statements(transaction.statements, variables);
+  };
+  while (true) {
+    const Result<void> attempt = run_attempt();
+    if (attempt) return Outcome::kCommitted;
+    const ErrorCode code = attempt.error()->code;
+    if (code == ErrorCode::kUniqueViolation && is_in_doubt) return Outcome::kCommitted;
+    context_.statistics.record_error(get_sqlstate(code), attempt.error()->message);
+
+    bool can_retry = true;
+    if (is_conflict(code)) {
+      can_retry = ++result.conflict_count < options.max_tries || is_in_doubt;
+    } else if (hides_outcome(code) || code == ErrorCode::kUnavailable) {
+      is_in_doubt |= hides_outcome(code) && is_commit_sent_;
+      can_retry = is_in_doubt ? transaction.is_idempotent : Clock::now() < context_.end_time.load();
+      if (connection_) {
+        ++result.failover_count;
+        switch_writer();
+      } else {
+        waiter_.sleep_until(Clock::now() + kReconnectDelay);
+      }
+    } else {
+      context_.statistics.record_unexpected_result(
+          fmt::format("{}: {}", transaction.name, describe_error(attempt.error())));
+      can_retry = false;
+    }
+    if (!can_retry || Clock::now() - kResolutionTimeout > context_.end_time.load()) {
+      return is_in_doubt ? Outcome::kUnresolved : Outcome::kFailed;
+    }
+  }
+}
+
+Result<void> LoadClient::execute_interactive(const PlannedClass& transaction,
+                                             const Variables& variables) {
+  Result<void> result = execute_command("begin");
+  for (const PlannedStatement& statement : transaction.statements) {
+    if (result) result = execute_statements({&statement, 1}, variables);
+  }
+  if (result) {
+    is_commit_sent_ = true;
+    return execute_command("commit");
+  }
+  if (result.error()->code != ErrorCode::kConnectionFailure) TRY(connection_->roll_back());
+  return result;
+}
+
+Result<void> LoadClient::execute_statements(std::span<const PlannedStatement> statements,
+                                            const Variables& variables) {
+  for (const PlannedStatement& statement : statements) {
+    TRY(enqueue_statement(*connection_, statement, variables));
+  }
+  auto statement = statements.begin();
+  return connection_->run_pipeline([&](PGresult& result) {
+    std::int64_t row_count = 0;
+    if (!absl::SimpleAtoi(PQcmdTuples(&result), &row_count) ||
+        row_count != statement->expected_row_count) {
+      context_.statistics.record_unexpected_result(fmt::format(
+          "statement {} returned \"{}\", expected {} rows (region_id {}, shipment_id {})",
+          statement->name, PQcmdStatus(&result), statement->expected_row_count, variables.region_id,
+          variables.shipment_id));
+    }
+    ++statement;
+  });
+}
+
+Result<void> LoadClient::execute_command(const std::string& statement_name) {
+  TRY(connection_->enqueue_execute(statement_name));
+  return connection_->run_pipeline([](const PGresult& /*result*/) {});
+}
+
+}  // namespace quorate::bench

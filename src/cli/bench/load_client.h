@@ -1,0 +1,57 @@
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <random>
+
+#include "cli/bench/connection.h"
+#include "cli/bench/fiber_thread.h"
+#include "cli/bench/run_plan.h"
+#include "cli/bench/statistics.h"
+
+namespace quorate::bench {
+
+// State that all clients of a run share.
+struct RunContext {
+  const RunPlan& plan;
+  StatisticsCollector& statistics;
+  // No transaction starts after this time. Moves to the present if the run is cut short.
+  std::atomic<Clock::time_point> end_time = Clock::time_point::max();
+};
+
+// One depot service: a connection that retries conflicts, moves to the next writer when its own
+// fails, and resolves an unknown outcome by sending the same idempotency key again.
+class LoadClient {
+ public:
+  LoadClient(RunContext& context, const PlannedClient& client, FiberWaiter& waiter);
+
+  // Connects to the first writer that accepts, starting with this client's.
+  Result<void> connect_to_any_writer();
+
+  std::size_t draw_class_index() { return class_distribution_(random_); }
+
+  // Runs one transaction to its outcome and records it.
+  void run_transaction(std::size_t class_index, Clock::time_point scheduled_time);
+
+ private:
+  Result<void> connect_to_writer();
+  void switch_writer();
+  Outcome retry_until_decided(const PlannedClass& transaction, TransactionResult& result);
+  Result<void> execute_interactive(const PlannedClass& transaction, const Variables& variables);
+  Result<void> execute_statements(std::span<const PlannedStatement> statements,
+                                  const Variables& variables);
+  Result<void> execute_command(const std::string& statement_name);
+
+  RunContext& context_;
+  FiberWaiter& waiter_;
+  VariableGenerator variable_generator_;
+  std::mt19937_64 random_;
+  std::discrete_distribution<std::size_t> class_distribution_;
+  std::size_t region_;
+  std::size_t writer_index_;
+  std::optional<Connection> connection_;
+  // Whether the current attempt has sent everything that a commit needs.
+  bool is_commit_sent_ = false;
+};
+
+}  // namespace quorate::bench

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+namespace quorate::bench {
+
+inline constexpr int kMaxClientCount = 9'000;
+
+// The writer that a client connects to first.
+enum class Routing : std::uint8_t { kRegional, kRandom, kSingle };
+
+// docs/bench.md describes each option.
+struct RunOptions {
+  int client_count = 900;
+  // 0 chooses from the core count.
+  int thread_count = 0;
+  int seconds = 20;
+  int warmup_seconds = 2;
+  // Scheduled transactions per second. 0 is a closed loop.
+  double rate = 0;
+  std::string mix = "freight";
+  // Replace or add to the weights of mix.
+  std::map<std::string, int> weights;
+  double interactive_percent = 0;
+  // Each is "name=value".
+  std::vector<std::string> settings;
+  Routing routing = Routing::kRegional;
+  // Region r gets clients in proportion to (r + 1)^-region_skew.
+  double region_skew = 0;
+  // 0 runs no bulk update.
+  double bulk_update_interval_seconds = 0;
+  std::int64_t bulk_row_count = 100'000;
+  int timeout_ms = 5'000;
+  int max_tries = 100;
+  bool adds_idempotency_keys = true;
+  std::uint64_t seed = 1;
+};
+
+}  // namespace quorate::bench

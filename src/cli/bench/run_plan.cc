@@ -1,0 +1,115 @@
+#include "cli/bench/run_plan.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+#include <numeric>
+#include <regex>
+
+#include "cli/bench/workload.h"
+
+namespace quorate::bench {
+namespace {
+
+PlannedClass plan_class(const std::string& name, TransactionClass definition, int weight,
+                        const RunOptions& options) {
+  bool is_idempotent = definition.has_idempotency_key || definition.commit_count_name.empty();
+  if (!is_idempotent && options.adds_idempotency_keys) {
+    // First, so that PostgreSQL holds no lock on a busy row while it runs.
+    definition.statements.insert(definition.statements.begin(),
+                                 "INSERT INTO idempotency_keys VALUES (:request_id)");
+    is_idempotent = true;
+  }
+  PlannedClass planned = {name, definition.commit_count_name, {}, weight, is_idempotent};
+  for (const std::string& statement : definition.statements) {
+    planned.statements.push_back(
+        {fmt::format("{}_{}", name, planned.statements.size()), parameterize_sql(statement)});
+  }
+  return planned;
+}
+
+Result<std::vector<PlannedClass>> plan_mix(const Workload& workload, const RunOptions& options) {
+  const auto base_mix = get_mixes().find(options.mix);
+  if (base_mix == get_mixes().end()) {
+    return make_error(ErrorCode::kInvalidParameterValue, "unknown mix \"{}\"", options.mix);
+  }
+  Mix mix = options.weights;
+  mix.insert(base_mix->second.begin(), base_mix->second.end());
+  std::vector<PlannedClass> classes;
+  for (const auto& [name, weight] : mix) {
+    if (!workload.classes.contains(name) || name == kBulkUpdateClass || weight < 0) {
+      return make_error(ErrorCode::kInvalidParameterValue,
+                        "invalid weight {}={}: expected a class of the loaded features and a "
+                        "weight of at least 0",
+                        name, weight);
+    }
+    if (weight > 0) classes.push_back(plan_class(name, workload.classes.at(name), weight, options));
+  }
+  if (classes.empty()) return make_error(ErrorCode::kInvalidParameterValue, "every weight is 0");
+  return classes;
+}
+
+Result<std::string> plan_setting(const std::string& setting) {
+  std::smatch match;
+  if (!std::regex_match(setting, match, std::regex(R"((\w+(?:\.\w+)?)=(.*))"))) {
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "invalid setting \"{}\": expected name=value", setting);
+  }
+  return fmt::format("SET {} = '{}'", match.str(1),
+                     absl::StrReplaceAll(match.str(2), {{"'", "''"}}));
+}
+
+std::int64_t choose_region(int client_index, const RunOptions& options) {
+  std::vector<double> limits = compute_zipf_weights(kRegionCount, options.region_skew);
+  std::partial_sum(limits.begin(), limits.end(), limits.begin());
+  const double position = (client_index + 0.5) / options.client_count * limits.back();
+  // The bulk update client is past the end, and wraps around to region 0.
+  return (std::ranges::lower_bound(limits, position) - limits.begin()) % kRegionCount;
+}
+
+PlannedClient plan_client(int client_index, const RunOptions& options, std::int64_t run_number,
+                          std::size_t writer_count) {
+  const std::int64_t region = choose_region(client_index, options);
+  const std::int64_t client_number = run_number * (kMaxClientCount + 1) + client_index;
+  const auto seed = static_cast<std::uint64_t>(scramble_bits(client_number)) + options.seed;
+  std::uint64_t writer_index = 0;
+  if (options.routing == Routing::kRegional) writer_index = region;
+  if (options.routing == Routing::kRandom) writer_index = std::mt19937_64(~seed)();
+  return {.constants = {.region_id = region,
+                        .depot_id = region * kDepotsPerRegion + client_index % kDepotsPerRegion,
+                        .request_id = client_number * kRequestIdsPerClient},
+          .writer_index = writer_index % writer_count,
+          .seed = seed};
+}
+
+void add_bulk_update(RunPlan& plan, const Workload& workload, PlannedClient client) {
+  client.constants.bulk_row_count =
+      std::min(plan.options.bulk_row_count, plan.scale * kShipmentsPerScale);
+  plan.classes.push_back(
+      plan_class(kBulkUpdateClass, workload.classes.at(kBulkUpdateClass), 0, plan.options));
+  plan.classes.back().statements.front().expected_row_count = client.constants.bulk_row_count;
+  plan.clients.push_back(client);
+}
+
+}  // namespace
+
+Result<RunPlan> plan_run(const std::vector<std::string>& dsns, const RunOptions& options,
+                         const Ledger& ledger) {
+  const Workload workload = TRY(build_workload(ledger.features));
+  RunPlan plan = {.options = options, .dsns = dsns, .scale = ledger.scale};
+  plan.classes = TRY(plan_mix(workload, options));
+  for (const std::string& setting : options.settings) {
+    plan.set_statements.push_back(TRY(plan_setting(setting)));
+  }
+  const int run_number = ledger.started_run_count + 1;
+  for (int client_index = 0; client_index < options.client_count; ++client_index) {
+    plan.clients.push_back(plan_client(client_index, options, run_number, dsns.size()));
+  }
+  if (options.bulk_update_interval_seconds > 0) {
+    add_bulk_update(plan, workload,
+                    plan_client(options.client_count, options, run_number, dsns.size()));
+  }
+  return plan;
+}
+
+}  // namespace quorate::bench

@@ -1,0 +1,126 @@
+#include "cli/bench/variables.h"
+
+#include <absl/functional/function_ref.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "base/check.h"
+
+namespace quorate::bench {
+namespace {
+
+VariablePointer find_variable(std::string_view name) {
+  static const std::map<std::string_view, VariablePointer> kVariables = {
+      {"region_id", &Variables::region_id},
+      {"other_region_id", &Variables::other_region_id},
+      {"depot_id", &Variables::depot_id},
+      {"shipment_count", &Variables::shipment_count},
+      {"request_id", &Variables::request_id},
+      {"tracking_code", &Variables::tracking_code},
+      {"shipment_id", &Variables::shipment_id},
+      {"account_id", &Variables::account_id},
+      {"hub_id", &Variables::hub_id},
+      {"route_id", &Variables::route_id},
+      {"status", &Variables::status},
+      {"amount_cents", &Variables::amount_cents},
+      {"target_hub_id", &Variables::target_hub_id},
+      {"low_hub_id", &Variables::low_hub_id},
+      {"high_hub_id", &Variables::high_hub_id},
+      {"delta", &Variables::delta},
+      {"bulk_row_count", &Variables::bulk_row_count},
+  };
+  CHECK(kVariables.contains(name), "unknown variable :{}", name);
+  return kVariables.at(name);
+}
+
+std::string replace_variables(std::string_view sql,
+                              absl::FunctionRef<std::string(VariablePointer)> get_replacement) {
+  std::string result;
+  for (auto colon = sql.find(':'); colon != std::string_view::npos; colon = sql.find(':')) {
+    result += sql.substr(0, colon);
+    sql.remove_prefix(colon + 1);
+    const auto name = sql.substr(0, sql.find_first_not_of("abcdefghijklmnopqrstuvwxyz_"));
+    result += get_replacement(find_variable(name));
+    sql.remove_prefix(name.size());
+  }
+  return result += sql;
+}
+
+}  // namespace
+
+VariableGenerator::VariableGenerator(const Variables& constants, int scale, std::uint64_t seed)
+    : variables_(constants), random_(seed) {
+  variables_.shipment_count = scale * kShipmentsPerScale;
+  variables_.account_count = scale * kAccountsPerScale;
+  const std::vector<double> hub_weights = compute_zipf_weights(kHubCount, 1.1);
+  hub_distribution_ = {hub_weights.begin(), hub_weights.end()};
+}
+
+const Variables& VariableGenerator::draw_variables() {
+  variables_.other_region_id =
+      (variables_.region_id + draw_uniform(1, kRegionCount - 1)) % kRegionCount;
+  variables_.tracking_code = scramble_bits(++variables_.request_id);
+  variables_.shipment_id = draw_skewed(variables_.shipment_count);
+  variables_.account_id = draw_skewed(variables_.account_count);
+  variables_.hub_id = draw_uniform(1, kHubCount);
+  variables_.route_id = variables_.depot_id % kDepotsPerRegion * kHubCount + variables_.hub_id - 1;
+  variables_.status = draw_uniform(1, 8);
+  variables_.amount_cents = draw_uniform(300, 20'000);
+  draw_transfer();
+  return variables_;
+}
+
+std::int64_t VariableGenerator::draw_uniform(std::int64_t minimum, std::int64_t maximum) {
+  return std::uniform_int_distribution(minimum, maximum)(random_);
+}
+
+std::int64_t VariableGenerator::draw_skewed(std::int64_t row_count) {
+  const double exponent = std::uniform_real_distribution()(random_);
+  const double rank = 100 * std::pow(1 + static_cast<double>(row_count) / 100, exponent) - 100.5;
+  // The multiplier is prime, so it permutes the ranks and scatters the busy rows over pages.
+  return std::max<std::int64_t>(static_cast<std::int64_t>(rank), 0) * 2'654'435'761 % row_count;
+}
+
+void VariableGenerator::draw_transfer() {
+  const std::int64_t source = hub_distribution_(random_) + 1;
+  std::int64_t target = hub_distribution_(random_) + 1;
+  if (target == source) target = source % kHubCount + 1;
+  variables_.target_hub_id = target;
+  variables_.low_hub_id = std::min(source, target);
+  variables_.high_hub_id = std::max(source, target);
+  variables_.delta = target < source ? 1 : -1;
+}
+
+std::int64_t scramble_bits(std::int64_t value) {
+  // Multiplying by an odd number and folding the high half into the low one are both invertible.
+  constexpr std::uint64_t kOddMultiplier = 0x9E37'79B9'7F4A'7C15;
+  const std::uint64_t product = static_cast<std::uint64_t>(value) * kOddMultiplier;
+  return static_cast<std::int64_t>((product ^ (product >> 32U)) * kOddMultiplier);
+}
+
+std::vector<double> compute_zipf_weights(std::int64_t count, double exponent) {
+  std::vector<double> weights;
+  for (std::int64_t rank = 1; rank <= count; ++rank) {
+    weights.push_back(std::pow(rank, -exponent));
+  }
+  return weights;
+}
+
+ParameterizedSql parameterize_sql(std::string_view sql) {
+  ParameterizedSql result;
+  result.sql = replace_variables(sql, [&](VariablePointer variable) {
+    result.parameters.push_back(variable);
+    return fmt::format("${}", result.parameters.size());
+  });
+  return result;
+}
+
+std::string substitute_variables(std::string_view sql, const Variables& variables) {
+  return replace_variables(
+      sql, [&](VariablePointer variable) { return std::to_string(variables.*variable); });
+}
+
+}  // namespace quorate::bench

@@ -1,0 +1,37 @@
+#include "cli/bench/workload.h"
+
+#include <set>
+
+namespace quorate::bench {
+namespace {
+
+template <typename T>
+void append_all(std::vector<T>& target, const std::vector<T>& source) {
+  target.insert(target.end(), source.begin(), source.end());
+}
+
+void add_feature(Workload& workload, const Workload& feature) {
+  append_all(workload.schema, feature.schema);
+  append_all(workload.tables, feature.tables);
+  append_all(workload.invariants, feature.invariants);
+  for (const auto& [name, extension] : feature.classes) {
+    const auto [entry, is_new] = workload.classes.emplace(name, extension);
+    if (!is_new) append_all(entry->second.statements, extension.statements);
+  }
+}
+
+}  // namespace
+
+Result<Workload> build_workload(const std::vector<std::string>& feature_names) {
+  Workload workload = get_freight_workload();
+  for (const std::string& name : std::set(feature_names.begin(), feature_names.end())) {
+    const auto feature = get_features().find(name);
+    if (feature == get_features().end()) {
+      return make_error(ErrorCode::kInvalidParameterValue, "unknown feature \"{}\"", name);
+    }
+    add_feature(workload, feature->second);
+  }
+  return workload;
+}
+
+}  // namespace quorate::bench

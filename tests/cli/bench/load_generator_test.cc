@@ -1,0 +1,121 @@
+// Runs the load generator and its checker against PostgreSQL, whose answers are trusted.
+
+#include "cli/bench/load_generator.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "cli/bench/connection.h"
+#include "cli/bench/invariant_checker.h"
+#include "cli/bench/loader.h"
+#include "cli/bench/report.h"
+#include "cli/bench/workload.h"
+#include "tests/support/postgres_server.h"
+#include "tests/support/result_assertions.h"
+
+namespace quorate::bench {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class LoadGeneratorTest : public testing::Test {
+ protected:
+  void load_features(std::vector<std::string> features) {
+    ledger_ = load_database(dsns_, {.scale = 1, .features = std::move(features)}).value();
+  }
+
+  void execute_sql(const std::string& sql) {
+    ASSERT_EQ(server_.connect().execute(sql).error_message, "");
+  }
+
+  RunStatistics run_clients(RunOptions options, const std::string& sql_of_each_second = "") {
+    options.warmup_seconds = 0;
+    const auto handle_progress = [&](int /*second*/, const Summary& /*summary*/) {
+      if (!sql_of_each_second.empty()) execute_sql(sql_of_each_second);
+      return true;
+    };
+    return run_workload(plan_run(dsns_, options, ledger_).value(), ledger_, handle_progress)
+        .value();
+  }
+
+  std::vector<std::string> find_violations() {
+    return check_invariants(dsns_, ledger_).value().violations;
+  }
+
+  PostgresServer server_;
+  std::vector<std::string> dsns_ = {server_.get_connection_string()};
+  Ledger ledger_;
+};
+
+TEST_F(LoadGeneratorTest, CountsStayExactAcrossLostConnections) {
+  load_features({});
+  // A slow commit makes most terminations arrive after the commit and before its acknowledgement.
+  execute_sql("ALTER SYSTEM SET commit_delay = 20000");
+  execute_sql("ALTER SYSTEM SET commit_siblings = 0");
+  execute_sql("ALTER SYSTEM SET fsync = on");
+  execute_sql("SELECT pg_reload_conf()");
+
+  const RunStatistics statistics = run_clients(
+      {.client_count = 12, .seconds = 3, .weights = {{"hot", 20}}, .interactive_percent = 50},
+      R"(SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+         WHERE backend_type = 'client backend' AND pid <> pg_backend_pid())");
+
+  EXPECT_TRUE(is_success(judge_run(statistics)));
+  EXPECT_GT(statistics.total.failover_count, 0);
+  EXPECT_THAT(ledger_.unresolved_counts, testing::Each(testing::Pair(testing::_, 0)));
+  EXPECT_THAT(find_violations(), IsEmpty());
+}
+
+TEST_F(LoadGeneratorTest, OpenLoopReportsUnsentTransactions) {
+  load_features({});
+  const RunStatistics statistics = run_clients({.client_count = 1, .seconds = 1, .rate = 1e6});
+  EXPECT_NEAR(statistics.unsent_count + statistics.total.latencies.get_count(), 1e6, 1e4);
+  EXPECT_GT(statistics.total.latencies.get_percentile(1), std::chrono::milliseconds(500));
+}
+
+TEST_F(LoadGeneratorTest, ReportsWrongAnswers) {
+  load_features({});
+  execute_sql("DELETE FROM counters");
+  const RunStatistics statistics = run_clients({.client_count = 1, .seconds = 1, .mix = "hot"});
+  EXPECT_THAT(statistics.unexpected_results.first_message, HasSubstr("\"UPDATE 0\""));
+  EXPECT_FALSE(judge_run(statistics));
+}
+
+TEST_F(LoadGeneratorTest, CheckerDetectsEachAnomaly) {
+  load_features(
+      {"tracking", "random-index", "timestamp-index", "status-index", "upserts", "serial-keys"});
+  ASSERT_TRUE(is_success(judge_run(run_clients({.client_count = 6,
+                                                .seconds = 2,
+                                                .weights = {{"track", 10}},
+                                                .bulk_update_interval_seconds = 0.5,
+                                                .bulk_row_count = 1000}))));
+  ASSERT_THAT(find_violations(), IsEmpty());
+
+  // The anomalies accumulate, so each must produce a violation that the earlier ones did not.
+  const std::vector<std::pair<std::string, std::string>> anomalies = {
+      {"UPDATE counters SET total = 1 WHERE counter_id = 2", "1 hot transactions are stored"},
+      {"UPDATE shipments SET scan_count = scan_count + 1 WHERE shipment_id = 7", "scan counts"},
+      {"UPDATE accounts SET balance = balance + 0.01 WHERE account_id = 7", "balances"},
+      {"UPDATE hub_inventory SET parcel_count = 0 WHERE hub_id = 7", "parcel total"},
+      {"UPDATE hub_inventory SET movement_count = movement_count + 1", "hub movements"},
+      {"UPDATE shipments SET inspection_count = 99 WHERE shipment_id = 7", "inspection counts"},
+      {"DELETE FROM labels WHERE shipment_id = 7", "has a label"},
+      {"DELETE FROM shipments WHERE shipment_id = 8", "every loaded shipment"},
+      {"INSERT INTO depot_totals VALUES (9999, 1)", "depot totals"},
+      {"INSERT INTO audit_log (shipment_id) VALUES (7)", "audit log"},
+      {"INSERT INTO invoice_lines VALUES (0, 7, 7, 0)", "one invoice line"},
+      {"DELETE FROM scan_events", "0 scan transactions are stored"},
+  };
+  std::vector<std::string> violations;
+  for (const auto& [sql, expected_text] : anomalies) {
+    EXPECT_THAT(violations, testing::Not(Contains(HasSubstr(expected_text))));
+    execute_sql(sql);
+    violations = find_violations();
+    EXPECT_THAT(violations, Contains(HasSubstr(expected_text))) << sql;
+  }
+}
+
+}  // namespace
+}  // namespace quorate::bench

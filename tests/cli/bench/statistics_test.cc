@@ -1,0 +1,36 @@
+#include "cli/bench/statistics.h"
+
+#include <gtest/gtest.h>
+
+namespace quorate::bench {
+namespace {
+
+using std::chrono::seconds;
+
+Clock::time_point make_time(int second) {
+  return Clock::time_point(seconds(second));
+}
+
+TEST(StatisticsTest, SeparatesWarmupIntervalAndDrain) {
+  StatisticsCollector collector({"scan", "book"}, 1);
+  collector.set_measured_interval(make_time(10), make_time(20));
+  for (const auto& [scheduled, finish] : {std::pair(1, 9), {11, 12}, {12, 13}, {19, 24}}) {
+    collector.record_transaction({.outcome = Outcome::kCommitted,
+                                  .scheduled_time = make_time(scheduled),
+                                  .finish_time = make_time(finish)});
+  }
+  collector.record_transaction({.outcome = Outcome::kUnresolved, .finish_time = make_time(15)});
+
+  const RunStatistics statistics = collector.get_statistics();
+
+  const ClassStatistics& scan = statistics.classes[0];
+  EXPECT_EQ(scan.acknowledged_count, 4);
+  EXPECT_EQ(scan.unresolved_count, 1);
+  EXPECT_EQ(scan.summary.commit_count, 2);
+  EXPECT_EQ(scan.summary.latencies.get_percentile(1), seconds(5));
+  EXPECT_EQ(scan.summary.longest_gap, seconds(7));
+  EXPECT_EQ(statistics.classes[1].summary.longest_gap, seconds(10));
+}
+
+}  // namespace
+}  // namespace quorate::bench

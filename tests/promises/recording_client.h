@@ -1,0 +1,58 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <optional>
+#include <random>
+
+#include "cli/bench/connection.h"
+#include "tests/promises/history.h"
+#include "tests/promises/list_table.h"
+
+namespace quorate::promises {
+
+// State that all clients of a recording share.
+struct RecordingContext {
+  std::vector<std::string> dsns;
+  KeyGenerator key_generator;
+  std::atomic<TransactionId> next_id = 0;
+};
+
+// Sends random transactions, one at a time, and records what it is told. Moves to a random writer
+// now and then, and whenever its connection fails.
+class RecordingClient {
+ public:
+  RecordingClient(RecordingContext& context, int client_index, std::uint64_t seed);
+
+  // Runs one transaction, or fails to connect.
+  void run_step();
+
+  // Asks one writer for the outcomes that pg_xact_status has not given yet. Returns whether it
+  // has given all of them.
+  bool resolve_outcomes();
+
+  std::deque<TransactionRecord> take_records() { return std::move(records_); }
+
+ private:
+  bool draw_event(double probability) { return std::bernoulli_distribution(probability)(random_); }
+  Result<void> connect_to_random_writer();
+  Result<void> query_pending_statuses();
+  std::vector<Operation> draw_operations();
+  Result<void> execute_one_shot(TransactionRecord& record);
+  Result<void> execute_interactive(TransactionRecord& record);
+  void handle_error(TransactionRecord& record, const Error& error);
+
+  RecordingContext& context_;
+  std::mt19937_64 random_;
+  // The fields that the next record inherits from this client and its connection.
+  TransactionRecord record_template_;
+  bench::Clock::duration timeout_;
+  std::optional<bench::Connection> connection_;
+  // The keys of the last acknowledged write, which are read first on a new connection.
+  std::vector<Key> last_appended_keys_;
+  bool is_new_connection_ = false;
+  std::deque<TransactionRecord> records_;
+  std::vector<TransactionRecord*> pending_status_records_;
+};
+
+}  // namespace quorate::promises
