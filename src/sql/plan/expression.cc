@@ -61,6 +61,11 @@ bool has_intersection(const SlotSet& left, const SlotSet& right) {
   return std::ranges::any_of(left, [&](Slot slot) { return right.contains(slot); });
 }
 
+bool has_slot_in_range(const SlotSet& slots, Slot first_slot, std::size_t slot_count) {
+  const auto candidate = slots.lower_bound(first_slot);
+  return candidate != slots.end() && *candidate - first_slot < slot_count;
+}
+
 void add_slots(const SlotSet& source, SlotSet& target) {
   for (const Slot slot : source) {
     target.insert(slot);
@@ -92,15 +97,17 @@ bool contains_expression(const Expression& expression,
          });
 }
 
+bool is_volatile_node(const Expression& expression) {
+  if (const auto* call = expression.get_if<FunctionCall>()) {
+    return call->function->volatility == Volatility::kVolatile;
+  }
+  if (const auto* call = expression.get_if<SystemCall>()) return call->function->is_volatile;
+  const auto* subquery = expression.get_if<SubqueryReference>();
+  return subquery != nullptr && subquery->is_volatile;
+}
+
 bool is_volatile(const Expression& expression) {
-  return contains_expression(expression, [](const Expression& part) {
-    if (const auto* call = part.get_if<FunctionCall>()) {
-      return call->function->volatility == Volatility::kVolatile;
-    }
-    if (const auto* call = part.get_if<SystemCall>()) return call->function->is_volatile;
-    const auto* subquery = part.get_if<SubqueryReference>();
-    return subquery != nullptr && subquery->is_volatile;
-  });
+  return contains_expression(expression, is_volatile_node);
 }
 
 bool is_equivalent(const Expression& left, const Expression& right) {

@@ -26,6 +26,7 @@ using SlotSet =
 
 [[nodiscard]] bool is_subset(const SlotSet& subset, const SlotSet& superset);
 [[nodiscard]] bool has_intersection(const SlotSet& left, const SlotSet& right);
+[[nodiscard]] bool has_slot_in_range(const SlotSet& slots, Slot first_slot, std::size_t slot_count);
 void add_slots(const SlotSet& source, SlotSet& target);
 
 struct Constant {
@@ -167,6 +168,8 @@ inline Expression make_negation(Expression operand) {
 
 // Returns whether two evaluations on the same slots can differ, or have a side effect.
 [[nodiscard]] bool is_volatile(const Expression& expression);
+// The same, without regard to the operands.
+[[nodiscard]] bool is_volatile_node(const Expression& expression);
 
 // Returns whether the expressions are written alike, as GROUP BY and DISTINCT require.
 [[nodiscard]] bool is_equivalent(const Expression& left, const Expression& right);

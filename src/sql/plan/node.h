@@ -100,6 +100,9 @@ struct CommonTableScan {
 
 struct Filter {
   std::vector<Expression> conjuncts;
+
+  // Planned. These do not depend on the input, which is not read unless they hold.
+  std::vector<Expression> preconditions;
 };
 
 // Adds columns. Those of the input stay visible.
@@ -119,6 +122,8 @@ struct JoinKey {
 struct Join {
   JoinKind kind = JoinKind::kInner;
   std::vector<Expression> conjuncts;
+  // The right input must be restarted for each left row, as for a set-returning select item.
+  bool is_order_fixed = false;
 
   // Planned. A hashed join reads its right input once, even without keys. Any other join restarts
   // the right input for each left row.
@@ -140,6 +145,9 @@ struct AggregateCall {
   std::vector<KeyOrder> sort_orders;
   std::optional<Expression> filter;
   Slot slot = 0;
+
+  // Whether the result contains every input, as that of array_agg or string_agg does.
+  [[nodiscard]] bool collects_input() const { return name.ends_with("_agg"); }
 };
 
 // Outputs the keys in the slots that it reads them from.
@@ -208,9 +216,7 @@ struct Limit {
 };
 
 // Concatenates inputs that all write the same slots.
-struct Append {
-  std::vector<Slot> slots;
-};
+struct Append {};
 
 // INTERSECT or EXCEPT of two inputs that write the same slots.
 struct SetOperation {
@@ -225,6 +231,9 @@ struct RecursiveUnion {
   std::uint32_t common_table_index = 0;
   bool is_all = false;
   std::vector<Column> columns;
+  // Holds no value. Scans of the working table count as reading it, so that nothing which depends
+  // on them is kept between iterations.
+  Slot iteration_slot = 0;
 };
 
 // Discards the rows of common tables whenever it is restarted.

@@ -55,6 +55,7 @@ struct Plan {
   std::vector<RelationAccess> accesses;
 
   plan::Query query;
+  // The planner leaves the entries that it has merged into other queries unplanned and unused.
   std::vector<plan::Query> subqueries;
   std::vector<plan::CommonTable> common_tables;
   std::uint32_t slot_count = 0;

@@ -1,0 +1,264 @@
+#include "sql/binder/bind_comparison.h"
+
+#include <algorithm>
+
+#include "sql/binder/coercion.h"
+#include "sql/plan/vector_operations.h"
+#include "types/comparison.h"
+
+namespace quorate::binder {
+namespace {
+
+using plan::Construct;
+using plan::kBooleanType;
+using plan::make_expression;
+using Row = std::vector<Expression>;
+
+// Combines terms with kAnd or kOr.
+Expression combine_terms(Construct construct, std::vector<Expression> terms) {
+  if (terms.size() == 1) return std::move(terms[0]);
+  return {.node = construct, .type = kBooleanType, .operands = std::move(terms)};
+}
+
+Result<void> check_row_sizes(const Row& left, const Row& right) {
+  if (left.size() == right.size()) return {};
+  return make_error(ErrorCode::kSyntaxError, "cannot compare a row of {} values with a row of {}",
+                    left.size(), right.size());
+}
+
+Result<Expression> compare_copies(StatementState& state, std::string_view operator_name,
+                                  const Expression& left, const Expression& right) {
+  Expression left_copy = TRY(state.copy_expression(left));
+  Expression right_copy = TRY(state.copy_expression(right));
+  return make_operator(state, operator_name, std::move(left_copy), std::move(right_copy));
+}
+
+// Returns one comparison for each of the first count columns.
+Result<std::vector<Expression>> compare_columns(StatementState& state,
+                                                std::string_view operator_name, const Row& left,
+                                                const Row& right, std::size_t count) {
+  std::vector<Expression> terms;
+  for (std::size_t index = 0; index < count; ++index) {
+    terms.push_back(TRY(compare_copies(state, operator_name, left[index], right[index])));
+  }
+  return terms;
+}
+
+// (a, b) < (x, y) becomes a <= x AND (a < x OR a = x AND b < y). An index can use the first term.
+Result<Expression> order_rows(StatementState& state, std::string_view operator_name,
+                              const Row& left, const Row& right) {
+  const std::string_view strict_name = operator_name.substr(0, 1);
+  Expression bound = TRY(compare_copies(state, fmt::format("{}=", strict_name), left[0], right[0]));
+  std::vector<Expression> alternatives;
+  for (std::size_t index = 0; index < left.size(); ++index) {
+    std::vector<Expression> terms = TRY(compare_columns(state, "=", left, right, index));
+    const std::string_view name = index + 1 == left.size() ? operator_name : strict_name;
+    terms.push_back(TRY(compare_copies(state, name, left[index], right[index])));
+    alternatives.push_back(combine_terms(Construct::kAnd, std::move(terms)));
+  }
+  return make_expression(Construct::kAnd, kBooleanType, std::move(bound),
+                         combine_terms(Construct::kOr, std::move(alternatives)));
+}
+
+Result<Expression> compare_rows(StatementState& state, std::string_view name, const Row& left,
+                                const Row& right) {
+  TRY(check_row_sizes(left, right));
+  if (left.size() == 1) return compare_copies(state, name, left[0], right[0]);
+  if (name == "=" || name == "<>") {
+    return combine_terms(name == "=" ? Construct::kAnd : Construct::kOr,
+                         TRY(compare_columns(state, name, left, right, left.size())));
+  }
+  if (name != "<" && name != "<=" && name != ">" && name != ">=") {
+    return make_unsupported_error(fmt::format("operator {} on rows", name));
+  }
+  if (std::ranges::any_of(left, plan::is_volatile) ||
+      std::ranges::any_of(right, plan::is_volatile)) {
+    return make_unsupported_error("a volatile function in an ordering comparison of rows");
+  }
+  return order_rows(state, name, left, right);
+}
+
+// Binds the other operand of a comparison with a row constructor.
+Result<Row> bind_other_row(const Clause& clause, const ast::Expression& operand) {
+  if (operand.is(ast::Construct::kRow)) return bind_row(clause, operand);
+  return make_unsupported_error("comparison of a row constructor with another kind of expression");
+}
+
+Result<Expression> make_distinct_test(StatementState& state, Expression left, Expression right) {
+  const auto is_null_literal = [](const Expression& operand) {
+    const auto* constant = operand.get_if<plan::Constant>();
+    return constant != nullptr && constant->value.is_null() && operand.type.id == TypeId::kUnknown;
+  };
+  if (is_null_literal(left)) std::swap(left, right);
+  if (is_null_literal(right)) {
+    return make_negation(make_expression(Construct::kIsNull, kBooleanType, std::move(left)));
+  }
+  const ResolvedPredicate equality = TRY(resolve_predicate("=", left.type.id, right.type.id));
+  Expression test =
+      make_expression(Construct::kIsDistinct, kBooleanType, std::move(left), std::move(right));
+  TRY(coerce_arguments(state, test.operands, std::array{equality.left_type, equality.right_type}));
+  if (get_equality(equality.predicate) == nullptr) {
+    TRY(check_comparable(TRY(coerce_to_common_type(state, test.operands, "IS DISTINCT FROM")).id));
+  }
+  return test;
+}
+
+// Returns the type of an array that can replace values in an IN list, if there is one.
+std::optional<Type> find_list_type(const Expression& subject,
+                                   const std::vector<Expression>& values) {
+  if (values.size() < 2) return std::nullopt;
+  std::vector<Type> types{subject.type};
+  for (const Expression& value : values) {
+    types.push_back(value.type);
+  }
+  const Result<Type> type = select_common_type(types, "IN");
+  if (!type || !find_array_type(type->id)) return std::nullopt;
+  return Type{type->id};
+}
+
+// The elements that read no column become one array, which an index can search for.
+Result<Expression> make_in_list(StatementState& state, const Expression& subject,
+                                std::vector<Expression> list) {
+  std::vector<Expression> values = plan::take_elements(
+      list, [](const Expression& element) { return get_read_slots(element).empty(); });
+  std::vector<Expression> terms;
+  if (const std::optional<Type> type = find_list_type(subject, values)) {
+    for (Expression& value : values) {
+      value = TRY(coerce_expression(state, std::move(value), *type));
+    }
+    terms.push_back(TRY(make_array_comparison(state, {.operator_name = "="}, subject,
+                                              TRY(make_array(*type, std::move(values))))));
+  } else {
+    plan::append_elements(std::move(values), list);
+  }
+  for (Expression& element : list) {
+    terms.push_back(TRY(make_operator(state, "=", subject, std::move(element))));
+  }
+  return combine_terms(Construct::kOr, std::move(terms));
+}
+
+Result<Expression> make_range_test(StatementState& state, const Row& subject, const Row& lower,
+                                   const Row& upper) {
+  Expression lower_test = TRY(compare_rows(state, ">=", subject, lower));
+  Expression upper_test = TRY(compare_rows(state, "<=", subject, upper));
+  return make_expression(Construct::kAnd, kBooleanType, std::move(lower_test),
+                         std::move(upper_test));
+}
+
+// Allows a binary search if the array of `= ANY` is a constant.
+void sort_constant_array(plan::ArrayComparison& comparison, Expression& array) {
+  const plan::Comparison* equality = get_equality(comparison.predicate);
+  auto* constant = std::get_if<plan::Constant>(&array.node);
+  if (equality == nullptr || comparison.is_all || constant == nullptr ||
+      constant->value.is_null()) {
+    return;
+  }
+  const std::span<const Value> unsorted = constant->value.get_array();
+  std::vector<Value> elements(unsorted.begin(), unsorted.end());
+  std::ranges::sort(elements, [&](const Value& left, const Value& right) {
+    return std::is_lt(compare_values(equality->type, left, right));
+  });
+  constant->value = Value::from_array(std::move(elements));
+  comparison.is_sorted = true;
+}
+
+}  // namespace
+
+Result<Row> bind_row(const Clause& clause, const ast::Expression& operand) {
+  if (!operand.is(ast::Construct::kRow)) return bind_expressions(clause, std::span(&operand, 1));
+  if (operand.operands.empty()) return make_unsupported_error("an empty row constructor");
+  return bind_expressions(clause, operand.operands);
+}
+
+Result<Expression> bind_row_comparison(const Clause& clause, std::string_view operator_name,
+                                       const ast::Expression& left, const ast::Expression& right) {
+  const Row left_row = TRY(bind_row(clause, left));
+  return compare_rows(clause.state, operator_name, left_row, TRY(bind_other_row(clause, right)));
+}
+
+Result<Expression> bind_null_test(const Clause& clause, const ast::Expression& operand,
+                                  bool is_negated) {
+  Row terms = TRY(bind_row(clause, operand));
+  for (Expression& term : terms) {
+    term = make_expression(Construct::kIsNull, kBooleanType, std::move(term));
+    if (is_negated) term = make_negation(std::move(term));
+  }
+  return combine_terms(Construct::kAnd, std::move(terms));
+}
+
+Result<Expression> bind_distinct_test(const Clause& clause, const ast::Expression& left,
+                                      const ast::Expression& right) {
+  Row terms = TRY(bind_row(clause, left));
+  Row right_row = left.is(ast::Construct::kRow)
+                      ? TRY(bind_other_row(clause, right))
+                      : TRY(bind_expressions(clause, std::span(&right, 1)));
+  TRY(check_row_sizes(terms, right_row));
+  for (std::size_t index = 0; index < terms.size(); ++index) {
+    terms[index] =
+        TRY(make_distinct_test(clause.state, std::move(terms[index]), std::move(right_row[index])));
+  }
+  return combine_terms(Construct::kOr, std::move(terms));
+}
+
+Result<Expression> bind_in_list(const Clause& clause, const ast::Expression& subject,
+                                std::span<const ast::Expression> list) {
+  Row subject_row = TRY(bind_row(clause, subject));
+  if (!subject.is(ast::Construct::kRow)) {
+    return share_subject(
+        std::move(subject_row[0]), [&](const Expression& value) -> Result<Expression> {
+          return make_in_list(clause.state, value, TRY(bind_expressions(clause, list)));
+        });
+  }
+  std::vector<Expression> terms;
+  for (const ast::Expression& element : list) {
+    terms.push_back(
+        TRY(compare_rows(clause.state, "=", subject_row, TRY(bind_other_row(clause, element)))));
+  }
+  return combine_terms(Construct::kOr, std::move(terms));
+}
+
+Result<Expression> bind_between(const Clause& clause, std::span<const ast::Expression> operands,
+                                bool is_symmetric) {
+  const Row subject = TRY(bind_row(clause, operands[0]));
+  const Row lower = TRY(bind_row(clause, operands[1]));
+  const Row upper = TRY(bind_row(clause, operands[2]));
+  Expression test = TRY(make_range_test(clause.state, subject, lower, upper));
+  if (!is_symmetric) return test;
+  return make_expression(Construct::kOr, kBooleanType, std::move(test),
+                         // NOLINTNEXTLINE(readability-suspicious-call-argument)
+                         TRY(make_range_test(clause.state, subject, upper, lower)));
+}
+
+Result<Expression> make_array(Type element_type, std::vector<Expression> elements) {
+  const Type type{TRY(find_array_type(element_type.id)), element_type.typmod};
+  std::vector<Value> values;
+  for (const Expression& element : elements) {
+    const auto* constant = element.get_if<plan::Constant>();
+    if (constant == nullptr) {
+      return Expression{.node = Construct::kArray, .type = type, .operands = std::move(elements)};
+    }
+    values.push_back(constant->value);
+  }
+  return make_expression(plan::Constant{Value::from_array(std::move(values))}, type);
+}
+
+Result<Expression> make_array_comparison(StatementState& state, const ast::ArrayComparison& syntax,
+                                         Expression value, Expression array) {
+  if (array.type.id != TypeId::kUnknown && !is_array_type(array.type.id)) {
+    return make_error(ErrorCode::kWrongObjectType, "ANY and ALL require an array, not type {}",
+                      format_type(array.type));
+  }
+  const TypeId element_type = get_type_info(array.type.id).element_type.value_or(TypeId::kUnknown);
+  ResolvedPredicate resolved =
+      TRY(resolve_predicate(syntax.operator_name, value.type.id, element_type));
+  value = TRY(coerce_expression(state, std::move(value), {resolved.left_type}));
+  if (resolved.right_type != element_type) {
+    array = TRY(
+        coerce_expression(state, std::move(array), {TRY(find_array_type(resolved.right_type))}));
+  }
+  plan::ArrayComparison comparison{std::move(resolved.predicate), syntax.is_all};
+  sort_constant_array(comparison, array);
+  return make_expression(std::move(comparison), kBooleanType, std::move(value), std::move(array));
+}
+
+}  // namespace quorate::binder

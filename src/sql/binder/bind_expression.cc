@@ -1,0 +1,358 @@
+#include "sql/binder/bind_expression.h"
+
+#include <algorithm>
+#include <charconv>
+#include <utility>
+
+#include "sql/binder/bind_comparison.h"
+#include "sql/binder/bind_function.h"
+#include "sql/binder/bind_subquery.h"
+#include "sql/binder/coercion.h"
+#include "types/wire_format.h"
+
+namespace quorate::binder {
+namespace {
+
+using plan::Construct;
+using plan::kBooleanType;
+using plan::make_expression;
+
+// The wire protocol counts parameters in 16 bits.
+constexpr int kMaxParameterCount = 65535;
+
+Expression make_constant(Value value, TypeId type) {
+  return make_expression(plan::Constant{std::move(value)}, {type});
+}
+
+// A number is the first of integer, bigint and numeric that can hold it.
+Result<Expression> bind_number(const std::string& text, const EvaluationContext& context) {
+  std::int64_t integer = 0;
+  const char* const end = std::to_address(text.end());
+  if (const auto parsed = std::from_chars(text.data(), end, integer);
+      parsed.ec == std::errc() && parsed.ptr == end) {
+    return make_constant(Value::from_integer(integer),
+                         std::in_range<std::int32_t>(integer) ? TypeId::kInt4 : TypeId::kInt8);
+  }
+  return make_constant(TRY(parse_text({TypeId::kNumeric}, text, context)), TypeId::kNumeric);
+}
+
+// Binds each kind of syntax node.
+class ExpressionBinder {
+ public:
+  ExpressionBinder(const Clause& clause, const ast::Expression& expression)
+      : clause_(clause), state_(clause.state), operands_(expression.operands) {}
+
+  Result<Expression> operator()(const ast::Literal& literal) const {
+    switch (literal.kind) {
+      case ast::Literal::Kind::kBoolean:
+        return make_constant(Value::from_integer(literal.integer), TypeId::kBool);
+      case ast::Literal::Kind::kInteger:
+        return make_constant(Value::from_integer(literal.integer), TypeId::kInt4);
+      case ast::Literal::Kind::kNumber:
+        return bind_number(literal.text, state_.context.evaluation);
+      case ast::Literal::Kind::kString:
+        return make_constant(Value::from_string(literal.text), TypeId::kUnknown);
+      case ast::Literal::Kind::kNull:
+        break;
+    }
+    return make_constant(Value(), TypeId::kUnknown);
+  }
+
+  Result<Expression> operator()(const ast::ColumnReference& reference) const {
+    const ScopeColumn& column = *TRY(resolve_column(clause_.scope, reference));
+    if (!column.fields.empty()) return make_unsupported_error("a value of type record");
+    return column.make_reference();
+  }
+
+  Result<Expression> operator()(ast::Parameter parameter) const {
+    if (!clause_.allows_subqueries_and_parameters || state_.is_in_view || parameter.number < 1 ||
+        parameter.number > kMaxParameterCount) {
+      return make_error(ErrorCode::kUndefinedParameter, "there is no parameter ${}",
+                        parameter.number);
+    }
+    const auto index = static_cast<std::uint32_t>(parameter.number - 1);
+    std::vector<Type>& types = state_.plan.parameter_types;
+    if (index >= types.size()) types.resize(index + 1);
+    return make_expression(plan::ParameterReference{index}, types[index]);
+  }
+
+  Result<Expression> operator()(const ast::OperatorCall& call) const {
+    if (operands_.size() == 2 && operands_[0].is(ast::Construct::kRow)) {
+      return bind_row_comparison(clause_, call.name, operands_[0], operands_[1]);
+    }
+    return make_operator(state_, call.name, TRY(bind_expressions(clause_, operands_)));
+  }
+
+  Result<Expression> operator()(const ast::ArrayComparison& comparison) const {
+    Expression value = TRY(bind_expression(clause_, operands_[0]));
+    Expression array = TRY(bind_expression(clause_, operands_[1]));
+    return make_array_comparison(state_, comparison, std::move(value), std::move(array));
+  }
+
+  Result<Expression> operator()(const ast::FunctionCall& call) const {
+    return bind_function_call(clause_, call, operands_);
+  }
+
+  Result<Expression> operator()(const ast::Cast& cast) const {
+    const Type type = TRY(locate_error(
+        cast.type.position, resolve_type(cast.type.name, cast.type.modifiers, cast.type.is_array)));
+    const std::optional<TypeId> element_type = get_type_info(type.id).element_type;
+    Expression operand = element_type && operands_[0].is(ast::Construct::kArray)
+                             ? TRY(bind_array(operands_[0].operands, element_type))
+                             : TRY(bind_expression(clause_, operands_[0]));
+    operand = TRY(coerce_expression(state_, std::move(operand), type, CastContext::kExplicit));
+    operand.type = type;
+    return operand;
+  }
+
+  Result<Expression> operator()(ast::Case syntax) const {
+    if (!syntax.has_subject) return bind_case(operands_, nullptr);
+    Expression subject = TRY(bind_expression(get_conditional_clause("CASE"), operands_[0]));
+    TRY(resolve_unknown_type(state_, subject));
+    return share_subject(std::move(subject), [&](const Expression& reference) {
+      return bind_case(operands_.subspan(1), &reference);
+    });
+  }
+
+  Result<Expression> operator()(const ast::Subquery& subquery) const {
+    return bind_subquery(clause_, subquery, operands_);
+  }
+
+  Result<Expression> operator()(const ast::FieldSelection& selection) const {
+    const std::vector<ScopeColumn> fields = TRY(bind_columns(clause_, operands_[0]));
+    if (fields.size() < 2) return make_unsupported_error("field selection from this expression");
+    const auto field = std::ranges::find(fields, selection.name, &ScopeColumn::name);
+    if (field != fields.end()) return field->make_reference();
+    return make_error(ErrorCode::kUndefinedColumn, "record has no field \"{}\"", selection.name);
+  }
+
+  Result<Expression> operator()(ast::Construct construct) const {
+    using enum ast::Construct;
+    switch (construct) {
+      case kAnd:
+        return bind_boolean_operator(Construct::kAnd, "AND");
+      case kOr:
+        return bind_boolean_operator(Construct::kOr, "OR");
+      case kNot:
+        return bind_boolean_operator(Construct::kNot, "NOT");
+      case kIsTrue:
+        return bind_boolean_operator(Construct::kIsTrue, "IS TRUE");
+      case kIsFalse:
+        return make_expression(Construct::kIsTrue, kBooleanType,
+                               TRY(bind_boolean_operator(Construct::kNot, "IS FALSE")));
+      case kIsUnknown:
+        return bind_boolean_operator(Construct::kIsNull, "IS UNKNOWN");
+      case kIsNull:
+      case kIsNotNull:
+        return bind_null_test(clause_, operands_[0], construct == kIsNotNull);
+      case kIsDistinct:
+        return bind_distinct_test(clause_, operands_[0], operands_[1]);
+      case kIn:
+        return bind_in_list(clause_, operands_[0], operands_.subspan(1));
+      case kBetween:
+      case kBetweenSymmetric:
+        return bind_between(clause_, operands_, construct == kBetweenSymmetric);
+      case kCoalesce:
+        return bind_choice(get_conditional_clause("COALESCE"), Construct::kCoalesce, "COALESCE");
+      case kGreatest:
+        return bind_choice(clause_, Construct::kGreatest, "GREATEST");
+      case kLeast:
+        return bind_choice(clause_, Construct::kLeast, "LEAST");
+      case kNullIf:
+        return bind_null_if();
+      case kArray:
+        return bind_array(operands_, std::nullopt);
+      case kSubscript:
+        return bind_subscript("array_subscript");
+      case kSlice:
+        return bind_subscript("array_slice");
+      case kCollate:
+        return bind_collate();
+      case kDefault:
+        return make_error(ErrorCode::kSyntaxError, "DEFAULT is not allowed in this context");
+      case kRow:
+        break;
+    }
+    return make_unsupported_error("a row constructor outside a comparison");
+  }
+
+ private:
+  // A set-returning function is evaluated before the construct, so it cannot be conditional.
+  [[nodiscard]] Clause get_conditional_clause(std::string_view construct) const {
+    Clause clause = clause_;
+    if (std::exchange(clause.allows_set_functions, false)) clause.name = construct;
+    return clause;
+  }
+
+  [[nodiscard]] Result<Expression> bind_boolean_operator(Construct construct,
+                                                         std::string_view name) const {
+    Expression result = make_expression(construct, kBooleanType);
+    result.operands.reserve(operands_.size());
+    for (const ast::Expression& operand : operands_) {
+      result.operands.push_back(TRY(bind_condition(clause_, operand, name)));
+    }
+    return result;
+  }
+
+  Result<Expression> bind_case(std::span<const ast::Expression> parts,
+                               const Expression* subject) const {
+    const Clause clause = get_conditional_clause("CASE");
+    Expression result{.node = Construct::kCase, .operands = TRY(bind_expressions(clause, parts))};
+    // ELSE has the highest priority in the choice of the type.
+    std::vector<Expression*> values{&result.operands.back()};
+    for (std::size_t index = 0; index + 1 < parts.size(); index += 2) {
+      Expression& condition = result.operands[index];
+      if (subject != nullptr) {
+        condition = TRY(make_operator(state_, "=", *subject, std::move(condition)));
+      }
+      condition = TRY(coerce_assignment(state_, std::move(condition), kBooleanType, "WHEN"));
+      values.push_back(&result.operands[index + 1]);
+    }
+    result.type = TRY(coerce_to_common_type(state_, values, "CASE"));
+    return result;
+  }
+
+  // Binds a construct that returns one of its operands.
+  [[nodiscard]] Result<Expression> bind_choice(const Clause& clause, Construct construct,
+                                               std::string_view name) const {
+    Expression result{.node = construct, .operands = TRY(bind_expressions(clause, operands_))};
+    result.type = TRY(coerce_to_common_type(state_, result.operands, name));
+    if (construct != Construct::kCoalesce) TRY(check_comparable(result.type.id));
+    return result;
+  }
+
+  [[nodiscard]] Result<Expression> bind_null_if() const {
+    std::vector<Expression> operands = TRY(bind_expressions(clause_, operands_));
+    const ResolvedPredicate equality =
+        TRY(resolve_predicate("=", operands[0].type.id, operands[1].type.id));
+    Expression subject =
+        TRY(coerce_expression(state_, std::move(operands[0]), {equality.left_type}));
+    return share_subject(std::move(subject), [&](const Expression& value) -> Result<Expression> {
+      return make_expression(Construct::kCase, value.type,
+                             TRY(make_operator(state_, "=", value, std::move(operands[1]))),
+                             make_constant(Value(), value.type.id), value);
+    });
+  }
+
+  // An enclosing cast supplies element_type.
+  [[nodiscard]] Result<Expression> bind_array(std::span<const ast::Expression> syntax,
+                                              std::optional<TypeId> element_type) const {
+    std::vector<Expression> elements = TRY(bind_expressions(clause_, syntax));
+    if (std::ranges::any_of(get_type_ids(elements), is_array_type)) {
+      return make_unsupported_error("a multidimensional array");
+    }
+    if (element_type) {
+      for (Expression& element : elements) {
+        element = TRY(
+            coerce_expression(state_, std::move(element), {*element_type}, CastContext::kExplicit));
+      }
+      return make_array({*element_type}, std::move(elements));
+    }
+    if (elements.empty()) {
+      return make_error(ErrorCode::kIndeterminateDatatype, "cannot determine type of empty array");
+    }
+    const Type common_type = TRY(coerce_to_common_type(state_, elements, "ARRAY"));
+    return make_array(common_type, std::move(elements));
+  }
+
+  [[nodiscard]] Result<Expression> bind_subscript(const char* function_name) const {
+    std::vector<Expression> operands = TRY(bind_expressions(clause_, operands_));
+    const Type type = operands[0].type;
+    if (type.id == TypeId::kJsonb) return make_unsupported_error("a subscript of jsonb");
+    if (!is_array_type(type.id)) {
+      return make_error(ErrorCode::kDatatypeMismatch, "cannot subscript type {}",
+                        format_type(type));
+    }
+    for (Expression& index : std::span(operands).subspan(1)) {
+      index = TRY(coerce_assignment(state_, std::move(index), {TypeId::kInt4}, "array subscript"));
+    }
+    Function function = TRY(resolve_function(function_name, get_type_ids(operands)));
+    Expression result =
+        TRY(make_call(state_, function_name, std::move(function), std::move(operands)));
+    result.type.typmod = type.typmod;
+    return result;
+  }
+
+  [[nodiscard]] Result<Expression> bind_collate() const {
+    Expression operand = TRY(bind_expression(clause_, operands_[0]));
+    const TypeId type = get_type_info(operand.type.id).element_type.value_or(operand.type.id);
+    if (type == TypeId::kUnknown || get_type_info(type).category == TypeCategory::kString) {
+      return operand;
+    }
+    return make_error(ErrorCode::kDatatypeMismatch, "type {} has no collation",
+                      format_type({type}));
+  }
+
+  const Clause& clause_;
+  StatementState& state_;
+  std::span<const ast::Expression> operands_;
+};
+
+}  // namespace
+
+Result<Expression> bind_expression(const Clause& clause, const ast::Expression& expression) {
+  const StatementState::NestingGuard guard(clause.state, 1);
+  TRY(guard.check_depth());
+  Result<Expression> result = std::visit(ExpressionBinder(clause, expression), expression.node);
+  if (result) result->position = expression.position;
+  return locate_error(expression.position, std::move(result));
+}
+
+Result<std::vector<Expression>> bind_expressions(const Clause& clause,
+                                                 std::span<const ast::Expression> expressions) {
+  std::vector<Expression> results;
+  results.reserve(expressions.size());
+  for (const ast::Expression& expression : expressions) {
+    results.push_back(TRY(bind_expression(clause, expression)));
+  }
+  return results;
+}
+
+Result<Expression> bind_condition(const Clause& clause, const ast::Expression& expression,
+                                  std::string_view construct) {
+  Expression condition = TRY(bind_expression(clause, expression));
+  if (condition.type.id == TypeId::kBool) return condition;
+  return coerce_assignment(clause.state, std::move(condition), kBooleanType,
+                           fmt::format("argument of {}", construct));
+}
+
+Result<std::vector<Expression>> bind_conjuncts(const Clause& clause,
+                                               const std::optional<ast::Expression>& condition) {
+  std::vector<Expression> conjuncts;
+  if (condition) append_conjuncts(TRY(bind_condition(clause, *condition, clause.name)), conjuncts);
+  return conjuncts;
+}
+
+Result<std::optional<Expression>> bind_row_count(const Clause& clause,
+                                                 const std::optional<ast::Expression>& count,
+                                                 Slot first_slot) {
+  if (!count) return std::nullopt;
+  Expression result = TRY(coerce_assignment(clause.state, TRY(bind_expression(clause, *count)),
+                                            {TypeId::kInt8}, clause.name));
+  const plan::SlotSet slots = get_read_slots(result);
+  if (slots.lower_bound(first_slot) == slots.end()) return result;
+  return locate_error(count->position,
+                      make_error(ErrorCode::kInvalidColumnReference,
+                                 "argument of {} must not refer to columns", clause.name));
+}
+
+Result<Expression> share_subject(
+    Expression subject, absl::FunctionRef<Result<Expression>(const Expression&)> make_body) {
+  if (subject.operands.empty() && !is_volatile(subject)) return make_body(subject);
+  Expression body = TRY(make_body(make_expression(Construct::kSubject, subject.type)));
+  const Type type = body.type;
+  return make_expression(Construct::kLet, type, std::move(subject), std::move(body));
+}
+
+Result<std::vector<ScopeColumn>> bind_columns(const Clause& clause,
+                                              const ast::Expression& expression) {
+  if (const auto* reference = std::get_if<ast::ColumnReference>(&expression.node)) {
+    const ScopeColumn& column = *TRY(resolve_column(clause.scope, *reference));
+    return column.fields.empty() ? std::vector{column} : column.fields;
+  }
+  const auto* call = std::get_if<ast::FunctionCall>(&expression.node);
+  if (call == nullptr || !is_set_function_name(call->name.name)) return std::vector<ScopeColumn>();
+  return extract_set_function(clause, *call, expression.operands);
+}
+
+}  // namespace quorate::binder

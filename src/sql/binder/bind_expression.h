@@ -1,0 +1,76 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "sql/binder/scope.h"
+#include "sql/binder/statement_state.h"
+#include "sql/parser/ast.h"
+
+namespace quorate::binder {
+
+// The window functions that share one partitioning and order.
+struct WindowGroup {
+  std::vector<Expression> partition_by;
+  std::vector<Expression> order_by;
+  std::vector<KeyOrder> orders;
+  std::vector<plan::WindowCall> calls;
+};
+
+// The calls in one SELECT that need an operation of their own. In its expression, each is replaced
+// by the slot of its result.
+struct ExtractedCalls {
+  // The first slot of the SELECT.
+  Slot first_slot = 0;
+  std::span<const ast::WindowDefinition> named_windows;
+  std::vector<plan::AggregateCall> aggregates;
+  std::vector<WindowGroup> windows;
+  std::vector<plan::SetFunctionCall> set_functions;
+};
+
+// The part of a statement that an expression is in.
+struct Clause {
+  StatementState& state;
+  const Scope& scope;
+  // For errors, such as "WHERE".
+  std::string_view name;
+  // Required by the next three fields.
+  ExtractedCalls* calls = nullptr;
+  bool allows_aggregates = false;
+  bool allows_windows = false;
+  bool allows_set_functions = false;
+  // False for a stored expression.
+  bool allows_subqueries_and_parameters = true;
+};
+
+// The result can have the unknown type only if it is a literal or a parameter.
+Result<Expression> bind_expression(const Clause& clause, const ast::Expression& expression);
+Result<std::vector<Expression>> bind_expressions(const Clause& clause,
+                                                 std::span<const ast::Expression> expressions);
+
+// Binds an argument of construct that must be boolean.
+Result<Expression> bind_condition(const Clause& clause, const ast::Expression& expression,
+                                  std::string_view construct);
+Result<std::vector<Expression>> bind_conjuncts(const Clause& clause,
+                                               const std::optional<ast::Expression>& condition);
+
+// Binds the argument of LIMIT, OFFSET or a frame bound, which cannot read slots from first_slot on.
+Result<std::optional<Expression>> bind_row_count(const Clause& clause,
+                                                 const std::optional<ast::Expression>& count,
+                                                 Slot first_slot);
+
+// Returns the result of make_body, which can copy its argument as often as it needs subject.
+// subject is still evaluated once.
+Result<Expression> share_subject(
+    Expression subject, absl::FunctionRef<Result<Expression>(const Expression&)> make_body);
+
+// Binds a column reference or a set-returning call, the only expressions that can be records, and
+// returns its one column or its several fields. Returns nothing for any other expression.
+Result<std::vector<ScopeColumn>> bind_columns(const Clause& clause,
+                                              const ast::Expression& expression);
+
+}  // namespace quorate::binder

@@ -1,0 +1,298 @@
+#include "sql/binder/bind_from.h"
+
+#include <algorithm>
+
+#include "sql/binder/bind_function.h"
+#include "sql/binder/bind_join.h"
+#include "sql/binder/coercion.h"
+#include "sql/binder/column_name.h"
+#include "sql/parser/parser.h"
+
+namespace quorate::binder {
+namespace {
+
+std::optional<ReadMode> find_lock_mode(const LockRequest& request, std::string_view table_name) {
+  std::optional<ReadMode> mode = request.inherited_mode;
+  for (const ast::LockingClause& clause : request.clauses) {
+    if (clause.tables.empty() ||
+        std::ranges::count(clause.tables, table_name, &ast::QualifiedName::name) != 0) {
+      mode = std::max(mode, {clause.is_exclusive ? ReadMode::kExclusive : ReadMode::kValidated});
+    }
+  }
+  return mode;
+}
+
+Result<void> check_locked_names(const LockRequest& request, std::span<const ScopeTable> tables) {
+  for (const ast::LockingClause& clause : request.clauses) {
+    for (const ast::QualifiedName& name : clause.tables) {
+      if (std::ranges::count(tables, name.name, &ScopeTable::name) != 0) continue;
+      return locate_error(name.position,
+                          make_error(ErrorCode::kUndefinedTable,
+                                     "locked table \"{}\" is not in the FROM clause", name.name));
+    }
+  }
+  return {};
+}
+
+BoundFrom make_single_table(Node root, ScopeTable table, Slot first_slot) {
+  BoundFrom result{.root = std::move(root), .first_slot = first_slot};
+  result.tables.push_back(std::move(table));
+  return result;
+}
+
+// Binds the items of one FROM clause.
+class FromBinder {
+ public:
+  FromBinder(StatementState& state, const Scope& outer, const LockRequest& lock_request)
+      : state_(state), outer_(outer), lock_request_(lock_request) {}
+
+  // lateral adds the preceding items to the outer scope.
+  Result<BoundFrom> bind_item(const ast::FromItem& item, const Scope& lateral) {
+    const StatementState::NestingGuard guard(state_, 1);
+    TRY(guard.check_depth());
+    if (!std::holds_alternative<ast::Join>(item.source)) TRY(state_.count_relation());
+    BoundFrom result = TRY(std::visit(
+        [&](const auto& source) { return bind_source(source, item.alias.name, lateral); },
+        item.source));
+    if (!item.alias.name.empty()) {
+      result.tables[0].name = item.alias.name;
+      TRY(rename_columns(item.alias, result.tables[0].columns));
+    }
+    return result;
+  }
+
+  // Binds item as the right side of a join, where it can refer to left.
+  Result<BoundFrom> bind_right_item(const ast::FromItem& item, const Scope& lateral,
+                                    BoundFrom& left) {
+    Scope scope{.parent = &lateral, .tables = std::move(left.tables)};
+    Result<BoundFrom> right = bind_item(item, scope);
+    left.tables = std::move(scope.tables);
+    return right;
+  }
+
+ private:
+  Result<BoundFrom> bind_source(const ast::QualifiedName& name, const std::string& alias,
+                                const Scope& /*lateral*/) {
+    CommonTableEntry* entry = name.schema.empty() ? find_common_table(outer_, name.name) : nullptr;
+    if (entry != nullptr) return locate_error(name.position, bind_common_table_scan(*entry));
+    return locate_error(name.position, bind_relation(name, alias.empty() ? name.name : alias));
+  }
+
+  Result<BoundFrom> bind_source(const ast::DerivedTable& table, const std::string& alias,
+                                const Scope& lateral) {
+    return bind_derived_table(*table.query, table.is_lateral ? lateral : outer_, alias);
+  }
+
+  Result<BoundFrom> bind_source(const ast::TableFunction& function, const std::string& alias,
+                                const Scope& lateral) {
+    const Clause clause{state_, lateral, "functions in FROM"};
+    const Slot first_slot = state_.get_next_slot();
+    ScopeTable table{.name = alias.empty() ? choose_column_name(function.calls[0]) : alias};
+    const auto* first_call = std::get_if<ast::FunctionCall>(&function.calls[0].node);
+    if (function.calls.size() == 1 && !function.has_ordinality &&
+        (first_call == nullptr || !is_set_function_name(first_call->name.name))) {
+      BoundQuery query{.root = plan::make_single_row(), .first_slot = first_slot};
+      query.columns.push_back({table.name, TRY(bind_expression(clause, function.calls[0]))});
+      return make_derived_table(state_, std::move(query), table.name);
+    }
+    plan::FunctionScan scan;
+    for (const ast::Expression& call : function.calls) {
+      TRY(locate_error(call.position, append_set_functions(clause, call, scan.calls)));
+    }
+    for (const plan::SetFunctionCall& call : scan.calls) {
+      std::ranges::move(
+          list_function_columns(call, scan.calls.size() == 1 ? table.name : call.name),
+          std::back_inserter(table.columns));
+    }
+    if (function.has_ordinality) {
+      scan.ordinality_slot = state_.allocate_slots();
+      table.columns.push_back({"ordinality", *scan.ordinality_slot, {TypeId::kInt8}});
+    }
+    return make_single_table(make_node(std::move(scan)), std::move(table), first_slot);
+  }
+
+  Result<BoundFrom> bind_source(const ast::Join& join, const std::string& alias,
+                                const Scope& lateral) {
+    BoundFrom left = TRY(bind_item(join.inputs[0], lateral));
+    BoundFrom right = TRY(bind_right_item(join.inputs[1], lateral, left));
+    BoundFrom result = TRY(bind_join(state_, outer_, join, std::move(left), std::move(right)));
+    if (!alias.empty()) result.tables = {{.columns = list_visible_columns(result.tables)}};
+    return result;
+  }
+
+  // unnest(a, b) stands for unnest(a) and unnest(b).
+  static Result<void> append_set_functions(const Clause& clause, const ast::Expression& expression,
+                                           std::vector<plan::SetFunctionCall>& calls) {
+    const auto* call = std::get_if<ast::FunctionCall>(&expression.node);
+    if (call == nullptr || !is_set_function_name(call->name.name)) {
+      return make_unsupported_error("a scalar function in ROWS FROM or with ORDINALITY");
+    }
+    if (call->name.name != "unnest" || expression.operands.empty()) {
+      calls.push_back(TRY(bind_set_function(clause, *call, expression.operands)));
+      return {};
+    }
+    for (const ast::Expression& array : expression.operands) {
+      calls.push_back(TRY(bind_set_function(clause, *call, std::span(&array, 1))));
+    }
+    return {};
+  }
+
+  Result<BoundFrom> bind_derived_table(const ast::Query& query, const Scope& scope,
+                                       const std::string& name) {
+    const std::optional<ReadMode> lock_mode = find_lock_mode(lock_request_, name);
+    BoundFrom result = TRY(make_derived_table(
+        state_, TRY(bind_query(state_, scope, query, {.inherited_lock = lock_mode})), name));
+    result.is_locked = lock_mode.has_value();
+    return result;
+  }
+
+  Result<BoundFrom> bind_relation(const ast::QualifiedName& name, const std::string& alias) {
+    const Relation relation = TRY(state_.context.catalog->resolve_relation(name.schema, name.name));
+    if (const auto* table = std::get_if<const TableSchema*>(&relation)) {
+      return bind_table(**table, alias);
+    }
+    if (const auto* view = std::get_if<const ViewSchema*>(&relation))
+      return bind_view(**view, alias);
+    if (const auto* table = std::get_if<const VirtualTable*>(&relation)) {
+      const Slot first_slot = state_.allocate_slots((*table)->columns.size());
+      return make_single_table(make_node(plan::VirtualScan{*table, first_slot}),
+                               make_scope_table(alias, (*table)->columns, first_slot), first_slot);
+    }
+    if (std::holds_alternative<IndexReference>(relation)) {
+      return make_error(ErrorCode::kWrongObjectType, "\"{}\" is an index", name.name);
+    }
+    return make_unsupported_error("a sequence in FROM");
+  }
+
+  BoundFrom bind_table(const TableSchema& table, const std::string& name) {
+    state_.record_access(table.id, QueryCommand::kSelect);
+    BoundFrom result = make_table_scan(state_, table, name);
+    if (const std::optional<ReadMode> mode = find_lock_mode(lock_request_, name)) {
+      state_.record_access(table.id, QueryCommand::kUpdate);
+      const Slot key_slot = result.root.get_if<plan::TableScan>()->get_key_slot();
+      result.locked_tables.push_back({&table, key_slot, *mode});
+      result.is_locked = true;
+    }
+    return result;
+  }
+
+  Result<BoundFrom> bind_view(const ViewSchema& view, const std::string& name) {
+    state_.record_access(view.id, QueryCommand::kSelect);
+    if (find_lock_mode(lock_request_, name)) state_.record_access(view.id, QueryCommand::kUpdate);
+    const ast::QueryPointer query = TRY(parse_query(view.sql));
+    const bool was_in_view = std::exchange(state_.is_in_view, true);
+    Result<BoundFrom> result = bind_derived_table(*query, Scope(), name);
+    state_.is_in_view = was_in_view;
+    if (!result) {
+      // The position is in the text of the view.
+      result.error()->position = 0;
+      return result;
+    }
+    // A column added to a table after the view was created lengthens the expansion of `*`.
+    std::vector<ScopeColumn>& columns = result->tables[0].columns;
+    if (columns.size() > view.columns.size()) columns.resize(view.columns.size());
+    if (!std::ranges::equal(columns, view.columns, {}, &ScopeColumn::type, &ColumnSchema::type)) {
+      return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                        "the columns of view \"{}\" have changed since it was created", view.name);
+    }
+    for (std::size_t index = 0; index < columns.size(); ++index) {
+      columns[index].name = view.columns[index].name;
+    }
+    return result;
+  }
+
+  Result<BoundFrom> bind_common_table_scan(CommonTableEntry& entry) {
+    if (entry.state == CommonTableEntry::State::kInAnchor) {
+      return make_error(ErrorCode::kInvalidRecursion,
+                        "query \"{}\" can refer to itself only in the second term of a UNION "
+                        "that has no other clauses",
+                        entry.name);
+    }
+    if (!entry.returns_rows) {
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        "WITH query \"{}\" has no RETURNING clause", entry.name);
+    }
+    plan::CommonTableScan scan{
+        .index = entry.index,
+        .reads_working_table = entry.state == CommonTableEntry::State::kInRecursiveTerm,
+        .outer_slots = entry.outer_slots};
+    if (scan.reads_working_table) {
+      ++entry.self_reference_count;
+    } else {
+      ++state_.plan.common_tables[entry.index].scan_count;
+    }
+    const Slot first_slot = state_.get_next_slot();
+    ScopeTable table{.name = entry.name, .columns = entry.columns};
+    for (ScopeColumn& column : table.columns) {
+      column.slot = scan.slots.emplace_back(state_.allocate_slots());
+    }
+    return make_single_table(make_node(std::move(scan)), std::move(table), first_slot);
+  }
+
+  StatementState& state_;
+  const Scope& outer_;
+  const LockRequest& lock_request_;
+};
+
+}  // namespace
+
+Result<BoundFrom> bind_from_clause(StatementState& state, const Scope& outer,
+                                   std::span<const ast::FromItem> items,
+                                   const LockRequest& lock_request) {
+  FromBinder binder(state, outer, lock_request);
+  BoundFrom result = items.empty() ? BoundFrom{.root = plan::make_single_row(),
+                                               .first_slot = state.get_next_slot()}
+                                   : TRY(binder.bind_item(items[0], outer));
+  for (std::size_t index = 1; index < items.size(); ++index) {
+    BoundFrom right = TRY(binder.bind_right_item(items[index], outer, result));
+    result = TRY(make_cross_join(std::move(result), std::move(right)));
+  }
+  TRY(check_locked_names(lock_request, result.tables));
+  result.is_locked = result.is_locked || !lock_request.clauses.empty();
+  return result;
+}
+
+BoundFrom make_table_scan(StatementState& state, const TableSchema& table, std::string name) {
+  const plan::TableScan scan{.table = &table, .first_slot = state.get_next_slot()};
+  state.allocate_slots(scan.get_value_slot() + 1 - scan.first_slot);
+  ScopeTable scope_table = make_scope_table(std::move(name), table.columns, scan.first_slot);
+  scope_table.schema = &table;
+  return make_single_table(make_node(scan), std::move(scope_table), scan.first_slot);
+}
+
+Result<BoundFrom> make_derived_table(StatementState& state, BoundQuery query, std::string name) {
+  ScopeTable table{.name = std::move(name)};
+  std::vector<plan::Assignment> assignments;
+  for (OutputColumn& output : query.columns) {
+    ScopeColumn& column = table.columns.emplace_back(
+        ScopeColumn{.name = std::move(output.name), .fields = std::move(output.fields)});
+    if (!column.fields.empty()) continue;
+    TRY(resolve_unknown_type(state, output.value));
+    column.type = output.value.type;
+    column.slot = assign_slot(state, output.value, query.first_slot, assignments);
+  }
+  return make_single_table(add_projection(std::move(query.root), std::move(assignments)),
+                           std::move(table), query.first_slot);
+}
+
+Result<BoundFrom> make_cross_join(BoundFrom left, BoundFrom right) {
+  TRY(add_tables(std::move(right.tables), left.tables));
+  left.root = make_node(plan::Join{}, std::move(left.root), std::move(right.root));
+  std::ranges::copy(right.locked_tables, std::back_inserter(left.locked_tables));
+  left.is_locked = left.is_locked || right.is_locked;
+  return left;
+}
+
+Result<void> rename_columns(const ast::Alias& alias, std::vector<ScopeColumn>& columns) {
+  if (alias.column_names.size() > columns.size()) {
+    return make_error(ErrorCode::kInvalidColumnReference,
+                      "\"{}\" has {} columns, but {} column names are specified", alias.name,
+                      columns.size(), alias.column_names.size());
+  }
+  for (std::size_t index = 0; index < alias.column_names.size(); ++index) {
+    columns[index].name = alias.column_names[index];
+  }
+  return {};
+}
+
+}  // namespace quorate::binder

@@ -1,0 +1,250 @@
+#include "sql/binder/bind_function.h"
+
+#include <algorithm>
+
+#include "sql/binder/bind_window.h"
+#include "sql/binder/coercion.h"
+#include "types/overload.h"
+
+namespace quorate::binder {
+namespace {
+
+using plan::make_expression;
+
+Result<void> check_schema(const ast::QualifiedName& name) {
+  if (name.schema.empty() || name.schema == kSystemNamespace ||
+      name.schema == "information_schema") {
+    return {};
+  }
+  if (name.schema != kUserNamespace) {
+    return make_error(ErrorCode::kInvalidSchemaName, "schema \"{}\" does not exist", name.schema);
+  }
+  return make_error(ErrorCode::kUndefinedFunction, "function {}.{} does not exist", name.schema,
+                    name.name);
+}
+
+Result<void> check_plain_call(const ast::FunctionCall& call) {
+  if (!call.has_star && !call.is_distinct && call.order_by.empty() && !call.filter) return {};
+  return make_error(ErrorCode::kWrongObjectType,
+                    "*, DISTINCT, ORDER BY and FILTER require an aggregate, which {} is not",
+                    call.name.name);
+}
+
+// Returns the type of a keyword such as CURRENT_DATE, whose value is now() cast to that type.
+std::optional<TypeId> find_time_keyword_type(std::string_view name) {
+  if (name == "current_timestamp") return TypeId::kTimestampTz;
+  if (name == "localtimestamp") return TypeId::kTimestamp;
+  if (name == "current_date") return TypeId::kDate;
+  return std::nullopt;
+}
+
+Result<SelectedOverload> select_system_function(std::span<const SystemFunction> functions,
+                                                std::span<const TypeId> argument_types) {
+  std::vector<Overload> overloads;
+  for (const SystemFunction& function : functions) {
+    Overload& overload = overloads.emplace_back(Overload{.result_type = function.result_type.id});
+    for (const Type type : function.argument_types) {
+      overload.parameter_types.push_back(type.id);
+    }
+  }
+  return select_overload(functions[0].name, CallSyntax::kFunction, overloads, argument_types);
+}
+
+Result<Expression> make_system_call(StatementState& state,
+                                    std::span<const SystemFunction> functions,
+                                    std::vector<Expression> arguments) {
+  const SelectedOverload selected = TRY(select_system_function(functions, get_type_ids(arguments)));
+  TRY(coerce_arguments(state, arguments, selected.signature.argument_types));
+  const SystemFunction& function = functions[selected.index];
+  if (function.is_volatile) ++state.volatile_call_count;
+  if (function.is_writing) state.plan.is_writing = true;
+  return Expression{.node = plan::SystemCall{&function},
+                    .type = selected.signature.result_type,
+                    .operands = std::move(arguments)};
+}
+
+Result<Expression> make_scalar_call(StatementState& state, const std::string& name,
+                                    std::vector<Expression> arguments) {
+  if (const std::optional<TypeId> type = find_time_keyword_type(name); type && arguments.empty()) {
+    return coerce_expression(state, TRY(make_scalar_call(state, "now", {})), {*type},
+                             CastContext::kExplicit);
+  }
+  Result<Function> function = resolve_function(name, get_type_ids(arguments));
+  if (function) return make_call(state, name, std::move(*function), std::move(arguments));
+
+  const auto system_functions = state.context.catalog->get_system_objects().find_functions(name);
+  if (!system_functions.empty()) {
+    return make_system_call(state, system_functions, std::move(arguments));
+  }
+  // A type name can be called to cast, as in date(booked_at).
+  if (const Result<Type> type = resolve_type(name);
+      type && arguments.size() == 1 &&
+      can_cast(arguments[0].type.id, type->id, CastContext::kExplicit)) {
+    return coerce_expression(state, std::move(arguments[0]), *type, CastContext::kExplicit);
+  }
+  return Failure(std::move(function.error()));
+}
+
+bool is_same_aggregate(const plan::AggregateCall& left, const plan::AggregateCall& right) {
+  return left.name == right.name && left.is_distinct == right.is_distinct &&
+         left.aggregate.argument_types == right.aggregate.argument_types &&
+         are_equivalent(left.arguments, right.arguments) &&
+         are_equivalent(left.sort_values, right.sort_values) &&
+         left.sort_orders == right.sort_orders &&
+         left.filter.has_value() == right.filter.has_value() &&
+         (!left.filter || is_equivalent(*left.filter, *right.filter));
+}
+
+// An aggregate that reads only outer columns belongs to the outer query.
+bool is_outer_aggregate(const plan::AggregateCall& call, Slot first_slot) {
+  plan::SlotSet slots;
+  for (const Expression& argument : call.arguments) {
+    add_read_slots(argument, slots);
+  }
+  if (call.filter) add_read_slots(*call.filter, slots);
+  return !slots.empty() && *slots.rbegin() < first_slot;
+}
+
+Result<Expression> extract_aggregate(const Clause& clause, const ast::FunctionCall& syntax,
+                                     std::span<const ast::Expression> arguments) {
+  const Clause argument_clause{clause.state, clause.scope, "arguments of an aggregate"};
+  if (!clause.allows_aggregates) {
+    return make_error(ErrorCode::kGroupingError, "aggregate functions are not allowed in {}",
+                      clause.name);
+  }
+  plan::AggregateCall call = TRY(bind_aggregate_call(argument_clause, syntax, arguments));
+  if (is_outer_aggregate(call, clause.calls->first_slot)) {
+    return make_unsupported_error("an aggregate of an outer query inside a subquery");
+  }
+  const Type type = call.aggregate.result_type;
+  for (const plan::AggregateCall& earlier : clause.calls->aggregates) {
+    if (is_same_aggregate(earlier, call)) {
+      return make_expression(plan::SlotReference{earlier.slot}, type);
+    }
+  }
+  call.slot = clause.state.allocate_slots();
+  clause.calls->aggregates.push_back(std::move(call));
+  return make_expression(plan::SlotReference{clause.calls->aggregates.back().slot}, type);
+}
+
+Result<void> check_distinct_aggregate(const plan::AggregateCall& call) {
+  for (const Expression& argument : call.arguments) {
+    TRY(check_comparable(argument.type.id));
+  }
+  for (const Expression& value : call.sort_values) {
+    if (std::ranges::none_of(call.arguments, [&](const Expression& argument) {
+          return is_equivalent(argument, value);
+        })) {
+      return make_error(ErrorCode::kInvalidColumnReference,
+                        "with DISTINCT, each ORDER BY expression of {} must be an argument",
+                        call.name);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Expression> bind_key(const Clause& clause, const ast::Expression& expression) {
+  Expression key = TRY(bind_expression(clause, expression));
+  TRY(resolve_unknown_type(clause.state, key));
+  TRY(locate_error(expression.position, check_comparable(key.type.id)));
+  return key;
+}
+
+Result<void> bind_sort_items(const Clause& clause, std::span<const ast::SortItem> items,
+                             std::vector<Expression>& values, std::vector<KeyOrder>& orders) {
+  for (const ast::SortItem& item : items) {
+    values.push_back(TRY(bind_key(clause, item.expression)));
+    orders.push_back({item.direction.is_descending, item.direction.are_nulls_first});
+  }
+  return {};
+}
+
+Result<plan::AggregateCall> bind_aggregate_call(const Clause& clause, const ast::FunctionCall& call,
+                                                std::span<const ast::Expression> arguments) {
+  plan::AggregateCall result{.name = call.name.name,
+                             .arguments = TRY(bind_expressions(clause, arguments)),
+                             .is_distinct = call.is_distinct};
+  result.aggregate = TRY(resolve_aggregate(result.name, get_type_ids(result.arguments)));
+  if (arguments.empty() && !call.has_star) {
+    return make_error(ErrorCode::kWrongObjectType, "{0}() must be written {0}(*)", result.name);
+  }
+  TRY(coerce_arguments(clause.state, result.arguments, result.aggregate.argument_types));
+  TRY(bind_sort_items(clause, call.order_by, result.sort_values, result.sort_orders));
+  if (call.filter) result.filter = TRY(bind_condition(clause, *call.filter, "FILTER"));
+  if (!call.is_distinct) return result;
+  TRY(check_distinct_aggregate(result));
+  // PostgreSQL removes duplicates by sorting, and applications rely on the order that results.
+  if (result.collects_input()) {
+    std::ranges::copy(result.arguments, std::back_inserter(result.sort_values));
+    result.sort_orders.resize(result.sort_values.size());
+  }
+  return result;
+}
+
+Result<plan::SetFunctionCall> bind_set_function(const Clause& clause, const ast::FunctionCall& call,
+                                                std::span<const ast::Expression> arguments) {
+  TRY(check_schema(call.name));
+  TRY(check_plain_call(call));
+  plan::SetFunctionCall result{.name = call.name.name,
+                               .arguments = TRY(bind_expressions(clause, arguments))};
+  result.function = TRY(resolve_set_function(result.name, get_type_ids(result.arguments)));
+  TRY(coerce_arguments(clause.state, result.arguments, result.function.argument_types));
+  result.first_slot = clause.state.allocate_slots(result.function.columns.size());
+  return result;
+}
+
+std::vector<ScopeColumn> list_function_columns(const plan::SetFunctionCall& call,
+                                               std::string_view default_name) {
+  std::vector<ScopeColumn> columns;
+  Slot slot = call.first_slot;
+  for (const SetFunctionColumn& column : call.function.columns) {
+    columns.push_back({.name = std::string(column.name.empty() ? default_name : column.name),
+                       .slot = slot++,
+                       .type = {column.type}});
+  }
+  return columns;
+}
+
+Result<std::vector<ScopeColumn>> extract_set_function(const Clause& clause,
+                                                      const ast::FunctionCall& call,
+                                                      std::span<const ast::Expression> arguments) {
+  if (!clause.allows_set_functions || call.window) {
+    return make_unsupported_error(fmt::format("a set-returning function in {}", clause.name));
+  }
+  Clause argument_clause = clause;
+  argument_clause.name = "arguments of a set-returning function";
+  argument_clause.allows_set_functions = false;
+  plan::SetFunctionCall bound = TRY(bind_set_function(argument_clause, call, arguments));
+  for (const plan::SetFunctionCall& earlier : clause.calls->set_functions) {
+    if (earlier.name == bound.name && are_equivalent(earlier.arguments, bound.arguments) &&
+        earlier.function.argument_types == bound.function.argument_types) {
+      return list_function_columns(earlier, earlier.name);
+    }
+  }
+  clause.calls->set_functions.push_back(std::move(bound));
+  return list_function_columns(clause.calls->set_functions.back(), call.name.name);
+}
+
+Result<Expression> bind_function_call(const Clause& clause, const ast::FunctionCall& call,
+                                      std::span<const ast::Expression> arguments) {
+  TRY(check_schema(call.name));
+  const std::string& name = call.name.name;
+  if (call.window) return extract_window_call(clause, call, arguments);
+  if (is_aggregate_name(name)) return extract_aggregate(clause, call, arguments);
+  if (is_window_function_name(name)) {
+    return make_error(ErrorCode::kWrongObjectType, "window function {} requires OVER", name);
+  }
+  if (is_set_function_name(name)) {
+    const std::vector<ScopeColumn> columns = TRY(extract_set_function(clause, call, arguments));
+    if (columns.size() > 1) return make_unsupported_error("a value of type record");
+    return columns[0].make_reference();
+  }
+  Expression result =
+      TRY(make_scalar_call(clause.state, name, TRY(bind_expressions(clause, arguments))));
+  TRY(check_plain_call(call));
+  return result;
+}
+
+}  // namespace quorate::binder

@@ -1,0 +1,282 @@
+#include "sql/binder/bind_modify.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "sql/binder/bind_select.h"
+#include "sql/binder/new_row.h"
+
+namespace quorate::binder {
+namespace {
+
+using plan::Modify;
+
+Result<const TableSchema*> resolve_target(StatementState& state, const ast::QualifiedName& name,
+                                          QueryCommand command) {
+  const Relation relation = TRY(
+      locate_error(name.position, state.context.catalog->resolve_relation(name.schema, name.name)));
+  if (std::holds_alternative<const ViewSchema*>(relation) ||
+      std::holds_alternative<const VirtualTable*>(relation)) {
+    return make_unsupported_error(
+        fmt::format("changing the view or system table \"{}\"", name.name));
+  }
+  const auto* table = std::get_if<const TableSchema*>(&relation);
+  if (table == nullptr) {
+    return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", name.name);
+  }
+  state.record_access((*table)->id, command);
+  state.plan.is_modifying = true;
+  state.plan.is_writing = true;
+  return *table;
+}
+
+const std::string& get_target_name(const ast::TargetTable& target) {
+  return target.alias.empty() ? target.name.name : target.alias;
+}
+
+// Reading a column of the target, in any clause, needs the privilege to select it.
+void record_target_read(StatementState& state, const TableSchema& table, Slot first_slot,
+                        const plan::SlotSet& read_slots) {
+  if (plan::has_slot_in_range(read_slots, first_slot, table.columns.size())) {
+    state.record_access(table.id, QueryCommand::kSelect);
+  }
+}
+
+Result<BoundQuery> bind_returning(StatementState& state, const Scope& scope,
+                                  std::span<const ast::SelectItem> items, Node root) {
+  BoundQuery query{.root = std::move(root), .returns_rows = !items.empty()};
+  if (items.empty()) return query;
+  query.columns = TRY(bind_select_items({state, scope, "RETURNING"}, items));
+  state.record_access(query.root.get_if<Modify>()->table->id, QueryCommand::kSelect);
+  return query;
+}
+
+class InsertBinder {
+ public:
+  InsertBinder(StatementState& state, const Scope& outer, const ast::Insert& insert,
+               const TableSchema& table)
+      : state_(state), outer_(outer), insert_(insert), table_(table), row_(state, table) {}
+
+  Result<BoundQuery> bind() {
+    Node source = TRY(bind_source());
+    TRY(row_.assign_defaults());
+    Modify modify{.kind = Modify::Kind::kInsert, .table = &table_, .new_row = TRY(row_.finish())};
+    if (insert_.on_conflict) TRY(bind_on_conflict(*insert_.on_conflict, modify));
+    Scope scope{.parent = &outer_};
+    if (!insert_.returning.empty()) {
+      scope.tables.push_back(make_scope_table(get_target_name(insert_.table), table_.columns,
+                                              modify.new_row.first_slot));
+    }
+    return bind_returning(state_, scope, insert_.returning,
+                          make_node(std::move(modify), std::move(source)));
+  }
+
+ private:
+  // Returns the column that receives each of value_count values.
+  [[nodiscard]] Result<std::vector<std::uint16_t>> resolve_columns(std::size_t value_count) const {
+    std::vector<std::uint16_t> indexes;
+    for (const ast::ColumnName& column : insert_.columns) {
+      const std::uint16_t index = TRY(row_.resolve_column(column));
+      if (std::ranges::count(indexes, index) != 0) {
+        return locate_error(column.position,
+                            make_error(ErrorCode::kDuplicateColumn,
+                                       "column \"{}\" specified more than once", column.name));
+      }
+      indexes.push_back(index);
+    }
+    if (indexes.empty()) {
+      indexes.resize(std::min(value_count, table_.columns.size()));
+      std::iota(indexes.begin(), indexes.end(), 0);
+    }
+    if (indexes.size() == value_count) return indexes;
+    return make_error(ErrorCode::kSyntaxError, "INSERT has {} values for {} columns", value_count,
+                      indexes.size());
+  }
+
+  Result<Expression> convert_value(std::uint16_t column_index, Expression value) {
+    using Overriding = ast::Insert::Overriding;
+    value = TRY(row_.convert_value(column_index, std::move(value),
+                                   insert_.overriding != Overriding::kNone));
+    const bool is_ignored = insert_.overriding == Overriding::kUserValue &&
+                            table_.columns[column_index].identity != IdentityKind::kNone;
+    if (is_ignored) return row_.bind_default(column_index);
+    return value;
+  }
+
+  // Unlike in other VALUES lists, each value is converted directly to its column's type.
+  Result<Node> bind_values(const ast::Values& values) {
+    TRY(check_row_lengths(values));
+    const std::vector<std::uint16_t> columns = TRY(resolve_columns(values.rows[0].size()));
+    const Clause clause{state_, outer_, "VALUES"};
+    plan::ValuesScan scan;
+    for (const std::uint16_t column : columns) {
+      row_.mark_assigned(column);
+      scan.slots.push_back(row_.get_slot(column));
+    }
+    for (const std::vector<ast::Expression>& syntax : values.rows) {
+      std::vector<Expression>& row = scan.rows.emplace_back();
+      row.reserve(syntax.size());
+      for (std::size_t index = 0; index < syntax.size(); ++index) {
+        row.push_back(
+            TRY(syntax[index].is(ast::Construct::kDefault)
+                    ? row_.bind_default(columns[index])
+                    : convert_value(columns[index], TRY(bind_expression(clause, syntax[index])))));
+      }
+    }
+    return make_node(std::move(scan));
+  }
+
+  Result<Node> bind_source() {
+    if (!insert_.source) return plan::make_single_row();
+    const auto* values = std::get_if<ast::Values>(&insert_.source->body);
+    if (values != nullptr && !has_outer_clauses(*insert_.source)) return bind_values(*values);
+    BoundQuery query = TRY(bind_query(state_, outer_, *insert_.source));
+    TRY(check_scalar_columns(query));
+    const std::vector<std::uint16_t> columns = TRY(resolve_columns(query.columns.size()));
+    for (std::size_t index = 0; index < columns.size(); ++index) {
+      row_.assign_column(columns[index],
+                         TRY(convert_value(columns[index], std::move(query.columns[index].value))));
+    }
+    return std::move(query.root);
+  }
+
+  [[nodiscard]] Result<std::vector<const IndexSchema*>> find_arbiters(
+      const ast::OnConflict& syntax) const {
+    plan::SlotSet target_columns;
+    for (const ast::ColumnName& column : syntax.columns) {
+      target_columns.insert(TRY(row_.resolve_column(column)));
+    }
+    const auto is_arbiter = [&](const IndexSchema& index) {
+      if (!syntax.constraint_name.empty()) {
+        return index.is_constraint() && index.name == syntax.constraint_name;
+      }
+      plan::SlotSet index_columns;
+      for (const IndexColumn& column : index.columns) {
+        index_columns.insert(column.column_index);
+      }
+      return target_columns.empty() || index_columns == target_columns;
+    };
+    std::vector<const IndexSchema*> arbiters;
+    for (const IndexSchema& index : table_.indexes) {
+      if (index.is_unique() && index.is_readable && is_arbiter(index)) arbiters.push_back(&index);
+    }
+    if (arbiters.empty() && !syntax.constraint_name.empty()) {
+      return make_error(ErrorCode::kUndefinedObject, R"(table "{}" has no unique constraint "{}")",
+                        table_.name, syntax.constraint_name);
+    }
+    if (arbiters.empty() && !target_columns.empty()) {
+      return make_error(ErrorCode::kInvalidColumnReference,
+                        "table \"{}\" has no unique index on the ON CONFLICT columns", table_.name);
+    }
+    return arbiters;
+  }
+
+  Result<void> bind_on_conflict(const ast::OnConflict& syntax, Modify& modify) {
+    plan::OnConflict& clause = modify.on_conflict.emplace();
+    clause.arbiters = TRY(find_arbiters(syntax));
+    if (syntax.assignments.empty()) return {};
+
+    state_.record_access(table_.id, QueryCommand::kSelect);
+    state_.record_access(table_.id, QueryCommand::kUpdate);
+    clause.old_first_slot = state_.allocate_slots(table_.columns.size());
+    Scope scope{.parent = &outer_};
+    TRY(add_tables(
+        {make_scope_table(get_target_name(insert_.table), table_.columns, clause.old_first_slot),
+         make_scope_table("excluded", table_.columns, modify.new_row.first_slot)},
+        scope.tables));
+    NewRowBuilder updated_row(state_, table_);
+    TRY(updated_row.bind_set_clause({state_, scope, "UPDATE"}, syntax.assignments));
+    clause.conjuncts = TRY(bind_conjuncts({state_, scope, "WHERE"}, syntax.where));
+    modify.updated_columns = updated_row.get_assigned_columns();
+    updated_row.assign_old_values(clause.old_first_slot);
+    clause.updated_row = TRY(updated_row.finish());
+    return {};
+  }
+
+  StatementState& state_;
+  const Scope& outer_;
+  const ast::Insert& insert_;
+  const TableSchema& table_;
+  NewRowBuilder row_;
+};
+
+// The rows that an UPDATE or DELETE changes.
+struct Search {
+  // The first table is the target.
+  Scope scope;
+  Node root;
+  Modify modify;
+  Slot first_slot = 0;
+  plan::SlotSet read_slots;
+};
+
+template <typename Statement>
+Result<Search> bind_search(StatementState& state, const Scope& outer, const Statement& statement,
+                           Modify::Kind kind, QueryCommand command) {
+  const TableSchema* table = TRY(resolve_target(state, statement.table.name, command));
+  BoundFrom from = make_table_scan(state, *table, get_target_name(statement.table));
+  const plan::TableScan& scan = *from.root.get_if<plan::TableScan>();
+  Search search{.scope = {.parent = &outer},
+                .modify = {.kind = kind,
+                           .table = table,
+                           .key_slot = scan.get_key_slot(),
+                           .value_slot = scan.get_value_slot()},
+                .first_slot = scan.first_slot};
+  if (!statement.from.empty()) {
+    from =
+        TRY(make_cross_join(std::move(from), TRY(bind_from_clause(state, outer, statement.from))));
+  }
+  search.scope.tables = std::move(from.tables);
+  std::vector<Expression> conjuncts =
+      TRY(bind_conjuncts({state, search.scope, "WHERE"}, statement.where));
+  for (const Expression& conjunct : conjuncts) {
+    add_read_slots(conjunct, search.read_slots);
+  }
+  search.root = add_filter(std::move(from.root), std::move(conjuncts));
+  return search;
+}
+
+Result<BoundQuery> finish_search(StatementState& state, Search search,
+                                 std::span<const ast::SelectItem> returning) {
+  record_target_read(state, *search.modify.table, search.first_slot, search.read_slots);
+  return bind_returning(state, search.scope, returning,
+                        make_node(std::move(search.modify), std::move(search.root)));
+}
+
+}  // namespace
+
+Result<BoundQuery> bind_insert(StatementState& state, const Scope& outer,
+                               const ast::Insert& insert) {
+  const TableSchema* table = TRY(resolve_target(state, insert.table.name, QueryCommand::kInsert));
+  return InsertBinder(state, outer, insert, *table).bind();
+}
+
+Result<BoundQuery> bind_update(StatementState& state, const Scope& outer,
+                               const ast::Update& update) {
+  Search search =
+      TRY(bind_search(state, outer, update, Modify::Kind::kUpdate, QueryCommand::kUpdate));
+  Modify& modify = search.modify;
+  NewRowBuilder row(state, *modify.table);
+  TRY(row.bind_set_clause({state, search.scope, "UPDATE"}, update.assignments));
+  modify.updated_columns = row.get_assigned_columns();
+  if (!modify.table->checks.empty()) row.assign_old_values(search.first_slot);
+  modify.new_row = TRY(row.finish());
+
+  // RETURNING sees the new values.
+  for (const plan::Assignment& assignment : modify.new_row.assignments) {
+    const Slot column_index = assignment.slot - modify.new_row.first_slot;
+    if (!modify.updated_columns[column_index]) continue;
+    search.scope.tables[0].columns[column_index].slot = assignment.slot;
+    add_read_slots(assignment.value, search.read_slots);
+  }
+  return finish_search(state, std::move(search), update.returning);
+}
+
+Result<BoundQuery> bind_delete(StatementState& state, const Scope& outer,
+                               const ast::Delete& deletion) {
+  return finish_search(
+      state, TRY(bind_search(state, outer, deletion, Modify::Kind::kDelete, QueryCommand::kDelete)),
+      deletion.returning);
+}
+
+}  // namespace quorate::binder

@@ -1,0 +1,374 @@
+#include "sql/binder/bind_select.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/binder/bind_function.h"
+#include "sql/binder/binder.h"
+#include "sql/binder/coercion.h"
+#include "sql/binder/column_name.h"
+#include "sql/binder/grouping.h"
+#include "sql/plan/vector_operations.h"
+
+namespace quorate::binder {
+namespace {
+
+Failure make_column_limit_error() {
+  return make_error(ErrorCode::kTooManyColumns, "a query can have at most {} columns and keys",
+                    kMaxResultColumnCount);
+}
+
+OutputColumn make_output_column(ScopeColumn column, int position) {
+  Expression value = column.make_reference();
+  value.position = position;
+  if (!column.fields.empty()) value = {};
+  return {std::move(column.name), std::move(value), std::move(column.fields)};
+}
+
+Result<void> append_select_item(const Clause& clause, const ast::SelectItem& item,
+                                std::vector<OutputColumn>& outputs) {
+  const ast::Expression& expression = item.expression;
+  const auto* reference = std::get_if<ast::ColumnReference>(&expression.node);
+  if (reference != nullptr && reference->column.empty()) {
+    for (ScopeColumn& column : TRY(expand_star(clause.scope, reference->table))) {
+      outputs.push_back(make_output_column(std::move(column), expression.position));
+    }
+    return {};
+  }
+  OutputColumn output;
+  std::vector<ScopeColumn> columns = TRY(bind_columns(clause, expression));
+  if (columns.empty()) {
+    output.value = TRY(bind_expression(clause, expression));
+  } else if (columns.size() == 1) {
+    output = make_output_column(std::move(columns[0]), expression.position);
+  } else {
+    output.fields = std::move(columns);
+  }
+  output.name = item.alias.empty() ? choose_column_name(expression) : item.alias;
+  outputs.push_back(std::move(output));
+  return {};
+}
+
+// Builds the tree of one SELECT, in the order in which SQL evaluates its clauses. GROUP BY, ORDER
+// BY and DISTINCT refer to targets: the select list, followed by the keys that are not in it. A key
+// is thereby evaluated once, even if it is volatile.
+class SelectBinder {
+ public:
+  SelectBinder(StatementState& state, const Scope& outer, const ast::Query& query,
+               const ast::Select& select, BoundFrom& from)
+      : state_(state),
+        query_(query),
+        select_(select),
+        from_(from),
+        scope_{.parent = &outer, .tables = std::move(from.tables)},
+        calls_{.first_slot = from.first_slot, .named_windows = select.windows},
+        root_(std::move(from.root)) {}
+
+  Result<BoundQuery> bind() {
+    TRY(bind_clauses());
+    TRY(check_locking());
+    if (is_grouped()) TRY(add_aggregation());
+    for (WindowGroup& window : calls_.windows) {
+      add_window(window);
+    }
+    add_set_functions(std::move(calls_.set_functions));
+    TRY(add_sort_and_distinct());
+    if (!from_.locked_tables.empty()) {
+      state_.plan.is_writing = true;
+      root_ = make_node(plan::Lock{std::move(from_.locked_tables)}, std::move(root_));
+    }
+    TRY(add_limit());
+    targets_.resize(output_count_);
+    return BoundQuery{std::move(root_), std::move(targets_), from_.first_slot};
+  }
+
+ private:
+  Clause get_target_clause(std::string_view name) {
+    return {state_, scope_, name, &calls_, true, true, true};
+  }
+
+  Result<void> bind_clauses() {
+    targets_ = TRY(bind_select_items(get_target_clause("SELECT"), select_.items));
+    output_count_ = targets_.size();
+    root_ =
+        add_filter(std::move(root_), TRY(bind_conjuncts({state_, scope_, "WHERE"}, select_.where)));
+    having_ = TRY(bind_conjuncts({state_, scope_, "HAVING", &calls_, true}, select_.having));
+    for (const ast::SortItem& item : query_.order_by) {
+      sort_targets_.push_back(TRY(bind_target(get_target_clause("ORDER BY"), item.expression)));
+    }
+    for (const ast::Expression& key : select_.group_by) {
+      TRY(locate_error(key.position, bind_group_key(key)));
+    }
+    for (const ast::Expression& key : select_.distinct_on) {
+      distinct_targets_.push_back(TRY(bind_target(get_target_clause("DISTINCT ON"), key)));
+    }
+    return {};
+  }
+
+  // Returns the target that a position or an output name stands for, if key is one.
+  Result<std::optional<std::size_t>> find_output(std::string_view clause_name,
+                                                 const ast::Expression& key) const {
+    if (const auto* literal = std::get_if<ast::Literal>(&key.node)) {
+      if (literal->kind != ast::Literal::Kind::kInteger) {
+        return make_error(ErrorCode::kSyntaxError, "non-integer constant in {}", clause_name);
+      }
+      if (literal->integer < 1 || std::cmp_greater(literal->integer, output_count_)) {
+        return make_error(ErrorCode::kInvalidColumnReference,
+                          "{} position {} is not in the select list", clause_name,
+                          literal->integer);
+      }
+      return literal->integer - 1;
+    }
+    const auto* reference = std::get_if<ast::ColumnReference>(&key.node);
+    if (reference == nullptr || !reference->table.empty()) return std::nullopt;
+    // GROUP BY alone prefers an input column to an output column.
+    if (clause_name == "GROUP BY" && has_local_column(scope_, reference->column))
+      return std::nullopt;
+    std::optional<std::size_t> match;
+    for (std::size_t index = 0; index < output_count_; ++index) {
+      if (targets_[index].name != reference->column) continue;
+      if (match && !is_equivalent(targets_[*match].value, targets_[index].value)) {
+        return make_error(ErrorCode::kAmbiguousColumn, "{} \"{}\" is ambiguous", clause_name,
+                          reference->column);
+      }
+      match = match.value_or(index);
+    }
+    return match;
+  }
+
+  Result<std::size_t> bind_target(const Clause& clause, const ast::Expression& key) {
+    if (const auto output = TRY(locate_error(key.position, find_output(clause.name, key)))) {
+      TRY(locate_error(key.position, check_key(*output)));
+      return *output;
+    }
+    Expression value = TRY(bind_key(clause, key));
+    for (std::size_t index = 0; index < targets_.size(); ++index) {
+      if (targets_[index].fields.empty() && is_equivalent(targets_[index].value, value)) {
+        TRY(check_key(index));
+        return index;
+      }
+    }
+    if (targets_.size() == kMaxResultColumnCount) return make_column_limit_error();
+    targets_.push_back({.value = std::move(value)});
+    return targets_.size() - 1;
+  }
+
+  Result<void> check_key(std::size_t target_index) {
+    OutputColumn& target = targets_[target_index];
+    if (!target.fields.empty()) return make_unsupported_error("a value of type record");
+    TRY(resolve_unknown_type(state_, target.value));
+    return check_comparable(target.value.type.id);
+  }
+
+  Result<void> bind_group_key(const ast::Expression& key) {
+    if (key.is(ast::Construct::kRow)) {
+      for (const ast::Expression& element : key.operands) {
+        TRY(bind_group_key(element));
+      }
+      return {};
+    }
+    const std::size_t target = TRY(bind_target(get_target_clause("GROUP BY"), key));
+    const plan::SlotSet slots = get_read_slots(targets_[target].value);
+    for (const plan::AggregateCall& call : calls_.aggregates) {
+      if (!slots.contains(call.slot)) continue;
+      return make_error(ErrorCode::kGroupingError,
+                        "aggregate functions are not allowed in GROUP BY");
+    }
+    for (const WindowGroup& window : calls_.windows) {
+      for (const plan::WindowCall& call : window.calls) {
+        if (!slots.contains(call.call.slot)) continue;
+        return make_error(ErrorCode::kWindowingError,
+                          "window functions are not allowed in GROUP BY");
+      }
+    }
+    group_targets_.push_back(target);
+    return {};
+  }
+
+  [[nodiscard]] bool is_grouped() const {
+    return !group_targets_.empty() || !calls_.aggregates.empty() || select_.having;
+  }
+
+  [[nodiscard]] Result<void> check_locking() const {
+    if (from_.is_locked && (is_grouped() || select_.is_distinct || !distinct_targets_.empty() ||
+                            !calls_.windows.empty() || !calls_.set_functions.empty())) {
+      return make_unsupported_error(
+          "row locking with DISTINCT, grouping, or window or set-returning functions");
+    }
+    return {};
+  }
+
+  plan::Column assign_column(Expression& value, std::vector<plan::Assignment>& assignments) {
+    return {assign_slot(state_, value, from_.first_slot, assignments), value.type.id};
+  }
+
+  // Removes and returns the set-returning calls that GROUP BY reads, which precede it.
+  std::vector<plan::SetFunctionCall> take_grouped_set_functions() {
+    plan::SlotSet slots;
+    for (const std::size_t target : group_targets_) {
+      add_read_slots(targets_[target].value, slots);
+    }
+    std::vector<plan::SetFunctionCall> taken =
+        plan::take_elements(calls_.set_functions, [&](const plan::SetFunctionCall& call) {
+          return plan::has_slot_in_range(slots, call.first_slot, call.function.columns.size());
+        });
+    for (const plan::SetFunctionCall& call : taken) {
+      scope_.tables.push_back({.columns = list_function_columns(call, call.name)});
+    }
+    return taken;
+  }
+
+  Result<void> add_aggregation() {
+    add_set_functions(take_grouped_set_functions());
+    plan::Aggregation aggregation{.calls = std::move(calls_.aggregates)};
+    std::vector<plan::Assignment> computed_keys;
+    for (const std::size_t target : group_targets_) {
+      aggregation.keys.push_back(assign_column(targets_[target].value, computed_keys));
+    }
+    GroupingRewriter rewriter(aggregation, computed_keys, scope_.tables);
+    TRY(rewrite_grouped_expressions(rewriter));
+    root_ = make_node(std::move(aggregation),
+                      add_projection(std::move(root_), std::move(computed_keys)));
+    root_ = add_filter(std::move(root_), std::move(having_));
+    return {};
+  }
+
+  Result<void> rewrite_grouped_expressions(GroupingRewriter& rewriter) {
+    for (OutputColumn& target : targets_) {
+      TRY(rewriter.rewrite_expression(target.value));
+      for (const ScopeColumn& field : target.fields) {
+        Expression reference = field.make_reference();
+        TRY(rewriter.rewrite_expression(reference));
+      }
+    }
+    TRY(rewriter.rewrite_expressions(having_));
+    for (plan::SetFunctionCall& call : calls_.set_functions) {
+      TRY(rewriter.rewrite_expressions(call.arguments));
+    }
+    for (WindowGroup& window : calls_.windows) {
+      TRY(rewriter.rewrite_expressions(window.partition_by));
+      TRY(rewriter.rewrite_expressions(window.order_by));
+      for (plan::WindowCall& call : window.calls) {
+        TRY(rewriter.rewrite_expressions(call.call.arguments));
+        if (call.call.filter) TRY(rewriter.rewrite_expression(*call.call.filter));
+      }
+    }
+    return {};
+  }
+
+  void add_window(WindowGroup& group) {
+    plan::Window window{.calls = std::move(group.calls)};
+    plan::Sort sort;
+    std::vector<plan::Assignment> assignments;
+    for (Expression& key : group.partition_by) {
+      window.partition_keys.push_back(assign_column(key, assignments));
+      sort.keys.push_back({window.partition_keys.back(), {}});
+    }
+    for (std::size_t index = 0; index < group.order_by.size(); ++index) {
+      window.order_keys.push_back(assign_column(group.order_by[index], assignments));
+      sort.keys.push_back({window.order_keys.back(), group.orders[index]});
+    }
+    root_ = add_projection(std::move(root_), std::move(assignments));
+    if (!sort.keys.empty()) root_ = make_node(std::move(sort), std::move(root_));
+    root_ = make_node(std::move(window), std::move(root_));
+  }
+
+  void add_set_functions(std::vector<plan::SetFunctionCall> calls) {
+    if (calls.empty()) return;
+    root_ = make_node(plan::Join{.is_order_fixed = true}, std::move(root_),
+                      make_node(plan::FunctionScan{.calls = std::move(calls)}));
+  }
+
+  Result<void> choose_distinct_targets() {
+    if (select_.is_distinct) {
+      if (std::ranges::any_of(sort_targets_, [&](auto index) { return index >= output_count_; })) {
+        return make_error(ErrorCode::kInvalidColumnReference,
+                          "with DISTINCT, each ORDER BY expression must be in the select list");
+      }
+      for (std::size_t index = 0; index < output_count_; ++index) {
+        TRY(check_key(index));
+        distinct_targets_.push_back(index);
+      }
+      return {};
+    }
+    const auto is_distinct_target = [&](std::size_t index) {
+      return std::ranges::count(distinct_targets_, index) != 0;
+    };
+    const std::ranges::subrange leading_targets(
+        sort_targets_.begin(), std::ranges::find_if_not(sort_targets_, is_distinct_target));
+    if (leading_targets.end() == sort_targets_.end() ||
+        std::ranges::all_of(distinct_targets_, [&](std::size_t index) {
+          return std::ranges::count(leading_targets, index) != 0;
+        })) {
+      return {};
+    }
+    return make_error(ErrorCode::kInvalidColumnReference,
+                      "DISTINCT ON expressions must match the leading ORDER BY expressions");
+  }
+
+  Result<void> add_sort_and_distinct() {
+    TRY(choose_distinct_targets());
+    std::vector<plan::Assignment> assignments;
+    plan::Sort sort;
+    for (std::size_t index = 0; index < sort_targets_.size(); ++index) {
+      const ast::SortDirection direction = query_.order_by[index].direction;
+      sort.keys.push_back({assign_column(targets_[sort_targets_[index]].value, assignments),
+                           {direction.is_descending, direction.are_nulls_first}});
+    }
+    plan::Distinct distinct;
+    for (const std::size_t target : distinct_targets_) {
+      distinct.keys.push_back(assign_column(targets_[target].value, assignments));
+    }
+    root_ = add_projection(std::move(root_), std::move(assignments));
+    // Plain DISTINCT can come first, which leaves less to sort. DISTINCT ON depends on the order.
+    if (select_.is_distinct) root_ = make_node(distinct, std::move(root_));
+    if (!sort.keys.empty()) root_ = make_node(std::move(sort), std::move(root_));
+    if (!select_.distinct_on.empty()) root_ = make_node(std::move(distinct), std::move(root_));
+    return {};
+  }
+
+  Result<void> add_limit() {
+    if (!query_.limit && !query_.offset) return {};
+    plan::Limit limit;
+    limit.offset = TRY(bind_row_count({state_, scope_, "OFFSET"}, query_.offset, from_.first_slot));
+    limit.count = TRY(bind_row_count({state_, scope_, "LIMIT"}, query_.limit, from_.first_slot));
+    root_ = make_node(std::move(limit), std::move(root_));
+    return {};
+  }
+
+  StatementState& state_;
+  const ast::Query& query_;
+  const ast::Select& select_;
+  BoundFrom& from_;
+  Scope scope_;
+  ExtractedCalls calls_;
+  Node root_;
+
+  std::vector<OutputColumn> targets_;
+  std::size_t output_count_ = 0;
+  std::vector<Expression> having_;
+  // Indexes into targets_.
+  std::vector<std::size_t> group_targets_;
+  std::vector<std::size_t> sort_targets_;
+  std::vector<std::size_t> distinct_targets_;
+};
+
+}  // namespace
+
+Result<BoundQuery> bind_select(StatementState& state, const Scope& outer, const ast::Query& query,
+                               const ast::Select& select, BoundFrom from) {
+  return SelectBinder(state, outer, query, select, from).bind();
+}
+
+Result<std::vector<OutputColumn>> bind_select_items(const Clause& clause,
+                                                    std::span<const ast::SelectItem> items) {
+  std::vector<OutputColumn> outputs;
+  outputs.reserve(items.size());
+  for (const ast::SelectItem& item : items) {
+    TRY(locate_error(item.expression.position, append_select_item(clause, item, outputs)));
+    if (outputs.size() > kMaxResultColumnCount) return make_column_limit_error();
+  }
+  return outputs;
+}
+
+}  // namespace quorate::binder

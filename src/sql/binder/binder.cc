@@ -1,0 +1,67 @@
+#include "sql/binder/binder.h"
+
+#include "sql/binder/bind_expression.h"
+#include "sql/binder/bind_query.h"
+#include "sql/binder/coercion.h"
+
+namespace quorate {
+namespace {
+
+QueryCommand get_command(const ast::Query& query) {
+  if (std::holds_alternative<ast::Insert>(query.body)) return QueryCommand::kInsert;
+  if (std::holds_alternative<ast::Update>(query.body)) return QueryCommand::kUpdate;
+  if (std::holds_alternative<ast::Delete>(query.body)) return QueryCommand::kDelete;
+  return QueryCommand::kSelect;
+}
+
+Result<void> check_parameter_types(std::span<const Type> types) {
+  for (std::size_t index = 0; index < types.size(); ++index) {
+    if (types[index].id != TypeId::kUnknown) continue;
+    return make_error(ErrorCode::kIndeterminateDatatype,
+                      "could not determine data type of parameter ${}", index + 1);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Plan> bind_statement(const ast::Query& query, StatementContext& context,
+                            std::span<const Type> parameter_types) {
+  Plan plan{.command = get_command(query),
+            .parameter_types = {parameter_types.begin(), parameter_types.end()}};
+  binder::StatementState state(context, plan);
+  binder::BoundQuery bound = TRY(bind_query(state, binder::Scope(), query, {.is_statement = true}));
+  plan.returns_rows = bound.returns_rows;
+  plan.columns.reserve(bound.columns.size());
+  for (binder::OutputColumn& column : bound.columns) {
+    TRY(resolve_unknown_type(state, column.value));
+    plan.columns.push_back({std::move(column.name), column.value.type});
+  }
+  plan.query = TRY(finish_query(state, std::move(bound)));
+  TRY(check_parameter_types(plan.parameter_types));
+  return plan;
+}
+
+Result<plan::Expression> bind_row_expression(const ast::Expression& expression,
+                                             StatementContext& context, const TableSchema* table,
+                                             Type type, std::string_view clause_name) {
+  Plan plan;
+  binder::StatementState state(context, plan);
+  binder::Scope scope;
+  if (table != nullptr) {
+    scope.tables.push_back(binder::make_scope_table(table->name, table->columns, 0));
+  }
+  plan::Expression result = TRY(binder::bind_expression({.state = state,
+                                                         .scope = scope,
+                                                         .name = clause_name,
+                                                         .allows_subqueries_and_parameters = false},
+                                                        expression));
+  if (type.id != TypeId::kUnknown) {
+    return coerce_assignment(state, std::move(result), type,
+                             fmt::format("the target of {}", clause_name));
+  }
+  TRY(resolve_unknown_type(state, result));
+  return result;
+}
+
+}  // namespace quorate

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "base/result.h"
+#include "sql/catalog/statement_context.h"
+#include "sql/parser/ast.h"
+#include "sql/plan/plan.h"
+
+namespace quorate {
+
+// The limit on the FROM items, common tables and windows of one statement, with views expanded.
+// Together with kMaxNestingDepth it bounds the depth of a plan, and so the stack that it needs.
+inline constexpr int kMaxRelationCount = 2000;
+
+// The limit on the columns of a result, as in PostgreSQL.
+inline constexpr std::size_t kMaxResultColumnCount = 1664;
+
+// Resolves the names and types in query. The fields marked "Planned" in plan/node.h stay unset.
+Result<Plan> bind_statement(const ast::Query& query, StatementContext& context,
+                            std::span<const Type> parameter_types);
+
+// See RowExpression::create. Column i of table is slot i.
+Result<plan::Expression> bind_row_expression(const ast::Expression& expression,
+                                             StatementContext& context, const TableSchema* table,
+                                             Type type, std::string_view clause_name);
+
+}  // namespace quorate

@@ -1,0 +1,233 @@
+#include "sql/binder/coercion.h"
+
+#include <algorithm>
+
+#include "types/comparison.h"
+#include "types/key_encoding.h"
+
+namespace quorate::binder {
+namespace {
+
+bool is_constant(const Expression& expression) {
+  return expression.get_if<plan::Constant>() != nullptr;
+}
+
+// A failing call is left to the executor, since it can be in a branch that is never taken.
+void fold_call(StatementState& state, const Function& function, Expression& call) {
+  if (function.volatility != Volatility::kImmutable ||
+      !std::ranges::all_of(call.operands, is_constant)) {
+    return;
+  }
+  std::vector<Value> arguments;
+  arguments.reserve(call.operands.size());
+  for (const Expression& operand : call.operands) {
+    arguments.push_back(operand.get_if<plan::Constant>()->value);
+  }
+  Result<Value> result = function.evaluate(arguments, state.context.evaluation);
+  if (!result) return;
+  call.operands.clear();
+  call.node = plan::Constant{std::move(*result)};
+}
+
+Expression make_converted_call(StatementState& state, std::string name, Function function,
+                               std::vector<Expression> arguments) {
+  if (function.volatility == Volatility::kVolatile) ++state.volatile_call_count;
+  const auto shared_function = std::make_shared<const Function>(std::move(function));
+  Expression call{.node = plan::FunctionCall{shared_function, std::move(name)},
+                  .type = shared_function->result_type,
+                  .operands = std::move(arguments)};
+  fold_call(state, *shared_function, call);
+  return call;
+}
+
+Result<void> infer_parameter_type(StatementState& state, plan::ParameterReference parameter,
+                                  TypeId type) {
+  TypeId& inferred = state.plan.parameter_types[parameter.index].id;
+  if (inferred != TypeId::kUnknown && inferred != type) {
+    return make_error(ErrorCode::kAmbiguousParameter,
+                      "inconsistent types deduced for parameter ${}: {} and {}",
+                      parameter.index + 1, format_type({inferred}), format_type({type}));
+  }
+  inferred = type;
+  return {};
+}
+
+// Converts an untyped literal now, so that a malformed one fails even if it is never evaluated.
+// Returns nullopt if the value depends on the time or on settings.
+Result<std::optional<Value>> convert_literal(StatementState& state, const Value& literal,
+                                             const Cast& cast, TypeId type) {
+  Result<Value> value = cast.apply(literal, state.context.evaluation);
+  // An object name depends only on the catalog, as the plan does. An unknown one is looked up again
+  // later, because a DEFAULT can name a sequence that the same statement creates.
+  if (type == TypeId::kRegclass) return value ? std::optional(std::move(*value)) : std::nullopt;
+  if (!value) return Failure(std::move(value.error()));
+  if (cast.get_volatility() != Volatility::kImmutable && !literal.is_null()) return std::nullopt;
+  return std::move(*value);
+}
+
+Result<Expression> apply_cast(StatementState& state, Expression expression, Type target,
+                              CastContext cast_context) {
+  std::optional<Cast> cast = find_cast(expression.type, target, cast_context);
+  if (!cast) {
+    return make_error(ErrorCode::kCannotCoerce, "cannot cast type {} to {}",
+                      format_type({expression.type.id}), format_type({target.id}));
+  }
+  if (expression.type.id == TypeId::kUnknown && is_constant(expression)) {
+    Value& literal = std::get<plan::Constant>(expression.node).value;
+    if (std::optional<Value> value = TRY(convert_literal(state, literal, *cast, target.id))) {
+      literal = std::move(*value);
+      cast->steps.clear();
+    }
+  }
+  for (Function& step : cast->steps) {
+    std::vector<Expression> arguments;
+    arguments.push_back(std::move(expression));
+    expression = make_converted_call(state, "", std::move(step), std::move(arguments));
+  }
+  expression.type = target;
+  return expression;
+}
+
+// Returns the comparison that function performs, if the executor can do it without a call. Only
+// these comparisons can use an index or a hash table.
+std::optional<plan::Comparison> find_comparison(std::string_view name, const Function& function) {
+  const std::vector<TypeId>& types = function.argument_types;
+  if (types.size() != 2 || !is_comparable(types[0]) ||
+      (types[0] != types[1] && !have_same_key_encoding(types[0], types[1]))) {
+    return std::nullopt;
+  }
+  using enum plan::ComparisonOperator;
+  for (const auto comparison :
+       {kEqual, kLess, kLessOrEqual, kGreater, kGreaterOrEqual, kNotEqual}) {
+    if (name == get_operator_name(comparison)) return plan::Comparison{comparison, types[0]};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::vector<TypeId> get_type_ids(std::span<const Expression> expressions) {
+  std::vector<TypeId> types;
+  types.reserve(expressions.size());
+  for (const Expression& expression : expressions) {
+    types.push_back(expression.type.id);
+  }
+  return types;
+}
+
+Result<Expression> coerce_expression(StatementState& state, Expression expression, Type target,
+                                     CastContext cast_context) {
+  const int position = expression.position;
+  const auto* parameter = expression.get_if<plan::ParameterReference>();
+  if (parameter != nullptr && expression.type.id == TypeId::kUnknown) {
+    TRY(locate_error(position, infer_parameter_type(state, *parameter, target.id)));
+    expression.type.id = target.id;
+  }
+  if (expression.type == target || Type{expression.type.id} == target) return expression;
+  expression =
+      TRY(locate_error(position, apply_cast(state, std::move(expression), target, cast_context)));
+  expression.position = position;
+  return expression;
+}
+
+Result<Expression> coerce_assignment(StatementState& state, Expression expression, Type target,
+                                     std::string_view subject) {
+  if (!can_cast(expression.type.id, target.id, CastContext::kAssignment)) {
+    return locate_error(
+        expression.position,
+        make_error(ErrorCode::kDatatypeMismatch, "{} has type {}, but the expression has type {}",
+                   subject, format_type({target.id}), format_type({expression.type.id})));
+  }
+  return coerce_expression(state, std::move(expression), target, CastContext::kAssignment);
+}
+
+Result<void> resolve_unknown_type(StatementState& state, Expression& expression) {
+  if (expression.type.id != TypeId::kUnknown) return {};
+  expression = TRY(coerce_expression(state, std::move(expression), {TypeId::kText}));
+  return {};
+}
+
+Result<void> coerce_arguments(StatementState& state, std::span<Expression> arguments,
+                              std::span<const TypeId> types) {
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    arguments[index] = TRY(coerce_expression(state, std::move(arguments[index]), {types[index]}));
+  }
+  return {};
+}
+
+Result<Type> coerce_to_common_type(StatementState& state, std::span<Expression* const> expressions,
+                                   std::string_view construct) {
+  std::vector<Type> types;
+  types.reserve(expressions.size());
+  for (const Expression* expression : expressions) {
+    types.push_back(expression->type);
+  }
+  const Type common_type = TRY(select_common_type(types, construct));
+  for (Expression* expression : expressions) {
+    *expression = TRY(coerce_expression(state, std::move(*expression), common_type));
+  }
+  return common_type;
+}
+
+Result<Type> coerce_to_common_type(StatementState& state, std::span<Expression> expressions,
+                                   std::string_view construct) {
+  std::vector<Expression*> pointers;
+  pointers.reserve(expressions.size());
+  for (Expression& expression : expressions) {
+    pointers.push_back(&expression);
+  }
+  return coerce_to_common_type(state, pointers, construct);
+}
+
+Result<void> check_comparable(TypeId type) {
+  if (is_comparable(type)) return {};
+  return make_error(ErrorCode::kUndefinedFunction, "type {} has no equality or ordering operator",
+                    format_type({type}));
+}
+
+Result<Expression> make_call(StatementState& state, std::string name, Function function,
+                             std::vector<Expression> arguments) {
+  TRY(coerce_arguments(state, arguments, function.argument_types));
+  return make_converted_call(state, std::move(name), std::move(function), std::move(arguments));
+}
+
+Result<Expression> make_operator(StatementState& state, std::string_view name,
+                                 std::vector<Expression> operands) {
+  Function function = TRY(resolve_operator(name, get_type_ids(operands)));
+  const std::optional<plan::Comparison> comparison = find_comparison(name, function);
+  if (!comparison) {
+    return make_call(state, std::string(name), std::move(function), std::move(operands));
+  }
+  TRY(coerce_arguments(state, operands, function.argument_types));
+  return Expression{
+      .node = *comparison, .type = plan::kBooleanType, .operands = std::move(operands)};
+}
+
+Result<Expression> make_operator(StatementState& state, std::string_view name, Expression left,
+                                 Expression right) {
+  std::vector<Expression> operands;
+  operands.reserve(2);
+  operands.push_back(std::move(left));
+  operands.push_back(std::move(right));
+  return make_operator(state, name, std::move(operands));
+}
+
+Result<ResolvedPredicate> resolve_predicate(std::string_view name, TypeId left_type,
+                                            TypeId right_type) {
+  Function function = TRY(resolve_operator(name, std::array{left_type, right_type}));
+  if (function.result_type.id != TypeId::kBool) {
+    return make_error(ErrorCode::kWrongObjectType, "operator {} must return boolean, not {}", name,
+                      format_type(function.result_type));
+  }
+  ResolvedPredicate resolved{.left_type = function.argument_types[0],
+                             .right_type = function.argument_types[1]};
+  if (const std::optional<plan::Comparison> comparison = find_comparison(name, function)) {
+    resolved.predicate = *comparison;
+  } else {
+    resolved.predicate = plan::FunctionCall{std::make_shared<const Function>(std::move(function)),
+                                            std::string(name)};
+  }
+  return resolved;
+}
+
+}  // namespace quorate::binder

@@ -1,0 +1,125 @@
+#include "sql/binder/new_row.h"
+
+#include "sql/binder/bind_subquery.h"
+#include "sql/binder/coercion.h"
+#include "sql/parser/parser.h"
+
+namespace quorate::binder {
+
+NewRowBuilder::NewRowBuilder(StatementState& state, const TableSchema& table)
+    : state_(state),
+      table_(table),
+      row_{.first_slot = state.allocate_slots(table.columns.size())},
+      assigned_columns_(table.columns.size()) {}
+
+Result<std::uint16_t> NewRowBuilder::resolve_column(const ast::ColumnName& column) const {
+  if (const std::optional<std::uint16_t> index = table_.find_column(column.name)) return *index;
+  return locate_error(column.position, make_error(ErrorCode::kUndefinedColumn,
+                                                  R"(column "{}" of table "{}" does not exist)",
+                                                  column.name, table_.name));
+}
+
+Result<Expression> NewRowBuilder::bind_stored_expression(const Scope& scope, std::string_view sql,
+                                                         Type type) {
+  const Clause clause{.state = state_,
+                      .scope = scope,
+                      .name = "a table definition",
+                      .allows_subqueries_and_parameters = false};
+  Result<Expression> result =
+      bind_expression(clause, TRY(parse_expression(sql))).and_then([&](Expression value) {
+        return coerce_assignment(state_, std::move(value), type, "the stored expression");
+      });
+  // The position is in sql, not in the statement.
+  if (!result) result.error()->position = 0;
+  return result;
+}
+
+Result<Expression> NewRowBuilder::bind_default(std::size_t column_index) {
+  const ColumnSchema& column = table_.columns[column_index];
+  if (column.default_sql.empty()) return plan::make_expression(plan::Constant{}, column.type);
+  defaults_.resize(table_.columns.size());
+  std::optional<Expression>& value = defaults_[column_index];
+  if (!value) value = TRY(bind_stored_expression(Scope(), column.default_sql, column.type));
+  return *value;
+}
+
+Result<Expression> NewRowBuilder::convert_value(std::size_t column_index, Expression value,
+                                                bool overrides_identity) const {
+  const ColumnSchema& column = table_.columns[column_index];
+  if (column.identity == IdentityKind::kAlways && !overrides_identity) {
+    return make_error(ErrorCode::kGeneratedAlways,
+                      "column \"{}\" is GENERATED ALWAYS, and accepts only DEFAULT", column.name);
+  }
+  if (value.type == column.type) return value;
+  return coerce_assignment(state_, std::move(value), column.type,
+                           fmt::format("column \"{}\"", column.name));
+}
+
+void NewRowBuilder::assign_column(std::size_t column_index, Expression value) {
+  mark_assigned(column_index);
+  row_.assignments.push_back({get_slot(column_index), std::move(value)});
+}
+
+Result<std::uint16_t> NewRowBuilder::resolve_unassigned_column(
+    const ast::ColumnName& column) const {
+  const std::uint16_t index = TRY(resolve_column(column));
+  if (!assigned_columns_[index]) return index;
+  return make_error(ErrorCode::kSyntaxError, "multiple assignments to column \"{}\"", column.name);
+}
+
+Result<void> NewRowBuilder::bind_assignment(const Clause& clause,
+                                            const ast::Assignment& assignment) {
+  if (assignment.value.is(ast::Construct::kDefault)) {
+    const std::uint16_t index = TRY(resolve_unassigned_column(assignment.columns[0]));
+    assign_column(index, TRY(bind_default(index)));
+    return {};
+  }
+  std::vector<Expression> values =
+      assignment.columns.size() == 1
+          ? TRY(bind_expressions(clause, std::span(&assignment.value, 1)))
+          : TRY(bind_row_subquery(clause, *std::get<ast::Subquery>(assignment.value.node).query));
+  if (values.size() != assignment.columns.size()) {
+    return make_error(ErrorCode::kSyntaxError, "cannot assign {} values to {} columns",
+                      values.size(), assignment.columns.size());
+  }
+  for (std::size_t position = 0; position < values.size(); ++position) {
+    const std::uint16_t index = TRY(resolve_unassigned_column(assignment.columns[position]));
+    assign_column(index, TRY(convert_value(index, std::move(values[position]))));
+  }
+  return {};
+}
+
+Result<void> NewRowBuilder::bind_set_clause(const Clause& clause,
+                                            std::span<const ast::Assignment> assignments) {
+  for (const ast::Assignment& assignment : assignments) {
+    TRY(bind_assignment(clause, assignment));
+  }
+  return {};
+}
+
+Result<void> NewRowBuilder::assign_defaults() {
+  for (std::size_t index = 0; index < assigned_columns_.size(); ++index) {
+    if (!assigned_columns_[index]) assign_column(index, TRY(bind_default(index)));
+  }
+  return {};
+}
+
+void NewRowBuilder::assign_old_values(Slot old_first_slot) {
+  for (Slot index = 0; index < assigned_columns_.size(); ++index) {
+    if (assigned_columns_[index]) continue;
+    assign_column(index, plan::make_expression(plan::SlotReference{old_first_slot + index},
+                                               table_.columns[index].type));
+  }
+}
+
+Result<plan::NewRow> NewRowBuilder::finish() {
+  if (table_.checks.empty()) return std::move(row_);
+  const Scope scope{.tables = {make_scope_table(table_.name, table_.columns, row_.first_slot)}};
+  for (const CheckConstraint& check : table_.checks) {
+    row_.checks.push_back(
+        {&check, TRY(bind_stored_expression(scope, check.sql, plan::kBooleanType))});
+  }
+  return std::move(row_);
+}
+
+}  // namespace quorate::binder

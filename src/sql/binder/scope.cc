@@ -1,0 +1,124 @@
+#include "sql/binder/scope.h"
+
+#include <algorithm>
+
+namespace quorate::binder {
+namespace {
+
+const ScopeTable* find_table(const Scope& scope, std::string_view name) {
+  for (const Scope* level = &scope; level != nullptr; level = level->parent) {
+    const auto table = std::ranges::find(level->tables, name, &ScopeTable::name);
+    if (table != level->tables.end()) return &*table;
+  }
+  return nullptr;
+}
+
+Result<const ScopeTable*> resolve_table(const Scope& scope, std::string_view name) {
+  if (const ScopeTable* table = find_table(scope, name)) return table;
+  return make_error(ErrorCode::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", name);
+}
+
+// Sets match to the column called name, unless that makes a second match.
+Result<void> match_column(const ScopeTable& table, std::string_view name,
+                          const ScopeColumn*& match) {
+  for (const ScopeColumn& column : table.columns) {
+    if (column.name != name) continue;
+    if (match != nullptr) {
+      return make_error(ErrorCode::kAmbiguousColumn, "column reference \"{}\" is ambiguous", name);
+    }
+    match = &column;
+  }
+  return {};
+}
+
+Failure make_undefined_column_error(const ast::ColumnReference& reference) {
+  constexpr std::array<std::string_view, 6> kSystemColumns{"ctid", "xmin", "xmax",
+                                                           "cmin", "cmax", "tableoid"};
+  if (std::ranges::count(kSystemColumns, reference.column) != 0) {
+    return make_error(ErrorCode::kFeatureNotSupported, "system column \"{}\" is not supported",
+                      reference.column);
+  }
+  if (reference.table.empty()) {
+    return make_error(ErrorCode::kUndefinedColumn, "column \"{}\" does not exist",
+                      reference.column);
+  }
+  return make_error(ErrorCode::kUndefinedColumn, "column {}.{} does not exist", reference.table,
+                    reference.column);
+}
+
+}  // namespace
+
+ScopeTable make_scope_table(std::string name, std::span<const ColumnSchema> columns,
+                            plan::Slot first_slot) {
+  ScopeTable table{.name = std::move(name)};
+  table.columns.reserve(columns.size());
+  for (const ColumnSchema& column : columns) {
+    table.columns.push_back({.name = column.name, .slot = first_slot++, .type = column.type});
+  }
+  return table;
+}
+
+Result<void> add_tables(std::vector<ScopeTable> additions, std::vector<ScopeTable>& tables) {
+  for (ScopeTable& table : additions) {
+    if (!table.name.empty() && std::ranges::count(tables, table.name, &ScopeTable::name) != 0) {
+      return make_error(ErrorCode::kDuplicateAlias, "table name \"{}\" specified more than once",
+                        table.name);
+    }
+    tables.push_back(std::move(table));
+  }
+  return {};
+}
+
+std::vector<ScopeColumn> list_visible_columns(std::span<const ScopeTable> tables) {
+  std::vector<ScopeColumn> columns;
+  for (const ScopeTable& table : tables) {
+    if (table.requires_qualifier) continue;
+    columns.insert(columns.end(), table.columns.begin(), table.columns.end());
+  }
+  return columns;
+}
+
+Result<std::vector<ScopeColumn>> expand_star(const Scope& scope, std::string_view table_name) {
+  if (!table_name.empty()) return TRY(resolve_table(scope, table_name))->columns;
+  if (scope.tables.empty()) {
+    return make_error(ErrorCode::kSyntaxError, "SELECT * requires a FROM clause");
+  }
+  return list_visible_columns(scope.tables);
+}
+
+bool has_local_column(const Scope& scope, std::string_view name) {
+  return std::ranges::any_of(scope.tables, [&](const ScopeTable& table) {
+    return !table.requires_qualifier &&
+           std::ranges::count(table.columns, name, &ScopeColumn::name) != 0;
+  });
+}
+
+Result<const ScopeColumn*> resolve_column(const Scope& scope,
+                                          const ast::ColumnReference& reference) {
+  const ScopeColumn* match = nullptr;
+  if (!reference.table.empty()) {
+    TRY(match_column(*TRY(resolve_table(scope, reference.table)), reference.column, match));
+  } else {
+    for (const Scope* level = &scope; level != nullptr && match == nullptr; level = level->parent) {
+      for (const ScopeTable& table : level->tables) {
+        if (!table.requires_qualifier) TRY(match_column(table, reference.column, match));
+      }
+    }
+  }
+  if (match != nullptr) return match;
+  if (reference.column.empty() ||
+      (reference.table.empty() && find_table(scope, reference.column) != nullptr)) {
+    return make_error(ErrorCode::kFeatureNotSupported, "a whole-row reference is not supported");
+  }
+  return make_undefined_column_error(reference);
+}
+
+CommonTableEntry* find_common_table(const Scope& scope, std::string_view name) {
+  for (const Scope* level = &scope; level != nullptr; level = level->parent) {
+    const auto entry = std::ranges::find(level->common_tables, name, &CommonTableEntry::name);
+    if (entry != level->common_tables.end()) return *entry;
+  }
+  return nullptr;
+}
+
+}  // namespace quorate::binder

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "sql/catalog/schema.h"
+#include "sql/parser/ast.h"
+#include "sql/plan/expression.h"
+
+namespace quorate::binder {
+
+struct ScopeColumn {
+  std::string name;
+  plan::Slot slot = 0;
+  Type type;
+  // Not empty for the record of a function with several columns, which has no slot of its own.
+  std::vector<ScopeColumn> fields{};
+
+  [[nodiscard]] plan::Expression make_reference() const {
+    return plan::make_expression(plan::SlotReference{slot}, type);
+  }
+};
+
+// A table, subquery, function or join, as expressions see it.
+struct ScopeTable {
+  // Empty if references cannot be qualified, as for the merged columns of USING.
+  std::string name;
+  std::vector<ScopeColumn> columns;
+  // Set for a stored table.
+  const TableSchema* schema = nullptr;
+  bool requires_qualifier = false;
+};
+
+struct CommonTableEntry {
+  enum class State : std::uint8_t { kBound, kInAnchor, kInRecursiveTerm };
+
+  std::string name;
+  // An index into Plan::common_tables.
+  std::uint32_t index = 0;
+  State state = State::kBound;
+  bool returns_rows = true;
+  // Their slots are unused.
+  std::vector<ScopeColumn> columns;
+  std::vector<plan::Slot> outer_slots;
+  int self_reference_count = 0;
+};
+
+// The names that one query level adds to those of the enclosing levels.
+struct Scope {
+  const Scope* parent = nullptr;
+  std::vector<ScopeTable> tables;
+  std::vector<CommonTableEntry*> common_tables;
+};
+
+// Gives the columns consecutive slots.
+ScopeTable make_scope_table(std::string name, std::span<const ColumnSchema> columns,
+                            plan::Slot first_slot);
+
+// Fails with kDuplicateAlias if tables has one of the names in additions.
+Result<void> add_tables(std::vector<ScopeTable> additions, std::vector<ScopeTable>& tables);
+
+// Returns the columns that need no qualifier, in the order of `*`.
+std::vector<ScopeColumn> list_visible_columns(std::span<const ScopeTable> tables);
+
+// Returns the columns of `table_name.*`, or of `*` for an empty name.
+Result<std::vector<ScopeColumn>> expand_star(const Scope& scope, std::string_view table_name);
+
+// Returns whether scope itself, not its parent, has a column that needs no qualifier.
+bool has_local_column(const Scope& scope, std::string_view name);
+
+Result<const ScopeColumn*> resolve_column(const Scope& scope,
+                                          const ast::ColumnReference& reference);
+
+// Returns nullptr if there is none.
+CommonTableEntry* find_common_table(const Scope& scope, std::string_view name);
+
+}  // namespace quorate::binder

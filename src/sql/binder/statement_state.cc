@@ -1,0 +1,50 @@
+#include "sql/binder/statement_state.h"
+
+#include "sql/binder/binder.h"
+#include "sql/parser/parser.h"
+
+namespace quorate::binder {
+namespace {
+
+constexpr std::size_t kMaxCopiedNodeCount = 1'000'000;
+
+}  // namespace
+
+StatementState::NestingGuard::NestingGuard(StatementState& state, int level_count)
+    : state_(state), level_count_(level_count) {
+  state_.depth_ += level_count_;
+}
+
+Result<void> StatementState::NestingGuard::check_depth() const {
+  // The margin is for nodes that the parser adds without counting them, such as NOT for NOT IN.
+  if (state_.depth_ <= 2 * kMaxNestingDepth) return {};
+  return make_error(ErrorCode::kStatementTooComplex,
+                    "statement and its views exceed the nesting depth limit of {}",
+                    2 * kMaxNestingDepth);
+}
+
+Slot StatementState::allocate_slots(std::size_t count) {
+  return std::exchange(plan.slot_count, plan.slot_count + static_cast<Slot>(count));
+}
+
+Result<void> StatementState::count_relation() {
+  if (++relation_count_ <= kMaxRelationCount) return {};
+  return make_error(ErrorCode::kStatementTooComplex,
+                    "statement has more than {} FROM items, common tables and windows",
+                    kMaxRelationCount);
+}
+
+Result<Expression> StatementState::copy_expression(const Expression& expression) {
+  const bool exceeds_budget = plan::contains_expression(
+      expression, [&](const Expression&) { return ++copied_node_count_ > kMaxCopiedNodeCount; });
+  if (!exceeds_budget) return expression;
+  return make_error(ErrorCode::kStatementTooComplex,
+                    "comparisons in the statement expand to more than {} expression nodes",
+                    kMaxCopiedNodeCount);
+}
+
+void StatementState::record_access(ObjectId id, QueryCommand command) {
+  if (!is_in_view) plan.accesses.push_back({id, command});
+}
+
+}  // namespace quorate::binder

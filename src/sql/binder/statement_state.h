@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstddef>
+#include <string_view>
+
+#include "base/result.h"
+#include "sql/catalog/statement_context.h"
+#include "sql/plan/plan.h"
+
+namespace quorate::binder {
+
+using plan::Expression;
+using plan::Node;
+using plan::Slot;
+
+// What the parts of one statement share while it is bound.
+class StatementState {
+ public:
+  // Counts as one or more levels of nesting for as long as it lives. The parser's limit is not
+  // enough, because views nest without appearing in the text.
+  class NestingGuard {
+   public:
+    NestingGuard(StatementState& state, int level_count);
+    NestingGuard(const NestingGuard&) = delete;
+    NestingGuard& operator=(const NestingGuard&) = delete;
+    ~NestingGuard() { state_.depth_ -= level_count_; }
+
+    [[nodiscard]] Result<void> check_depth() const;
+
+   private:
+    StatementState& state_;
+    int level_count_;
+  };
+
+  StatementState(StatementContext& statement_context, Plan& output_plan)
+      : context(statement_context), plan(output_plan) {}
+
+  // Slots are numbered in binding order, so those of enclosing queries are below get_next_slot()
+  // at the start of a query.
+  [[nodiscard]] Slot get_next_slot() const { return plan.slot_count; }
+  Slot allocate_slots(std::size_t count = 1);
+
+  // Counts against kMaxRelationCount.
+  Result<void> count_relation();
+
+  // Copies expression within a budget for the statement, because constructs that use an operand
+  // several times grow exponentially when they are nested.
+  Result<Expression> copy_expression(const Expression& expression);
+
+  void record_access(ObjectId id, QueryCommand command);
+
+  StatementContext& context;
+  Plan& plan;
+  // A construct is volatile if this grows while it is bound.
+  int volatile_call_count = 0;
+  bool is_in_view = false;
+
+ private:
+  int depth_ = 0;
+  int relation_count_ = 0;
+  std::size_t copied_node_count_ = 0;
+};
+
+// Gives the error of result a position, unless it has one.
+template <typename T>
+Result<T> locate_error(int position, Result<T> result) {
+  if (!result && result.error()->position == 0) result.error()->position = position;
+  return result;
+}
+
+inline Failure locate_error(int position, Failure failure) {
+  failure.value()->position = position;
+  return failure;
+}
+
+inline Failure make_unsupported_error(std::string_view feature) {
+  return make_error(ErrorCode::kFeatureNotSupported, "{} is not supported", feature);
+}
+
+}  // namespace quorate::binder

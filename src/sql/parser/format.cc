@@ -1,0 +1,198 @@
+#include "sql/parser/format.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+#include <pg_query.h>
+#include <pg_query/pg_query.pb-c.h>
+
+#include <algorithm>
+#include <span>
+
+#include "types/type.h"
+
+namespace quorate {
+namespace {
+
+bool is_restricted_keyword(const std::string& word) {
+  const PgQueryScanResult scan = pg_query_scan(word.c_str());
+  PgQuery__ScanResult* tokens = pg_query__scan_result__unpack(
+      nullptr, scan.pbuf.len, std::bit_cast<const std::uint8_t*>(scan.pbuf.data));
+  const bool is_restricted =
+      tokens == nullptr || tokens->n_tokens != 1 ||
+      (*tokens->tokens)->keyword_kind > PG_QUERY__KEYWORD_KIND__UNRESERVED_KEYWORD;
+  pg_query__scan_result__free_unpacked(tokens, nullptr);
+  pg_query_free_scan_result(scan);
+  return is_restricted;
+}
+
+// Formats one node, given its formatted operands. Every result can be the operand of any other
+// node without more parentheses.
+class NodeFormatter {
+ public:
+  explicit NodeFormatter(std::span<const std::string> operands) : operands_(operands) {}
+
+  Result<std::string> operator()(const ast::Literal& literal) const {
+    switch (literal.kind) {
+      case ast::Literal::Kind::kNull:
+        return "NULL";
+      case ast::Literal::Kind::kBoolean:
+        return literal.integer != 0 ? "true" : "false";
+      case ast::Literal::Kind::kString:
+        return fmt::format("'{}'", absl::StrReplaceAll(literal.text, {{"'", "''"}}));
+      case ast::Literal::Kind::kInteger:
+        return protect_sign(std::to_string(literal.integer));
+      case ast::Literal::Kind::kNumber:
+        break;
+    }
+    return protect_sign(literal.text);
+  }
+
+  // The qualifier is dropped, because the table can be renamed.
+  Result<std::string> operator()(const ast::ColumnReference& reference) const {
+    return reference.column.empty() ? "*" : quote_identifier(reference.column);
+  }
+
+  Result<std::string> operator()(ast::Parameter parameter) const {
+    return fmt::format("${}", parameter.number);
+  }
+
+  Result<std::string> operator()(const ast::OperatorCall& call) const {
+    if (operands_.size() == 1) return fmt::format("({} {})", call.name, operands_[0]);
+    return fmt::format("({} {} {})", operands_[0], call.name, operands_[1]);
+  }
+
+  Result<std::string> operator()(const ast::ArrayComparison& comparison) const {
+    return fmt::format("({} {} {} ({}))", operands_[0], comparison.operator_name,
+                       comparison.is_all ? "ALL" : "ANY", operands_[1]);
+  }
+
+  Result<std::string> operator()(const ast::FunctionCall& call) const {
+    if (call.has_star || call.is_distinct || !call.order_by.empty() || call.filter || call.window) {
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        "an aggregate or window function cannot be stored");
+    }
+    constexpr std::array<std::string_view, 5> kKeywords{
+        "current_date", "current_timestamp", "localtimestamp", "current_user", "session_user"};
+    if (operands_.empty() && std::ranges::count(kKeywords, call.name.name) != 0) {
+      return absl::AsciiStrToUpper(call.name.name);
+    }
+    return format_call(quote_identifier(call.name.name));
+  }
+
+  Result<std::string> operator()(const ast::Cast& cast) const {
+    const Type type = TRY(resolve_type(cast.type.name, cast.type.modifiers, cast.type.is_array));
+    // Without a length, the SQL spelling of bpchar would mean char(1).
+    const bool is_unbounded_bpchar = cast.type.name == "bpchar" && type.typmod == kNoTypmod;
+    if (!is_unbounded_bpchar) return fmt::format("{}::{}", operands_[0], format_type(type));
+    return fmt::format("{}::bpchar{}", operands_[0], cast.type.is_array ? "[]" : "");
+  }
+
+  Result<std::string> operator()(ast::Case syntax) const {
+    std::string text = syntax.has_subject ? "CASE " + operands_[0] : "CASE";
+    for (std::size_t index = syntax.has_subject ? 1 : 0; index + 1 < operands_.size(); index += 2) {
+      text += fmt::format(" WHEN {} THEN {}", operands_[index], operands_[index + 1]);
+    }
+    return fmt::format("{} ELSE {} END", text, operands_.back());
+  }
+
+  Result<std::string> operator()(const ast::Subquery& /*subquery*/) const {
+    return make_error(ErrorCode::kFeatureNotSupported, "a subquery cannot be stored");
+  }
+
+  Result<std::string> operator()(const ast::FieldSelection& field) const {
+    return fmt::format("({}).{}", operands_[0], quote_identifier(field.name));
+  }
+
+  Result<std::string> operator()(ast::Construct construct) const {
+    using enum ast::Construct;
+    switch (construct) {
+      case kAnd:
+        return format_infix(" AND ");
+      case kOr:
+        return format_infix(" OR ");
+      case kNot:
+        return fmt::format("(NOT {})", operands_[0]);
+      case kIsNull:
+        return format_postfix("IS NULL");
+      case kIsNotNull:
+        return format_postfix("IS NOT NULL");
+      case kIsTrue:
+        return format_postfix("IS TRUE");
+      case kIsFalse:
+        return format_postfix("IS FALSE");
+      case kIsUnknown:
+        return format_postfix("IS UNKNOWN");
+      case kIsDistinct:
+        return format_infix(" IS DISTINCT FROM ");
+      case kIn:
+        return format_postfix(fmt::format("IN ({})", fmt::join(operands_.subspan(1), ", ")));
+      case kBetween:
+        return format_postfix(fmt::format("BETWEEN {} AND {}", operands_[1], operands_[2]));
+      case kBetweenSymmetric:
+        return format_postfix(
+            fmt::format("BETWEEN SYMMETRIC {} AND {}", operands_[1], operands_[2]));
+      case kCoalesce:
+        return format_call("COALESCE");
+      case kNullIf:
+        return format_call("NULLIF");
+      case kGreatest:
+        return format_call("GREATEST");
+      case kLeast:
+        return format_call("LEAST");
+      case kRow:
+        return format_call("ROW");
+      case kArray:
+        return fmt::format("ARRAY[{}]", fmt::join(operands_, ", "));
+      case kSubscript:
+      case kSlice:
+        return fmt::format("({})[{}]", operands_[0], fmt::join(operands_.subspan(1), ":"));
+      case kCollate:
+        return format_postfix("COLLATE \"C\"");
+      case kDefault:
+        break;
+    }
+    return "DEFAULT";
+  }
+
+ private:
+  // A cast binds more tightly than a minus sign.
+  static std::string protect_sign(const std::string& number) {
+    return number.starts_with('-') ? fmt::format("({})", number) : number;
+  }
+
+  [[nodiscard]] std::string format_call(std::string_view name) const {
+    return fmt::format("{}({})", name, fmt::join(operands_, ", "));
+  }
+  [[nodiscard]] std::string format_infix(std::string_view separator) const {
+    return fmt::format("({})", fmt::join(operands_, separator));
+  }
+  [[nodiscard]] std::string format_postfix(std::string_view suffix) const {
+    return fmt::format("({} {})", operands_[0], suffix);
+  }
+
+  std::span<const std::string> operands_;
+};
+
+}  // namespace
+
+Result<std::string> format_expression(const ast::Expression& expression) {
+  std::vector<std::string> operands;
+  for (const ast::Expression& operand : expression.operands) {
+    operands.push_back(TRY(format_expression(operand)));
+  }
+  return std::visit(NodeFormatter(operands), expression.node);
+}
+
+std::string quote_identifier(std::string_view identifier) {
+  std::string text(identifier);
+  const bool is_word =
+      !text.empty() && !absl::ascii_isdigit(text[0]) &&
+      std::ranges::all_of(text, [](char character) {
+        return absl::ascii_islower(character) || absl::ascii_isdigit(character) || character == '_';
+      });
+  if (is_word && !is_restricted_keyword(text)) return text;
+  return fmt::format("\"{}\"", absl::StrReplaceAll(text, {{"\"", "\"\""}}));
+}
+
+}  // namespace quorate

@@ -1,0 +1,15 @@
+#include "sql/plan/node.h"
+
+namespace quorate::plan {
+
+Node add_filter(Node input, std::vector<Expression> conjuncts) {
+  if (conjuncts.empty()) return input;
+  return make_node(Filter{.conjuncts = std::move(conjuncts)}, std::move(input));
+}
+
+Node add_projection(Node input, std::vector<Assignment> assignments) {
+  if (assignments.empty()) return input;
+  return make_node(Project{std::move(assignments)}, std::move(input));
+}
+
+}  // namespace quorate::plan

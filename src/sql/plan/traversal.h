@@ -1,0 +1,28 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "sql/plan/node.h"
+
+namespace quorate::plan {
+
+// Visits the outermost expressions of node itself, not those of its inputs.
+void visit_expressions(Node& node, absl::FunctionRef<void(Expression&)> visit);
+void visit_expressions(const Node& node, absl::FunctionRef<void(const Expression&)> visit);
+
+// Visits root and every node below it, parents first. Does not enter subqueries.
+void visit_nodes(Node& root, absl::FunctionRef<void(Node&)> visit);
+void visit_nodes(const Node& root, absl::FunctionRef<void(const Node&)> visit);
+
+// Adds the slots that node itself reads.
+void add_read_slots(const Node& node, SlotSet& slots);
+
+// Returns the slots that the nodes of a tree write.
+[[nodiscard]] SlotSet get_written_slots(const Node& root);
+
+// Returns the slots that a tree, or the outputs computed from it, read but that it does not write.
+[[nodiscard]] SlotSet get_outer_slots(const Node& root, std::span<const Expression> outputs = {});
+
+[[nodiscard]] bool has_volatile_expression(const Node& root);
+
+}  // namespace quorate::plan
