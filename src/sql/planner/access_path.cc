@@ -1,0 +1,292 @@
+#include "sql/planner/access_path.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "sql/plan/vector_operations.h"
+
+namespace quorate::planner {
+namespace {
+
+using plan::ComparisonOperator;
+using plan::TableScan;
+using ConditionList = absl::InlinedVector<IndexCondition, 8>;
+
+constexpr double kSearchCost = 3;
+// A row found in a secondary index is then searched for in the clustered index.
+constexpr double kSecondaryRowCost = 1 + kSearchCost;
+constexpr double kEqualitySelectivity = 0.1;
+constexpr double kBoundSelectivity = 0.2;
+constexpr double kFilterSelectivity = 0.25;
+constexpr double kListLength = 5;
+
+bool reads_table(const TableScan& scan, const SlotSet& slots) {
+  return plan::has_slot_in_range(slots, scan.first_slot, scan.table->columns.size());
+}
+
+// Returns the column that operand reads, if its keys are encoded as values of compared_type are.
+std::optional<std::uint16_t> find_key_column(const TableScan& scan, const Expression& operand,
+                                             TypeId compared_type) {
+  const auto* reference = operand.get_if<plan::SlotReference>();
+  if (reference == nullptr || reference->slot < scan.first_slot ||
+      reference->slot >= scan.get_key_slot()) {
+    return std::nullopt;
+  }
+  const auto index = static_cast<std::uint16_t>(reference->slot - scan.first_slot);
+  const TypeId type = scan.table->columns[index].type.id;
+  if (type != compared_type && !have_same_key_encoding(type, compared_type)) return std::nullopt;
+  return index;
+}
+
+std::optional<IndexCondition> match_comparison(const TableScan& scan, const Expression& conjunct,
+                                               plan::Comparison comparison) {
+  for (const std::size_t side : {0U, 1U}) {
+    const Expression& value = conjunct.operands[1 - side];
+    const auto column = find_key_column(scan, conjunct.operands[side], comparison.type);
+    if (!column || reads_table(scan, get_read_slots(value))) continue;
+    return IndexCondition{
+        .conjunct = &conjunct,
+        .column_index = *column,
+        .comparison = side == 0 ? comparison.comparison : commute_operator(comparison.comparison),
+        .value = &value};
+  }
+  return std::nullopt;
+}
+
+// Matches `column = ANY (array)` and `column IN (subquery)`.
+std::optional<IndexCondition> match_list(const TableScan& scan, const Expression& conjunct) {
+  const plan::Comparison* equality = nullptr;
+  const Expression* value = &conjunct;
+  SlotSet value_slots;
+  if (const auto* any = conjunct.get_if<plan::ArrayComparison>(); any != nullptr && !any->is_all) {
+    equality = get_equality(any->predicate);
+    value = &conjunct.operands[1];
+    value_slots = get_read_slots(*value);
+  } else if (const auto* subquery = conjunct.get_if<plan::SubqueryReference>();
+             subquery != nullptr && subquery->kind == plan::SubqueryReference::Kind::kAny &&
+             subquery->predicates.size() == 1) {
+    equality = get_equality(subquery->predicates[0]);
+    value_slots.insert(subquery->outer_slots.begin(), subquery->outer_slots.end());
+  }
+  if (equality == nullptr || reads_table(scan, value_slots)) return std::nullopt;
+  const auto column = find_key_column(scan, conjunct.operands[0], equality->type);
+  if (!column) return std::nullopt;
+  return IndexCondition{
+      .conjunct = &conjunct, .column_index = *column, .value = value, .is_list = true};
+}
+
+ConditionList find_conditions(const TableScan& scan, const ConjunctList& conjuncts) {
+  ConditionList conditions;
+  for (const Expression* conjunct : conjuncts) {
+    const auto* comparison = conjunct->get_if<plan::Comparison>();
+    const std::optional<IndexCondition> condition =
+        comparison != nullptr ? match_comparison(scan, *conjunct, *comparison)
+                              : match_list(scan, *conjunct);
+    if (condition) conditions.push_back(*condition);
+  }
+  return conditions;
+}
+
+std::optional<IndexCondition> find_condition(const ConditionList& conditions,
+                                             std::uint16_t column_index,
+                                             std::initializer_list<ComparisonOperator> comparisons,
+                                             bool is_list = false) {
+  for (const IndexCondition& condition : conditions) {
+    if (condition.column_index == column_index && condition.is_list == is_list &&
+        std::ranges::count(comparisons, condition.comparison) != 0) {
+      return condition;
+    }
+  }
+  return std::nullopt;
+}
+
+AccessPath match_index(const IndexSchema& index, const ConditionList& conditions) {
+  using enum ComparisonOperator;
+  AccessPath path{.index = &index};
+  bool has_list = false;
+  for (const IndexColumn& column : index.columns) {
+    std::optional<IndexCondition> key = find_condition(conditions, column.column_index, {kEqual});
+    // Several lists would multiply the number of searches.
+    if (!key && !has_list) key = find_condition(conditions, column.column_index, {kEqual}, true);
+    if (!key) {
+      path.lower = find_condition(conditions, column.column_index, {kGreater, kGreaterOrEqual});
+      path.upper = find_condition(conditions, column.column_index, {kLess, kLessOrEqual});
+      break;
+    }
+    has_list = has_list || key->is_list;
+    path.prefix.push_back(*key);
+  }
+  return path;
+}
+
+double estimate_scanned_rows(const AccessPath& path) {
+  const std::size_t key_count = path.prefix.size();
+  double row_count = path.index->is_unique() ? 1 : kRowsPerKey;
+  if (key_count == 0 || key_count < path.index->columns.size()) {
+    row_count = kTableRowCount * std::pow(kEqualitySelectivity, key_count);
+    if (path.lower) row_count *= kBoundSelectivity;
+    if (path.upper) row_count *= kBoundSelectivity;
+    row_count += kRowsPerKey;
+  }
+  if (std::ranges::any_of(path.prefix, &IndexCondition::is_list)) row_count *= kListLength;
+  return row_count;
+}
+
+// Compares the order of an index with a request.
+class OrderMatcher {
+ public:
+  OrderMatcher(const TableScan& scan, const ConditionList& conditions, const OrderRequest& request)
+      : scan_(scan), conditions_(conditions), request_(request) {
+    for (const plan::SortKey& key : request.keys) {
+      if (!is_constant(key.column.slot)) remaining_keys_.push_back(key);
+    }
+  }
+
+  // Returns the direction in which path gives the order, if there is one.
+  std::optional<ScanDirection> match_path(const AccessPath& path) {
+    const IndexSchema& clustered_index = scan_.table->get_clustered_index();
+    const bool ends_with_row_key = !path.index->is_unique() || path.index->is_clustered();
+    bool is_complete = match_columns(*path.index);
+    if (is_complete && path.index->kind == IndexKind::kNonUnique) {
+      is_complete = match_columns(clustered_index);
+    }
+    // After the whole primary key, no two rows are left to order.
+    const bool is_total = is_complete && ends_with_row_key && clustered_index.is_unique();
+    if (!remaining_keys_.empty() && !is_total) return std::nullopt;
+    return is_backward_.value_or(false) ? ScanDirection::kBackward : ScanDirection::kForward;
+  }
+
+ private:
+  [[nodiscard]] bool is_constant(Slot slot) const {
+    return std::ranges::any_of(conditions_, [&](const IndexCondition& condition) {
+      return scan_.first_slot + condition.column_index == slot && !condition.is_list &&
+             condition.comparison == ComparisonOperator::kEqual;
+    });
+  }
+
+  [[nodiscard]] bool can_be_null(std::uint16_t column_index) const {
+    return !request_.ignores_nulls && !scan_.table->columns[column_index].is_not_null &&
+           std::ranges::count(conditions_, column_index, &IndexCondition::column_index) == 0;
+  }
+
+  bool match_columns(const IndexSchema& index) {
+    return std::ranges::all_of(index.columns,
+                               [&](const IndexColumn& column) { return match_column(column); });
+  }
+
+  bool match_column(const IndexColumn& column) {
+    const Slot slot = scan_.first_slot + column.column_index;
+    if (is_constant(slot) || matched_slots_.contains(slot)) return true;
+    const auto has_slot = [&](const plan::SortKey& key) { return key.column.slot == slot; };
+    const auto key = std::ranges::find_if(remaining_keys_, has_slot);
+    if (key == remaining_keys_.end()) return false;
+    const TypeId type = scan_.table->columns[column.column_index].type.id;
+    if (type != key->column.type && !have_same_key_encoding(type, key->column.type)) return false;
+    if (!request_.is_grouping) {
+      const bool is_backward = key->order.is_descending != column.is_descending;
+      const bool are_nulls_first = column.are_nulls_first != is_backward;
+      if (key != remaining_keys_.begin() || is_backward_.value_or(is_backward) != is_backward ||
+          (are_nulls_first != key->order.nulls_first && can_be_null(column.column_index))) {
+        return false;
+      }
+      is_backward_ = is_backward;
+    }
+    std::erase_if(remaining_keys_, has_slot);
+    matched_slots_.insert(slot);
+    return true;
+  }
+
+  const TableScan& scan_;
+  const ConditionList& conditions_;
+  const OrderRequest& request_;
+  std::vector<plan::SortKey> remaining_keys_;
+  SlotSet matched_slots_;
+  std::optional<bool> is_backward_;
+};
+
+std::size_t count_conditions(const AccessPath& path) {
+  return path.prefix.size() + (path.lower ? 1 : 0) + (path.upper ? 1 : 0);
+}
+
+bool is_enforced(const AccessPath& path, const Expression& conjunct) {
+  return std::ranges::count(path.prefix, &conjunct, &IndexCondition::conjunct) != 0 ||
+         (path.lower && path.lower->conjunct == &conjunct) ||
+         (path.upper && path.upper->conjunct == &conjunct);
+}
+
+plan::SearchKey make_search_key(const IndexCondition& condition) {
+  plan::SearchKey key{*condition.value, condition.is_list};
+  if (condition.value == condition.conjunct) {
+    std::get<plan::SubqueryReference>(key.value.node).kind = plan::SubqueryReference::Kind::kArray;
+    key.value.operands.clear();
+  }
+  return key;
+}
+
+std::optional<plan::SearchBound> make_bound(const std::optional<IndexCondition>& condition) {
+  if (!condition) return std::nullopt;
+  return plan::SearchBound{*condition->value,
+                           condition->comparison == ComparisonOperator::kLessOrEqual ||
+                               condition->comparison == ComparisonOperator::kGreaterOrEqual};
+}
+
+}  // namespace
+
+ConjunctList list_conjuncts(std::span<const Expression> conjuncts) {
+  ConjunctList list;
+  for (const Expression& conjunct : conjuncts) {
+    list.push_back(&conjunct);
+  }
+  return list;
+}
+
+double apply_selectivity(double row_count, std::size_t conjunct_count) {
+  return std::max(row_count * std::pow(kFilterSelectivity, conjunct_count),
+                  std::min(row_count, 2.0));
+}
+
+AccessPath choose_access_path(const TableScan& scan, const ConjunctList& conjuncts,
+                              const OrderRequest& order) {
+  const ConditionList conditions = find_conditions(scan, conjuncts);
+  absl::InlinedVector<AccessPath, 2> paths;
+  // The result is the same on every path, and the most selective one gives the best estimate.
+  double row_count = 2 * kTableRowCount;
+  for (const IndexSchema& index : scan.table->indexes) {
+    if (!index.is_readable) continue;
+    const AccessPath& path = paths.emplace_back(match_index(index, conditions));
+    row_count = std::min(row_count, apply_selectivity(estimate_scanned_rows(path),
+                                                      conjuncts.size() - count_conditions(path)));
+  }
+  const auto get_total_cost = [&](const AccessPath& path) {
+    const bool needs_sort = !order.keys.empty() && !path.estimate.is_ordered;
+    return path.estimate.cost + (needs_sort ? kSortCostPerRow * row_count : 0);
+  };
+  for (AccessPath& path : paths) {
+    const double row_cost = path.index->is_clustered() ? 1 : kSecondaryRowCost;
+    double scanned_row_count = estimate_scanned_rows(path);
+    const auto direction = OrderMatcher(scan, conditions, order).match_path(path);
+    const bool is_ordered = !order.keys.empty() && (direction || row_count == 1);
+    if (is_ordered && order.is_limited) {
+      scanned_row_count *= std::min(1.0, kLimitedRowCount / row_count);
+    }
+    path.direction = direction.value_or(ScanDirection::kForward);
+    path.estimate = {row_count, kSearchCost + scanned_row_count * row_cost, is_ordered};
+  }
+  return *std::ranges::min_element(paths, {}, get_total_cost);
+}
+
+void apply_access_path(const AccessPath& path, TableScan& scan,
+                       std::vector<Expression>& conjuncts) {
+  scan.index = path.index;
+  scan.direction = path.direction;
+  scan.prefix.reserve(path.prefix.size());
+  for (const IndexCondition& condition : path.prefix) {
+    scan.prefix.push_back(make_search_key(condition));
+  }
+  scan.lower = make_bound(path.lower);
+  scan.upper = make_bound(path.upper);
+  conjuncts = plan::take_elements(
+      conjuncts, [&](const Expression& conjunct) { return !is_enforced(path, conjunct); });
+}
+
+}  // namespace quorate::planner

@@ -1,0 +1,123 @@
+#include "sql/planner/estimate.h"
+
+#include <algorithm>
+
+#include "sql/plan/traversal.h"
+
+namespace quorate::planner {
+namespace {
+
+// The rows of a function, system table or common table.
+constexpr double kGeneratedRowCount = 100;
+// Above the cost of an index search, because a hash table of unknown size also risks the memory
+// limit.
+constexpr double kBuildCostPerRow = 5;
+
+void remove_conjuncts_reading(const SlotSet& slots, ConjunctList& conjuncts) {
+  const auto removed = std::ranges::remove_if(conjuncts, [&](const Expression* conjunct) {
+    return plan::has_intersection(get_read_slots(*conjunct), slots);
+  });
+  conjuncts.erase(removed.begin(), removed.end());
+}
+
+// Estimates a node that conjuncts cannot speed up.
+Estimate estimate_opaque_node(const Node& node) {
+  if (const auto* values = node.get_if<plan::ValuesScan>()) {
+    const auto row_count = static_cast<double>(values->rows.size());
+    return {row_count, row_count};
+  }
+  if (node.inputs.empty()) return {kGeneratedRowCount, kGeneratedRowCount};
+  if (const auto* aggregation = node.get_if<plan::Aggregation>()) {
+    return {.row_count = aggregation->keys.empty() ? 1 : kGeneratedRowCount};
+  }
+  return {.row_count =
+              node.get_if<plan::Limit>() != nullptr ? kLimitedRowCount : kGeneratedRowCount};
+}
+
+}  // namespace
+
+Estimate estimate_tree(const Node& root, ConjunctList conjuncts, const OrderRequest& order) {
+  if (const auto* scan = root.get_if<plan::TableScan>()) {
+    return choose_access_path(*scan, conjuncts, order).estimate;
+  }
+  if (const auto* filter = root.get_if<plan::Filter>()) {
+    for (const Expression& conjunct : filter->conjuncts) {
+      if (!is_volatile(conjunct)) conjuncts.push_back(&conjunct);
+    }
+    return estimate_tree(root.inputs[0], std::move(conjuncts), order);
+  }
+  if (const auto* project = root.get_if<plan::Project>()) {
+    SlotSet computed_slots;
+    for (const plan::Assignment& assignment : project->assignments) {
+      computed_slots.insert(assignment.slot);
+    }
+    remove_conjuncts_reading(computed_slots, conjuncts);
+    return estimate_tree(root.inputs[0], std::move(conjuncts), order);
+  }
+  if (const auto* join = root.get_if<plan::Join>();
+      join != nullptr && join->kind != plan::JoinKind::kFull) {
+    remove_conjuncts_reading(get_written_slots(root.inputs[1]), conjuncts);
+    Estimate estimate = estimate_tree(root.inputs[0], std::move(conjuncts), order);
+    estimate.row_count = std::max(estimate.row_count, 2.0);
+    estimate.cost += estimate.row_count;
+    return estimate;
+  }
+  Estimate estimate = estimate_opaque_node(root);
+  estimate.row_count = apply_selectivity(estimate.row_count, conjuncts.size());
+  return estimate;
+}
+
+JoinInput::JoinInput(Node root)
+    : node(std::move(root)),
+      written_slots(get_written_slots(node)),
+      outer_slots(get_outer_slots(node)),
+      is_volatile(has_volatile_expression(node)) {}
+
+std::optional<plan::JoinKey> find_join_key(const Expression& conjunct, const SlotSet& left_slots,
+                                           const SlotSet& right_slots) {
+  const auto* comparison = conjunct.get_if<plan::Comparison>();
+  if (comparison == nullptr || comparison->comparison != plan::ComparisonOperator::kEqual ||
+      is_volatile(conjunct)) {
+    return std::nullopt;
+  }
+  for (const std::size_t side : {0U, 1U}) {
+    const Expression& left = conjunct.operands[side];
+    const Expression& right = conjunct.operands[1 - side];
+    const SlotSet left_reads = get_read_slots(left);
+    const SlotSet right_reads = get_read_slots(right);
+    if (plan::has_intersection(right_reads, right_slots) &&
+        !plan::has_intersection(right_reads, left_slots) &&
+        plan::has_intersection(left_reads, left_slots) &&
+        !plan::has_intersection(left_reads, right_slots)) {
+      return plan::JoinKey{left, right, comparison->type};
+    }
+  }
+  return std::nullopt;
+}
+
+JoinEstimate estimate_join(double left_row_count, const SlotSet& left_slots, const JoinInput& right,
+                           const ConjunctList& conjuncts) {
+  const Estimate search = estimate_tree(right.node, conjuncts, {});
+  const JoinEstimate nested{.row_count = left_row_count * search.row_count,
+                            .cost = left_row_count * search.cost};
+  if (left_row_count == 1 || plan::has_intersection(right.outer_slots, left_slots)) return nested;
+
+  ConjunctList local_conjuncts = conjuncts;
+  remove_conjuncts_reading(left_slots, local_conjuncts);
+  const Estimate build = estimate_tree(right.node, local_conjuncts, {});
+  const bool has_key = std::ranges::any_of(conjuncts, [&](const Expression* conjunct) {
+    return find_join_key(*conjunct, left_slots, right.written_slots).has_value();
+  });
+  const double pair_count =
+      has_key ? std::max(left_row_count, build.row_count) : left_row_count * build.row_count;
+  const JoinEstimate hashed{.is_hashed = true,
+                            .row_count = pair_count,
+                            .cost = build.cost + kBuildCostPerRow * build.row_count + pair_count};
+
+  // A search for a whole index key is never much slower than hashing, whatever the table sizes.
+  const bool uses_index = search.cost < build.cost && !right.is_volatile;
+  const bool is_selective = search.cost <= kRowsPerKey * kBuildCostPerRow;
+  return uses_index && (is_selective || nested.cost < hashed.cost) ? nested : hashed;
+}
+
+}  // namespace quorate::planner

@@ -1,0 +1,142 @@
+#include "sql/planner/finalize.h"
+
+#include <algorithm>
+
+#include "sql/plan/traversal.h"
+
+namespace quorate::planner {
+namespace {
+
+using plan::Expression;
+using plan::Node;
+using plan::Slot;
+using plan::SlotSet;
+
+// Visits each node after every node that can read its slots, so that on arrival needed_ has all
+// that is needed from the node.
+class ColumnPruner {
+ public:
+  explicit ColumnPruner(SlotSet needed) : needed_(std::move(needed)) {}
+
+  void prune_tree(Node& node) {
+    std::visit([&](auto& operation) { prune_operation(operation, node); }, node.operation);
+    add_read_slots(node, needed_);
+    for (auto input = node.inputs.rbegin(); input != node.inputs.rend(); ++input) {
+      prune_tree(*input);
+    }
+    if (const auto* project = node.get_if<plan::Project>();
+        project != nullptr && project->assignments.empty()) {
+      node = Node(std::move(node.inputs[0]));
+    }
+  }
+
+ private:
+  [[nodiscard]] std::vector<Slot> list_needed_slots(const Node& input) const {
+    std::vector<Slot> slots;
+    std::ranges::set_intersection(get_written_slots(input), needed_, std::back_inserter(slots));
+    return slots;
+  }
+
+  void prune_operation(plan::TableScan& scan, Node& /*node*/) const {
+    scan.needed_columns.resize(scan.table->columns.size());
+    for (Slot index = 0; index < scan.needed_columns.size(); ++index) {
+      scan.needed_columns[index] = needed_.contains(scan.first_slot + index);
+    }
+    scan.needs_key = needed_.contains(scan.get_key_slot());
+    scan.needs_value = needed_.contains(scan.get_value_slot());
+  }
+
+  void prune_operation(plan::Project& project, Node& /*node*/) const {
+    std::erase_if(project.assignments, [&](const plan::Assignment& assignment) {
+      return !needed_.contains(assignment.slot) && !is_volatile(assignment.value);
+    });
+  }
+
+  void prune_operation(plan::Join& join, Node& node) {
+    for (const Expression& conjunct : join.conjuncts) {
+      add_read_slots(conjunct, needed_);
+    }
+    if (join.kind == plan::JoinKind::kFull) join.left_slots = list_needed_slots(node.inputs[0]);
+    join.right_slots = list_needed_slots(node.inputs[1]);
+    if (!join.is_hashed) return;
+    std::vector<Expression> right_keys;
+    for (const plan::JoinKey& key : join.keys) {
+      right_keys.push_back(key.right);
+    }
+    join.is_right_invariant = get_outer_slots(node.inputs[1], right_keys).empty();
+  }
+
+  void prune_operation(plan::Sort& sort, Node& node) const {
+    sort.buffered_slots = list_needed_slots(node.inputs[0]);
+  }
+
+  void prune_operation(plan::Window& window, Node& node) {
+    add_read_slots(node, needed_);
+    window.buffered_slots = list_needed_slots(node.inputs[0]);
+  }
+
+  template <typename Operation>
+  void prune_operation(Operation& /*operation*/, Node& /*node*/) const {}
+
+  SlotSet needed_;
+};
+
+// Returns whether the node of expression gives the same result for the same operands throughout
+// an execution.
+bool is_invariant_node(const Expression& expression) {
+  if (const auto* subquery = expression.get_if<plan::SubqueryReference>()) {
+    return subquery->outer_slots.empty();
+  }
+  return expression.get_if<plan::SlotReference>() == nullptr &&
+         !expression.is(plan::Construct::kSubject) && !plan::is_volatile_node(expression);
+}
+
+void add_cache(Expression& expression, std::uint32_t& cached_value_count) {
+  if (expression.get_if<plan::Constant>() != nullptr ||
+      expression.get_if<plan::ParameterReference>() != nullptr) {
+    return;
+  }
+  const Type type = expression.type;
+  expression =
+      plan::make_expression(plan::CachedValue{cached_value_count++}, type, std::move(expression));
+}
+
+// Returns true if expression is invariant. Otherwise caches its largest invariant parts.
+bool cache_parts(Expression& expression, std::uint32_t& cached_value_count) {
+  std::vector<Expression*> invariant_operands;
+  for (Expression& operand : expression.operands) {
+    if (cache_parts(operand, cached_value_count)) invariant_operands.push_back(&operand);
+  }
+  if (invariant_operands.size() == expression.operands.size() && is_invariant_node(expression)) {
+    return true;
+  }
+  for (Expression* operand : invariant_operands) {
+    add_cache(*operand, cached_value_count);
+  }
+  return false;
+}
+
+}  // namespace
+
+void prune_columns(plan::Query& query) {
+  SlotSet needed;
+  for (const Expression& output : query.outputs) {
+    add_read_slots(output, needed);
+  }
+  ColumnPruner(std::move(needed)).prune_tree(query.root);
+}
+
+void cache_invariant_expressions(plan::Query& query, std::uint32_t& cached_value_count) {
+  visit_nodes(query.root, [&](Node& node) {
+    // These usually evaluate each expression once.
+    if (node.inputs.empty() || node.get_if<plan::Modify>() != nullptr ||
+        node.get_if<plan::Limit>() != nullptr) {
+      return;
+    }
+    visit_expressions(node, [&](Expression& expression) {
+      if (cache_parts(expression, cached_value_count)) add_cache(expression, cached_value_count);
+    });
+  });
+}
+
+}  // namespace quorate::planner

@@ -1,0 +1,258 @@
+#include "sql/planner/join_planner.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/check.h"
+#include "sql/plan/traversal.h"
+#include "sql/plan/vector_operations.h"
+#include "sql/planner/estimate.h"
+
+namespace quorate::planner {
+namespace {
+
+using plan::append_elements;
+using plan::has_intersection;
+using plan::JoinKind;
+using plan::take_elements;
+
+// The search for an order takes cubic time, so larger joins run in the order written.
+constexpr std::size_t kMaxReorderedInputCount = 16;
+
+std::vector<Expression> take_conjuncts_not_reading(const SlotSet& slots,
+                                                   std::vector<Expression>& conjuncts) {
+  return take_elements(conjuncts, [&](const Expression& conjunct) {
+    return !has_intersection(get_read_slots(conjunct), slots) && !is_volatile(conjunct);
+  });
+}
+
+void extract_keys(plan::Join& join, const SlotSet& left_slots, const SlotSet& right_slots) {
+  join.is_hashed = true;
+  std::erase_if(join.conjuncts, [&](const Expression& conjunct) {
+    std::optional<plan::JoinKey> key = find_join_key(conjunct, left_slots, right_slots);
+    if (key) join.keys.push_back(std::move(*key));
+    return key.has_value();
+  });
+}
+
+// Joins a planned left input to right by any join but a full one.
+PlannedNode add_join(const Plan& plan, plan::Join join, PlannedNode left, const SlotSet& left_slots,
+                     JoinInput right) {
+  std::vector<Expression> pushed = take_conjuncts_not_reading({}, join.conjuncts);
+  const JoinEstimate estimate =
+      estimate_join(left.row_count, left_slots, right, list_conjuncts(pushed));
+  if (estimate.is_hashed && !join.is_order_fixed) {
+    append_elements(std::move(pushed), join.conjuncts);
+    pushed = take_conjuncts_not_reading(left_slots, join.conjuncts);
+    extract_keys(join, left_slots, right.written_slots);
+  }
+  PlannedNode planned_right = optimize_tree(plan, std::move(right.node), std::move(pushed));
+  if (join.kind != JoinKind::kSemi && join.kind != JoinKind::kAnti) {
+    left.row_count =
+        left.row_count * planned_right.row_count == 1 ? 1 : std::max(estimate.row_count, 2.0);
+  }
+  left.node = make_node(std::move(join), std::move(left.node), std::move(planned_right.node));
+  return left;
+}
+
+// Returns whether conjunct cannot be true while slots are NULL.
+bool rejects_nulls(const Expression& conjunct, const SlotSet& slots) {
+  const auto is_null_slot = [&](const Expression& operand) {
+    const auto* reference = operand.get_if<plan::SlotReference>();
+    return reference != nullptr && slots.contains(reference->slot);
+  };
+  if (conjunct.get_if<plan::Comparison>() != nullptr) {
+    return std::ranges::any_of(conjunct.operands, is_null_slot);
+  }
+  const auto* comparison = conjunct.get_if<plan::ArrayComparison>();
+  return comparison != nullptr && !comparison->is_all &&
+         get_equality(comparison->predicate) != nullptr && is_null_slot(conjunct.operands[0]);
+}
+
+// Plans a set of inputs that are connected by inner joins, as a left-deep tree.
+class InnerJoinPlanner {
+ public:
+  InnerJoinPlanner(const Plan& plan, const OrderRequest& order) : plan_(plan), order_(order) {}
+
+  PlannedNode plan_tree(Node root, std::vector<Expression> conjuncts) {
+    add_tree(std::move(root));
+    append_elements(std::move(conjuncts), conjuncts_);
+    std::vector<Expression> volatile_conjuncts = take_elements(conjuncts_, plan::is_volatile);
+    for (const JoinInput& input : inputs_) {
+      plan::add_slots(input.written_slots, all_slots_);
+    }
+    for (const Expression& conjunct : conjuncts_) {
+      conjunct_slots_.push_back(restrict_to_inputs(get_read_slots(conjunct)));
+    }
+    return add_planned_filter(build_tree(choose_sequence()), std::move(volatile_conjuncts));
+  }
+
+ private:
+  // A prefix of a join order.
+  struct Sequence {
+    std::vector<std::size_t> input_indexes;
+    SlotSet slots;
+    double row_count = 0;
+    double cost = 0;
+  };
+
+  void add_tree(Node node) {
+    auto* join = node.get_if<plan::Join>();
+    if (join == nullptr || join->kind != JoinKind::kInner || join->is_order_fixed) {
+      inputs_.emplace_back(std::move(node));
+      return;
+    }
+    for (Node& input : node.inputs) {
+      add_tree(std::move(input));
+    }
+    append_elements(std::move(join->conjuncts), conjuncts_);
+  }
+
+  [[nodiscard]] SlotSet restrict_to_inputs(const SlotSet& slots) const {
+    SlotSet result;
+    std::ranges::copy_if(slots, std::inserter(result, result.end()),
+                         [&](Slot slot) { return all_slots_.contains(slot); });
+    return result;
+  }
+
+  // Returns the conjuncts that can first be evaluated when input is added to sequence.
+  [[nodiscard]] ConjunctList find_new_conjuncts(const Sequence& sequence,
+                                                const JoinInput& input) const {
+    ConjunctList conjuncts;
+    for (std::size_t index = 0; index < conjuncts_.size(); ++index) {
+      const SlotSet& slots = conjunct_slots_[index];
+      const bool is_available = std::ranges::all_of(slots, [&](Slot slot) {
+        return sequence.slots.contains(slot) || input.written_slots.contains(slot);
+      });
+      if (is_available &&
+          (sequence.input_indexes.empty() || has_intersection(slots, input.written_slots))) {
+        conjuncts.push_back(&conjuncts_[index]);
+      }
+    }
+    return conjuncts;
+  }
+
+  // Returns nullopt if the input is in sequence, or has a lateral reference to one that is not.
+  [[nodiscard]] std::optional<Sequence> extend_sequence(Sequence sequence,
+                                                        std::size_t input_index) const {
+    const JoinInput& input = inputs_[input_index];
+    if (std::ranges::count(sequence.input_indexes, input_index) != 0 ||
+        !plan::is_subset(restrict_to_inputs(input.outer_slots), sequence.slots)) {
+      return std::nullopt;
+    }
+    const ConjunctList conjuncts = find_new_conjuncts(sequence, input);
+    if (sequence.input_indexes.empty()) {
+      const Estimate first =
+          estimate_tree(input.node, conjuncts, restrict_order(order_, input.written_slots));
+      const bool stops_early = first.is_ordered && order_.is_limited;
+      const bool needs_sort = !first.is_ordered && !order_.keys.empty();
+      sequence.row_count =
+          stops_early ? std::min(first.row_count, kLimitedRowCount) : first.row_count;
+      sequence.cost = first.cost + (needs_sort ? kSortCostPerRow * first.row_count : 0);
+    } else {
+      const JoinEstimate join = estimate_join(sequence.row_count, sequence.slots, input, conjuncts);
+      sequence.row_count = join.row_count;
+      sequence.cost += join.cost + join.row_count;
+    }
+    sequence.input_indexes.push_back(input_index);
+    plan::add_slots(input.written_slots, sequence.slots);
+    return sequence;
+  }
+
+  // Repeatedly adds the input that is cheapest to join next. A lateral reference is always to an
+  // input written earlier, so there always is one.
+  [[nodiscard]] Sequence complete_sequence(Sequence sequence) const {
+    while (sequence.input_indexes.size() < inputs_.size()) {
+      std::optional<Sequence> best;
+      for (std::size_t index = 0; index < inputs_.size(); ++index) {
+        std::optional<Sequence> candidate = extend_sequence(sequence, index);
+        if (candidate && (!best || candidate->cost < best->cost)) best = std::move(candidate);
+      }
+      CHECK(best.has_value());
+      sequence = std::move(*best);
+    }
+    return sequence;
+  }
+
+  [[nodiscard]] std::vector<std::size_t> choose_sequence() const {
+    std::optional<Sequence> best;
+    for (std::size_t index = 0; index < inputs_.size() && inputs_.size() <= kMaxReorderedInputCount;
+         ++index) {
+      std::optional<Sequence> start = extend_sequence({}, index);
+      if (!start) continue;
+      Sequence candidate = complete_sequence(std::move(*start));
+      if (!best || candidate.cost < best->cost) best = std::move(candidate);
+    }
+    if (best) return std::move(best->input_indexes);
+    std::vector<std::size_t> written_order(inputs_.size());
+    std::iota(written_order.begin(), written_order.end(), 0);
+    return written_order;
+  }
+
+  PlannedNode build_tree(const std::vector<std::size_t>& input_indexes) {
+    Sequence sequence;
+    PlannedNode result;
+    for (const std::size_t index : input_indexes) {
+      JoinInput& input = inputs_[index];
+      std::vector<Expression> conjuncts;
+      for (const Expression* conjunct : find_new_conjuncts(sequence, input)) {
+        conjuncts.push_back(*conjunct);
+      }
+      const SlotSet input_slots = input.written_slots;
+      result = sequence.input_indexes.empty()
+                   ? optimize_tree(plan_, std::move(input.node), std::move(conjuncts),
+                                   restrict_order(order_, input_slots))
+                   : add_join(plan_, {.conjuncts = std::move(conjuncts)}, std::move(result),
+                              sequence.slots, std::move(input));
+      sequence.input_indexes.push_back(index);
+      plan::add_slots(input_slots, sequence.slots);
+    }
+    return result;
+  }
+
+  const Plan& plan_;
+  const OrderRequest& order_;
+  std::vector<JoinInput> inputs_;
+  SlotSet all_slots_;
+  std::vector<Expression> conjuncts_;
+  // For each of conjuncts_, the slots of inputs_ that it reads.
+  std::vector<SlotSet> conjunct_slots_;
+};
+
+PlannedNode plan_full_join(const Plan& plan, Node node) {
+  extract_keys(*node.get_if<plan::Join>(), get_written_slots(node.inputs[0]),
+               get_written_slots(node.inputs[1]));
+  for (Node& input : node.inputs) {
+    input = optimize_tree(plan, std::move(input)).node;
+  }
+  return {.node = std::move(node)};
+}
+
+}  // namespace
+
+PlannedNode plan_join(const Plan& plan, Node node, std::vector<Expression> conjuncts,
+                      const OrderRequest& order) {
+  plan::Join& join = *node.get_if<plan::Join>();
+  if (join.kind == JoinKind::kFull) {
+    return add_planned_filter(plan_full_join(plan, std::move(node)), std::move(conjuncts));
+  }
+  const SlotSet right_slots = get_written_slots(node.inputs[1]);
+  if (join.kind == JoinKind::kLeft &&
+      std::ranges::any_of(conjuncts, [&](const Expression& conjunct) {
+        return rejects_nulls(conjunct, right_slots);
+      })) {
+    join.kind = JoinKind::kInner;
+  }
+  if (join.kind == JoinKind::kInner && !join.is_order_fixed) {
+    return InnerJoinPlanner(plan, order).plan_tree(std::move(node), std::move(conjuncts));
+  }
+  const SlotSet left_slots = get_written_slots(node.inputs[0]);
+  PlannedNode left = optimize_tree(plan, std::move(node.inputs[0]),
+                                   take_conjuncts_not_reading(right_slots, conjuncts),
+                                   restrict_order(order, left_slots));
+  return add_planned_filter(add_join(plan, std::move(join), std::move(left), left_slots,
+                                     JoinInput(std::move(node.inputs[1]))),
+                            std::move(conjuncts));
+}
+
+}  // namespace quorate::planner

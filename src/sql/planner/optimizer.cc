@@ -1,0 +1,315 @@
+#include "sql/planner/optimizer.h"
+
+#include <algorithm>
+
+#include "sql/plan/traversal.h"
+#include "sql/plan/vector_operations.h"
+#include "sql/planner/estimate.h"
+#include "sql/planner/join_planner.h"
+
+namespace quorate::planner {
+namespace {
+
+using plan::append_elements;
+using plan::Construct;
+using plan::take_elements;
+
+bool has_subquery(const Expression& expression) {
+  return plan::contains_expression(expression, [](const Expression& part) {
+    return part.get_if<plan::SubqueryReference>() != nullptr;
+  });
+}
+
+template <typename Keys>
+SlotSet get_key_slots(const Keys& keys) {
+  SlotSet slots;
+  for (const plan::Column& key : keys) {
+    slots.insert(key.slot);
+  }
+  return slots;
+}
+
+// Returns the expression of the assignment to slot, or nullptr.
+const Expression* find_assigned_value(const plan::Project& project, Slot slot) {
+  const auto assignment = std::ranges::find(project.assignments, slot, &plan::Assignment::slot);
+  return assignment == project.assignments.end() ? nullptr : &assignment->value;
+}
+
+// Rewrites expression to read the input of project. Fails, leaving it partly rewritten, if that
+// would repeat a computation.
+bool substitute_slots(const plan::Project& project, Expression& expression) {
+  if (const auto* reference = expression.get_if<plan::SlotReference>()) {
+    const Expression* value = find_assigned_value(project, reference->slot);
+    if (value == nullptr) return true;
+    expression.node = value->node;
+    return value->get_if<plan::SlotReference>() != nullptr ||
+           value->get_if<plan::Constant>() != nullptr;
+  }
+  if (const auto* subquery = expression.get_if<plan::SubqueryReference>()) {
+    for (const Slot slot : subquery->outer_slots) {
+      if (find_assigned_value(project, slot) != nullptr) return false;
+    }
+  }
+  return std::ranges::all_of(
+      expression.operands, [&](Expression& operand) { return substitute_slots(project, operand); });
+}
+
+OrderRequest substitute_order(const plan::Project& project, OrderRequest order) {
+  for (plan::SortKey& key : order.keys) {
+    const Expression* value = find_assigned_value(project, key.column.slot);
+    if (value == nullptr) continue;
+    const auto* reference = value->get_if<plan::SlotReference>();
+    if (reference == nullptr) return {};
+    key.column.slot = reference->slot;
+  }
+  return order;
+}
+
+// Returns the EXISTS in conjunct if a semijoin or antijoin can replace it.
+const plan::Query* find_joinable_subquery(const Plan& plan, const Expression& conjunct) {
+  const Expression& test = conjunct.is(Construct::kNot) ? conjunct.operands[0] : conjunct;
+  const auto* reference = test.get_if<plan::SubqueryReference>();
+  if (reference == nullptr || reference->kind != plan::SubqueryReference::Kind::kExists ||
+      reference->outer_slots.empty()) {
+    return nullptr;
+  }
+  const plan::Query& query = plan.subqueries[reference->index];
+  return query.root.get_if<plan::Filter>() != nullptr ? &query : nullptr;
+}
+
+// Optimizes one node. Each method moves some of conjuncts_ into the node's inputs.
+class NodeOptimizer {
+ public:
+  NodeOptimizer(const Plan& plan, Node& node, std::vector<Expression>& conjuncts,
+                const OrderRequest& order)
+      : plan_(plan), node_(node), conjuncts_(conjuncts), order_(order) {}
+
+  PlannedNode operator()(plan::TableScan& scan) {
+    const AccessPath path = choose_access_path(scan, list_conjuncts(conjuncts_), order_);
+    apply_access_path(path, scan, conjuncts_);
+    PlannedNode result = add_planned_filter({.node = std::move(node_)}, take_conjuncts());
+    return {std::move(result.node), path.estimate.row_count, path.estimate.is_ordered};
+  }
+
+  PlannedNode operator()(plan::CommonTableScan& scan) {
+    const plan::CommonTable& table = plan_.common_tables[scan.index];
+    if (!is_inlined(table)) return optimize_opaque_node();
+    plan::Project project;
+    for (std::size_t index = 0; index < scan.slots.size(); ++index) {
+      project.assignments.push_back({scan.slots[index], table.query.outputs[index]});
+    }
+    return optimize_tree(plan_, make_node(std::move(project), table.query.root), take_conjuncts(),
+                         order_);
+  }
+
+  PlannedNode operator()(plan::Filter& filter) {
+    std::vector<Expression> pushed = std::move(filter.conjuncts);
+    std::vector<Expression> kept = take_elements(pushed, plan::is_volatile);
+    append_elements(take_conjuncts(), pushed);
+    conjuncts_ = std::move(kept);
+    Node input = add_semijoins(std::move(node_.inputs[0]), pushed);
+    return optimize_tree(plan_, std::move(input), std::move(pushed), order_);
+  }
+
+  PlannedNode operator()(plan::Project& project) {
+    std::vector<Expression> pushed;
+    std::erase_if(conjuncts_, [&](const Expression& conjunct) {
+      Expression rewritten = conjunct;
+      if (!substitute_slots(project, rewritten)) return false;
+      pushed.push_back(std::move(rewritten));
+      return true;
+    });
+    return optimize_input(std::move(pushed), substitute_order(project, order_));
+  }
+
+  PlannedNode operator()(plan::Join& /*join*/) {
+    return plan_join(plan_, std::move(node_), take_conjuncts(), order_);
+  }
+
+  PlannedNode operator()(plan::Aggregation& aggregation) {
+    if (aggregation.keys.empty()) {
+      if (!use_index_for_extremes(aggregation)) return {optimize_input({}, {}).node, 1, false};
+      return {std::move(node_), 1, false};
+    }
+    const SlotSet key_slots = get_key_slots(aggregation.keys);
+    // An order of the groups that the consumer requests also makes their rows adjacent.
+    OrderRequest order = restrict_order(order_, key_slots);
+    const bool is_grouping = order.keys.empty();
+    if (is_grouping) order = {.is_grouping = true};
+    for (const plan::Column& key : aggregation.keys) {
+      order.keys.push_back({key, order.keys.empty() ? KeyOrder() : order.keys.back().order});
+    }
+    PlannedNode result = optimize_input(take_key_conjuncts(key_slots), order);
+    result.node.get_if<plan::Aggregation>()->is_streaming = result.is_ordered;
+    result.is_ordered = result.is_ordered && !is_grouping && !order_.is_grouping;
+    result.row_count = apply_selectivity(result.row_count, 1);
+    return result;
+  }
+
+  PlannedNode operator()(plan::Distinct& distinct) {
+    return optimize_input(take_key_conjuncts(get_key_slots(distinct.keys)), order_);
+  }
+
+  PlannedNode operator()(plan::Sort& sort) {
+    PlannedNode result =
+        optimize_input(take_conjuncts(),
+                       {.keys = sort.keys, .is_limited = order_.is_limited && order_.keys.empty()});
+    if (result.is_ordered) result.node = Node(std::move(result.node.inputs[0]));
+    result.is_ordered = false;
+    return result;
+  }
+
+  PlannedNode operator()(plan::Limit& limit) {
+    const bool is_limited = limit.count.has_value();
+    PlannedNode result = optimize_input({}, {.is_limited = is_limited});
+    if (is_limited) result.row_count = std::min(result.row_count, kLimitedRowCount);
+    return result;
+  }
+
+  PlannedNode operator()(plan::Append& /*append*/) {
+    const std::vector<Expression> conjuncts = take_conjuncts();
+    double row_count = 0;
+    for (Node& input : node_.inputs) {
+      PlannedNode planned = optimize_tree(plan_, std::move(input), conjuncts);
+      input = std::move(planned.node);
+      row_count += planned.row_count;
+    }
+    return {std::move(node_), row_count, false};
+  }
+
+  PlannedNode operator()(plan::With& with) {
+    std::erase_if(with.common_table_indexes,
+                  [&](std::uint32_t index) { return is_inlined(plan_.common_tables[index]); });
+    if (!with.common_table_indexes.empty()) return optimize_input(take_conjuncts(), order_);
+    return optimize_tree(plan_, std::move(node_.inputs[0]), take_conjuncts(), order_);
+  }
+
+  PlannedNode operator()(plan::Lock& /*lock*/) { return optimize_input(take_conjuncts(), order_); }
+
+  template <typename Operation>
+  PlannedNode operator()(Operation& /*operation*/) {
+    return optimize_opaque_node();
+  }
+
+ private:
+  std::vector<Expression> take_conjuncts() { return std::exchange(conjuncts_, {}); }
+
+  // Takes the conjuncts that read nothing from the node other than key_slots.
+  std::vector<Expression> take_key_conjuncts(const SlotSet& key_slots) {
+    if (conjuncts_.empty()) return {};
+    const SlotSet written_slots = get_written_slots(node_);
+    return take_elements(conjuncts_, [&](const Expression& conjunct) {
+      return std::ranges::all_of(get_read_slots(conjunct), [&](Slot slot) {
+        return key_slots.contains(slot) || !written_slots.contains(slot);
+      });
+    });
+  }
+
+  // For a node that keeps the order and about the row count of its one input.
+  PlannedNode optimize_input(std::vector<Expression> conjuncts, const OrderRequest& order) {
+    PlannedNode result =
+        optimize_tree(plan_, std::move(node_.inputs[0]), std::move(conjuncts), order);
+    node_.inputs[0] = std::move(result.node);
+    result.node = std::move(node_);
+    return result;
+  }
+
+  PlannedNode optimize_opaque_node() {
+    const double row_count = estimate_tree(node_, {}, {}).row_count;
+    for (Node& input : node_.inputs) {
+      input = optimize_tree(plan_, std::move(input)).node;
+    }
+    return {std::move(node_), row_count, false};
+  }
+
+  // A join can hash the rows of a subquery that would otherwise be scanned for each outer row.
+  Node add_semijoins(Node input, std::vector<Expression>& conjuncts) const {
+    std::erase_if(conjuncts, [&](const Expression& conjunct) {
+      const plan::Query* query = find_joinable_subquery(plan_, conjunct);
+      if (query == nullptr) return false;
+      plan::Join join{
+          .kind = conjunct.is(Construct::kNot) ? plan::JoinKind::kAnti : plan::JoinKind::kSemi,
+          .conjuncts = query->root.get_if<plan::Filter>()->conjuncts};
+      input = make_node(std::move(join), std::move(input), query->root.inputs[0]);
+      return true;
+    });
+    return input;
+  }
+
+  // Returns a tree that reads only the row with the result of call, if an index can find it.
+  static std::optional<Node> plan_extreme(const plan::AggregateCall& call, plan::TableScan scan,
+                                          std::vector<Expression> conjuncts) {
+    if ((call.name != "min" && call.name != "max") || call.filter) return std::nullopt;
+    const Expression& argument = call.arguments[0];
+    const auto* reference = argument.get_if<plan::SlotReference>();
+    if (reference == nullptr) return std::nullopt;
+    conjuncts.push_back(
+        make_negation(plan::make_expression(Construct::kIsNull, plan::kBooleanType, argument)));
+    const plan::SortKey key{{reference->slot, argument.type.id},
+                            {.is_descending = call.name == "max"}};
+    const AccessPath path =
+        choose_access_path(scan, list_conjuncts(conjuncts),
+                           {.keys = {key}, .is_limited = true, .ignores_nulls = true});
+    if (!path.estimate.is_ordered) return std::nullopt;
+    apply_access_path(path, scan, conjuncts);
+    return make_node(
+        plan::Limit{.count = plan::make_expression(plan::Constant{Value::from_integer(1)},
+                                                   {TypeId::kInt8})},
+        add_planned_filter({.node = make_node(std::move(scan))}, std::move(conjuncts)).node);
+  }
+
+  // Replaces the input of min and max by the rows at the ends of indexes.
+  bool use_index_for_extremes(const plan::Aggregation& aggregation) {
+    const Node& input = node_.inputs[0];
+    const auto* filter = input.get_if<plan::Filter>();
+    const auto* scan = (filter != nullptr ? input.inputs[0] : input).get_if<plan::TableScan>();
+    if (scan == nullptr || aggregation.calls.empty() || has_volatile_expression(input))
+      return false;
+    Node rows = make_node(plan::Append{});
+    for (const plan::AggregateCall& call : aggregation.calls) {
+      std::optional<Node> row = plan_extreme(
+          call, *scan, filter != nullptr ? filter->conjuncts : std::vector<Expression>());
+      if (!row) return false;
+      rows.inputs.push_back(std::move(*row));
+    }
+    node_.inputs[0] = rows.inputs.size() == 1 ? std::move(rows.inputs[0]) : std::move(rows);
+    return true;
+  }
+
+  const Plan& plan_;
+  Node& node_;
+  std::vector<Expression>& conjuncts_;
+  const OrderRequest& order_;
+};
+
+}  // namespace
+
+PlannedNode optimize_tree(const Plan& plan, Node node, std::vector<Expression> conjuncts,
+                          const OrderRequest& order) {
+  PlannedNode result = std::visit(NodeOptimizer(plan, node, conjuncts, order), node.operation);
+  return add_planned_filter(std::move(result), std::move(conjuncts));
+}
+
+PlannedNode add_planned_filter(PlannedNode input, std::vector<Expression> conjuncts) {
+  if (conjuncts.empty()) return input;
+  input.row_count = apply_selectivity(input.row_count, conjuncts.size());
+  const SlotSet input_slots = get_written_slots(input.node);
+  plan::Filter filter;
+  filter.preconditions = take_elements(conjuncts, [&](const Expression& conjunct) {
+    return !plan::has_intersection(get_read_slots(conjunct), input_slots) && !is_volatile(conjunct);
+  });
+  // The cheap conditions come first.
+  std::vector<Expression> subquery_conjuncts = take_elements(conjuncts, has_subquery);
+  filter.conjuncts = std::move(conjuncts);
+  append_elements(std::move(subquery_conjuncts), filter.conjuncts);
+  input.node = make_node(std::move(filter), std::move(input.node));
+  return input;
+}
+
+OrderRequest restrict_order(const OrderRequest& order, const SlotSet& slots) {
+  const bool has_all_keys = std::ranges::all_of(
+      order.keys, [&](const plan::SortKey& key) { return slots.contains(key.column.slot); });
+  return has_all_keys ? order : OrderRequest();
+}
+
+}  // namespace quorate::planner

@@ -1,0 +1,140 @@
+#include "sql/planner/planner.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "sql/binder/binder.h"
+#include "sql/plan/traversal.h"
+#include "sql/planner/finalize.h"
+#include "sql/planner/optimizer.h"
+
+namespace quorate {
+namespace {
+
+using plan::Modify;
+using plan::Node;
+
+// Returns whether scan can meet a row again after an update of columns.
+bool can_rescan_row(const plan::TableScan& scan, const std::vector<bool>& columns) {
+  const bool is_point_lookup = scan.index->is_unique() &&
+                               scan.prefix.size() == scan.index->columns.size() &&
+                               std::ranges::none_of(scan.prefix, &plan::SearchKey::is_list);
+  const auto changes_key = [&](const IndexSchema& index) {
+    return std::ranges::any_of(index.columns,
+                               [&](const IndexColumn& key) { return columns[key.column_index]; });
+  };
+  return !is_point_lookup &&
+         (changes_key(*scan.index) || changes_key(scan.table->get_clustered_index()));
+}
+
+// Plans the queries that a bound statement can reach.
+class StatementPlanner {
+ public:
+  explicit StatementPlanner(Plan& plan)
+      : plan_(plan),
+        is_subquery_queued_(plan.subqueries.size()),
+        is_common_table_queued_(plan.common_tables.size()) {}
+
+  void plan_statement() {
+    queries_.push_back(&plan_.query);
+    // Planning a query appends those that it uses.
+    for (std::size_t index = 0; index < queries_.size(); ++index) {
+      plan_one_query(*queries_[index]);
+    }
+    if (!plan_.is_modifying) return;
+    visit_planned_nodes([&](Node& node) {
+      if (auto* modify = node.get_if<Modify>()) modify->is_deferred = must_defer(*modify, node);
+    });
+  }
+
+ private:
+  void plan_one_query(plan::Query& query) {
+    query.root = planner::optimize_tree(plan_, std::move(query.root)).node;
+    planner::prune_columns(query);
+    planner::cache_invariant_expressions(query, plan_.cached_value_count);
+    for (const plan::Expression& output : query.outputs) {
+      queue_subqueries(output);
+    }
+    visit_nodes(std::as_const(query.root), [&](const Node& node) {
+      visit_expressions(node, [&](const plan::Expression& part) { queue_subqueries(part); });
+      if (const auto* with = node.get_if<plan::With>()) queue_common_tables(*with);
+    });
+  }
+
+  void queue_subqueries(const plan::Expression& expression) {
+    const auto* subquery = expression.get_if<plan::SubqueryReference>();
+    if (subquery != nullptr && !is_subquery_queued_[subquery->index]) {
+      is_subquery_queued_[subquery->index] = true;
+      queries_.push_back(&plan_.subqueries[subquery->index]);
+    }
+    for (const plan::Expression& operand : expression.operands) {
+      queue_subqueries(operand);
+    }
+  }
+
+  void queue_common_tables(const plan::With& with) {
+    for (const std::uint32_t index : with.common_table_indexes) {
+      if (is_common_table_queued_[index]) continue;
+      is_common_table_queued_[index] = true;
+      queries_.push_back(&plan_.common_tables[index].query);
+    }
+  }
+
+  void visit_planned_nodes(absl::FunctionRef<void(Node&)> visit) {
+    for (plan::Query* query : queries_) {
+      visit_nodes(query->root, visit);
+    }
+  }
+
+  // Returns the number of nodes that read or change table.
+  std::size_t count_uses(const TableSchema* table) {
+    std::size_t use_count = 0;
+    visit_planned_nodes([&](Node& node) {
+      const auto* scan = node.get_if<plan::TableScan>();
+      const auto* modify = node.get_if<Modify>();
+      if ((scan != nullptr && scan->table == table) ||
+          (modify != nullptr && modify->table == table)) {
+        ++use_count;
+      }
+    });
+    return use_count;
+  }
+
+  bool must_defer(const Modify& modify, const Node& node) {
+    if (modify.kind == Modify::Kind::kInsert) return count_uses(modify.table) > 1;
+    const Node& input = node.inputs[0];
+    const auto* scan = (input.get_if<plan::Filter>() != nullptr ? input.inputs[0] : input)
+                           .get_if<plan::TableScan>();
+    // A join can return a row twice, or read it again.
+    if (scan == nullptr || count_uses(modify.table) > 2) return true;
+    return modify.kind == Modify::Kind::kUpdate && can_rescan_row(*scan, modify.updated_columns);
+  }
+
+  Plan& plan_;
+  absl::InlinedVector<plan::Query*, 4> queries_;
+  std::vector<bool> is_subquery_queued_;
+  std::vector<bool> is_common_table_queued_;
+};
+
+void make_explain_plan(ExplainMode mode, Plan& plan) {
+  plan.explain_mode = mode;
+  plan.returns_rows = true;
+  plan.columns = {{"QUERY PLAN", {TypeId::kText}}};
+  if (mode == ExplainMode::kAnalyze) return;
+  plan.is_modifying = false;
+  plan.is_writing = false;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const Plan>> plan_query(const ast::Query& query, StatementContext& context,
+                                               std::span<const Type> parameter_types,
+                                               ExplainMode explain_mode) {
+  auto plan = std::make_shared<Plan>(TRY(bind_statement(query, context, parameter_types)));
+  StatementPlanner(*plan).plan_statement();
+  if (explain_mode != ExplainMode::kNone) make_explain_plan(explain_mode, *plan);
+  return plan;
+}
+
+}  // namespace quorate
