@@ -1,0 +1,131 @@
+#include "sql/executor/execution.h"
+
+#include <chrono>
+
+#include "base/check.h"
+#include "sql/executor/common_table.h"
+#include "sql/executor/write_queue.h"
+
+namespace quorate {
+
+class Execution::State {
+ public:
+  State(std::shared_ptr<const Plan> plan, std::size_t memory_limit_bytes)
+      : plan_(std::move(plan)),
+        is_buffered_(plan_->is_modifying || plan_->explain_mode != ExplainMode::kNone),
+        frame_(*plan_, memory_limit_bytes),
+        buffered_rows_(frame_.memory, plan_->columns.size()) {}
+
+  Result<void> open(StatementContext& context, std::span<const Value> parameters) {
+    CHECK(frame_.context == nullptr && parameters.size() == plan_->parameter_types.size());
+    frame_.context = &context;
+    frame_.parameters.assign(parameters.begin(), parameters.end());
+    row_count_ = 0;
+    next_buffered_row_ = 0;
+    if (plan_->explain_mode != ExplainMode::kNone) return explain();
+    executor::QueryReader& reader = get_reader();
+    TRY(reader.open());
+    return is_buffered_ ? run_to_end(reader, plan_->returns_rows) : Result<void>();
+  }
+
+  Result<bool> advance() {
+    if (is_buffered_) {
+      if (next_buffered_row_ == buffered_rows_.get_row_count()) return false;
+      row_ = buffered_rows_.get_row(next_buffered_row_++);
+      return true;
+    }
+    executor::QueryReader& reader = get_reader();
+    if (!TRY(reader.advance())) return false;
+    row_ = reader.get_row();
+    ++row_count_;
+    return true;
+  }
+
+  [[nodiscard]] std::span<const Value> get_row() const { return row_; }
+  [[nodiscard]] std::uint64_t get_row_count() const { return row_count_; }
+
+  void close() {
+    if (frame_.context == nullptr) return;
+    if (reader_) reader_->close();
+    buffered_rows_.clear();
+    next_buffered_row_ = 0;
+    frame_.reset();
+    frame_.context = nullptr;
+  }
+
+ private:
+  // The operators are built in the first run, because they need its catalog.
+  executor::QueryReader& get_reader() {
+    if (!reader_) reader_.emplace(frame_, plan_->query);
+    return *reader_;
+  }
+
+  // A statement makes all its changes even if its result is never read.
+  Result<void> run_to_end(executor::QueryReader& reader, bool keeps_rows) {
+    while (TRY(reader.advance())) {
+      ++row_count_;
+      if (keeps_rows) TRY(buffered_rows_.append_row(reader.get_row()));
+    }
+    for (std::uint32_t index = 0; index < plan_->common_tables.size(); ++index) {
+      if (plan_->common_tables[index].is_modifying) TRY(frame_.get_common_table(index).finish());
+    }
+    for (executor::WriteQueue* queue : frame_.write_queues) {
+      TRY(queue->flush());
+    }
+    return {};
+  }
+
+  Result<void> explain() {
+    const auto start_time = std::chrono::steady_clock::now();
+    if (frame_.statistics) {
+      TRY(get_reader().open());
+      TRY(run_to_end(get_reader(), false));
+    }
+    const std::chrono::duration<double, std::milli> elapsed =
+        std::chrono::steady_clock::now() - start_time;
+    std::vector<std::string> lines =
+        format_plan(*plan_, frame_.statistics.get(), frame_.context->evaluation);
+    if (frame_.statistics)
+      lines.push_back(fmt::format("Execution Time: {:.3f} ms", elapsed.count()));
+    for (const std::string& line : lines) {
+      TRY(buffered_rows_.append_row(std::array{Value::from_string(line)}));
+    }
+    return {};
+  }
+
+  std::shared_ptr<const Plan> plan_;
+  bool is_buffered_;
+  executor::Frame frame_;
+  std::optional<executor::QueryReader> reader_;
+  executor::RowBuffer buffered_rows_;
+  std::size_t next_buffered_row_ = 0;
+  std::span<const Value> row_;
+  std::uint64_t row_count_ = 0;
+};
+
+Execution::Execution(std::shared_ptr<const Plan> plan, std::size_t memory_limit_bytes)
+    : state_(std::make_unique<State>(std::move(plan), memory_limit_bytes)) {}
+
+Execution::~Execution() = default;
+
+Result<void> Execution::open(StatementContext& context, std::span<const Value> parameters) {
+  return state_->open(context, parameters);
+}
+
+Result<bool> Execution::advance() {
+  return state_->advance();
+}
+
+std::span<const Value> Execution::get_row() const {
+  return state_->get_row();
+}
+
+std::uint64_t Execution::get_row_count() const {
+  return state_->get_row_count();
+}
+
+void Execution::close() {
+  state_->close();
+}
+
+}  // namespace quorate

@@ -1,0 +1,58 @@
+#include "sql/executor/frame.h"
+
+#include <algorithm>
+
+#include "sql/executor/common_table.h"
+#include "sql/executor/subquery.h"
+
+namespace quorate::executor {
+
+Frame::Frame(const Plan& executed_plan, std::size_t memory_limit_bytes)
+    : plan(executed_plan),
+      memory{.limit_bytes = memory_limit_bytes},
+      slots(plan.slot_count),
+      cached_values(plan.cached_value_count),
+      subqueries_(plan.subqueries.size()),
+      common_tables_(plan.common_tables.size()) {
+  if (plan.explain_mode == ExplainMode::kAnalyze) statistics = std::make_unique<PlanStatistics>();
+}
+
+Frame::~Frame() = default;
+
+Subquery& Frame::get_subquery(std::uint32_t index) {
+  std::unique_ptr<Subquery>& subquery = subqueries_[index];
+  if (!subquery) subquery = std::make_unique<Subquery>(*this, plan.subqueries[index]);
+  return *subquery;
+}
+
+CommonTable& Frame::get_common_table(std::uint32_t index) {
+  std::unique_ptr<CommonTable>& table = common_tables_[index];
+  if (!table) table = std::make_unique<CommonTable>(*this, plan.common_tables[index].query);
+  return *table;
+}
+
+void Frame::reset() {
+  for (const std::unique_ptr<Subquery>& subquery : subqueries_) {
+    if (subquery) subquery->close();
+  }
+  for (const std::unique_ptr<CommonTable>& table : common_tables_) {
+    if (table) table->close();
+  }
+  for (Value& value : slots) {
+    value = Value();
+  }
+  parameters.clear();
+  std::ranges::fill(cached_values, std::nullopt);
+  if (statistics) statistics->clear();
+  write_queues.clear();
+  changed_rows.reset();
+}
+
+ColumnList::ColumnList(std::span<const plan::Column> columns) {
+  for (const plan::Column& column : columns) {
+    slots.push_back(column.slot);
+    types.push_back(column.type);
+  }
+}
+
+}  // namespace quorate::executor

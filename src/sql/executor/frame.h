@@ -1,0 +1,91 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "sql/catalog/statement_context.h"
+#include "sql/executor/key_table.h"
+#include "sql/plan/plan.h"
+#include "sql/planner/explain.h"
+
+namespace quorate::executor {
+
+using plan::Expression;
+using plan::Slot;
+
+class CommonTable;
+class Subquery;
+class WriteQueue;
+
+// The state that the operators and expressions of one execution share.
+class Frame {
+ public:
+  Frame(const Plan& executed_plan, std::size_t memory_limit_bytes);
+  Frame(const Frame&) = delete;
+  Frame& operator=(const Frame&) = delete;
+  ~Frame();
+
+  // These two create the object on first use.
+  Subquery& get_subquery(std::uint32_t index);
+  CommonTable& get_common_table(std::uint32_t index);
+
+  [[nodiscard]] Result<void> check_for_interrupt() const {
+    return context->transaction->check_for_interrupt();
+  }
+
+  // Copies the values of source_slots to row, and returns it.
+  Row load_slots(std::span<const Slot> source_slots, std::vector<Value>& row) const {
+    row.resize(source_slots.size());
+    for (std::size_t index = 0; index < source_slots.size(); ++index) {
+      row[index] = slots[source_slots[index]];
+    }
+    return row;
+  }
+
+  void store_slots(std::span<const Slot> target_slots, Row row) {
+    for (std::size_t index = 0; index < target_slots.size(); ++index) {
+      slots[target_slots[index]] = row[index];
+    }
+  }
+
+  void set_null(std::span<const Slot> target_slots) {
+    for (const Slot slot : target_slots) {
+      slots[slot] = Value();
+    }
+  }
+
+  // Discards everything that belongs to one run.
+  void reset();
+
+  const Plan& plan;
+  StatementContext* context = nullptr;
+  MemoryBudget memory;
+  std::vector<Value> slots;
+  std::vector<Value> parameters;
+  // See plan::Construct::kLet.
+  const Value* subject = nullptr;
+  std::vector<std::optional<Value>> cached_values;
+  // Set for EXPLAIN ANALYZE.
+  std::unique_ptr<PlanStatistics> statistics;
+
+  // The queues that hold deferred writes, in the order of their first.
+  std::vector<WriteQueue*> write_queues;
+  // The table and stored key of each row with a deferred update or deletion.
+  std::optional<KeyTable> changed_rows;
+
+ private:
+  std::vector<std::unique_ptr<Subquery>> subqueries_;
+  std::vector<std::unique_ptr<CommonTable>> common_tables_;
+};
+
+// The slots and types of columns, as separate arrays.
+struct ColumnList {
+  explicit ColumnList(std::span<const plan::Column> columns);
+
+  std::vector<Slot> slots;
+  std::vector<TypeId> types;
+};
+
+}  // namespace quorate::executor

@@ -1,0 +1,62 @@
+#include "sql/executor/key_table.h"
+
+#include <algorithm>
+
+#include "types/comparison.h"
+
+namespace quorate::executor {
+
+KeyTable::KeyTable(MemoryBudget& budget, std::vector<TypeId> types)
+    : types_(std::move(types)), keys_(budget, types_.size()), reservation_(budget) {}
+
+bool KeyTable::Equal::operator()(Entry entry, const Probe& probe) const {
+  return entry.hash == probe.hash &&
+         are_rows_equal(probe.table->types_, probe.table->get_key(entry.index), probe.key);
+}
+
+KeyTable::Probe KeyTable::make_probe(Row key) const {
+  std::uint64_t hash = 0;
+  for (std::size_t index = 0; index < key.size(); ++index) {
+    hash = hash_value(types_[index], key[index], hash);
+  }
+  return {static_cast<std::uint32_t>(hash ^ hash >> 32U), key, this};
+}
+
+Result<KeyTable::Insertion> KeyTable::insert_key(Row key) {
+  const Probe probe = make_probe(key);
+  if (const auto entry = entries_.find(probe); entry != entries_.end()) {
+    return Insertion{entry->index, false};
+  }
+  const auto index = static_cast<std::uint32_t>(get_key_count());
+  TRY(keys_.append_row(key));
+  entries_.insert(Entry{probe.hash, index});
+  // The set is between half full and full.
+  TRY(reservation_.add_bytes(2 * sizeof(Entry)));
+  return Insertion{index, true};
+}
+
+std::optional<std::size_t> KeyTable::find_key(Row key) const {
+  const auto entry = entries_.find(make_probe(key));
+  if (entry == entries_.end()) return std::nullopt;
+  return entry->index;
+}
+
+void KeyTable::clear() {
+  if (get_key_count() == 0) return;
+  clear_and_trim(entries_);
+  keys_.clear();
+  reservation_.release_all();
+}
+
+bool are_rows_equal(std::span<const TypeId> types, Row left, Row right) {
+  for (std::size_t index = 0; index < types.size(); ++index) {
+    if (std::is_neq(compare_values(types[index], left[index], right[index]))) return false;
+  }
+  return true;
+}
+
+bool has_null(Row row) {
+  return std::ranges::any_of(row, &Value::is_null);
+}
+
+}  // namespace quorate::executor

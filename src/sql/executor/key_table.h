@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "sql/executor/row_buffer.h"
+#include "types/type.h"
+
+namespace quorate::executor {
+
+// Numbers distinct keys from 0, in the order of their first insertion. NULL equals NULL.
+class KeyTable {
+ public:
+  struct Insertion {
+    std::size_t index;
+    bool is_new;
+  };
+
+  KeyTable(MemoryBudget& budget, std::vector<TypeId> types);
+
+  Result<Insertion> insert_key(Row key);
+  [[nodiscard]] std::optional<std::size_t> find_key(Row key) const;
+
+  [[nodiscard]] Row get_key(std::size_t index) const { return keys_.get_row(index); }
+  [[nodiscard]] std::size_t get_key_count() const { return keys_.get_row_count(); }
+
+  void clear();
+
+ private:
+  // Holds the hash, so that growing the table reads no key.
+  struct Entry {
+    std::uint32_t hash;
+    std::uint32_t index;
+  };
+
+  struct Probe {
+    std::uint32_t hash;
+    Row key;
+    const KeyTable* table;
+  };
+
+  struct Hash {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+
+    template <typename EntryOrProbe>
+    std::size_t operator()(const EntryOrProbe& element) const {
+      return element.hash;
+    }
+  };
+
+  struct Equal {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+
+    bool operator()(Entry left, Entry right) const { return left.index == right.index; }
+    bool operator()(Entry entry, const Probe& probe) const;
+  };
+
+  [[nodiscard]] Probe make_probe(Row key) const;
+
+  std::vector<TypeId> types_;
+  RowBuffer keys_;
+  MemoryReservation reservation_;
+  absl::flat_hash_set<Entry, Hash, Equal> entries_;
+};
+
+[[nodiscard]] bool are_rows_equal(std::span<const TypeId> types, Row left, Row right);
+
+[[nodiscard]] bool has_null(Row row);
+
+}  // namespace quorate::executor

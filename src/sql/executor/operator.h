@@ -1,0 +1,83 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstddef>
+#include <memory>
+
+#include "sql/executor/frame.h"
+
+namespace quorate::executor {
+
+class Operator;
+
+// What an operator is built from, besides its part of the plan.
+struct OperatorParts {
+  Frame& frame;
+  absl::InlinedVector<std::unique_ptr<Operator>, 2> inputs;
+};
+
+// The iterator of one plan node. A row is the current values of the slots that the node and its
+// inputs write. An input can rely on those values while it is unfinished, so an operator may
+// overwrite them only if it restores them, or opens the input again, before advancing it.
+class Operator {
+ public:
+  explicit Operator(OperatorParts parts) : frame_(parts.frame), inputs_(std::move(parts.inputs)) {}
+  Operator(const Operator&) = delete;
+  Operator& operator=(const Operator&) = delete;
+  virtual ~Operator() = default;
+
+  // Starts or restarts. The slots of outer queries keep their values until the next open.
+  virtual Result<void> open() { return get_input().open(); }
+
+  // Moves to the first or next row. After it has returned false, open must be called first.
+  virtual Result<bool> advance() = 0;
+
+  // Promises, between open and advance, that at most row_count rows will be read.
+  virtual void limit_rows(std::size_t /*row_count*/) {}
+
+  // Ends a run: frees cursors and buffered rows in the whole tree.
+  void close() {
+    release_resources();
+    for (const std::unique_ptr<Operator>& input : inputs_) {
+      input->close();
+    }
+  }
+
+ protected:
+  virtual void release_resources() {}
+
+  [[nodiscard]] Frame& get_frame() const { return frame_; }
+  [[nodiscard]] Operator& get_input(std::size_t index = 0) const { return *inputs_[index]; }
+  [[nodiscard]] std::size_t get_input_count() const { return inputs_.size(); }
+
+ private:
+  Frame& frame_;
+  absl::InlinedVector<std::unique_ptr<Operator>, 2> inputs_;
+};
+
+// frame and root must outlive the result.
+std::unique_ptr<Operator> build_operator_tree(Frame& frame, const plan::Node& root);
+
+// One for each operation.
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::ValuesScan& scan);
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::TableScan& scan);
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::VirtualScan& scan);
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::FunctionScan& scan);
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::CommonTableScan& scan);
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Filter& filter);
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Project& project);
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Join& join);
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Aggregation& aggregation);
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Distinct& distinct);
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Window& window);
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Sort& sort);
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Limit& limit);
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Append& append);
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::SetOperation& operation);
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::RecursiveUnion& operation);
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::With& with);
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Lock& lock);
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Modify& modify);
+
+}  // namespace quorate::executor

@@ -1,0 +1,37 @@
+#include "sql/executor/row_buffer.h"
+
+#include <algorithm>
+
+namespace quorate::executor {
+
+Result<void> RowBuffer::append_row(Row row) {
+  const std::size_t chunk_index = row_count_++ / kChunkRowCount;
+  if (chunk_index == chunks_.size()) {
+    // Most buffers stay small, so the first chunk grows on demand.
+    chunks_.emplace_back().reserve(chunk_index == 0 ? 0 : kChunkRowCount * width_);
+  }
+  std::vector<Value>& chunk = chunks_[chunk_index];
+  for (const Value& value : row) {
+    chunk.push_back(value);
+  }
+  // A row without columns is counted as one byte, so that the row count is bounded too.
+  return reservation_.add_bytes(get_memory_size(row) + 1);
+}
+
+Result<void> RowBuffer::replace_row(std::size_t index, Row row) {
+  reservation_.release_bytes(get_memory_size(get_row(index)));
+  std::ranges::copy(
+      row,
+      std::span(chunks_[index / kChunkRowCount]).subspan(index % kChunkRowCount * width_).begin());
+  return reservation_.add_bytes(get_memory_size(row));
+}
+
+void RowBuffer::clear() {
+  if (row_count_ == 0) return;
+  row_count_ = 0;
+  chunks_.resize(1);
+  clear_and_trim(chunks_[0]);
+  reservation_.release_all();
+}
+
+}  // namespace quorate::executor

@@ -1,0 +1,158 @@
+// The operators that handle one row at a time and keep none.
+
+#include <limits>
+
+#include "sql/executor/evaluator.h"
+#include "sql/executor/operator.h"
+
+namespace quorate::executor {
+namespace {
+
+class FilterOperator final : public Operator {
+ public:
+  FilterOperator(OperatorParts parts, const plan::Filter& filter)
+      : Operator(std::move(parts)), filter_(filter) {}
+
+  Result<void> open() override {
+    can_have_rows_ = TRY(evaluate_conjuncts(get_frame(), filter_.preconditions));
+    return can_have_rows_ ? get_input().open() : Result<void>();
+  }
+
+  Result<bool> advance() override {
+    while (can_have_rows_ && TRY(get_input().advance())) {
+      if (TRY(evaluate_conjuncts(get_frame(), filter_.conjuncts))) return true;
+    }
+    return false;
+  }
+
+ private:
+  const plan::Filter& filter_;
+  bool can_have_rows_ = false;
+};
+
+class ProjectOperator final : public Operator {
+ public:
+  ProjectOperator(OperatorParts parts, const plan::Project& project)
+      : Operator(std::move(parts)), project_(project) {}
+
+  Result<bool> advance() override {
+    if (!TRY(get_input().advance())) return false;
+    TRY(evaluate_assignments(get_frame(), project_.assignments));
+    return true;
+  }
+
+  void limit_rows(std::size_t row_count) override { get_input().limit_rows(row_count); }
+
+ private:
+  const plan::Project& project_;
+};
+
+class LimitOperator final : public Operator {
+ public:
+  LimitOperator(OperatorParts parts, const plan::Limit& limit)
+      : Operator(std::move(parts)), limit_(limit) {}
+
+  Result<void> open() override {
+    constexpr std::int64_t kUnlimited = std::numeric_limits<std::int64_t>::max();
+    skip_count_ =
+        TRY(evaluate_count(limit_.offset, 0, ErrorCode::kInvalidRowCountInOffset, "OFFSET"));
+    remaining_count_ =
+        TRY(evaluate_count(limit_.count, kUnlimited, ErrorCode::kInvalidRowCountInLimit, "LIMIT"));
+    if (remaining_count_ == 0) return {};
+    TRY(get_input().open());
+    get_input().limit_rows(skip_count_ + remaining_count_);
+    return {};
+  }
+
+  Result<bool> advance() override {
+    if (remaining_count_ == 0) return false;
+    for (; skip_count_ > 0; --skip_count_) {
+      if (!TRY(get_input().advance())) return false;
+    }
+    --remaining_count_;
+    return get_input().advance();
+  }
+
+ private:
+  // NULL is the same as no clause.
+  Result<std::size_t> evaluate_count(const std::optional<Expression>& expression,
+                                     std::int64_t default_count, ErrorCode error_code,
+                                     std::string_view clause_name) const {
+    const Value value = expression ? TRY(evaluate_expression(get_frame(), *expression)) : Value();
+    const std::int64_t count = value.is_null() ? default_count : value.get_integer();
+    if (count < 0) return make_error(error_code, "{} must not be negative", clause_name);
+    return count;
+  }
+
+  const plan::Limit& limit_;
+  std::size_t skip_count_ = 0;
+  std::size_t remaining_count_ = 0;
+};
+
+class AppendOperator final : public Operator {
+ public:
+  using Operator::Operator;
+
+  Result<void> open() override {
+    input_index_ = 0;
+    return get_input().open();
+  }
+
+  Result<bool> advance() override {
+    while (!TRY(get_input(input_index_).advance())) {
+      if (++input_index_ == get_input_count()) return false;
+      TRY(get_input(input_index_).open());
+    }
+    return true;
+  }
+
+ private:
+  std::size_t input_index_ = 0;
+};
+
+// Reads each row's leaf again in the locking mode. Locking in the scan would also lock the leaves
+// of rows that a filter, join or LIMIT then discards.
+class LockOperator final : public Operator {
+ public:
+  LockOperator(OperatorParts parts, const plan::Lock& lock)
+      : Operator(std::move(parts)), lock_(lock) {}
+
+  Result<bool> advance() override {
+    if (!TRY(get_input().advance())) return false;
+    for (const plan::LockedTable& locked : lock_.tables) {
+      const Value& key = get_frame().slots[locked.key_slot];
+      TRY(get_frame().context->transaction->get(locked.table->get_clustered_index().tree,
+                                                key.get_string(), locked.mode));
+    }
+    return true;
+  }
+
+  void limit_rows(std::size_t row_count) override { get_input().limit_rows(row_count); }
+
+ private:
+  const plan::Lock& lock_;
+};
+
+}  // namespace
+
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Filter& filter) {
+  return std::make_unique<FilterOperator>(std::move(parts), filter);
+}
+
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Project& project) {
+  return std::make_unique<ProjectOperator>(std::move(parts), project);
+}
+
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Limit& limit) {
+  return std::make_unique<LimitOperator>(std::move(parts), limit);
+}
+
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Append& /*append*/) {
+  return std::make_unique<AppendOperator>(std::move(parts));
+}
+
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Lock& lock) {
+  return std::make_unique<LockOperator>(std::move(parts), lock);
+}
+
+}  // namespace quorate::executor

@@ -1,0 +1,223 @@
+// The operators without inputs.
+
+#include <algorithm>
+
+#include "sql/executor/evaluator.h"
+#include "sql/executor/operator.h"
+#include "sql/table/table_reader.h"
+#include "types/comparison.h"
+
+namespace quorate::executor {
+namespace {
+
+class TableScanOperator final : public Operator {
+ public:
+  TableScanOperator(OperatorParts parts, const plan::TableScan& scan)
+      : Operator(std::move(parts)),
+        scan_(scan),
+        reader_(*scan.table, *scan.index, scan.needed_columns, scan.needs_key || scan.needs_value),
+        row_(std::span(get_frame().slots).subspan(scan.first_slot, scan.table->columns.size())),
+        prefix_(scan.prefix.size()),
+        list_position_(std::ranges::find_if(scan.prefix, &plan::SearchKey::is_list) -
+                       scan.prefix.begin()) {}
+
+  Result<void> open() override {
+    for (std::size_t position = 0; position < prefix_.size(); ++position) {
+      TRY(evaluate_into(get_frame(), scan_.prefix[position].value, prefix_[position]));
+    }
+    range_.prefix = prefix_;
+    TRY(evaluate_bound(scan_.lower, range_.lower));
+    TRY(evaluate_bound(scan_.upper, range_.upper));
+    if (list_position_ == prefix_.size()) {
+      open_reader();
+    } else {
+      reader_.close();
+      load_list(prefix_[list_position_]);
+    }
+    return {};
+  }
+
+  Result<bool> advance() override {
+    while (!TRY(reader_.read_row(row_))) {
+      if (remaining_list_.empty()) return false;
+      prefix_[list_position_] = std::move(remaining_list_.back());
+      remaining_list_.pop_back();
+      open_reader();
+    }
+    if (scan_.needs_key) {
+      get_frame().slots[scan_.get_key_slot()] = Value::from_string(reader_.get_stored_row().key);
+    }
+    if (scan_.needs_value) {
+      get_frame().slots[scan_.get_value_slot()] =
+          Value::from_string(reader_.get_stored_row().value);
+    }
+    return true;
+  }
+
+ private:
+  void release_resources() override {
+    reader_.close();
+    clear_and_trim(remaining_list_);
+  }
+
+  Result<void> evaluate_bound(const std::optional<plan::SearchBound>& bound,
+                              std::optional<IndexBound>& result) const {
+    if (!bound) return {};
+    result.emplace().is_inclusive = bound->is_inclusive;
+    return evaluate_into(get_frame(), bound->value, result->value);
+  }
+
+  void open_reader() {
+    reader_.open(*get_frame().context, range_, scan_.direction, ReadMode::kSnapshot);
+  }
+
+  // Searching for the distinct elements in index order keeps the rows in that order.
+  void load_list(const Value& array) {
+    remaining_list_.clear();
+    if (array.is_null()) return;
+    remaining_list_.assign(array.get_array().begin(), array.get_array().end());
+    const IndexColumn& column = scan_.index->columns[list_position_];
+    const TypeId type = scan_.table->columns[column.column_index].type.id;
+    const bool is_descending =
+        column.is_descending != (scan_.direction == ScanDirection::kBackward);
+    const auto last_first = is_descending ? std::weak_ordering::less : std::weak_ordering::greater;
+    std::ranges::sort(remaining_list_, [&](const Value& left, const Value& right) {
+      return compare_values(type, left, right) == last_first;
+    });
+    const auto duplicates =
+        std::ranges::unique(remaining_list_, [&](const Value& left, const Value& right) {
+          return std::is_eq(compare_values(type, left, right));
+        });
+    remaining_list_.erase(duplicates.begin(), duplicates.end());
+  }
+
+  const plan::TableScan& scan_;
+  TableReader reader_;
+  std::span<Value> row_;
+  absl::InlinedVector<Value, 3> prefix_;
+  IndexRange range_;
+  // The position of the list in prefix_, or the size of prefix_.
+  std::size_t list_position_;
+  // The elements not yet searched for, the next one last.
+  std::vector<Value> remaining_list_;
+};
+
+class VirtualScanOperator final : public Operator {
+ public:
+  VirtualScanOperator(OperatorParts parts, const plan::VirtualScan& scan)
+      : Operator(std::move(parts)), scan_(scan) {}
+
+  Result<void> open() override {
+    next_index_ = 0;
+    if (!rows_) rows_ = TRY(scan_.table->generate_rows(*get_frame().context));
+    return {};
+  }
+
+  Result<bool> advance() override {
+    if (!rows_ || next_index_ == rows_->size()) return false;
+    TRY(get_frame().check_for_interrupt());
+    std::ranges::copy((*rows_)[next_index_++], get_frame().slots.begin() + scan_.first_slot);
+    return true;
+  }
+
+ private:
+  void release_resources() override { rows_.reset(); }
+
+  const plan::VirtualScan& scan_;
+  std::optional<std::vector<std::vector<Value>>> rows_;
+  std::size_t next_index_ = 0;
+};
+
+class ValuesScanOperator final : public Operator {
+ public:
+  ValuesScanOperator(OperatorParts parts, const plan::ValuesScan& scan)
+      : Operator(std::move(parts)), scan_(scan) {}
+
+  Result<void> open() override {
+    next_index_ = 0;
+    return {};
+  }
+
+  Result<bool> advance() override {
+    if (next_index_ == scan_.rows.size()) return false;
+    Frame& frame = get_frame();
+    if (next_index_ > 0) TRY(frame.check_for_interrupt());
+    const std::vector<Expression>& row = scan_.rows[next_index_++];
+    for (std::size_t index = 0; index < row.size(); ++index) {
+      TRY(evaluate_into(frame, row[index], frame.slots[scan_.slots[index]]));
+    }
+    return true;
+  }
+
+ private:
+  const plan::ValuesScan& scan_;
+  std::size_t next_index_ = 0;
+};
+
+class FunctionScanOperator final : public Operator {
+ public:
+  FunctionScanOperator(OperatorParts parts, const plan::FunctionScan& scan)
+      : Operator(std::move(parts)), scan_(scan) {}
+
+  Result<void> open() override {
+    generators_.clear();
+    row_count_ = 0;
+    std::vector<Value> arguments;
+    for (const plan::SetFunctionCall& call : scan_.calls) {
+      TRY(evaluate_row(get_frame(), call.arguments, arguments));
+      generators_.push_back(
+          has_null(arguments) ? nullptr
+                              : TRY(call.function.create_generator(
+                                    {arguments, call.function, get_frame().context->evaluation})));
+    }
+    return {};
+  }
+
+  Result<bool> advance() override {
+    Frame& frame = get_frame();
+    TRY(frame.check_for_interrupt());
+    bool has_row = false;
+    for (std::size_t index = 0; index < generators_.size(); ++index) {
+      const plan::SetFunctionCall& call = scan_.calls[index];
+      const auto row =
+          std::span(frame.slots).subspan(call.first_slot, call.function.columns.size());
+      if (generators_[index] && TRY(generators_[index]->generate_row(row))) {
+        has_row = true;
+      } else {
+        generators_[index].reset();
+        std::ranges::fill(row, Value());
+      }
+    }
+    if (scan_.ordinality_slot)
+      frame.slots[*scan_.ordinality_slot] = Value::from_integer(++row_count_);
+    return has_row;
+  }
+
+ private:
+  void release_resources() override { generators_.clear(); }
+
+  const plan::FunctionScan& scan_;
+  // Null once exhausted.
+  std::vector<std::unique_ptr<RowGenerator>> generators_;
+  std::int64_t row_count_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::TableScan& scan) {
+  return std::make_unique<TableScanOperator>(std::move(parts), scan);
+}
+
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::VirtualScan& scan) {
+  return std::make_unique<VirtualScanOperator>(std::move(parts), scan);
+}
+
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::ValuesScan& scan) {
+  return std::make_unique<ValuesScanOperator>(std::move(parts), scan);
+}
+
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::FunctionScan& scan) {
+  return std::make_unique<FunctionScanOperator>(std::move(parts), scan);
+}
+
+}  // namespace quorate::executor

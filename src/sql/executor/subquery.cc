@@ -1,0 +1,129 @@
+#include "sql/executor/subquery.h"
+
+namespace quorate::executor {
+namespace {
+
+using Kind = plan::SubqueryReference::Kind;
+
+// Returns the key types if reference can be answered by a hash table.
+std::optional<std::vector<TypeId>> find_hash_types(const plan::SubqueryReference& reference) {
+  std::vector<TypeId> types;
+  for (const plan::Predicate& predicate : reference.predicates) {
+    const plan::Comparison* equality = get_equality(predicate);
+    if (equality == nullptr || reference.kind != Kind::kAny) return std::nullopt;
+    types.push_back(equality->type);
+  }
+  return types;
+}
+
+}  // namespace
+
+Subquery::Subquery(Frame& frame, const plan::Query& query)
+    : frame_(frame), reader_(frame, query), other_rows_(frame.memory, query.outputs.size()) {}
+
+Result<Value> Subquery::evaluate(const plan::SubqueryReference& reference, Row operands) {
+  const bool is_correlated = !reference.outer_slots.empty();
+  if (reference.kind == Kind::kAny || reference.kind == Kind::kAll) {
+    return make_value(TRY(is_correlated ? compare_with_new_rows(reference, operands)
+                                        : compare_with_stored_rows(reference, operands)));
+  }
+  if (is_correlated) return compute_value(reference.kind);
+  if (!value_) value_ = TRY(compute_value(reference.kind));
+  return *value_;
+}
+
+void Subquery::close() {
+  reader_.close();
+  value_.reset();
+  are_rows_stored_ = false;
+  hashed_rows_.reset();
+  other_rows_.clear();
+}
+
+Result<Value> Subquery::compute_value(Kind kind) {
+  TRY(reader_.open());
+  if (kind == Kind::kArray) return compute_array();
+  const bool has_row = TRY(reader_.advance());
+  if (kind == Kind::kExists) return Value::from_bool(has_row);
+  if (!has_row) return Value();
+  Value value = reader_.get_row()[0];
+  if (!TRY(reader_.advance())) return value;
+  return make_error(ErrorCode::kCardinalityViolation,
+                    "a subquery used as an expression returned more than one row");
+}
+
+Result<Value> Subquery::compute_array() {
+  MemoryReservation reservation(frame_.memory);
+  std::vector<Value> elements;
+  while (TRY(reader_.advance())) {
+    TRY(reservation.add_bytes(get_memory_size(reader_.get_row())));
+    elements.push_back(reader_.get_row()[0]);
+  }
+  return Value::from_array(std::move(elements));
+}
+
+Result<Truth> Subquery::compare_row(const plan::SubqueryReference& reference, Row operands,
+                                    Row row) {
+  TRY(frame_.check_for_interrupt());
+  TruthFold fold(true);
+  for (std::size_t index = 0; index < row.size(); ++index) {
+    const plan::Predicate& predicate = reference.predicates[index];
+    if (fold.add_value(TRY(evaluate_predicate(frame_, predicate, operands[index], row[index]))))
+      break;
+  }
+  return fold.get_result();
+}
+
+Result<Truth> Subquery::compare_with_new_rows(const plan::SubqueryReference& reference,
+                                              Row operands) {
+  TruthFold fold(reference.kind == Kind::kAll);
+  TRY(reader_.open());
+  while (TRY(reader_.advance())) {
+    if (fold.add_value(TRY(compare_row(reference, operands, reader_.get_row())))) break;
+  }
+  return fold.get_result();
+}
+
+Result<Truth> Subquery::compare_with_stored_rows(const plan::SubqueryReference& reference,
+                                                 Row operands) {
+  if (!std::exchange(are_rows_stored_, true)) TRY(store_rows(reference));
+  if (hashed_rows_) return search_hashed_rows(reference, operands, *hashed_rows_);
+  TruthFold fold(reference.kind == Kind::kAll);
+  for (std::size_t index = 0; index < other_rows_.get_row_count(); ++index) {
+    if (fold.add_value(TRY(compare_row(reference, operands, other_rows_.get_row(index))))) break;
+  }
+  return fold.get_result();
+}
+
+// Without an exact match, the result is NULL if some row differs from operands only by NULLs.
+Result<Truth> Subquery::search_hashed_rows(const plan::SubqueryReference& reference, Row operands,
+                                           const KeyTable& hashed_rows) {
+  if (hashed_rows.find_key(operands)) return Truth::kTrue;
+  for (std::size_t index = 0; index < other_rows_.get_row_count(); ++index) {
+    const Truth truth = TRY(compare_row(reference, operands, other_rows_.get_row(index)));
+    if (truth == Truth::kNull) return truth;
+  }
+  const std::size_t candidate_count = has_null(operands) ? hashed_rows.get_key_count() : 0;
+  for (std::size_t index = 0; index < candidate_count; ++index) {
+    const Truth truth = TRY(compare_row(reference, operands, hashed_rows.get_key(index)));
+    if (truth == Truth::kNull) return truth;
+  }
+  return Truth::kFalse;
+}
+
+Result<void> Subquery::store_rows(const plan::SubqueryReference& reference) {
+  if (auto types = find_hash_types(reference))
+    hashed_rows_.emplace(frame_.memory, std::move(*types));
+  TRY(reader_.open());
+  while (TRY(reader_.advance())) {
+    const Row row = reader_.get_row();
+    if (hashed_rows_ && !has_null(row)) {
+      TRY(hashed_rows_->insert_key(row));
+    } else {
+      TRY(other_rows_.append_row(row));
+    }
+  }
+  return {};
+}
+
+}  // namespace quorate::executor

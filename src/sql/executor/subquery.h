@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+
+#include "sql/executor/query_reader.h"
+
+namespace quorate::executor {
+
+// Evaluates a subquery in an expression. An uncorrelated one runs at most once until close.
+class Subquery {
+ public:
+  Subquery(Frame& frame, const plan::Query& query);
+
+  // operands are the left side of ANY or ALL.
+  Result<Value> evaluate(const plan::SubqueryReference& reference, Row operands);
+
+  void close();
+
+ private:
+  Result<Value> compute_value(plan::SubqueryReference::Kind kind);
+  Result<Value> compute_array();
+  Result<Truth> compare_row(const plan::SubqueryReference& reference, Row operands, Row row);
+  Result<Truth> compare_with_new_rows(const plan::SubqueryReference& reference, Row operands);
+  Result<Truth> compare_with_stored_rows(const plan::SubqueryReference& reference, Row operands);
+  Result<Truth> search_hashed_rows(const plan::SubqueryReference& reference, Row operands,
+                                   const KeyTable& hashed_rows);
+  Result<void> store_rows(const plan::SubqueryReference& reference);
+
+  Frame& frame_;
+  QueryReader reader_;
+  std::optional<Value> value_;
+
+  bool are_rows_stored_ = false;
+  // For `= ANY`, holds the rows without a NULL.
+  std::optional<KeyTable> hashed_rows_;
+  RowBuffer other_rows_;
+};
+
+}  // namespace quorate::executor
