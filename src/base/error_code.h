@@ -63,6 +63,7 @@ enum class ErrorCode : std::uint64_t {
   kInvalidSavepoint = pack_sqlstate("3B001"),
   kInvalidCatalogName = pack_sqlstate("3D000"),
   kInvalidSchemaName = pack_sqlstate("3F000"),
+  kTransactionRollback = pack_sqlstate("40000"),
   kSerializationFailure = pack_sqlstate("40001"),
   kDeadlockDetected = pack_sqlstate("40P01"),
   kInsufficientPrivilege = pack_sqlstate("42501"),

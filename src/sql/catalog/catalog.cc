@@ -4,6 +4,18 @@
 
 namespace quorate {
 
+ObjectId get_relation_id(const Relation& relation) {
+  return std::visit(
+      []<typename Alternative>(const Alternative& alternative) {
+        if constexpr (std::is_same_v<Alternative, IndexReference>) {
+          return alternative.index->id;
+        } else {
+          return alternative->id;
+        }
+      },
+      relation);
+}
+
 Catalog::Catalog(const SystemObjects& system_objects, ObjectMap objects)
     : system_objects_(&system_objects), objects_(std::move(objects)) {
   for (const auto& [id, object] : objects_) {

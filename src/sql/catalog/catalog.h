@@ -32,6 +32,15 @@ struct ForeignKeyReference {
 using Relation = std::variant<const TableSchema*, const ViewSchema*, const SequenceSchema*,
                               IndexReference, const VirtualTable*>;
 
+[[nodiscard]] ObjectId get_relation_id(const Relation& relation);
+
+// Returns the Schema that relation is, or nullptr.
+template <typename Schema>
+[[nodiscard]] const Schema* get_relation_as(const Relation& relation) {
+  const auto* schema = std::get_if<const Schema*>(&relation);
+  return schema == nullptr ? nullptr : *schema;
+}
+
 // One immutable version of the schema. Pointers into it are valid for as long as it lives.
 class Catalog {
  public:

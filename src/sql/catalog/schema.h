@@ -18,6 +18,7 @@ namespace quorate {
 using ObjectId = std::uint32_t;
 
 inline constexpr ObjectId kFirstUserObjectId = 16384;
+inline constexpr std::size_t kMaxNameBytes = 63;
 inline constexpr std::string_view kUserNamespace = "public";
 inline constexpr std::string_view kSystemNamespace = "pg_catalog";
 
@@ -75,6 +76,8 @@ struct CheckConstraint {
   std::string name;
   // A boolean SQL expression over the columns of the table.
   std::string sql;
+  // False while rows that are older than the constraint are unchecked.
+  bool is_validated = true;
 };
 
 enum class ReferentialAction : std::uint8_t {
@@ -94,6 +97,10 @@ struct ForeignKey {
   ObjectId parent_index_id = 0;
   ReferentialAction on_delete = ReferentialAction::kNoAction;
   ReferentialAction on_update = ReferentialAction::kNoAction;
+  // False while rows that are older than the constraint are unchecked.
+  bool is_validated = true;
+  // False until every writer is known to enforce the constraint when it changes a parent row.
+  bool is_propagated = false;
 };
 
 struct TableSchema {
@@ -124,6 +131,9 @@ struct ViewSchema {
   std::vector<ColumnSchema> columns;
   // The tables and views that sql reads.
   std::vector<ObjectId> dependencies;
+  // For each dependency, the first ColumnSchema::id that it did not have when the view was
+  // created. sql is bound without the newer columns.
+  std::vector<std::uint16_t> column_id_limits;
 };
 
 struct SequenceSchema {
@@ -136,7 +146,9 @@ struct SequenceSchema {
   std::int64_t maximum = 1;
   bool is_cyclic = false;
   // Names the stored counter. A restart switches to a new one, which discards cached ranges.
-  ObjectId counter_id = 0;
+  std::string counter_key;
+  // The first value of that counter.
+  std::int64_t initial_value = 1;
   // The table and ColumnSchema::id with which the sequence is dropped. The table is 0 if none.
   ObjectId owner_table_id = 0;
   std::uint16_t owner_column_id = 0;

@@ -28,8 +28,6 @@ enum class Acknowledgement : std::uint8_t {
 
 enum class NoticeSeverity : std::uint8_t { kNotice, kWarning };
 
-using ColumnDescription = ResultColumn;
-
 // Receives the responses of one session, in order.
 class ResultSink {
  public:
@@ -37,13 +35,12 @@ class ResultSink {
 
   virtual void add_acknowledgement(Acknowledgement acknowledgement) = 0;
   virtual void add_parameter_description(std::span<const Type> types) = 0;
-  virtual void add_row_description(std::span<const ColumnDescription> columns,
-                                   FormatList formats) = 0;
+  virtual void add_row_description(std::span<const ResultColumn> columns, FormatList formats) = 0;
 
   // Unless output is withheld, this may send it and suspend until the client reads. Fails if the
   // connection is lost or the withheld output exceeds its limit.
-  virtual Result<void> add_row(std::span<const Value> row,
-                               std::span<const ColumnDescription> columns, FormatList formats) = 0;
+  virtual Result<void> add_row(std::span<const Value> row, std::span<const ResultColumn> columns,
+                               FormatList formats) = 0;
 
   // The tag on the wire is tag, followed by a space and row_count if present.
   virtual void add_command_complete(std::string_view tag,

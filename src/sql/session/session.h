@@ -16,6 +16,7 @@ namespace quorate {
 
 class Database;
 struct EvaluationContext;
+struct SessionState;
 
 struct SettingValue {
   std::string name;
@@ -67,7 +68,7 @@ class Session {
   void fail_transaction();
 
   // Makes the current execute call, if there is one, fail with error. Callable from any fiber.
-  void interrupt(Error error);
+  void interrupt(const Error& error);
 
   [[nodiscard]] TransactionStatus get_transaction_status() const;
 
@@ -80,10 +81,9 @@ class Session {
   [[nodiscard]] std::optional<IdleTimeout> get_idle_timeout() const;
 
  private:
-  struct State;
-  explicit Session(std::unique_ptr<State> state);
+  explicit Session(std::unique_ptr<SessionState> state);
 
-  std::unique_ptr<State> state_;
+  std::unique_ptr<SessionState> state_;
 };
 
 }  // namespace quorate

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/table/constraint_violation.h"
 #include "sql/table/index_key.h"
 #include "types/comparison.h"
 
@@ -38,13 +39,34 @@ IndexReference get_parent_index(const Catalog& catalog, const ForeignKey& foreig
 }
 
 Result<bool> has_parent_row(StatementContext& context, const ForeignKey& foreign_key,
-                            std::span<const Value> key) {
+                            std::span<const Value> key, ReadMode mode) {
   const auto [parent, index] = get_parent_index(*context.catalog, foreign_key);
   std::string encoded_key;
   for (std::size_t position = 0; position < key.size(); ++position) {
     append_key_column(*parent, index->columns[position], key[position], encoded_key);
   }
-  return TRY(context.transaction->get(index->tree, encoded_key, ReadMode::kValidated)).has_value();
+  return TRY(context.transaction->get(index->tree, encoded_key, mode)).has_value();
+}
+
+ReadMode get_parent_read_mode(const ForeignKey& foreign_key) {
+  // A writer that has not yet applied the constraint would delete the parent without a search for
+  // children. A write to the parent's leaf conflicts with that too.
+  return foreign_key.is_propagated ? ReadMode::kValidated : ReadMode::kExclusive;
+}
+
+Failure make_missing_parent_violation(StatementContext& context, ForeignKeyReference constraint,
+                                      std::span<const Value> key) {
+  const auto [child, foreign_key] = constraint;
+  return Failure(
+      Error({.code = ErrorCode::kForeignKeyViolation,
+             .message = fmt::format(
+                 R"(insert or update on table "{}" violates foreign key constraint "{}")",
+                 child->name, foreign_key->name),
+             .detail = fmt::format(R"(Key {} is not present in table "{}".)",
+                                   describe_key(context, *child, foreign_key->column_indexes, key),
+                                   get_parent_index(*context.catalog, *foreign_key).table->name),
+             .table_name = child->name,
+             .constraint_name = foreign_key->name}));
 }
 
 Result<void> record_child_write(StatementContext& context, const TableSchema& table,
@@ -52,7 +74,7 @@ Result<void> record_child_write(StatementContext& context, const TableSchema& ta
   for (const ForeignKey& foreign_key : table.foreign_keys) {
     if (!is_key_affected(table, foreign_key.column_indexes, new_row, old_row)) continue;
     std::vector<Value> key = select_values(new_row, foreign_key.column_indexes);
-    if (TRY(has_parent_row(context, foreign_key, key))) continue;
+    if (TRY(has_parent_row(context, foreign_key, key, get_parent_read_mode(foreign_key)))) continue;
     // The statement may still insert the parent.
     context.foreign_key_events.push_back(
         {.kind = ForeignKeyEvent::Kind::kChildWrite,

@@ -22,7 +22,14 @@ namespace quorate {
 
 // key has no NULL, and one value for each column of the parent index.
 Result<bool> has_parent_row(StatementContext& context, const ForeignKey& foreign_key,
-                            std::span<const Value> key);
+                            std::span<const Value> key, ReadMode mode);
+
+// Returns the mode in which a parent is read when a child row is written.
+[[nodiscard]] ReadMode get_parent_read_mode(const ForeignKey& foreign_key);
+
+// Returns the kForeignKeyViolation for a child row whose key has no parent.
+Failure make_missing_parent_violation(StatementContext& context, ForeignKeyReference constraint,
+                                      std::span<const Value> key);
 
 // Handles the keys of table for a row that was written. old_row is empty for an insert.
 Result<void> record_child_write(StatementContext& context, const TableSchema& table,

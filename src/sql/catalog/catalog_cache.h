@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "base/result.h"
+#include "sql/catalog/catalog.h"
+#include "txn/transaction.h"
+
+namespace quorate {
+
+// The committed catalogs of a writer's most recent schema versions.
+class CatalogCache {
+ public:
+  // system_objects must outlive the cache and its catalogs.
+  explicit CatalogCache(const SystemObjects& system_objects) : system_objects_(&system_objects) {}
+
+  // Requires that transaction has not changed the catalog. Reads nothing if the version is cached.
+  Result<std::shared_ptr<const Catalog>> get_catalog(Transaction& transaction);
+
+  // Returns what tree stores in the newest cached catalog, such as `table "accounts"`.
+  [[nodiscard]] std::string describe_tree(TreeId tree) const;
+
+ private:
+  struct Entry {
+    std::uint64_t change_count = 0;
+    std::shared_ptr<const Catalog> catalog;
+  };
+
+  const SystemObjects* system_objects_;
+  std::map<std::uint64_t, Entry> entries_by_schema_version_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,156 @@
+#include "sql/ddl/catalog_editor.h"
+
+#include <array>
+
+#include "base/check.h"
+#include "sql/catalog/system_trees.h"
+#include "types/utf8.h"
+
+namespace quorate {
+
+Result<std::unique_ptr<CatalogEditor>> CatalogEditor::create(
+    StatementContext& context, std::shared_ptr<const Catalog> catalog) {
+  const CatalogHeader header = TRY(read_catalog_header(*context.transaction));
+  return std::unique_ptr<CatalogEditor>(new CatalogEditor(context, std::move(catalog), header));
+}
+
+CatalogEditor::CatalogEditor(StatementContext& context, std::shared_ptr<const Catalog> catalog,
+                             CatalogHeader header)
+    : context_(&context), catalogs_{std::move(catalog)}, header_(header) {}
+
+CatalogEditor::~CatalogEditor() {
+  context_->catalog = catalogs_.front().get();
+}
+
+const TableSchema& CatalogEditor::get_table(ObjectId id) const {
+  const auto* table = get_catalog().find_object<TableSchema>(id);
+  CHECK(table != nullptr, "table {} does not exist", id);
+  return *table;
+}
+
+Result<const TableSchema*> CatalogEditor::resolve_table(const ast::QualifiedName& name,
+                                                        bool if_exists) {
+  const std::optional<Relation> relation = TRY(resolve_relation(name, if_exists));
+  if (!relation) return nullptr;
+  TRY(check_kind(*relation, name.name, ast::ObjectKind::kTable));
+  return get_relation_as<TableSchema>(*relation);
+}
+
+Result<std::optional<Relation>> CatalogEditor::resolve_relation(const ast::QualifiedName& name,
+                                                                bool if_exists) {
+  const Result<Relation> relation = get_catalog().resolve_relation(name.schema, name.name);
+  if (!relation && if_exists) {
+    add_notice(ErrorCode::kSuccessfulCompletion, "{}, skipping", relation.error()->message);
+    return std::nullopt;
+  }
+  if (relation && std::holds_alternative<const VirtualTable*>(*relation)) {
+    return make_error(ErrorCode::kInsufficientPrivilege,
+                      R"(permission denied: "{}" is a system catalog)", name.name);
+  }
+  return relation;
+}
+
+Result<bool> CatalogEditor::check_new_name(const ast::QualifiedName& name, bool if_not_exists) {
+  if (!name.schema.empty() && name.schema != kUserNamespace) {
+    return make_error(ErrorCode::kInvalidSchemaName,
+                      R"(cannot create "{}" in schema "{}": all user objects are in "{}")",
+                      name.name, name.schema, kUserNamespace);
+  }
+  if (!get_catalog().find_relation("", name.name)) return true;
+  if (!if_not_exists) {
+    return make_error(ErrorCode::kDuplicateTable, R"(relation "{}" already exists)", name.name);
+  }
+  add_notice(ErrorCode::kDuplicateTable, R"(relation "{}" already exists, skipping)", name.name);
+  return false;
+}
+
+std::string CatalogEditor::generate_name(const TableSchema& table, std::string_view detail,
+                                         std::string_view label) const {
+  for (int number = 0;; ++number) {
+    const std::string suffix =
+        fmt::format("_{}{}", label, number == 0 ? "" : fmt::format("{}", number));
+    const std::string_view separator = detail.empty() ? "" : "_";
+    std::size_t table_bytes = table.name.size();
+    std::size_t detail_bytes = detail.size();
+    while (table_bytes + separator.size() + detail_bytes + suffix.size() > kMaxNameBytes) {
+      --(table_bytes > detail_bytes ? table_bytes : detail_bytes);
+    }
+    std::string name = fmt::format("{}{}{}{}", truncate_to_bytes(table.name, table_bytes),
+                                   separator, truncate_to_bytes(detail, detail_bytes), suffix);
+    if (!get_catalog().find_relation("", name) && !find_constraint(table, name)) return name;
+  }
+}
+
+Result<void> CatalogEditor::put_object(CatalogObject object) {
+  const ObjectId id = std::visit([](const auto& schema) { return schema.id; }, object);
+  return write_object(id, std::make_shared<const CatalogObject>(std::move(object)));
+}
+
+Result<void> CatalogEditor::erase_object(ObjectId id) {
+  return write_object(id, nullptr);
+}
+
+DdlResult CatalogEditor::take_result() {
+  result_.catalog = catalogs_.back();
+  return std::move(result_);
+}
+
+Result<void> CatalogEditor::write_object(ObjectId id, std::shared_ptr<const CatalogObject> object) {
+  Transaction& transaction = get_transaction();
+  ++header_.change_count;
+  TRY(write_catalog_header(transaction, header_));
+  TRY(write_catalog_object(transaction, id, object.get()));
+  transaction.mark_schema_change(kCatalogTree);
+  if (const auto* old_table = get_catalog().find_object<TableSchema>(id)) {
+    transaction.mark_schema_change(old_table->get_clustered_index().tree);
+  }
+
+  Catalog::ObjectMap objects = get_catalog().get_objects();
+  if (object) {
+    objects.insert_or_assign(id, std::move(object));
+  } else {
+    objects.erase(id);
+  }
+  catalogs_.push_back(
+      std::make_shared<const Catalog>(get_catalog().get_system_objects(), std::move(objects)));
+  context_->catalog = catalogs_.back().get();
+  return {};
+}
+
+std::string_view get_kind_name(ast::ObjectKind kind) {
+  constexpr std::array<std::string_view, 4> kNames = {"table", "index", "view", "sequence"};
+  return kNames[static_cast<std::size_t>(kind)];
+}
+
+Result<void> check_kind(const Relation& relation, std::string_view name, ast::ObjectKind kind) {
+  const std::array<bool, 4> has_kind = {std::holds_alternative<const TableSchema*>(relation),
+                                        std::holds_alternative<IndexReference>(relation),
+                                        std::holds_alternative<const ViewSchema*>(relation),
+                                        std::holds_alternative<const SequenceSchema*>(relation)};
+  if (has_kind[static_cast<std::size_t>(kind)]) return {};
+  return make_error(ErrorCode::kWrongObjectType, R"("{}" is not {} {})", name,
+                    kind == ast::ObjectKind::kIndex ? "an" : "a", get_kind_name(kind));
+}
+
+std::optional<ObjectId> find_constraint(const TableSchema& table, std::string_view name) {
+  for (const IndexSchema& index : table.indexes) {
+    if (index.is_constraint() && index.name == name) return index.id;
+  }
+  for (const CheckConstraint& check : table.checks) {
+    if (check.name == name) return check.id;
+  }
+  for (const ForeignKey& foreign_key : table.foreign_keys) {
+    if (foreign_key.name == name) return foreign_key.id;
+  }
+  return std::nullopt;
+}
+
+Result<std::uint16_t> resolve_column(const TableSchema& table, std::string_view name) {
+  if (const std::optional<std::uint16_t> column_index = table.find_column(name)) {
+    return *column_index;
+  }
+  return make_error(ErrorCode::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)",
+                    name, table.name);
+}
+
+}  // namespace quorate

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/catalog_store.h"
+#include "sql/catalog/statement_context.h"
+#include "sql/ddl/ddl.h"
+
+namespace quorate {
+
+// Applies the catalog changes of one statement to its transaction, and keeps context.catalog
+// current. Pointers into earlier catalogs stay valid, though outdated, while the editor lives.
+class CatalogEditor {
+ public:
+  // catalog is the owner of context.catalog.
+  static Result<std::unique_ptr<CatalogEditor>> create(StatementContext& context,
+                                                       std::shared_ptr<const Catalog> catalog);
+  CatalogEditor(const CatalogEditor&) = delete;
+  CatalogEditor& operator=(const CatalogEditor&) = delete;
+  // Restores context.catalog.
+  ~CatalogEditor();
+
+  [[nodiscard]] StatementContext& get_context() const { return *context_; }
+  [[nodiscard]] Transaction& get_transaction() const { return *context_->transaction; }
+  [[nodiscard]] const Catalog& get_catalog() const { return *catalogs_.back(); }
+
+  // Requires that the table exists.
+  [[nodiscard]] const TableSchema& get_table(ObjectId id) const;
+
+  // Returns nullptr, after a notice, if the relation is missing and if_exists is set.
+  Result<const TableSchema*> resolve_table(const ast::QualifiedName& name, bool if_exists = false);
+
+  // Returns nullopt, after a notice, if the relation is missing and if_exists is set.
+  Result<std::optional<Relation>> resolve_relation(const ast::QualifiedName& name, bool if_exists);
+
+  // Returns whether a relation called name is to be created: false, after a notice, if one exists
+  // and if_not_exists is set.
+  Result<bool> check_new_name(const ast::QualifiedName& name, bool if_not_exists = false);
+
+  // Returns table_detail_label, shortened and numbered as needed to be an unused name.
+  [[nodiscard]] std::string generate_name(const TableSchema& table, std::string_view detail,
+                                          std::string_view label) const;
+
+  ObjectId allocate_id() { return header_.next_object_id++; }
+
+  // Inserts or replaces.
+  Result<void> put_object(CatalogObject object);
+  Result<void> erase_object(ObjectId id);
+
+  template <typename... Arguments>
+  void add_notice(ErrorCode code, fmt::format_string<Arguments...> format,
+                  Arguments&&... arguments) {
+    result_.notices.push_back(
+        {.code = code, .message = fmt::format(format, std::forward<Arguments>(arguments)...)});
+  }
+
+  DdlResult& get_result() { return result_; }
+  DdlResult take_result();
+
+ private:
+  CatalogEditor(StatementContext& context, std::shared_ptr<const Catalog> catalog,
+                CatalogHeader header);
+
+  Result<void> write_object(ObjectId id, std::shared_ptr<const CatalogObject> object);
+
+  StatementContext* context_;
+  // The original catalog first.
+  std::vector<std::shared_ptr<const Catalog>> catalogs_;
+  CatalogHeader header_;
+  DdlResult result_;
+};
+
+// Returns "table", "index", "view" or "sequence".
+[[nodiscard]] std::string_view get_kind_name(ast::ObjectKind kind);
+
+// Fails with kWrongObjectType unless relation, which is called name, is of the given kind.
+Result<void> check_kind(const Relation& relation, std::string_view name, ast::ObjectKind kind);
+
+// Returns the id of the constraint of table that is called name.
+[[nodiscard]] std::optional<ObjectId> find_constraint(const TableSchema& table,
+                                                      std::string_view name);
+
+// Returns the index of a column. Fails with kUndefinedColumn.
+Result<std::uint16_t> resolve_column(const TableSchema& table, std::string_view name);
+
+}  // namespace quorate

@@ -1,0 +1,320 @@
+#include "sql/ddl/constraints.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "sql/ddl/drop.h"
+#include "sql/ddl/stored_expression.h"
+#include "sql/ddl/table_scan.h"
+#include "types/comparison.h"
+#include "types/key_encoding.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kMaxIndexColumns = 32;
+// A table with more rows is checked or indexed online, where that is allowed.
+constexpr std::size_t kMaxLockedRows = 1000;
+
+std::string join_column_names(const TableSchema& table,
+                              std::span<const std::uint16_t> column_indexes) {
+  std::vector<std::string_view> names;
+  for (const std::uint16_t column_index : column_indexes) {
+    names.emplace_back(table.columns[column_index].name);
+  }
+  return fmt::format("{}", fmt::join(names, "_"));
+}
+
+Result<std::vector<std::uint16_t>> resolve_columns(const TableSchema& table,
+                                                   std::span<const std::string> names) {
+  std::vector<std::uint16_t> column_indexes;
+  for (const std::string& name : names) {
+    column_indexes.push_back(TRY(resolve_column(table, name)));
+  }
+  return column_indexes;
+}
+
+Result<IndexColumn> define_index_column(const TableSchema& table, const IndexSchema& index,
+                                        const ast::KeyColumn& column) {
+  const std::uint16_t column_index = TRY(resolve_column(table, column.name));
+  TRY(check_indexable(table.columns[column_index].type));
+  if (index.is_constraint() &&
+      std::ranges::count(index.columns, column_index, &IndexColumn::column_index) > 0) {
+    return make_error(ErrorCode::kDuplicateColumn, R"(column "{}" appears twice in a constraint)",
+                      column.name);
+  }
+  return IndexColumn{.column_index = column_index,
+                     .is_descending = column.direction.is_descending,
+                     .are_nulls_first = column.direction.are_nulls_first};
+}
+
+void add_task(CatalogEditor& editor, PostCommitTask::Kind kind, ConstraintId constraint) {
+  editor.get_result().tasks.push_back({.kind = kind, .constraint = constraint});
+}
+
+Result<void> add_primary_key(CatalogEditor& editor, const TableSchema& old_table,
+                             const ast::IndexDefinition& definition) {
+  TableSchema table = old_table;
+  IndexSchema index = TRY(define_index(editor, table, definition));
+  index.tree = old_table.get_clustered_index().tree;
+  table.indexes.front() = std::move(index);
+  TRY(rewrite_table(editor.get_context(), old_table, table,
+                    [](std::vector<Value>&) { return Result<void>(); }));
+  return editor.put_object(std::move(table));
+}
+
+Result<void> add_definition(CatalogEditor& editor, TableSchema table,
+                            const ast::IndexDefinition& definition, ExistingRows existing_rows) {
+  if (definition.kind == IndexKind::kPrimaryKey) return add_primary_key(editor, table, definition);
+  IndexSchema index = TRY(define_index(editor, table, definition));
+  index.tree = TRY(editor.get_transaction().create_tree());
+  if (existing_rows == ExistingRows::kInTransaction) {
+    TRY(fill_index(editor.get_context(), table, index));
+  } else if (existing_rows == ExistingRows::kOnline) {
+    index.is_readable = false;
+    add_task(editor, PostCommitTask::Kind::kBuildConstraint, {table.id, index.id});
+  }
+  table.indexes.push_back(std::move(index));
+  return editor.put_object(std::move(table));
+}
+
+// Stores table, which has gained the CHECK constraint or foreign key constraint_id.
+Result<void> put_new_constraint(CatalogEditor& editor, TableSchema table, ObjectId constraint_id,
+                                bool skips_validation, ExistingRows existing_rows) {
+  const ConstraintId constraint{table.id, constraint_id};
+  *find_completion_flag(table, constraint_id) = existing_rows == ExistingRows::kNone;
+  TRY(editor.put_object(std::move(table)));
+  if (skips_validation) return {};
+  if (existing_rows != ExistingRows::kOnline) {
+    return validate_constraint(editor, constraint, existing_rows);
+  }
+  add_task(editor, PostCommitTask::Kind::kBuildConstraint, constraint);
+  return {};
+}
+
+Result<void> add_definition(CatalogEditor& editor, TableSchema table,
+                            const ast::CheckDefinition& definition, ExistingRows existing_rows) {
+  TRY(check_constraint_name(table, definition.name));
+  const ObjectId id = editor.allocate_id();
+  CheckConstraint check{
+      .id = id,
+      .name = definition.name,
+      .sql = TRY(format_check(editor.get_context(), table, definition.condition))};
+  if (check.name.empty()) {
+    const std::vector<std::uint16_t> columns =
+        TRY(bind_check(editor.get_context(), table, check.sql)).get_column_indexes();
+    check.name = editor.generate_name(
+        table, columns.size() == 1 ? table.columns[columns.front()].name : "", "check");
+  }
+  table.checks.push_back(std::move(check));
+  std::ranges::sort(table.checks, {}, &CheckConstraint::name);
+  return put_new_constraint(editor, std::move(table), id, definition.skips_validation,
+                            existing_rows);
+}
+
+// Returns the unique index of parent on the given columns, in any order.
+Result<const IndexSchema*> find_referenced_index(const TableSchema& parent,
+                                                 std::span<const std::uint16_t> column_indexes) {
+  for (const IndexSchema& index : parent.indexes) {
+    if (index.is_unique() && index.is_readable &&
+        std::ranges::is_permutation(index.get_column_indexes(), column_indexes)) {
+      return &index;
+    }
+  }
+  return make_error(
+      ErrorCode::kInvalidForeignKey,
+      R"(there is no unique constraint matching given keys for referenced table "{}")",
+      parent.name);
+}
+
+// Returns the foreign key that definition describes, without an id or a generated name.
+Result<ForeignKey> define_foreign_key(const TableSchema& table, const TableSchema& parent,
+                                      const ast::ForeignKeyDefinition& definition) {
+  const std::vector<std::uint16_t> columns = TRY(resolve_columns(table, definition.columns));
+  const std::vector<std::uint16_t> parent_columns =
+      definition.parent_columns.empty() ? parent.get_clustered_index().get_column_indexes()
+                                        : TRY(resolve_columns(parent, definition.parent_columns));
+  if (parent_columns.empty()) {
+    return make_error(ErrorCode::kUndefinedObject,
+                      R"(there is no primary key for referenced table "{}")", parent.name);
+  }
+  const IndexSchema& index = *TRY(find_referenced_index(parent, parent_columns));
+  if (columns.size() != parent_columns.size()) {
+    return make_error(ErrorCode::kInvalidForeignKey,
+                      "foreign key has {} referencing columns but {} referenced columns",
+                      columns.size(), parent_columns.size());
+  }
+  ForeignKey foreign_key{.name = definition.name,
+                         .parent_table_id = parent.id,
+                         .parent_index_id = index.id,
+                         .on_delete = definition.on_delete,
+                         .on_update = definition.on_update};
+  for (const IndexColumn& column : index.columns) {
+    const auto position = std::ranges::find(parent_columns, column.column_index);
+    foreign_key.column_indexes.push_back(columns[position - parent_columns.begin()]);
+  }
+  TRY(check_key_types(table, foreign_key, {&parent, &index}));
+  return foreign_key;
+}
+
+Result<void> add_definition(CatalogEditor& editor, TableSchema table,
+                            const ast::ForeignKeyDefinition& definition,
+                            ExistingRows existing_rows) {
+  TRY(check_constraint_name(table, definition.name));
+  const TableSchema& parent = *TRY(editor.resolve_table(definition.parent_table));
+  ForeignKey foreign_key = TRY(define_foreign_key(table, parent, definition));
+  const ObjectId id = foreign_key.id = editor.allocate_id();
+  if (foreign_key.name.empty()) {
+    foreign_key.name =
+        editor.generate_name(table, fmt::format("{}", fmt::join(definition.columns, "_")), "fkey");
+  }
+  table.foreign_keys.push_back(std::move(foreign_key));
+  // Deletes from the parent now have to search the child.
+  editor.get_transaction().mark_schema_change(parent.get_clustered_index().tree);
+  add_task(editor, PostCommitTask::Kind::kPropagateForeignKey, {table.id, id});
+  return put_new_constraint(editor, std::move(table), id, definition.skips_validation,
+                            existing_rows);
+}
+
+}  // namespace
+
+Result<ExistingRows> choose_existing_rows(CatalogEditor& editor, const TableSchema& table,
+                                          bool is_standalone) {
+  if (!is_standalone) return ExistingRows::kInTransaction;
+  const NextKey next_key =
+      TRY(scan_table(editor.get_context(), table, {}, ReadMode::kSnapshot,
+                     [](std::string_view, std::vector<Value>&) { return Result<void>(); },
+                     {.row_limit = kMaxLockedRows}));
+  return next_key ? ExistingRows::kOnline : ExistingRows::kInTransaction;
+}
+
+Result<IndexSchema> define_index(CatalogEditor& editor, TableSchema& table,
+                                 const ast::IndexDefinition& definition) {
+  const bool is_primary_key = definition.kind == IndexKind::kPrimaryKey;
+  if (is_primary_key && table.get_clustered_index().kind == IndexKind::kPrimaryKey) {
+    return make_error(ErrorCode::kInvalidTableDefinition,
+                      R"(multiple primary keys for table "{}" are not allowed)", table.name);
+  }
+  if (definition.columns.size() > kMaxIndexColumns) {
+    return make_error(ErrorCode::kTooManyColumns, "cannot use more than {} columns in an index",
+                      kMaxIndexColumns);
+  }
+  IndexSchema index{.id = editor.allocate_id(), .name = definition.name, .kind = definition.kind};
+  for (const ast::KeyColumn& column : definition.columns) {
+    index.columns.push_back(TRY(define_index_column(table, index, column)));
+    if (is_primary_key) table.columns[index.columns.back().column_index].is_not_null = true;
+  }
+  if (!index.name.empty()) {
+    TRY(editor.check_new_name({.name = index.name}));
+    if (index.is_constraint()) TRY(check_constraint_name(table, index.name));
+  } else if (is_primary_key) {
+    index.name = editor.generate_name(table, "", "pkey");
+  } else {
+    index.name = editor.generate_name(table, join_column_names(table, index.get_column_indexes()),
+                                      index.is_constraint() ? "key" : "idx");
+  }
+  return index;
+}
+
+Result<void> add_constraint(CatalogEditor& editor, ObjectId table_id,
+                            const ast::ConstraintDefinition& definition,
+                            ExistingRows existing_rows) {
+  return std::visit(
+      [&](const auto& alternative) {
+        return add_definition(editor, editor.get_table(table_id), alternative, existing_rows);
+      },
+      definition);
+}
+
+Result<void> add_constraints(CatalogEditor& editor, ObjectId table_id,
+                             std::span<const ast::ConstraintDefinition> definitions,
+                             ExistingRows existing_rows) {
+  for (const bool adds_foreign_keys : {false, true}) {
+    for (const ast::ConstraintDefinition& definition : definitions) {
+      if (std::holds_alternative<ast::ForeignKeyDefinition>(definition) == adds_foreign_keys) {
+        TRY(add_constraint(editor, table_id, definition, existing_rows));
+      }
+    }
+  }
+  return {};
+}
+
+Result<void> create_index(CatalogEditor& editor, const ast::CreateIndex& statement,
+                          bool is_standalone) {
+  if (statement.is_concurrent && !is_standalone) {
+    return make_error(ErrorCode::kActiveSqlTransaction,
+                      "CREATE INDEX CONCURRENTLY cannot run inside a transaction block");
+  }
+  const TableSchema& table = *TRY(editor.resolve_table(statement.table));
+  const std::string& name = statement.index.name;
+  // An online build whose writer died leaves an unreadable index, which a repetition replaces.
+  const auto existing = std::ranges::find(table.indexes, name, &IndexSchema::name);
+  if (existing != table.indexes.end() && !existing->is_readable) {
+    TRY(drop_constraint(editor, {table.id, existing->id}, /*cascades=*/false));
+  }
+  if (!name.empty() && !TRY(editor.check_new_name({.name = name}, statement.if_not_exists))) {
+    return {};
+  }
+  return add_constraint(editor, table.id, statement.index,
+                        TRY(choose_existing_rows(editor, table, is_standalone)));
+}
+
+Result<void> validate_constraint(CatalogEditor& editor, ConstraintId constraint,
+                                 ExistingRows existing_rows) {
+  TableSchema table = editor.get_table(constraint.table_id);
+  bool& is_validated = *find_completion_flag(table, constraint.id);
+  if (is_validated) return {};
+  if (existing_rows == ExistingRows::kOnline) {
+    // A change is stored all the same, so that the task starts after every writer has caught up.
+    add_task(editor, PostCommitTask::Kind::kValidateConstraint, constraint);
+  } else {
+    TRY(validate_rows(editor.get_context(), table, constraint.id, ReadMode::kExclusive));
+    is_validated = true;
+  }
+  return editor.put_object(std::move(table));
+}
+
+bool* find_completion_flag(TableSchema& table, ObjectId constraint_id) {
+  for (IndexSchema& index : table.indexes) {
+    if (index.id == constraint_id) return &index.is_readable;
+  }
+  for (CheckConstraint& check : table.checks) {
+    if (check.id == constraint_id) return &check.is_validated;
+  }
+  for (ForeignKey& foreign_key : table.foreign_keys) {
+    if (foreign_key.id == constraint_id) return &foreign_key.is_validated;
+  }
+  return nullptr;
+}
+
+Result<void> check_constraint_name(const TableSchema& table, std::string_view name) {
+  if (!find_constraint(table, name)) return {};
+  return make_error(ErrorCode::kDuplicateObject,
+                    R"(constraint "{}" for relation "{}" already exists)", name, table.name);
+}
+
+Result<void> check_indexable(Type type) {
+  if (is_comparable(type.id)) return {};
+  return make_error(ErrorCode::kUndefinedObject,
+                    "data type {} has no ordering and cannot be indexed", format_type(type));
+}
+
+Result<void> check_key_types(const TableSchema& child, const ForeignKey& foreign_key,
+                             IndexReference parent) {
+  for (std::size_t position = 0; position < foreign_key.column_indexes.size(); ++position) {
+    const ColumnSchema& column = child.columns[foreign_key.column_indexes[position]];
+    const ColumnSchema& parent_column =
+        parent.table->columns[parent.index->columns[position].column_index];
+    if (column.type.id != parent_column.type.id &&
+        !have_same_key_encoding(column.type.id, parent_column.type.id)) {
+      return make_error(ErrorCode::kDatatypeMismatch,
+                        R"(foreign key columns "{}" and "{}" are of incompatible types: {} and {})",
+                        column.name, parent_column.name, format_type(column.type),
+                        format_type(parent_column.type));
+    }
+  }
+  return {};
+}
+
+}  // namespace quorate

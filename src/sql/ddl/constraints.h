@@ -1,0 +1,58 @@
+#pragma once
+
+// Adding indexes, CHECK constraints and foreign keys to a table that is in the catalog.
+
+#include <span>
+
+#include "sql/ddl/catalog_editor.h"
+
+namespace quorate {
+
+// How the rows that a table already has are checked or indexed.
+enum class ExistingRows : std::uint8_t {
+  // The statement created the table.
+  kNone,
+  kInTransaction,
+  // By a PostCommitTask, while other transactions write the table.
+  kOnline,
+};
+
+// Chooses kOnline if that is allowed and the table is too large to lock for a moment.
+Result<ExistingRows> choose_existing_rows(CatalogEditor& editor, const TableSchema& table,
+                                          bool is_standalone);
+
+// Returns the index that definition describes, without a tree. For a primary key, also makes the
+// columns of table NOT NULL.
+Result<IndexSchema> define_index(CatalogEditor& editor, TableSchema& table,
+                                 const ast::IndexDefinition& definition);
+
+// A primary key always rewrites the table in this transaction.
+Result<void> add_constraint(CatalogEditor& editor, ObjectId table_id,
+                            const ast::ConstraintDefinition& definition,
+                            ExistingRows existing_rows);
+
+// Adds foreign keys last, because they can refer to the indexes.
+Result<void> add_constraints(CatalogEditor& editor, ObjectId table_id,
+                             std::span<const ast::ConstraintDefinition> definitions,
+                             ExistingRows existing_rows);
+
+Result<void> create_index(CatalogEditor& editor, const ast::CreateIndex& statement,
+                          bool is_standalone);
+
+// Checks the existing rows against a CHECK constraint or foreign key that is not validated.
+Result<void> validate_constraint(CatalogEditor& editor, ConstraintId constraint,
+                                 ExistingRows existing_rows);
+
+// Returns the is_readable or is_validated flag of a constraint, or nullptr if table lacks it.
+bool* find_completion_flag(TableSchema& table, ObjectId constraint_id);
+
+// Fails with kDuplicateObject if table has a constraint called name.
+Result<void> check_constraint_name(const TableSchema& table, std::string_view name);
+
+Result<void> check_indexable(Type type);
+
+// Fails unless the columns of a foreign key can be looked up in the parent index.
+Result<void> check_key_types(const TableSchema& child, const ForeignKey& foreign_key,
+                             IndexReference parent);
+
+}  // namespace quorate

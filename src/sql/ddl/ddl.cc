@@ -1,0 +1,36 @@
+#include "sql/ddl/ddl.h"
+
+#include "base/overloaded.h"
+#include "sql/ddl/alter_table.h"
+#include "sql/ddl/catalog_editor.h"
+#include "sql/ddl/constraints.h"
+#include "sql/ddl/drop.h"
+#include "sql/ddl/sequences.h"
+#include "sql/ddl/tables.h"
+#include "sql/ddl/views.h"
+
+namespace quorate {
+
+Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, StatementContext& context,
+                              std::shared_ptr<const Catalog> catalog, bool is_standalone) {
+  const std::unique_ptr<CatalogEditor> owner =
+      TRY(CatalogEditor::create(context, std::move(catalog)));
+  CatalogEditor& editor = *owner;
+  TRY(std::visit(
+      Overloaded{
+          [&](const ast::CreateTable& body) { return create_table(editor, body); },
+          [&](const ast::CreateTableAs& body) { return create_table_as(editor, body); },
+          [&](const ast::CreateIndex& body) { return create_index(editor, body, is_standalone); },
+          [&](const ast::CreateView& body) { return create_view(editor, body); },
+          [&](const ast::CreateSequence& body) { return create_sequence(editor, body); },
+          [&](const ast::AlterSequence& body) { return alter_sequence(editor, body); },
+          [&](const ast::DropObjects& body) { return drop_objects(editor, body); },
+          [&](const ast::Truncate& body) { return truncate_tables(editor, body); },
+          [&](const ast::AlterTable& body) { return alter_table(editor, body, is_standalone); },
+          [&](const ast::RenameObject& body) { return rename_object(editor, body); },
+      },
+      statement.body));
+  return editor.take_result();
+}
+
+}  // namespace quorate

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "sql/catalog/statement_context.h"
+#include "sql/parser/ddl_ast.h"
+
+namespace quorate {
+
+// An index, CHECK constraint or foreign key.
+struct ConstraintId {
+  ObjectId table_id = 0;
+  ObjectId id = 0;
+};
+
+// Work that starts when a schema change has committed, and so when every writer has applied it.
+struct PostCommitTask {
+  enum class Kind : std::uint8_t {
+    // Checks or indexes the existing rows, and drops the constraint if that fails.
+    kBuildConstraint,
+    // Like kBuildConstraint, but a failure leaves the constraint as it is.
+    kValidateConstraint,
+    kPropagateForeignKey,
+    kEraseSequenceCounter,
+  };
+
+  Kind kind;
+  ConstraintId constraint;
+  std::string counter_key;
+};
+
+struct DdlResult {
+  // What the rest of the transaction sees.
+  std::shared_ptr<const Catalog> catalog;
+  std::vector<ErrorFields> notices;
+  // Set by CREATE TABLE AS.
+  std::optional<std::uint64_t> row_count;
+  std::vector<PostCommitTask> tasks;
+};
+
+// Executes statement in context.transaction. catalog is the owner of context.catalog, which is
+// unchanged on return. is_standalone says that the statement is the whole transaction, so that the
+// scan of a large table may be left to a PostCommitTask.
+Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, StatementContext& context,
+                              std::shared_ptr<const Catalog> catalog, bool is_standalone);
+
+}  // namespace quorate

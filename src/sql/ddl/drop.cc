@@ -1,0 +1,287 @@
+#include "sql/ddl/drop.h"
+
+#include <algorithm>
+#include <set>
+
+#include "sql/ddl/sequences.h"
+#include "sql/ddl/stored_expression.h"
+#include "sql/ddl/table_scan.h"
+#include "sql/ddl/views.h"
+
+namespace quorate {
+namespace {
+
+// Removes objects together with their dependents.
+class ObjectDropper {
+ public:
+  // targets are the relations that the statement names. They may depend on each other.
+  ObjectDropper(CatalogEditor& editor, bool cascades, std::set<ObjectId> targets = {})
+      : editor_(editor), cascades_(cascades), targets_(std::move(targets)) {}
+
+  // Does nothing if the table, view or sequence is already gone.
+  Result<void> drop_relation(ObjectId id) {
+    const Catalog& catalog = editor_.get_catalog();
+    if (const auto* table = catalog.find_object<TableSchema>(id)) return drop_table(*table);
+    if (const auto* sequence = catalog.find_object<SequenceSchema>(id)) {
+      return drop_sequence(*sequence);
+    }
+    const auto* view = catalog.find_object<ViewSchema>(id);
+    if (view == nullptr) return {};
+    TRY(drop_views(list_dependent_views(catalog, id), "view " + view->name));
+    return editor_.erase_object(id);
+  }
+
+  // description names the object that the views depend on.
+  Result<void> drop_views(std::span<const ViewSchema* const> views, std::string_view description) {
+    for (const ViewSchema* view : views) {
+      TRY(check_dependent(view->id, "view " + view->name, description));
+      TRY(drop_relation(view->id));
+    }
+    return {};
+  }
+
+  Result<void> drop_constraint(ConstraintId constraint) {
+    const TableSchema& old_table = editor_.get_table(constraint.table_id);
+    if (const IndexSchema* index = old_table.find_index(constraint.id)) {
+      return drop_index(old_table.id, *index);
+    }
+    TableSchema table = old_table;
+    const auto has_id = [&](const auto& element) { return element.id == constraint.id; };
+    std::erase_if(table.checks, has_id);
+    std::erase_if(table.foreign_keys, has_id);
+    return editor_.put_object(std::move(table));
+  }
+
+ private:
+  // owner_id is the relation that the dependent is, or is a part of.
+  Result<void> check_dependent(ObjectId owner_id, std::string_view dependent,
+                               std::string_view description) {
+    if (targets_.contains(owner_id)) return {};
+    if (cascades_) {
+      editor_.add_notice(ErrorCode::kSuccessfulCompletion, "drop cascades to {}", dependent);
+      return {};
+    }
+    return Failure(Error(
+        {.code = ErrorCode::kDependentObjectsStillExist,
+         .message = fmt::format("cannot drop {} because other objects depend on it", description),
+         .detail = fmt::format("{} depends on {}", dependent, description),
+         .hint = "Use DROP ... CASCADE to drop the dependent objects too."}));
+  }
+
+  Result<void> drop_referencing_key(ForeignKeyReference reference, std::string_view description) {
+    const auto [child, foreign_key] = reference;
+    TRY(check_dependent(child->id,
+                        fmt::format("constraint {} on table {}", foreign_key->name, child->name),
+                        description));
+    return drop_constraint({child->id, foreign_key->id});
+  }
+
+  Result<void> drop_table(const TableSchema& table) {
+    const Catalog& catalog = editor_.get_catalog();
+    const std::string description = "table " + table.name;
+    TRY(drop_views(list_dependent_views(catalog, table.id), description));
+    for (const ForeignKeyReference& reference : catalog.get_referencing_keys(table.id)) {
+      TRY(drop_referencing_key(reference, description));
+    }
+    drop_trees(editor_.get_transaction(), table);
+    TRY(editor_.erase_object(table.id));
+    for (const SequenceSchema* sequence : list_owned_sequences(catalog, table.id)) {
+      TRY(drop_relation(sequence->id));
+    }
+    return {};
+  }
+
+  Result<void> drop_index(ObjectId table_id, const IndexSchema& index) {
+    for (const ForeignKeyReference& reference :
+         editor_.get_catalog().get_referencing_keys(table_id)) {
+      if (reference.foreign_key->parent_index_id != index.id) continue;
+      TRY(drop_referencing_key(reference, "index " + index.name));
+    }
+    const TableSchema& old_table = editor_.get_table(table_id);
+    TableSchema table = old_table;
+    if (index.is_clustered()) {
+      table.indexes.front() = {.id = editor_.allocate_id(), .tree = index.tree};
+      TRY(rewrite_table(editor_.get_context(), old_table, table,
+                        [](std::vector<Value>&) { return Result<void>(); }));
+    } else {
+      editor_.get_transaction().drop_tree(old_table.find_index(index.id)->tree);
+      std::erase_if(table.indexes, [&](const IndexSchema& other) { return other.id == index.id; });
+    }
+    return editor_.put_object(std::move(table));
+  }
+
+  Result<void> drop_sequence(const SequenceSchema& sequence) {
+    const Catalog& catalog = editor_.get_catalog();
+    for (const TableSchema* table : catalog.list_objects<TableSchema>()) {
+      for (std::size_t column_index = 0; column_index < table->columns.size(); ++column_index) {
+        if (!TRY(uses_sequence(catalog, table->columns[column_index], sequence.id))) continue;
+        TRY(drop_default(editor_.get_table(table->id), column_index, sequence));
+      }
+    }
+    editor_.get_result().tasks.push_back(
+        {.kind = PostCommitTask::Kind::kEraseSequenceCounter, .counter_key = sequence.counter_key});
+    return editor_.erase_object(sequence.id);
+  }
+
+  Result<void> drop_default(TableSchema table, std::size_t column_index,
+                            const SequenceSchema& sequence) {
+    ColumnSchema& column = table.columns[column_index];
+    if (column.identity != IdentityKind::kNone) {
+      return make_error(ErrorCode::kDependentObjectsStillExist,
+                        "cannot drop sequence {} because column {} of table {} requires it",
+                        sequence.name, column.name, table.name);
+    }
+    TRY(check_dependent(
+        table.id, fmt::format("default value for column {} of table {}", column.name, table.name),
+        "sequence " + sequence.name));
+    column.default_sql.clear();
+    return editor_.put_object(std::move(table));
+  }
+
+  CatalogEditor& editor_;
+  bool cascades_;
+  std::set<ObjectId> targets_;
+};
+
+// Returns the foreign keys, CHECK constraints and indexes that use a column, in an order in which
+// none is needed by a later one.
+Result<std::vector<ObjectId>> list_column_constraints(StatementContext& context,
+                                                      const TableSchema& table,
+                                                      std::uint16_t column_index) {
+  std::vector<ObjectId> ids;
+  const auto add_if_used = [&](ObjectId id, const std::vector<std::uint16_t>& column_indexes) {
+    if (std::ranges::count(column_indexes, column_index) > 0) ids.push_back(id);
+  };
+  for (const ForeignKey& foreign_key : table.foreign_keys) {
+    add_if_used(foreign_key.id, foreign_key.column_indexes);
+  }
+  for (const CheckConstraint& check : table.checks) {
+    add_if_used(check.id, TRY(bind_check(context, table, check.sql)).get_column_indexes());
+  }
+  for (auto index = table.indexes.rbegin(); index != table.indexes.rend(); ++index) {
+    add_if_used(index->id, index->get_column_indexes());
+  }
+  return ids;
+}
+
+// Requires that no index or foreign key uses the column.
+void erase_column(TableSchema& table, std::uint16_t erased_index) {
+  table.columns.erase(table.columns.begin() + erased_index);
+  const auto renumber = [&](std::uint16_t& column_index) {
+    if (column_index > erased_index) --column_index;
+  };
+  for (IndexSchema& index : table.indexes) {
+    for (IndexColumn& column : index.columns) {
+      renumber(column.column_index);
+    }
+  }
+  for (ForeignKey& foreign_key : table.foreign_keys) {
+    std::ranges::for_each(foreign_key.column_indexes, renumber);
+  }
+}
+
+// Returns nullopt, after a notice, if name is missing and the statement has IF EXISTS.
+Result<std::optional<Relation>> resolve_drop_target(CatalogEditor& editor,
+                                                    const ast::DropObjects& statement,
+                                                    const ast::QualifiedName& name) {
+  if (!editor.get_catalog().find_relation(name.schema, name.name)) {
+    const std::string message =
+        fmt::format(R"({} "{}" does not exist)", get_kind_name(statement.kind), name.name);
+    if (!statement.if_exists) {
+      return make_error(statement.kind == ast::ObjectKind::kIndex ? ErrorCode::kUndefinedObject
+                                                                  : ErrorCode::kUndefinedTable,
+                        "{}", message);
+    }
+    editor.add_notice(ErrorCode::kSuccessfulCompletion, "{}, skipping", message);
+    return std::nullopt;
+  }
+  const Relation relation = *TRY(editor.resolve_relation(name, /*if_exists=*/false));
+  TRY(check_kind(relation, name.name, statement.kind));
+  const auto* index = std::get_if<IndexReference>(&relation);
+  if (index != nullptr && index->index->is_constraint()) {
+    return make_error(ErrorCode::kDependentObjectsStillExist,
+                      "cannot drop index {0} because constraint {0} on table {1} requires it",
+                      name.name, index->table->name);
+  }
+  return relation;
+}
+
+}  // namespace
+
+Result<void> drop_objects(CatalogEditor& editor, const ast::DropObjects& statement) {
+  std::vector<Relation> relations;
+  std::set<ObjectId> targets;
+  for (const ast::QualifiedName& name : statement.names) {
+    const std::optional<Relation> relation = TRY(resolve_drop_target(editor, statement, name));
+    if (relation && targets.insert(get_relation_id(*relation)).second) {
+      relations.push_back(*relation);
+    }
+  }
+  ObjectDropper dropper(editor, statement.cascades, std::move(targets));
+  for (const Relation& relation : relations) {
+    const auto* index = std::get_if<IndexReference>(&relation);
+    TRY(index != nullptr ? dropper.drop_constraint({index->table->id, index->index->id})
+                         : dropper.drop_relation(get_relation_id(relation)));
+  }
+  return {};
+}
+
+Result<void> drop_constraint(CatalogEditor& editor, ConstraintId constraint, bool cascades) {
+  return ObjectDropper(editor, cascades).drop_constraint(constraint);
+}
+
+Result<void> drop_column(CatalogEditor& editor, ObjectId table_id, std::uint16_t column_index,
+                         bool cascades) {
+  ObjectDropper dropper(editor, cascades);
+  const Catalog& old_catalog = editor.get_catalog();
+  const TableSchema& old_table = editor.get_table(table_id);
+  const ColumnSchema& column = old_table.columns[column_index];
+  for (const ObjectId id :
+       TRY(list_column_constraints(editor.get_context(), old_table, column_index))) {
+    TRY(dropper.drop_constraint({table_id, id}));
+  }
+  TableSchema table = editor.get_table(table_id);
+  erase_column(table, column_index);
+  TRY(editor.put_object(std::move(table)));
+  for (const SequenceSchema* sequence : list_owned_sequences(old_catalog, table_id)) {
+    if (sequence->owner_column_id == column.id) TRY(dropper.drop_relation(sequence->id));
+  }
+  return dropper.drop_views(TRY(find_changed_views(editor, old_catalog, table_id)),
+                            fmt::format("column {} of table {}", column.name, old_table.name));
+}
+
+Result<void> truncate_tables(CatalogEditor& editor, const ast::Truncate& statement) {
+  const Catalog& catalog = editor.get_catalog();
+  std::vector<const TableSchema*> tables;
+  const auto is_listed = [&](const TableSchema* table) {
+    return std::ranges::count(tables, table) > 0;
+  };
+  for (const ast::QualifiedName& name : statement.tables) {
+    const TableSchema* table = TRY(editor.resolve_table(name));
+    if (!is_listed(table)) tables.push_back(table);
+  }
+  // The loop appends to tables.
+  for (std::size_t table_index = 0; table_index < tables.size(); ++table_index) {
+    TableSchema table = *tables[table_index];
+    for (const auto& [child, foreign_key] : catalog.get_referencing_keys(table.id)) {
+      if (is_listed(child)) continue;
+      if (!statement.cascades) {
+        return make_error(ErrorCode::kFeatureNotSupported,
+                          R"(cannot truncate table "{}" without table "{}", which references it)",
+                          table.name, child->name);
+      }
+      editor.add_notice(ErrorCode::kSuccessfulCompletion, R"(truncate cascades to table "{}")",
+                        child->name);
+      tables.push_back(child);
+    }
+    for (const SequenceSchema* sequence : list_owned_sequences(catalog, table.id)) {
+      if (!statement.restarts_sequences) break;
+      TRY(update_sequence(editor, *sequence, {.restart = sequence->start}));
+    }
+    TRY(replace_trees(editor.get_transaction(), table));
+    TRY(editor.put_object(std::move(table)));
+  }
+  return {};
+}
+
+}  // namespace quorate

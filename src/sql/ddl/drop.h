@@ -1,0 +1,21 @@
+#pragma once
+
+// Removing objects. An object that depends on a removed one is removed too if cascades is set, and
+// otherwise causes kDependentObjectsStillExist.
+
+#include "sql/ddl/catalog_editor.h"
+
+namespace quorate {
+
+Result<void> drop_objects(CatalogEditor& editor, const ast::DropObjects& statement);
+
+// Removes an index, CHECK constraint or foreign key. Removing a primary key rewrites the table.
+Result<void> drop_constraint(CatalogEditor& editor, ConstraintId constraint, bool cascades);
+
+// Also removes the indexes, constraints and sequences of the column.
+Result<void> drop_column(CatalogEditor& editor, ObjectId table_id, std::uint16_t column_index,
+                         bool cascades);
+
+Result<void> truncate_tables(CatalogEditor& editor, const ast::Truncate& statement);
+
+}  // namespace quorate

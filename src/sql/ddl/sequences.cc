@@ -1,0 +1,132 @@
+#include "sql/ddl/sequences.h"
+
+#include <limits>
+
+#include "sql/ddl/stored_expression.h"
+
+namespace quorate {
+namespace {
+
+struct IntegerRange {
+  std::int64_t minimum;
+  std::int64_t maximum;
+};
+
+template <typename Integer>
+constexpr IntegerRange kRangeOf = {std::numeric_limits<Integer>::min(),
+                                   std::numeric_limits<Integer>::max()};
+
+Result<IntegerRange> get_type_range(Type type) {
+  if (type.id == TypeId::kInt2) return kRangeOf<std::int16_t>;
+  if (type.id == TypeId::kInt4) return kRangeOf<std::int32_t>;
+  if (type.id == TypeId::kInt8) return kRangeOf<std::int64_t>;
+  return make_error(ErrorCode::kInvalidParameterValue,
+                    "sequence type must be smallint, integer, or bigint, not {}",
+                    format_type(type));
+}
+
+Result<void> check_within(std::string_view option, std::int64_t value, IntegerRange range) {
+  if (range.minimum <= value && value <= range.maximum) return {};
+  return make_error(ErrorCode::kInvalidParameterValue, "{} ({}) must be between {} and {}", option,
+                    value, range.minimum, range.maximum);
+}
+
+// Sets the type, increment and bounds.
+Result<void> apply_range_options(const ast::SequenceOptions& options, bool is_new,
+                                 SequenceSchema& sequence) {
+  const IntegerRange old_range = TRY(get_type_range(sequence.type));
+  if (options.type) sequence.type = TRY(resolve_type(options.type->name));
+  const IntegerRange range = TRY(get_type_range(sequence.type));
+  // A bound that was the limit of the type remains so.
+  if (sequence.minimum == old_range.minimum) sequence.minimum = range.minimum;
+  if (sequence.maximum == old_range.maximum) sequence.maximum = range.maximum;
+
+  sequence.increment = options.increment.value_or(sequence.increment);
+  if (sequence.increment == 0) {
+    return make_error(ErrorCode::kInvalidParameterValue, "INCREMENT must not be zero");
+  }
+  const bool is_ascending = sequence.increment > 0;
+  if (is_new || options.minimum) {
+    sequence.minimum =
+        options.minimum.value_or(std::nullopt).value_or(is_ascending ? 1 : range.minimum);
+  }
+  if (is_new || options.maximum) {
+    sequence.maximum =
+        options.maximum.value_or(std::nullopt).value_or(is_ascending ? range.maximum : -1);
+  }
+  TRY(check_within("MAXVALUE", sequence.maximum, {range.minimum + 1, range.maximum}));
+  return check_within("MINVALUE", sequence.minimum, {range.minimum, sequence.maximum - 1});
+}
+
+Result<void> set_owner(CatalogEditor& editor, const ast::SequenceOptions::Owner& owner,
+                       SequenceSchema& sequence) {
+  sequence.owner_table_id = 0;
+  if (owner.column.empty()) return {};
+  const TableSchema& table = *TRY(editor.resolve_table(owner.table));
+  sequence.owner_table_id = table.id;
+  sequence.owner_column_id = table.columns[TRY(resolve_column(table, owner.column))].id;
+  return {};
+}
+
+}  // namespace
+
+Result<void> create_sequence(CatalogEditor& editor, const ast::CreateSequence& statement) {
+  if (!TRY(editor.check_new_name(statement.name, statement.if_not_exists))) return {};
+  return update_sequence(
+      editor, {.id = editor.allocate_id(), .name = statement.name.name, .type = {TypeId::kInt8}},
+      statement.options);
+}
+
+Result<void> alter_sequence(CatalogEditor& editor, const ast::AlterSequence& statement) {
+  const std::optional<Relation> relation =
+      TRY(editor.resolve_relation(statement.name, statement.if_exists));
+  if (!relation) return {};
+  TRY(check_kind(*relation, statement.name.name, ast::ObjectKind::kSequence));
+  return update_sequence(editor, *get_relation_as<SequenceSchema>(*relation), statement.options);
+}
+
+Result<void> create_column_sequence(CatalogEditor& editor, const TableSchema& table,
+                                    ColumnSchema& column, const ast::SequenceOptions& options) {
+  SequenceSchema sequence{.id = editor.allocate_id(),
+                          .name = editor.generate_name(table, column.name, "seq"),
+                          .type = column.type,
+                          .owner_table_id = table.id,
+                          .owner_column_id = column.id};
+  column.default_sql = TRY(format_nextval_call(sequence.name));
+  return update_sequence(editor, std::move(sequence), options);
+}
+
+Result<void> update_sequence(CatalogEditor& editor, SequenceSchema sequence,
+                             const ast::SequenceOptions& options) {
+  const bool is_new = sequence.counter_key.empty();
+  TRY(apply_range_options(options, is_new, sequence));
+  const IntegerRange bounds{sequence.minimum, sequence.maximum};
+  if (is_new) sequence.start = sequence.increment > 0 ? sequence.minimum : sequence.maximum;
+  sequence.start = options.start.value_or(sequence.start);
+  TRY(check_within("START", sequence.start, bounds));
+  sequence.is_cyclic = options.is_cyclic.value_or(sequence.is_cyclic);
+  if (options.owner) TRY(set_owner(editor, *options.owner, sequence));
+
+  if (is_new || options.restart) {
+    sequence.initial_value = options.restart.value_or(std::nullopt).value_or(sequence.start);
+    TRY(check_within("RESTART", sequence.initial_value, bounds));
+    if (!is_new) {
+      editor.get_result().tasks.push_back({.kind = PostCommitTask::Kind::kEraseSequenceCounter,
+                                           .counter_key = sequence.counter_key});
+    }
+    // Counters are written outside this transaction. An object id could not be their key, because
+    // it is allocated again after a rollback.
+    const UniqueId counter_key = editor.get_context().generate_unique_id();
+    sequence.counter_key.assign(counter_key.begin(), counter_key.end());
+  }
+  return editor.put_object(std::move(sequence));
+}
+
+std::vector<const SequenceSchema*> list_owned_sequences(const Catalog& catalog, ObjectId table_id) {
+  std::vector<const SequenceSchema*> sequences = catalog.list_objects<SequenceSchema>();
+  std::erase_if(sequences,
+                [&](const auto* sequence) { return sequence->owner_table_id != table_id; });
+  return sequences;
+}
+
+}  // namespace quorate

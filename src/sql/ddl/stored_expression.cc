@@ -1,0 +1,120 @@
+#include "sql/ddl/stored_expression.h"
+
+#include <vector>
+
+#include "sql/catalog/object_names.h"
+#include "sql/parser/format.h"
+#include "sql/parser/parser.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::string_view kCheckClause = "check constraints";
+constexpr std::string_view kDefaultClause = "DEFAULT expressions";
+
+// Calls visit for expression and each of its descendants.
+void visit_expressions(ast::Expression& expression,
+                       absl::FunctionRef<void(ast::Expression&)> visit) {
+  visit(expression);
+  for (ast::Expression& operand : expression.operands) {
+    visit_expressions(operand, visit);
+  }
+}
+
+// Returns the string literals that name the sequence of a nextval or currval call.
+std::vector<std::string*> find_sequence_names(ast::Expression& root) {
+  std::vector<std::string*> names;
+  visit_expressions(root, [&](ast::Expression& expression) {
+    const auto* call = std::get_if<ast::FunctionCall>(&expression.node);
+    if (call == nullptr || expression.operands.size() != 1 ||
+        (call->name.name != "nextval" && call->name.name != "currval")) {
+      return;
+    }
+    ast::Expression* argument = &expression.operands.front();
+    while (std::holds_alternative<ast::Cast>(argument->node)) {
+      argument = &argument->operands.front();
+    }
+    auto* literal = std::get_if<ast::Literal>(&argument->node);
+    if (literal != nullptr && literal->kind == ast::Literal::Kind::kString) {
+      names.push_back(&literal->text);
+    }
+  });
+  return names;
+}
+
+std::vector<std::string*> find_sequence_references(const Catalog& catalog, ast::Expression& root,
+                                                   ObjectId sequence_id) {
+  std::vector<std::string*> names = find_sequence_names(root);
+  std::erase_if(names, [&](const std::string* name) {
+    return resolve_relation_text(catalog, *name).map(get_relation_id).value_or(0) != sequence_id;
+  });
+  return names;
+}
+
+}  // namespace
+
+Result<RowExpression> bind_check(StatementContext& context, const TableSchema& table,
+                                 std::string_view sql) {
+  return RowExpression::create(TRY(parse_expression(sql)), context, &table, {TypeId::kBool},
+                               kCheckClause);
+}
+
+Result<RowExpression> bind_default(StatementContext& context, const ColumnSchema& column) {
+  return RowExpression::create(TRY(parse_expression(column.default_sql)), context, nullptr,
+                               column.type, kDefaultClause);
+}
+
+Result<std::string> format_check(StatementContext& context, const TableSchema& table,
+                                 ast::Expression expression) {
+  TRY(RowExpression::create(expression, context, &table, {TypeId::kBool}, kCheckClause));
+  // Without qualifiers, the expression survives a rename of the table.
+  visit_expressions(expression, [](ast::Expression& node) {
+    if (auto* reference = std::get_if<ast::ColumnReference>(&node.node)) reference->table.clear();
+  });
+  return format_expression(expression);
+}
+
+Result<std::string> format_default(StatementContext& context, Type type,
+                                   ast::Expression expression) {
+  TRY(RowExpression::create(expression, context, nullptr, type, kDefaultClause));
+  for (const std::string* name : find_sequence_names(expression)) {
+    TRY(resolve_relation_text(*context.catalog, *name));
+  }
+  const auto* literal = std::get_if<ast::Literal>(&expression.node);
+  if (literal != nullptr && literal->kind == ast::Literal::Kind::kNull) return "";
+  return format_expression(expression);
+}
+
+Result<std::string> format_nextval_call(std::string_view sequence_name) {
+  ast::Expression call = TRY(parse_expression("nextval(''::regclass)"));
+  *find_sequence_names(call).front() = quote_identifier(sequence_name);
+  return format_expression(call);
+}
+
+Result<std::string> rename_column_references(std::string_view sql, std::string_view old_name,
+                                             std::string_view new_name) {
+  ast::Expression root = TRY(parse_expression(sql));
+  visit_expressions(root, [&](ast::Expression& expression) {
+    auto* reference = std::get_if<ast::ColumnReference>(&expression.node);
+    if (reference != nullptr && reference->column == old_name) reference->column = new_name;
+  });
+  return format_expression(root);
+}
+
+Result<bool> uses_sequence(const Catalog& catalog, const ColumnSchema& column,
+                           ObjectId sequence_id) {
+  if (column.default_sql.empty()) return false;
+  ast::Expression root = TRY(parse_expression(column.default_sql));
+  return !find_sequence_references(catalog, root, sequence_id).empty();
+}
+
+Result<std::string> rename_sequence_references(const Catalog& catalog, std::string_view sql,
+                                               ObjectId sequence_id, std::string_view new_name) {
+  ast::Expression root = TRY(parse_expression(sql));
+  for (std::string* name : find_sequence_references(catalog, root, sequence_id)) {
+    *name = quote_identifier(new_name);
+  }
+  return format_expression(root);
+}
+
+}  // namespace quorate

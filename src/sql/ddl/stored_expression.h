@@ -1,0 +1,38 @@
+#pragma once
+
+// DEFAULT and CHECK expressions, which the catalog stores as SQL.
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+#include <string_view>
+
+#include "sql/executor/row_expression.h"
+
+namespace quorate {
+
+Result<RowExpression> bind_check(StatementContext& context, const TableSchema& table,
+                                 std::string_view sql);
+
+// Requires a default_sql that is not empty.
+Result<RowExpression> bind_default(StatementContext& context, const ColumnSchema& column);
+
+// Both fail if expression is not valid in its clause, and return the SQL to store.
+Result<std::string> format_check(StatementContext& context, const TableSchema& table,
+                                 ast::Expression expression);
+Result<std::string> format_default(StatementContext& context, Type type,
+                                   ast::Expression expression);
+
+Result<std::string> format_nextval_call(std::string_view sequence_name);
+
+Result<std::string> rename_column_references(std::string_view sql, std::string_view old_name,
+                                             std::string_view new_name);
+
+// Returns whether the default of column names sequence_id, which must be in catalog.
+Result<bool> uses_sequence(const Catalog& catalog, const ColumnSchema& column,
+                           ObjectId sequence_id);
+
+Result<std::string> rename_sequence_references(const Catalog& catalog, std::string_view sql,
+                                               ObjectId sequence_id, std::string_view new_name);
+
+}  // namespace quorate

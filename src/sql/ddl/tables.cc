@@ -1,0 +1,145 @@
+#include "sql/ddl/tables.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "sql/ddl/constraints.h"
+#include "sql/ddl/sequences.h"
+#include "sql/ddl/stored_expression.h"
+#include "sql/ddl/table_scan.h"
+#include "sql/ddl/views.h"
+#include "sql/executor/execution.h"
+#include "sql/planner/planner.h"
+#include "sql/table/table_writer.h"
+
+namespace quorate {
+namespace {
+
+// Counts dropped columns too.
+constexpr std::uint16_t kMaxColumns = 1600;
+
+// Returns a table without columns or trees.
+TableSchema make_table(CatalogEditor& editor, const std::string& name) {
+  return {.id = editor.allocate_id(), .name = name, .indexes = {{.id = editor.allocate_id()}}};
+}
+
+Result<void> check_storable(Type type) {
+  const TypeCategory category = get_type_info(type.id).category;
+  if (category != TypeCategory::kPseudo && category != TypeCategory::kUnknown) return {};
+  return make_error(ErrorCode::kInvalidTableDefinition, "a column cannot have pseudo-type {}",
+                    format_type(type));
+}
+
+Result<void> add_bare_column(TableSchema& table, ColumnSchema column) {
+  TRY(check_column_name(table, column.name));
+  if (table.next_column_id == kMaxColumns) {
+    return make_error(ErrorCode::kTooManyColumns, "tables can have at most {} columns",
+                      kMaxColumns);
+  }
+  TRY(check_storable(column.type));
+  column.id = table.next_column_id++;
+  table.columns.push_back(std::move(column));
+  return {};
+}
+
+// Returns whether constraint is a UNIQUE that has no name and repeats the primary key.
+bool repeats_primary_key(const TableSchema& table, const ast::ConstraintDefinition& constraint) {
+  const auto* index = std::get_if<ast::IndexDefinition>(&constraint);
+  return index != nullptr && index->kind == IndexKind::kUniqueConstraint && index->name.empty() &&
+         std::ranges::equal(index->columns, table.get_clustered_index().columns,
+                            [&](const ast::KeyColumn& left, const IndexColumn& right) {
+                              return left.name == table.columns[right.column_index].name;
+                            });
+}
+
+Result<std::uint64_t> insert_query_result(StatementContext& context, const TableSchema& table,
+                                          std::shared_ptr<const Plan> plan) {
+  TableWriter writer(*context.catalog, table);
+  Execution execution(std::move(plan));
+  const absl::Cleanup close_execution = [&] { execution.close(); };
+  TRY(execution.open(context, {}));
+  while (TRY(execution.advance())) {
+    TRY(writer.insert_row(context, execution.get_row()));
+  }
+  return execution.get_row_count();
+}
+
+}  // namespace
+
+Result<void> create_table(CatalogEditor& editor, const ast::CreateTable& statement) {
+  if (!TRY(editor.check_new_name(statement.name, statement.if_not_exists))) return {};
+  TableSchema table = make_table(editor, statement.name.name);
+  for (const ast::ColumnDefinition& column : statement.elements.columns) {
+    TRY(append_column(editor, table, column));
+  }
+  std::vector<ast::ConstraintDefinition> constraints;
+  for (const ast::ConstraintDefinition& constraint : statement.elements.constraints) {
+    const auto* index = std::get_if<ast::IndexDefinition>(&constraint);
+    if (index == nullptr || index->kind != IndexKind::kPrimaryKey) {
+      constraints.push_back(constraint);
+    } else if (index->name == table.name) {
+      return make_error(ErrorCode::kDuplicateTable, R"(relation "{}" already exists)", table.name);
+    } else {
+      table.indexes.front() = TRY(define_index(editor, table, *index));
+    }
+  }
+  std::erase_if(constraints,
+                [&](const auto& constraint) { return repeats_primary_key(table, constraint); });
+  TRY(replace_trees(editor.get_transaction(), table));
+  const ObjectId table_id = table.id;
+  TRY(editor.put_object(std::move(table)));
+  return add_constraints(editor, table_id, constraints, ExistingRows::kNone);
+}
+
+Result<void> create_table_as(CatalogEditor& editor, const ast::CreateTableAs& statement) {
+  StatementContext& context = editor.get_context();
+  const std::shared_ptr<const Plan> plan = TRY(plan_query(*statement.query, context));
+  if (plan->is_modifying) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "a data-modifying statement in CREATE TABLE AS is not supported");
+  }
+  if (!TRY(editor.check_new_name(statement.name, statement.if_not_exists))) return {};
+  TableSchema table = make_table(editor, statement.name.name);
+  for (ColumnSchema& column : TRY(make_result_columns(*plan, statement.column_names))) {
+    TRY(add_bare_column(table, std::move(column)));
+  }
+  TRY(replace_trees(editor.get_transaction(), table));
+  if (!statement.skips_data) {
+    editor.get_result().row_count = TRY(insert_query_result(context, table, plan));
+  }
+  return editor.put_object(std::move(table));
+}
+
+Result<void> append_column(CatalogEditor& editor, TableSchema& table,
+                           const ast::ColumnDefinition& definition) {
+  TRY(add_bare_column(table, {.name = definition.name,
+                              .type = TRY(resolve_column_type(definition.type)),
+                              .is_not_null = definition.is_not_null,
+                              .identity = definition.identity}));
+  ColumnSchema& column = table.columns.back();
+  if (definition.default_value) {
+    column.default_sql =
+        TRY(format_default(editor.get_context(), column.type, *definition.default_value));
+  }
+  if (!definition.sequence) return {};
+  return create_column_sequence(editor, table, column, *definition.sequence);
+}
+
+Result<void> check_column_name(const TableSchema& table, std::string_view name) {
+  if (!table.find_column(name)) return {};
+  return make_error(ErrorCode::kDuplicateColumn, R"(column "{}" of relation "{}" already exists)",
+                    name, table.name);
+}
+
+Result<Type> resolve_column_type(const ast::TypeName& name) {
+  Result<Type> type = resolve_type(name.name, name.modifiers, name.is_array);
+  if (type) {
+    TRY(check_storable(*type));
+  } else {
+    type.error()->position = name.position;
+  }
+  return type;
+}
+
+}  // namespace quorate

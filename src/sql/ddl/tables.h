@@ -1,0 +1,19 @@
+#pragma once
+
+#include "sql/ddl/catalog_editor.h"
+
+namespace quorate {
+
+Result<void> create_table(CatalogEditor& editor, const ast::CreateTable& statement);
+Result<void> create_table_as(CatalogEditor& editor, const ast::CreateTableAs& statement);
+
+// Appends the column to table, and creates its sequence.
+Result<void> append_column(CatalogEditor& editor, TableSchema& table,
+                           const ast::ColumnDefinition& definition);
+
+// Fails with kDuplicateColumn if table has a column called name.
+Result<void> check_column_name(const TableSchema& table, std::string_view name);
+
+Result<Type> resolve_column_type(const ast::TypeName& name);
+
+}  // namespace quorate

@@ -1,0 +1,156 @@
+#include "sql/ddl/views.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <limits>
+#include <set>
+
+#include "sql/parser/parser.h"
+#include "sql/planner/planner.h"
+
+namespace quorate {
+namespace {
+
+// Returns whether the first columns of columns have the names and types of prefix.
+template <typename Column>
+bool starts_with_columns(std::span<const Column> columns, std::span<const Column> prefix) {
+  return columns.size() >= prefix.size() &&
+         std::ranges::equal(columns.first(prefix.size()), prefix,
+                            [](const Column& left, const Column& right) {
+                              return left.name == right.name && left.type == right.type;
+                            });
+}
+
+std::uint16_t get_column_id_limit(const Catalog& catalog, ObjectId relation_id) {
+  if (const auto* table = catalog.find_object<TableSchema>(relation_id)) {
+    return table->next_column_id;
+  }
+  const auto* view = catalog.find_object<ViewSchema>(relation_id);
+  return view == nullptr ? std::numeric_limits<std::uint16_t>::max() : view->columns.size();
+}
+
+bool depends_on(const Catalog& catalog, const ViewSchema& view, ObjectId relation_id) {
+  std::set<ObjectId> visited;
+  for (std::vector<ObjectId> pending = view.dependencies; !pending.empty();) {
+    const ObjectId id = pending.back();
+    pending.pop_back();
+    const auto* dependency = catalog.find_object<ViewSchema>(id);
+    if (visited.insert(id).second && dependency != nullptr) {
+      pending.insert(pending.end(), dependency->dependencies.begin(),
+                     dependency->dependencies.end());
+    }
+  }
+  return visited.contains(relation_id);
+}
+
+Result<void> check_replacement(const Catalog& catalog, const ViewSchema& old_view,
+                               const ViewSchema& view) {
+  if (!starts_with_columns<ColumnSchema>(view.columns, old_view.columns)) {
+    return make_error(ErrorCode::kInvalidTableDefinition,
+                      R"(cannot drop, rename or change the type of a column of view "{}")",
+                      view.name);
+  }
+  if (depends_on(catalog, view, old_view.id)) {
+    return make_error(ErrorCode::kInvalidObjectDefinition, R"(view "{}" would depend on itself)",
+                      view.name);
+  }
+  return {};
+}
+
+Result<std::vector<ResultColumn>> bind_view(StatementContext& context, const Catalog& catalog,
+                                            const ViewSchema& view) {
+  const absl::Cleanup restore_catalog = [&context, current = context.catalog] {
+    context.catalog = current;
+  };
+  context.catalog = &catalog;
+  return TRY(plan_query(*TRY(parse_query(view.sql)), context))->columns;
+}
+
+}  // namespace
+
+Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement) {
+  const std::shared_ptr<const Plan> plan = TRY(plan_query(*statement.query, editor.get_context()));
+  if (plan->is_modifying) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "a data-modifying statement in a view is not supported");
+  }
+  ViewSchema view{.name = statement.name.name,
+                  .sql = statement.query_sql,
+                  .columns = TRY(make_result_columns(*plan, statement.column_names))};
+  for (const RelationAccess& access : plan->accesses) {
+    view.dependencies.push_back(access.id);
+    view.column_id_limits.push_back(get_column_id_limit(editor.get_catalog(), access.id));
+  }
+  const std::optional<Relation> existing =
+      editor.get_catalog().find_relation(statement.name.schema, view.name);
+  if (!existing || !statement.replaces) {
+    TRY(editor.check_new_name(statement.name));
+    view.id = editor.allocate_id();
+  } else if (const auto* old_view = get_relation_as<ViewSchema>(*existing)) {
+    TRY(check_replacement(editor.get_catalog(), *old_view, view));
+    view.id = old_view->id;
+  } else {
+    return make_error(ErrorCode::kWrongObjectType, R"("{}" is not a view)", view.name);
+  }
+  return editor.put_object(std::move(view));
+}
+
+Result<std::vector<ColumnSchema>> make_result_columns(const Plan& plan,
+                                                      std::span<const std::string> names) {
+  if (!plan.parameter_types.empty()) {
+    return make_error(ErrorCode::kUndefinedParameter, "there is no parameter $1");
+  }
+  if (names.size() > plan.columns.size()) {
+    return make_error(ErrorCode::kSyntaxError, "{} column names specified for {} columns",
+                      names.size(), plan.columns.size());
+  }
+  std::vector<ColumnSchema> columns;
+  std::set<std::string_view> used_names;
+  for (const ResultColumn& column : plan.columns) {
+    const std::string& name = columns.size() < names.size() ? names[columns.size()] : column.name;
+    if (!used_names.insert(name).second) {
+      return make_error(ErrorCode::kDuplicateColumn, R"(column "{}" specified more than once)",
+                        name);
+    }
+    columns.push_back(
+        {.name = name, .type = column.type, .id = static_cast<std::uint16_t>(columns.size())});
+  }
+  return columns;
+}
+
+std::vector<const ViewSchema*> list_dependent_views(const Catalog& catalog, ObjectId relation_id) {
+  std::vector<const ViewSchema*> views = catalog.list_objects<ViewSchema>();
+  std::erase_if(views, [&](const ViewSchema* view) {
+    return std::ranges::find(view->dependencies, relation_id) == view->dependencies.end();
+  });
+  return views;
+}
+
+Result<std::vector<const ViewSchema*>> find_changed_views(CatalogEditor& editor,
+                                                          const Catalog& old_catalog,
+                                                          ObjectId relation_id) {
+  std::vector<const ViewSchema*> changed_views;
+  for (const ViewSchema* view : list_dependent_views(editor.get_catalog(), relation_id)) {
+    const auto old_columns = TRY(bind_view(editor.get_context(), old_catalog, *view));
+    const auto columns = bind_view(editor.get_context(), editor.get_catalog(), *view);
+    if (!columns || !starts_with_columns<ResultColumn>(*columns, old_columns)) {
+      changed_views.push_back(view);
+    }
+  }
+  return changed_views;
+}
+
+Result<void> reject_changed_views(CatalogEditor& editor, const Catalog& old_catalog,
+                                  ObjectId relation_id) {
+  const std::vector<const ViewSchema*> views =
+      TRY(find_changed_views(editor, old_catalog, relation_id));
+  if (views.empty()) return {};
+  return Failure(Error(
+      {.code = ErrorCode::kFeatureNotSupported,
+       .message = fmt::format(R"(a change that alters the meaning of view "{}" is not supported)",
+                              views.front()->name),
+       .hint = "Drop the view, make the change and create the view again, in one transaction."}));
+}
+
+}  // namespace quorate

@@ -1,0 +1,142 @@
+#include "sql/session/batch.h"
+
+#include "types/utf8.h"
+
+namespace quorate {
+namespace {
+
+// After these failures, nothing that a one-shot transaction read is known to be committed.
+bool invalidates_output(ErrorCode code) {
+  return code == ErrorCode::kSerializationFailure || code == ErrorCode::kUnavailable ||
+         code == ErrorCode::kOutcomeUnknown || code == ErrorCode::kSnapshotTooOld;
+}
+
+}  // namespace
+
+Result<void> Batch::execute() {
+  for (std::size_t begin = 0; begin < step_count_;) {
+    const Segment segment = find_segment(begin);
+    is_standalone_ = segment.is_standalone;
+    session_.transactions.update_timestamps();
+    if (segment.is_one_shot) {
+      TRY(execute_one_shot(begin, segment.end));
+      if (segment.end == step_count_) return {};
+    } else {
+      TRY(execute_steps(begin, segment.end));
+    }
+    begin = segment.end;
+  }
+  return commit_implicit_transaction();
+}
+
+StatementEffect Batch::get_effect(const ParsedStatement& statement) const {
+  if (const auto* execute = statement.find_utility<ast::Execute>()) [[unlikely]] {
+    const auto* target = session_.statements.find_statement(execute->name);
+    if (target != nullptr && (*target)->get_parsed().get_effect() == StatementEffect::kRead) {
+      return StatementEffect::kRead;
+    }
+  }
+  return statement.get_effect();
+}
+
+Result<void> Batch::start_portal(Portal& portal) {
+  if (!is_reexecuting_) {
+    session_.timer.start(session_.context.settings.get_values().statement_timeout);
+  }
+  return session_.executor.start_portal(portal, is_standalone_);
+}
+
+Batch::Segment Batch::find_segment(std::size_t begin) {
+  const TransactionController& transactions = session_.transactions;
+  if (transactions.has_snapshot() || transactions.get_status() == TransactionStatus::kFailed) {
+    return {.end = begin + 1};
+  }
+  bool is_in_block = transactions.get_status() == TransactionStatus::kInBlock;
+  std::size_t query_count = 0;
+  // A serializable result may be sent only after its reads are validated.
+  bool needs_commit = session_.context.settings.is_serializable();
+  for (std::size_t step_index = begin; step_index < step_count_; ++step_index) {
+    const StatementEffect effect = inspect_step(step_index, step_index == begin);
+    is_in_block = is_in_block || effect == StatementEffect::kBegin;
+    needs_commit = needs_commit || effect == StatementEffect::kWrite;
+    switch (effect) {
+      case StatementEffect::kNone:
+        continue;
+      case StatementEffect::kRead:
+      case StatementEffect::kWrite:
+        ++query_count;
+        continue;
+      case StatementEffect::kBegin:
+      case StatementEffect::kSetting:
+        // These determine the options of the transaction, so they precede its one-shot part.
+        if (query_count > 0) continue;
+        break;
+      case StatementEffect::kCommit:
+        // The step then finds nothing left to commit, and only ends the block.
+        if (query_count > 0 && needs_commit) return {.end = step_index, .is_one_shot = true};
+        break;
+      case StatementEffect::kInteractive:
+        break;
+    }
+    const bool is_last = step_index + 1 == step_count_ && ends_transaction_;
+    return {.end = step_index + 1, .is_standalone = is_last && !is_in_block && query_count == 0};
+  }
+  const bool is_whole = ends_transaction_ && !is_in_block && query_count > 0;
+  return {.end = step_count_,
+          .is_one_shot = is_whole && needs_commit,
+          .is_standalone = is_whole && query_count == 1};
+}
+
+Result<void> Batch::execute_steps(std::size_t begin, std::size_t end) {
+  for (std::size_t step_index = begin; step_index < end; ++step_index) {
+    TRY(execute_step(step_index));
+  }
+  return {};
+}
+
+Result<void> Batch::execute_one_shot(std::size_t begin, std::size_t end) {
+  ResultSink& sink = session_.context.sink;
+  const PreparedStatementSet initial_statements = session_.statements;
+  const auto discard_execution = [&] {
+    sink.discard_withheld_output();
+    session_.statements = initial_statements;
+    session_.portals.end_transaction(/*is_committed=*/false);
+  };
+  std::optional<ErrorCode> step_failure;
+  bool has_executed = false;
+
+  // The timeout also covers the wait for a first execution, and is not restarted by later ones.
+  session_.timer.start(session_.context.settings.get_values().statement_timeout);
+  sink.begin_withholding();
+  Result<void> result = session_.transactions.run_one_shot([&] {
+    is_reexecuting_ = std::exchange(has_executed, true);
+    if (is_reexecuting_) discard_execution();
+    Result<void> steps_result = execute_steps(begin, end);
+    step_failure = steps_result ? std::nullopt : std::optional(steps_result.error()->code);
+    return steps_result;
+  });
+  is_reexecuting_ = false;
+  if (result && end == step_count_) result = commit_implicit_transaction();
+  // The responses before a failed step stand, as in PostgreSQL. Other failures are reported alone.
+  if (!result && (step_failure != result.error()->code || invalidates_output(*step_failure))) {
+    discard_execution();
+  }
+  sink.end_withholding();
+  return result;
+}
+
+Result<void> Batch::commit_implicit_transaction() {
+  if (!ends_transaction_ || session_.transactions.get_status() != TransactionStatus::kIdle) {
+    return {};
+  }
+  return session_.transactions.commit();
+}
+
+Result<void> locate_failure(Result<void> result, std::string_view sql) {
+  if (result || result.error()->position == 0) return result;
+  int& position = result.error()->position;
+  position = static_cast<int>(count_characters(truncate_to_bytes(sql, position - 1))) + 1;
+  return result;
+}
+
+}  // namespace quorate

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstddef>
+#include <string_view>
+
+#include "sql/session/session_state.h"
+
+namespace quorate {
+
+// Everything that a client sent before it started to wait: the statements of a simple query, or
+// the requests of the extended protocol up to Sync or Flush. Each of them is a step.
+class Batch {
+ public:
+  // ends_transaction says that an implicit transaction commits after the last step.
+  Batch(SessionState& session, std::size_t step_count, bool ends_transaction)
+      : session_(session), step_count_(step_count), ends_transaction_(ends_transaction) {}
+  virtual ~Batch() = default;
+
+  // Executes the steps up to the first failure. Each writing or serializable transaction that lies
+  // wholly within the batch, apart from leading statements that need no snapshot, runs one-shot.
+  Result<void> execute();
+
+ protected:
+  // Predicts the effect of a step that has not been executed. Calls come in runs of consecutive
+  // steps, from the next one to be executed; is_first marks the start of a run.
+  virtual StatementEffect inspect_step(std::size_t step_index, bool is_first) = 0;
+
+  virtual Result<void> execute_step(std::size_t step_index) = 0;
+
+  [[nodiscard]] StatementEffect get_effect(const ParsedStatement& statement) const;
+
+  // Starts portal under the statement timeout.
+  Result<void> start_portal(Portal& portal);
+
+  SessionState& session_;
+
+ private:
+  // Steps that are executed in the same way.
+  struct Segment {
+    std::size_t end = 0;
+    bool is_one_shot = false;
+    // The segment is one statement, which is a whole implicit transaction.
+    bool is_standalone = false;
+  };
+
+  Segment find_segment(std::size_t begin);
+  Result<void> execute_steps(std::size_t begin, std::size_t end);
+  Result<void> execute_one_shot(std::size_t begin, std::size_t end);
+  Result<void> commit_implicit_transaction();
+
+  std::size_t step_count_;
+  bool ends_transaction_;
+  bool is_standalone_ = false;
+  bool is_reexecuting_ = false;
+};
+
+// Converts the position of a failure from bytes to characters of sql.
+Result<void> locate_failure(Result<void> result, std::string_view sql);
+
+}  // namespace quorate

@@ -1,0 +1,210 @@
+#include "sql/session/extended_query.h"
+
+#include <map>
+#include <optional>
+
+#include "sql/session/batch.h"
+#include "types/wire_format.h"
+
+namespace quorate {
+namespace {
+
+// The effects of the statements, or portals, that the inspected steps will create.
+class EffectMap {
+ public:
+  void set_effect(std::string_view name, StatementEffect effect) {
+    (name.empty() ? unnamed_ : named_[name]) = effect;
+  }
+
+  [[nodiscard]] std::optional<StatementEffect> find_effect(std::string_view name) const {
+    if (name.empty()) return unnamed_;
+    const auto entry = named_.find(name);
+    return entry == named_.end() ? std::nullopt : entry->second;
+  }
+
+ private:
+  std::optional<StatementEffect> unnamed_;
+  std::map<std::string_view, std::optional<StatementEffect>> named_;
+};
+
+class ExtendedQuery final : public Batch {
+ public:
+  ExtendedQuery(SessionState& session, std::span<const Request> requests, BatchEnd end)
+      : Batch(session, requests.size(), end == BatchEnd::kSync),
+        context_(session.context),
+        sink_(session.context.sink),
+        requests_(requests) {}
+
+ private:
+  StatementEffect inspect_step(std::size_t step_index, bool is_first) override {
+    if (is_first) statement_effects_ = portal_effects_ = {};
+    return std::visit([this](const auto& request) { return inspect_request(request); },
+                      requests_[step_index]);
+  }
+
+  Result<void> execute_step(std::size_t step_index) override {
+    return std::visit([this](const auto& request) { return execute_request(request); },
+                      requests_[step_index]);
+  }
+
+  // A request that is going to fail, or that uses a portal which a re-execution could not
+  // recreate, counts as kInteractive.
+
+  StatementEffect inspect_request(const ParseRequest& request) {
+    const Result<std::shared_ptr<ParsedStatement>> statement = parse_statement(request);
+    if (!statement) return StatementEffect::kInteractive;
+    statement_effects_.set_effect(request.statement_name, get_effect(**statement));
+    return StatementEffect::kNone;
+  }
+
+  StatementEffect inspect_request(const BindRequest& request) {
+    std::optional<StatementEffect> effect = statement_effects_.find_effect(request.statement_name);
+    if (!effect) {
+      const auto* statement = session_.statements.find_statement(request.statement_name);
+      if (statement == nullptr) return StatementEffect::kInteractive;
+      effect = get_effect((*statement)->get_parsed());
+    }
+    portal_effects_.set_effect(request.portal_name, *effect);
+    return StatementEffect::kNone;
+  }
+
+  StatementEffect inspect_request(const ExecuteRequest& request) {
+    return portal_effects_.find_effect(request.portal_name).value_or(StatementEffect::kInteractive);
+  }
+
+  // For DescribeRequest and CloseRequest.
+  StatementEffect inspect_request(const auto& request) {
+    return request.target == RequestTarget::kStatement || portal_effects_.find_effect(request.name)
+               ? StatementEffect::kNone
+               : StatementEffect::kInteractive;
+  }
+
+  Result<void> execute_request(const ParseRequest& request) {
+    TRY(locate_failure(prepare_statement(request), request.sql));
+    sink_.add_acknowledgement(Acknowledgement::kParseComplete);
+    return {};
+  }
+
+  Result<void> execute_request(const BindRequest& request) {
+    std::shared_ptr<PreparedStatement> statement =
+        TRY(session_.statements.get_statement(request.statement_name));
+    TRY(session_.executor.check_allowed(statement->get_parsed()));
+    const std::span<const Type> types = statement->get_parameter_types();
+    if (request.parameters.size() != types.size()) {
+      return make_error(
+          ErrorCode::kProtocolViolation,
+          R"(bind message supplies {} parameters, but prepared statement "{}" requires {})",
+          request.parameters.size(), request.statement_name, types.size());
+    }
+    const std::shared_ptr<Portal> portal =
+        TRY(session_.portals.create_portal(request.portal_name, std::move(statement)));
+    portal->result_formats.assign(request.result_formats.begin(), request.result_formats.end());
+    if (Result<void> result = bind_parameters(request, types, portal->parameters); !result) {
+      session_.portals.close_portal(request.portal_name);
+      return result;
+    }
+    sink_.add_acknowledgement(Acknowledgement::kBindComplete);
+    return {};
+  }
+
+  Result<void> execute_request(const DescribeRequest& request) {
+    StatementExecutor::Columns columns;
+    FormatList formats;
+    if (request.target == RequestTarget::kStatement) {
+      const auto statement = TRY(session_.statements.get_statement(request.name));
+      sink_.add_parameter_description(statement->get_parameter_types());
+      columns = session_.executor.describe_result(*statement);
+    } else {
+      const std::shared_ptr<Portal> portal = TRY(session_.portals.get_portal(request.name));
+      columns =
+          portal->tag ? portal->columns : session_.executor.describe_result(*portal->statement);
+      formats = portal->result_formats;
+    }
+    if (!columns) {
+      sink_.add_acknowledgement(Acknowledgement::kNoData);
+      return {};
+    }
+    TRY(check_result_formats(formats, *columns));
+    sink_.add_row_description(*columns, formats);
+    return {};
+  }
+
+  Result<void> execute_request(const ExecuteRequest& request) {
+    const std::shared_ptr<Portal> portal = TRY(session_.portals.get_portal(request.portal_name));
+    const ParsedStatement& statement = portal->statement->get_parsed();
+    if (!portal->tag) {
+      TRY(locate_failure(start_portal(*portal), *statement.get_source()));
+    } else if (portal->columns) {
+      TRY(session_.executor.check_allowed(statement));
+      session_.timer.start(context_.settings.get_values().statement_timeout);
+    } else {
+      return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                        R"(portal "{}" has already been executed)", request.portal_name);
+    }
+    if (portal->columns) TRY(check_result_formats(portal->result_formats, *portal->columns));
+    return session_.executor.send_rows(*portal, request.row_limit);
+  }
+
+  Result<void> execute_request(const CloseRequest& request) {
+    if (request.target == RequestTarget::kStatement) {
+      session_.statements.remove_statement(request.name);
+    } else {
+      session_.portals.close_portal(request.name);
+    }
+    sink_.add_acknowledgement(Acknowledgement::kCloseComplete);
+    return {};
+  }
+
+  Result<std::shared_ptr<ParsedStatement>> parse_statement(const ParseRequest& request) {
+    return context_.shared.statements.get_statement(request.sql, request.parameter_type_oids);
+  }
+
+  Result<void> prepare_statement(const ParseRequest& request) {
+    if (request.statement_name.empty()) session_.statements.remove_statement("");
+    return session_.statements.add_statement(
+        request.statement_name,
+        TRY(session_.executor.prepare_statement(TRY(parse_statement(request)))));
+  }
+
+  Result<void> bind_parameters(const BindRequest& request, std::span<const Type> types,
+                               std::vector<Value>& parameters) {
+    parameters.resize(types.size());
+    for (std::size_t index = 0; index < types.size(); ++index) {
+      const std::optional<std::string_view>& bytes = request.parameters[index];
+      if (!bytes) continue;
+      if (types[index].id == TypeId::kRegclass) TRY(session_.transactions.refresh_catalog());
+      Result<Value> value = get_format(request.parameter_formats, index) == ValueFormat::kText
+                                ? parse_text(types[index], *bytes, context_.evaluation)
+                                : parse_binary(types[index], *bytes, context_.evaluation);
+      if (!value) {
+        value.error()->context = fmt::format("parameter ${}", index + 1);
+        return Failure(std::move(value.error()));
+      }
+      parameters[index] = std::move(*value);
+    }
+    return {};
+  }
+
+  static Result<void> check_result_formats(FormatList formats,
+                                           std::span<const ResultColumn> columns) {
+    if (formats.size() <= 1 || formats.size() == columns.size()) return {};
+    return make_error(ErrorCode::kProtocolViolation,
+                      "bind message has {} result formats but query has {} columns", formats.size(),
+                      columns.size());
+  }
+
+  SessionContext& context_;
+  ResultSink& sink_;
+  std::span<const Request> requests_;
+  EffectMap statement_effects_;
+  EffectMap portal_effects_;
+};
+
+}  // namespace
+
+Result<void> execute_extended_query(SessionState& session, std::span<const Request> requests,
+                                    BatchEnd end) {
+  return ExtendedQuery(session, requests, end).execute();
+}
+
+}  // namespace quorate

@@ -1,0 +1,166 @@
+#include "sql/session/outcome_log.h"
+
+#include <algorithm>
+#include <array>
+#include <boost/endian/conversion.hpp>
+#include <string>
+
+#include "base/codec.h"
+#include "sql/catalog/system_trees.h"
+
+namespace quorate {
+namespace {
+
+// A packed id holds, from its high bits to its low ones: epoch, slot, lane index and counter.
+constexpr std::int64_t kEpochCount = 1 << 18;
+constexpr std::int64_t kSlotCount = 1 << 6;
+constexpr std::int64_t kLaneCount = 1 << 12;
+constexpr std::int64_t kCounterCount = 1 << 27;
+
+constexpr std::size_t kBackgroundStackBytes = std::size_t{1} << 20U;
+constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+
+TreeId get_lane_tree(TransactionId id) {
+  return get_system_tree(kFirstOutcomeTreeIndex + id.tenure.slot * kLaneCount + id.lane_index);
+}
+
+// The value of the entry is the counter that follows the run.
+std::string make_run_key(std::uint32_t epoch, std::uint32_t run_start) {
+  std::array<unsigned char, sizeof(epoch) + sizeof(run_start)> key{};
+  boost::endian::store_big_u32(key.data(), epoch);
+  boost::endian::store_big_u32(key.data() + sizeof(epoch), run_start);
+  return {key.begin(), key.end()};
+}
+
+Result<TransactionOutcome> read_recorded_outcome(Transaction& transaction, TransactionId id) {
+  const std::uint32_t epoch = id.tenure.epoch;
+  const std::string boundary = make_run_key(epoch, id.counter + 1);
+  const std::unique_ptr<Cursor> earlier_runs =
+      transaction.scan(get_lane_tree(id), {make_run_key(epoch, 0), boundary},
+                       ScanDirection::kBackward, ReadMode::kSnapshot);
+  if (TRY(earlier_runs->advance()) &&
+      id.counter < TRY(decode<std::uint32_t>(earlier_runs->get_value()))) {
+    return TransactionOutcome::kCommitted;
+  }
+  const std::unique_ptr<Cursor> later_runs =
+      transaction.scan(get_lane_tree(id), {boundary, make_run_key(epoch + 1, 0)},
+                       ScanDirection::kForward, ReadMode::kSnapshot);
+  return TRY(later_runs->advance()) ? TransactionOutcome::kAborted
+                                    : TransactionOutcome::kInProgress;
+}
+
+}  // namespace
+
+std::int64_t TransactionId::pack() const {
+  return ((tenure.epoch * kSlotCount + tenure.slot) * kLaneCount + lane_index) * kCounterCount +
+         counter;
+}
+
+TransactionId TransactionId::unpack(std::int64_t packed) {
+  const auto take_field = [&](std::int64_t count) {
+    return static_cast<std::uint32_t>(std::exchange(packed, packed / count) % count);
+  };
+  TransactionId id;
+  id.counter = take_field(kCounterCount);
+  id.lane_index = take_field(kLaneCount);
+  id.tenure.slot = take_field(kSlotCount);
+  id.tenure.epoch = take_field(kEpochCount);
+  return id;
+}
+
+OutcomeLog::OutcomeLog(EventLoop& loop, TransactionManager& manager)
+    : manager_(manager), background_fibers_(loop, kBackgroundStackBytes) {}
+
+Result<TransactionId> OutcomeLog::allocate_id(std::uint64_t release_count_at_start) {
+  if (tenure_ != manager_.get_tenure()) {
+    tenure_ = manager_.get_tenure();
+    lanes_.clear();
+    free_lanes_.clear();
+  }
+  // A write to a lane that was released after the snapshot would conflict. Taking the most recent
+  // of the others keeps old lanes for transactions with old snapshots.
+  const auto first_too_recent =
+      std::ranges::upper_bound(free_lanes_, release_count_at_start, {}, &FreeLane::release_count);
+  const bool needs_new_lane = first_too_recent == free_lanes_.begin();
+  if (tenure_.slot >= kSlotCount || tenure_.epoch >= kEpochCount ||
+      (needs_new_lane && std::ssize(lanes_) == kLaneCount)) {
+    return make_error(ErrorCode::kProgramLimitExceeded,
+                      "no transaction id is available in slot {}, epoch {}, with {} lanes in use",
+                      tenure_.slot, tenure_.epoch, lanes_.size());
+  }
+  auto lane_index = static_cast<std::uint32_t>(lanes_.size());
+  if (needs_new_lane) {
+    lanes_.emplace_back();
+  } else {
+    lane_index = std::prev(first_too_recent)->lane_index;
+    free_lanes_.erase(std::prev(first_too_recent));
+  }
+  return TransactionId{tenure_, lane_index, lanes_[lane_index].counter};
+}
+
+bool OutcomeLog::is_current(TransactionId id) const {
+  return id.tenure == manager_.get_tenure();
+}
+
+Result<void> OutcomeLog::record_commit(Transaction& transaction, TransactionId id) {
+  // Other writers may already have reported the id as aborted.
+  if (!is_current(id)) {
+    return make_error(ErrorCode::kSerializationFailure,
+                      "transaction id {} belongs to epoch {} of this writer, which has ended",
+                      id.pack(), id.tenure.epoch);
+  }
+  return transaction.put(get_lane_tree(id),
+                         make_run_key(id.tenure.epoch, lanes_[id.lane_index].run_start),
+                         encode(id.counter + 1));
+}
+
+void OutcomeLog::release_id(TransactionId id, TransactionOutcome outcome) {
+  if (!is_current(id)) return;
+  if (outcome == TransactionOutcome::kCommitted) {
+    free_lane(id.lane_index);
+    return;
+  }
+  lanes_[id.lane_index].is_aborting = outcome == TransactionOutcome::kAborted;
+  background_fibers_.spawn([this, id] { end_run(id); });
+}
+
+Result<TransactionOutcome> OutcomeLog::read_outcome(TransactionRunner& runner, TransactionId id) {
+  if (id.tenure == tenure_ && id.lane_index < lanes_.size()) {
+    const Lane& lane = lanes_[id.lane_index];
+    if (lane.is_aborting && lane.counter == id.counter) return TransactionOutcome::kAborted;
+  }
+  // Asked before the snapshot is taken, so that the snapshot has every commit of the tenure.
+  const bool has_ended = manager_.has_ended(id.tenure);
+  const std::unique_ptr<Transaction> transaction = TRY(runner.begin({.is_strong = true}));
+  const TransactionOutcome outcome = TRY(read_recorded_outcome(*transaction, id));
+  return outcome == TransactionOutcome::kInProgress && has_ended ? TransactionOutcome::kAborted
+                                                                 : outcome;
+}
+
+void OutcomeLog::end_run(TransactionId id) {
+  const std::unique_ptr<TransactionRunner> runner = manager_.create_runner();
+  const std::uint32_t next_counter = id.counter + 1;
+  const auto start_empty_run = [&](Transaction& transaction) -> Result<void> {
+    if (!is_current(id)) return {};
+    // If the outcome of id is unknown, its commit record now precedes this one or never appears.
+    TRY(transaction.get(get_lane_tree(id),
+                        make_run_key(id.tenure.epoch, lanes_[id.lane_index].run_start),
+                        ReadMode::kExclusive));
+    return transaction.put(get_lane_tree(id), make_run_key(id.tenure.epoch, next_counter),
+                           encode(next_counter));
+  };
+  while (!runner->run_one_shot({}, start_empty_run)) {
+    sleep_fiber(kRetryDelay);
+  }
+  if (!is_current(id)) return;
+  lanes_[id.lane_index].run_start = next_counter;
+  free_lane(id.lane_index);
+}
+
+void OutcomeLog::free_lane(std::uint32_t lane_index) {
+  Lane& lane = lanes_[lane_index];
+  lane.is_aborting = false;
+  if (++lane.counter < kCounterCount) free_lanes_.push_back({++release_count_, lane_index});
+}
+
+}  // namespace quorate

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/result.h"
+#include "runtime/fiber.h"
+#include "txn/transaction_manager.h"
+
+namespace quorate {
+
+// The result of pg_current_xact_id.
+struct TransactionId {
+  WriterTenure tenure;
+  std::uint32_t lane_index = 0;
+  std::uint32_t counter = 0;
+
+  // Packed ids are positive as bigint.
+  [[nodiscard]] std::int64_t pack() const;
+  static TransactionId unpack(std::int64_t packed);
+};
+
+enum class TransactionOutcome : std::uint8_t { kInProgress, kCommitted, kAborted };
+
+// Assigns transaction ids on one writer, and answers pg_xact_status for those of any writer.
+//
+// A transaction that asks for an id leases a lane: a system tree that no other transaction writes
+// meanwhile, so the commit record that it adds there never conflicts. An entry of a lane is a run
+// of committed counters, and a commit extends the last run. An abort starts a new, empty run. So a
+// counter that is in no run is aborted if a later run exists, or if its tenure has ended.
+class OutcomeLog {
+ public:
+  OutcomeLog(EventLoop& loop, TransactionManager& manager);
+
+  // A transaction reads this before it takes its snapshot, and passes it to allocate_id.
+  [[nodiscard]] std::uint64_t get_release_count() const { return release_count_; }
+
+  // Every id must be passed to release_id.
+  Result<TransactionId> allocate_id(std::uint64_t release_count_at_start);
+
+  // Returns false if a transaction with id can no longer commit.
+  [[nodiscard]] bool is_current(TransactionId id) const;
+
+  // Must be the last write of the transaction.
+  Result<void> record_commit(Transaction& transaction, TransactionId id);
+
+  // outcome is kInProgress if it is unknown. Does not suspend.
+  void release_id(TransactionId id, TransactionOutcome outcome);
+
+  // runner must have no transaction open.
+  Result<TransactionOutcome> read_outcome(TransactionRunner& runner, TransactionId id);
+
+ private:
+  struct Lane {
+    // That of the current or next lease.
+    std::uint32_t counter = 0;
+    // The first counter of the last run.
+    std::uint32_t run_start = 0;
+    // Whether counter has aborted, and that is still being recorded.
+    bool is_aborting = false;
+  };
+
+  struct FreeLane {
+    // The value of release_count_ after the release.
+    std::uint64_t release_count;
+    std::uint32_t lane_index;
+  };
+
+  void end_run(TransactionId id);
+  void free_lane(std::uint32_t lane_index);
+
+  TransactionManager& manager_;
+  // The tenure that lanes_ belong to.
+  WriterTenure tenure_;
+  std::vector<Lane> lanes_;
+  // In the order of release.
+  std::vector<FreeLane> free_lanes_;
+  std::uint64_t release_count_ = 0;
+  FiberGroup background_fibers_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,69 @@
+#include "sql/session/portal.h"
+
+namespace quorate {
+
+Result<std::shared_ptr<Portal>> PortalSet::create_portal(
+    std::string_view name, std::shared_ptr<PreparedStatement> statement) {
+  if (name.empty()) {
+    unnamed_->rows.close();
+    unnamed_->statement = std::move(statement);
+    unnamed_->parameters.clear();
+    unnamed_->result_formats.clear();
+    unnamed_->tag.reset();
+    unnamed_->columns.reset();
+    has_unnamed_ = true;
+    return unnamed_;
+  }
+  if (named_.contains(name) || held_.contains(name)) {
+    return make_error(ErrorCode::kDuplicateCursor, R"(cursor "{}" already exists)", name);
+  }
+  auto portal = std::make_shared<Portal>();
+  portal->statement = std::move(statement);
+  named_.emplace(name, portal);
+  return portal;
+}
+
+Result<std::shared_ptr<Portal>> PortalSet::get_portal(std::string_view name) const {
+  if (name.empty() && has_unnamed_) return unnamed_;
+  for (const Map* portals : {&named_, &held_}) {
+    if (const auto entry = portals->find(name); entry != portals->end()) return entry->second;
+  }
+  return make_error(ErrorCode::kInvalidCursorName, R"(cursor "{}" does not exist)", name);
+}
+
+void PortalSet::close_portal(std::string_view name) {
+  if (name.empty()) {
+    unnamed_->rows.close();
+    has_unnamed_ = false;
+  } else {
+    named_.erase(std::string(name));
+    held_.erase(std::string(name));
+  }
+}
+
+void PortalSet::close_named_portals() {
+  named_.clear();
+  held_.clear();
+}
+
+Result<void> PortalSet::buffer_running_portals() {
+  for (const auto& [name, portal] : named_) {
+    TRY(portal->rows.buffer_remaining_rows());
+  }
+  return unnamed_->rows.buffer_remaining_rows();
+}
+
+void PortalSet::close_running_portals() {
+  if (unnamed_->rows.is_running()) close_portal("");
+  std::erase_if(named_, [](const auto& entry) { return entry.second->rows.is_running(); });
+}
+
+void PortalSet::end_transaction(bool is_committed) {
+  close_portal("");
+  for (auto& [name, portal] : named_) {
+    if (is_committed && portal->is_holdable) held_.emplace(name, std::move(portal));
+  }
+  named_.clear();
+}
+
+}  // namespace quorate

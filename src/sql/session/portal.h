@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/session/prepared_statement.h"
+#include "sql/session/row_stream.h"
+
+namespace quorate {
+
+struct CommandTag {
+  enum class Count : std::uint8_t { kNone, kSentRows, kFixed };
+
+  // Empty for an empty query. Points into a literal or into the portal's statement.
+  std::string_view name;
+  Count count = Count::kNone;
+  std::uint64_t fixed_count = 0;
+};
+
+// A statement with its parameters, and its result once it has started. An SQL cursor is a portal.
+struct Portal {
+  std::shared_ptr<PreparedStatement> statement;
+  std::vector<Value> parameters;
+  std::vector<ValueFormat> result_formats;
+  // Outlives its transaction, if that commits.
+  bool is_holdable = false;
+
+  // The remaining fields are set when the portal starts.
+  std::optional<CommandTag> tag;
+  // Null if the statement returns no rows.
+  std::shared_ptr<const std::vector<ResultColumn>> columns;
+  RowStream rows;
+};
+
+// The portals of a session. Shared ownership lets a portal close itself, as that of COMMIT does.
+class PortalSet {
+ public:
+  // Replaces the unnamed portal, and fails with kDuplicateCursor for another.
+  Result<std::shared_ptr<Portal>> create_portal(std::string_view name,
+                                                std::shared_ptr<PreparedStatement> statement);
+
+  // Fails with kInvalidCursorName.
+  [[nodiscard]] Result<std::shared_ptr<Portal>> get_portal(std::string_view name) const;
+
+  void close_portal(std::string_view name);
+  void close_named_portals();
+
+  // Detaches every portal from the transaction, so that none sees its later changes.
+  Result<void> buffer_running_portals();
+
+  // Closes the portals that depend on the transaction.
+  void close_running_portals();
+
+  // Closes all portals but the holdable ones of committed transactions.
+  void end_transaction(bool is_committed);
+
+ private:
+  using Map = std::map<std::string, std::shared_ptr<Portal>, std::less<>>;
+
+  // Kept for its buffers while it is closed.
+  std::shared_ptr<Portal> unnamed_ = std::make_shared<Portal>();
+  bool has_unnamed_ = false;
+  Map named_;
+  Map held_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,78 @@
+#include "sql/session/prepared_statement.h"
+
+#include <algorithm>
+
+namespace quorate {
+
+Result<std::shared_ptr<PreparedStatement>> PreparedStatement::create(
+    std::shared_ptr<ParsedStatement> statement, SessionContext& context) {
+  auto prepared = std::make_shared<PreparedStatement>(std::move(statement));
+  if (prepared->parsed_->has_plan()) {
+    prepared->plan_ = TRY(prepared->parsed_->get_plan(context, context.get_catalog()));
+  }
+  return prepared;
+}
+
+std::span<const Type> PreparedStatement::get_parameter_types() const {
+  return plan_ ? plan_->plan->parameter_types : parsed_->get_declared_types();
+}
+
+Result<std::shared_ptr<CachedPlan>> PreparedStatement::get_current_plan(SessionContext& context) {
+  if (plan_->catalog.get() == context.catalog) [[likely]] {
+    return plan_;
+  }
+  const Plan& old_plan = *plan_->plan;
+  std::shared_ptr<CachedPlan> plan =
+      parsed_->get_plan(context, context.get_catalog()).value_or(nullptr);
+  if (!plan || plan->plan->parameter_types != old_plan.parameter_types) {
+    plan = TRY(parsed_->create_plan(context, context.get_catalog(), old_plan.parameter_types));
+  }
+  if (!std::ranges::equal(plan->plan->columns, old_plan.columns,
+                          [](const ResultColumn& left, const ResultColumn& right) {
+                            return left.name == right.name && left.type == right.type;
+                          })) {
+    return make_error(ErrorCode::kFeatureNotSupported, "cached plan must not change result type");
+  }
+  plan_ = plan;
+  return plan;
+}
+
+const std::shared_ptr<PreparedStatement>* PreparedStatementSet::find_statement(
+    std::string_view name) const {
+  if (name.empty()) return unnamed_ ? &unnamed_ : nullptr;
+  const auto entry = named_->find(name);
+  return entry == named_->end() ? nullptr : &entry->second;
+}
+
+Result<std::shared_ptr<PreparedStatement>> PreparedStatementSet::get_statement(
+    std::string_view name) const {
+  if (const auto* statement = find_statement(name)) return *statement;
+  return make_error(ErrorCode::kInvalidSqlStatementName,
+                    R"(prepared statement "{}" does not exist)", name);
+}
+
+Result<void> PreparedStatementSet::add_statement(std::string_view name,
+                                                 std::shared_ptr<PreparedStatement> statement) {
+  if (name.empty()) {
+    unnamed_ = std::move(statement);
+  } else if (!get_unshared_map().emplace(name, std::move(statement)).second) {
+    return make_error(ErrorCode::kDuplicatePreparedStatement,
+                      R"(prepared statement "{}" already exists)", name);
+  }
+  return {};
+}
+
+void PreparedStatementSet::remove_statement(std::string_view name) {
+  if (name.empty()) {
+    unnamed_.reset();
+  } else {
+    get_unshared_map().erase(std::string(name));
+  }
+}
+
+PreparedStatementSet::Map& PreparedStatementSet::get_unshared_map() {
+  if (named_.use_count() > 1) named_ = std::make_shared<Map>(*named_);
+  return *named_;
+}
+
+}  // namespace quorate

@@ -1,0 +1,56 @@
+#include "sql/session/replay_log.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace quorate {
+
+void ReplayLog::stop_recording() {
+  is_recording_ = false;
+  entries_.clear();
+  total_bytes_ = 0;
+}
+
+std::shared_ptr<ResultDigest> ReplayLog::record_query(
+    const SessionContext& context, const std::shared_ptr<PreparedStatement>& statement,
+    std::span<const Value> parameters) {
+  if (!is_recording_) return nullptr;
+  total_bytes_ +=
+      sizeof(Entry) + statement->get_parsed().get_syntax()->length + parameters.size_bytes();
+  for (const Value& parameter : parameters) {
+    total_bytes_ += parameter.get_heap_size();
+  }
+  if (total_bytes_ > kMaxReplayLogBytes) {
+    stop_recording();
+    return nullptr;
+  }
+  entries_.push_back({.statement = statement,
+                      .parameters = {parameters.begin(), parameters.end()},
+                      .settings = context.settings.get_snapshot(),
+                      .statement_timestamp = context.evaluation.statement_timestamp,
+                      .digest = std::make_shared<ResultDigest>()});
+  return entries_.back().digest;
+}
+
+Result<bool> ReplayLog::replay_queries(SessionContext& context) const {
+  const absl::Cleanup restore_settings = [&, settings = context.settings.get_snapshot()] {
+    context.settings.restore_snapshot(settings);
+  };
+  for (const Entry& entry : entries_) {
+    context.settings.restore_snapshot(entry.settings);
+    context.evaluation.statement_timestamp = entry.statement_timestamp;
+    const auto digest = std::make_shared<ResultDigest>();
+    RowStream rows;
+    TRY(rows.open(context, TRY(entry.statement->get_current_plan(context)), entry.parameters,
+                  digest));
+    // Reads as far as the client did.
+    const ResultDigest& expected = *entry.digest;
+    const std::uint64_t read_count = expected.read_row_count + (expected.has_reached_end ? 1 : 0);
+    for (std::uint64_t count = 0; count < read_count; ++count) {
+      TRY(rows.read_row());
+    }
+    if (*digest != expected) return false;
+  }
+  return true;
+}
+
+}  // namespace quorate

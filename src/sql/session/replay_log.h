@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "sql/session/prepared_statement.h"
+#include "sql/session/row_stream.h"
+
+namespace quorate {
+
+// A transaction whose log would be larger is not replayed.
+inline constexpr std::size_t kMaxReplayLogBytes = std::size_t{1} << 20U;
+
+// The queries of an interactive transaction under quorate.on_conflict = replay, with digests of
+// the results that the client has seen.
+class ReplayLog {
+ public:
+  void start_recording() { is_recording_ = true; }
+
+  // Discards the log. Also called when the transaction does something that cannot be replayed.
+  void stop_recording();
+
+  // Returns whether the log describes the whole transaction so far.
+  [[nodiscard]] bool is_recording() const { return is_recording_; }
+
+  // Returns the digest for the query's RowStream, which is null unless the log is recording.
+  std::shared_ptr<ResultDigest> record_query(const SessionContext& context,
+                                             const std::shared_ptr<PreparedStatement>& statement,
+                                             std::span<const Value> parameters);
+
+  // Executes the queries in context.transaction. Returns whether all their results are unchanged.
+  Result<bool> replay_queries(SessionContext& context) const;
+
+ private:
+  struct Entry {
+    std::shared_ptr<PreparedStatement> statement;
+    std::vector<Value> parameters;
+    Settings::Snapshot settings;
+    std::int64_t statement_timestamp = 0;
+    std::shared_ptr<ResultDigest> digest;
+  };
+
+  bool is_recording_ = false;
+  std::vector<Entry> entries_;
+  std::size_t total_bytes_ = 0;
+};
+
+}  // namespace quorate

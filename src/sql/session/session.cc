@@ -1,0 +1,78 @@
+#include "sql/session/session.h"
+
+#include "sql/session/database.h"
+#include "sql/session/extended_query.h"
+#include "sql/session/simple_query.h"
+
+namespace quorate {
+namespace {
+
+Result<void> execute_interruptibly(SessionState& state, absl::FunctionRef<Result<void>()> execute) {
+  state.is_executing = true;
+  Result<void> result = execute();
+  state.is_executing = false;
+  state.timer.stop();
+  if (std::exchange(state.is_interrupted, false)) state.context.set_interrupt(std::nullopt);
+  if (!result) state.transactions.fail();
+  return result;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Session>> Session::create(Database& database, ResultSink& sink,
+                                                 const SessionOptions& options) {
+  auto state = std::make_unique<SessionState>(*database.state_, sink, options);
+  TRY(state->context.settings.initialize(options));
+  // A client that comes from another writer must see its earlier commits.
+  TRY(state->context.runner->synchronize());
+  TRY(state->transactions.refresh_catalog());
+  return std::unique_ptr<Session>(new Session(std::move(state)));
+}
+
+Session::Session(std::unique_ptr<SessionState> state) : state_(std::move(state)) {}
+
+Session::~Session() = default;
+
+Result<void> Session::execute_query(std::string_view sql) {
+  return execute_interruptibly(*state_, [&] { return execute_simple_query(*state_, sql); });
+}
+
+Result<void> Session::execute_batch(std::span<const Request> requests, BatchEnd end) {
+  return execute_interruptibly(*state_,
+                               [&] { return execute_extended_query(*state_, requests, end); });
+}
+
+void Session::fail_transaction() {
+  state_->transactions.fail();
+}
+
+void Session::interrupt(const Error& error) {
+  state_->interrupt(error);
+}
+
+TransactionStatus Session::get_transaction_status() const {
+  return state_->transactions.get_status();
+}
+
+std::vector<SettingValue> Session::take_changed_settings() {
+  return state_->context.settings.take_changes();
+}
+
+const EvaluationContext& Session::get_evaluation_context() const {
+  return state_->context.evaluation;
+}
+
+std::optional<IdleTimeout> Session::get_idle_timeout() const {
+  const SettingValues& values = state_->context.settings.get_values();
+  const bool is_idle = get_transaction_status() == TransactionStatus::kIdle;
+  const Duration duration =
+      is_idle ? values.idle_session_timeout : values.idle_in_transaction_timeout;
+  if (duration == Duration::zero()) return std::nullopt;
+  return IdleTimeout{duration, make_error(is_idle ? ErrorCode::kIdleSessionTimeout
+                                                  : ErrorCode::kIdleInTransactionTimeout,
+                                          "terminating connection due to {} timeout",
+                                          is_idle ? "idle-session" : "idle-in-transaction")
+                                   .value()};
+}
+
+}  // namespace quorate

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "sql/catalog/catalog_cache.h"
+#include "sql/catalog/object_names.h"
+#include "sql/catalog/statement_context.h"
+#include "sql/session/outcome_log.h"
+#include "sql/session/result_sink.h"
+#include "sql/session/sequence_cache.h"
+#include "sql/session/settings.h"
+#include "sql/session/statement_cache.h"
+
+namespace quorate {
+
+// What the sessions of one writer share.
+struct SharedState {
+  EventLoop& loop;
+  TransactionManager& transaction_manager;
+  SystemObjects system_objects{};
+  CatalogCache catalogs{system_objects};
+  StatementCache statements{};
+  OutcomeLog outcomes{loop, transaction_manager};
+  // The number of blocks of unique ids that sessions have taken.
+  std::uint64_t id_block_count = 0;
+};
+
+// The state of a session that its statements and functions can use.
+class SessionContext final : public StatementContext {
+ public:
+  SessionContext(SharedState& shared_state, ResultSink& result_sink, const SessionOptions& options);
+  SessionContext(const SessionContext&) = delete;
+  SessionContext& operator=(const SessionContext&) = delete;
+  ~SessionContext() override = default;
+
+  UniqueId generate_unique_id() override;
+
+  // Returns the owner of catalog.
+  [[nodiscard]] const std::shared_ptr<const Catalog>& get_catalog() const { return catalog_; }
+  void set_catalog(std::shared_ptr<const Catalog> new_catalog);
+
+  // Returns the current time in the representation of timestamptz.
+  [[nodiscard]] std::int64_t read_clock() const;
+
+  // Sends notice unless client_min_messages suppresses it.
+  void add_notice(NoticeSeverity severity, const ErrorFields& notice);
+  void add_warning(ErrorCode code, std::string message);
+
+  // Fails with kReadOnlySqlTransaction in a read-only transaction.
+  [[nodiscard]] Result<void> check_writable(std::string_view command) const;
+
+  // Applies to both runners.
+  void set_interrupt(const std::optional<Error>& error);
+
+  SharedState& shared;
+  ResultSink& sink;
+  const std::int32_t process_id;
+  // Runs the session's transactions.
+  const std::unique_ptr<TransactionRunner> runner;
+  // Runs the transactions that nextval and pg_xact_status need in the middle of those.
+  const std::unique_ptr<TransactionRunner> independent_runner;
+  Settings settings{evaluation};
+  SequenceCache sequences{shared.loop, *independent_runner};
+
+  // Set once the current transaction has asked for its id.
+  std::optional<TransactionId> transaction_id;
+  // OutcomeLog::get_release_count before the snapshot of the current transaction.
+  std::uint64_t release_count_at_start = 0;
+
+ private:
+  std::shared_ptr<const Catalog> catalog_;
+  CatalogNameResolver name_resolver_{*this};
+  std::uint64_t next_id_number_ = 0;
+};
+
+}  // namespace quorate

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "sql/session/statement_executor.h"
+#include "sql/session/statement_timer.h"
+
+namespace quorate {
+
+// The parts of a session, in dependency order.
+struct SessionState {
+  SessionState(SharedState& shared, ResultSink& sink, const SessionOptions& options)
+      : context(shared, sink, options), timer(shared.loop, [this] {
+          interrupt(
+              make_error(ErrorCode::kQueryCanceled, "canceling statement due to statement timeout")
+                  .value());
+        }) {}
+
+  // Makes the current batch, if there is one, fail with error.
+  void interrupt(const Error& error) {
+    if (!is_executing) return;
+    is_interrupted = true;
+    context.set_interrupt(error);
+  }
+
+  SessionContext context;
+  PreparedStatementSet statements;
+  PortalSet portals;
+  TransactionController transactions{context, portals};
+  StatementExecutor executor{context, transactions, statements, portals};
+  StatementTimer timer;
+  bool is_executing = false;
+  bool is_interrupted = false;
+};
+
+}  // namespace quorate

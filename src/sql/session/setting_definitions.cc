@@ -1,0 +1,268 @@
+#include "sql/session/setting_definitions.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <initializer_list>
+#include <limits>
+#include <vector>
+
+#include "sql/catalog/schema.h"
+#include "types/utf8.h"
+#include "types/wire_format.h"
+
+namespace quorate {
+namespace {
+
+constexpr int kMaxInteger = std::numeric_limits<int>::max();
+
+template <typename... Arguments>
+Failure make_value_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return make_error(ErrorCode::kInvalidParameterValue, format,
+                    std::forward<Arguments>(arguments)...);
+}
+
+Failure make_unsupported_value_error(std::string_view supported) {
+  return make_error(ErrorCode::kFeatureNotSupported, "only {} is supported", supported);
+}
+
+std::string to_lower(std::string_view text) {
+  return absl::AsciiStrToLower(std::string(text));
+}
+
+// Returns the lower-case words of a comma-separated list.
+std::vector<std::string> split_list(std::string_view text) {
+  return absl::StrSplit(to_lower(text), absl::ByAnyChar(", \""), absl::SkipEmpty());
+}
+
+Result<std::string> parse_choice(std::string_view text,
+                                 std::initializer_list<std::string_view> choices) {
+  std::string choice = to_lower(text);
+  if (std::ranges::count(choices, choice) > 0) return choice;
+  return make_value_error("expected one of: {}", fmt::join(choices, ", "));
+}
+
+Result<bool> parse_boolean(std::string_view text) {
+  const Result<Value> value = parse_text({TypeId::kBool}, text, {});
+  if (!value) return make_value_error("expected a Boolean value");
+  return value->get_bool();
+}
+
+template <auto Member>
+Result<std::string> store_boolean(std::string_view text, SettingValues& values) {
+  const bool value = TRY(parse_boolean(text));
+  values.*Member = value;
+  return value ? "on" : "off";
+}
+
+template <auto Member, int Minimum, int Maximum>
+Result<std::string> store_integer(std::string_view text, SettingValues& values) {
+  int value = 0;
+  if (!absl::SimpleAtoi(std::string(text), &value) || value < Minimum || value > Maximum) {
+    return make_value_error("expected an integer from {} to {}", Minimum, Maximum);
+  }
+  values.*Member = value;
+  return std::to_string(value);
+}
+
+struct TimeUnit {
+  std::string_view name;
+  int milliseconds;
+};
+
+constexpr std::array<TimeUnit, 5> kTimeUnits = {
+    {{"d", 86'400'000}, {"h", 3'600'000}, {"min", 60'000}, {"s", 1000}, {"ms", 1}}};
+
+Result<int> parse_milliseconds(std::string_view text) {
+  const std::string_view number = text.substr(0, text.find_last_of("0123456789.") + 1);
+  std::string unit_name(text.substr(number.size()));
+  absl::StripAsciiWhitespace(&unit_name);
+  const auto* unit =
+      std::ranges::find(kTimeUnits, unit_name.empty() ? "ms" : unit_name, &TimeUnit::name);
+  double amount = 0;
+  if (unit == kTimeUnits.end() || !absl::SimpleAtod(std::string(number), &amount) || amount < 0 ||
+      amount * unit->milliseconds > kMaxInteger) {
+    return make_value_error("expected 0 to {} ms, with an optional unit: ms, s, min, h or d",
+                            kMaxInteger);
+  }
+  return static_cast<int>(std::lround(amount * unit->milliseconds));
+}
+
+std::string format_milliseconds(int milliseconds) {
+  if (milliseconds == 0) return "0";
+  const TimeUnit& unit = *std::ranges::find_if(
+      kTimeUnits, [&](const TimeUnit& other) { return milliseconds % other.milliseconds == 0; });
+  return fmt::format("{}{}", milliseconds / unit.milliseconds, unit.name);
+}
+
+template <auto Member>
+Result<std::string> store_timeout(std::string_view text, SettingValues& values) {
+  const int milliseconds = TRY(parse_milliseconds(text));
+  values.*Member = std::chrono::milliseconds(milliseconds);
+  return format_milliseconds(milliseconds);
+}
+
+template <auto Member>
+Result<std::string> store_isolation(std::string_view text, SettingValues& values) {
+  const bool is_serializable =
+      TRY(parse_choice(text, {"serializable", "repeatable read", "read committed",
+                              "read uncommitted"})) == "serializable";
+  values.*Member = is_serializable;
+  return is_serializable ? "serializable" : "repeatable read";
+}
+
+Result<std::string> store_time_zone(std::string_view text, SettingValues& values) {
+  values.time_zone = TRY(TimeZone::parse(text));
+  return values.time_zone.get_name();
+}
+
+Result<std::string> store_message_level(std::string_view text, SettingValues& values) {
+  std::string level = TRY(parse_choice(text, {"debug5", "debug4", "debug3", "debug2", "debug1",
+                                              "debug", "log", "notice", "warning", "error"}));
+  values.shows_warnings = level != "error";
+  values.shows_notices = values.shows_warnings && level != "warning";
+  return level;
+}
+
+Result<std::string> store_read_consistency(std::string_view text, SettingValues& values) {
+  std::string choice = TRY(parse_choice(text, {"session", "strong"}));
+  values.is_strong = choice == "strong";
+  return choice;
+}
+
+Result<std::string> store_conflict_policy(std::string_view text, SettingValues& values) {
+  std::string choice = TRY(parse_choice(text, {"error", "replay"}));
+  values.replays_on_conflict = choice == "replay";
+  return choice;
+}
+
+// The accept_ parsers are for settings whose accepted values cannot change a result.
+
+Result<std::string> accept_name(std::string_view text, SettingValues& /*values*/) {
+  return std::string(truncate_to_bytes(text, kMaxNameBytes));
+}
+
+Result<std::string> accept_boolean(std::string_view text, SettingValues& /*values*/) {
+  return TRY(parse_boolean(text)) ? "on" : "off";
+}
+
+Result<std::string> accept_timeout(std::string_view text, SettingValues& /*values*/) {
+  return format_milliseconds(TRY(parse_milliseconds(text)));
+}
+
+Result<std::string> accept_on(std::string_view text, SettingValues& /*values*/) {
+  if (TRY(parse_boolean(text))) return "on";
+  return make_unsupported_value_error("on");
+}
+
+Result<std::string> accept_bytea_output(std::string_view text, SettingValues& /*values*/) {
+  if (to_lower(text) == "hex") return "hex";
+  return make_unsupported_value_error("hex");
+}
+
+Result<std::string> accept_interval_style(std::string_view text, SettingValues& /*values*/) {
+  if (to_lower(text) == "postgres") return "postgres";
+  return make_unsupported_value_error("postgres");
+}
+
+Result<std::string> accept_date_style(std::string_view text, SettingValues& /*values*/) {
+  for (const std::string& word : split_list(text)) {
+    if (!parse_choice(word, {"iso", "mdy", "us", "default"})) {
+      return make_unsupported_value_error("ISO, MDY");
+    }
+  }
+  return "ISO, MDY";
+}
+
+Result<std::string> accept_encoding(std::string_view text, SettingValues& /*values*/) {
+  std::string name = to_lower(text);
+  std::erase_if(name, [](char character) { return !absl::ascii_isalnum(character); });
+  if (name == "utf8" || name == "unicode") return "UTF8";
+  // This one asks for no conversion.
+  if (name == "sqlascii") return "SQL_ASCII";
+  return make_unsupported_value_error("UTF8");
+}
+
+Result<std::string> accept_search_path(std::string_view text, SettingValues& /*values*/) {
+  const std::vector<std::string> names = split_list(text);
+  if (std::ranges::count(names, kUserNamespace) > 0 &&
+      std::ranges::count(names, "information_schema") == 0) {
+    return std::string(text);
+  }
+  return make_unsupported_value_error("a path with public and without information_schema");
+}
+
+Result<std::string> accept_commit_level(std::string_view text, SettingValues& values) {
+  Result<std::string> level = parse_choice(text, {"local", "remote_write", "remote_apply"});
+  return level ? level : accept_boolean(text, values);
+}
+
+using enum SettingKind;
+using Values = SettingValues;
+
+constexpr auto kDefinitions = std::to_array<SettingDefinition>({
+    {"application_name", "", accept_name, kReported},
+    {"bytea_output", "hex", accept_bytea_output},
+    {"check_function_bodies", "on", accept_boolean},
+    {"client_encoding", "UTF8", accept_encoding, kReported},
+    {"client_min_messages", "notice", store_message_level},
+    {"DateStyle", "ISO, MDY", accept_date_style, kReported},
+    {"default_transaction_deferrable", "off", accept_boolean},
+    {"default_transaction_isolation", "repeatable read",
+     store_isolation<&Values::is_serializable_by_default>},
+    {"default_transaction_read_only", "off", store_boolean<&Values::is_read_only_by_default>,
+     kReported},
+    {"extra_float_digits", "1", store_integer<&Values::extra_float_digits, -15, 3>},
+    {"idle_in_transaction_session_timeout", "0",
+     store_timeout<&Values::idle_in_transaction_timeout>},
+    {"idle_session_timeout", "0", store_timeout<&Values::idle_session_timeout>},
+    {"in_hot_standby", "off", nullptr, kReported},
+    {"integer_datetimes", "on", nullptr, kReported},
+    {"IntervalStyle", "postgres", accept_interval_style, kReported},
+    {"is_superuser", "on", nullptr, kReported},
+    {"jit", "off", accept_boolean},
+    {"lc_collate", "C"},
+    {"lc_ctype", "C"},
+    {"lock_timeout", "0", accept_timeout},
+    {"max_identifier_length", "63"},
+    {"max_index_keys", "32"},
+    {"quorate.max_retries", "100", store_integer<&Values::max_retries, 0, kMaxInteger>},
+    {"quorate.on_conflict", "error", store_conflict_policy},
+    {"quorate.read_consistency", "session", store_read_consistency},
+    {"row_security", "on", accept_boolean},
+    {"search_path", R"("$user", public)", accept_search_path},
+    {"server_encoding", "UTF8", nullptr, kReported},
+    {"server_version", kServerVersion, nullptr, kReported},
+    {"server_version_num", "150000"},
+    {"session_authorization", "", nullptr, kReported},
+    {"standard_conforming_strings", "on", accept_on, kReported},
+    {"statement_timeout", "0", store_timeout<&Values::statement_timeout>},
+    {"synchronize_seqscans", "off", accept_boolean},
+    {"synchronous_commit", "on", accept_commit_level},
+    {"TimeZone", "UTC", store_time_zone, kReported},
+    {"transaction_deferrable", "", accept_boolean, kTransactionMode},
+    {"transaction_isolation", "", store_isolation<&Values::is_serializable>, kTransactionMode},
+    {"transaction_read_only", "", store_boolean<&Values::is_read_only>, kTransactionMode},
+});
+
+}  // namespace
+
+std::span<const SettingDefinition> get_setting_definitions() {
+  return kDefinitions;
+}
+
+const SettingDefinition* find_setting_definition(std::string_view name) {
+  const auto* definition = std::ranges::find_if(kDefinitions, [&](const SettingDefinition& other) {
+    return absl::EqualsIgnoreCase({other.name.data(), other.name.size()},
+                                  {name.data(), name.size()});
+  });
+  return definition == kDefinitions.end() ? nullptr : definition;
+}
+
+}  // namespace quorate

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "runtime/event_loop.h"
+#include "types/time_zone.h"
+
+namespace quorate {
+
+// The values of all settings: as text, and parsed for those that have an effect.
+struct SettingValues {
+  // By canonical name.
+  std::map<std::string, std::string, std::less<>> texts;
+
+  TimeZone time_zone;
+  int extra_float_digits = 0;
+  bool shows_notices = false;
+  bool shows_warnings = false;
+  // Zero disables a timeout.
+  Duration statement_timeout{};
+  Duration idle_in_transaction_timeout{};
+  Duration idle_session_timeout{};
+  bool is_strong = false;
+  bool replays_on_conflict = false;
+  std::uint32_t max_retries = 0;
+  bool is_serializable_by_default = false;
+  bool is_read_only_by_default = false;
+  // Absent unless the current transaction has set them.
+  std::optional<bool> is_serializable;
+  std::optional<bool> is_read_only;
+};
+
+enum class SettingKind : std::uint8_t {
+  kPlain,
+  // Changes are sent to the client as ParameterStatus.
+  kReported,
+  // Lasts for one transaction, and starts as the setting "default_" + name.
+  kTransactionMode,
+};
+
+struct SettingDefinition {
+  // Validates text, stores its parsed form in values, and returns its canonical spelling.
+  using Parser = Result<std::string> (*)(std::string_view text, SettingValues& values);
+
+  std::string_view name;
+  std::string_view default_value;
+  // Null for a setting that cannot be changed.
+  Parser parse = nullptr;
+  SettingKind kind = SettingKind::kPlain;
+};
+
+inline constexpr std::string_view kServerVersion = "15.0 (Quorate 0.1)";
+
+// Sorted by name, ignoring case.
+[[nodiscard]] std::span<const SettingDefinition> get_setting_definitions();
+
+// Ignores the case of name. Returns nullptr if there is no such setting.
+[[nodiscard]] const SettingDefinition* find_setting_definition(std::string_view name);
+
+}  // namespace quorate

@@ -1,0 +1,153 @@
+#include "sql/session/settings.h"
+
+#include <absl/strings/ascii.h>
+
+namespace quorate {
+namespace {
+
+Failure make_unknown_setting_error(std::string_view name) {
+  return make_error(ErrorCode::kUndefinedObject, R"(unrecognized configuration parameter "{}")",
+                    name);
+}
+
+// Applications may keep text of their own under any qualified name.
+bool is_custom_name(std::string_view lower_case_name) {
+  return lower_case_name.find('.') != std::string_view::npos &&
+         !lower_case_name.starts_with("quorate.");
+}
+
+Result<void> store_value(std::string_view name, std::string_view text, SettingValues& values) {
+  const SettingDefinition* definition = find_setting_definition(name);
+  if (definition == nullptr) {
+    const std::string custom_name = absl::AsciiStrToLower(std::string(name));
+    if (!is_custom_name(custom_name)) return make_unknown_setting_error(name);
+    values.texts.insert_or_assign(custom_name, text);
+    return {};
+  }
+  if (definition->parse == nullptr) {
+    return make_error(ErrorCode::kCannotChangeSetting, R"(parameter "{}" cannot be changed)",
+                      definition->name);
+  }
+  const Result<std::string> canonical_text = definition->parse(text, values);
+  if (!canonical_text) {
+    return make_error(canonical_text.error()->code, R"(invalid value for parameter "{}": "{}": {})",
+                      definition->name, text, canonical_text.error()->message);
+  }
+  values.texts.insert_or_assign(std::string(definition->name), *canonical_text);
+  return {};
+}
+
+Result<std::shared_ptr<const SettingValues>> copy_with_value(const SettingValues& values,
+                                                             std::string_view name,
+                                                             std::string_view text) {
+  auto copy = std::make_shared<SettingValues>(values);
+  TRY(store_value(name, text, *copy));
+  return copy;
+}
+
+// transaction_defaults supplies the modes that values does not set.
+Result<SettingValue> find_value(const SettingValues& values,
+                                const SettingValues& transaction_defaults, std::string_view name) {
+  const SettingDefinition* definition = find_setting_definition(name);
+  std::string canonical_name =
+      definition ? std::string(definition->name) : absl::AsciiStrToLower(std::string(name));
+  if (const auto entry = values.texts.find(canonical_name); entry != values.texts.end()) {
+    return SettingValue{canonical_name, entry->second};
+  }
+  if (definition == nullptr) return make_unknown_setting_error(name);
+  return SettingValue{canonical_name, transaction_defaults.texts.at("default_" + canonical_name)};
+}
+
+bool is_transaction_mode(std::string_view name) {
+  const SettingDefinition* definition = find_setting_definition(name);
+  return definition != nullptr && definition->kind == SettingKind::kTransactionMode;
+}
+
+}  // namespace
+
+Result<void> Settings::initialize(const SessionOptions& options) {
+  auto values = std::make_shared<SettingValues>();
+  for (const SettingDefinition& definition : get_setting_definitions()) {
+    if (definition.kind == SettingKind::kTransactionMode) continue;
+    values->texts.emplace(definition.name, definition.default_value);
+    if (definition.parse != nullptr) TRY(definition.parse(definition.default_value, *values));
+  }
+  values->texts["session_authorization"] = options.user_name;
+  for (const auto& [name, text] : options.settings) {
+    TRY(store_value(is_transaction_mode(name) ? "default_" + name : name, text, *values));
+  }
+  initial_ = committed_ = std::move(values);
+  roll_back();
+  return {};
+}
+
+Result<SettingValue> Settings::get_setting(std::string_view name) const {
+  return find_value(*state_.current, *committed_, name);
+}
+
+Result<void> Settings::set_value(std::string_view name, std::optional<std::string_view> text,
+                                 bool is_local, bool has_snapshot) {
+  const std::string new_text =
+      text ? std::string(*text)
+           : find_value(*initial_, *committed_, name).value_or(SettingValue{}).value;
+  Snapshot snapshot{TRY(copy_with_value(*state_.current, name, new_text)), state_.persistent};
+  if (is_transaction_mode(name)) {
+    if (has_snapshot) TRY(check_mode_change(*snapshot.current));
+  } else if (!is_local) {
+    snapshot.persistent = TRY(copy_with_value(*state_.persistent, name, new_text));
+  }
+  restore_snapshot(snapshot);
+  return {};
+}
+
+void Settings::reset_all() {
+  auto values = std::make_shared<SettingValues>(*initial_);
+  values->is_serializable = state_.current->is_serializable;
+  values->is_read_only = state_.current->is_read_only;
+  for (const auto& [name, text] : state_.current->texts) {
+    if (is_transaction_mode(name)) values->texts.emplace(name, text);
+  }
+  restore_snapshot({.current = std::move(values), .persistent = initial_});
+}
+
+void Settings::restore_snapshot(const Snapshot& snapshot) {
+  if (state_.current == snapshot.current && state_.persistent == snapshot.persistent) return;
+  state_ = snapshot;
+  evaluation_.time_zone = state_.current->time_zone;
+  evaluation_.extra_float_digits = state_.current->extra_float_digits;
+}
+
+void Settings::commit() {
+  committed_ = state_.persistent;
+  roll_back();
+}
+
+void Settings::roll_back() {
+  if (state_.current != committed_) restore_snapshot({committed_, committed_});
+}
+
+std::vector<SettingValue> Settings::take_changes() {
+  std::vector<SettingValue> changes;
+  if (reported_ == state_.current) return changes;
+  for (const SettingDefinition& definition : get_setting_definitions()) {
+    if (definition.kind != SettingKind::kReported) continue;
+    const auto& [name, text] = *state_.current->texts.find(definition.name);
+    if (!reported_ || reported_->texts.at(name) != text) changes.push_back({name, text});
+  }
+  reported_ = state_.current;
+  return changes;
+}
+
+Result<void> Settings::check_mode_change(const SettingValues& values) const {
+  if (values.is_serializable.value_or(is_serializable()) != is_serializable()) {
+    return make_error(ErrorCode::kActiveSqlTransaction,
+                      "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+  }
+  if (is_read_only() && !values.is_read_only.value_or(true)) {
+    return make_error(ErrorCode::kActiveSqlTransaction,
+                      "transaction read-write mode must be set before any query");
+  }
+  return {};
+}
+
+}  // namespace quorate

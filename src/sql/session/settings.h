@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/session/session.h"
+#include "sql/session/setting_definitions.h"
+#include "types/evaluation_context.h"
+
+namespace quorate {
+
+// The settings of one session. Changes are transactional. Values are immutable and shared, so that
+// a transaction that changes nothing pays only for pointer comparisons.
+class Settings {
+ public:
+  // What a rollback to a savepoint, or a re-execution, restores.
+  struct Snapshot {
+    std::shared_ptr<const SettingValues> current;
+    // Without the effects of SET LOCAL: what a commit keeps.
+    std::shared_ptr<const SettingValues> persistent;
+  };
+
+  // Keeps the time zone and float format of evaluation up to date.
+  explicit Settings(EvaluationContext& evaluation) : evaluation_(evaluation) {}
+
+  // Must be the first call.
+  Result<void> initialize(const SessionOptions& options);
+
+  [[nodiscard]] const SettingValues& get_values() const { return *state_.current; }
+  [[nodiscard]] bool is_serializable() const {
+    return state_.current->is_serializable.value_or(committed_->is_serializable_by_default);
+  }
+  [[nodiscard]] bool is_read_only() const {
+    return state_.current->is_read_only.value_or(committed_->is_read_only_by_default);
+  }
+
+  // Returns the canonical name and the value. Fails with kUndefinedObject.
+  [[nodiscard]] Result<SettingValue> get_setting(std::string_view name) const;
+
+  // Without text, restores the value that the session started with. has_snapshot says that the
+  // transaction has run a query, after which its modes can only be restricted.
+  Result<void> set_value(std::string_view name, std::optional<std::string_view> text, bool is_local,
+                         bool has_snapshot);
+  void reset_all();
+
+  [[nodiscard]] const Snapshot& get_snapshot() const { return state_; }
+  void restore_snapshot(const Snapshot& snapshot);
+  void commit();
+  void roll_back();
+
+  // Returns the reported settings that have changed since the last call.
+  std::vector<SettingValue> take_changes();
+
+ private:
+  Result<void> check_mode_change(const SettingValues& values) const;
+
+  EvaluationContext& evaluation_;
+  Snapshot state_;
+  std::shared_ptr<const SettingValues> committed_;
+  std::shared_ptr<const SettingValues> initial_;
+  std::shared_ptr<const SettingValues> reported_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,154 @@
+#include "sql/session/statement_cache.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+#include "sql/planner/planner.h"
+
+namespace quorate {
+namespace {
+
+// A full cache is emptied. Statements that sessions have prepared live on without it.
+constexpr std::size_t kMaxCachedStatements = 4096;
+constexpr std::size_t kMaxCachedBytes = std::size_t{4} << 20U;
+constexpr std::size_t kMaxIdleExecutions = 32;
+
+// Misses a locking clause in a subquery. Such a query runs interactively, which is as correct.
+bool is_writing(const ast::Query& query) {
+  return std::holds_alternative<ast::Insert>(query.body) ||
+         std::holds_alternative<ast::Update>(query.body) ||
+         std::holds_alternative<ast::Delete>(query.body) || !query.locking.empty() ||
+         std::ranges::any_of(query.with, [](const ast::CommonTableExpression& common_table) {
+           return is_writing(*common_table.query);
+         });
+}
+
+StatementEffect classify_utility(const ast::UtilityStatement& statement) {
+  using enum StatementEffect;
+  return std::visit(
+      Overloaded{
+          [](const ast::DdlStatement&) { return kWrite; },
+          // Refined when the prepared statement is known.
+          [](const ast::Execute&) { return kWrite; },
+          [](const ast::BeginTransaction&) { return kBegin; },
+          [](const ast::EndTransaction& end) { return end.commits ? kCommit : kInteractive; },
+          [](const ast::SetSettings&) { return kSetting; },
+          [](const ast::ShowSetting&) { return kNone; },
+          [](const ast::Prepare&) { return kNone; },
+          [](const ast::Deallocate&) { return kNone; },
+          [](const ast::NoOperation&) { return kNone; },
+          [](const auto&) { return kInteractive; },
+      },
+      statement.body);
+}
+
+StatementEffect classify_statement(const ast::Statement& statement) {
+  using enum StatementEffect;
+  return std::visit(
+      Overloaded{
+          [](const ast::QueryPointer& query) { return is_writing(*query) ? kWrite : kRead; },
+          [](const ast::Explain& explain) { return is_writing(*explain.query) ? kWrite : kRead; },
+          [](const ast::CopyStatement&) { return kInteractive; },
+          [](const ast::UtilityStatement& utility) { return classify_utility(utility); },
+      },
+      statement.body);
+}
+
+Result<std::shared_ptr<ParsedStatement>> parse_statement(
+    std::string_view sql, std::span<const std::uint32_t> parameter_type_oids) {
+  std::vector<ast::Statement> statements = TRY(parse_statements(sql));
+  if (statements.size() > 1) {
+    return make_error(ErrorCode::kSyntaxError,
+                      "cannot insert multiple commands into a prepared statement");
+  }
+  std::vector<Type> types;
+  for (const std::uint32_t oid : parameter_type_oids) {
+    const std::optional<TypeId> type = oid == 0 ? TypeId::kUnknown : find_type_by_oid(oid);
+    if (!type || get_type_info(*type).category == TypeCategory::kPseudo) {
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        "the type of parameter ${} (OID {}) is not supported", types.size() + 1,
+                        oid);
+    }
+    types.push_back({*type});
+  }
+  std::optional<ast::Statement> syntax;
+  if (!statements.empty()) syntax = std::move(statements.front());
+  return std::make_shared<ParsedStatement>(std::make_shared<const std::string>(sql),
+                                           std::move(syntax), std::move(types));
+}
+
+}  // namespace
+
+ExecutionLease::ExecutionLease(std::shared_ptr<CachedPlan> plan) : plan_(std::move(plan)) {
+  if (plan_->idle_executions.empty()) {
+    execution_ = std::make_unique<Execution>(plan_->plan);
+  } else {
+    execution_ = std::move(plan_->idle_executions.back());
+    plan_->idle_executions.pop_back();
+  }
+}
+
+ExecutionLease::~ExecutionLease() {
+  execution_->close();
+  if (plan_->idle_executions.size() < kMaxIdleExecutions) {
+    plan_->idle_executions.push_back(std::move(execution_));
+  }
+}
+
+ParsedStatement::ParsedStatement(std::shared_ptr<const std::string> source,
+                                 std::optional<ast::Statement> syntax,
+                                 std::vector<Type> declared_types)
+    : source_(std::move(source)),
+      syntax_(std::move(syntax)),
+      declared_types_(std::move(declared_types)),
+      effect_(syntax_ ? classify_statement(*syntax_) : StatementEffect::kNone) {}
+
+bool ParsedStatement::has_plan() const {
+  return syntax_ && (std::holds_alternative<ast::QueryPointer>(syntax_->body) ||
+                     std::holds_alternative<ast::Explain>(syntax_->body) ||
+                     find_utility<ast::DeclareCursor>() != nullptr);
+}
+
+Result<std::shared_ptr<CachedPlan>> ParsedStatement::get_plan(
+    StatementContext& context, const std::shared_ptr<const Catalog>& catalog) {
+  if (!plan_ || plan_->catalog != catalog) {
+    plan_ = TRY(create_plan(context, catalog, declared_types_));
+  }
+  return plan_;
+}
+
+Result<std::shared_ptr<CachedPlan>> ParsedStatement::create_plan(
+    StatementContext& context, const std::shared_ptr<const Catalog>& catalog,
+    std::span<const Type> parameter_types) const {
+  auto cached = std::make_shared<CachedPlan>(CachedPlan{.catalog = catalog});
+  if (const auto* explain = std::get_if<ast::Explain>(&syntax_->body)) {
+    cached->plan = TRY(plan_explain(*explain, context, parameter_types));
+  } else {
+    const auto* cursor = find_utility<ast::DeclareCursor>();
+    const ast::QueryPointer& query =
+        cursor == nullptr ? std::get<ast::QueryPointer>(syntax_->body) : cursor->query;
+    cached->plan = TRY(plan_query(*query, context, parameter_types));
+  }
+  return cached;
+}
+
+Result<std::shared_ptr<ParsedStatement>> StatementCache::get_statement(
+    std::string_view sql, std::span<const std::uint32_t> parameter_type_oids) {
+  if (sql.size() > kMaxCachedBytes / 16) return parse_statement(sql, parameter_type_oids);
+  key_.clear();
+  encode_to(key_, parameter_type_oids);
+  key_.append(sql);
+  if (const auto entry = statements_.find(key_); entry != statements_.end()) return entry->second;
+
+  std::shared_ptr<ParsedStatement> statement = TRY(parse_statement(sql, parameter_type_oids));
+  if (statements_.size() == kMaxCachedStatements || total_key_bytes_ > kMaxCachedBytes) {
+    statements_.clear();
+    total_key_bytes_ = 0;
+  }
+  total_key_bytes_ += key_.size();
+  statements_.emplace(key_, statement);
+  return statement;
+}
+
+}  // namespace quorate

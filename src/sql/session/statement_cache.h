@@ -1,0 +1,105 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/executor/execution.h"
+#include "sql/parser/parser.h"
+
+namespace quorate {
+
+// What a statement means for the choice between one-shot and interactive execution.
+enum class StatementEffect : std::uint8_t {
+  // Needs no snapshot, and can be re-executed.
+  kNone,
+  // Can change the options of a transaction that has no snapshot yet.
+  kSetting,
+  kBegin,
+  kCommit,
+  kRead,
+  kWrite,
+  // Cannot be part of a one-shot transaction.
+  kInteractive,
+};
+
+// A plan with the catalog that it points into, and its executions that are not in use.
+struct CachedPlan {
+  std::shared_ptr<const Catalog> catalog;
+  std::shared_ptr<const Plan> plan;
+  std::vector<std::unique_ptr<Execution>> idle_executions;
+};
+
+// Borrows an execution of a plan, and closes it on destruction.
+class ExecutionLease {
+ public:
+  explicit ExecutionLease(std::shared_ptr<CachedPlan> plan);
+  ExecutionLease(const ExecutionLease&) = delete;
+  ExecutionLease& operator=(const ExecutionLease&) = delete;
+  ~ExecutionLease();
+
+  Execution* operator->() const { return execution_.get(); }
+
+ private:
+  std::shared_ptr<CachedPlan> plan_;
+  std::unique_ptr<Execution> execution_;
+};
+
+// One statement and its most recent plan. Sessions share it.
+class ParsedStatement {
+ public:
+  // source is the text that the positions of syntax refer to. Without syntax, the statement is
+  // empty. declared_types can be incomplete or contain the unknown type.
+  ParsedStatement(std::shared_ptr<const std::string> source, std::optional<ast::Statement> syntax,
+                  std::vector<Type> declared_types = {});
+
+  [[nodiscard]] const std::shared_ptr<const std::string>& get_source() const { return source_; }
+  [[nodiscard]] const std::vector<Type>& get_declared_types() const { return declared_types_; }
+  [[nodiscard]] StatementEffect get_effect() const { return effect_; }
+  [[nodiscard]] const std::optional<ast::Statement>& get_syntax() const { return syntax_; }
+
+  // Returns the body if it is the given alternative of ast::UtilityStatement, or nullptr.
+  template <typename Body>
+  [[nodiscard]] const Body* find_utility() const {
+    const auto* utility = syntax_ ? std::get_if<ast::UtilityStatement>(&syntax_->body) : nullptr;
+    return utility == nullptr ? nullptr : std::get_if<Body>(&utility->body);
+  }
+
+  // True for queries, EXPLAIN and DECLARE CURSOR.
+  [[nodiscard]] bool has_plan() const;
+
+  // Both require has_plan, and that catalog is the owner of context.catalog. Neither suspends.
+  Result<std::shared_ptr<CachedPlan>> get_plan(StatementContext& context,
+                                               const std::shared_ptr<const Catalog>& catalog);
+  Result<std::shared_ptr<CachedPlan>> create_plan(StatementContext& context,
+                                                  const std::shared_ptr<const Catalog>& catalog,
+                                                  std::span<const Type> parameter_types) const;
+
+ private:
+  std::shared_ptr<const std::string> source_;
+  std::optional<ast::Statement> syntax_;
+  std::vector<Type> declared_types_;
+  StatementEffect effect_;
+  std::shared_ptr<CachedPlan> plan_;
+};
+
+// The statements that the sessions of one writer have prepared, by text and parameter types.
+class StatementCache {
+ public:
+  // sql has at most one statement. A type OID of 0 leaves the type to inference.
+  Result<std::shared_ptr<ParsedStatement>> get_statement(
+      std::string_view sql, std::span<const std::uint32_t> parameter_type_oids);
+
+ private:
+  absl::flat_hash_map<std::string, std::shared_ptr<ParsedStatement>> statements_;
+  std::size_t total_key_bytes_ = 0;
+  std::string key_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,188 @@
+#include "sql/session/statement_executor.h"
+
+#include <array>
+
+#include "base/overloaded.h"
+#include "sql/copy/copy_plan.h"
+#include "sql/copy/replayable_input.h"
+#include "sql/session/referential_actions.h"
+
+namespace quorate {
+namespace {
+
+using Columns = StatementExecutor::Columns;
+
+// Indexed by QueryCommand. The 0 is the OID that PostgreSQL once reported for an inserted row.
+constexpr std::array<std::string_view, 4> kQueryTags = {"SELECT", "INSERT 0", "UPDATE", "DELETE"};
+
+std::string_view get_command_name(const Plan& plan) {
+  if (plan.command == QueryCommand::kSelect) return "a SELECT that writes or locks rows";
+  const std::string_view tag = kQueryTags[static_cast<std::size_t>(plan.command)];
+  return tag.substr(0, tag.find(' '));
+}
+
+Columns make_text_columns(std::initializer_list<std::string_view> names) {
+  auto columns = std::make_shared<std::vector<ResultColumn>>();
+  for (const std::string_view name : names) {
+    columns->push_back({std::string(name), {TypeId::kText}});
+  }
+  return columns;
+}
+
+Columns get_result_columns(const std::shared_ptr<const Plan>& plan) {
+  return plan->returns_rows ? Columns(plan, &plan->columns) : nullptr;
+}
+
+}  // namespace
+
+Result<void> StatementExecutor::check_allowed(const ParsedStatement& statement) const {
+  if (transactions_.get_status() != TransactionStatus::kFailed) [[likely]] {
+    return {};
+  }
+  const auto* savepoint = statement.find_utility<ast::SavepointCommand>();
+  if (!statement.get_syntax() || statement.find_utility<ast::EndTransaction>() != nullptr ||
+      (savepoint != nullptr && savepoint->kind == ast::SavepointCommand::Kind::kRollBack)) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kInFailedSqlTransaction,
+      "current transaction is aborted, commands ignored until end of transaction block");
+}
+
+Result<std::shared_ptr<PreparedStatement>> StatementExecutor::prepare_statement(
+    std::shared_ptr<ParsedStatement> statement) {
+  TRY(check_allowed(*statement));
+  if (statement->has_plan()) TRY(transactions_.refresh_catalog());
+  return PreparedStatement::create(std::move(statement), context_);
+}
+
+Columns StatementExecutor::describe_result(const PreparedStatement& statement) const {
+  const ParsedStatement& parsed = statement.get_parsed();
+  if (parsed.has_plan() && parsed.find_utility<ast::DeclareCursor>() == nullptr) {
+    return get_result_columns(statement.get_latest_plan());
+  }
+  if (const auto* show = parsed.find_utility<ast::ShowSetting>()) {
+    if (show->name.empty()) return make_text_columns({"name", "setting", "description"});
+    const SettingDefinition* definition = find_setting_definition(show->name);
+    return make_text_columns({definition == nullptr ? show->name : definition->name});
+  }
+  if (const auto* execute = parsed.find_utility<ast::Execute>()) {
+    const auto* target = statements_.find_statement(execute->name);
+    if (target == nullptr || !(*target)->get_parsed().has_plan()) return nullptr;
+    return describe_result(**target);
+  }
+  if (const auto* fetch = parsed.find_utility<ast::Fetch>(); fetch != nullptr && !fetch->is_move) {
+    if (const auto cursor = portals_.get_portal(fetch->cursor_name)) return (*cursor)->columns;
+  }
+  return nullptr;
+}
+
+Result<void> StatementExecutor::start_portal(Portal& portal, bool is_standalone) {
+  const ParsedStatement& statement = portal.statement->get_parsed();
+  TRY(check_allowed(statement));
+  is_standalone_ = is_standalone;
+  if (!statement.get_syntax()) {
+    portal.tag.emplace();
+    return {};
+  }
+  portal.tag = TRY(std::visit(
+      Overloaded{
+          [&](const ast::CopyStatement& copy) { return execute_copy(copy); },
+          [&](const ast::UtilityStatement& utility) {
+            portal.columns = describe_result(*portal.statement);
+            return std::visit([&](const auto& body) { return this->execute_utility(body, portal); },
+                              utility.body);
+          },
+          [&](const auto&) { return start_query(portal.statement, portal.parameters, portal); },
+      },
+      statement.get_syntax()->body));
+  return {};
+}
+
+Result<void> StatementExecutor::send_rows(Portal& portal, std::uint64_t row_limit) {
+  ResultSink& sink = context_.sink;
+  std::uint64_t row_count = 0;
+  while (const std::optional<std::span<const Value>> row = TRY(portal.rows.read_row())) {
+    TRY(sink.add_row(*row, *portal.columns, portal.result_formats));
+    if (++row_count == row_limit) {
+      sink.add_acknowledgement(Acknowledgement::kPortalSuspended);
+      return {};
+    }
+  }
+  const CommandTag& tag = *portal.tag;
+  if (tag.name.empty()) {
+    sink.add_acknowledgement(Acknowledgement::kEmptyQuery);
+  } else if (tag.count == CommandTag::Count::kNone) {
+    sink.add_command_complete(tag.name, std::nullopt);
+  } else {
+    sink.add_command_complete(tag.name,
+                              tag.count == CommandTag::Count::kFixed ? tag.fixed_count : row_count);
+  }
+  return {};
+}
+
+Result<CommandTag> StatementExecutor::start_query(
+    const std::shared_ptr<PreparedStatement>& statement, std::span<const Value> parameters,
+    Portal& portal) {
+  TRY(transactions_.acquire_snapshot());
+  std::shared_ptr<CachedPlan> cached_plan = TRY(statement->get_current_plan(context_));
+  const Plan& plan = *cached_plan->plan;
+  if (plan.is_writing && plan.explain_mode != ExplainMode::kPlan) {
+    if (context_.settings.is_read_only()) TRY(context_.check_writable(get_command_name(plan)));
+    if (plan.is_modifying) TRY(portals_.buffer_running_portals());
+  }
+  portal.columns = get_result_columns(cached_plan->plan);
+  TRY(portal.rows.open(
+      context_, std::move(cached_plan), parameters,
+      transactions_.get_replay_log().record_query(context_, statement, parameters)));
+  if (plan.explain_mode != ExplainMode::kNone) return CommandTag{.name = "EXPLAIN"};
+  return CommandTag{.name = kQueryTags[static_cast<std::size_t>(plan.command)],
+                    .count = plan.command == QueryCommand::kSelect ? CommandTag::Count::kSentRows
+                                                                   : CommandTag::Count::kFixed,
+                    .fixed_count = portal.rows.get_changed_row_count()};
+}
+
+Result<CommandTag> StatementExecutor::execute_copy(const ast::CopyStatement& statement) {
+  CommandTag tag{.name = "COPY", .count = CommandTag::Count::kFixed};
+  if (statement.is_from) {
+    tag.fixed_count = TRY(execute_copy_in(statement));
+    return tag;
+  }
+  TRY(transactions_.acquire_snapshot());
+  transactions_.get_replay_log().stop_recording();
+  const CopyPlan plan = TRY(plan_copy(statement, context_));
+  if (plan.query->is_writing) TRY(prepare_write("COPY"));
+  tag.fixed_count = TRY(execute_copy_to(plan, context_, context_.sink.get_copy_channel()));
+  TRY(enforce_foreign_keys(context_));
+  return tag;
+}
+
+Result<std::uint64_t> StatementExecutor::execute_copy_in(const ast::CopyStatement& statement) {
+  TRY(context_.check_writable("COPY FROM"));
+  TRY(transactions_.refresh_catalog());
+  const CopyPlan initial_plan = TRY(plan_copy(statement, context_));
+  CopyChannel& channel = context_.sink.get_copy_channel();
+  TRY(channel.begin_copy_in(initial_plan.options.get_value_format(),
+                            initial_plan.layout.column_names.size()));
+  ReplayableInput input(channel);
+  std::uint64_t row_count = 0;
+  const auto insert_rows = [&]() -> Result<void> {
+    input.rewind();
+    TRY(prepare_write("COPY FROM"));
+    row_count = TRY(execute_copy_from(TRY(plan_copy(statement, context_)), context_, input));
+    return enforce_foreign_keys(context_);
+  };
+  const bool is_one_shot = is_standalone_ && TRY(input.buffer_input());
+  TRY(is_one_shot ? transactions_.run_one_shot(insert_rows) : insert_rows());
+  return row_count;
+}
+
+// For writes that the replay log does not record.
+Result<void> StatementExecutor::prepare_write(std::string_view command) {
+  TRY(context_.check_writable(command));
+  TRY(transactions_.acquire_snapshot());
+  transactions_.get_replay_log().stop_recording();
+  return portals_.buffer_running_portals();
+}
+
+}  // namespace quorate

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "sql/session/portal.h"
+#include "sql/session/transaction_controller.h"
+
+namespace quorate {
+
+// Prepares, describes and executes single statements in the current transaction.
+class StatementExecutor {
+ public:
+  using Columns = std::shared_ptr<const std::vector<ResultColumn>>;
+
+  StatementExecutor(SessionContext& context, TransactionController& transactions,
+                    PreparedStatementSet& statements, PortalSet& portals)
+      : context_(context),
+        transactions_(transactions),
+        statements_(statements),
+        portals_(portals) {}
+
+  // Fails with kInFailedSqlTransaction if the transaction has failed and statement cannot end that.
+  [[nodiscard]] Result<void> check_allowed(const ParsedStatement& statement) const;
+
+  Result<std::shared_ptr<PreparedStatement>> prepare_statement(
+      std::shared_ptr<ParsedStatement> statement);
+
+  // Returns null if statement returns no rows.
+  [[nodiscard]] Columns describe_result(const PreparedStatement& statement) const;
+
+  // Executes the statement of portal, up to its first row. is_standalone says that the statement is
+  // the whole transaction.
+  Result<void> start_portal(Portal& portal, bool is_standalone);
+
+  // Sends up to row_limit rows of a started portal, or all if that is 0, and then its status.
+  Result<void> send_rows(Portal& portal, std::uint64_t row_limit);
+
+ private:
+  Result<CommandTag> start_query(const std::shared_ptr<PreparedStatement>& statement,
+                                 std::span<const Value> parameters, Portal& portal);
+  Result<CommandTag> execute_copy(const ast::CopyStatement& statement);
+  Result<std::uint64_t> execute_copy_in(const ast::CopyStatement& statement);
+  Result<void> prepare_write(std::string_view command);
+
+  Result<CommandTag> execute_utility(const ast::DdlStatement& statement, Portal& portal);
+  Result<CommandTag> execute_utility(const ast::BeginTransaction& statement, Portal& portal);
+  Result<CommandTag> execute_utility(const ast::EndTransaction& statement, Portal& portal);
+  Result<CommandTag> execute_utility(const ast::SavepointCommand& statement, Portal& portal);
+  Result<CommandTag> execute_utility(const ast::SetSettings& statement, Portal& portal);
+  Result<CommandTag> execute_utility(const ast::ShowSetting& statement, Portal& portal);
+  Result<CommandTag> execute_utility(const ast::Prepare& statement, Portal& portal);
+  Result<CommandTag> execute_utility(const ast::Execute& statement, Portal& portal);
+  Result<CommandTag> execute_utility(const ast::Deallocate& statement, Portal& portal);
+  Result<CommandTag> execute_utility(const ast::Discard& statement, Portal& portal);
+  Result<CommandTag> execute_utility(const ast::DeclareCursor& statement, Portal& portal);
+  Result<CommandTag> execute_utility(const ast::Fetch& statement, Portal& portal);
+  Result<CommandTag> execute_utility(const ast::CloseCursor& statement, Portal& portal);
+  Result<CommandTag> execute_utility(const ast::NoOperation& statement, Portal& portal);
+
+  SessionContext& context_;
+  TransactionController& transactions_;
+  PreparedStatementSet& statements_;
+  PortalSet& portals_;
+  // The argument of the current call of start_portal.
+  bool is_standalone_ = false;
+};
+
+}  // namespace quorate

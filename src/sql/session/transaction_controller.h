@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "sql/ddl/ddl.h"
+#include "sql/parser/utility_ast.h"
+#include "sql/session/portal.h"
+#include "sql/session/replay_log.h"
+
+namespace quorate {
+
+// The SQL transaction of a session. It begins with the first statement after the previous one, but
+// takes a snapshot only when a statement needs one. Until then, it can still run one-shot.
+class TransactionController {
+ public:
+  TransactionController(SessionContext& context, PortalSet& portals)
+      : context_(context), portals_(portals) {}
+  TransactionController(const TransactionController&) = delete;
+  TransactionController& operator=(const TransactionController&) = delete;
+  ~TransactionController();
+
+  [[nodiscard]] TransactionStatus get_status() const { return status_; }
+  [[nodiscard]] bool has_snapshot() const { return context_.transaction != nullptr; }
+  ReplayLog& get_replay_log() { return replay_log_; }
+
+  // Sets the statement timestamp, and for a new transaction the transaction timestamp.
+  void update_timestamps();
+
+  // Makes the transaction interactive, unless it has a snapshot.
+  Result<void> acquire_snapshot();
+
+  // Brings the catalog of the context up to date without acquiring a snapshot.
+  Result<void> refresh_catalog();
+
+  // Executes body with a snapshot, as often as conflicts require, and commits its writes. Requires
+  // no snapshot. Each execution starts from the same settings, sequence values and random state.
+  // The next call must be commit, end_block or fail.
+  Result<void> run_one_shot(absl::FunctionRef<Result<void>()> body);
+
+  void apply_schema_change(DdlResult result);
+
+  Result<void> begin_block(const ast::BeginTransaction& statement);
+  // Returns whether the transaction committed.
+  Result<bool> end_block(const ast::EndTransaction& statement);
+  Result<void> execute_savepoint_command(const ast::SavepointCommand& statement);
+
+  // Ends the transaction, also on failure.
+  Result<void> commit();
+
+  // Reacts to a failed statement: leaves a block in the failed state, or rolls back.
+  void fail();
+
+ private:
+  struct Savepoint {
+    std::string name;
+    SavepointId id;
+    Settings::Snapshot settings;
+    std::shared_ptr<const Catalog> catalog;
+    std::size_t task_count = 0;
+  };
+
+  [[nodiscard]] TransactionOptions get_options() const;
+  Result<void> attach_transaction(Transaction& transaction);
+  void detach_transaction();
+  Result<void> record_commit();
+  void release_transaction_id(TransactionOutcome outcome);
+  Result<void> commit_interactive();
+  Result<void> replay_transaction(Error conflict);
+  // Discards the writes of an interactive transaction.
+  void discard_transaction();
+  void end_transaction(bool is_committed);
+
+  SessionContext& context_;
+  PortalSet& portals_;
+  TransactionStatus status_ = TransactionStatus::kIdle;
+  bool has_timestamp_ = false;
+  // Null in a one-shot transaction, whose runner owns context_.transaction.
+  std::unique_ptr<Transaction> interactive_transaction_;
+  std::vector<Savepoint> savepoints_;
+  std::vector<PostCommitTask> post_commit_tasks_;
+  ReplayLog replay_log_;
+};
+
+}  // namespace quorate

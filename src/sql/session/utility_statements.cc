@@ -1,0 +1,214 @@
+// The parts of StatementExecutor that execute an ast::UtilityStatement.
+
+#include <array>
+#include <limits>
+
+#include "sql/executor/row_expression.h"
+#include "sql/session/statement_executor.h"
+
+namespace quorate {
+namespace {
+
+CommandTag make_counted_tag(std::string_view name, std::uint64_t count) {
+  return {.name = name, .count = CommandTag::Count::kFixed, .fixed_count = count};
+}
+
+}  // namespace
+
+Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& statement,
+                                                      Portal& /*portal*/) {
+  TRY(prepare_write(statement.tag));
+  DdlResult result = TRY(execute_ddl(statement, context_, context_.get_catalog(), is_standalone_));
+  for (const ErrorFields& notice : result.notices) {
+    context_.add_notice(NoticeSeverity::kNotice, notice);
+  }
+  const std::optional<std::uint64_t> row_count = result.row_count;
+  transactions_.apply_schema_change(std::move(result));
+  return row_count ? make_counted_tag("SELECT", *row_count) : CommandTag{statement.tag};
+}
+
+Result<CommandTag> StatementExecutor::execute_utility(const ast::BeginTransaction& statement,
+                                                      Portal& /*portal*/) {
+  TRY(transactions_.begin_block(statement));
+  return CommandTag{statement.tag};
+}
+
+Result<CommandTag> StatementExecutor::execute_utility(const ast::EndTransaction& statement,
+                                                      Portal& /*portal*/) {
+  return CommandTag{TRY(transactions_.end_block(statement)) ? "COMMIT" : "ROLLBACK"};
+}
+
+Result<CommandTag> StatementExecutor::execute_utility(const ast::SavepointCommand& statement,
+                                                      Portal& /*portal*/) {
+  constexpr std::array<std::string_view, 3> kTags = {"SAVEPOINT", "RELEASE", "ROLLBACK"};
+  TRY(transactions_.execute_savepoint_command(statement));
+  return CommandTag{kTags[static_cast<std::size_t>(statement.kind)]};
+}
+
+Result<CommandTag> StatementExecutor::execute_utility(const ast::SetSettings& statement,
+                                                      Portal& /*portal*/) {
+  if (statement.is_local && is_standalone_) {
+    context_.add_warning(ErrorCode::kNoActiveSqlTransaction,
+                         "SET LOCAL and SET TRANSACTION can only be used in transaction blocks");
+  }
+  for (const auto& [name, value] : statement.assignments) {
+    if (name.empty()) {
+      context_.settings.reset_all();
+    } else {
+      TRY(context_.settings.set_value(name, value, statement.is_local,
+                                      transactions_.has_snapshot()));
+    }
+  }
+  return CommandTag{statement.tag};
+}
+
+Result<CommandTag> StatementExecutor::execute_utility(const ast::ShowSetting& statement,
+                                                      Portal& portal) {
+  if (!statement.name.empty()) {
+    const SettingValue setting = TRY(context_.settings.get_setting(statement.name));
+    TRY(portal.rows.add_row(std::array{Value::from_string(setting.value)}));
+    return CommandTag{"SHOW"};
+  }
+  for (const SettingDefinition& definition : get_setting_definitions()) {
+    const SettingValue setting = TRY(context_.settings.get_setting(definition.name));
+    TRY(portal.rows.add_row(
+        std::array{Value::from_string(setting.name), Value::from_string(setting.value), Value()}));
+  }
+  return CommandTag{"SHOW"};
+}
+
+Result<CommandTag> StatementExecutor::execute_utility(const ast::Prepare& statement,
+                                                      Portal& portal) {
+  std::vector<Type> types;
+  for (const ast::TypeName& name : statement.parameter_types) {
+    types.push_back({TRY(resolve_type(name.name, name.modifiers, name.is_array)).id});
+  }
+  auto parsed =
+      std::make_shared<ParsedStatement>(portal.statement->get_parsed().get_source(),
+                                        ast::Statement{statement.query}, std::move(types));
+  TRY(statements_.add_statement(statement.name, TRY(prepare_statement(std::move(parsed)))));
+  return CommandTag{"PREPARE"};
+}
+
+Result<CommandTag> StatementExecutor::execute_utility(const ast::Execute& statement,
+                                                      Portal& portal) {
+  const std::shared_ptr<PreparedStatement> target = TRY(statements_.get_statement(statement.name));
+  const ParsedStatement& parsed = target->get_parsed();
+  if (!parsed.has_plan() || parsed.find_utility<ast::DeclareCursor>() != nullptr) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      R"(EXECUTE of "{}", which is not a query, is not supported)", statement.name);
+  }
+  const std::span<const Type> types = target->get_parameter_types();
+  if (statement.arguments.size() != types.size()) {
+    return make_error(ErrorCode::kSyntaxError,
+                      R"(prepared statement "{}" has {} parameters, but {} were given)",
+                      statement.name, types.size(), statement.arguments.size());
+  }
+  TRY(transactions_.acquire_snapshot());
+  std::vector<Value> parameters;
+  for (const ast::Expression& argument : statement.arguments) {
+    const RowExpression expression = TRY(RowExpression::create(
+        argument, context_, nullptr, types[parameters.size()], "EXECUTE parameters"));
+    // A replay would not evaluate the argument, and so give its values to later calls.
+    if (expression.is_volatile()) transactions_.get_replay_log().stop_recording();
+    parameters.push_back(TRY(expression.evaluate(context_)));
+  }
+  return start_query(target, parameters, portal);
+}
+
+Result<CommandTag> StatementExecutor::execute_utility(const ast::Deallocate& statement,
+                                                      Portal& /*portal*/) {
+  if (statement.name.empty()) {
+    statements_.remove_named_statements();
+    return CommandTag{"DEALLOCATE ALL"};
+  }
+  TRY(statements_.get_statement(statement.name));
+  statements_.remove_statement(statement.name);
+  return CommandTag{"DEALLOCATE"};
+}
+
+Result<CommandTag> StatementExecutor::execute_utility(const ast::Discard& statement,
+                                                      Portal& /*portal*/) {
+  switch (statement.kind) {
+    case ast::Discard::Kind::kPlans:
+      return CommandTag{"DISCARD PLANS"};
+    case ast::Discard::Kind::kTemporary:
+      return CommandTag{"DISCARD TEMP"};
+    case ast::Discard::Kind::kSequences:
+      context_.sequences.discard_values();
+      return CommandTag{"DISCARD SEQUENCES"};
+    case ast::Discard::Kind::kAll:
+      break;
+  }
+  if (transactions_.get_status() != TransactionStatus::kIdle) {
+    return make_error(ErrorCode::kActiveSqlTransaction,
+                      "DISCARD ALL cannot run inside a transaction block");
+  }
+  context_.sequences.discard_values();
+  context_.settings.reset_all();
+  statements_.remove_named_statements();
+  portals_.close_named_portals();
+  return CommandTag{"DISCARD ALL"};
+}
+
+Result<CommandTag> StatementExecutor::execute_utility(const ast::DeclareCursor& statement,
+                                                      Portal& portal) {
+  if (!statement.is_holdable && is_standalone_) {
+    return make_error(ErrorCode::kNoActiveSqlTransaction,
+                      "DECLARE CURSOR can only be used in transaction blocks");
+  }
+  if (portal.statement->get_latest_plan()->is_modifying) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "a data-modifying statement in a cursor is not supported");
+  }
+  const std::shared_ptr<Portal> cursor =
+      TRY(portals_.create_portal(statement.name, portal.statement));
+  cursor->tag = TRY(start_query(portal.statement, portal.parameters, *cursor));
+  if (statement.is_holdable) {
+    TRY(cursor->rows.buffer_remaining_rows());
+    cursor->is_holdable = true;
+    // Its rows are sent after the commit, when a replay could no longer compare them.
+    transactions_.get_replay_log().stop_recording();
+  }
+  return CommandTag{"DECLARE CURSOR"};
+}
+
+Result<CommandTag> StatementExecutor::execute_utility(const ast::Fetch& statement, Portal& portal) {
+  const std::shared_ptr<Portal> cursor = TRY(portals_.get_portal(statement.cursor_name));
+  if (!cursor->tag) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      R"(FETCH from portal "{}", which has not been executed, is not supported)",
+                      statement.cursor_name);
+  }
+  const std::uint64_t limit =
+      statement.row_count.value_or(std::numeric_limits<std::uint64_t>::max());
+  std::uint64_t row_count = 0;
+  for (; row_count < limit; ++row_count) {
+    const std::optional<std::span<const Value>> row = TRY(cursor->rows.read_row());
+    if (!row) break;
+    if (!statement.is_move) TRY(portal.rows.add_row(*row));
+  }
+  return make_counted_tag(statement.is_move ? "MOVE" : "FETCH", row_count);
+}
+
+Result<CommandTag> StatementExecutor::execute_utility(const ast::CloseCursor& statement,
+                                                      Portal& /*portal*/) {
+  if (statement.name.empty()) {
+    portals_.close_named_portals();
+    return CommandTag{"CLOSE CURSOR ALL"};
+  }
+  TRY(portals_.get_portal(statement.name));
+  portals_.close_portal(statement.name);
+  return CommandTag{"CLOSE CURSOR"};
+}
+
+Result<CommandTag> StatementExecutor::execute_utility(const ast::NoOperation& statement,
+                                                      Portal& /*portal*/) {
+  if (!statement.tables.empty()) TRY(transactions_.refresh_catalog());
+  for (const ast::QualifiedName& table : statement.tables) {
+    TRY(context_.catalog->resolve_relation(table.schema, table.name));
+  }
+  return CommandTag{statement.tag};
+}
+
+}  // namespace quorate
