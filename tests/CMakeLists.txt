@@ -31,7 +31,8 @@ target_link_libraries(postgres_server PUBLIC quorate_base PostgreSQL::PostgreSQL
 
 add_layer_test(types postgres_server)
 
-add_library(quorate_sql_test_support STATIC support/memory_transaction_manager.cc)
+add_library(quorate_sql_test_support STATIC support/memory_transaction_manager.cc
+            support/test_session.cc)
 target_include_directories(quorate_sql_test_support PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(quorate_sql_test_support PUBLIC quorate_sql)
 add_layer_test(sql quorate_sql_test_support)

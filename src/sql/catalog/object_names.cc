@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <vector>
 
-#include "sql/parser/format.h"
 #include "types/utf8.h"
 
 namespace quorate {
@@ -35,45 +34,11 @@ Result<std::vector<std::string>> split_identifiers(std::string_view text) {
   return parts;
 }
 
-std::optional<std::string> find_relation_name(const Catalog& catalog, ObjectId id) {
-  if (const auto entry = catalog.get_objects().find(id); entry != catalog.get_objects().end()) {
-    return std::visit([](const auto& schema) { return quote_identifier(schema.name); },
-                      *entry->second);
-  }
-  for (const TableSchema* table : catalog.list_objects<TableSchema>()) {
-    const IndexSchema* index = table->find_index(id);
-    if (index != nullptr && !index->name.empty()) return quote_identifier(index->name);
-  }
-  for (const auto& [key, table] : catalog.get_system_objects().get_tables()) {
-    if (table.id != id) continue;
-    if (table.namespace_name == kSystemNamespace) return table.name;
-    return fmt::format("{}.{}", table.namespace_name, table.name);
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 Result<Relation> resolve_relation_text(const Catalog& catalog, std::string_view text) {
   const std::vector<std::string> parts = TRY(split_identifiers(text));
   return catalog.resolve_relation(parts.size() == 2 ? parts.front() : "", parts.back());
-}
-
-Result<std::uint32_t> CatalogNameResolver::resolve_oid(TypeId type, std::string_view name) {
-  if (type == TypeId::kRegclass) {
-    return get_relation_id(TRY(resolve_relation_text(*context_->catalog, name)));
-  }
-  const std::vector<std::string> parts = TRY(split_identifiers(name));
-  const auto* entry = std::ranges::find(kNamespaces, parts.front(), &Namespace::name);
-  if (parts.size() == 1 && entry != kNamespaces.end()) return entry->id;
-  return make_error(ErrorCode::kInvalidSchemaName, R"(schema "{}" does not exist)", name);
-}
-
-std::optional<std::string> CatalogNameResolver::find_name(TypeId type, std::uint32_t oid) {
-  if (type == TypeId::kRegclass) return find_relation_name(*context_->catalog, oid);
-  const auto* entry = std::ranges::find(kNamespaces, oid, &Namespace::id);
-  if (entry == kNamespaces.end()) return std::nullopt;
-  return std::string(entry->name);
 }
 
 }  // namespace quorate

@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "sql/catalog/catalog_cache.h"
-#include "sql/catalog/object_names.h"
 #include "sql/catalog/statement_context.h"
+#include "sql/session/name_resolver.h"
 #include "sql/session/outcome_log.h"
 #include "sql/session/result_sink.h"
 #include "sql/session/sequence_cache.h"

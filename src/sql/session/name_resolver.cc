@@ -1,0 +1,34 @@
+#include "sql/session/name_resolver.h"
+
+#include "sql/catalog/object_names.h"
+#include "sql/parser/format.h"
+#include "sql/system/catalog_listing.h"
+
+namespace quorate {
+
+Result<std::uint32_t> CatalogNameResolver::resolve_oid(TypeId type, std::string_view name) {
+  if (type == TypeId::kRegclass) {
+    return get_relation_id(TRY(resolve_relation_text(*context_.catalog, name)));
+  }
+  for (const NamespaceEntry& entry : list_namespaces(context_)) {
+    if (entry.name == name) return entry.id;
+  }
+  return make_error(ErrorCode::kInvalidSchemaName, R"(schema "{}" does not exist)", name);
+}
+
+std::optional<std::string> CatalogNameResolver::find_name(TypeId type, std::uint32_t oid) {
+  if (type != TypeId::kRegclass) {
+    for (const NamespaceEntry& entry : list_namespaces(context_)) {
+      if (entry.id == oid) return std::string(entry.name);
+    }
+    return std::nullopt;
+  }
+  for (const RelationEntry& entry : list_relations(context_)) {
+    if (entry.id != oid) continue;
+    if (entry.namespace_name != kInformationSchema) return quote_identifier(entry.name);
+    return fmt::format("{}.{}", entry.namespace_name, entry.name);
+  }
+  return std::nullopt;
+}
+
+}  // namespace quorate
