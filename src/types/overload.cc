@@ -1,5 +1,7 @@
 #include "types/overload.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <optional>
 #include <string>
@@ -193,27 +195,20 @@ void narrow_candidates(Candidates& candidates, CallSyntax syntax, TypeList argum
   });
 }
 
-Failure make_resolution_error(std::string_view name, CallSyntax syntax, TypeList arguments,
-                              bool is_ambiguous) {
-  const ErrorCode code =
-      is_ambiguous ? ErrorCode::kAmbiguousFunction : ErrorCode::kUndefinedFunction;
-  const std::string_view problem = is_ambiguous ? "is not unique" : "does not exist";
-  std::string list;
-  for (const TypeId argument : arguments) {
-    if (!list.empty()) list += syntax == CallSyntax::kOperator ? fmt::format(" {} ", name) : ", ";
-    list += get_type_info(argument).sql_name;
-  }
-  if (syntax == CallSyntax::kOperator && arguments.size() == 1) {
-    list = fmt::format("{} {}", name, list);
-  }
-  Failure failure = syntax == CallSyntax::kOperator
-                        ? make_error(code, "operator {}: {}", problem, list)
-                        : make_error(code, "function {}({}) {}", name, list, problem);
-  failure.value()->hint = "Check the name, or cast the arguments explicitly.";
-  return failure;
-}
-
 }  // namespace
+
+std::string describe_call(std::string_view name, CallSyntax syntax,
+                          std::span<const TypeId> argument_types) {
+  std::vector<std::string_view> words;
+  for (const TypeId type : argument_types) {
+    words.push_back(get_type_info(type).sql_name);
+  }
+  if (syntax == CallSyntax::kFunction) {
+    return fmt::format("function {}({})", name, fmt::join(words, ", "));
+  }
+  words.insert(words.begin() + (words.size() == 2 ? 1 : 0), name);
+  return fmt::format("operator {}", fmt::join(words, " "));
+}
 
 Result<SelectedOverload> select_overload(std::string_view name, CallSyntax syntax,
                                          std::span<const Overload> overloads,
@@ -221,7 +216,12 @@ Result<SelectedOverload> select_overload(std::string_view name, CallSyntax synta
   Candidates candidates = collect_candidates(overloads, argument_types);
   if (candidates.size() > 1) narrow_candidates(candidates, syntax, argument_types);
   if (candidates.size() != 1) {
-    return make_resolution_error(name, syntax, argument_types, !candidates.empty());
+    Failure failure = make_error(
+        candidates.empty() ? ErrorCode::kUndefinedFunction : ErrorCode::kAmbiguousFunction, "{} {}",
+        describe_call(name, syntax, argument_types),
+        candidates.empty() ? "does not exist" : "is not unique");
+    failure.value()->hint = "Check the name, or cast the arguments explicitly.";
+    return failure;
   }
   const auto& [index, parameter_types] = candidates.front();
   return SelectedOverload{.index = index,

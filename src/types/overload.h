@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -30,5 +31,9 @@ struct SelectedOverload {
 Result<SelectedOverload> select_overload(std::string_view name, CallSyntax syntax,
                                          std::span<const Overload> overloads,
                                          std::span<const TypeId> argument_types);
+
+// Returns "function lower(text)" or "operator integer + text", for messages.
+[[nodiscard]] std::string describe_call(std::string_view name, CallSyntax syntax,
+                                        std::span<const TypeId> argument_types);
 
 }  // namespace quorate

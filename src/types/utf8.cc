@@ -10,9 +10,20 @@ namespace {
 
 using Utf8 = boost::nowide::utf::utf_traits<char>;
 
+// Has no early exit, so that the compiler vectorizes it.
+bool is_ascii_without_zero(std::string_view text) {
+  std::uint8_t combined = 0;
+  for (const char character : text) {
+    const auto byte = static_cast<std::uint8_t>(character);
+    combined |= byte | static_cast<std::uint8_t>(byte - 1);
+  }
+  return combined < 0x80;
+}
+
 }  // namespace
 
 Result<void> validate_utf8(std::string_view text) {
+  if (is_ascii_without_zero(text)) return {};
   for (const auto* position = text.begin(); position != text.end();) {
     const auto first_byte = static_cast<std::uint8_t>(*position);
     if (first_byte == 0 ||

@@ -54,7 +54,7 @@ Result<Value> parse_valid_text(Type type, std::string_view text, const Evaluatio
       return Value::from_string(
           text.substr(text.starts_with("pg_catalog.") ? text.find('.') + 1 : 0));
     case kChar:
-      return Value::from_string(parse_char(text));
+      return Value::from_string(TRY(parse_char(text)));
     case kBytea:
       return Value::from_string(TRY(parse_bytea(text)));
     case kUuid:

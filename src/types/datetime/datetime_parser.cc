@@ -141,7 +141,9 @@ class DatetimeParser {
       TRY(add_date_part(is_digit(scanner_.peek_character()) ? scanner_.take_while(is_digit)
                                                             : scanner_.take_while(is_letter)));
     }
-    return require(!is_date_separator(scanner_.peek_character()));
+    const char next = scanner_.peek_character();
+    return require(!is_date_separator(next) &&
+                   (next != '+' || (!month_ && type_ != TypeId::kTime)));
   }
 
   Result<void> add_date_part(std::string_view part) {
@@ -175,6 +177,7 @@ class DatetimeParser {
 
   Result<void> set_time(std::string_view hour, std::string_view minute, std::string_view second,
                         std::string_view fraction) {
+    TRY(require(fraction != "."));
     TRY(require_in_range(parse_field(hour) <= 24 && parse_field(minute) < 60 &&
                          parse_field(second) <= 60));
     const std::int64_t time = (parse_field(hour) * kMicrosecondsPerHour) +
@@ -206,7 +209,10 @@ class DatetimeParser {
 
   Result<void> scan_word() {
     const std::string word = convert_to_lower(scanner_.take_while(is_letter));
-    if (word == "t") return require(has_complete_date() && is_digit(scanner_.peek_character()));
+    if (word == "t") {
+      return require(type_ != TypeId::kTime && has_complete_date() &&
+                     is_digit(scanner_.peek_character()));
+    }
     if (word == "am" || word == "pm") return set_once(is_afternoon_, word == "pm");
     if (word == "ad" || word == "bc") return set_once(is_before_christ_, word == "bc");
     if (word == "infinity") return set_once(special_timestamp_, kInfinityTimestamp);
@@ -226,6 +232,8 @@ class DatetimeParser {
   Result<void> scan_zone_name(const std::string& prefix) {
     const std::string_view suffix = scanner_.take_while(
         [](char character) { return !is_whitespace(character) && character != ','; });
+    // Almost any letters and digits form a POSIX zone, and so would hide a typing error.
+    TRY(require(suffix.empty() || suffix.starts_with('/') || (time_ && prefix.size() >= 3)));
     Result<TimeZone> zone = TimeZone::parse_with_abbreviations(prefix + std::string(suffix));
     TRY(require(zone || suffix.starts_with('/')));
     // The offset of a zone with rules depends on the date.

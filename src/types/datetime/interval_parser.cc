@@ -65,7 +65,7 @@ class IntervalParser {
       quantity.fraction =
           scanner_.take_bytes(scanner_.get_remainder().find_first_not_of(kDecimalDigits, 1));
     }
-    TRY(require(!digits.empty() || quantity.fraction.size() > 1));
+    TRY(require(quantity.fraction.empty() ? !digits.empty() : quantity.fraction != "."));
     const auto whole = parse_number<std::int64_t>(digits.empty() ? "0" : digits);
     TRY(require_in_range(whole.has_value()));
     quantity.whole = whole.value_or(0);
@@ -73,7 +73,9 @@ class IntervalParser {
   }
 
   Result<Quantity> scan_quantity() {
+    const bool has_sign = scanner_.peek_character() == '+' || scanner_.peek_character() == '-';
     const bool is_negative = scanner_.consume_sign();
+    TRY(require(!has_sign || is_digit(scanner_.peek_character())));
     Quantity quantity = TRY(scan_unsigned_quantity());
     quantity.sign = is_negative ? -1 : 1;
     return quantity;
@@ -86,6 +88,7 @@ class IntervalParser {
         is_time_part = true;
         continue;
       }
+      TRY(require(scanner_.peek_character() != '+'));
       const Quantity quantity = TRY(scan_quantity());
       const std::string_view designators = is_time_part ? "HMS" : "YMWD";
       const std::array units = is_time_part ? std::array{kHour, kMinute, kSecond, kSecond}
@@ -134,9 +137,11 @@ class IntervalParser {
       return kDay;
     }
     const std::optional<TimeUnit> unit = find_time_unit(word);
-    // PostgreSQL would read a sign or a point directly after a word as part of that word.
+    // PostgreSQL joins what directly follows a word to that word, except in forms like "1h30m".
     const char next = scanner_.peek_character();
-    TRY(require(unit && unit != kQuarter && next != '-' && next != '.'));
+    const bool is_joined = next == '-' || next == '.' || next == '+' ||
+                           (is_digit(next) && (word.size() > 1 || word == "w" || word == "c"));
+    TRY(require(unit && unit != kQuarter && !is_joined));
     return unit.value_or(kSecond);
   }
 

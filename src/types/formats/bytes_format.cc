@@ -98,12 +98,11 @@ void append_uuid(std::string_view bytes, std::string& output) {
   append_hex(scanner.get_remainder(), output);
 }
 
-std::string parse_char(std::string_view text) {
-  TextScanner scanner(text);
-  if (text.size() == 4 && scanner.consume_character('\\')) {
-    if (const auto byte = scan_byte(scanner, 3, 8)) return std::string(*byte != 0 ? 1 : 0, *byte);
-  }
-  return std::string(text.substr(0, 1));
+Result<std::string> parse_char(std::string_view text) {
+  const bool is_octal = text.size() == 4 && text.starts_with('\\') &&
+                        text.find_first_not_of("01234567", 1) == std::string_view::npos;
+  if (text == "\\000") return "";
+  return is_octal ? decode_escaped_bytes(text) : std::string(text.substr(0, 1));
 }
 
 void append_char(std::string_view byte, std::string& output) {

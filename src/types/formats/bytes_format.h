@@ -26,7 +26,7 @@ Result<std::string> parse_uuid(std::string_view text);
 void append_uuid(std::string_view bytes, std::string& output);
 
 // A "char" is held as a string of its byte, which is empty for the zero byte.
-[[nodiscard]] std::string parse_char(std::string_view text);
+Result<std::string> parse_char(std::string_view text);
 void append_char(std::string_view byte, std::string& output);
 
 }  // namespace quorate

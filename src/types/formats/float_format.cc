@@ -50,10 +50,9 @@ bool is_strictly_nearest(const std::string& text, Float value) {
 template <typename Float>
 std::string format_shortest(Float value) {
   using Limits = std::numeric_limits<Float>;
-  // In double, because the bounds themselves are not exact in float.
-  const double magnitude = std::abs(value);
-  if (magnitude == 0 || (std::abs(value) >= static_cast<Float>(1e-4) &&
-                         magnitude < static_cast<double>(get_power_of_ten(Limits::digits10)))) {
+  const Float magnitude = std::abs(value);
+  if (magnitude == 0 || (magnitude >= static_cast<Float>(1e-4) &&
+                         magnitude < static_cast<Float>(get_power_of_ten(Limits::digits10)))) {
     return convert_to_text(value, std::chars_format::fixed);
   }
   std::string text = convert_to_text(value, std::chars_format::scientific);

@@ -45,7 +45,9 @@ Result<std::int64_t> parse_integer(TypeId type, std::string_view text) {
   const std::string_view digits = scanner.get_remainder();
   std::uint64_t magnitude = 0;
   const auto [end, error] = std::from_chars(digits.begin(), digits.end(), magnitude);
-  if (error == std::errc::invalid_argument) return make_syntax_error(type, text);
+  // PostgreSQL reads an xid8 with a leading zero as octal.
+  const bool is_octal = type == TypeId::kXid8 && digits.size() > 1 && digits.starts_with('0');
+  if (error == std::errc::invalid_argument || is_octal) return make_syntax_error(type, text);
 
   __int128 number = is_negative ? -__int128{magnitude} : magnitude;
   // A negative 32-bit integer is accepted as the oid with the same bits.

@@ -208,7 +208,8 @@ void register_aggregates(Registry& registry) {
   for (const TypeId type : {kText, kBytea}) {
     registry.add_aggregate("string_agg", {type, type}, type, create_accumulator<StringAggregate>);
   }
-  registry.add_aggregate("array_agg", {kAnyElement}, kAnyArray, create_accumulator<ArrayAggregate>);
+  registry.add_aggregate("array_agg", {kAnyNonArray}, kAnyArray,
+                         create_accumulator<ArrayAggregate>);
   registry.add_aggregate("json_agg", {kAnyElement}, kJson, create_accumulator<JsonAggregate>);
   registry.add_aggregate("jsonb_agg", {kAnyElement}, kJsonb, create_accumulator<JsonAggregate>);
   registry.add_aggregate("json_object_agg", {kAny, kAny}, kJson, create_accumulator<JsonAggregate>);

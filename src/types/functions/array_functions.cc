@@ -40,14 +40,18 @@ std::vector<Value> get_slice(Elements elements, int64_t first, int64_t last, con
   return {elements.begin() + begin, elements.begin() + end};
 }
 
-// Returns length_factor * length + bound_factor * lower bound + offset. An empty array has no
-// dimension.
-template <int kLengthFactor, int kBoundFactor, int kOffset>
-std::optional<int64_t> measure_dimension(Elements elements, std::optional<int64_t> dimension,
-                                         const Call& call) {
+enum class DimensionProperty : std::uint8_t { kCount, kLength, kLowerBound, kUpperBound };
+
+// An empty array has no dimension.
+template <DimensionProperty kProperty>
+std::optional<int64_t> get_dimension_property(Elements elements, std::optional<int64_t> dimension,
+                                              const Call& call) {
   if (elements.empty() || dimension.value_or(1) != 1) return std::nullopt;
-  return (kLengthFactor * std::ssize(elements)) +
-         (kBoundFactor * get_lower_bound(get_array_type(call))) + kOffset;
+  const int64_t lower_bound = get_lower_bound(get_array_type(call));
+  if (kProperty == DimensionProperty::kCount) return 1;
+  if (kProperty == DimensionProperty::kLength) return std::ssize(elements);
+  if (kProperty == DimensionProperty::kLowerBound) return lower_bound;
+  return lower_bound + std::ssize(elements) - 1;
 }
 
 // Each argument is an array or a single element. A NULL array counts as empty.
@@ -163,15 +167,18 @@ void add_containment_operators(Registry& registry) {
 }  // namespace
 
 void register_array_functions(Registry& registry) {
+  using enum DimensionProperty;
   registry.add_function("array_subscript", {kAnyArray, kInt4}, kAnyElement, adapt<get_element>());
   registry.add_function("array_slice", {kAnyArray, kInt4, kInt4}, kAnyArray, adapt<get_slice>());
   registry.add_function("cardinality", {kAnyArray}, kInt4,
                         adapt([](Elements elements) { return elements.size(); }));
-  registry.add_function("array_ndims", {kAnyArray}, kInt4, adapt<measure_dimension<0, 0, 1>>());
+  registry.add_function("array_ndims", {kAnyArray}, kInt4, adapt<get_dimension_property<kCount>>());
   const TypeIds dimension = {kAnyArray, kInt4};
-  registry.add_function("array_length", dimension, kInt4, adapt<measure_dimension<1, 0, 0>>());
-  registry.add_function("array_lower", dimension, kInt4, adapt<measure_dimension<0, 1, 0>>());
-  registry.add_function("array_upper", dimension, kInt4, adapt<measure_dimension<1, 1, -1>>());
+  registry.add_function("array_length", dimension, kInt4, adapt<get_dimension_property<kLength>>());
+  registry.add_function("array_lower", dimension, kInt4,
+                        adapt<get_dimension_property<kLowerBound>>());
+  registry.add_function("array_upper", dimension, kInt4,
+                        adapt<get_dimension_property<kUpperBound>>());
 
   add_concatenation(registry, "array_cat", {kAnyCompatibleArray, kAnyCompatibleArray});
   add_concatenation(registry, "array_append", {kAnyCompatibleArray, kAnyCompatible});

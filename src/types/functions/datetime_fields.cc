@@ -26,8 +26,8 @@ constexpr auto kOtherFields =
     std::to_array<std::string_view>({"dow", "doy", "isodow", "isoyear", "epoch", "julian",
                                      "timezone", "timezone_hour", "timezone_minute"});
 
-// An argument of extract or date_trunc. The functions over it return nothing for a field that
-// the type does not have.
+// The first argument of extract or date_trunc. Each extract_from function returns nothing for a
+// field that its type does not have.
 struct Field {
   explicit Field(std::string_view text)
       : name(convert_to_lower(text)), unit(find_time_unit(name)) {}
@@ -155,8 +155,19 @@ Result<Value> extract_as_numeric(std::string_view name, const Value& value, cons
   return extract_field(name, call.signature.argument_types[1], value, call.context.time_zone);
 }
 
+// PostgreSQL adds these terms in floating point, which decides the last digit.
+double convert_to_float_seconds(Interval interval) {
+  const int years = interval.months / kMonthsPerYear;
+  return (static_cast<double>(interval.microseconds) / kMicrosecondsPerSecond) +
+         (365.25 * 86400 * years) + (86400.0 * kDaysPerMonth * (interval.months % kMonthsPerYear)) +
+         (86400.0 * interval.days);
+}
+
 Result<std::optional<double>> extract_as_float(std::string_view name, const Value& value,
                                                const Call& call) {
+  if (call.signature.argument_types[1] == kInterval && Field(name).name == "epoch") {
+    return convert_to_float_seconds(value.get_interval());
+  }
   const Value number = TRY(
       call.signature.argument_types[1] != kDate
           ? extract_as_numeric(name, value, call)

@@ -54,7 +54,10 @@ class PatternTranslator {
     if (scanner_.peek_character(1) == '?' && next.find_first_of("*+?}") == 0) {
       has_lazy_quantifier_ = true;
     }
-    output_ += scanner_.take_bytes(1);
+    const string_view character =
+        scanner_.take_bytes(take_characters(scanner_.get_remainder(), 1).size());
+    // Only ASCII letters have case in the "C" locale.
+    output_ += character.size() == 1 ? std::string(character) : fmt::format("(?-i:{})", character);
     return {};
   }
 

@@ -6,7 +6,7 @@ namespace {
 void add_scalar(OverloadTable<Function>& table, std::string_view name, TypeIds parameters,
                 TypeId result, FunctionPointer implementation, FunctionOptions options) {
   table.add_overload(name, {parameters, result, options.is_variadic},
-                     {{}, implementation, options.is_strict, options.volatility});
+                     Function{{}, implementation, options.is_strict, options.volatility});
 }
 
 Registry build_registry() {
@@ -31,6 +31,7 @@ Registry build_registry() {
            register_statistical_aggregates,
            register_string_formatting,
            register_string_functions,
+           register_unsupported_functions,
        }) {
     register_routines(registry);
   }
@@ -51,7 +52,7 @@ void Registry::add_operator(std::string_view name, TypeIds parameters, TypeId re
 
 void Registry::add_aggregate(std::string_view name, TypeIds parameters, TypeId result,
                              decltype(Aggregate::create_accumulator) create_accumulator) {
-  aggregates.add_overload(name, {parameters, result}, {{}, create_accumulator});
+  aggregates.add_overload(name, {parameters, result}, Aggregate{{}, create_accumulator});
 }
 
 const Registry& get_registry() {

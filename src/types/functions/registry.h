@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -12,6 +13,8 @@
 #include "types/overload.h"
 
 namespace quorate {
+
+using TypeIds = std::initializer_list<TypeId>;
 
 struct FunctionOptions {
   bool is_strict = true;
@@ -28,10 +31,20 @@ template <typename Routine>
 class OverloadTable {
  public:
   // The Signature of routine is filled in on resolution.
-  void add_overload(std::string_view name, Overload overload, Routine routine) {
+  void add_overload(std::string_view name, Overload overload, std::optional<Routine> routine) {
     Entry& entry = entries_[std::string(name)];
     entry.overloads.push_back(std::move(overload));
     entry.routines.push_back(std::move(routine));
+  }
+
+  void add_unsupported_overload(std::string_view name, TypeIds parameters) {
+    add_overload(name, {parameters, TypeId::kVoid}, std::nullopt);
+  }
+
+  // Matches every call.
+  void add_unsupported_name(std::string_view name) {
+    add_unsupported_overload(name, {});
+    add_overload(name, {{TypeId::kAny}, TypeId::kVoid, /*is_variadic=*/true}, std::nullopt);
   }
 
   [[nodiscard]] bool has_name(std::string_view name) const {
@@ -44,16 +57,21 @@ class OverloadTable {
     const auto found = entries_.find(std::string(name));
     const Entry& entry = found != entries_.end() ? found->second : kNoOverloads;
     SelectedOverload selected = TRY(select_overload(name, syntax, entry.overloads, argument_types));
-    Routine routine = entry.routines[selected.index];
-    static_cast<Signature&>(routine) = std::move(selected.signature);
-    return routine;
+    std::optional<Routine> routine = entry.routines[selected.index];
+    if (!routine) {
+      return make_error(ErrorCode::kFeatureNotSupported, "{} is not supported",
+                        describe_call(name, syntax, selected.signature.argument_types));
+    }
+    static_cast<Signature&>(*routine) = std::move(selected.signature);
+    return *std::move(routine);
   }
 
+  // Calls visit(name, overload, is_supported), in no particular order.
   template <typename Visitor>
   void visit_overloads(Visitor visit) const {
     for (const auto& [name, entry] : entries_) {
-      for (const Overload& overload : entry.overloads) {
-        visit(name, overload);
+      for (std::size_t index = 0; index < entry.overloads.size(); ++index) {
+        visit(name, entry.overloads[index], entry.routines[index].has_value());
       }
     }
   }
@@ -62,13 +80,11 @@ class OverloadTable {
   // Parallel vectors, because select_overload takes a span.
   struct Entry {
     std::vector<Overload> overloads;
-    std::vector<Routine> routines;
+    std::vector<std::optional<Routine>> routines;  // Empty if unsupported.
   };
 
   absl::flat_hash_map<std::string, Entry> entries_;
 };
-
-using TypeIds = std::initializer_list<TypeId>;
 
 struct Registry {
   OverloadTable<Function> functions;
@@ -107,5 +123,6 @@ void register_set_functions(Registry& registry);
 void register_statistical_aggregates(Registry& registry);
 void register_string_formatting(Registry& registry);
 void register_string_functions(Registry& registry);
+void register_unsupported_functions(Registry& registry);
 
 }  // namespace quorate

@@ -144,7 +144,8 @@ Generator list_json_members(const Call& call) {
 void add_set_function(Registry& registry, std::string_view name, TypeIds parameters,
                       std::vector<SetFunctionColumn> columns, Generator (*create)(const Call&)) {
   Overload overload = {parameters, columns.front().type};
-  registry.set_functions.add_overload(name, std::move(overload), {{}, std::move(columns), create});
+  registry.set_functions.add_overload(name, std::move(overload),
+                                      SetFunction{{}, std::move(columns), create});
 }
 
 template <TypeId kType>

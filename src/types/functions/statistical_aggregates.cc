@@ -12,13 +12,14 @@ namespace {
 using enum TypeId;
 
 struct Statistic {
-  bool is_sample;  // Divides by n - 1.
-  bool is_standard_deviation;
+  bool is_sample = false;  // Divides by n - 1.
+  bool is_standard_deviation = false;
+  bool is_mean = false;  // Of floats only.
 };
 
 // Uses the update of Youngs and Cramer, which avoids subtracting two large sums.
 template <Statistic kStatistic>
-class FloatVariance final : public StrictAccumulator<FloatVariance<kStatistic>> {
+class FloatStatistic final : public StrictAccumulator<FloatStatistic<kStatistic>> {
  public:
   Result<void> add_value(const Value& value, const Call& /*call*/) {
     const double number = value.get_float();
@@ -38,6 +39,7 @@ class FloatVariance final : public StrictAccumulator<FloatVariance<kStatistic>> 
   [[nodiscard]] Result<Value> compute_from_values() const {
     const std::int64_t divisor = this->get_value_count() - (kStatistic.is_sample ? 1 : 0);
     if (divisor == 0) return Value();
+    if (kStatistic.is_mean) return Value::from_float(sum_ / static_cast<double>(divisor));
     const double variance = squared_deviations_ / static_cast<double>(divisor);
     return Value::from_float(kStatistic.is_standard_deviation ? std::sqrt(variance) : variance);
   }
@@ -78,35 +80,23 @@ class ExactVariance final : public StrictAccumulator<ExactVariance<kStatistic>> 
   Value sum_of_squares_ = make_numeric(0);
 };
 
-class FloatAverage final : public StrictAccumulator<FloatAverage> {
- public:
-  Result<void> add_value(const Value& value, const Call& /*call*/) {
-    sum_ = TRY(add_floats<double>(sum_, value.get_float()));
-    return {};
-  }
-  [[nodiscard]] Result<Value> compute_from_values() const {
-    return Value::from_float(sum_ / static_cast<double>(get_value_count()));
-  }
-
- private:
-  double sum_ = 0;
-};
-
 template <Statistic kStatistic>
 void add_statistic(Registry& registry, std::string_view name) {
   for (const TypeId type : {kInt2, kInt4, kInt8, kNumeric}) {
     registry.add_aggregate(name, {type}, kNumeric, create_accumulator<ExactVariance<kStatistic>>);
   }
   for (const TypeId type : {kFloat4, kFloat8}) {
-    registry.add_aggregate(name, {type}, kFloat8, create_accumulator<FloatVariance<kStatistic>>);
+    registry.add_aggregate(name, {type}, kFloat8, create_accumulator<FloatStatistic<kStatistic>>);
   }
 }
 
 }  // namespace
 
 void register_statistical_aggregates(Registry& registry) {
-  registry.add_aggregate("avg", {kFloat4}, kFloat8, create_accumulator<FloatAverage>);
-  registry.add_aggregate("avg", {kFloat8}, kFloat8, create_accumulator<FloatAverage>);
+  for (const TypeId type : {kFloat4, kFloat8}) {
+    registry.add_aggregate("avg", {type}, kFloat8,
+                           create_accumulator<FloatStatistic<{.is_mean = true}>>);
+  }
   add_statistic<{.is_sample = false, .is_standard_deviation = false}>(registry, "var_pop");
   add_statistic<{.is_sample = false, .is_standard_deviation = true}>(registry, "stddev_pop");
   for (const std::string_view name : {"var_samp", "variance"}) {

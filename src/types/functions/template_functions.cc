@@ -1,4 +1,4 @@
-#include <array>
+#include <limits>
 
 #include "types/datetime/calendar.h"
 #include "types/datetime/datetime_template.h"
@@ -27,9 +27,9 @@ Result<std::string> format_integer(std::int64_t integer, std::string_view format
   return format_number_with_template(make_numeric(integer), format);
 }
 
-Result<std::string> reject_float() {
-  return make_error(ErrorCode::kFeatureNotSupported,
-                    "to_char of a floating-point number is not supported; cast it to numeric");
+template <typename Float>
+Result<std::string> format_float(double number, std::string_view format) {
+  return format_float_with_template(number, std::numeric_limits<Float>::digits10, format);
 }
 
 Result<std::int64_t> parse_datetime(std::string_view text, std::string_view format,
@@ -50,7 +50,8 @@ void register_template_functions(Registry& registry) {
   add_to_char({kTimestamp, kTimestampTz, kInterval}, adapt<format_datetime>());
   add_to_char({kInt4, kInt8}, adapt<format_integer>());
   add_to_char({kNumeric}, adapt<format_number_with_template>());
-  add_to_char({kFloat4, kFloat8}, adapt<reject_float>());
+  add_to_char({kFloat4}, adapt<format_float<float>>());
+  add_to_char({kFloat8}, adapt<format_float<double>>());
   registry.add_function("to_date", {kText, kText}, kDate, adapt<parse_datetime>(), kStableFunction);
   registry.add_function("to_timestamp", {kText, kText}, kTimestampTz, adapt<parse_datetime>(),
                         kStableFunction);

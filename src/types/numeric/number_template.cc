@@ -1,6 +1,10 @@
 #include "types/numeric/number_template.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 #include "types/numeric/numeric.h"
 #include "types/numeric/numeric_format.h"
@@ -59,17 +63,11 @@ std::string format_integer_part(std::string_view patterns, std::string_view digi
   return text;
 }
 
-}  // namespace
-
-Result<std::string> format_number_with_template(const Value& number, std::string_view format) {
-  const NumberTemplate layout = TRY(parse_template(format));
-  if (!is_finite_numeric(number)) {
-    return make_error(ErrorCode::kFeatureNotSupported,
-                      "to_char of NaN or infinity is not supported");
+// text is a number with as many fraction digits as layout has.
+Result<std::string> apply_template(const NumberTemplate& layout, std::string_view text) {
+  if (!is_digit(text.back())) {
+    return make_error(ErrorCode::kFeatureNotSupported, "to_char of {} is not supported", text);
   }
-  const Value rounded = TRY(round_numeric(number, static_cast<int>(layout.fraction_part.size())));
-  std::string text;
-  append_numeric(rounded, text);
   TextScanner scanner(text);
   const bool is_negative = scanner.consume_sign();
   std::string integer(scanner.take_while(is_digit));
@@ -90,6 +88,29 @@ Result<std::string> format_number_with_template(const Value& number, std::string
   std::string result = (is_negative ? "-" : "") + format_integer_part(layout.integer_part, integer);
   if (!layout.is_unpadded) result.insert(0, layout.integer_part.size() + 1 - result.size(), ' ');
   return layout.prefix + result + fraction + layout.suffix;
+}
+
+}  // namespace
+
+Result<std::string> format_number_with_template(const Value& number, std::string_view format) {
+  const NumberTemplate layout = TRY(parse_template(format));
+  std::string text;
+  append_numeric(TRY(round_numeric(number, static_cast<int>(layout.fraction_part.size()))), text);
+  return apply_template(layout, text);
+}
+
+Result<std::string> format_float_with_template(double number, int exact_digit_count,
+                                               std::string_view format) {
+  const NumberTemplate layout = TRY(parse_template(format));
+  const std::size_t scale = layout.fraction_part.size();
+  if (scale > 0 && std::cmp_greater(fmt::formatted_size("{:.0f}", std::abs(number)) + scale,
+                                    exact_digit_count)) {
+    return make_error(
+        ErrorCode::kFeatureNotSupported,
+        "to_char of more than {} digits of a float is not supported; cast it to numeric",
+        exact_digit_count);
+  }
+  return apply_template(layout, fmt::format("{:.{}f}", number, scale));
 }
 
 }  // namespace quorate

@@ -13,4 +13,8 @@ namespace quorate {
 // fails with kFeatureNotSupported.
 Result<std::string> format_number_with_template(const Value& number, std::string_view format);
 
+// exact_digit_count is the number of decimal digits that every value of the float type has.
+Result<std::string> format_float_with_template(double number, int exact_digit_count,
+                                               std::string_view format);
+
 }  // namespace quorate
