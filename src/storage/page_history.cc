@@ -89,10 +89,13 @@ Result<std::string> try_compact(std::span<const std::string_view> histories,
 Result<MaterializedPage> materialize_page(std::string_view history, const Snapshot& snapshot) {
   const std::vector<PageRevision> revisions = TRY(decode_revisions({&history, 1}));
   const Chain chain = find_chain(revisions, snapshot);
-  // Only a successor outside the snapshot proves that the chain ends at the right version.
-  if (chain.end < revisions.size() && revisions[chain.end].version != chain.version + 1) {
-    return make_error(ErrorCode::kSnapshotTooOld, "versions before {} have been collected",
-                      revisions[chain.end].version);
+  // A later image may have replaced the snapshot's version, unless the chain's successor is still
+  // here. Any other gap is a revision from a log that is applied beyond the snapshot only in part.
+  const Revisions later = Revisions(revisions).subspan(chain.end);
+  if (std::ranges::any_of(later, &PageRevision::is_image) &&
+      later.front().version != chain.version + 1) {
+    return make_error(ErrorCode::kSnapshotTooOld, "version {} has been collected",
+                      chain.version + 1);
   }
   return build_page(revisions, chain);
 }

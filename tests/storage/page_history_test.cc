@@ -56,6 +56,10 @@ TEST(PageHistoryTest, OldVersionIsNotServedInPlaceOfOneThatACopiedImageReplaced)
   EXPECT_EQ(count_entries(make_revision(1) + image, 2).error()->code, ErrorCode::kSnapshotTooOld);
 }
 
+TEST(PageHistoryTest, GapBeyondTheSnapshotDoesNotFailTheRead) {
+  EXPECT_EQ(count_entries(make_revision(1) + make_revision(3), 1).value(), 1);
+}
+
 TEST(PageHistoryTest, DamageIsReportedAndNotCompactedAway) {
   const std::string damaged = make_revision(1) + make_revision(2).substr(0, 5);
   EXPECT_EQ(count_entries(compact(damaged, 2), 2).error()->code, ErrorCode::kDataCorrupted);
