@@ -51,6 +51,9 @@ class PageSource {
   // separator.
   virtual void report_missing_separator(Separator separator) = 0;
 
+  // Reports that an erase has left the leaf that covers key worth merging.
+  virtual void report_underfull_leaf(TreeId tree, PageId leaf, std::string_view key) = 0;
+
   // Returns the highest separator below key among those passed to report_split for the level, if
   // any. Without it, a transaction that splits n pages would follow O(n^2) right links.
   [[nodiscard]] virtual const Separator* find_own_split(TreeId tree, std::uint8_t level,

@@ -42,23 +42,28 @@ Link choose_right_link(PageSource& source, TreeId tree, const PageHandle& page, 
 }
 
 // The first key of an internal page is the start of its range, so some child always qualifies.
-Result<Link> choose_child(const Page& page, Target target) {
+std::size_t choose_child(const Page& page, Target target) {
   std::size_t index = page.find_lower_bound(target.key);
   if (index == page.get_entry_count() || !target.is_at_or_above(page.get_key(index))) {
     index = std::max<std::size_t>(index, 1) - 1;
   }
-  return Link{page.get_key(index), TRY(decode<PageId>(page.get_value(index)))};
+  return index;
 }
 
 Result<PageHandle> descend(PageSource& source, TreeId tree, Target target, std::uint8_t level,
                            std::string* low_key) {
   PageHandle page = TRY(source.read_page(tree));
   while (true) {
+    if (is_freed(*page.image)) {
+      return make_error(ErrorCode::kUndefinedObject, "tree {:x} has been dropped",
+                        static_cast<std::uint64_t>(tree));
+    }
     Link link;
     if (target.is_right_of(*page.image)) {
       link = choose_right_link(source, tree, page, target);
     } else if (page.image->get_level() > level) {
-      link = TRY(choose_child(*page.image, target));
+      const std::size_t index = choose_child(*page.image, target);
+      link = {page.image->get_key(index), TRY(get_child(*page.image, index))};
     } else {
       return page;
     }
@@ -68,6 +73,14 @@ Result<PageHandle> descend(PageSource& source, TreeId tree, Target target, std::
 }
 
 }  // namespace
+
+std::size_t find_child_index(const Page& page, std::string_view key) {
+  return choose_child(page, {.key = key});
+}
+
+Result<PageId> get_child(const Page& page, std::size_t index) {
+  return decode<PageId>(page.get_value(index));
+}
 
 Result<PageHandle> find_page(PageSource& source, TreeId tree, std::string_view key,
                              std::uint8_t level) {

@@ -8,7 +8,19 @@
 
 namespace quorate {
 
-// Returns the page at `level` whose key range contains key. Requires a root at or above that level.
+// The level of a page that has been freed.
+inline constexpr std::uint8_t kFreedLevel = 255;
+
+inline bool is_freed(const Page& page) {
+  return page.get_level() == kFreedLevel;
+}
+
+// Both require an internal page.
+std::size_t find_child_index(const Page& page, std::string_view key);
+Result<PageId> get_child(const Page& page, std::size_t index);
+
+// Returns the page at `level` whose key range contains key, or the root if that is lower. Fails
+// with kUndefinedObject in a tree that has been dropped.
 Result<PageHandle> find_page(PageSource& source, TreeId tree, std::string_view key,
                              std::uint8_t level = 0);
 

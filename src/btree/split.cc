@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/probe.h"
 #include "btree/key_range.h"
+#include "btree/search.h"
 
 namespace quorate {
 namespace {
@@ -101,6 +102,16 @@ void split_page(PageSource& source, TreeId tree, PageHandle page, SplitPoint poi
 void split_for_insertion(PageSource& source, TreeId tree, PageHandle page, std::string_view key) {
   SplitPoint point = choose_split_point(*page.image, key);
   split_page(source, tree, std::move(page), std::move(point));
+}
+
+Result<void> split_at_key(PageSource& source, TreeId tree, std::string_view key) {
+  PageHandle leaf = TRY(find_page(source, tree, key));
+  const std::size_t index = leaf.image->find_lower_bound(key);
+  if (index == 0 || index == leaf.image->get_entry_count()) return {};
+  // The new high key fits, because the entry that has it leaves.
+  SplitPoint point{index, std::string(leaf.image->get_key(index))};
+  split_page(source, tree, std::move(leaf), std::move(point));
+  return {};
 }
 
 }  // namespace quorate

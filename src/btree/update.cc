@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "btree/key_range.h"
+#include "btree/merge.h"
 #include "btree/search.h"
 #include "btree/split.h"
 
@@ -66,7 +67,10 @@ Result<bool> erase_entry(PageSource& source, TreeId tree, std::string_view key) 
   PageHandle leaf = TRY(find_page(source, tree, key));
   const std::optional<std::size_t> index = find_entry(*leaf.image, key);
   if (!index) return false;
-  source.edit_page(std::move(leaf)).apply(EraseEntry{.index = static_cast<std::uint16_t>(*index)});
+  const PageId id = leaf.id;
+  PageEditor editor = source.edit_page(std::move(leaf));
+  editor.apply(EraseEntry{.index = static_cast<std::uint16_t>(*index)});
+  if (id != tree && is_underfull(editor.get_page())) source.report_underfull_leaf(tree, id, key);
   return true;
 }
 

@@ -1,24 +1,16 @@
 #include "txn/engine.h"
 
-#include "base/probe.h"
-
 namespace quorate {
-namespace {
-
-constexpr std::size_t kBackgroundStackBytes = std::size_t{512} << 10U;
-constexpr std::size_t kSeparatorsPerTransaction = 256;
-
-}  // namespace
 
 Engine::Engine(const Topology& topology, Slot slot, EngineOptions options, EventLoop& loop,
                Network& network)
     : writer_(topology, slot, options.cache_bytes, loop, network, *this),
-      scheduler_(writer_),
-      background_fibers_(loop, kBackgroundStackBytes) {}
+      services_(writer_),
+      maintainer_(services_, options.merge_delay) {}
 
 void Engine::start() {
   writer_.start();
-  background_fibers_.spawn([this] { post_separators(); });
+  maintainer_.start();
 }
 
 EngineStatus Engine::get_status() const {
@@ -29,7 +21,7 @@ EngineStatus Engine::get_status() const {
 }
 
 std::unique_ptr<TransactionRunner> Engine::create_runner() {
-  return std::make_unique<Runner>(writer_, scheduler_, separators_, describe_tree_);
+  return std::make_unique<Runner>(services_);
 }
 
 bool Engine::has_ended(WriterTenure tenure) const {
@@ -37,14 +29,9 @@ bool Engine::has_ended(WriterTenure tenure) const {
   return tenure.slot < kSlotCount && applier.get_applied(tenure.slot).position.epoch > tenure.epoch;
 }
 
-// Keeps parent pages, and so index roots, out of user transactions.
-void Engine::post_separators() {
-  Runner runner(writer_, scheduler_, separators_, describe_tree_);
-  while (true) {
-    if (!runner.post_separators(separators_.take_batch(kSeparatorsPerTransaction))) {
-      PROBE("txn.dropped_separators");
-    }
-  }
+void Engine::tick() {
+  services_.scheduler.tick();
+  services_.conflicts.tick();
 }
 
 }  // namespace quorate

@@ -1,12 +1,13 @@
 #pragma once
 
-#include "runtime/fiber.h"
-#include "txn/runner.h"
+#include "txn/tree_maintainer.h"
 
 namespace quorate {
 
 struct EngineOptions {
   std::size_t cache_bytes = std::size_t{1024} << 20U;
+  // A leaf that deletes have left underfull is merged after this long without another delete.
+  Duration merge_delay = std::chrono::seconds(10);
 };
 
 struct EngineStatus {
@@ -33,23 +34,23 @@ class Engine final : public TransactionManager, private Writer::Observer {
     return {.slot = writer_.get_slot(), .epoch = writer_.get_epoch()};
   }
   [[nodiscard]] bool has_ended(WriterTenure tenure) const override;
+  [[nodiscard]] std::vector<HotPage> get_hot_pages(std::size_t max_count) const override {
+    return services_.conflicts.get_hot_pages(max_count);
+  }
+  [[nodiscard]] Duration get_cache_lag() const override { return writer_.get_sync().get_lag(); }
   void set_tree_describer(std::function<std::string(TreeId)> describe) override {
-    describe_tree_ = std::move(describe);
+    services_.describe_tree = std::move(describe);
   }
 
  private:
-  void handle_page_changes() override { scheduler_.handle_page_changes(); }
-  void handle(const TurnNotice& notice) override { scheduler_.handle(notice); }
-  void tick() override { scheduler_.tick(); }
-
-  [[noreturn]] void post_separators();
+  void handle_page_changes() override { services_.scheduler.handle_page_changes(); }
+  void handle(const TurnNotice& notice) override { services_.scheduler.handle(notice); }
+  void tick() override;
 
   Writer writer_;
-  ContentionScheduler scheduler_;
-  SeparatorQueue separators_;
-  Runner::TreeDescriber describe_tree_;
+  TransactionServices services_;
   // Last, so that its fibers are unwound first.
-  FiberGroup background_fibers_;
+  TreeMaintainer maintainer_;
 };
 
 }  // namespace quorate

@@ -4,6 +4,7 @@
 #include "btree/search.h"
 #include "btree/tree_cursor.h"
 #include "btree/update.h"
+#include "txn/dropped_trees.h"
 
 namespace quorate {
 namespace {
@@ -42,11 +43,11 @@ class PageTransaction::RangeCursor final : public Cursor {
   TreeCursor cursor_;
 };
 
-PageTransaction::PageTransaction(Writer& writer, ClientFiber& fiber, SeparatorQueue& separators,
+PageTransaction::PageTransaction(Writer& writer, ClientFiber& fiber, MaintenanceQueue& maintenance,
                                  Visibility visibility, bool is_serializable)
     : writer_(writer),
       fiber_(fiber),
-      separators_(separators),
+      maintenance_(maintenance),
       is_serializable_(is_serializable),
       start_time_(writer.get_context().get_time()),
       recovery_count_(writer.get_recovery_count()),
@@ -127,9 +128,15 @@ Result<TreeId> PageTransaction::create_tree() {
   return tree;
 }
 
-Result<void> PageTransaction::add_separator(const Separator& separator) {
-  TRY(begin_operation(separator.tree));
-  TRY(post_separator(*this, separator));
+Result<void> PageTransaction::drop_tree(TreeId tree) {
+  mark_schema_change(tree);
+  return record_dropped_tree(*this, tree);
+}
+
+Result<void> PageTransaction::restructure(TreeId tree,
+                                          absl::FunctionRef<Result<void>(PageSource&)> change) {
+  TRY(begin_operation(tree));
+  TRY(change(*this));
   return finish_write();
 }
 
@@ -234,6 +241,10 @@ void PageTransaction::report_split(Separator separator) {
   }
 }
 
+void PageTransaction::report_underfull_leaf(TreeId tree, PageId leaf, std::string_view key) {
+  maintenance_.add_underfull_leaf(leaf, {tree, std::string(key)}, writer_.get_context().get_time());
+}
+
 // --- Binding ---
 
 Result<AttemptRef> PageTransaction::bind() {
@@ -244,6 +255,7 @@ Result<AttemptRef> PageTransaction::bind() {
                       "transaction changes {} bytes of existing pages, more than the maximum of {}",
                       attempt->get_redo_bytes(), kMaxRedoBytes);
   }
+  attempt->is_hidden = is_hidden_ || !attempt->altered_trees.empty();
   attempt->predecessors = view_.get_predecessors();
   if (!attempt->pages.empty() || !attempt->altered_trees.empty()) {
     attempt->abort_reason = find_conflict(*attempt);

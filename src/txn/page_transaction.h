@@ -2,8 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "txn/maintenance_queue.h"
 #include "txn/read_view.h"
-#include "txn/separator_queue.h"
 #include "txn/write_buffer.h"
 
 namespace quorate {
@@ -12,7 +12,7 @@ namespace quorate {
 class PageTransaction final : public Transaction, private PageSource {
  public:
   // Requires an available writer.
-  PageTransaction(Writer& writer, ClientFiber& fiber, SeparatorQueue& separators,
+  PageTransaction(Writer& writer, ClientFiber& fiber, MaintenanceQueue& maintenance,
                   Visibility visibility, bool is_serializable);
   PageTransaction(const PageTransaction&) = delete;
   PageTransaction& operator=(const PageTransaction&) = delete;
@@ -26,14 +26,18 @@ class PageTransaction final : public Transaction, private PageSource {
   Result<void> put(TreeId tree, std::string_view key, std::string_view value) override;
   Result<bool> erase(TreeId tree, std::string_view key) override;
   Result<TreeId> create_tree() override;
-  void drop_tree(TreeId tree) override { mark_schema_change(tree); }
+  Result<void> drop_tree(TreeId tree) override;
   SavepointId create_savepoint() override { return buffer_.create_savepoint(); }
   void roll_back_to(SavepointId savepoint) override { buffer_.roll_back_to(savepoint); }
   void mark_schema_change(TreeId tree) override { buffer_.mark_schema_change(tree); }
   [[nodiscard]] std::uint64_t get_schema_version() const override { return schema_version_; }
   Result<void> check_for_interrupt() override;
 
-  Result<void> add_separator(const Separator& separator);
+  // Runs a B-link tree algorithm on tree.
+  Result<void> restructure(TreeId tree, absl::FunctionRef<Result<void>(PageSource&)> change);
+
+  // Keeps other transactions from reading this one's pages while it is undecided.
+  void hide_until_committed() { is_hidden_ = true; }
 
   [[nodiscard]] const ReadView& get_view() const { return view_; }
   [[nodiscard]] const std::vector<Separator>& get_splits() const { return buffer_.get_splits(); }
@@ -54,8 +58,9 @@ class PageTransaction final : public Transaction, private PageSource {
   PageHandle allocate_page() override;
   void report_split(Separator separator) override;
   void report_missing_separator(Separator separator) override {
-    separators_.add(std::move(separator));
+    maintenance_.add_separator(std::move(separator));
   }
+  void report_underfull_leaf(TreeId tree, PageId leaf, std::string_view key) override;
   [[nodiscard]] const Separator* find_own_split(TreeId tree, std::uint8_t level,
                                                 std::string_view key) const override {
     return buffer_.find_split(tree, level, key);
@@ -72,7 +77,7 @@ class PageTransaction final : public Transaction, private PageSource {
 
   Writer& writer_;
   ClientFiber& fiber_;
-  SeparatorQueue& separators_;
+  MaintenanceQueue& maintenance_;
   bool is_serializable_;
   MonotonicTime start_time_;
   std::uint64_t recovery_count_;
@@ -93,6 +98,7 @@ class PageTransaction final : public Transaction, private PageSource {
   std::vector<Separator> unposted_splits_;
   std::size_t next_spill_page_count_;
   bool is_long_ = false;
+  bool is_hidden_ = false;
   // A spill failed, so the transaction cannot commit even after a rollback to a savepoint.
   bool has_lost_pages_ = false;
 };

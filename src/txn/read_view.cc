@@ -37,7 +37,7 @@ Result<void> ReadView::check_for_changes() {
 std::optional<PageHandle> ReadView::find_undecided(PageId page) {
   const UndecidedPages::Access* const write = writer_.get_undecided().find_readable_write(page);
   if (write == nullptr) return std::nullopt;
-  if (visibility_ == Visibility::kUndecidedLeaves && !write->page->image->is_leaf()) {
+  if (!write->page->image->is_leaf()) {
     // A committed leaf under an undecided internal page is a root that is being split.
     const CommittedPage* const committed = writer_.get_cache().find_newest(page);
     if (committed != nullptr && !committed->image->is_leaf()) return std::nullopt;

@@ -12,7 +12,6 @@ enum class Visibility : std::uint8_t {
   // Also this writer's undecided leaves, so that one-shot transactions on a page form a chain.
   // Internal pages only guide searches, and depending on them would spread aborts.
   kUndecidedLeaves,
-  kUndecidedPages,
 };
 
 // The page versions that one execution of a transaction sees: the applied snapshot at its start,

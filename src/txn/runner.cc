@@ -35,7 +35,7 @@ Runner::Contender Runner::take_contender() {
   const MonotonicTime deadline = std::exchange(retry_deadline_, MonotonicTime::min());
   if (deadline != MonotonicTime::min() && writer_.get_context().get_time() < deadline)
     return previous;
-  return {.priority = scheduler_.make_priority()};
+  return {.priority = services_.scheduler.make_priority()};
 }
 
 // --- Interactive transactions ---
@@ -46,8 +46,8 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
   delays_conflict_error_ = options.delays_conflict_error;
   contender_ = take_contender();
   contender_.kind = TurnKind::kExclusive;
-  return std::make_unique<PageTransaction>(writer_, fiber_, separators_, Visibility::kCommitted,
-                                           options.is_serializable);
+  return std::make_unique<PageTransaction>(writer_, fiber_, services_.maintenance,
+                                           Visibility::kCommitted, options.is_serializable);
 }
 
 Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
@@ -70,32 +70,22 @@ Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
 // --- One-shot transactions ---
 
 Result<void> Runner::run_one_shot(const TransactionOptions& options, Body body) {
-  return run_with_retries(options, Visibility::kUndecidedLeaves,
+  return run_with_retries(options, TurnKind::kShared,
                           [&](PageTransaction& transaction) { return body(transaction); });
 }
 
-Result<void> Runner::post_separators(const std::vector<Separator>& separators) {
-  return run_with_retries({}, Visibility::kUndecidedPages,
-                          [&](PageTransaction& transaction) -> Result<void> {
-                            for (const Separator& separator : separators) {
-                              TRY(transaction.add_separator(separator));
-                            }
-                            return {};
-                          });
-}
-
-Result<void> Runner::run_with_retries(const TransactionOptions& options, Visibility visibility,
+Result<void> Runner::run_with_retries(const TransactionOptions& options, TurnKind kind,
                                       PageBody body) {
   if (options.is_strong) TRY(fiber_.synchronize());
   Contender contender = take_contender();
-  contender.kind = TurnKind::kShared;
+  contender.kind = kind;
   std::uint32_t retry_count = 0;
   std::uint32_t restart_count = 0;
   while (true) {
     TRY(fiber_.wait_until_available());
     auto transaction = std::make_unique<PageTransaction>(
-        writer_, fiber_, separators_,
-        contender.kind == TurnKind::kShared ? visibility : Visibility::kCommitted,
+        writer_, fiber_, services_.maintenance,
+        contender.kind == TurnKind::kShared ? Visibility::kUndecidedLeaves : Visibility::kCommitted,
         options.is_serializable);
     Result<void> result = body(*transaction);
     const bool needs_restart = transaction->get_view().needs_restart();
@@ -144,7 +134,7 @@ Result<Runner::Outcome> Runner::try_commit(std::unique_ptr<PageTransaction> tran
   const auto predecessors = attempt.predecessors;
   if (!attempt.pages.empty() || !attempt.altered_trees.empty()) {
     if (!ticket || !ticket->has_timed_out()) {
-      outcome.blocked_pages = scheduler_.find_blocked_pages(attempt, is_one_shot);
+      outcome.blocked_pages = services_.scheduler.find_blocked_pages(attempt, is_one_shot);
     }
     if (!outcome.blocked_pages.empty()) {
       outcome.kind = Outcome::Kind::kBlocked;
@@ -167,7 +157,7 @@ Result<Runner::Outcome> Runner::try_commit(std::unique_ptr<PageTransaction> tran
     return outcome;
   }
   for (Separator& split : splits) {
-    separators_.add(std::move(split));
+    services_.maintenance.add_separator(std::move(split));
   }
   if (!attempt.altered_trees.empty()) TRY(wait_for_schema_change(attempt));
   return Outcome{.kind = Outcome::Kind::kCommitted};
@@ -220,14 +210,17 @@ Result<void> Runner::wait_for_turn(Contender& contender, const Outcome& outcome,
   std::ranges::sort(pages);
   pages.erase(std::ranges::unique(pages).begin(), pages.end());
 
-  contender.ticket = scheduler_.enqueue(
+  contender.ticket = services_.scheduler.enqueue(
       {.priority = contender.priority,
        .kind = contender.kind,
        .pages = pages,
        .wait_timeout = timeout,
        .turn_duration = std::min(2 * contender.duration + kTurnSlack, kMaxTurnDuration)});
-  return fiber_.wait_interruptibly(contender.ticket->get_waiters(),
-                                   [&] { return !contender.ticket->is_waiting(); });
+  TRY(fiber_.wait_interruptibly(contender.ticket->get_waiters(),
+                                [&] { return !contender.ticket->is_waiting(); }));
+  if (const PageAccess* const access = outcome.find_lost_access())
+    services_.conflicts.record_conflict(*access);
+  return {};
 }
 
 Failure Runner::make_loss_error(const Outcome& outcome) const {
@@ -253,16 +246,19 @@ Failure Runner::make_loss_error(const Outcome& outcome) const {
     case AbortCause::kPageConflict:
       break;
   }
-  const auto* const access =
-      std::ranges::find(outcome.attempt->pages, reason.page, &PageAccess::page);
-  const std::vector<NodeInfo>& writers =
-      writer_.get_context().get_placement().get_topology().writers;
-  return make_conflict_error(fmt::format(
-      "concurrent update of {} on {}",
-      describe_tree_ && access != outcome.attempt->pages.end() ? describe_tree_(access->tree)
-                                                               : "a page",
-      reason.rival && *reason.rival < writers.size() ? writers[*reason.rival].name
-                                                     : "an unknown writer"));
+  const PageAccess* const access = outcome.find_lost_access();
+  const std::string rival = writer_.get_writer_name(reason.rival);
+  return make_conflict_error(fmt::format("concurrent update of {} on {}",
+                                         access != nullptr && services_.describe_tree
+                                             ? services_.describe_tree(access->tree)
+                                             : "a page",
+                                         rival.empty() ? "an unknown writer" : rival));
+}
+
+const PageAccess* Runner::Outcome::find_lost_access() const {
+  const PageId page = kind == Kind::kBlocked ? blocked_pages.front() : get_reason().page;
+  const auto* const access = std::ranges::find(attempt->pages, page, &PageAccess::page);
+  return access == attempt->pages.end() || access->is_private ? nullptr : access;
 }
 
 }  // namespace quorate

@@ -2,24 +2,32 @@
 
 #include <functional>
 
+#include "txn/conflict_tracker.h"
 #include "txn/contention_scheduler.h"
 #include "txn/page_transaction.h"
 #include "txn/transaction_manager.h"
 
 namespace quorate {
 
+// What the transactions of one writer share.
+struct TransactionServices {
+  explicit TransactionServices(Writer& page_writer)
+      : writer(page_writer), scheduler(page_writer), conflicts(page_writer, maintenance) {}
+
+  Writer& writer;
+  ContentionScheduler scheduler;
+  MaintenanceQueue maintenance;
+  ConflictTracker conflicts;
+  std::function<std::string(TreeId)> describe_tree;
+};
+
 // Executes, commits and re-executes the transactions of one client.
 class Runner final : public TransactionRunner {
  public:
-  using TreeDescriber = std::function<std::string(TreeId)>;
+  using PageBody = absl::FunctionRef<Result<void>(PageTransaction&)>;
 
-  Runner(Writer& writer, ContentionScheduler& scheduler, SeparatorQueue& separators,
-         const TreeDescriber& describe_tree)
-      : writer_(writer),
-        scheduler_(scheduler),
-        separators_(separators),
-        describe_tree_(describe_tree),
-        fiber_(writer) {}
+  explicit Runner(TransactionServices& services)
+      : services_(services), writer_(services.writer), fiber_(services.writer) {}
 
   Result<std::unique_ptr<Transaction>> begin(const TransactionOptions& options) override;
   Result<void> commit(std::unique_ptr<Transaction> transaction) override;
@@ -29,8 +37,10 @@ class Runner final : public TransactionRunner {
     fiber_.set_interrupt(std::move(error));
   }
 
-  // Adds separators to their parent pages in one transaction.
-  Result<void> post_separators(const std::vector<Separator>& separators);
+  // Like run_one_shot, but body sees committed pages only.
+  Result<void> run_maintenance(const TransactionOptions& options, PageBody body) {
+    return run_with_retries(options, TurnKind::kExclusive, body);
+  }
 
  private:
   // What one transaction carries from each execution to the next.
@@ -57,6 +67,9 @@ class Runner final : public TransactionRunner {
     AttemptRef attempt;
     std::vector<PageId> blocked_pages;
 
+    // Returns the access to the page that was lost or blocked, or nullptr.
+    [[nodiscard]] const PageAccess* find_lost_access() const;
+
     // Both require kAborted.
     [[nodiscard]] AbortReason get_reason() const {
       return attempt->abort_reason.value_or(AbortReason());
@@ -64,10 +77,7 @@ class Runner final : public TransactionRunner {
     [[nodiscard]] AbortCause get_cause() const { return get_reason().cause; }
   };
 
-  using PageBody = absl::FunctionRef<Result<void>(PageTransaction&)>;
-
-  Result<void> run_with_retries(const TransactionOptions& options, Visibility visibility,
-                                PageBody body);
+  Result<void> run_with_retries(const TransactionOptions& options, TurnKind kind, PageBody body);
 
   Contender take_contender();
 
@@ -81,10 +91,8 @@ class Runner final : public TransactionRunner {
   Result<void> wait_for_turn(Contender& contender, const Outcome& outcome, Duration timeout);
   [[nodiscard]] Failure make_loss_error(const Outcome& outcome) const;
 
+  TransactionServices& services_;
   Writer& writer_;
-  ContentionScheduler& scheduler_;
-  SeparatorQueue& separators_;
-  const TreeDescriber& describe_tree_;
   ClientFiber fiber_;
 
   // Of the open interactive transaction.

@@ -67,8 +67,9 @@ class Transaction {
 
   virtual Result<TreeId> create_tree() = 0;
 
-  // Declares that nothing refers to tree once this transaction commits.
-  virtual void drop_tree(TreeId tree) = 0;
+  // Declares that nothing refers to tree once this transaction commits. Its pages are then freed in
+  // the background. Implies mark_schema_change.
+  virtual Result<void> drop_tree(TreeId tree) = 0;
 
   // A savepoint stays valid after a rollback to it. Cursors opened after it do not.
   virtual SavepointId create_savepoint() = 0;

@@ -2,11 +2,13 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "txn/transaction.h"
 
@@ -62,6 +64,17 @@ struct WriterTenure {
   auto operator<=>(const WriterTenure&) const = default;
 };
 
+// A page on which this writer's transactions have recently lost or had to wait.
+struct HotPage {
+  PageId page = PageId::kNone;
+  TreeId tree = PageId::kNone;
+  std::string first_key;
+  std::string last_key;
+  // The writer that last won the page, or empty.
+  std::string rival_writer;
+  double conflicts_per_second = 0;
+};
+
 // The transaction layer of one writer. Not thread-safe.
 class TransactionManager {
  public:
@@ -78,6 +91,13 @@ class TransactionManager {
 
   // Returns true if tenure has ended and all its commits are in every later snapshot.
   [[nodiscard]] virtual bool has_ended(WriterTenure tenure) const = 0;
+
+  // Returns the pages with the highest conflict rates, highest first.
+  [[nodiscard]] virtual std::vector<HotPage> get_hot_pages(std::size_t max_count) const = 0;
+
+  // Returns how long the last sync_logs round took, which bounds how late this writer applies the
+  // commits of others.
+  [[nodiscard]] virtual std::chrono::microseconds get_cache_lag() const = 0;
 
   // Sets the function that names a tree in conflict errors, such as `table "accounts"`. It must
   // not suspend.

@@ -35,6 +35,7 @@ bool WriteBuffer::lock_page(TreeId tree, const PageHandle& handle, bool is_priva
                    .tree = tree,
                    .base_version = handle.version,
                    .is_private = is_private,
+                   .base_image = is_private ? nullptr : handle.image,
                    .image = handle.image};
   }
   return is_new;

@@ -21,7 +21,8 @@ struct PageAccess {
   RecordKind kind = RecordKind::kWrite;
   // Allocated by the transaction, so no other one can touch it.
   bool is_private = false;
-  // For a write: the change, and the page after it.
+  // For a write: the page before, the change, and the page after.
+  PageRef base_image;
   std::string redo;
   PageRef image;
 
@@ -65,6 +66,8 @@ struct Attempt {
   // At most one per page.
   absl::InlinedVector<PageAccess, 4> pages;
   std::vector<TreeId> altered_trees;
+  // No transaction may read its pages before it commits.
+  bool is_hidden = false;
   // The undecided attempts whose pages it read (W3). Cleared when it leaves kVoting.
   absl::InlinedVector<AttemptRef, 2> predecessors;
 

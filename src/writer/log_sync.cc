@@ -66,7 +66,9 @@ void LogSync::complete_rounds() {
     completed_round_ = answered_rounds_.front().round;
     completed_start_time_ = answered_rounds_.front().start_time;
   }
-  if (completed_round_ != initial_round) on_completion_();
+  if (completed_round_ == initial_round) return;
+  lag_ = get_staleness();
+  on_completion_();
 }
 
 }  // namespace quorate

@@ -20,6 +20,9 @@ class LogSync {
   // Returns how long ago the last completed round started, which bounds the writer's staleness.
   [[nodiscard]] Duration get_staleness() const;
 
+  // Returns how long the last completed round took.
+  [[nodiscard]] Duration get_lag() const { return lag_; }
+
   // Returns whether four replicas of every log have answered recently.
   [[nodiscard]] bool has_quorum() const;
 
@@ -44,6 +47,7 @@ class LogSync {
   std::optional<std::uint64_t> last_answer_tick_;
   std::uint64_t completed_round_ = 0;
   MonotonicTime completed_start_time_;
+  Duration lag_{};
 };
 
 }  // namespace quorate

@@ -49,6 +49,11 @@ bool PageCache::pin(PageId page) {
   return true;
 }
 
+bool PageCache::is_pinned(PageId page) const {
+  const auto entry = entries_.find(page);
+  return entry != entries_.end() && entry->second.pin_count > 0;
+}
+
 void PageCache::unpin(PageId page) {
   const auto entry = entries_.find(page);
   if (--entry->second.pin_count == 0 && !entry->second.newest.image) entries_.erase(entry);

@@ -38,6 +38,7 @@ class PageCache {
   // page is not cached. Pins do not survive clear; get_generation tells.
   bool pin(PageId page);
   void unpin(PageId page);
+  [[nodiscard]] bool is_pinned(PageId page) const;
   [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
 
   // Applies a committed write record. A non-null image is its result, and is cached even if the

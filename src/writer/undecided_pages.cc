@@ -30,7 +30,7 @@ const Access* UndecidedPages::find_newest_write(PageId page) const {
 
 const Access* UndecidedPages::find_readable_write(PageId page) const {
   return find_last_write(find_accesses(page),
-                         [](const Attempt& attempt) { return attempt.altered_trees.empty(); });
+                         [](const Attempt& attempt) { return !attempt.is_hidden; });
 }
 
 void UndecidedPages::add(const AttemptRef& attempt) {

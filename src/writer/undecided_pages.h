@@ -22,7 +22,7 @@ class UndecidedPages {
   // Returns the last write of the chain, or nullptr.
   [[nodiscard]] const Access* find_newest_write(PageId page) const;
 
-  // Like find_newest_write, but ignores a schema change, which nothing may see before it commits.
+  // Like find_newest_write, but ignores a hidden attempt.
   [[nodiscard]] const Access* find_readable_write(PageId page) const;
 
   void add(const AttemptRef& attempt);

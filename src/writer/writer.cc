@@ -45,6 +45,11 @@ void Writer::start() {
   context_.start_ticking([this] { tick(); });
 }
 
+std::string Writer::get_writer_name(std::optional<Slot> slot) const {
+  const std::vector<NodeInfo>& writers = context_.get_placement().get_topology().writers;
+  return slot && *slot < writers.size() ? writers[*slot].name : std::string();
+}
+
 bool Writer::is_available() const {
   return phase_ == Phase::kOpen && applier_.is_consistent() &&
          sync_.get_staleness() <= kMaxStaleness;
@@ -198,6 +203,7 @@ void Writer::apply_own_attempts(EntryId origin, const std::vector<AttemptRef>& a
     undecided_.remove(*attempt);
     for (PageAccess& access : attempt->pages) {
       if (access.kind != RecordKind::kWrite) continue;
+      access.base_image.reset();
       // After a skip, the cache stays empty until the applied state is consistent.
       PageRef image = std::move(access.image);
       cache_.apply(access.to_record(), origin,

@@ -29,7 +29,11 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
   void start();
 
   [[nodiscard]] NodeContext& get_context() { return context_; }
+  [[nodiscard]] const NodeContext& get_context() const { return context_; }
   [[nodiscard]] Slot get_slot() const { return slot_; }
+
+  // Returns an empty string for an absent or unconfigured slot.
+  [[nodiscard]] std::string get_writer_name(std::optional<Slot> slot) const;
 
   // --- Availability ---
 

@@ -5,7 +5,10 @@
 #include <random>
 #include <set>
 
+#include "btree/contention_split.h"
+#include "btree/merge.h"
 #include "btree/search.h"
+#include "btree/split.h"
 #include "btree/tree_cursor.h"
 #include "btree/update.h"
 
@@ -32,6 +35,16 @@ class MemoryPageSource final : public PageSource {
     missing.insert(std::move(separator));
   }
 
+  void report_underfull_leaf(TreeId /*tree*/, PageId leaf, std::string_view key) override {
+    underfull_keys[leaf] = key;
+  }
+
+  void merge_underfull_leaves() {
+    for (const auto& [leaf, key] : std::exchange(underfull_keys, {})) {
+      ASSERT_TRUE(merge_page(*this, kTree, 0, key));
+    }
+  }
+
   [[nodiscard]] const Separator* find_own_split(TreeId /*tree*/, std::uint8_t /*level*/,
                                                 std::string_view /*key*/) const override {
     return nullptr;
@@ -47,6 +60,7 @@ class MemoryPageSource final : public PageSource {
   std::map<PageId, std::string> redo;
   std::set<Separator> splits;
   std::set<Separator> missing;
+  std::map<PageId, std::string> underfull_keys;
 };
 
 using Entries = std::vector<std::pair<std::string, std::string>>;
@@ -86,6 +100,8 @@ TEST_P(BtreeRandomTest, BehavesLikeAnOrderedMap) {
                 expected.insert_or_assign(key, value).second);
     }
     if (step % 500 == 0) source.post_splits();
+    if (step % 700 == 0) source.merge_underfull_leaves();
+    if (step % 50 == 0) ASSERT_TRUE(split_at_key(source, kTree, make_key()));
     if (step % 97 != 0) continue;
     const std::string end = std::max(key, make_key());
     Entries range(expected.lower_bound(key), expected.lower_bound(end));
@@ -146,6 +162,51 @@ TEST(BtreeTest, CursorReturnsEachKeyOnceWhileItsUpdatesSplitPages) {
     put(source, cursor.get_key(), std::string(300, 'v'));
   }
   EXPECT_EQ(row_count, 2000);
+}
+
+TEST(BtreeTest, MergesFreeThePagesOfErasedRowsAtEveryLevel) {
+  MemoryPageSource source;
+  const auto make_key = [](int row) { return fmt::format("{:0400}", row); };
+  for (int row = 0; row < 20'000; ++row) {
+    put(source, make_key(row), "value");
+    source.post_splits();
+  }
+  for (int row = 0; row < 19'999; ++row) {
+    ASSERT_TRUE(erase_entry(source, kTree, make_key(row)).value());
+  }
+  source.merge_underfull_leaves();
+
+  const auto live_count =
+      std::ranges::count_if(source.pages, [](const auto& page) { return !is_freed(*page.second); });
+  EXPECT_EQ(live_count, source.pages.at(kTree)->get_level() + 1);
+  EXPECT_EQ(scan(source, {}, ScanDirection::kForward), (Entries{{make_key(19'999), "value"}}));
+}
+
+// Each character is the value of the row whose key is its index. A space is an absent row.
+std::optional<std::string> find_split(std::string_view base, std::string_view loser,
+                                      std::string_view winner) {
+  const auto make_page = [](std::string_view rows) {
+    Page page;
+    for (std::size_t index = 0; index < rows.size(); ++index) {
+      if (rows[index] != ' ')
+        page.insert_entry(page.get_entry_count(), std::to_string(index), rows.substr(index, 1));
+    }
+    return page;
+  };
+  return find_contention_split(make_page(base), make_page(loser), make_page(winner));
+}
+
+TEST(ContentionSplitTest, SeparatesDifferentRows) {
+  EXPECT_EQ(find_split("aaaaa", "baaaa", "abaaa"), "1");
+  EXPECT_EQ(find_split("aaaaa", "aaaab", "baaaa"), "2");
+  EXPECT_EQ(find_split("aaaaa", "aaaab", "baaba"), "4");
+  EXPECT_EQ(find_split("a a ", "aba ", "a ab"), "2");
+}
+
+TEST(ContentionSplitTest, LeavesTrueConflictsAndRowsWrittenTogether) {
+  EXPECT_EQ(find_split("aaaaa", "aabaa", "bacaa"), std::nullopt);
+  EXPECT_EQ(find_split("aaa  ", "aaab ", "aaa b"), std::nullopt);
+  EXPECT_EQ(find_split("aaaaa", "bbaaa", "aaaab"), std::nullopt);
 }
 
 TEST(BtreeTest, SameSizeUpdateLogsOnlyTheChangedBytes) {

@@ -110,7 +110,10 @@ class MemoryTransaction final : public Transaction {
   }
 
   Result<TreeId> create_tree() override { return static_cast<TreeId>(volume_.next_tree++); }
-  void drop_tree(TreeId tree) override { changes_.dropped_trees.push_back(tree); }
+  Result<void> drop_tree(TreeId tree) override {
+    changes_.dropped_trees.push_back(tree);
+    return {};
+  }
 
   SavepointId create_savepoint() override {
     savepoints_.push_back(changes_);

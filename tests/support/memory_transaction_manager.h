@@ -26,6 +26,10 @@ class MemoryTransactionManager final : public TransactionManager {
   [[nodiscard]] bool is_available() const override { return !is_unavailable; }
   [[nodiscard]] WriterTenure get_tenure() const override { return tenure_; }
   [[nodiscard]] bool has_ended(WriterTenure tenure) const override;
+  [[nodiscard]] std::vector<HotPage> get_hot_pages(std::size_t /*max_count*/) const override {
+    return hot_pages;
+  }
+  [[nodiscard]] std::chrono::microseconds get_cache_lag() const override { return {}; }
   void set_tree_describer(std::function<std::string(TreeId)> describe) override;
 
   // Starts the next epoch, as recovery does. Transactions that are open can no longer commit.
@@ -36,6 +40,7 @@ class MemoryTransactionManager final : public TransactionManager {
 
   // Makes transactions fail to start, with kUnavailable.
   bool is_unavailable = false;
+  std::vector<HotPage> hot_pages;
   // The number of coming commits with writes that lose a conflict.
   std::uint32_t forced_conflict_count = 0;
   // Makes every one-shot body run twice, the first time without effect.

@@ -83,7 +83,7 @@ class ObjectDropper {
     for (const ForeignKeyReference& reference : catalog.get_referencing_keys(table.id)) {
       TRY(drop_referencing_key(reference, description));
     }
-    drop_trees(editor_.get_transaction(), table);
+    TRY(drop_trees(editor_.get_transaction(), table));
     TRY(editor_.erase_object(table.id));
     for (const SequenceSchema* sequence : list_owned_sequences(catalog, table.id)) {
       TRY(drop_relation(sequence->id));
@@ -104,7 +104,7 @@ class ObjectDropper {
       TRY(rewrite_table(editor_.get_context(), old_table, table,
                         [](std::vector<Value>&) { return Result<void>(); }));
     } else {
-      editor_.get_transaction().drop_tree(old_table.find_index(index.id)->tree);
+      TRY(editor_.get_transaction().drop_tree(old_table.find_index(index.id)->tree));
       std::erase_if(table.indexes, [&](const IndexSchema& other) { return other.id == index.id; });
     }
     return editor_.put_object(std::move(table));

@@ -135,7 +135,7 @@ Result<void> validate_not_null(StatementContext& context, const TableSchema& tab
 }
 
 Result<void> replace_trees(Transaction& transaction, TableSchema& table) {
-  drop_trees(transaction, table);
+  TRY(drop_trees(transaction, table));
   for (IndexSchema& index : table.indexes) {
     index.tree = TRY(transaction.create_tree());
   }
@@ -146,12 +146,12 @@ Result<void> replace_trees(Transaction& transaction, TableSchema& table) {
   return {};
 }
 
-void drop_trees(Transaction& transaction, const TableSchema& table) {
-  if (table.overflow_tree == TreeId::kNone) return;
+Result<void> drop_trees(Transaction& transaction, const TableSchema& table) {
+  if (table.overflow_tree == TreeId::kNone) return {};
   for (const IndexSchema& index : table.indexes) {
-    transaction.drop_tree(index.tree);
+    TRY(transaction.drop_tree(index.tree));
   }
-  transaction.drop_tree(table.overflow_tree);
+  return transaction.drop_tree(table.overflow_tree);
 }
 
 Result<void> rewrite_table(StatementContext& context, const TableSchema& old_table,

@@ -49,7 +49,7 @@ Result<void> validate_not_null(StatementContext& context, const TableSchema& tab
 
 // Gives table new, empty trees, and drops those that it had.
 Result<void> replace_trees(Transaction& transaction, TableSchema& table);
-void drop_trees(Transaction& transaction, const TableSchema& table);
+Result<void> drop_trees(Transaction& transaction, const TableSchema& table);
 
 // Copies the rows of old_table to new trees of new_table, which starts with the same trees.
 // convert_row turns a row of one into a row of the other.
