@@ -31,5 +31,17 @@ add_layer(pgwire sql)
 add_layer(node pgwire storage tomlplusplus::tomlplusplus)
 add_layer(cli node CLI11::CLI11 PostgreSQL::PostgreSQL nlohmann_json::nlohmann_json)
 
+add_executable(quorate src/cli/main.cc)
+target_link_libraries(quorate PRIVATE quorate_cli)
+target_compile_definitions(quorate PRIVATE QUORATE_VERSION="${PROJECT_VERSION}")
+
+# The sanitizers bring their own allocator.
+option(QUORATE_USE_JEMALLOC "Replace malloc with jemalloc" ON)
+if(QUORATE_USE_JEMALLOC)
+  target_link_libraries(quorate PRIVATE jemalloc)
+endif()
+
+include(cmake/packaging.cmake)
+
 enable_testing()
 add_subdirectory(tests)

@@ -39,7 +39,13 @@ add_layer_test(sql quorate_sql_test_support)
 
 add_layer_test(pgwire quorate_sql_test_support)
 
+add_library(quorate_local_cluster STATIC support/local_cluster.cc)
+target_include_directories(quorate_local_cluster PUBLIC ${PROJECT_SOURCE_DIR})
+target_compile_definitions(quorate_local_cluster PUBLIC QUORATE_EXECUTABLE="$<TARGET_FILE:quorate>")
+target_link_libraries(quorate_local_cluster PUBLIC quorate_cli GTest::gtest)
+add_dependencies(quorate_local_cluster quorate)
+
 add_layer_test(node)
-add_layer_test(cli postgres_server)
+add_layer_test(cli postgres_server quorate_local_cluster)
 
 add_subdirectory(promises)

@@ -261,12 +261,12 @@ class AcceptLoop : public std::enable_shared_from_this<AcceptLoop> {
   Listener::AcceptHandler handler_;
 };
 
-class TcpListener final : public Listener {
+class AsioListener final : public TcpListener {
  public:
-  TcpListener(AsioEventLoop& loop, SocketAddress address, TlsContext tls)
+  AsioListener(AsioEventLoop& loop, SocketAddress address, TlsContext tls)
       : loop_(loop), address_(std::move(address)), tls_(std::move(tls)) {}
 
-  ~TcpListener() override { close(); }
+  ~AsioListener() override { close(); }
 
   Result<void> open(AcceptHandler handler) override {
     close();
@@ -292,6 +292,8 @@ class TcpListener final : public Listener {
     if (accept_loop_ != nullptr) std::exchange(accept_loop_, nullptr)->close();
   }
 
+  [[nodiscard]] bool is_open() const override { return accept_loop_ != nullptr; }
+
  private:
   AsioEventLoop& loop_;
   SocketAddress address_;
@@ -314,9 +316,9 @@ Result<std::unique_ptr<Stream>> connect_tcp(AsioEventLoop& loop, const SocketAdd
   return stream;
 }
 
-std::unique_ptr<Listener> create_tcp_listener(AsioEventLoop& loop, SocketAddress address,
-                                              TlsContext tls) {
-  return std::make_unique<TcpListener>(loop, std::move(address), std::move(tls));
+std::unique_ptr<TcpListener> create_tcp_listener(AsioEventLoop& loop, SocketAddress address,
+                                                 TlsContext tls) {
+  return std::make_unique<AsioListener>(loop, std::move(address), std::move(tls));
 }
 
 }  // namespace quorate

@@ -17,7 +17,12 @@ namespace quorate {
 Result<std::unique_ptr<Stream>> connect_tcp(AsioEventLoop& loop, const SocketAddress& address,
                                             TlsContext tls, Duration timeout);
 
-std::unique_ptr<Listener> create_tcp_listener(AsioEventLoop& loop, SocketAddress address,
-                                              TlsContext tls);
+class TcpListener : public Listener {
+ public:
+  [[nodiscard]] virtual bool is_open() const = 0;
+};
+
+std::unique_ptr<TcpListener> create_tcp_listener(AsioEventLoop& loop, SocketAddress address,
+                                                 TlsContext tls);
 
 }  // namespace quorate

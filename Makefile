@@ -1,0 +1,61 @@
+# make           builds build/release/quorate
+# make test      builds and runs the tests; PRESET=asan adds AddressSanitizer and UBSan
+# make demo      runs the freight workload on a local cluster and kills a writer
+# make lint      runs the formatter, the linters and the layer check
+# make install   installs the binary under PREFIX
+# make package   builds a Debian package in build/release
+#
+# Each target first installs the Debian packages that it needs and that are missing.
+
+PRESET ?= release
+PREFIX ?= /usr/local
+BUILD_DIRECTORY := build/$(PRESET)
+
+CORE_COUNT := $(shell nproc)
+# A compiler process needs up to 1 GiB.
+JOBS ?= $(shell awk -v cores=$(CORE_COUNT) '/^MemAvailable/ { jobs = int($$2 / 2^20); \
+	print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
+# Many tests run a whole cluster.
+TEST_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 8 ? 2 : $(CORE_COUNT) / 4 )))
+
+BUILD := cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
+RUN_TESTS := ctest --test-dir $(BUILD_DIRECTORY) --parallel $(TEST_JOBS) --output-on-failure \
+	--no-tests=error --timeout 900
+
+.PHONY: all configure test test-threads demo lint install package clean
+.NOTPARALLEL:
+
+all: configure
+	$(BUILD) --target quorate
+
+configure:
+	@tools/install-packages build $(if $(filter-out release,$(PRESET)),sanitizers)
+	@test -e $(BUILD_DIRECTORY)/build.ninja || cmake --preset $(PRESET)
+
+test: configure
+	@tools/install-packages test
+	$(BUILD)
+	$(RUN_TESTS) $(CTEST_OPTIONS)
+
+# The tests of the code that starts threads, for PRESET=tsan.
+test-threads: configure
+	$(BUILD) --target runtime_test
+	$(BUILD_DIRECTORY)/runtime_test --gtest_brief=1
+
+demo: all
+	$(BUILD_DIRECTORY)/quorate demo
+
+lint: configure
+	@tools/install-packages lint test
+	cmake --preset $(PRESET) --log-level=WARNING
+	tools/lint $(BUILD_DIRECTORY) $(JOBS)
+
+install: all
+	cmake --install $(BUILD_DIRECTORY) --prefix $(PREFIX)
+
+package: all
+	@tools/install-packages package
+	cd $(BUILD_DIRECTORY) && cpack
+
+clean:
+	rm -rf build

@@ -1,0 +1,254 @@
+#include "cli/cluster/launcher.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <csignal>
+#include <set>
+#include <thread>
+
+#include "cli/cluster/cluster_directory.h"
+#include "cli/cluster/daemon.h"
+#include "cli/cluster/init.h"
+#include "cli/cluster/status.h"
+#include "node/cluster_file.h"
+#include "node/node_process.h"
+#include "runtime/tcp.h"
+
+namespace quorate {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(25);
+constexpr Duration kStartTimeout = std::chrono::seconds(120);
+// How long start waits for storage nodes that the writers can do without.
+constexpr Duration kStorageGracePeriod = std::chrono::seconds(5);
+constexpr Duration kStopTimeout = std::chrono::seconds(10);
+
+// Detects a conflict before the ports are recorded in the cluster file.
+Result<void> check_ports_are_free(const ClusterConfig& config) {
+  AsioEventLoop loop;
+  for (const NodeConfig& node : config.nodes) {
+    for (const auto& address :
+         {std::optional(node.address), node.sql_address, node.metrics_address}) {
+      if (!address) continue;
+      Result<void> result = create_tcp_listener(loop, *address, nullptr)->open([](auto) {});
+      if (result) continue;
+      result.error()->message += "; choose another --base-port";
+      return result;
+    }
+  }
+  return {};
+}
+
+Result<void> create_cluster(const ClusterDirectory& directory, const ClusterStartOptions& options) {
+  const std::size_t writer_count = options.writer_count.value_or(kDefaultNodeCount);
+  const std::size_t storage_node_count = options.storage_node_count.value_or(kDefaultNodeCount);
+  ClusterConfig config =
+      TRY(plan_cluster({.writer_hosts = std::vector<std::string>(writer_count, "127.0.0.1"),
+                        .storage_hosts = std::vector<std::string>(storage_node_count, "127.0.0.1"),
+                        .base_port = options.base_port,
+                        .segment_count = options.segment_count}));
+  if (!options.uses_tls) config.tls_directory.reset();
+  config.writer_cache_mb = options.cache_mb.value_or(get_default_writer_cache_mb(writer_count));
+  TRY(check_ports_are_free(config));
+  for (const NodeConfig& node : get_nodes(config, NodeRole::kStorage)) {
+    TRY(DataDirectory::create_volume(directory.get_data_directory(node)));
+  }
+  return create_cluster_file(config, directory.get_cluster_file());
+}
+
+Result<void> check_fixed_options(const ClusterConfig& config, const ClusterStartOptions& options) {
+  const auto check = [](std::string_view name, std::optional<std::uint32_t> given,
+                        std::size_t existing) -> Result<void> {
+    if (!given || *given == existing) return {};
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "{0} {1} differs from the existing cluster, which has {0} {2}", name, *given,
+                      existing);
+  };
+  TRY(check("--writers", options.writer_count, get_nodes(config, NodeRole::kWriter).size()));
+  TRY(check("--storage-nodes", options.storage_node_count,
+            get_nodes(config, NodeRole::kStorage).size()));
+  TRY(check("--base-port", options.base_port, config.nodes.front().sql_address->port - 1));
+  TRY(check("--segments", options.segment_count, config.segment_count));
+  if (options.uses_tls && !config.tls_directory) {
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "--tls differs from the existing cluster, which has no certificates");
+  }
+  return {};
+}
+
+Result<ClusterConfig> load_or_create_cluster(const ClusterDirectory& directory,
+                                             const ClusterStartOptions& options) {
+  if (!is_existing_path(directory.get_cluster_file())) {
+    TRY(ensure_directory(directory.get_path() / "run"));
+    const auto lock = TRY(try_lock_file(directory.get_path() / "run" / "creation"));
+    if (!lock) {
+      return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                        "another process is creating a cluster in {}",
+                        directory.get_path().native());
+    }
+    if (!is_existing_path(directory.get_cluster_file())) TRY(create_cluster(directory, options));
+  }
+  ClusterConfig config = TRY(directory.load_config());
+  TRY(check_fixed_options(config, options));
+  return config;
+}
+
+// One execution of `cluster start`.
+class Launcher {
+ public:
+  Launcher(const ClusterDirectory& directory, const ClusterConfig& config,
+           const ClusterStartOptions& options)
+      : directory_(directory),
+        config_(config),
+        options_(options),
+        slow_nodes_(select_slow_nodes(get_topology(config))) {}
+
+  Result<void> run() {
+    const Clock::time_point start_time = Clock::now();
+    while (true) {
+      // Repeated, because a process that was killed just before this call may still be exiting.
+      TRY(launch_missing_nodes());
+      const ClusterStatus status = TRY(get_cluster_status(directory_.get_path()));
+      const Clock::duration elapsed_time = Clock::now() - start_time;
+      const auto pending = std::ranges::find_if(status.nodes, [&](const NodeStatus& node) {
+        const bool is_required =
+            node.node.role == NodeRole::kWriter || elapsed_time < kStorageGracePeriod || !node.pid;
+        return is_required && node.state != NodeState::kUp;
+      });
+      if (pending == status.nodes.end()) return {};
+      if (elapsed_time > kStartTimeout) {
+        return make_error(ErrorCode::kUnavailable, "{} is not ready after {} s: {} (log: {})",
+                          pending->node.name, kStartTimeout / std::chrono::seconds(1),
+                          pending->detail, directory_.get_log_file(pending->node).native());
+      }
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
+
+ private:
+  Result<void> launch_missing_nodes() {
+    // Storage nodes come last in the list, and take longer to start.
+    for (auto node = config_.nodes.rbegin(); node != config_.nodes.rend(); ++node) {
+      if (directory_.find_process(*node)) continue;
+      if (!launched_nodes_.insert(node->id).second) return make_exit_error(*node);
+      TRY(start_daemon(get_arguments(*node), directory_.get_lock_file(*node),
+                       directory_.get_log_file(*node)));
+    }
+    return {};
+  }
+
+  [[nodiscard]] Failure make_exit_error(const NodeConfig& node) const {
+    const std::filesystem::path log_file = directory_.get_log_file(node);
+    std::string log = read_whole_file(log_file).value_or("");
+    absl::StripTrailingAsciiWhitespace(&log);
+    return make_error(ErrorCode::kUnavailable, "{} exited during start; {} ends with:\n{}",
+                      node.name, log_file.native(), log.substr(log.rfind('\n') + 1));
+  }
+
+  [[nodiscard]] std::vector<std::string> get_arguments(const NodeConfig& node) const {
+    std::vector<std::string> arguments = {std::filesystem::read_symlink("/proc/self/exe"),
+                                          std::string(get_role_name(node.role)), "--enable-faults"};
+    const auto add_option = [&](const char* name, std::string value) {
+      arguments.insert(arguments.end(), {name, std::move(value)});
+    };
+    const auto add_delay = [&](const char* name, Duration delay) {
+      const double milliseconds = std::chrono::duration<double, std::milli>(delay).count();
+      if (milliseconds > 0) add_option(name, fmt::format("{}", milliseconds));
+    };
+    add_option("--name", node.name);
+    add_option("--cluster-file", directory_.get_cluster_file());
+    add_option("--data-dir", directory_.get_data_directory(node));
+    add_delay("--zone-rtt-ms", options_.zone_round_trip);
+    if (node.role == NodeRole::kWriter) {
+      add_delay("--cache-lag-ms", options_.cache_lag);
+      if (options_.cache_mb) add_option("--cache-mb", std::to_string(*options_.cache_mb));
+    }
+    if (slow_nodes_[get_node_index(node.id)])
+      add_delay("--send-delay-ms", options_.slow_storage_delay);
+    return arguments;
+  }
+
+  const ClusterDirectory& directory_;
+  const ClusterConfig& config_;
+  const ClusterStartOptions& options_;
+  const NodeSet slow_nodes_;
+  std::set<NodeId> launched_nodes_;
+};
+
+// Returns whether all of nodes exited within kStopTimeout.
+bool terminate_nodes(const ClusterDirectory& directory, const std::vector<NodeConfig>& nodes,
+                     int signal_number) {
+  for (const NodeConfig& node : nodes) {
+    if (const std::optional<pid_t> pid = directory.find_process(node)) {
+      // A paused process handles a signal only after SIGCONT.
+      kill(*pid, SIGCONT);
+      kill(*pid, signal_number);
+    }
+  }
+  const Clock::time_point deadline = Clock::now() + kStopTimeout;
+  const auto is_running = [&](const NodeConfig& node) {
+    return directory.find_process(node).has_value();
+  };
+  while (std::ranges::any_of(nodes, is_running)) {
+    if (Clock::now() > deadline) return false;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return true;
+}
+
+}  // namespace
+
+Result<std::string> start_cluster(const ClusterStartOptions& options) {
+  const ClusterDirectory directory(options.data_directory);
+  const ClusterConfig config = TRY(load_or_create_cluster(directory, options));
+  TRY(Launcher(directory, config, options).run());
+  return format_dsn(config, get_nodes(config, NodeRole::kWriter));
+}
+
+Result<void> stop_cluster(const std::filesystem::path& data_directory) {
+  const ClusterDirectory directory(data_directory);
+  const ClusterConfig config = TRY(directory.load_config());
+  for (const NodeRole role : {NodeRole::kWriter, NodeRole::kStorage}) {
+    const std::vector<NodeConfig> nodes = get_nodes(config, role);
+    if (!terminate_nodes(directory, nodes, SIGTERM) &&
+        !terminate_nodes(directory, nodes, SIGKILL)) {
+      return make_error(ErrorCode::kInternalError, "a {} process is still running after SIGKILL",
+                        get_role_name(role));
+    }
+  }
+  return {};
+}
+
+NodeSet select_slow_nodes(const Topology& topology) {
+  const Placement placement(topology);
+  std::set<ReplicaSet> replica_sets;
+  for (std::uint32_t segment = 0; segment < topology.segment_count; ++segment) {
+    replica_sets.insert(placement.get_segment_replicas(static_cast<SegmentId>(segment)));
+  }
+  for (std::size_t slot = 0; slot < topology.writers.size(); ++slot) {
+    replica_sets.insert(placement.get_log_replicas(static_cast<Slot>(slot)));
+  }
+  NodeSet slow_nodes;
+  // The members of the replica sets that have a slow node. One more would be the second of a set.
+  NodeSet covered_nodes;
+  const auto is_slow = [&](NodeId node) { return slow_nodes[get_node_index(node)]; };
+  const auto is_covered = [&](NodeId node) { return covered_nodes[get_node_index(node)]; };
+  for (const ReplicaSet& replicas : replica_sets) {
+    if (std::ranges::any_of(replicas, is_slow)) continue;
+    const auto* const candidate = std::ranges::find_if_not(replicas, is_covered);
+    const NodeId slow_node = candidate != replicas.end() ? *candidate : replicas.front();
+    slow_nodes.set(get_node_index(slow_node));
+    for (const ReplicaSet& other_replicas : replica_sets) {
+      if (!find_replica_index(other_replicas, slow_node)) continue;
+      for (const NodeId node : other_replicas) {
+        covered_nodes.set(get_node_index(node));
+      }
+    }
+  }
+  return slow_nodes;
+}
+
+}  // namespace quorate

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "node/cluster_config.h"
+
+// Runs every node of a cluster as a process on this machine.
+
+namespace quorate {
+
+inline constexpr std::uint32_t kDefaultNodeCount = 6;
+
+struct ClusterStartOptions {
+  std::filesystem::path data_directory;
+
+  // Fixed when the cluster is created. Later calls omit them or repeat the same values.
+  std::optional<std::uint32_t> writer_count;
+  std::optional<std::uint32_t> storage_node_count;
+  std::optional<std::uint32_t> base_port;
+  std::optional<std::uint32_t> segment_count;
+  bool uses_tls = false;
+
+  // These apply to the processes that this call starts. The cache size given at creation is the
+  // default of later calls.
+  std::optional<std::uint32_t> cache_mb;
+  Duration zone_round_trip{};
+  Duration cache_lag{};
+  Duration slow_storage_delay{};
+};
+
+// Creates the cluster if necessary, starts the nodes that are down as copies of the current
+// executable, waits until all writers accept commits, and returns a multi-host connection string.
+Result<std::string> start_cluster(const ClusterStartOptions& options);
+
+// Stops the writers, then the storage nodes, and waits until they have exited.
+Result<void> stop_cluster(const std::filesystem::path& data_directory);
+
+// Returns storage nodes that together hold a replica of every segment and commit log, and as far
+// as possible only one.
+[[nodiscard]] NodeSet select_slow_nodes(const Topology& topology);
+
+}  // namespace quorate

@@ -1,0 +1,128 @@
+#include "cli/cluster/status.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "cli/cluster/cluster_directory.h"
+#include "node/cluster_file.h"
+
+namespace quorate {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr Duration kStatusTimeout = std::chrono::milliseconds(1200);
+
+std::string_view get_state_name(NodeState state) {
+  if (state == NodeState::kDown) return "down";
+  return state == NodeState::kUp ? "up" : "recovering";
+}
+
+NodeStatus create_node_status(const ClusterConfig& config, const NodeConfig& node,
+                              const Result<NodeReport>& report) {
+  NodeStatus status{.node = node, .detail = report ? report->detail : report.error()->message};
+  if (node.role == NodeRole::kWriter) status.dsn = format_dsn(config, {&node, 1});
+  if (report) {
+    status.state = report->is_ready ? NodeState::kUp : NodeState::kRecovering;
+    status.metrics = report->metrics;
+  }
+  return status;
+}
+
+Result<ClusterStatus> query_nodes(const ClusterConfig& config) {
+  std::vector<ControlCall> calls;
+  calls.reserve(config.nodes.size());
+  for (const NodeConfig& node : config.nodes) {
+    calls.push_back({.node = node});
+  }
+  const std::vector<Result<NodeReport>> reports = TRY(call_nodes(config, calls, kStatusTimeout));
+  ClusterStatus status;
+  NodeSet ready_nodes;
+  for (std::size_t index = 0; index < reports.size(); ++index) {
+    status.nodes.push_back(create_node_status(config, config.nodes[index], reports[index]));
+    ready_nodes[get_node_index(config.nodes[index].id)] =
+        status.nodes.back().state == NodeState::kUp;
+  }
+  const Placement placement(get_topology(config));
+  for (std::uint32_t segment = 0; segment < config.segment_count; ++segment) {
+    const NodeSet& replicas =
+        placement.get_page_nodes(get_first_page(static_cast<SegmentId>(segment)));
+    ++status.segment_counts.at((replicas & ready_nodes).count());
+  }
+  return status;
+}
+
+Json convert_node_status(const NodeStatus& status) {
+  Json json = {
+      {"name", status.node.name},
+      {"role", get_role_name(status.node.role)},
+      {"zone", get_zone_name(status.node.zone)},
+      {"pid", status.pid ? Json(*status.pid) : Json()},
+      {"state", get_state_name(status.state)},
+      {"data_dir", status.data_directory ? Json(status.data_directory->native()) : Json()}};
+  if (!status.dsn.empty()) json["dsn"] = status.dsn;
+  json["address"] = format_socket_address(status.node.address);
+  if (status.node.metrics_address) {
+    json["metrics_address"] = format_socket_address(*status.node.metrics_address);
+  }
+  json["detail"] = status.detail;
+  json["metrics"] = Json::object();
+  for (const auto& [name, value] : status.metrics) {
+    json["metrics"][name] = value;
+  }
+  return json;
+}
+
+}  // namespace
+
+Result<ClusterStatus> get_cluster_status(const std::filesystem::path& data_directory) {
+  const ClusterDirectory directory(data_directory);
+  ClusterStatus status = TRY(query_nodes(TRY(directory.load_config())));
+  for (NodeStatus& node : status.nodes) {
+    node.pid = directory.find_process(node.node);
+    node.data_directory = directory.get_data_directory(node.node);
+    if (!node.pid && node.state == NodeState::kDown) node.detail = "not running";
+  }
+  return status;
+}
+
+Result<ClusterStatus> get_remote_cluster_status(const std::filesystem::path& cluster_file) {
+  return query_nodes(TRY(load_cluster_file(cluster_file)));
+}
+
+std::string format_status_json(const ClusterStatus& status) {
+  Json json = {{"nodes", Json::array()}, {"segments_by_replicas_up", status.segment_counts}};
+  for (const NodeStatus& node : status.nodes) {
+    json["nodes"].push_back(convert_node_status(node));
+  }
+  return json.dump(/*indent=*/2, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) +
+         "\n";
+}
+
+std::string format_status_table(const ClusterStatus& status) {
+  std::string text;
+  const auto add_row = [&](const auto&... cells) {
+    text += fmt::format("{:<12} {:<8} {:<5} {:<8} {:<11} {:<22} {}", cells...);
+    absl::StripTrailingAsciiWhitespace(&text);
+    text += '\n';
+  };
+  add_row("NAME", "ROLE", "ZONE", "PID", "STATE", "ADDRESS", "DETAIL");
+  for (const NodeStatus& entry : status.nodes) {
+    const NodeConfig& node = entry.node;
+    add_row(node.name, get_role_name(node.role), get_zone_name(node.zone),
+            entry.pid ? std::to_string(*entry.pid) : "-", get_state_name(entry.state),
+            format_socket_address(node.sql_address.value_or(node.address)), entry.detail);
+  }
+  text += '\n';
+  for (std::size_t up_count = 0; up_count <= kReplicaCount; ++up_count) {
+    if (status.segment_counts.at(up_count) == 0) continue;
+    text +=
+        fmt::format("{} segments with {} of {} replicas up{}\n", status.segment_counts.at(up_count),
+                    up_count, kReplicaCount, up_count < kQuorum ? ": no write quorum" : "");
+  }
+  return text;
+}
+
+}  // namespace quorate

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "node/control.h"
+
+namespace quorate {
+
+enum class NodeState { kUp, kRecovering, kDown };
+
+struct NodeStatus {
+  NodeConfig node;
+  // A process that does not answer, such as a paused one, is down but has a pid.
+  NodeState state = NodeState::kDown;
+  std::string detail;
+  std::vector<Metric> metrics;
+  // Empty for a storage node.
+  std::string dsn;
+  // For a local cluster only.
+  std::optional<pid_t> pid;
+  std::optional<std::filesystem::path> data_directory;
+};
+
+struct ClusterStatus {
+  std::vector<NodeStatus> nodes;
+  // Element n is the number of segments that have n replicas on nodes that are up.
+  std::array<std::uint32_t, kReplicaCount + 1> segment_counts{};
+};
+
+// Both return within two seconds.
+Result<ClusterStatus> get_cluster_status(const std::filesystem::path& data_directory);
+Result<ClusterStatus> get_remote_cluster_status(const std::filesystem::path& cluster_file);
+
+[[nodiscard]] std::string format_status_json(const ClusterStatus& status);
+
+// Omits the connection strings, which contain the password.
+[[nodiscard]] std::string format_status_table(const ClusterStatus& status);
+
+}  // namespace quorate

@@ -1,0 +1,37 @@
+#include "cli/command_support.h"
+
+#include <cstdio>
+
+namespace quorate {
+
+void set_action(CLI::App& command, std::function<Result<void>()> action) {
+  command.callback([action = std::move(action)] {
+    const Result<void> result = action();
+    if (result) return;
+    fmt::print(stderr, "quorate: {}\n", result.error()->message);
+    throw CLI::RuntimeError(1);
+  });
+}
+
+CLI::Option* add_delay_option(CLI::App& command, const std::string& name, Duration& delay,
+                              const std::string& description) {
+  static constexpr double kMaxMilliseconds = 60'000;
+  const auto store = [&delay, name](double milliseconds) {
+    // Also rejects NaN, which CLI::Range accepts.
+    if (!(milliseconds >= 0 && milliseconds <= kMaxMilliseconds)) {
+      throw CLI::ValidationError(name, fmt::format("expected 0 to {}", kMaxMilliseconds));
+    }
+    delay = std::chrono::round<Duration>(std::chrono::duration<double, std::milli>(milliseconds));
+  };
+  return command.add_option_function<double>(name, store, description);
+}
+
+CLI::Option* add_count_option(CLI::App& command, const std::string& name,
+                              std::optional<std::uint32_t>& value, std::uint32_t min,
+                              std::uint32_t max, const std::string& description) {
+  const auto store = [&value](std::uint32_t count) { value = count; };
+  return command.add_option_function<std::uint32_t>(name, store, description)
+      ->check(CLI::Range(min, max));
+}
+
+}  // namespace quorate

@@ -1,0 +1,16 @@
+#include <CLI/CLI.hpp>
+
+#include "cli/bench/bench_command.h"
+#include "cli/cluster_commands.h"
+#include "cli/node_commands.h"
+
+int main(int argument_count, char** arguments) {
+  CLI::App application("Quorate, a multi-writer SQL database that speaks the PostgreSQL protocol",
+                       "quorate");
+  application.set_version_flag("--version", "quorate " QUORATE_VERSION);
+  application.require_subcommand(1);
+  quorate::add_node_commands(application);
+  quorate::add_cluster_commands(application);
+  quorate::add_bench_commands(application);
+  CLI11_PARSE(application, argument_count, arguments);
+}

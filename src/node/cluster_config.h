@@ -1,0 +1,91 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "protocol/placement.h"
+#include "runtime/handshake.h"
+#include "runtime/socket_address.h"
+
+namespace quorate {
+
+inline constexpr std::size_t kMaxStorageNodeCount = kMaxNodeCount - kSlotCount;
+inline constexpr std::uint32_t kDefaultSegmentCount = 16;
+inline constexpr std::uint32_t kMinCacheMb = 1;
+inline constexpr std::uint32_t kMaxCacheMb = 1U << 24U;
+// The name of the certificate with which commands connect to nodes.
+inline constexpr std::string_view kControlClientName = "admin";
+
+enum class NodeRole { kWriter, kStorage };
+
+struct NodeConfig {
+  NodeRole role = NodeRole::kWriter;
+  NodeId id{};
+  std::string name;
+  std::uint8_t zone = 0;
+  // For other nodes and control requests.
+  SocketAddress address;
+  // Present exactly for writers.
+  std::optional<SocketAddress> sql_address;
+  std::optional<SocketAddress> metrics_address;
+
+  bool operator==(const NodeConfig&) const = default;
+};
+
+// The contents of a cluster file. docs/operations.md describes each field.
+struct ClusterConfig {
+  std::string cluster_id;
+  std::string secret;
+  std::uint32_t segment_count = kDefaultSegmentCount;
+  std::string sql_user;
+  std::string sql_password;
+  std::string sql_database;
+  std::optional<std::uint32_t> writer_cache_mb;
+  std::optional<std::uint32_t> storage_cache_mb;
+  std::optional<std::filesystem::path> tls_directory;
+  bool allows_plaintext = false;
+  // Writers in slot order, then storage nodes.
+  std::vector<NodeConfig> nodes;
+
+  bool operator==(const ClusterConfig&) const = default;
+};
+
+// Returns a configuration without nodes, with a new identifier, secret and password.
+[[nodiscard]] ClusterConfig generate_cluster_config();
+
+[[nodiscard]] std::string_view get_role_name(NodeRole role);
+[[nodiscard]] std::string get_zone_name(std::uint8_t zone);
+[[nodiscard]] std::optional<std::uint8_t> parse_zone_name(std::string_view name);
+
+// Returns the id of the node that has index among those of its role.
+[[nodiscard]] NodeId get_node_id(NodeRole role, std::size_t index);
+
+[[nodiscard]] std::vector<NodeConfig> get_nodes(const ClusterConfig& config, NodeRole role);
+Result<NodeConfig> find_node(const ClusterConfig& config, std::string_view name);
+
+// Checks the constraints that span several fields.
+Result<void> validate_cluster_config(const ClusterConfig& config);
+
+// Fails if traffic at address would leave the machine unencrypted without config allowing it.
+Result<void> check_transport_security(const ClusterConfig& config, const SocketAddress& address);
+
+[[nodiscard]] Topology get_topology(const ClusterConfig& config);
+
+// Covers what determines the placement of data. Writers and addresses may change.
+[[nodiscard]] std::uint32_t compute_fingerprint(const ClusterConfig& config);
+
+// Returns null if config has no tls_directory.
+Result<TlsContext> load_tls_context(const ClusterConfig& config, std::string_view name,
+                                    TlsPeerVerification verification);
+
+Result<Credentials> load_credentials(const ClusterConfig& config, NodeId id, std::string_view name);
+
+// Returns a libpq connection string, password included, that lists writers.
+[[nodiscard]] std::string format_dsn(const ClusterConfig& config,
+                                     std::span<const NodeConfig> writers);
+
+}  // namespace quorate

@@ -1,0 +1,220 @@
+#include "node/cluster_file.h"
+
+#include <toml++/toml.h>
+
+#include <set>
+#include <sstream>
+
+#include "runtime/certificates.h"
+#include "runtime/file.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::uint32_t kFormatVersion = 1;
+
+Failure make_located_error(const toml::source_region& source, std::string_view message) {
+  return make_error(ErrorCode::kConfigFileError, "{}:{}:{}: {}", source.path ? *source.path : "",
+                    source.begin.line, source.begin.column, message);
+}
+
+// Reads the keys of one table. Errors name the line and column, and never quote a secret.
+class TableReader {
+ public:
+  explicit TableReader(const toml::table& table) : table_(table) {}
+
+  [[nodiscard]] bool contains(std::string_view key) const { return table_.contains(key); }
+
+  Result<std::string> read_string(std::string_view key) {
+    const std::optional<std::string> value = TRY(find_value(key))->value_exact<std::string>();
+    if (!value || value->empty()) return make_value_error(key, "a non-empty string");
+    return *value;
+  }
+
+  Result<std::uint32_t> read_integer(std::string_view key, std::uint32_t min, std::uint32_t max) {
+    const std::optional<std::int64_t> value = TRY(find_value(key))->value_exact<std::int64_t>();
+    if (!value || *value < min || *value > max) {
+      return make_value_error(key, min == max ? std::to_string(min)
+                                              : fmt::format("an integer from {} to {}", min, max));
+    }
+    return *value;
+  }
+
+  Result<bool> read_boolean(std::string_view key) {
+    const std::optional<bool> value = TRY(find_value(key))->value_exact<bool>();
+    if (!value) return make_value_error(key, "true or false");
+    return *value;
+  }
+
+  Result<SocketAddress> read_address(std::string_view key) {
+    Result<SocketAddress> address = parse_socket_address(TRY(read_string(key)));
+    if (!address) return make_located_error(table_.get(key)->source(), address.error()->message);
+    return address;
+  }
+
+  Result<std::uint8_t> read_zone(std::string_view key) {
+    const std::optional<std::uint8_t> zone = parse_zone_name(TRY(read_string(key)));
+    if (!zone) return make_value_error(key, R"("a", "b" or "c")");
+    return *zone;
+  }
+
+  Result<const toml::array*> read_tables(std::string_view key) {
+    const toml::node* value = TRY(find_value(key));
+    if (!value->is_array_of_tables())
+      return make_value_error(key, fmt::format("[[{}]] tables", key));
+    return value->as_array();
+  }
+
+  // Fails if the table has a key that has not been read.
+  [[nodiscard]] Result<void> reject_unknown_keys() const {
+    for (const auto& [key, value] : table_) {
+      if (read_keys_.contains(key.str())) continue;
+      return make_located_error(key.source(), fmt::format("unknown key \"{}\"", key.str()));
+    }
+    return {};
+  }
+
+ private:
+  Result<const toml::node*> find_value(std::string_view key) {
+    read_keys_.insert(key);
+    if (const toml::node* value = table_.get(key)) return value;
+    return make_located_error(table_.source(), fmt::format("missing key \"{}\"", key));
+  }
+
+  [[nodiscard]] Failure make_value_error(std::string_view key, std::string_view expected) const {
+    return make_located_error(table_.get(key)->source(),
+                              fmt::format("invalid value of {}: expected {}", key, expected));
+  }
+
+  const toml::table& table_;
+  std::set<std::string_view> read_keys_;
+};
+
+Result<NodeConfig> read_node(TableReader reader, NodeRole role, std::size_t index) {
+  NodeConfig node{.role = role, .id = get_node_id(role, index)};
+  node.name = TRY(reader.read_string("name"));
+  node.zone = TRY(reader.read_zone("zone"));
+  node.address = TRY(reader.read_address("address"));
+  if (role == NodeRole::kWriter) node.sql_address = TRY(reader.read_address("sql_address"));
+  if (reader.contains("metrics_address")) {
+    node.metrics_address = TRY(reader.read_address("metrics_address"));
+  }
+  TRY(reader.reject_unknown_keys());
+  return node;
+}
+
+Result<std::optional<std::uint32_t>> read_cache_size(TableReader& reader, std::string_view key) {
+  if (!reader.contains(key)) return std::nullopt;
+  return TRY(reader.read_integer(key, kMinCacheMb, kMaxCacheMb));
+}
+
+Result<ClusterConfig> read_cluster(TableReader reader, const std::filesystem::path& directory) {
+  TRY(reader.read_integer("format_version", kFormatVersion, kFormatVersion));
+  ClusterConfig config;
+  config.cluster_id = TRY(reader.read_string("cluster_id"));
+  config.secret = TRY(reader.read_string("secret"));
+  config.segment_count = TRY(reader.read_integer("segments", 1, kMaxSegmentCount));
+  config.sql_user = TRY(reader.read_string("sql_user"));
+  config.sql_password = TRY(reader.read_string("sql_password"));
+  config.sql_database = TRY(reader.read_string("sql_database"));
+  config.writer_cache_mb = TRY(read_cache_size(reader, "writer_cache_mb"));
+  config.storage_cache_mb = TRY(read_cache_size(reader, "storage_cache_mb"));
+  if (reader.contains("tls_directory")) {
+    config.tls_directory = directory / TRY(reader.read_string("tls_directory"));
+  }
+  if (reader.contains("allow_plaintext")) {
+    config.allows_plaintext = TRY(reader.read_boolean("allow_plaintext"));
+  }
+  for (const NodeRole role : {NodeRole::kWriter, NodeRole::kStorage}) {
+    const toml::array* tables = TRY(reader.read_tables(get_role_name(role)));
+    for (std::size_t index = 0; index < tables->size(); ++index) {
+      config.nodes.push_back(
+          TRY(read_node(TableReader(*tables->at(index).as_table()), role, index)));
+    }
+  }
+  TRY(reader.reject_unknown_keys());
+  return config;
+}
+
+toml::table convert_node(const NodeConfig& node) {
+  toml::table table{{"name", node.name},
+                    {"zone", get_zone_name(node.zone)},
+                    {"address", format_socket_address(node.address)}};
+  if (node.sql_address) table.insert("sql_address", format_socket_address(*node.sql_address));
+  if (node.metrics_address) {
+    table.insert("metrics_address", format_socket_address(*node.metrics_address));
+  }
+  return table;
+}
+
+std::string format_cluster_file(const ClusterConfig& config) {
+  toml::table table{{"format_version", kFormatVersion},
+                    {"cluster_id", config.cluster_id},
+                    {"secret", config.secret},
+                    {"segments", config.segment_count},
+                    {"sql_user", config.sql_user},
+                    {"sql_password", config.sql_password},
+                    {"sql_database", config.sql_database}};
+  if (config.writer_cache_mb) table.insert("writer_cache_mb", *config.writer_cache_mb);
+  if (config.storage_cache_mb) table.insert("storage_cache_mb", *config.storage_cache_mb);
+  if (config.tls_directory) table.insert("tls_directory", config.tls_directory->native());
+  if (config.allows_plaintext) table.insert("allow_plaintext", true);
+  for (const NodeConfig& node : config.nodes) {
+    table.emplace<toml::array>(get_role_name(node.role))
+        .first->second.as_array()
+        ->push_back(convert_node(node));
+  }
+  std::ostringstream text;
+  text << toml::toml_formatter(table, toml::format_flags::none) << '\n';
+  return text.str();
+}
+
+std::vector<CertificateRequest> get_certificate_requests(const ClusterConfig& config) {
+  std::vector<CertificateRequest> requests = {{.name = std::string(kControlClientName)}};
+  for (const NodeConfig& node : config.nodes) {
+    requests.push_back({node.name, {node.sql_address.value_or(node.address).host}});
+  }
+  return requests;
+}
+
+}  // namespace
+
+Result<ClusterConfig> parse_cluster_file(std::string_view text, const std::filesystem::path& path) {
+  toml::table table;
+  try {
+    table = toml::parse(text, std::string_view(path.native()));
+  } catch (const toml::parse_error& error) {
+    return make_located_error(error.source(), error.description());
+  }
+  ClusterConfig config = TRY(read_cluster(TableReader(table), path.parent_path()));
+  if (const Result<void> result = validate_cluster_config(config); !result) {
+    return make_error(ErrorCode::kConfigFileError, "{}: {}", path.native(),
+                      result.error()->message);
+  }
+  return config;
+}
+
+Result<ClusterConfig> load_cluster_file(const std::filesystem::path& path) {
+  using std::filesystem::perms;
+  const std::string text = TRY(read_whole_file(path));
+  std::error_code error;
+  if ((std::filesystem::status(path, error).permissions() & perms::others_all) != perms::none) {
+    return make_error(ErrorCode::kConfigFileError,
+                      "{} contains secrets but is accessible to all users: run chmod 600 on it",
+                      path.native());
+  }
+  return parse_cluster_file(text, std::filesystem::absolute(path, error));
+}
+
+Result<void> create_cluster_file(const ClusterConfig& config, const std::filesystem::path& path) {
+  TRY(validate_cluster_config(config));
+  if (is_existing_path(path)) return make_file_error("create", path, EEXIST);
+  TRY(ensure_directory(path.parent_path()));
+  if (config.tls_directory) {
+    TRY(create_certificates(path.parent_path() / *config.tls_directory,
+                            get_certificate_requests(config)));
+  }
+  return replace_file(path, format_cluster_file(config));
+}
+
+}  // namespace quorate

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "node/cluster_config.h"
+
+// The requests that commands send to running nodes, authenticated by the cluster secret.
+
+namespace quorate {
+
+struct Metric {
+  // Without the "quorate_" prefix. A counter's name ends in "_total".
+  std::string name;
+  std::uint64_t value = 0;
+};
+
+struct NodeReport {
+  // A writer accepts commits, or every replica of a storage node is active.
+  bool is_ready = false;
+  // What an operator should know, such as why the node is not ready. Usually empty.
+  std::string detail;
+  std::vector<Metric> metrics;
+};
+
+enum class FaultKind { kDropOutgoing, kDropIncoming, kDelay, kStallDisk, kFillDisk, kHeal };
+
+struct Fault {
+  FaultKind kind = FaultKind::kHeal;
+  // For the network faults.
+  std::vector<NodeId> peers;
+  std::uint32_t delay_ms = 0;
+};
+
+struct ControlRequest {
+  // Applied before the report is made.
+  std::vector<Fault> faults;
+};
+
+struct ControlReply {
+  std::optional<std::string> error;
+  NodeReport report;
+};
+
+struct ControlCall {
+  NodeConfig node;
+  ControlRequest request;
+};
+
+// Makes the calls concurrently, and returns their results in order. Blocks for at most timeout.
+Result<std::vector<Result<NodeReport>>> call_nodes(const ClusterConfig& config,
+                                                   const std::vector<ControlCall>& calls,
+                                                   Duration timeout);
+
+}  // namespace quorate

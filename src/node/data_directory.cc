@@ -1,0 +1,62 @@
+#include "node/data_directory.h"
+
+#include <absl/strings/ascii.h>
+
+namespace quorate {
+namespace {
+
+constexpr std::string_view kLockFileName = "lock";
+constexpr std::string_view kIdentityFileName = "identity";
+constexpr std::string_view kNewVolumeFileName = "new-volume";
+
+Result<FileDescriptor> lock_directory(const std::filesystem::path& path) {
+  TRY(ensure_directory(path));
+  std::optional<FileDescriptor> lock = TRY(try_lock_file(path / kLockFileName));
+  if (lock) return std::move(*lock);
+  return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                    "data directory {} is in use by another process", path.native());
+}
+
+Result<void> check_or_record_identity(const std::filesystem::path& path,
+                                      const std::string& identity) {
+  const std::filesystem::path identity_path = path / kIdentityFileName;
+  if (!is_existing_path(identity_path)) return replace_file(identity_path, identity + "\n");
+  const std::string contents = TRY(read_whole_file(identity_path));
+  const absl::string_view recorded_identity = absl::StripAsciiWhitespace(contents);
+  if (recorded_identity == identity) return {};
+  return make_error(ErrorCode::kConfigFileError,
+                    "data directory {} belongs to \"{}\", expected \"{}\"; the fingerprint covers "
+                    "the segment count and the names, zones and order of the storage nodes",
+                    path.native(), std::string(recorded_identity), identity);
+}
+
+}  // namespace
+
+Result<DataDirectory> DataDirectory::open(const std::filesystem::path& path,
+                                          const ClusterConfig& config, const NodeConfig& node) {
+  FileDescriptor lock = TRY(lock_directory(path));
+  TRY(check_or_record_identity(
+      path, fmt::format("format_version=1 node={} cluster_id={} fingerprint={:08x}", node.name,
+                        config.cluster_id, compute_fingerprint(config))));
+  return DataDirectory(path, std::move(lock));
+}
+
+Result<void> DataDirectory::create_volume(const std::filesystem::path& path) {
+  const FileDescriptor lock = TRY(lock_directory(path));
+  if (is_existing_path(path / kIdentityFileName)) {
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                      "cannot create a volume in {}: it already belongs to a cluster",
+                      path.native());
+  }
+  return replace_file(path / kNewVolumeFileName, "");
+}
+
+bool DataDirectory::is_new_volume() const {
+  return is_existing_path(path_ / kNewVolumeFileName);
+}
+
+Result<void> DataDirectory::clear_new_volume_marker() {
+  return remove_file_durably(path_ / kNewVolumeFileName);
+}
+
+}  // namespace quorate

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+
+#include "node/cluster_config.h"
+#include "runtime/file.h"
+
+namespace quorate {
+
+// A node's locked data directory, which records whose data it holds.
+class DataDirectory {
+ public:
+  // Creates the directory if necessary. Fails if another process uses it, or if it belongs to
+  // another node or cluster.
+  static Result<DataDirectory> open(const std::filesystem::path& path, const ClusterConfig& config,
+                                    const NodeConfig& node);
+
+  // Marks the directory as part of a new volume. An unmarked empty directory counts as a lost
+  // disk, whose contents the node recovers from its peers. Fails if a node has run in it.
+  static Result<void> create_volume(const std::filesystem::path& path);
+
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  [[nodiscard]] bool is_new_volume() const;
+
+  // Call once the node's own files show that it has been active.
+  Result<void> clear_new_volume_marker();
+
+ private:
+  DataDirectory(std::filesystem::path path, FileDescriptor lock)
+      : path_(std::move(path)), lock_(std::move(lock)) {}
+
+  std::filesystem::path path_;
+  FileDescriptor lock_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,176 @@
+#include "node/node_process.h"
+
+#include <absl/strings/numbers.h>
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <numeric>
+
+#include "base/codec.h"
+#include "node/cluster_file.h"
+#include "node/metrics_server.h"
+#include "runtime/tcp.h"
+#include "runtime/tcp_network.h"
+
+namespace quorate {
+namespace {
+
+constexpr Duration kDrainTimeout = std::chrono::seconds(5);
+
+void configure_process(const std::string& name) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(name));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %n: %v", spdlog::pattern_time_type::utc);
+  spdlog::cfg::load_env_levels();
+  std::signal(SIGPIPE, SIG_IGN);
+  // A write beyond RLIMIT_FSIZE then fails like any other write.
+  std::signal(SIGXFSZ, SIG_IGN);
+  if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+std::vector<NodeAddress> get_node_addresses(const ClusterConfig& config) {
+  std::vector<NodeAddress> addresses;
+  addresses.reserve(config.nodes.size());
+  for (const NodeConfig& node : config.nodes) {
+    addresses.push_back({node.id, node.name, node.address});
+  }
+  return addresses;
+}
+
+std::uint64_t get_memory_bytes() {
+  const std::uint64_t physical_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  const Result<std::string> container_limit = read_whole_file("/sys/fs/cgroup/memory.max");
+  std::uint64_t limit_bytes = 0;
+  if (!container_limit || !absl::SimpleAtoi(*container_limit, &limit_bytes)) return physical_bytes;
+  return std::min(physical_bytes, limit_bytes);
+}
+
+class NodeProcess {
+ public:
+  NodeProcess(NodeOptions options, ClusterConfig config, NodeConfig node, Credentials credentials)
+      : options_(std::move(options)),
+        config_(std::move(config)),
+        node_(std::move(node)),
+        network_(loop_, std::move(credentials), get_node_addresses(config_)) {}
+
+  Result<void> start() {
+    loop_.handle_signals({SIGTERM, SIGINT}, [this] { begin_shutdown(); });
+    if (options_.data_directory) {
+      data_directory_ = TRY(DataDirectory::open(*options_.data_directory, config_, node_));
+    }
+    if (options_.enables_faults) faults_.emplace(loop_, network_, config_, node_, options_.delays);
+    service_ = TRY(create_service());
+    TRY(start_listeners());
+    TRY(service_->start());
+    spdlog::info("started {} in zone {} at {}", get_role_name(node_.role),
+                 get_zone_name(node_.zone), format_socket_address(node_.address));
+    return {};
+  }
+
+  void run_until_shutdown() {
+    loop_.run_until(
+        [&] { return is_drain_timed_out_ || (is_draining_ && service_->is_drained()); });
+    spdlog::info("stopped");
+  }
+
+ private:
+  Result<std::unique_ptr<NodeService>> create_service() {
+    const NodeEnvironment environment{
+        .options = options_,
+        .config = config_,
+        .node = node_,
+        .loop = loop_,
+        .network = faults_ ? faults_->get_network() : network_,
+        .data_directory = data_directory_ ? &*data_directory_ : nullptr,
+        .disk_fault_injector = faults_ ? &faults_->get_disk_injector() : nullptr};
+    return node_.role == NodeRole::kWriter ? create_writer_service(environment)
+                                           : create_storage_service(environment);
+  }
+
+  Result<void> start_listeners() {
+    const SocketAddress address = options_.listen_address.value_or(node_.address);
+    TRY(check_transport_security(config_, address));
+    TRY(network_.start(address, [this](std::string_view request) {
+      return encode(handle_control_request(request));
+    }));
+    if (!node_.metrics_address) return {};
+    metrics_server_.emplace(loop_, create_tcp_listener(loop_, *node_.metrics_address, nullptr),
+                            [this] { return get_report(); });
+    return metrics_server_->start();
+  }
+
+  ControlReply handle_control_request(std::string_view encoded_request) {
+    const Result<ControlRequest> request = decode<ControlRequest>(encoded_request);
+    if (!request) return {.error = request.error()->message};
+    for (const Fault& fault : request->faults) {
+      if (!faults_) return {.error = "only nodes launched by `cluster start` accept faults"};
+      spdlog::warn("injected fault: {}", describe_fault(fault));
+      faults_->apply_fault(fault);
+    }
+    return {.report = get_report()};
+  }
+
+  [[nodiscard]] NodeReport get_report() const {
+    NodeReport report = service_->get_report();
+    if (is_draining_) {
+      report.is_ready = false;
+      report.detail = "shutting down";
+    }
+    return report;
+  }
+
+  void begin_shutdown() {
+    spdlog::info("shutting down");
+    is_draining_ = true;
+    service_->drain();
+    loop_.schedule(kDrainTimeout, [this] { is_drain_timed_out_ = true; });
+  }
+
+  const NodeOptions options_;
+  const ClusterConfig config_;
+  const NodeConfig node_;
+  AsioEventLoop loop_;
+  std::optional<DataDirectory> data_directory_;
+  TcpNetwork network_;
+  std::optional<FaultController> faults_;
+  std::unique_ptr<NodeService> service_;
+  std::optional<MetricsServer> metrics_server_;
+  bool is_draining_ = false;
+  bool is_drain_timed_out_ = false;
+};
+
+}  // namespace
+
+std::uint64_t count_entries(const Snapshot& snapshot) {
+  return std::reduce(snapshot.indexes.begin(), snapshot.indexes.end());
+}
+
+Result<void> run_node(NodeRole role, const NodeOptions& options) {
+  ClusterConfig config = TRY(load_cluster_file(options.cluster_file));
+  NodeConfig node = TRY(find_node(config, options.name));
+  if (node.role != role) {
+    return make_error(ErrorCode::kConfigFileError, "node {} has role {}, expected {}", node.name,
+                      get_role_name(node.role), get_role_name(role));
+  }
+  configure_process(node.name);
+  Credentials credentials = TRY(load_credentials(config, node.id, node.name));
+  NodeProcess process(options, std::move(config), std::move(node), std::move(credentials));
+  TRY(process.start());
+  process.run_until_shutdown();
+  // Everything acknowledged is durable already, and joining a thread on a hung disk would block.
+  std::quick_exit(EXIT_SUCCESS);
+}
+
+std::uint32_t get_default_writer_cache_mb(std::size_t process_count) {
+  const std::uint64_t quarter_of_memory_mb = (get_memory_bytes() >> 20U) / 4;
+  return std::clamp<std::uint64_t>(quarter_of_memory_mb / process_count, 32, 2048);
+}
+
+}  // namespace quorate

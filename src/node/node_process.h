@@ -1,0 +1,68 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "node/data_directory.h"
+#include "node/fault_controller.h"
+#include "protocol/snapshot.h"
+#include "runtime/asio_event_loop.h"
+
+namespace quorate {
+
+// The command line of `quorate writer` and `quorate storage`.
+struct NodeOptions {
+  std::filesystem::path cluster_file;
+  std::string name;
+  // Required for a storage node.
+  std::optional<std::filesystem::path> data_directory;
+  // Override the addresses of the cluster file for binding only.
+  std::optional<SocketAddress> listen_address;
+  std::optional<SocketAddress> sql_listen_address;
+  std::optional<std::uint32_t> cache_mb;
+  bool enables_faults = false;
+  // Require enables_faults.
+  SimulatedDelays delays;
+};
+
+// What a process provides to its role. All of it lives until the process exits.
+struct NodeEnvironment {
+  const NodeOptions& options;
+  const ClusterConfig& config;
+  const NodeConfig& node;
+  AsioEventLoop& loop;
+  Network& network;
+  // Null without options.data_directory.
+  DataDirectory* data_directory;
+  // Null without options.enables_faults.
+  DiskFaultInjector* disk_fault_injector;
+};
+
+// The part of a process that differs between writers and storage nodes.
+class NodeService {
+ public:
+  virtual ~NodeService() = default;
+
+  virtual Result<void> start() = 0;
+  [[nodiscard]] virtual NodeReport get_report() const = 0;
+
+  // Begins a graceful shutdown. The process exits once is_drained, or after a timeout.
+  virtual void drain() {}
+  [[nodiscard]] virtual bool is_drained() const { return true; }
+};
+
+Result<std::unique_ptr<NodeService>> create_writer_service(const NodeEnvironment& environment);
+Result<std::unique_ptr<NodeService>> create_storage_service(const NodeEnvironment& environment);
+
+// Returns the number of log entries in snapshot. Its difference between nodes is their lag.
+[[nodiscard]] std::uint64_t count_entries(const Snapshot& snapshot);
+
+// Runs a node until SIGTERM or SIGINT and then exits the process. Returns only if it cannot start.
+Result<void> run_node(NodeRole role, const NodeOptions& options);
+
+// Returns the cache size of each of process_count writers that share this machine.
+[[nodiscard]] std::uint32_t get_default_writer_cache_mb(std::size_t process_count);
+
+}  // namespace quorate

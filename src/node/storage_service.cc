@@ -1,0 +1,80 @@
+#include <spdlog/spdlog.h>
+
+#include "node/node_process.h"
+#include "runtime/file_disk.h"
+#include "runtime/rocksdb_store.h"
+#include "storage/storage_node.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::uint32_t kDefaultCacheMb = 256;
+constexpr Duration kReadinessPollInterval = std::chrono::milliseconds(10);
+
+class StorageService final : public NodeService {
+ public:
+  StorageService(const NodeEnvironment& environment, std::unique_ptr<Disk> disk,
+                 std::unique_ptr<KeyValueStore> store)
+      : loop_(environment.loop),
+        data_directory_(*environment.data_directory),
+        disk_(std::move(disk)),
+        store_(std::move(store)),
+        node_(get_topology(environment.config), environment.node.id,
+              {.creates_volume = data_directory_.is_new_volume()}, loop_, environment.network,
+              *disk_, *store_) {}
+
+  Result<void> start() override {
+    TRY(node_.start());
+    if (data_directory_.is_new_volume()) finish_volume_creation();
+    return {};
+  }
+
+  [[nodiscard]] NodeReport get_report() const override {
+    const StorageStatus status = node_.get_status();
+    NodeReport report{.is_ready = status.is_ready,
+                      .metrics = {{"disk_stalled", status.is_disk_stalled ? 1U : 0U},
+                                  {"log_bytes", status.log_bytes},
+                                  {"held_attempt_bytes", status.held_attempt_bytes},
+                                  {"applied_entries", count_entries(status.applied)},
+                                  {"checkpointed_entries", count_entries(status.checkpointed)}}};
+    if (!status.is_ready) report.detail = "catching up with the other replicas";
+    if (status.is_disk_stalled) report.detail = "disk is stalled or full";
+    return report;
+  }
+
+ private:
+  // Until the node has been ready once, a crash repeats the creation.
+  void finish_volume_creation() {
+    if (!node_.get_status().is_ready) {
+      loop_.schedule(kReadinessPollInterval, [this] { finish_volume_creation(); });
+    } else if (const Result<void> result = data_directory_.clear_new_volume_marker(); !result) {
+      spdlog::error("{}", result.error()->message);
+      loop_.schedule(std::chrono::seconds(1), [this] { finish_volume_creation(); });
+    }
+  }
+
+  EventLoop& loop_;
+  DataDirectory& data_directory_;
+  std::unique_ptr<Disk> disk_;
+  std::unique_ptr<KeyValueStore> store_;
+  StorageNode node_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<NodeService>> create_storage_service(const NodeEnvironment& environment) {
+  CHECK(environment.data_directory != nullptr);
+  const std::filesystem::path& path = environment.data_directory->get_path();
+  const std::size_t cache_mb = environment.options.cache_mb.value_or(
+      environment.config.storage_cache_mb.value_or(kDefaultCacheMb));
+  std::unique_ptr<Disk> disk = TRY(open_file_disk(environment.loop, path / "wal"));
+  std::unique_ptr<KeyValueStore> store =
+      create_rocksdb_store(environment.loop, path / "pages", cache_mb << 20U);
+  if (DiskFaultInjector* const injector = environment.disk_fault_injector) {
+    disk = injector->decorate(std::move(disk));
+    store = injector->decorate(std::move(store));
+  }
+  return std::make_unique<StorageService>(environment, std::move(disk), std::move(store));
+}
+
+}  // namespace quorate

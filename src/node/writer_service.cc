@@ -1,0 +1,75 @@
+#include "node/node_process.h"
+#include "pgwire/server.h"
+#include "runtime/tcp.h"
+#include "sql/session/database.h"
+#include "txn/engine.h"
+
+namespace quorate {
+namespace {
+
+std::size_t get_cache_bytes(const NodeEnvironment& environment) {
+  const std::size_t cache_mb = environment.options.cache_mb.value_or(
+      environment.config.writer_cache_mb.value_or(get_default_writer_cache_mb(1)));
+  return cache_mb << 20U;
+}
+
+pgwire::ServerOptions get_server_options(const ClusterConfig& config,
+                                         const SocketAddress& address) {
+  return {.user = config.sql_user,
+          .password = config.sql_password,
+          .database_name = config.sql_database,
+          .requires_tls = !config.allows_plaintext && !is_loopback(address.host)};
+}
+
+class WriterService final : public NodeService {
+ public:
+  WriterService(const NodeEnvironment& environment, const SocketAddress& address, TlsContext tls)
+      : engine_(get_topology(environment.config), static_cast<Slot>(environment.node.id),
+                {.cache_bytes = get_cache_bytes(environment)}, environment.loop,
+                environment.network),
+        database_(environment.loop, engine_),
+        listener_(create_tcp_listener(environment.loop, address, std::move(tls))),
+        server_(environment.loop, *listener_, engine_, database_,
+                get_server_options(environment.config, address)) {}
+
+  Result<void> start() override {
+    engine_.start();
+    return server_.start();
+  }
+
+  [[nodiscard]] NodeReport get_report() const override {
+    const EngineStatus status = engine_.get_status();
+    NodeReport report{.is_ready = status.is_available && listener_->is_open(),
+                      .metrics = {{"connections", server_.get_connection_count()},
+                                  {"epoch", status.epoch},
+                                  {"cache_bytes", status.cache_bytes},
+                                  {"applied_entries", count_entries(status.applied)}}};
+    if (!report.is_ready) {
+      report.detail =
+          status.is_available ? "not listening for clients" : "waiting for a storage quorum";
+    }
+    return report;
+  }
+
+  void drain() override { server_.shut_down(); }
+  [[nodiscard]] bool is_drained() const override { return server_.get_connection_count() == 0; }
+
+ private:
+  Engine engine_;
+  Database database_;
+  std::unique_ptr<TcpListener> listener_;
+  pgwire::Server server_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<NodeService>> create_writer_service(const NodeEnvironment& environment) {
+  const SocketAddress address =
+      environment.options.sql_listen_address.value_or(*environment.node.sql_address);
+  TRY(check_transport_security(environment.config, address));
+  TlsContext tls =
+      TRY(load_tls_context(environment.config, environment.node.name, TlsPeerVerification::kNone));
+  return std::make_unique<WriterService>(environment, address, std::move(tls));
+}
+
+}  // namespace quorate
