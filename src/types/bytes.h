@@ -41,7 +41,7 @@ class ByteReader {
   T read_big_endian() {
     std::array<unsigned char, sizeof(T)> bytes{};
     if (const std::string_view field = read_bytes(sizeof(T)); !field.empty()) {
-      std::memcpy(bytes.data(), field.data(), sizeof(T));
+      std::memcpy(bytes.data(), field.data(), field.size());
     }
     return boost::endian::endian_load<T, sizeof(T), boost::endian::order::big>(bytes.data());
   }

@@ -26,11 +26,15 @@ std::uint64_t hash_bytes(std::string_view bytes, std::uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
+std::weak_ordering compare_flags(bool left, bool right) {
+  return static_cast<int>(left) <=> static_cast<int>(right);
+}
+
 // NaN equals NaN and sorts after every number.
 std::weak_ordering compare_floats(double left, double right) {
   if (left < right) return std::weak_ordering::less;
   if (left > right) return std::weak_ordering::greater;
-  return std::isnan(left) <=> std::isnan(right);
+  return compare_flags(std::isnan(left), std::isnan(right));
 }
 
 std::weak_ordering compare_arrays(TypeId element_type, std::span<const Value> left,
@@ -51,7 +55,7 @@ bool is_comparable(TypeId type) {
 }
 
 std::weak_ordering compare_values(TypeId type, const Value& left, const Value& right) {
-  if (left.is_null() || right.is_null()) return left.is_null() <=> right.is_null();
+  if (left.is_null() || right.is_null()) return compare_flags(left.is_null(), right.is_null());
   switch (get_representation(type)) {
     case Representation::kInteger:
       return left.get_integer() <=> right.get_integer();

@@ -77,7 +77,7 @@ void append_string_key(std::string_view bytes, std::string& key) {
   while (true) {
     const auto* escaped = std::ranges::find_if(
         bytes, [](char byte) { return static_cast<std::uint8_t>(byte) <= kEscape; });
-    key.append(bytes.data(), static_cast<std::size_t>(escaped - bytes.begin()));
+    key += std::string_view(bytes.begin(), escaped);
     if (escaped == bytes.end()) break;
     append_byte(kEscape, key);
     append_byte(*escaped + 1, key);

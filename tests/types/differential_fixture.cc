@@ -37,7 +37,7 @@ constexpr auto kKnownDifferences = std::to_array<const char*>({
     R"(~~.*\\'::text \| expected (error 22025|type 16: <.> \| actual error 22025))",
     // Documented as unsupported.
     R"(^SELECT "to_char".*(::interval|::real|::double|'NaN'|'Infinity'|'-inf').*error 0A000$)",
-    R"(^SELECT "(substring|regexp_replace)".NULL.*expected type 25: NULL \| actual error 0A000)",
+    R"(^SELECT .(substring|regexp_replace)..NULL.*expected type 25: NULL \| actual error 0A000)",
     R"(^SELECT array_agg.*\[\].*actual error 0A000)",
     R"(^SELECT .*NULL::(bytea|numeric|time without).*expected type \d+: NULL \| actual error 0A000)",
     R"(\[\].*expected error 42704 \| actual error 0A000)",

@@ -20,8 +20,6 @@ constexpr int kCallsPerOverload = 120;
 
 // Returns the meaningful values of a text parameter that is a keyword or a pattern.
 Texts get_vocabulary(std::string_view name, std::size_t index, const Overload& overload) {
-  const Texts zones = {"UTC", "europe/berlin", "Asia/Kolkata", "PST",
-                       "CET", "+05:30",        "UTC+3",        "x/y"};
   const bool is_regex = name.starts_with("regexp") || name == "substring" || name == "~" ||
                         name == "~*" || name == "!~" || name == "!~*";
   if (name == "date_trunc" && index == 0) {
@@ -35,7 +33,9 @@ Texts get_vocabulary(std::string_view name, std::size_t index, const Overload& o
         "isodow",          "doy",     "isoyear", "epoch",  "julian",  "timezone",   "timezone_hour",
         "timezone_minute", "x"};
   }
-  if (name == "timezone" || name == "date_trunc") return zones;
+  if (name == "timezone" || name == "date_trunc") {
+    return {"UTC", "europe/berlin", "Asia/Kolkata", "PST", "CET", "+05:30", "UTC+3", "x/y"};
+  }
   if (name == "encode" || (name == "decode" && index == 1)) return {"hex", "base64", "ESCAPE", "x"};
   if (name == "decode") return {"", "00ff", "YWJj", "YQ==", "YQ", "a\\001", "0g"};
   if (name.starts_with("convert") && index == 1) return {"UTF8"};

@@ -22,7 +22,9 @@ std::span<const TypeId> get_sampled_types() {
   return kTypes;
 }
 
-std::vector<std::string> get_boundary_texts(TypeId type) {
+namespace {
+
+std::vector<std::string> get_number_boundaries(TypeId type) {
   switch (type) {
     case kBool:
       return {"t", "false", " YES ", "of", "1", "n"};
@@ -83,6 +85,13 @@ std::vector<std::string> get_boundary_texts(TypeId type) {
               "0.0001",
               "1e23",
               "9223372036854775808"};
+    default:
+      return {};
+  }
+}
+
+std::vector<std::string> get_string_boundaries(TypeId type) {
+  switch (type) {
     case kText:
     case kVarchar:
     case kBpchar:
@@ -115,6 +124,13 @@ std::vector<std::string> get_boundary_texts(TypeId type) {
     case kUuid:
       return {"00000000-0000-0000-0000-000000000000", "{A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11}",
               "ffffffffffffffffffffffffffffffff", "a0ee-bc99-9c0b-4ef8-bb6d-6bb9-bd38-0a11"};
+    default:
+      return {};
+  }
+}
+
+std::vector<std::string> get_datetime_boundaries(TypeId type) {
+  switch (type) {
     case kDate:
       return {"2000-01-01", "2024-02-29",       "1999-12-31",    "0001-01-01",  "0001-12-31 BC",
               "epoch",      "4714-11-24 BC",    "5874897-12-31", "infinity",    "-infinity",
@@ -176,6 +192,13 @@ std::vector<std::string> get_boundary_texts(TypeId type) {
               "2147483647 days",
               "178956970 years",
               "2562047788 hours"};
+    default:
+      return {};
+  }
+}
+
+std::vector<std::string> get_container_boundaries(TypeId type) {
+  switch (type) {
     case kJson:
     case kJsonb:
       return {"null",
@@ -201,6 +224,16 @@ std::vector<std::string> get_boundary_texts(TypeId type) {
     default:
       return {};
   }
+}
+
+}  // namespace
+
+std::vector<std::string> get_boundary_texts(TypeId type) {
+  for (const auto get_texts : {get_number_boundaries, get_string_boundaries,
+                               get_datetime_boundaries, get_container_boundaries}) {
+    if (std::vector<std::string> texts = get_texts(type); !texts.empty()) return texts;
+  }
+  return {};
 }
 
 SampleGenerator::SampleGenerator() : random_(GTEST_FLAG_GET(random_seed)) {}

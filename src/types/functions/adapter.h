@@ -54,14 +54,16 @@ decltype(auto) get_argument(const Call& call, std::size_t index) {
   }
 }
 
+// Takes only rvalues, and may move from them.
 template <typename T>
-Result<Value> convert_result(T result) {
+Result<Value> convert_result(T&& result) {
+  static_assert(!std::is_reference_v<T>);
   if constexpr (std::convertible_to<T, Result<Value>> && !std::integral<T>) {
-    return result;
+    return std::forward<T>(result);
   } else if constexpr (requires { result.error(); }) {
-    return convert_result(TRY(std::move(result)));
+    return convert_result(TRY(std::forward<T>(result)));
   } else if constexpr (kIsOptional<T>) {
-    return result ? convert_result(*std::move(result)) : Value();
+    return result ? convert_result(*std::forward<T>(result)) : Value();
   } else if constexpr (std::integral<T>) {
     return Value::from_integer(static_cast<std::int64_t>(result));
   } else if constexpr (std::same_as<T, double>) {
@@ -70,7 +72,7 @@ Result<Value> convert_result(T result) {
     return Value::from_interval(result);
   } else if constexpr (std::same_as<T, std::vector<Value>>) {
     TRY(check_array_size(result.size()));
-    Value array = Value::from_array(std::move(result));
+    Value array = Value::from_array(std::forward<T>(result));
     TRY(check_value_size(array.get_heap_size()));
     return array;
   } else {

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <optional>
 
 #include "types/datetime/calendar.h"
@@ -165,7 +166,8 @@ double convert_to_float_seconds(Interval interval) {
 
 Result<std::optional<double>> extract_as_float(std::string_view name, const Value& value,
                                                const Call& call) {
-  if (call.signature.argument_types[1] == kInterval && Field(name).name == "epoch") {
+  const Field field(name);
+  if (call.signature.argument_types[1] == kInterval && field.name == "epoch") {
     return convert_to_float_seconds(value.get_interval());
   }
   const Value number = TRY(
@@ -175,6 +177,14 @@ Result<std::optional<double>> extract_as_float(std::string_view name, const Valu
                           Value::from_integer(TRY(convert_date_to_timestamp(value.get_integer()))),
                           call.context.time_zone));
   if (number.is_null()) return std::nullopt;
+  if (field.unit == kSecond || field.unit == kMillisecond) {
+    // Likewise for the whole seconds and their fraction.
+    const auto [seconds, fraction] =
+        std::div(number.get_small_decimal().coefficient, kMicrosecondsPerSecond);
+    const auto unit = static_cast<double>(get_unit_length(*field.unit));
+    return (static_cast<double>(seconds * kMicrosecondsPerSecond) / unit) +
+           (static_cast<double>(fraction) / unit);
+  }
   return TRY(parse_float(kFloat8, format_value(kNumeric, number, call.context)));
 }
 
