@@ -35,7 +35,7 @@ add_library(quorate_sql_test_support STATIC support/memory_transaction_manager.c
             support/test_session.cc)
 target_include_directories(quorate_sql_test_support PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(quorate_sql_test_support PUBLIC quorate_sql)
-add_layer_test(sql quorate_sql_test_support)
+add_layer_test(sql postgres_server quorate_sql_test_support)
 
 add_layer_test(pgwire quorate_sql_test_support)
 

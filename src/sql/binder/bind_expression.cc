@@ -65,8 +65,8 @@ class ExpressionBinder {
   }
 
   Result<Expression> operator()(ast::Parameter parameter) const {
-    if (!clause_.allows_subqueries_and_parameters || state_.is_in_view || parameter.number < 1 ||
-        parameter.number > kMaxParameterCount) {
+    if (!clause_.allows_subqueries_and_parameters || state_.current_view != nullptr ||
+        parameter.number < 1 || parameter.number > kMaxParameterCount) {
       return make_error(ErrorCode::kUndefinedParameter, "there is no parameter ${}",
                         parameter.number);
     }

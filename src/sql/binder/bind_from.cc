@@ -167,6 +167,7 @@ class FromBinder {
   BoundFrom bind_table(const TableSchema& table, const std::string& name) {
     state_.record_access(table.id, QueryCommand::kSelect);
     BoundFrom result = make_table_scan(state_, table, name);
+    hide_new_columns(table.id, table.columns, result.tables[0].columns);
     if (const std::optional<ReadMode> mode = find_lock_mode(lock_request_, name)) {
       state_.record_access(table.id, QueryCommand::kUpdate);
       const Slot key_slot = result.root.get_if<plan::TableScan>()->get_key_slot();
@@ -180,17 +181,15 @@ class FromBinder {
     state_.record_access(view.id, QueryCommand::kSelect);
     if (find_lock_mode(lock_request_, name)) state_.record_access(view.id, QueryCommand::kUpdate);
     const ast::QueryPointer query = TRY(parse_query(view.sql));
-    const bool was_in_view = std::exchange(state_.is_in_view, true);
+    const ViewSchema* outer_view = std::exchange(state_.current_view, &view);
     Result<BoundFrom> result = bind_derived_table(*query, Scope(), name);
-    state_.is_in_view = was_in_view;
+    state_.current_view = outer_view;
     if (!result) {
       // The position is in the text of the view.
       result.error()->position = 0;
       return result;
     }
-    // A column added to a table after the view was created lengthens the expansion of `*`.
     std::vector<ScopeColumn>& columns = result->tables[0].columns;
-    if (columns.size() > view.columns.size()) columns.resize(view.columns.size());
     if (!std::ranges::equal(columns, view.columns, {}, &ScopeColumn::type, &ColumnSchema::type)) {
       return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                         "the columns of view \"{}\" have changed since it was created", view.name);
@@ -198,7 +197,20 @@ class FromBinder {
     for (std::size_t index = 0; index < columns.size(); ++index) {
       columns[index].name = view.columns[index].name;
     }
+    hide_new_columns(view.id, view.columns, columns);
     return result;
+  }
+
+  // Inside a view, `*` and names keep the meaning that they had when the view was created.
+  void hide_new_columns(ObjectId relation_id, std::span<const ColumnSchema> schema,
+                        std::vector<ScopeColumn>& columns) const {
+    const ViewSchema* view = state_.current_view;
+    for (std::size_t index = 0; view != nullptr && index < view->dependencies.size(); ++index) {
+      if (view->dependencies[index] != relation_id) continue;
+      columns.resize(std::ranges::count_if(schema, [&](const ColumnSchema& column) {
+        return column.id < view->column_id_limits[index];
+      }));
+    }
   }
 
   Result<BoundFrom> bind_common_table_scan(CommonTableEntry& entry) {

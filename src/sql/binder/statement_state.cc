@@ -44,7 +44,7 @@ Result<Expression> StatementState::copy_expression(const Expression& expression)
 }
 
 void StatementState::record_access(ObjectId id, QueryCommand command) {
-  if (!is_in_view) plan.accesses.push_back({id, command});
+  if (current_view == nullptr) plan.accesses.push_back({id, command});
 }
 
 }  // namespace quorate::binder

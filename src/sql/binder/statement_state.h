@@ -53,7 +53,8 @@ class StatementState {
   Plan& plan;
   // A construct is volatile if this grows while it is bound.
   int volatile_call_count = 0;
-  bool is_in_view = false;
+  // The innermost view whose definition is being bound.
+  const ViewSchema* current_view = nullptr;
 
  private:
   int depth_ = 0;

@@ -3,8 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
-#include <pg_query.h>
-#include <pg_query/pg_query.pb-c.h>
 
 #include <algorithm>
 #include <span>
@@ -13,18 +11,6 @@
 
 namespace quorate {
 namespace {
-
-bool is_restricted_keyword(const std::string& word) {
-  const PgQueryScanResult scan = pg_query_scan(word.c_str());
-  PgQuery__ScanResult* tokens = pg_query__scan_result__unpack(
-      nullptr, scan.pbuf.len, std::bit_cast<const std::uint8_t*>(scan.pbuf.data));
-  const bool is_restricted =
-      tokens == nullptr || tokens->n_tokens != 1 ||
-      (*tokens->tokens)->keyword_kind > PG_QUERY__KEYWORD_KIND__UNRESERVED_KEYWORD;
-  pg_query__scan_result__free_unpacked(tokens, nullptr);
-  pg_query_free_scan_result(scan);
-  return is_restricted;
-}
 
 // Formats one node, given its formatted operands. Every result can be the operand of any other
 // node without more parentheses.
@@ -182,17 +168,6 @@ Result<std::string> format_expression(const ast::Expression& expression) {
     operands.push_back(TRY(format_expression(operand)));
   }
   return std::visit(NodeFormatter(operands), expression.node);
-}
-
-std::string quote_identifier(std::string_view identifier) {
-  std::string text(identifier);
-  const bool is_word =
-      !text.empty() && !absl::ascii_isdigit(text[0]) &&
-      std::ranges::all_of(text, [](char character) {
-        return absl::ascii_islower(character) || absl::ascii_isdigit(character) || character == '_';
-      });
-  if (is_word && !is_restricted_keyword(text)) return text;
-  return fmt::format("\"{}\"", absl::StrReplaceAll(text, {{"\"", "\"\""}}));
 }
 
 }  // namespace quorate

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "sql/session/database.h"
+#include "sql/session/session.h"
+#include "tests/support/manual_event_loop.h"
+#include "tests/support/memory_transaction_manager.h"
+#include "tests/support/postgres_server.h"
+
+namespace quorate {
+
+// An empty database in memory with one session, whose results have the form of libpq's.
+class LocalDatabase {
+ public:
+  LocalDatabase();
+  LocalDatabase(const LocalDatabase&) = delete;
+  LocalDatabase& operator=(const LocalDatabase&) = delete;
+  ~LocalDatabase();
+
+  // Uses the simple protocol. Returns the last statement's result in text format.
+  PostgresResult execute(const std::string& sql);
+
+  // Prepares sql without parameter types. Returns its columns, and one row of parameter type OIDs.
+  PostgresResult describe(const std::string& sql);
+
+  // Returns the first column of each row. Aborts if sql fails.
+  std::vector<std::string> query_column(const std::string& sql);
+
+  [[nodiscard]] MemoryTransactionManager& get_transaction_manager() { return transaction_manager_; }
+
+ private:
+  class Sink;
+
+  PostgresResult take_result(const Result<void>& outcome);
+
+  ManualEventLoop loop_;
+  MemoryTransactionManager transaction_manager_;
+  Database database_{loop_, transaction_manager_};
+  std::unique_ptr<Sink> sink_;
+  std::unique_ptr<Session> session_;
+};
+
+}  // namespace quorate
