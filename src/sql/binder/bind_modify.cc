@@ -103,25 +103,33 @@ class InsertBinder {
     return value;
   }
 
+  // The conversions come last, so that a column's type has the lowest priority for a parameter.
+  Result<std::vector<Expression>> bind_values_row(std::span<const ast::Expression> syntax,
+                                                  std::span<const std::uint16_t> columns) {
+    std::vector<Expression> row(syntax.size());
+    for (std::size_t index = 0; index < row.size(); ++index) {
+      if (syntax[index].is(ast::Construct::kDefault)) continue;
+      row[index] = TRY(bind_expression({state_, outer_, "VALUES"}, syntax[index]));
+    }
+    for (std::size_t index = 0; index < row.size(); ++index) {
+      row[index] = TRY(syntax[index].is(ast::Construct::kDefault)
+                           ? row_.bind_default(columns[index])
+                           : convert_value(columns[index], std::move(row[index])));
+    }
+    return row;
+  }
+
   // Unlike in other VALUES lists, each value is converted directly to its column's type.
   Result<Node> bind_values(const ast::Values& values) {
     TRY(check_row_lengths(values));
     const std::vector<std::uint16_t> columns = TRY(resolve_columns(values.rows[0].size()));
-    const Clause clause{state_, outer_, "VALUES"};
     plan::ValuesScan scan;
     for (const std::uint16_t column : columns) {
       row_.mark_assigned(column);
       scan.slots.push_back(row_.get_slot(column));
     }
     for (const std::vector<ast::Expression>& syntax : values.rows) {
-      std::vector<Expression>& row = scan.rows.emplace_back();
-      row.reserve(syntax.size());
-      for (std::size_t index = 0; index < syntax.size(); ++index) {
-        row.push_back(
-            TRY(syntax[index].is(ast::Construct::kDefault)
-                    ? row_.bind_default(columns[index])
-                    : convert_value(columns[index], TRY(bind_expression(clause, syntax[index])))));
-      }
+      scan.rows.push_back(TRY(bind_values_row(syntax, columns)));
     }
     return make_node(std::move(scan));
   }

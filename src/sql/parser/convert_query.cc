@@ -135,7 +135,7 @@ Result<void> convert_set_operation(const SelectStmt& node, ast::SetOperation& op
 }
 
 Result<void> convert_result_clauses(const SelectStmt& node, ast::Query& query, int depth) {
-  if (node.limitOption == LIMIT_OPTION_WITH_TIES) return make_unsupported_error("WITH TIES");
+  if (node.limitOption == kLimitWithTies) return make_unsupported_error("WITH TIES");
   query.order_by = TRY(convert_sort_items(node.sortClause, depth));
   query.limit = TRY(convert_optional_expression(node.limitCount, depth));
   query.offset = TRY(convert_optional_expression(node.limitOffset, depth));

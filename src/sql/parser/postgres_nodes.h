@@ -43,6 +43,10 @@ extern "C" {
 
 namespace quorate {
 
+// libpg_query reorders LimitOption. No other type of a supported statement differs from the
+// headers.
+inline constexpr auto kLimitWithTies = static_cast<LimitOption>(2);
+
 // Returns the tag of any parse node.
 inline NodeTag get_tag(const void* node) {
   return static_cast<const Node*>(node)->type;

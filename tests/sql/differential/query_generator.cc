@@ -66,12 +66,14 @@ std::vector<std::string> QueryGenerator::generate_setup() {
     statements.push_back(fmt::format("INSERT INTO {} VALUES {} ON CONFLICT DO NOTHING", table,
                                      generate_list(10, generate_row)));
   }
-  statements.emplace_back("INSERT INTO keyless VALUES (NULL, 1, 1), (1, NULL, 1), (NULL, NULL, NULL)");
+  statements.emplace_back(
+      "INSERT INTO keyless VALUES (NULL, 1, 1), (1, NULL, 1), (NULL, NULL, NULL)");
   return statements;
 }
 
 std::string QueryGenerator::generate_value(const Columns& columns, int depth) {
-  if (depth <= 0 || is_chosen(65)) return is_chosen(90) ? choose_string(columns) : generate_constant();
+  if (depth <= 0 || is_chosen(65))
+    return is_chosen(90) ? choose_string(columns) : generate_constant();
   const std::string left = generate_value(columns, depth - 1);
   const std::string right = generate_value(columns, depth - 1);
   switch (choose_number(0, 4)) {
@@ -103,12 +105,13 @@ std::string QueryGenerator::generate_simple_condition(const Columns& columns, in
       return fmt::format("{} {} IN ({})", value, negation,
                          generate_list(choose_number(1, 4), generate_operand));
     case 2:
-      return fmt::format("{} {} BETWEEN {}", value, negation, generate_list(2, generate_operand, " AND "));
+      return fmt::format("{} {} BETWEEN {}", value, negation,
+                         generate_list(2, generate_operand, " AND "));
     case 3:
       return fmt::format("{} IS {} DISTINCT FROM {}", value, negation, generate_operand());
     case 4:
-      return fmt::format("({}, {}) {} ({})", value, choose_string(columns), choose_string(kComparisons),
-                         generate_list(2, generate_operand));
+      return fmt::format("({}, {}) {} ({})", value, choose_string(columns),
+                         choose_string(kComparisons), generate_list(2, generate_operand));
     default:
       return fmt::format("{} {} {}", value, choose_string(kComparisons), generate_operand());
   }
@@ -122,8 +125,8 @@ std::string QueryGenerator::generate_subquery_condition(const Columns& columns, 
       return fmt::format("{} {} IN ({})", choose_string(columns), negation,
                          generate_ordered_query(outer, 1, depth));
     case 1:
-      return fmt::format("({}, {}) {} IN ({})", choose_string(columns), choose_string(columns), negation,
-                         generate_select(outer, 2, depth));
+      return fmt::format("({}, {}) {} IN ({})", choose_string(columns), choose_string(columns),
+                         negation, generate_select(outer, 2, depth));
     case 2:
       return fmt::format("{} {} {} ({})", choose_string(columns), choose_string(kComparisons),
                          choose_string({"ANY", "ALL"}), generate_select(outer, 1, depth));
@@ -135,21 +138,24 @@ std::string QueryGenerator::generate_subquery_condition(const Columns& columns, 
 std::string QueryGenerator::generate_condition(const Columns& columns, int depth) {
   if (depth <= 0 || is_chosen(60)) return generate_simple_condition(columns, depth - 1);
   if (is_chosen(50)) return generate_subquery_condition(columns, depth - 1);
-  return fmt::format("{}({} {} {})", is_chosen(25) ? "NOT " : "", generate_condition(columns, depth - 1),
-                     choose_string({"AND", "OR", "OR"}), generate_condition(columns, depth - 1));
+  return fmt::format("{}({} {} {})", is_chosen(25) ? "NOT " : "",
+                     generate_condition(columns, depth - 1), choose_string({"AND", "OR", "OR"}),
+                     generate_condition(columns, depth - 1));
 }
 
 std::string QueryGenerator::generate_aggregate(const Columns& local_columns) {
   if (is_chosen(20)) return "count(*)";
-  return fmt::format("{}({}{}){}::bigint", choose_string({"count", "sum", "min", "max", "min", "max"}),
-                     is_chosen(15) ? "DISTINCT " : "", choose_string(local_columns),
-                     is_chosen(15) ? " FILTER (WHERE " + choose_string(local_columns) + " > 2)" : "");
+  return fmt::format(
+      "{}({}{}){}::bigint", choose_string({"count", "sum", "min", "max", "min", "max"}),
+      is_chosen(15) ? "DISTINCT " : "", choose_string(local_columns),
+      is_chosen(15) ? " FILTER (WHERE " + choose_string(local_columns) + " > 2)" : "");
 }
 
 std::string QueryGenerator::generate_where(const Columns& columns, int depth) {
   if (is_chosen(25)) return "";
-  return " WHERE " + generate_list(is_chosen(70) ? 1 : 2,
-                                   [&] { return generate_condition(columns, depth); }, " AND ");
+  return " WHERE " +
+         generate_list(
+             is_chosen(70) ? 1 : 2, [&] { return generate_condition(columns, depth); }, " AND ");
 }
 
 std::string QueryGenerator::generate_table(const Columns& outer, int depth, Columns& columns) {
@@ -169,7 +175,8 @@ std::string QueryGenerator::generate_from(const Columns& outer, int depth, Colum
     const std::string kind = choose_string({"INNER", "INNER", "LEFT", "LEFT", "RIGHT", "FULL"});
     const bool is_lateral = (kind == "INNER" || kind == "LEFT") && is_chosen(50);
     Columns right_columns;
-    std::string right = generate_table(is_lateral ? concatenate(outer, columns) : outer, depth, right_columns);
+    std::string right =
+        generate_table(is_lateral ? concatenate(outer, columns) : outer, depth, right_columns);
     if (is_chosen(15)) {
       Columns nested_columns;
       const std::string nested = generate_table({}, 0, nested_columns);
@@ -198,34 +205,40 @@ std::string QueryGenerator::generate_select(const Columns& outer, int column_cou
                          choose_string({"rank()", "count(*)", "max(" + choose_string(local) + ")"}),
                          choose_string(local), choose_string(local));
     };
-    return fmt::format("SELECT {}{} FROM {}{}", distinct, generate_list(column_count, generate_item), from, where);
+    return fmt::format("SELECT {}{} FROM {}{}", distinct,
+                       generate_list(column_count, generate_item), from, where);
   }
   Columns keys(choose_number(0, 2));
   std::ranges::generate(keys, [&] { return choose_string(local); });
   const auto generate_item = [&] {
-    return keys.empty() || is_chosen(40) ? generate_aggregate(local) : generate_value(keys, depth - 1);
+    return keys.empty() || is_chosen(40) ? generate_aggregate(local)
+                                         : generate_value(keys, depth - 1);
   };
-  return fmt::format("SELECT {}{} FROM {}{}{}{}{}", distinct, generate_list(column_count, generate_item),
-                     from, where, keys.empty() ? "" : " GROUP BY ", fmt::join(keys, ", "),
+  return fmt::format("SELECT {}{} FROM {}{}{}{}{}", distinct,
+                     generate_list(column_count, generate_item), from, where,
+                     keys.empty() ? "" : " GROUP BY ", fmt::join(keys, ", "),
                      is_chosen(25) ? " HAVING " + generate_item() + " > 1" : "");
 }
 
 // A LIMIT comes with an order on all columns, so that it selects the same rows everywhere.
-std::string QueryGenerator::generate_ordered_query(const Columns& outer, int column_count, int depth) {
+std::string QueryGenerator::generate_ordered_query(const Columns& outer, int column_count,
+                                                   int depth) {
   std::string text = generate_select(outer, column_count, depth);
   if (is_chosen(12)) {
-    text += fmt::format(" {} {} {}", choose_string({"UNION", "UNION", "INTERSECT", "EXCEPT"}),
-                        choose_string({"", "ALL"}), generate_select(outer, column_count, depth - 1));
+    text +=
+        fmt::format(" {} {} {}", choose_string({"UNION", "UNION", "INTERSECT", "EXCEPT"}),
+                    choose_string({"", "ALL"}), generate_select(outer, column_count, depth - 1));
   }
   if (is_chosen(55)) return text;
   const std::string usual_direction = choose_string({"", " DESC"});
   int position = choose_number(1, column_count);
-  text += " ORDER BY " + generate_list(column_count, [&] {
-            position = position % column_count + 1;
-            return std::to_string(position) +
-                   (is_chosen(75) ? usual_direction
-                                  : choose_string({"", " DESC", " NULLS FIRST", " DESC NULLS LAST"}));
-          });
+  text +=
+      " ORDER BY " + generate_list(column_count, [&] {
+        position = position % column_count + 1;
+        return std::to_string(position) +
+               (is_chosen(75) ? usual_direction
+                              : choose_string({"", " DESC", " NULLS FIRST", " DESC NULLS LAST"}));
+      });
   if (is_chosen(60)) text += fmt::format(" LIMIT {}", choose_number(0, 6));
   if (is_chosen(20)) text += fmt::format(" OFFSET {}", choose_number(0, 3));
   return text;
@@ -260,7 +273,8 @@ std::string QueryGenerator::generate_modification() {
           "GROUP BY a {} RETURNING *",
           table, choose_string(kTableNames), choose_number(kMaxValue - 2, kMaxValue),
           table == "keyless" ? ""
-                             : fmt::format("ON CONFLICT ON CONSTRAINT {}_pkey DO UPDATE SET c = {}", table, value));
+                             : fmt::format("ON CONFLICT ON CONSTRAINT {}_pkey DO UPDATE SET c = {}",
+                                           table, value));
     default:
       return fmt::format("UPDATE {} target SET {} = {}{} RETURNING *", table,
                          table == "keyless" ? choose_string(kColumnNames) : "c", value,
