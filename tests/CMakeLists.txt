@@ -49,3 +49,4 @@ add_layer_test(node)
 add_layer_test(cli postgres_server quorate_local_cluster)
 
 add_subdirectory(promises)
+add_subdirectory(simulation)

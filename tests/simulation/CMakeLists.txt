@@ -1,0 +1,19 @@
+file(GLOB_RECURSE library_sources CONFIGURE_DEPENDS *.cc)
+set(test_sources ${library_sources})
+list(FILTER test_sources INCLUDE REGEX "(/scenario|_test)\\.cc$")
+list(REMOVE_ITEM library_sources ${test_sources} ${CMAKE_CURRENT_SOURCE_DIR}/main.cc)
+
+add_library(quorate_simulation STATIC ${library_sources})
+target_include_directories(quorate_simulation PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(quorate_simulation PUBLIC quorate_storage quorate_txn)
+
+add_executable(quorate_simulator main.cc)
+target_link_libraries(quorate_simulator PRIVATE quorate_simulation CLI11::CLI11)
+add_test(NAME Simulator.QuickSeeds COMMAND quorate_simulator --seeds 200 --jobs 2)
+set_tests_properties(Simulator.QuickSeeds PROPERTIES LABELS simulation PROCESSORS 2)
+
+add_executable(simulation_test ${test_sources})
+add_dependencies(simulation_test quorate_simulator)
+target_compile_definitions(simulation_test PRIVATE SIMULATOR_PATH="$<TARGET_FILE:quorate_simulator>")
+target_link_libraries(simulation_test PRIVATE quorate_simulation GTest::gmock_main)
+gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS simulation)

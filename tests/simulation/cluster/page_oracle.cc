@@ -1,0 +1,71 @@
+#include "tests/simulation/cluster/page_oracle.h"
+
+#include "base/checksum.h"
+#include "page/redo.h"
+#include "protocol/placement.h"
+
+namespace quorate::simulation {
+
+void PageOracle::record_commit(Slot slot, const EntryHeader& header, const Record& record) {
+  const Commit commit = {{slot, header.position.index}, &header.dependencies, record.redo};
+  const auto [existing, is_new] =
+      pages_[record.page].commits.emplace(record.base_version + 1, commit);
+  CHECK(is_new, "two commits on version {} of page {:x}: index {} of log {} and index {} of log {}",
+        record.base_version, static_cast<std::uint64_t>(record.page), existing->second.origin.index,
+        existing->second.origin.slot, header.position.index, slot);
+}
+
+void PageOracle::record_request(NodeId requester, const PageRequest& request) {
+  requests_[{requester, request.nonce}] = request;
+}
+
+void PageOracle::record_reply(NodeId replica, NodeId requester, const PageReply& reply) {
+  if (reply.status != PageReplyStatus::kFound) return;
+  const PageRequest& request = requests_.at({requester, reply.nonce});
+  // Different redo can build the same page.
+  Page page;
+  CHECK(apply_redo(page, reply.image), "node {} served an invalid image", get_node_index(replica));
+  pages_[request.page].replies.emplace(
+      reply.version,
+      Reply{replica, request.snapshot, reply.origin, compute_checksum(encode_page_image(page))});
+}
+
+void PageOracle::check_replies() const {
+  for (const auto& [id, history] : pages_) {
+    check_page(id, history);
+  }
+}
+
+void PageOracle::check_page(PageId id, const PageHistory& history) {
+  const auto page_number = static_cast<std::uint64_t>(id);
+  CHECK(history.replies.upper_bound(history.commits.size()) == history.replies.end(),
+        "a version of page {:x} above {} was served but never committed", page_number,
+        history.commits.size());
+  Page page;
+  EntryId origin;
+  for (PageVersion version = 0;; ++version) {
+    const auto next = history.commits.upper_bound(version);
+    const bool is_last = next == history.commits.end();
+    for (auto [entry, end] = history.replies.equal_range(version); entry != end; ++entry) {
+      const Reply& reply = entry->second;
+      CHECK(reply.snapshot.includes(origin) &&
+                (is_last || !reply.snapshot.includes(next->second.origin)),
+            "node {} served version {} of page {:x} for a snapshot that has another version",
+            get_node_index(reply.replica), version, page_number);
+      CHECK(encode(reply.origin) == encode(origin) &&
+                reply.image_checksum == compute_checksum(encode_page_image(page)),
+            "node {} served a wrong image or origin of version {} of page {:x}",
+            get_node_index(reply.replica), version, page_number);
+    }
+    if (is_last) return;
+    const Commit& commit = next->second;
+    const bool follows_base = commit.origin.slot == origin.slot
+                                  ? commit.origin.index >= origin.index
+                                  : commit.dependencies->includes(origin);
+    CHECK(next->first == version + 1 && follows_base && apply_redo(page, commit.redo),
+          "version {} of page {:x} does not follow from its base", next->first, page_number);
+    origin = commit.origin;
+  }
+}
+
+}  // namespace quorate::simulation

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/messages.h"
+
+namespace quorate::simulation {
+
+// Computes every version of every page from the chosen entries alone, as a reference for the pages
+// that replicas serve. A mismatch fails a CHECK.
+class PageOracle {
+ public:
+  // header and record must outlive this object.
+  void record_commit(Slot slot, const EntryHeader& header, const Record& record);
+
+  void record_request(NodeId requester, const PageRequest& request);
+  void record_reply(NodeId replica, NodeId requester, const PageReply& reply);
+
+  void check_replies() const;
+
+ private:
+  struct Commit {
+    EntryId origin;
+    const Snapshot* dependencies = nullptr;
+    std::string_view redo;
+  };
+
+  struct Reply {
+    NodeId replica{};
+    Snapshot snapshot;
+    EntryId origin;
+    std::uint32_t image_checksum = 0;
+  };
+
+  struct PageHistory {
+    // By the version that each produces.
+    std::map<PageVersion, Commit> commits;
+    std::multimap<PageVersion, Reply> replies;
+  };
+
+  static void check_page(PageId id, const PageHistory& history);
+
+  std::map<PageId, PageHistory> pages_;
+  std::map<std::pair<NodeId, Nonce>, PageRequest> requests_;
+};
+
+}  // namespace quorate::simulation

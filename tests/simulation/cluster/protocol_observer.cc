@@ -1,0 +1,124 @@
+#include "tests/simulation/cluster/protocol_observer.h"
+
+namespace quorate::simulation {
+
+void ProtocolObserver::observe(const Envelope& envelope) {
+  if (const auto* append = envelope.get_if<AppendRequest>()) {
+    record_append(envelope.sender, *append);
+  } else if (const auto* report = envelope.get_if<LogStatusReport>()) {
+    record_chosen(report->status.slot, report->status.chosen);
+    logs_.at(report->status.slot).reported_positions.at(get_node_index(envelope.sender)) =
+        report->status.chosen;
+  } else if (const auto* commit = envelope.get_if<CommitNotice>()) {
+    record_chosen(commit->slot, commit->position);
+  } else if (const auto* streamed = envelope.get_if<ChosenEntry>()) {
+    check_copy(streamed->slot, streamed->entry);
+    record_chosen(streamed->slot, streamed->entry.header.position);
+  } else if (const auto* fetched = envelope.get_if<FetchReply>()) {
+    if (fetched->skipped_through) record_chosen(fetched->slot, fetched->skipped_through->position);
+    for (const LogEntry& entry : fetched->entries) {
+      check_copy(fetched->slot, entry);
+      record_chosen(fetched->slot, entry.header.position);
+    }
+  } else if (const auto* copied = envelope.get_if<CopyLogReply>()) {
+    for (const LogEntry& entry : copied->entries) {
+      check_copy(copied->slot, entry);
+    }
+  } else if (const auto* abort = envelope.get_if<AbortNotice>()) {
+    for (const AttemptSequence sequence : abort->sequences) {
+      record_fate(abort->slot, {abort->epoch, sequence}, /*is_chosen=*/false);
+    }
+  } else if (const auto* election = envelope.get_if<EpochRequest>()) {
+    Epoch& highest_epoch = logs_.at(election->slot).highest_epoch;
+    highest_epoch = std::max(highest_epoch, election->epoch);
+  } else if (const auto* request = envelope.get_if<PageRequest>()) {
+    pages_.record_request(envelope.sender, *request);
+  } else if (const auto* reply = envelope.get_if<PageReply>()) {
+    pages_.record_reply(envelope.sender, envelope.destination, *reply);
+  }
+}
+
+Snapshot ProtocolObserver::get_chosen_snapshot() const {
+  Snapshot snapshot;
+  std::ranges::transform(logs_, snapshot.indexes.begin(),
+                         [](const Log& log) { return log.chosen.size(); });
+  return snapshot;
+}
+
+EntryHeader ProtocolObserver::get_last_chosen_header(Slot slot) const {
+  const Log& log = logs_.at(slot);
+  return log.chosen.empty() ? EntryHeader() : log.chosen.back()->header;
+}
+
+void ProtocolObserver::record_append(NodeId sender, const AppendRequest& request) {
+  auto& appended = logs_.at(request.slot).appended;
+  const LogPosition position = request.entry.header.position;
+  const auto first_of_epoch = appended.lower_bound({.epoch = position.epoch});
+  if (first_of_epoch != appended.end() && first_of_epoch->first.epoch == position.epoch) {
+    CHECK(
+        first_of_epoch->second.appender == sender &&
+            (request.entry.header.kind == EntryKind::kCommit || first_of_epoch->first == position),
+        "two processes own epoch {} of log {}", position.epoch, request.slot);
+  }
+  if (appended.contains(position)) {
+    check_copy(request.slot, request.entry);
+  } else {
+    appended[position] = {sender, request.previous, request.entry};
+  }
+}
+
+void ProtocolObserver::check_copy(Slot slot, const LogEntry& entry) const {
+  const LogPosition position = entry.header.position;
+  const auto original = logs_.at(slot).appended.find(position);
+  CHECK(original != logs_.at(slot).appended.end() &&
+            original->second.entry.attempts == entry.attempts &&
+            encode(original->second.entry.header) == encode(entry.header),
+        "entry {}:{} of log {} differs from what was first appended", position.epoch,
+        position.index, slot);
+}
+
+void ProtocolObserver::record_chosen(Slot slot, LogPosition position) {
+  Log& log = logs_.at(slot);
+  std::vector<const LogEntry*> new_entries;
+  while (position.index > log.chosen.size()) {
+    const auto appended = log.appended.find(position);
+    CHECK(appended != log.appended.end(), "chosen entry {}:{} of log {} was never appended",
+          position.epoch, position.index, slot);
+    new_entries.push_back(&appended->second.entry);
+    position = appended->second.previous;
+  }
+  if (position.index > 0) {
+    const Epoch chosen_epoch = log.chosen[position.index - 1]->header.position.epoch;
+    CHECK(chosen_epoch == position.epoch, "index {} of log {} is chosen in epochs {} and {}",
+          position.index, slot, chosen_epoch, position.epoch);
+  }
+  for (; !new_entries.empty(); new_entries.pop_back()) {
+    add_chosen_entry(slot, *new_entries.back());
+  }
+}
+
+void ProtocolObserver::add_chosen_entry(Slot slot, const LogEntry& entry) {
+  const EntryHeader previous = get_last_chosen_header(slot);
+  const EntryHeader& header = entry.header;
+  CHECK(header.dependencies.includes(previous.dependencies),
+        "the dependencies of log {} shrink at index {}", slot, header.position.index);
+  for_each_attempt(entry.attempts, [&](const AttemptRecords& attempt) {
+    CHECK(attempt.sequence >= previous.low_water_mark,
+          "attempt {} at index {} of log {} is below the low-water mark {}", attempt.sequence,
+          header.position.index, slot, previous.low_water_mark);
+    record_fate(slot, {header.position.epoch, attempt.sequence}, /*is_chosen=*/true);
+    for (const Record& record : attempt.records) {
+      pages_.record_commit(slot, header, record);
+    }
+  });
+  logs_.at(slot).chosen.push_back(&entry);
+}
+
+void ProtocolObserver::record_fate(Slot slot, AttemptId attempt, bool is_chosen) {
+  const auto [fate, is_new] = logs_.at(slot).is_attempt_chosen.emplace(attempt, is_chosen);
+  CHECK(is_new || (!is_chosen && !fate->second),
+        "attempt {} of epoch {} of log {} is chosen, and also aborted or chosen again",
+        attempt.second, attempt.first, slot);
+}
+
+}  // namespace quorate::simulation

@@ -1,0 +1,94 @@
+#include <array>
+
+#include "tests/simulation/faults/fault_kinds.h"
+
+namespace quorate::simulation {
+namespace {
+
+void corrupt_file(DeviceImage& image, Random& random) {
+  if (image.files.empty()) return;
+  const auto file = image.files.find(random.draw_element(image.files).first);
+  std::string& contents = file->second;
+  const std::size_t used_bytes = contents.find_last_not_of('\0') + 1;
+  if (used_bytes == 0 || random.draw_bool(0.1)) {
+    image.files.erase(file);
+  } else if (random.draw_bool(0.2)) {
+    contents.resize(random.draw_index(used_bytes));
+  } else {
+    // Blocks start with the data and end with padding.
+    const std::size_t block = random.draw_index(used_bytes) / kDiskBlockBytes * kDiskBlockBytes;
+    const std::size_t offset =
+        std::min(block + random.draw_size(1, kDiskBlockBytes) - 1, used_bytes - 1);
+    contents[offset] = static_cast<char>(contents[offset] ^ (1U << random.draw_index(8)));
+  }
+}
+
+void corrupt_store_key(FaultContext& context, NodeId target) {
+  const NodeId node = context.draw_storage_nodes(target, 1).front();
+  DeviceImage& image = context.cluster.get_device(node).image;
+  if (image.store_entries.empty() || !context.budget.record_loss(node, DataLoss::kSilent)) return;
+  image.corrupt_keys.insert(context.random.draw_element(image.store_entries).first);
+}
+
+template <bool DeviceConditions::* kCondition>
+void disable_devices(FaultContext& context, NodeId target) {
+  for (const NodeId node : context.draw_storage_nodes(target, 3)) {
+    DeviceConditions& conditions = context.cluster.get_device(node).conditions;
+    const Duration duration = context.draw_duration();
+    if (conditions.*kCondition || !context.reserve_outage({node}, duration)) continue;
+    conditions.*kCondition = true;
+    context.schedule_repair(duration, [&conditions] { conditions.*kCondition = false; });
+  }
+}
+
+template <Duration DeviceConditions::* kLatency>
+void slow_devices(FaultContext& context, NodeId target) {
+  const Duration extra_latency = context.random.draw_duration(1ms, 200ms);
+  const Duration duration = context.draw_duration();
+  const std::vector<NodeId> nodes = context.draw_storage_nodes(target, kReplicaCount);
+  if (!context.reserve_outage(nodes, duration)) return;
+  for (const NodeId node : nodes) {
+    Duration& latency = context.cluster.get_device(node).conditions.*kLatency;
+    latency += extra_latency;
+    context.schedule_repair(duration, [&latency, extra_latency] { latency -= extra_latency; });
+  }
+}
+
+}  // namespace
+
+void damage_device(FaultContext& context, NodeId node) {
+  Random& random = context.random;
+  const DataLoss loss = random.draw_bool(0.4) ? DataLoss::kWipe : DataLoss::kSilent;
+  if (!context.budget.record_loss(node, loss)) return;
+  DeviceImage& image = context.cluster.get_device(node).image;
+  const std::vector<DeviceImage>& old_images = context.old_images[node];
+  std::string_view damage;
+  if (loss == DataLoss::kWipe) {
+    damage = "wiped";
+    image = {};
+  } else if (!old_images.empty() && random.draw_bool(0.7)) {
+    damage = "rolled back";
+    image = random.draw_element(old_images);
+  } else if (random.draw_bool(0.7)) {
+    damage = "corrupt in a file";
+    corrupt_file(image, random);
+  } else {
+    damage = "corrupt in the store";
+    image.is_store_corrupt = true;
+  }
+  context.cluster.get_scheduler().print_trace("the device of node {} is {}", get_node_index(node),
+                                              damage);
+}
+
+std::span<const FaultKind> get_device_faults() {
+  static constexpr std::array kFaults = {
+      FaultKind{"hang_devices", disable_devices<&DeviceConditions::is_hung>, 1},
+      FaultKind{"fill_devices", disable_devices<&DeviceConditions::is_full>, 1},
+      FaultKind{"corrupt_store_key", corrupt_store_key, 0.5},
+      FaultKind{"slow_files", slow_devices<&DeviceConditions::file_latency>, 0.7, true},
+      FaultKind{"slow_stores", slow_devices<&DeviceConditions::store_latency>, 0.5, true},
+  };
+  return kFaults;
+}
+
+}  // namespace quorate::simulation

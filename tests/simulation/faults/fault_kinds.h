@@ -1,0 +1,31 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "tests/simulation/faults/fault_context.h"
+
+namespace quorate::simulation {
+
+struct FaultKind {
+  std::string_view name;
+  // Starts the fault, on target if it suits the fault, and schedules its repair. Does nothing if
+  // the budget does not permit the fault.
+  void (*inject)(FaultContext& context, NodeId target) = nullptr;
+  // The relative frequency, before each seed scales it.
+  double weight = 1;
+  // Whether the fault only delays, by too little for any node to be taken for dead.
+  bool is_slowness = false;
+};
+
+std::span<const FaultKind> get_process_faults();
+std::span<const FaultKind> get_network_faults();
+std::span<const FaultKind> get_device_faults();
+
+// Crashes node and restarts it after downtime.
+void restart_node(FaultContext& context, NodeId node, Duration downtime);
+
+// Wipes, rolls back or corrupts the device of a node that is down, if the budget permits.
+void damage_device(FaultContext& context, NodeId node);
+
+}  // namespace quorate::simulation

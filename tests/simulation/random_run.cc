@@ -1,0 +1,144 @@
+#include "tests/simulation/random_run.h"
+
+#include "tests/simulation/faults/fault_injector.h"
+#include "tests/simulation/simulation.h"
+#include "tests/simulation/workload/client_pool.h"
+#include "tests/simulation/workload/version_order.h"
+
+namespace quorate::simulation {
+namespace {
+
+// Covers the longest transaction of the workloads and the writer's own timeouts.
+constexpr Duration kClientDrainTimeout = 20s;
+
+ClusterOptions draw_cluster_options(Random& random) {
+  ClusterOptions options = {
+      .seed = random.draw_bits(),
+      .storage_node_count = random.draw_one_of<std::size_t>({6, 6, 6, 6, 6, 7, 9, 12}),
+      .writer_count = random.draw_one_of<std::size_t>({1, 2, 2, 2, 3, 3, 3, 4, 6}),
+      .segment_count = random.draw_one_of({1U, 1U, 2U, 3U, 5U})};
+  options.storage = {.wal_file_bytes = random.draw_size(kDiskBlockBytes, 256 * 1024),
+                     .log_retention_bytes = random.draw_size(100, 1024 * 1024),
+                     .max_log_bytes = random.draw_size(16 * 1024, 16 * 1024 * 1024),
+                     .checkpoint_interval = random.draw_duration(20ms, 1s),
+                     .checkpoint_bytes = random.draw_size(1024, 1024 * 1024),
+                     .transfer_bytes = random.draw_size(500, 256 * 1024),
+                     .scrub_bytes = random.draw_size(500, 16 * 1024)};
+  options.engine.cache_bytes = random.draw_size(1, 1000) * kPageBytes;
+  return options;
+}
+
+void draw_latencies(SimulatedCluster& cluster, Random& random) {
+  NetworkConditions& network = cluster.get_network().get_conditions();
+  network.latency = random.draw_duration(20us, 2ms);
+  network.jitter = random.draw_duration(10us, 3ms);
+  for (const NodeId node : cluster.get_storage_nodes()) {
+    cluster.get_device(node).conditions = {.file_latency = random.draw_duration(50us, 3ms),
+                                           .store_latency = random.draw_duration(200us, 30ms)};
+  }
+}
+
+// Checks progress while up to two storage nodes and all writers but one stay down.
+Result<void> check_progress_of_survivors(Simulation& simulation, NodeSet failed_nodes,
+                                         Random& random) {
+  SimulatedCluster& cluster = simulation.get_cluster();
+  const NodeId survivor = random.draw_element(cluster.get_writers());
+  std::vector<NodeId> crashed_nodes;
+  for (std::size_t count = random.draw_between(0, 2); count > 0 && failed_nodes.count() < 3;
+       --count) {
+    crashed_nodes.push_back(random.draw_element(cluster.get_storage_nodes()));
+    failed_nodes.set(get_node_index(crashed_nodes.back()));
+  }
+  std::ranges::remove_copy(cluster.get_writers(), std::back_inserter(crashed_nodes), survivor);
+  for (const NodeId node : crashed_nodes) {
+    cluster.crash_node(node, CrashKind::kPowerLoss);
+  }
+  TRY(simulation.check_progress({&survivor, 1}));
+  for (const NodeId node : crashed_nodes) {
+    cluster.start_node(node);
+  }
+  return {};
+}
+
+// Mere slowness ends no epoch, and without faults no transaction fails except by conflict.
+Result<void> check_stability(Simulation& simulation, FaultProfile profile,
+                             const std::vector<Epoch>& initial_epochs) {
+  for (std::size_t slot = 0; slot < initial_epochs.size(); ++slot) {
+    const Epoch epoch =
+        simulation.get_cluster().get_observer().get_highest_epoch(static_cast<Slot>(slot));
+    if (epoch != initial_epochs[slot]) {
+      return make_violation("log {} went from epoch {} to {} although no node failed", slot,
+                            initial_epochs[slot], epoch);
+    }
+  }
+  if (profile != FaultProfile::kNone) return {};
+  for (const TransactionRecord& transaction :
+       simulation.get_recorder().get_history().transactions) {
+    const bool is_starved = transaction.error_code == ErrorCode::kSerializationFailure &&
+                            transaction.is_one_shot &&
+                            transaction.options.max_retries == TransactionOptions().max_retries;
+    if (is_starved || transaction.error_code == ErrorCode::kUnavailable ||
+        transaction.error_code == ErrorCode::kOutcomeUnknown) {
+      return make_violation("{}, started at {:.6f} s, failed with {} without any fault",
+                            transaction.name, convert_to_seconds(transaction.start_time),
+                            get_sqlstate(*transaction.error_code));
+    }
+  }
+  return {};
+}
+
+RunSummary summarize_run(Simulation& simulation, const FaultInjector& injector) {
+  RunSummary summary{.trace_hash = simulation.get_scheduler().get_trace_hash()};
+  summary.counters["virtual milliseconds"] = simulation.get_scheduler().get_time() / 1ms;
+  for (const TransactionRecord& transaction :
+       simulation.get_recorder().get_history().transactions) {
+    const std::string outcome = transaction.error_code
+                                    ? "failed with " + get_sqlstate(*transaction.error_code)
+                                : transaction.has_ended() ? "committed"
+                                                          : "cut off by a crash";
+    ++summary.counters["transactions " + outcome];
+  }
+  for (const auto& [name, count] : injector.get_fault_counts()) {
+    summary.counters[fmt::format("fault {}", name)] = count;
+  }
+  return summary;
+}
+
+}  // namespace
+
+Result<RunSummary> run_seed(std::uint64_t seed, bool prints_trace) {
+  Random random(seed);
+  ClusterOptions options = draw_cluster_options(random);
+  options.prints_trace = prints_trace;
+  Simulation simulation(options, generate_dataset(random, options.segment_count));
+  SimulatedCluster& cluster = simulation.get_cluster();
+  draw_latencies(cluster, random);
+  std::vector<Epoch> initial_epochs;
+  for (const NodeId writer : cluster.get_writers()) {
+    initial_epochs.push_back(cluster.get_observer().get_highest_epoch(get_slot(writer)));
+  }
+
+  const FaultProfile profile =
+      random.draw_bool(0.85) ? FaultProfile::kAll
+                             : random.draw_one_of({FaultProfile::kNone, FaultProfile::kSlowness});
+  const Duration duration = random.draw_duration(1s, 8s);
+  ClientPool clients(cluster, simulation.get_recorder(), random.fork(), random.draw_size(100, 800),
+                     duration);
+  FaultInjector injector(cluster, random.fork(), profile);
+  cluster.get_scheduler().run_for(duration);
+  injector.stop();
+
+  if (profile == FaultProfile::kAll && random.draw_bool(0.2)) {
+    TRY(check_progress_of_survivors(simulation, injector.get_lost_nodes(), random));
+  }
+  TRY(simulation.check_progress(cluster.get_writers()));
+  if (!cluster.get_scheduler().run_until([&] { return clients.has_finished(); },
+                                         kClientDrainTimeout)) {
+    return make_violation("a transaction is still running long after the faults ended");
+  }
+  TRY(simulation.check_final_state());
+  if (profile != FaultProfile::kAll) TRY(check_stability(simulation, profile, initial_epochs));
+  return summarize_run(simulation, injector);
+}
+
+}  // namespace quorate::simulation

@@ -1,0 +1,268 @@
+// Interleavings of appends, elections and replica restarts that break simpler designs.
+
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace quorate::simulation {
+namespace {
+
+constexpr NodeId kRivalOfA = get_rival_writer_id(0);
+
+class LogTest : public Scenario {
+ protected:
+  // Commits an increment of kX whose entry is on nodes 0 to 3 only, and that only they and its
+  // writer know of. The returned rules keep it that way.
+  std::vector<RuleId> commit_on_four_replicas() {
+    const Nodes uninformed = {get_storage_id(4), get_storage_id(5), kWriterB, kWriterC};
+    std::vector<RuleId> rules = {
+        drop<AppendRequest>({kWriterA}, uninformed), drop<CommitNotice>({kWriterA}, uninformed),
+        drop<ChosenEntry>({kWriterA}, uninformed), drop<FetchReply>(kAnyNode, uninformed),
+        drop<CopyLogReply>(kAnyNode, uninformed)};
+    commit(kWriterA, plan_increment({kX}));
+    return rules;
+  }
+
+  void remove_rules(const std::vector<RuleId>& rules) {
+    for (const RuleId rule : rules) {
+      remove_rule(rule);
+    }
+  }
+
+  std::vector<RuleId> isolate(const Nodes& nodes) {
+    return {drop(nodes, kAnyNode), drop(kAnyNode, nodes)};
+  }
+
+  // Returns when node takes part in the quorums of the log of writer A.
+  void wait_until_active(NodeId node) {
+    wait_for_message<LogStatusReport>(
+        {node}, [](const LogStatusReport& report) { return report.status.slot == 0; });
+  }
+
+  void restart_empty(const Nodes& nodes) {
+    for (const NodeId node : nodes) {
+      wipe({node});
+      restart({node});
+      wait_until_active(node);
+    }
+  }
+};
+
+TEST_F(LogTest, CommitSurvivesEmptyRestartOfEveryReplicaInTurn) {
+  remove_rules(commit_on_four_replicas());
+  crash(get_cluster().get_writers());
+  for (const NodeId node : get_cluster().get_storage_nodes()) {
+    wipe({node});
+    restart({node});
+    wait_until_ready({node});
+  }
+  restart({kWriterB});
+  wait_until_ready({kWriterB});
+  EXPECT_EQ(read_number(kWriterB, kX), 1);
+}
+
+TEST_F(LogTest, RolledBackReplicaDoesNotActivateWithTwoPeers) {
+  const NodeId replica = get_storage_id(0);
+  const DeviceImage old_image = get_cluster().get_device(replica).image;
+  const std::vector<RuleId> rules = commit_on_four_replicas();
+  crash({kWriterA, replica});
+  get_cluster().get_device(replica).image = old_image;
+  drop({replica}, select_storage({1, 2, 3}));
+  drop(select_storage({1, 2, 3}), {replica});
+  remove_rules(rules);
+  const RuleId no_copies = drop<CopyLogReply>(kAnyNode, kAnyNode);
+  add_rule<SyncReply>({replica}, kAnyNode, [](const Envelope& envelope) {
+    EXPECT_EQ(envelope.get_if<SyncReply>()->last_positions[0], std::nullopt);
+    return true;
+  });
+  restart({replica});
+  run_for(5s);
+  remove_rule(no_copies);
+
+  EXPECT_EQ(read_number(kWriterB, kX), 1);
+}
+
+TEST_F(LogTest, WipedReplicasDoNotReplaceUnreachableHolders) {
+  const std::vector<RuleId> rules = commit_on_four_replicas();
+  crash({kWriterA});
+  crash(select_storage({2, 3}));
+  wipe(select_storage({0, 1}));
+  remove_rules(rules);
+  restart(select_storage({0, 1}));
+  run_for(5s);
+  EXPECT_EQ(read_number(kWriterB, kX), std::nullopt);
+
+  restart(select_storage({2}));
+  wait_until_ready({kWriterB});
+  EXPECT_EQ(read_number(kWriterB, kX), 1);
+}
+
+TEST_F(LogTest, WipedReplicasCopyTheLogBeforeTheyGrant) {
+  const std::vector<RuleId> rules = commit_on_four_replicas();
+  crash({kWriterA});
+  const RuleId no_copies = drop<CopyLogReply>(kAnyNode, kAnyNode);
+  const RuleId no_grants = drop<EpochReply>(select_storage({2, 3}), kAnyNode);
+  wipe(select_storage({0, 1}));
+  restart(select_storage({0, 1}));
+  run_for(3s);
+  remove_rules(rules);
+  remove_rules({no_copies, no_grants});
+
+  wait_until_ready({kWriterB});
+  EXPECT_EQ(read_number(kWriterB, kX), 1);
+}
+
+TEST_F(LogTest, ReportsOfReplicasThatHaveSinceBeenWipedDoNotCount) {
+  const RuleId no_copies = drop<CopyLogReply>(select_storage({0, 1, 2, 3}), kAnyNode);
+  const RuleId no_appends = drop<AppendRequest>({kWriterA}, select_storage({4, 5}));
+  const RuleId late_appends = hold<AppendRequest>({kWriterA}, select_storage({0, 1}));
+  const TransactionRecord& transaction = start(kWriterA, plan_increment({kX}));
+  run_for(10ms);
+  const std::vector<RuleId> no_repeats = {drop({kWriterA}, select_storage({2, 3})),
+                                          drop(select_storage({2, 3}), {kWriterA})};
+  wipe(select_storage({2, 3}));
+  restart_empty(select_storage({2, 3}));
+  remove_rule(late_appends);
+  run_for(10ms);
+  EXPECT_FALSE(transaction.has_ended());
+
+  crash({kWriterA});
+  crash(select_storage({0, 1}));
+  remove_rules({no_copies, no_appends});
+  run_for(1s);
+  EXPECT_EQ(read_number(kWriterB, kX), 0);
+}
+
+TEST_F(LogTest, EntryCopiedAfterALaterPromiseIsNotChosen) {
+  const Nodes holders = select_storage({0, 1});
+  drop<AppendRequest>({kWriterA}, get_other_storage(holders));
+  const RuleId no_copies = drop<CopyLogReply>(kAnyNode, kAnyNode);
+  const TransactionRecord& transaction = start(kWriterA, plan_increment({kX}));
+  run_for(10ms);
+
+  // Node 5 obtains the next epoch from nodes 2 to 5, and its marker is delayed.
+  const NodeId closer = get_storage_id(5);
+  const std::vector<RuleId> election_rules = {
+      drop<Heartbeat>({kWriterA}, kAnyNode), drop<EpochRequest>(kAnyNode, holders),
+      drop<EpochRequest>(get_other_storage({closer}), kAnyNode),
+      drop<EpochRequest>({kWriterA}, kAnyNode)};
+  const RuleId late_marker = hold<AppendRequest>({closer}, kAnyNode);
+  wait_for_message<AppendRequest>({closer});
+  const RuleId no_retries = drop<EpochRequest>(kAnyNode, kAnyNode);
+  remove_rule(no_copies);
+  run_for(300ms);
+  EXPECT_NE(transaction.outcome, Outcome::kCommitted);
+
+  remove_rule(late_marker);
+  run_for(300ms);
+  remove_rule(no_retries);
+  EXPECT_EQ(read_number(kWriterB, kX), 0);
+}
+
+TEST_F(LogTest, MarkerCountsOnlyWithTheEntriesBeforeIt) {
+  const std::vector<RuleId> rules = commit_on_four_replicas();
+  crash({kWriterA});
+  const RuleId no_replies = drop(select_storage({0, 1}), {kWriterB});
+  run_for(300ms);
+  std::int64_t number = 0;
+  const TransactionRecord& read =
+      start(kWriterB, {.body = [&](RecordingTransaction& transaction) -> Result<void> {
+                         number = TRY(transaction.read_register(kX))->number;
+                         return {};
+                       },
+                       .options = {.is_strong = true}});
+  run_for(100ms);
+  remove_rules(rules);
+  remove_rule(no_replies);
+
+  EXPECT_EQ(wait_for_outcome(read), Outcome::kCommitted);
+  EXPECT_EQ(number, 1);
+}
+
+TEST_F(LogTest, TwoProcessesNeverShareAnEpoch) {
+  Random random(0);
+  for (std::int64_t count = 1; count <= 20; ++count) {
+    crash({kWriterA, kRivalOfA});
+    run_for(random.draw_duration(1ms, 500ms));
+    restart({kWriterA, kRivalOfA});
+    wait_until(
+        [&] { return get_cluster().is_ready(kWriterA) || get_cluster().is_ready(kRivalOfA); });
+    run_for(1s);
+    ASSERT_NE(get_cluster().is_ready(kWriterA), get_cluster().is_ready(kRivalOfA));
+    commit(get_cluster().is_ready(kWriterA) ? kWriterA : kRivalOfA, plan_increment({kX}));
+    EXPECT_EQ(read_number(kWriterB, kX), count);
+  }
+}
+
+TEST_F(LogTest, GrantsOfReplicasThatHaveSinceBeenWipedDoNotCount) {
+  crash({kWriterA});
+  run_for(1s);
+  // Polls pass, so that both processes ask for the same epoch.
+  const auto is_poll = [](const Envelope& envelope) {
+    return envelope.get_if<EpochRequest>()->epoch == 0;
+  };
+  add_rule<EpochRequest>({kWriterA}, select_storage({4, 5}), is_poll);
+  const RuleId late_requests = add_rule<EpochRequest>({kWriterA}, select_storage({0, 1}), is_poll);
+  const RuleId late_rival = add_rule<EpochRequest>({kRivalOfA}, kAnyNode, is_poll);
+  drop<EpochRequest>({kRivalOfA}, select_storage({0, 1}));
+  drop<AppendRequest>({kWriterA}, kAnyNode);
+  restart({kWriterA, kRivalOfA});
+  run_for(10ms);
+
+  drop({kWriterA}, select_storage({2, 3}));
+  wipe(select_storage({2, 3}));
+  restart_empty(select_storage({2, 3}));
+  remove_rules({late_requests, late_rival});
+  wait_until_ready({kRivalOfA});
+  commit(kRivalOfA, plan_increment({kX}));
+}
+
+TEST_F(LogTest, TwoNodesThatCloseOneEpochAgreeOnItsEnd) {
+  // Each of nodes 0 and 5 reaches a different quorum, and only one quorum has the last entry.
+  drop<AppendRequest>({kWriterA}, select_storage({1, 2, 3, 4, 5}));
+  const RuleId no_copies = drop<CopyLogReply>(kAnyNode, kAnyNode);
+  start(kWriterA, plan_increment({kX, kY}));
+  run_for(10ms);
+  drop<EpochRequest>(select_storage({1, 2, 3, 4}), kAnyNode);
+  drop<EpochRequest>(select_storage({0}), select_storage({4, 5}));
+  drop<EpochRequest>(select_storage({5}), select_storage({0, 1}));
+  const RuleId late_markers = hold<AppendRequest>(select_storage({0, 5}), kAnyNode);
+  crash({kWriterA});
+  wait_for_message<AppendRequest>(select_storage({0}));
+  const RuleId silent_first = drop<EpochRequest>(select_storage({0}), kAnyNode);
+  wait_for_message<AppendRequest>(select_storage({5}));
+  remove_rules({no_copies, late_markers, silent_first});
+  run_for(1s);
+
+  EXPECT_EQ(read_number(kWriterB, kX), 0);
+  EXPECT_EQ(read_number(kWriterC, kY), 0);
+}
+
+class TruncationTest : public LogTest {
+  void adjust_options(ClusterOptions& options) override { options.storage.log_retention_bytes = 1; }
+};
+
+TEST_F(TruncationTest, TruncatedCommitIsNotReportedAsAborted) {
+  const TransactionRecord& transaction = start(kWriterA, plan_increment({kX}));
+  wait_for_message<AppendRequest>({kWriterA});
+  const std::vector<RuleId> rules = isolate({kWriterA});
+  set_paused(kWriterA, true);
+  run_for(3s);
+  EXPECT_EQ(get_storage_status(get_storage_id(0)).log_bytes, 0);
+  remove_rules(rules);
+  set_paused(kWriterA, false);
+
+  EXPECT_NE(wait_for_outcome(transaction), Outcome::kFailed);
+  EXPECT_EQ(read_number(kWriterB, kX), 1);
+}
+
+TEST_F(TruncationTest, EntryOutlivesTheLossOfTheOnlyThreeCheckpoints) {
+  for (const NodeId node : select_storage({3, 4, 5})) {
+    get_device_conditions(node).store_latency = 5s;
+  }
+  commit(kWriterA, plan_increment({kX}));
+  run_for(1s);
+  crash(get_cluster().get_all_nodes());
+  wipe(select_storage({0, 1, 2}));
+}
+
+}  // namespace
+}  // namespace quorate::simulation

@@ -1,0 +1,71 @@
+// Two writers each win half of the running replicas of one page.
+
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace quorate::simulation {
+namespace {
+
+// The number of replicas on each side. The others are down.
+class SplitVoteTest : public Scenario, public testing::WithParamInterface<std::ptrdiff_t> {
+ protected:
+  using Pair = std::array<const TransactionRecord*, 2>;
+
+  // Starts plan on writers A and B. Each side of the replicas gets one writer's request first.
+  Pair start_split_vote(const TransactionPlan& plan) {
+    const auto first = get_cluster().get_storage_nodes().begin();
+    const Nodes side_a(first, first + GetParam());
+    const Nodes side_b(first + GetParam(), first + 2 * GetParam());
+    crash(Nodes(first + 2 * GetParam(), first + kReplicaCount));
+    EXPECT_EQ(read_number(kWriterA, kX), read_number(kWriterB, kX));
+    std::array<std::ptrdiff_t, 2> acceptance_counts{};
+    const RuleId counter =
+        add_rule<VoteReply>(kAnyNode, {kWriterA, kWriterB}, [&](const Envelope& envelope) {
+          acceptance_counts.at(get_slot(envelope.destination)) +=
+              std::ssize(envelope.get_if<VoteReply>()->acceptances);
+          return true;
+        });
+    const RuleId late_at_b = hold<VoteRequest>({kWriterA}, side_b);
+    const RuleId late_at_a = hold<VoteRequest>({kWriterB}, side_a);
+
+    const Pair transactions = {&start(kWriterA, plan), &start(kWriterB, plan)};
+    wait_until([&] { return std::ranges::min(acceptance_counts) == GetParam(); });
+    for (const RuleId rule : {counter, late_at_a, late_at_b}) {
+      remove_rule(rule);
+    }
+    return transactions;
+  }
+};
+
+TEST_P(SplitVoteTest, NeitherSideCommitsOnThatVote) {
+  for (const TransactionRecord* transaction :
+       start_split_vote(make_interactive(plan_increment({kX})))) {
+    wait_for_outcome(*transaction);
+    EXPECT_EQ(transaction->error_code, ErrorCode::kSerializationFailure);
+  }
+  EXPECT_EQ(read_number(kWriterC, kX), 0);
+}
+
+TEST_P(SplitVoteTest, RetriesCommitBothOnce) {
+  for (std::int64_t round = 1; round <= 10; ++round) {
+    const Time start_time = get_time();
+    for (const TransactionRecord* transaction : start_split_vote(plan_increment({kX}))) {
+      EXPECT_EQ(wait_for_outcome(*transaction), Outcome::kCommitted);
+    }
+    EXPECT_LT(get_time() - start_time, 200ms);
+    EXPECT_EQ(read_number(kWriterC, kX), 2 * round);
+    run_for(500ms);
+  }
+}
+
+TEST_P(SplitVoteTest, SurvivorCommitsWhenItsRivalDiesHoldingVotes) {
+  drop<AbortNotice>({kWriterA}, kAnyNode);
+  const Pair transactions = start_split_vote(plan_increment({kX}));
+  crash({kWriterA});
+  EXPECT_EQ(wait_for_outcome(*transactions[1]), Outcome::kCommitted);
+  EXPECT_EQ(read_number(kWriterC, kX), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(ReplicasPerSide, SplitVoteTest, testing::Values(3, 2));
+
+}  // namespace
+}  // namespace quorate::simulation

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <span>
+
+#include "tests/simulation/cluster/simulated_cluster.h"
+#include "tests/simulation/workload/history_recorder.h"
+
+namespace quorate::simulation {
+
+// Makes the nodes' log messages part of the trace, or discards them.
+void configure_logging(bool prints_trace);
+
+// A cluster together with the history of its clients, and the checks that end every run.
+class Simulation {
+ public:
+  // Returns once the new volume is healthy.
+  Simulation(const ClusterOptions& options, Dataset dataset);
+
+  SimulatedCluster& get_cluster() { return cluster_; }
+  Scheduler& get_scheduler() { return cluster_.get_scheduler(); }
+  HistoryRecorder& get_recorder() { return recorder_; }
+
+  // Starts a transaction in a new session of a running writer, without synchronizing first.
+  const TransactionRecord& start_transaction(NodeId writer, TransactionPlan plan);
+
+  // Runs the cluster until transaction has ended. Returns false if timeout elapses first.
+  bool wait_for_end(const TransactionRecord& transaction, Duration timeout);
+
+  // Starts one transaction after another until one commits, and returns that one.
+  Result<const TransactionRecord*> commit_with_retries(NodeId writer, const TransactionPlan& plan,
+                                                       Time deadline);
+
+  // Checks that each of writers commits a write to the same pages within the recovery bound.
+  Result<void> check_progress(std::span<const NodeId> writers);
+
+  // Checks that the replicas converge, that nothing accumulates, and that the whole history keeps
+  // every promise. Requires that all nodes are running and all faults have been repaired.
+  Result<void> check_final_state();
+
+ private:
+  Result<void> check_convergence();
+
+  SimulatedCluster cluster_;
+  HistoryRecorder recorder_;
+};
+
+}  // namespace quorate::simulation

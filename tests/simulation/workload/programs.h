@@ -1,0 +1,32 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "tests/simulation/workload/history_recorder.h"
+
+namespace quorate::simulation {
+
+// The body of one kind of transaction. A re-execution gets an equal Random.
+struct Program {
+  std::string_view name;
+  Result<void> (*run)(RecordingTransaction& transaction, Random& random) = nullptr;
+  // The relative frequency, before each seed scales it.
+  double weight = 1;
+
+  [[nodiscard]] TransactionPlan create_plan(std::uint64_t seed) const {
+    return {.name = name, .body = [run = run, seed](RecordingTransaction& transaction) {
+              Random random(seed);
+              return run(transaction, random);
+            }};
+  }
+};
+
+std::span<const Program> get_programs();
+
+// Writes every counter.
+extern const Program kIncrementCounters;
+// Reads every register and row.
+extern const Program kReadEverything;
+
+}  // namespace quorate::simulation
