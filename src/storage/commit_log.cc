@@ -8,6 +8,14 @@ const EntryHeader& CommitLog::get_header(LogIndex index) const {
   return index == base_.position.index ? base_ : get_entry(index).header;
 }
 
+std::size_t CommitLog::get_chosen_bytes() const {
+  std::size_t bytes = bytes_;
+  for (LogIndex index = get_last().index; index > chosen_index_; --index) {
+    bytes -= get_entry(index).get_bytes();
+  }
+  return bytes;
+}
+
 bool CommitLog::contains(LogPosition position) const {
   return position.index >= base_.position.index && position.index <= get_last().index &&
          get_header(position.index).position == position;

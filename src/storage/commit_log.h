@@ -23,6 +23,7 @@ class CommitLog {
   [[nodiscard]] LogPosition get_last() const { return get_last_header().position; }
   [[nodiscard]] LogPosition get_chosen() const { return get_header(chosen_index_).position; }
   [[nodiscard]] std::size_t get_bytes() const { return bytes_; }
+  [[nodiscard]] std::size_t get_chosen_bytes() const;
 
   // Returns false for a position before the base.
   [[nodiscard]] bool contains(LogPosition position) const;

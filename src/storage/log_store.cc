@@ -44,6 +44,17 @@ std::size_t LogStore::get_bytes() const {
   return bytes;
 }
 
+// Only a limit that truncation can lift is safe. Truncating an unchosen entry may take the append of
+// a marker, and truncating any takes checkpoints, for which restarting replicas must become active.
+bool LogStore::has_room() const {
+  if (wal_.is_backlogged()) return false;
+  std::size_t chosen_bytes = 0;
+  for (const auto& [slot, replica] : replicas_) {
+    chosen_bytes += replica.get_log().get_entries().get_chosen_bytes();
+  }
+  return chosen_bytes <= options_.max_log_bytes || !is_active();
+}
+
 bool LogStore::is_active() const {
   return std::ranges::all_of(
       replicas_, [](const auto& entry) { return entry.second.get_durable_position().has_value(); });

@@ -26,9 +26,7 @@ class LogStore {
   [[nodiscard]] LogReplica* find_replica(Slot slot);
 
   // Returns whether messages that add to the logs may be handled.
-  [[nodiscard]] bool has_room() const {
-    return !wal_.is_backlogged() && get_bytes() <= options_.max_log_bytes;
-  }
+  [[nodiscard]] bool has_room() const;
 
   [[nodiscard]] const WriteAheadLog& get_wal() const { return wal_; }
   [[nodiscard]] std::size_t get_bytes() const;
