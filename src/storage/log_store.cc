@@ -44,8 +44,9 @@ std::size_t LogStore::get_bytes() const {
   return bytes;
 }
 
-// Only a limit that truncation can lift is safe. Truncating an unchosen entry may take the append of
-// a marker, and truncating any takes checkpoints, for which restarting replicas must become active.
+// Only a limit that truncation can lift is safe. Truncating an unchosen entry may take the append
+// of a marker, and truncating any takes checkpoints, for which restarting replicas must become
+// active.
 bool LogStore::has_room() const {
   if (wal_.is_backlogged()) return false;
   std::size_t chosen_bytes = 0;

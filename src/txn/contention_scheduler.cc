@@ -1,6 +1,7 @@
 #include "txn/contention_scheduler.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/probe.h"
 
@@ -66,7 +67,8 @@ void ContentionScheduler::remove(Ticket& ticket) {
     if (queue.granted_count == 0 && (was_granted || was_oldest)) {
       // The turn has ended, and whoever is left needs a new one.
       queue.claim_id = ++last_claim_id_;
-      queue.notice.reset();
+      queue.notices = {};
+      queue.first_notice_tick.reset();
       changed_claims_.insert(page);
     }
   }
@@ -93,15 +95,17 @@ bool ContentionScheduler::is_blocked(const PageQueue& queue, Priority priority,
   return avoids_rivals && writer_.get_context().get_tick_count() < queue.rivalry_end_tick;
 }
 
-void ContentionScheduler::handle(const TurnNotice& notice) {
+void ContentionScheduler::handle(NodeId sender, const TurnNotice& notice) {
   const auto entry = queues_.find(notice.page);
   if (entry == queues_.end() || entry->second.claim_id != notice.claim_id) return;
+  const NodeContext& context = writer_.get_context();
+  const auto replica_index =
+      find_replica_index(context.get_placement().get_page_replicas(notice.page), sender);
+  if (!replica_index) return;
   PageQueue& queue = entry->second;
-  if (notice.has_rivals) {
-    queue.rivalry_end_tick = writer_.get_context().get_tick_count() + kRivalryTicks;
-  }
-  // A replica that missed an abort notice names a version that will never exist.
-  if (!queue.notice || notice.version < queue.notice->version) queue.notice = notice;
+  if (notice.has_rivals) queue.rivalry_end_tick = context.get_tick_count() + kRivalryTicks;
+  queue.notices.at(*replica_index) = notice;
+  if (!queue.first_notice_tick) queue.first_notice_tick = context.get_tick_count();
   run_queues_.request();
 }
 
@@ -109,10 +113,20 @@ void ContentionScheduler::handle_page_changes() {
   if (!tickets_.empty()) run_queues_.request();
 }
 
+// A retry can win only if a quorum would accept it. No single notice tells: a replica that lags
+// names too low a version, and one that missed an abort notice names a version that will never
+// exist.
 bool ContentionScheduler::has_page_turn(PageId page, const PageQueue& queue) const {
-  if (!queue.notice) return false;
   const CommittedPage* const newest = writer_.get_cache().find_version(page);
-  return newest == nullptr || newest->version >= queue.notice->version;
+  if (newest == nullptr) {
+    // There is no version to compare, so retries are paced by ticks.
+    return queue.first_notice_tick &&
+           writer_.get_context().get_tick_count() > *queue.first_notice_tick;
+  }
+  const auto is_satisfied = [&](const std::optional<TurnNotice>& notice) {
+    return notice && notice->version <= newest->version;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(queue.notices, is_satisfied), kQuorum);
 }
 
 bool ContentionScheduler::can_grant(const Ticket& ticket) const {
@@ -173,7 +187,7 @@ void ContentionScheduler::send_claims() {
 void ContentionScheduler::tick() {
   expire_tickets();
   maintain_queues();
-  if (!changed_claims_.empty()) run_queues_.request();
+  if (!changed_claims_.empty() || !tickets_.empty()) run_queues_.request();
 }
 
 void ContentionScheduler::expire_tickets() {
@@ -201,8 +215,10 @@ void ContentionScheduler::maintain_queues() {
       continue;
     }
     if (!queue.priorities.empty() && now % kRenewalTicks == 0) changed_claims_.insert(page);
-    if (queue.notice && !has_page_turn(page, queue)) {
-      writer_.get_applier().get_fetcher().poll(queue.notice->author);
+    if (!has_page_turn(page, queue)) {
+      for (const std::optional<TurnNotice>& notice : queue.notices) {
+        if (notice) writer_.get_applier().get_fetcher().poll(notice->author);
+      }
     }
     ++entry;
   }

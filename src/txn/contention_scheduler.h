@@ -72,7 +72,7 @@ class ContentionScheduler {
   [[nodiscard]] std::vector<PageId> find_blocked_pages(const Attempt& attempt,
                                                        bool avoids_rivals) const;
 
-  void handle(const TurnNotice& notice);
+  void handle(NodeId sender, const TurnNotice& notice);
   void handle_page_changes();
   void tick();
 
@@ -85,8 +85,9 @@ class ContentionScheduler {
     // Set during an exclusive turn.
     std::optional<Priority> holder;
     std::uint64_t claim_id = 0;
-    // The least demanding notice for claim_id.
-    std::optional<TurnNotice> notice;
+    // Each replica's latest notice for claim_id, and the tick at which the first arrived.
+    std::array<std::optional<TurnNotice>, kReplicaCount> notices;
+    std::optional<std::uint64_t> first_notice_tick;
     std::uint64_t rivalry_end_tick = 0;
     // The cache generation of the pin that keeps the page's version known.
     std::optional<std::uint64_t> pin_generation;

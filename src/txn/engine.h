@@ -44,7 +44,9 @@ class Engine final : public TransactionManager, private Writer::Observer {
 
  private:
   void handle_page_changes() override { services_.scheduler.handle_page_changes(); }
-  void handle(const TurnNotice& notice) override { services_.scheduler.handle(notice); }
+  void handle(NodeId sender, const TurnNotice& notice) override {
+    services_.scheduler.handle(sender, notice);
+  }
   void tick() override;
 
   Writer writer_;

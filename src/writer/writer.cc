@@ -66,7 +66,7 @@ void Writer::handle_message(NodeId sender, std::string_view encoded) {
                         [&](FetchReply& reply) { applier_.get_fetcher().handle(std::move(reply)); },
                         [&](SyncReply& reply) { sync_.handle(sender, reply); },
                         [&](PageReply& reply) { page_fetcher_.handle(reply); },
-                        [&](TurnNotice& notice) { observer_.handle(notice); },
+                        [&](TurnNotice& notice) { observer_.handle(sender, notice); },
                         [&](EpochReply& reply) { election_.handle(sender, reply); },
                         [&](FenceRequest& request) {
                           if (phase_ != Phase::kOpen) return;

@@ -19,7 +19,7 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
     virtual ~Observer() = default;
     // Entries were applied or attempts aborted.
     virtual void handle_page_changes() = 0;
-    virtual void handle(const TurnNotice& notice) = 0;
+    virtual void handle(NodeId sender, const TurnNotice& notice) = 0;
     virtual void tick() = 0;
   };
 
