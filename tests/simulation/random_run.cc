@@ -78,7 +78,8 @@ Result<void> check_stability(Simulation& simulation, FaultProfile profile,
                             transaction.is_one_shot &&
                             transaction.options.max_retries == TransactionOptions().max_retries;
     if (is_starved || transaction.error_code == ErrorCode::kUnavailable ||
-        transaction.error_code == ErrorCode::kOutcomeUnknown) {
+        transaction.error_code == ErrorCode::kOutcomeUnknown ||
+        transaction.error_code == ErrorCode::kSnapshotTooOld) {
       return make_violation("{}, started at {:.6f} s, failed with {} without any fault",
                             transaction.name, convert_to_seconds(transaction.start_time),
                             get_sqlstate(*transaction.error_code));
