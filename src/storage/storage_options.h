@@ -17,7 +17,8 @@ struct StorageOptions {
   // behind copies pages or drops its cache.
   std::size_t log_retention_bytes = std::size_t{256} << 20U;
 
-  // Appends are refused while the chosen entries that cannot be dropped yet exceed this.
+  // Appends are refused while the chosen entries that cannot be dropped yet exceed this. It
+  // must be above log_retention_bytes.
   std::size_t max_log_bytes = std::size_t{1024} << 20U;
 
   // Committed redo is written to the page store after about this long or this many bytes.

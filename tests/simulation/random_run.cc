@@ -17,13 +17,15 @@ ClusterOptions draw_cluster_options(Random& random) {
       .storage_node_count = random.draw_one_of<std::size_t>({6, 6, 6, 6, 6, 7, 9, 12}),
       .writer_count = random.draw_one_of<std::size_t>({1, 2, 2, 2, 3, 3, 3, 4, 6}),
       .segment_count = random.draw_one_of({1U, 1U, 2U, 3U, 5U})};
-  options.storage = {.wal_file_bytes = random.draw_size(kDiskBlockBytes, 256 * 1024),
-                     .log_retention_bytes = random.draw_size(100, 1024 * 1024),
-                     .max_log_bytes = random.draw_size(16 * 1024, 16 * 1024 * 1024),
-                     .checkpoint_interval = random.draw_duration(20ms, 1s),
-                     .checkpoint_bytes = random.draw_size(1024, 1024 * 1024),
-                     .transfer_bytes = random.draw_size(500, 256 * 1024),
-                     .scrub_bytes = random.draw_size(500, 16 * 1024)};
+  const std::size_t retention_bytes = random.draw_size(100, 1024 * 1024);
+  options.storage = {
+      .wal_file_bytes = random.draw_size(kDiskBlockBytes, 256 * 1024),
+      .log_retention_bytes = retention_bytes,
+      .max_log_bytes = retention_bytes + random.draw_size(16 * 1024, 16 * 1024 * 1024),
+      .checkpoint_interval = random.draw_duration(20ms, 1s),
+      .checkpoint_bytes = random.draw_size(1024, 1024 * 1024),
+      .transfer_bytes = random.draw_size(500, 256 * 1024),
+      .scrub_bytes = random.draw_size(500, 16 * 1024)};
   options.engine.cache_bytes = random.draw_size(1, 1000) * kPageBytes;
   return options;
 }

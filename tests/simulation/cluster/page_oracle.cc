@@ -20,8 +20,17 @@ void PageOracle::record_request(NodeId requester, const PageRequest& request) {
 }
 
 void PageOracle::record_reply(NodeId replica, NodeId requester, const PageReply& reply) {
-  if (reply.status != PageReplyStatus::kFound) return;
   const PageRequest& request = requests_.at({requester, reply.nonce});
+  if (reply.status == PageReplyStatus::kSnapshotTooOld) {
+    const auto supersedes = [&](const auto& commit) {
+      return horizon_.includes(commit.second.origin) &&
+             !request.snapshot.includes(commit.second.origin);
+    };
+    CHECK(std::ranges::any_of(pages_[request.page].commits, supersedes),
+          "node {} lacks a version of page {:x} that no writer has released",
+          get_node_index(replica), static_cast<std::uint64_t>(request.page));
+  }
+  if (reply.status != PageReplyStatus::kFound) return;
   // Different redo can build the same page.
   Page page;
   CHECK(apply_redo(page, reply.image), "node {} served an invalid image", get_node_index(replica));

@@ -14,6 +14,7 @@ class PageOracle {
   // header and record must outlive this object.
   void record_commit(Slot slot, const EntryHeader& header, const Record& record);
 
+  void record_heartbeat(const Heartbeat& heartbeat) { horizon_.unite(heartbeat.oldest_snapshot); }
   void record_request(NodeId requester, const PageRequest& request);
   void record_reply(NodeId replica, NodeId requester, const PageReply& reply);
 
@@ -42,6 +43,8 @@ class PageOracle {
   static void check_page(PageId id, const PageHistory& history);
 
   std::map<PageId, PageHistory> pages_;
+  // No replica has been allowed to collect a version whose successor is outside this snapshot.
+  Snapshot horizon_;
   std::map<std::pair<NodeId, Nonce>, PageRequest> requests_;
 };
 

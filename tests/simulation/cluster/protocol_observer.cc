@@ -31,6 +31,8 @@ void ProtocolObserver::observe(const Envelope& envelope) {
   } else if (const auto* election = envelope.get_if<EpochRequest>()) {
     Epoch& highest_epoch = logs_.at(election->slot).highest_epoch;
     highest_epoch = std::max(highest_epoch, election->epoch);
+  } else if (const auto* heartbeat = envelope.get_if<Heartbeat>()) {
+    pages_.record_heartbeat(*heartbeat);
   } else if (const auto* request = envelope.get_if<PageRequest>()) {
     pages_.record_request(envelope.sender, *request);
   } else if (const auto* reply = envelope.get_if<PageReply>()) {
