@@ -1,7 +1,207 @@
 #include "cli/bench/bench_command.h"
 
-namespace quorate {
+#include <CLI/CLI.hpp>
 
-void add_bench_commands(CLI::App& /*application*/) {}
+#include "cli/bench/demo.h"
+#include "cli/bench/interrupt.h"
+#include "cli/bench/load_generator.h"
+#include "cli/bench/loader.h"
+#include "cli/bench/report.h"
+#include "cli/bench/workload.h"
+#include "cli/command_support.h"
 
-}  // namespace quorate
+namespace quorate::bench {
+namespace {
+
+struct BenchArguments {
+  std::vector<std::string> dsns;
+  std::string data_directory;
+  std::string ledger_path;
+  LoadOptions load;
+  RunOptions run;
+  std::vector<std::pair<std::string, int>> weights;
+  DemoOptions demo;
+};
+
+// The database that a subcommand works on.
+struct Target {
+  std::vector<std::string> dsns;
+  std::filesystem::path ledger_path;
+};
+
+Result<Target> resolve_target(const BenchArguments& arguments) {
+  Target target = {arguments.dsns, arguments.ledger_path};
+  if (!arguments.data_directory.empty()) {
+    target.dsns = TRY(get_running_writer_dsns(arguments.data_directory));
+  }
+  if (target.ledger_path.empty()) {
+    target.ledger_path = std::filesystem::path(arguments.data_directory) / "bench-ledger.json";
+  }
+  return target;
+}
+
+Result<void> execute_load(const BenchArguments& arguments) {
+  const Target target = TRY(resolve_target(arguments));
+  const Clock::time_point start_time = Clock::now();
+  TRY(write_ledger(target.ledger_path, TRY(load_database(target.dsns, arguments.load))));
+  fmt::print("{{\"scale\":{},\"seconds\":{:.1f}}}\n", arguments.load.scale,
+             std::chrono::duration<double>(Clock::now() - start_time).count());
+  return {};
+}
+
+Result<void> execute_run(const BenchArguments& arguments) {
+  const Target target = TRY(resolve_target(arguments));
+  Ledger ledger = TRY(read_ledger(target.ledger_path));
+  RunOptions options = arguments.run;
+  options.weights = {arguments.weights.begin(), arguments.weights.end()};
+  const RunPlan plan = TRY(plan_run(target.dsns, options, ledger));
+  // If this process dies, the next run must not reuse its request IDs.
+  Ledger unfinished_ledger = ledger;
+  ++unfinished_ledger.started_run_count;
+  TRY(write_ledger(target.ledger_path, unfinished_ledger));
+  install_interrupt_handler();
+  const Result<RunStatistics> statistics =
+      run_workload(plan, ledger, [](int second, const Summary& summary) {
+        print_progress(second, summary);
+        return check_for_interrupt().has_value();
+      });
+  TRY(write_ledger(target.ledger_path, ledger));
+  print_run_table(TRY(statistics));
+  print_run_json(options, *statistics);
+  TRY(check_for_interrupt());
+  return judge_run(*statistics);
+}
+
+Result<void> execute_check(const BenchArguments& arguments) {
+  const Target target = TRY(resolve_target(arguments));
+  const Ledger ledger = TRY(read_ledger(target.ledger_path));
+  const CheckReport report = TRY(check_invariants(target.dsns, ledger));
+  print_check_list(report);
+  print_check_json(report, ledger);
+  return judge_check(report);
+}
+
+CLI::App& add_target_command(CLI::App& bench, const std::string& name,
+                             const std::string& description, BenchArguments& arguments) {
+  CLI::App& command = *bench.add_subcommand(name, description);
+  CLI::App& target = *command.add_option_group("Database")->require_option(1);
+  target.add_option("--dsn", arguments.dsns, "Connection string; repeat it for each writer");
+  target.add_option("--data-dir", arguments.data_directory,
+                    "Use the running writers of this local cluster");
+  command.add_option("--ledger", arguments.ledger_path,
+                     "File of acknowledged counts [bench-ledger.json, in --data-dir if given]");
+  return command;
+}
+
+void add_load_options(CLI::App& command, LoadOptions& options) {
+  command.add_option("--scale", options.scale, "60,000 shipments per unit")
+      ->check(CLI::Range(1, 50'000));
+  std::string description = "Features to add, separated by commas:";
+  for (const auto& [name, feature] : get_features()) {
+    description += fmt::format("\n{}: {}", name, feature.description);
+  }
+  command.add_option("--with", options.features, description)->delimiter(',')->default_str("");
+}
+
+void add_load_shape_options(CLI::App& command, RunOptions& options) {
+  constexpr int kMaxSeconds = 1'000'000;
+  command.add_option("--clients", options.client_count, "Connections")
+      ->check(CLI::Range(1, kMaxClientCount));
+  command.add_option("--threads", options.thread_count, "Client threads; 0 chooses automatically")
+      ->check(CLI::Range(0, 256));
+  command.add_option("--seconds", options.seconds, "Measured interval")
+      ->check(CLI::Range(1, kMaxSeconds));
+  command.add_option("--warmup", options.warmup_seconds, "Seconds before the measured interval")
+      ->check(CLI::Range(0, kMaxSeconds));
+  command.add_option("--rate", options.rate, "Open loop: scheduled transactions per second")
+      ->check(CLI::Range(0.01, 1e7))
+      ->default_str("");
+  command.add_option("--region-skew", options.region_skew, "Zipf exponent of clients per region")
+      ->check(CLI::Range(0.0, 10.0));
+  const std::map<std::string, Routing> routings = {
+      {"regional", Routing::kRegional}, {"random", Routing::kRandom}, {"single", Routing::kSingle}};
+  command
+      .add_option_function<std::string>(
+          "--routing",
+          [&options, routings](const std::string& name) { options.routing = routings.at(name); },
+          "The writer of each client")
+      ->check(CLI::IsMember(routings))
+      ->default_str("regional");
+  command.add_option("--seed", options.seed, "Random seed");
+}
+
+void add_transaction_options(CLI::App& command, BenchArguments& arguments) {
+  RunOptions& options = arguments.run;
+  command.add_option("--mix", options.mix, "Transaction mix")->check(CLI::IsMember(get_mixes()));
+  command.add_option("--weight", arguments.weights, "CLASS=N: change one weight of the mix")
+      ->delimiter('=')
+      ->default_str("");
+  CLI::Option* share = command
+                           .add_option("--interactive-percent", options.interactive_percent,
+                                       "Share of interactive transactions")
+                           ->check(CLI::Range(0.0, 100.0));
+  command
+      .add_option_function<std::string>(
+          "--mode",
+          [&options](const std::string& mode) {
+            options.interactive_percent = mode == "interactive" ? 100 : 0;
+          },
+          "One round trip per transaction, or one per statement")
+      ->check(CLI::IsMember({"one-shot", "interactive"}))
+      ->default_str("one-shot")
+      ->excludes(share);
+  command.add_option("--set", options.settings, "NAME=VALUE: a session setting")->default_str("");
+  command
+      .add_option("--bulk-update-interval", options.bulk_update_interval_seconds,
+                  "Seconds between bulk updates; 0 runs none")
+      ->check(CLI::Range(0.0, 1e6));
+  command.add_option("--bulk-update-rows", options.bulk_row_count, "Rows per bulk update")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--timeout-ms", options.timeout_ms, "Leave a writer that is silent this long")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--max-tries", options.max_tries, "Attempts per transaction on 40001")
+      ->check(CLI::PositiveNumber);
+  command.add_flag_callback(
+      "--no-idempotency-keys", [&options] { options.adds_idempotency_keys = false; },
+      "Add no key to classes that lack one; their unknown outcomes stay unresolved");
+}
+
+void add_demo_command(CLI::App& application, const std::shared_ptr<BenchArguments>& arguments) {
+  CLI::App& demo = *application.add_subcommand(
+      "demo", "Run the freight workload on a temporary cluster, kill a writer and check the data");
+  DemoOptions& options = arguments->demo;
+  options = choose_demo_options(get_core_count());
+  demo.option_defaults()->always_capture_default();
+  demo.add_option("--seconds", options.seconds, "Length of the run")->check(CLI::Range(2, 3600));
+  demo.add_option("--scale", options.scale, "60,000 shipments per unit")
+      ->check(CLI::Range(1, 1000));
+  demo.add_option("--clients", options.client_count, "Connections")
+      ->check(CLI::Range(1, kMaxClientCount));
+  demo.add_option("--writers", options.writer_count, "Writer count")->check(CLI::Range(2, 16));
+  demo.add_option("--base-port", options.base_port, "First of the cluster's ports")
+      ->check(CLI::Range(1024, 65'435));
+  set_action(demo, [arguments] { return run_demo(arguments->demo); });
+}
+
+}  // namespace
+}  // namespace quorate::bench
+
+void quorate::add_bench_commands(CLI::App& application) {
+  const auto arguments = std::make_shared<bench::BenchArguments>();
+  CLI::App& command = *application.add_subcommand("bench", "Load generator and invariant checker");
+  command.require_subcommand(1)->option_defaults()->always_capture_default();
+
+  CLI::App& load = add_target_command(command, "load", "Create and fill the tables", *arguments);
+  bench::add_load_options(load, arguments->load);
+  set_action(load, [arguments] { return bench::execute_load(*arguments); });
+
+  CLI::App& run = add_target_command(command, "run", "Run transactions", *arguments);
+  bench::add_load_shape_options(run, arguments->run);
+  add_transaction_options(run, *arguments);
+  set_action(run, [arguments] { return bench::execute_run(*arguments); });
+
+  CLI::App& check = add_target_command(command, "check", "Check every invariant", *arguments);
+  set_action(check, [arguments] { return bench::execute_check(*arguments); });
+
+  add_demo_command(application, arguments);
+}

@@ -1,0 +1,173 @@
+#include "tests/promises/fault_injector.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+#include <filesystem>
+
+#include "tests/support/wait.h"
+
+namespace quorate::promises {
+namespace {
+
+constexpr auto kRecoveryTimeout = std::chrono::minutes(2);
+
+std::filesystem::path get_saved_path(const LocalCluster::Node& node) {
+  return std::filesystem::path(node.data_directory).concat(".saved");
+}
+
+Result<void> check_file_operation(const std::error_code& error, const LocalCluster::Node& node) {
+  if (!error) return {};
+  return make_error(ErrorCode::kIoError, "data directory of {}: {}", node.name, error.message());
+}
+
+}  // namespace
+
+NodeNames operator+(NodeNames left, const NodeNames& right) {
+  left.insert(left.end(), right.begin(), right.end());
+  return left;
+}
+
+Result<void> FaultInjector::start_cluster(int writer_count, int zone_round_trip_ms) {
+  start_options_ = {"--writers", std::to_string(writer_count), "--zone-rtt-ms",
+                    std::to_string(zone_round_trip_ms)};
+  TRY(cluster_.start(start_options_));
+  nodes_ = TRY(cluster_.get_status());
+  return {};
+}
+
+std::vector<std::string> FaultInjector::get_writer_dsns() const {
+  std::vector<std::string> dsns;
+  for (const std::string& name : get_writers()) {
+    dsns.push_back(get_node(name).dsn);
+  }
+  return dsns;
+}
+
+const LocalCluster::Node& FaultInjector::get_node(const std::string& name) const {
+  return *std::ranges::find(nodes_, name, &LocalCluster::Node::name);
+}
+
+NodeNames FaultInjector::select_nodes(std::string_view role, std::string_view zone) const {
+  NodeNames names;
+  for (const LocalCluster::Node& node : nodes_) {
+    if ((role.empty() || node.role == role) && (zone.empty() || node.zone == zone)) {
+      names.push_back(node.name);
+    }
+  }
+  return names;
+}
+
+NodeNames FaultInjector::draw_nodes(NodeNames candidates, std::size_t count,
+                                    const NodeNames& excluded) {
+  std::erase_if(candidates, [&](const auto& name) { return std::ranges::count(excluded, name); });
+  std::ranges::shuffle(candidates, random_);
+  candidates.resize(std::min(count, candidates.size()));
+  return candidates;
+}
+
+std::string FaultInjector::draw_zone() {
+  return {static_cast<char>(draw_integer('a', 'c'))};
+}
+
+int FaultInjector::draw_integer(int minimum, int maximum) {
+  return std::uniform_int_distribution(minimum, maximum)(random_);
+}
+
+Result<void> FaultInjector::kill_nodes(const NodeNames& names) {
+  record_event(EventKind::kFault, fmt::format("kill {}", fmt::join(names, ",")));
+  TRY(signal_nodes(names, SIGKILL));
+  killed_names_.insert(names.begin(), names.end());
+  std::erase_if(paused_names_, [&](const auto& name) { return killed_names_.contains(name); });
+  for (const std::string& name : names) {
+    TRY(cluster_.kill_node(name));
+  }
+  return {};
+}
+
+Result<void> FaultInjector::pause_nodes(const NodeNames& names) {
+  record_event(EventKind::kFault, fmt::format("pause {}", fmt::join(names, ",")));
+  paused_names_ = paused_names_ + names;
+  return signal_nodes(names, SIGSTOP);
+}
+
+Result<void> FaultInjector::wipe_nodes(const NodeNames& names) {
+  record_event(EventKind::kFault, fmt::format("wipe {}", fmt::join(names, ",")));
+  for (const std::string& name : names) {
+    TRY(cluster_.wipe_node(name));
+  }
+  return {};
+}
+
+Result<void> FaultInjector::save_data_directories(const NodeNames& names) {
+  for (const std::string& name : names) {
+    const LocalCluster::Node& node = get_node(name);
+    std::error_code error;
+    std::filesystem::copy(node.data_directory, get_saved_path(node),
+                          std::filesystem::copy_options::recursive, error);
+    TRY(check_file_operation(error, node));
+  }
+  return {};
+}
+
+Result<void> FaultInjector::roll_back_data_directories(const NodeNames& names) {
+  TRY(wipe_nodes(names));
+  record_event(EventKind::kFault, fmt::format("roll back {}", fmt::join(names, ",")));
+  for (const std::string& name : names) {
+    const LocalCluster::Node& node = get_node(name);
+    std::error_code error;
+    std::filesystem::rename(get_saved_path(node), node.data_directory, error);
+    TRY(check_file_operation(error, node));
+  }
+  return {};
+}
+
+Result<void> FaultInjector::inject_fault(const std::string& kind, const NodeNames& names,
+                                         const std::vector<std::string>& options) {
+  const auto arguments = NodeNames{kind, fmt::to_string(fmt::join(names, ","))} + options;
+  record_event(EventKind::kFault, fmt::to_string(fmt::join(arguments, " ")));
+  return cluster_.inject_fault(arguments);
+}
+
+void FaultInjector::hold_faults(int minimum_ms, int maximum_ms) {
+  std::this_thread::sleep_for(std::chrono::milliseconds(draw_integer(minimum_ms, maximum_ms)));
+}
+
+Result<void> FaultInjector::restore_cluster() {
+  const Time start_time = get_current_time();
+  TRY(signal_nodes(std::exchange(paused_names_, {}), SIGCONT));
+  TRY(check_node_states(false));
+  TRY(cluster_.inject_fault({"heal"}));
+  TRY(cluster_.start(start_options_));
+  killed_names_.clear();
+  TRY(retry_until_success(kRecoveryTimeout, [&] { return check_node_states(true); }));
+  record_event(EventKind::kFault, "restore", start_time);
+  return {};
+}
+
+void FaultInjector::record_event(EventKind kind, std::string description, Time start_time) {
+  events_.push_back({kind, std::move(description), start_time, get_current_time()});
+}
+
+Result<void> FaultInjector::signal_nodes(const NodeNames& names, int signal_number) {
+  for (const std::string& name : names) {
+    TRY(cluster_.signal_node(name, signal_number));
+  }
+  return {};
+}
+
+Result<void> FaultInjector::check_node_states(bool expects_all_up) {
+  for (const LocalCluster::Node& node : TRY(cluster_.get_status())) {
+    if (!node.pid && !killed_names_.contains(node.name)) {
+      return make_error(ErrorCode::kInternalError, "{} exited by itself", node.name);
+    }
+    if (expects_all_up && node.state != "up") {
+      return make_error(ErrorCode::kUnavailable, "{} is still {}: {}", node.name, node.state,
+                        node.detail);
+    }
+  }
+  return {};
+}
+
+}  // namespace quorate::promises

@@ -1,0 +1,140 @@
+#include "tests/promises/scenario_runner.h"
+
+#include <fmt/format.h>
+
+#include <future>
+
+#include "cli/bench/invariant_checker.h"
+#include "cli/bench/load_generator.h"
+#include "cli/bench/loader.h"
+#include "cli/bench/report.h"
+#include "tests/promises/checker.h"
+#include "tests/promises/recorder.h"
+#include "tests/promises/scenarios.h"
+#include "tests/support/wait.h"
+
+namespace quorate::promises {
+namespace {
+
+// The freight workload on a thread of its own.
+class BackgroundLoad {
+ public:
+  ~BackgroundLoad() { is_stopping_ = true; }
+
+  // Returns once all clients have connected.
+  Result<void> start_load(const std::vector<std::string>& dsns, const ScenarioOptions& options) {
+    ledger_ = TRY(bench::load_database(dsns, {.scale = 1, .features = {"tracking"}}));
+    plan_ = TRY(bench::plan_run(dsns,
+                                {.client_count = options.freight_client_count,
+                                 .seconds = 1'000'000,
+                                 .warmup_seconds = 0,
+                                 .rate = options.freight_rate,
+                                 .weights = {{"hot", 5}, {"track", 10}},
+                                 .interactive_percent = 20,
+                                 .routing = bench::Routing::kRandom,
+                                 .timeout_ms = 2000,
+                                 .seed = options.seed},
+                                ledger_));
+    statistics_ = std::async(std::launch::async, [this] {
+      return bench::run_workload(plan_, ledger_, [this](int /*second*/, const bench::Summary&) {
+        is_running_ = true;
+        return !is_stopping_;
+      });
+    });
+    while (!is_running_) {
+      if (statistics_.wait_for(std::chrono::milliseconds(10)) == std::future_status::ready) {
+        return Failure(statistics_.get().error());
+      }
+    }
+    return {};
+  }
+
+  // Returns the number of commits, if all invariants hold.
+  Result<std::uint64_t> stop_and_check() {
+    is_stopping_ = true;
+    const bench::RunStatistics statistics = TRY(statistics_.get());
+    const bench::CheckReport report = TRY(bench::check_invariants(plan_.dsns, ledger_));
+    if (!report.violations.empty()) {
+      return make_error(ErrorCode::kDataCorrupted, "{}", fmt::join(report.violations, "\n"));
+    }
+    TRY(bench::judge_run(statistics));
+    return statistics.total.latencies.get_count();
+  }
+
+ private:
+  bench::Ledger ledger_;
+  bench::RunPlan plan_;
+  std::atomic<bool> is_running_ = false;
+  std::atomic<bool> is_stopping_ = false;
+  std::future<Result<bench::RunStatistics>> statistics_;
+};
+
+Result<void> inject_rounds(Scenario scenario, FaultInjector& faults, int round_count) {
+  for (int round = 0; round < round_count; ++round) {
+    TRY(scenario(faults));
+    TRY(faults.restore_cluster());
+    faults.hold_faults(500, 1000);
+  }
+  return {};
+}
+
+// Shows that writes have resumed everywhere, with no step other than the restart.
+Result<void> write_on_each_writer(const std::vector<std::string>& dsns) {
+  for (const std::string& dsn : dsns) {
+    TRY(retry_until_success(std::chrono::seconds(30), [&]() -> Result<void> {
+      auto connection = TRY(bench::Connection::open(dsn, std::chrono::seconds(30)));
+      TRY(connection.execute("UPDATE depots SET name = name || '.' WHERE depot_id = 0"));
+      return {};
+    }));
+  }
+  return {};
+}
+
+Result<std::string> record_and_check(Scenario scenario, const ScenarioOptions& options,
+                                     LocalCluster& cluster, History& history) {
+  FaultInjector faults(cluster, options.seed);
+  TRY(faults.start_cluster(options.writer_count, options.zone_round_trip_ms));
+  const std::vector<std::string> dsns = faults.get_writer_dsns();
+  const auto recorder =
+      TRY(Recorder::start_recording(dsns, options.recording_client_count, options.seed));
+  BackgroundLoad load;
+  TRY(load.start_load(dsns, options));
+
+  const Result<void> injection = inject_rounds(scenario, faults, options.round_count);
+  history.events = faults.get_events();
+  TRY(injection);
+  TRY(write_on_each_writer(dsns));
+  history.transactions = TRY(recorder->finish_recording()).transactions;
+  if (const Violations violations = check_history(history); !violations.empty()) {
+    return make_error(ErrorCode::kDataCorrupted, "{}", describe_violations(history, violations));
+  }
+  const std::uint64_t freight_commit_count = TRY(load.stop_and_check());
+  TRY(faults.restore_cluster());
+  return fmt::format("{}; {} freight commits", summarize_history(history), freight_commit_count);
+}
+
+}  // namespace
+
+Result<std::string> run_scenario(const std::string& name, const ScenarioOptions& options) {
+  LocalCluster cluster;
+  History history;
+  Result<std::string> result =
+      record_and_check(get_scenarios().at(name), options, cluster, history);
+  if (result) return result;
+
+  const auto directory =
+      absolute(options.output_directory / fmt::format("{}-{}", name, options.seed));
+  std::error_code ignored_error;
+  remove_all(directory, ignored_error);
+  create_directories(directory, ignored_error);
+  copy(cluster.get_directory() / "logs", directory, ignored_error);
+  TRY(write_history(directory / "history.jsonl", history));
+  std::string& message = result.error()->message;
+  for (const Event& event : history.events) {
+    message += fmt::format("\n{} to {}: {}", event.start_time, event.end_time, event.description);
+  }
+  message += fmt::format("\nThe history and the logs are in {}", directory.string());
+  return result;
+}
+
+}  // namespace quorate::promises

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "base/result.h"
+
+namespace quorate::promises {
+
+struct ScenarioOptions {
+  int round_count = 1;
+  std::uint64_t seed = 1;
+  int writer_count = 3;
+  int zone_round_trip_ms = 0;
+  int recording_client_count = 12;
+  // Background load, whose invariants are checked too.
+  int freight_client_count = 12;
+  double freight_rate = 300;
+  // Where a failed run leaves its history and the nodes' logs.
+  std::filesystem::path output_directory = "promise-failures";
+};
+
+// Runs a scenario under load on a new local cluster and checks what the clients recorded. Returns
+// a summary of the history, or an error that describes the violations.
+Result<std::string> run_scenario(const std::string& name, const ScenarioOptions& options);
+
+}  // namespace quorate::promises
