@@ -48,5 +48,12 @@ add_dependencies(quorate_local_cluster quorate)
 add_layer_test(node)
 add_layer_test(cli postgres_server quorate_local_cluster)
 
+# Registers tests that each run a whole cluster under load, and so need several cores.
+function(discover_cluster_tests target label)
+  gtest_discover_tests(${target} DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES
+                       PROPERTIES LABELS ${label} PROCESSORS 4 TIMEOUT 600)
+endfunction()
+
+add_subdirectory(cluster)
 add_subdirectory(promises)
 add_subdirectory(simulation)

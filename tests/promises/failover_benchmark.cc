@@ -1,6 +1,7 @@
 #include "tests/promises/failover_benchmark.h"
 
 #include <algorithm>
+#include <span>
 
 #include "cli/bench/invariant_checker.h"
 #include "cli/bench/load_generator.h"
