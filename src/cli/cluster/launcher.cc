@@ -10,6 +10,7 @@
 #include "cli/cluster/cluster_directory.h"
 #include "cli/cluster/daemon.h"
 #include "cli/cluster/init.h"
+#include "cli/cluster/slow_nodes.h"
 #include "cli/cluster/status.h"
 #include "node/cluster_file.h"
 #include "node/node_process.h"
@@ -220,35 +221,6 @@ Result<void> stop_cluster(const std::filesystem::path& data_directory) {
     }
   }
   return {};
-}
-
-NodeSet select_slow_nodes(const Topology& topology) {
-  const Placement placement(topology);
-  std::set<ReplicaSet> replica_sets;
-  for (std::uint32_t segment = 0; segment < topology.segment_count; ++segment) {
-    replica_sets.insert(placement.get_segment_replicas(static_cast<SegmentId>(segment)));
-  }
-  for (std::size_t slot = 0; slot < topology.writers.size(); ++slot) {
-    replica_sets.insert(placement.get_log_replicas(static_cast<Slot>(slot)));
-  }
-  NodeSet slow_nodes;
-  // The members of the replica sets that have a slow node. One more would be the second of a set.
-  NodeSet covered_nodes;
-  const auto is_slow = [&](NodeId node) { return slow_nodes[get_node_index(node)]; };
-  const auto is_covered = [&](NodeId node) { return covered_nodes[get_node_index(node)]; };
-  for (const ReplicaSet& replicas : replica_sets) {
-    if (std::ranges::any_of(replicas, is_slow)) continue;
-    const auto* const candidate = std::ranges::find_if_not(replicas, is_covered);
-    const NodeId slow_node = candidate != replicas.end() ? *candidate : replicas.front();
-    slow_nodes.set(get_node_index(slow_node));
-    for (const ReplicaSet& other_replicas : replica_sets) {
-      if (!find_replica_index(other_replicas, slow_node)) continue;
-      for (const NodeId node : other_replicas) {
-        covered_nodes.set(get_node_index(node));
-      }
-    }
-  }
-  return slow_nodes;
 }
 
 }  // namespace quorate

@@ -37,8 +37,4 @@ Result<std::string> start_cluster(const ClusterStartOptions& options);
 // Stops the writers, then the storage nodes, and waits until they have exited.
 Result<void> stop_cluster(const std::filesystem::path& data_directory);
 
-// Returns storage nodes that together hold a replica of every segment and commit log, and as far
-// as possible only one.
-[[nodiscard]] NodeSet select_slow_nodes(const Topology& topology);
-
 }  // namespace quorate

@@ -3,7 +3,7 @@
 
 #include "cli/cluster/fault.h"
 #include "cli/cluster/init.h"
-#include "cli/cluster/launcher.h"
+#include "cli/cluster/slow_nodes.h"
 
 namespace quorate {
 namespace {
