@@ -11,6 +11,24 @@ constexpr auto kRecoveryTimeout = std::chrono::minutes(1);
 // Limits the size of the history.
 constexpr auto kThinkTime = std::chrono::milliseconds(2);
 
+std::vector<ClientProfile> choose_profiles(int client_count, int writer_count) {
+  // A short timeout leaves a silent writer. A long one records what it says when it returns.
+  constexpr std::chrono::seconds kShortTimeout(1);
+  constexpr std::chrono::seconds kLongTimeout(20);
+  std::vector<ClientProfile> profiles;
+  profiles.reserve(client_count + 2 * writer_count);
+  for (int index = 0; index < client_count; ++index) {
+    profiles.push_back({.is_serializable = index % 3 == 0,
+                        .is_strong = index / 2 % 4 == 1,
+                        .timeout = index % 2 == 0 ? kShortTimeout : kLongTimeout});
+  }
+  for (int index = 0; index < 2 * writer_count; ++index) {
+    profiles.push_back(
+        {.is_strong = index % 2 == 0, .timeout = kLongTimeout, .observed_writer_index = index / 2});
+  }
+  return profiles;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Recorder>> Recorder::start_recording(const std::vector<std::string>& dsns,
@@ -20,9 +38,10 @@ Result<std::unique_ptr<Recorder>> Recorder::start_recording(const std::vector<st
   auto recorder = std::make_unique<Recorder>();
   recorder->context_.dsns = dsns;
   std::mt19937_64 random(seed);
-  for (int client_index = 0; client_index < client_count; ++client_index) {
-    RecordingClient& client =
-        recorder->clients_.emplace_back(recorder->context_, client_index, random());
+  for (const ClientProfile& profile :
+       choose_profiles(client_count, static_cast<int>(dsns.size()))) {
+    RecordingClient& client = recorder->clients_.emplace_back(
+        recorder->context_, static_cast<int>(recorder->clients_.size()), profile, random());
     recorder->threads_.emplace_back([&client](const std::stop_token& stop_token) {
       while (!stop_token.stop_requested()) {
         client.run_step();

@@ -6,16 +6,15 @@
 namespace quorate::promises {
 
 using std::chrono::milliseconds;
-using std::chrono::seconds;
 
-RecordingClient::RecordingClient(RecordingContext& context, int client_index, std::uint64_t seed)
+RecordingClient::RecordingClient(RecordingContext& context, int client_index,
+                                 const ClientProfile& profile, std::uint64_t seed)
     : context_(context),
       random_(seed),
       record_template_{.client_index = client_index,
-                       .is_serializable = client_index % 3 == 0,
-                       .is_strong = client_index / 2 % 4 == 1},
-      // A short timeout leaves a silent writer. A long one records what it says when it returns.
-      timeout_(client_index % 2 == 0 ? seconds(1) : seconds(20)) {}
+                       .is_serializable = profile.is_serializable,
+                       .is_strong = profile.is_strong},
+      profile_(profile) {}
 
 void RecordingClient::run_step() {
   if (!connection_ && !connect_to_random_writer()) {
@@ -50,9 +49,10 @@ bool RecordingClient::resolve_outcomes() {
 }
 
 Result<void> RecordingClient::connect_to_random_writer() {
-  record_template_.writer_index = static_cast<int>(random_() % context_.dsns.size());
+  record_template_.writer_index =
+      profile_.observed_writer_index.value_or(static_cast<int>(random_() % context_.dsns.size()));
   connection_ =
-      TRY(bench::Connection::open(context_.dsns[record_template_.writer_index], timeout_));
+      TRY(bench::Connection::open(context_.dsns[record_template_.writer_index], profile_.timeout));
   is_new_connection_ = true;
   TRY(connection_->execute(
       fmt::format("SET default_transaction_isolation = '{}'; SET quorate.read_consistency = '{}'",
@@ -86,7 +86,7 @@ std::vector<Operation> RecordingClient::draw_operations() {
     return operations;
   }
   const bool is_serializable = record_template_.is_serializable;
-  const bool is_read_only = draw_event(0.3);
+  const bool is_read_only = profile_.observed_writer_index || draw_event(0.2);
   const std::size_t operation_count = 1 + random_() % (is_read_only ? 8 : 4);
   std::vector<Key> appended_keys;
   while (operations.size() < operation_count) {
@@ -152,7 +152,7 @@ void RecordingClient::handle_error(TransactionRecord& record, const Error& error
   } else if (error->code != ErrorCode::kSerializationFailure) {
     // Staying on a writer that refuses shows what it answers as it recovers.
     std::this_thread::sleep_for(milliseconds(20));
-    if (draw_event(0.02)) connection_.reset();
+    if (!profile_.observed_writer_index && draw_event(0.02)) connection_.reset();
   }
 }
 

@@ -18,11 +18,21 @@ struct RecordingContext {
   std::atomic<TransactionId> next_id = 0;
 };
 
+struct ClientProfile {
+  bool is_serializable = false;
+  bool is_strong = false;
+  bench::Clock::duration timeout{};
+  // If set, the client only reads, and only on this writer. Clients that write wait for their
+  // commits on a writer that is cut off, so they would not see whether it serves stale reads.
+  std::optional<int> observed_writer_index;
+};
+
 // Sends random transactions, one at a time, and records what it is told. Moves to a random writer
 // now and then, and whenever its connection fails.
 class RecordingClient {
  public:
-  RecordingClient(RecordingContext& context, int client_index, std::uint64_t seed);
+  RecordingClient(RecordingContext& context, int client_index, const ClientProfile& profile,
+                  std::uint64_t seed);
 
   // Runs one transaction, or fails to connect.
   void run_step();
@@ -46,7 +56,7 @@ class RecordingClient {
   std::mt19937_64 random_;
   // The fields that the next record inherits from this client and its connection.
   TransactionRecord record_template_;
-  bench::Clock::duration timeout_;
+  ClientProfile profile_;
   std::optional<bench::Connection> connection_;
   // The keys of the last acknowledged write, which are read first on a new connection.
   std::vector<Key> last_appended_keys_;

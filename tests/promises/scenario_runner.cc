@@ -19,6 +19,7 @@ namespace {
 // The freight workload on a thread of its own.
 class BackgroundLoad {
  public:
+  // statistics_ then waits for the thread.
   ~BackgroundLoad() { is_stopping_ = true; }
 
   // Returns once all clients have connected.

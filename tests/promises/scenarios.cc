@@ -149,6 +149,15 @@ Result<void> delay_messages(FaultInjector& faults) {
   return hold_past_timeouts(faults);
 }
 
+// One writer learns of all commits late, but soon enough to keep serving.
+Result<void> lag_one_writer(FaultInjector& faults) {
+  const std::string writer = draw_writer(faults).front();
+  const NodeNames others = faults.draw_nodes(faults.select_nodes("", ""), SIZE_MAX, {writer});
+  TRY(faults.inject_fault("delay", others, {"--peers", writer, "--ms", "150"}));
+  expect_full_service(faults, "one lagging writer");
+  return {};
+}
+
 Result<void> break_disks(FaultInjector& faults, const std::string& kind) {
   const NodeNames names = draw_storage_nodes(faults, 3);
   TRY(faults.inject_fault(kind, {names[0], names[1]}));
@@ -215,15 +224,19 @@ Result<void> lose_quorum(FaultInjector& faults) {
 Result<void> combine_random_faults(FaultInjector& faults) {
   const NodeNames names =
       draw_storage_nodes(faults, 3) + faults.draw_nodes(faults.get_writers(), 2);
+  // A paused node cannot receive a fault command, so pauses come last.
+  NodeNames nodes_to_pause;
   for (const std::string& name : faults.draw_nodes(names, names.size())) {
     const int choice = faults.draw_integer(0, 4);
     if (choice <= 1) TRY(faults.kill_nodes({name}));
     if (choice == 1) TRY(faults.wipe_nodes({name}));
-    if (choice == 2) TRY(faults.pause_nodes({name}));
+    if (choice == 2) nodes_to_pause.push_back(name);
     if (choice == 3) TRY(faults.inject_fault("partition", {name}, {"--one-way"}));
     if (choice == 4) TRY(faults.inject_fault("delay", {name}, {"--ms", "300"}));
     faults.hold_faults(0, 700);
   }
+  TRY(faults.pause_nodes(nodes_to_pause));
+  faults.hold_faults(0, 2000);
   return {};
 }
 
@@ -246,6 +259,7 @@ const std::map<std::string, Scenario>& get_scenarios() {
       {"partition_one_way", partition_one_way},
       {"cut_writer_links", cut_writer_links},
       {"delay_messages", delay_messages},
+      {"lag_one_writer", lag_one_writer},
       {"stall_disks", stall_disks},
       {"fill_disks", fill_disks},
       {"kill_everything", kill_everything},
