@@ -4,6 +4,12 @@
 #include "cli/cluster_commands.h"
 #include "cli/node_commands.h"
 
+// Read by jemalloc. Page caches and hash tables are accessed at random, so huge pages save many TLB
+// misses. See journal/commit-path.md.
+// NOLINTNEXTLINE(*-non-const-global-variables)
+extern "C" const char* malloc_conf;
+const char* malloc_conf = "thp:always,metadata_thp:always";
+
 int main(int argument_count, char** arguments) {
   CLI::App application("Quorate, a multi-writer SQL database that speaks the PostgreSQL protocol",
                        "quorate");
