@@ -65,6 +65,12 @@ class TableAlteration {
       return make_error(ErrorCode::kWrongObjectType,
                         R"(constraint "{}" is not a foreign key or check constraint)", action.name);
     }
+    // Completes a foreign key whose creating writer died before it could do so.
+    const auto foreign_key = std::ranges::find(table_.foreign_keys, constraint.id, &ForeignKey::id);
+    if (foreign_key != table_.foreign_keys.end() && !foreign_key->is_propagated) {
+      propagate_foreign_key(editor_, constraint, editor_.get_table(foreign_key->parent_table_id));
+      TRY(editor_.put_object(table_));
+    }
     return validate_constraint(editor_, constraint,
                                TRY(choose_existing_rows(editor_, table_, is_standalone_)));
   }

@@ -170,9 +170,7 @@ Result<void> add_definition(CatalogEditor& editor, TableSchema table,
         editor.generate_name(table, fmt::format("{}", fmt::join(definition.columns, "_")), "fkey");
   }
   table.foreign_keys.push_back(std::move(foreign_key));
-  // Deletes from the parent now have to search the child.
-  editor.get_transaction().mark_schema_change(parent.get_clustered_index().tree);
-  add_task(editor, PostCommitTask::Kind::kPropagateForeignKey, {table.id, id});
+  propagate_foreign_key(editor, {table.id, id}, parent);
   return put_new_constraint(editor, std::move(table), id, definition.skips_validation,
                             existing_rows);
 }
@@ -273,6 +271,12 @@ Result<void> validate_constraint(CatalogEditor& editor, ConstraintId constraint,
     is_validated = true;
   }
   return editor.put_object(std::move(table));
+}
+
+void propagate_foreign_key(CatalogEditor& editor, ConstraintId constraint,
+                           const TableSchema& parent) {
+  editor.get_transaction().mark_schema_change(parent.get_clustered_index().tree);
+  add_task(editor, PostCommitTask::Kind::kPropagateForeignKey, constraint);
 }
 
 bool* find_completion_flag(TableSchema& table, ObjectId constraint_id) {

@@ -43,6 +43,11 @@ Result<void> create_index(CatalogEditor& editor, const ast::CreateIndex& stateme
 Result<void> validate_constraint(CatalogEditor& editor, ConstraintId constraint,
                                  ExistingRows existing_rows);
 
+// Makes the commit wait until every writer enforces the foreign key on changes to parent, and then
+// sets its is_propagated flag.
+void propagate_foreign_key(CatalogEditor& editor, ConstraintId constraint,
+                           const TableSchema& parent);
+
 // Returns the is_readable or is_validated flag of a constraint, or nullptr if table lacks it.
 bool* find_completion_flag(TableSchema& table, ObjectId constraint_id);
 

@@ -1,0 +1,160 @@
+#include <random>
+
+#include "tests/sql/session/session_fixture.h"
+
+namespace quorate {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+// The table is large enough for a standalone statement to work online.
+class SchemaChangeTest : public SessionFixture {
+ protected:
+  SchemaChangeTest() {
+    session_.run_statements(
+        "CREATE TABLE items (id int PRIMARY KEY, code int);"
+        "INSERT INTO items SELECT i, i FROM generate_series(1, 1500) i");
+  }
+
+  bool uses_index() {
+    return testing::Value(peer_.select_rows("EXPLAIN SELECT id FROM items WHERE code = 5"),
+                          Contains(HasSubstr("items_by_code")));
+  }
+
+  void expect_complete_index() {
+    ASSERT_TRUE(uses_index());
+    const std::string_view query = "SELECT code, id FROM items WHERE {} >= 0 ORDER BY {}, id";
+    EXPECT_EQ(peer_.select_rows(fmt::format(fmt::runtime(query), "code", "code")),
+              peer_.select_rows(fmt::format(fmt::runtime(query), "code + 0", "code + 0")));
+  }
+
+  static constexpr std::string_view kCreateIndex = "CREATE INDEX items_by_code ON items (code)";
+  static constexpr std::string_view kCreateUniqueIndex =
+      "CREATE UNIQUE INDEX items_by_code ON items (code)";
+};
+
+TEST_F(SchemaChangeTest, UncommittedChangeIsPrivateAndRollsBack) {
+  session_.run_statements("BEGIN; CREATE TABLE drafts (id int); DROP TABLE items");
+  TestSession neighbor(database_);
+  EXPECT_THAT(neighbor.execute_query("TABLE drafts"), has_responses("ERROR 42P01"));
+  session_.run_statements("ROLLBACK");
+  EXPECT_THAT(session_.select_rows("SELECT count(*) FROM items"), has_responses("1500"));
+}
+
+TEST_F(SchemaChangeTest, OpenTransactionKeepsItsCatalog) {
+  session_.run_statements("BEGIN; SELECT 1");
+  peer_.run_statements("ALTER TABLE items DROP code");
+  EXPECT_THAT(session_.select_rows("SELECT * FROM items WHERE id = 3"), has_responses("3|3"));
+}
+
+TEST_F(SchemaChangeTest, ConcurrentSchemaChangesConflict) {
+  session_.run_statements("BEGIN; CREATE TABLE first ()");
+  peer_.run_statements("CREATE TABLE second ()");
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001"));
+}
+
+TEST_F(SchemaChangeTest, TransactionalScanConflictsWithConcurrentInsert) {
+  for (const std::string_view sql :
+       {kCreateIndex, std::string_view("ALTER TABLE items ADD CHECK (code > 0)"),
+        std::string_view("ALTER TABLE items ALTER code SET NOT NULL"),
+        std::string_view("ALTER TABLE items DROP CONSTRAINT items_pkey")}) {
+    session_.run_statements(fmt::format("BEGIN; {}", sql));
+    peer_.run_statements("INSERT INTO items SELECT max(id) + 1, 1 FROM items");
+    EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001")) << sql;
+  }
+}
+
+TEST_F(SchemaChangeTest, OnlineIndexIsCompleteDespiteConcurrentWrites) {
+  std::mt19937 random(1);
+  int commit_count = 0;
+  writer_.before_commit = [&] {
+    if (++commit_count % 3 == 0) return;
+    EXPECT_FALSE(uses_index());
+    peer_.run_statements(fmt::format(
+        "DELETE FROM items WHERE id % 97 = {}; UPDATE items SET code = code / 2 WHERE id % 89 = {};"
+        "UPDATE items SET id = -id WHERE id > 0 AND id % 83 = {};"
+        "INSERT INTO items VALUES (2000 + {}, 7)",
+        random() % 97, random() % 89, random() % 83, commit_count));
+  };
+  EXPECT_THAT(session_.execute_query(kCreateIndex), has_responses("CREATE INDEX"));
+  EXPECT_GT(commit_count, 6);
+  expect_complete_index();
+}
+
+TEST_F(SchemaChangeTest, OnlineIndexSurvivesAConcurrentRewrite) {
+  run_before_commit([this] { peer_.run_statements("ALTER TABLE items DROP CONSTRAINT items_pkey"); },
+                    /*skipped_count=*/2);
+  session_.run_statements(kCreateIndex);
+  expect_complete_index();
+}
+
+TEST_F(SchemaChangeTest, FailedOnlineBuildLeavesNothing) {
+  session_.run_statements("INSERT INTO items VALUES (2000, 1)");
+  EXPECT_THAT(session_.execute_query(kCreateUniqueIndex), has_responses("ERROR 23505"));
+  EXPECT_THAT(session_.execute_query("ALTER TABLE items ADD CHECK (id < 1400)"),
+              has_responses("ERROR 23514"));
+  EXPECT_THAT(peer_.execute_query("INSERT INTO items VALUES (2001, 1)"),
+              has_responses("INSERT 0 1"));
+}
+
+TEST_F(SchemaChangeTest, DeletingADuplicateKeepsTheEntryOfTheOtherRow) {
+  session_.run_statements("INSERT INTO items VALUES (2000, 1)");
+  // By then the row with id 1 is indexed, and its duplicate is not.
+  run_before_commit([this] { peer_.run_statements("DELETE FROM items WHERE id = 2000"); },
+                    /*skipped_count=*/2);
+  session_.run_statements(kCreateUniqueIndex);
+  expect_complete_index();
+}
+
+TEST_F(SchemaChangeTest, BuildThatLosesItsWriterIsUnusedAndCanBeRepeated) {
+  run_before_commit([this] { writer_.is_unavailable = true; }, /*skipped_count=*/2);
+  EXPECT_THAT(session_.execute_query(kCreateIndex), has_responses("ERROR 57P03"));
+  EXPECT_FALSE(uses_index());
+  peer_.run_statements("UPDATE items SET code = 0 WHERE id % 2 = 0");
+  peer_.run_statements(kCreateIndex);
+  expect_complete_index();
+}
+
+TEST_F(SchemaChangeTest, OnlineConstraintIsEnforcedBeforeItIsValidated) {
+  run_before_commit(
+      [this] {
+        EXPECT_THAT(peer_.execute_query("INSERT INTO items VALUES (0, 9999)"),
+                    has_responses("ERROR 23503"));
+      },
+      /*skipped_count=*/1);
+  EXPECT_THAT(session_.execute_query("ALTER TABLE items ADD FOREIGN KEY (code) REFERENCES items"),
+              has_responses("ALTER TABLE"));
+  EXPECT_FALSE(writer_.before_commit);
+}
+
+TEST_F(SchemaChangeTest, AddingAndDroppingColumnsWritesNoRow) {
+  const std::uint64_t initial_count = writer_.written_key_count;
+  session_.run_statements("ALTER TABLE items DROP code, ADD weight int NOT NULL DEFAULT 5");
+  // The catalog header and the table's definition.
+  EXPECT_EQ(writer_.written_key_count - initial_count, 2);
+  EXPECT_THAT(peer_.select_rows("SELECT * FROM items WHERE id = 3"), has_responses("3|5"));
+}
+
+TEST_F(SchemaChangeTest, DropLeavesOnlyTheCatalogHeader) {
+  session_.run_statements(
+      "ALTER TABLE items ADD serial_id serial UNIQUE, ADD note text DEFAULT repeat('x', 9000)");
+  session_.run_statements("UPDATE items SET code = 0 WHERE id = 1");
+  session_.run_statements("DROP TABLE items");
+  EXPECT_EQ(writer_.count_entries(), 1);
+}
+
+TEST_F(SchemaChangeTest, UnsupportedStatementsNameTheirFeature) {
+  for (const auto& [sql, feature] : std::vector<std::pair<std::string, std::string>>{
+           {"create or replace function f() returns int return 1", "CREATE OR REPLACE FUNCTION"},
+           {"CREATE TEMP TABLE t ()", "temporary"},
+           {"CREATE INDEX ON items (code) WHERE code > 0", "partial index"},
+           {"CREATE TABLE t (a int UNIQUE DEFERRABLE)", "deferrable"},
+           {"LOCK items", "LOCK TABLE"}}) {
+    EXPECT_THAT(session_.execute_query(sql), has_responses("ERROR 0A000")) << sql;
+    EXPECT_THAT(session_.last_error.message, HasSubstr(feature));
+  }
+}
+
+}  // namespace
+}  // namespace quorate
