@@ -62,6 +62,8 @@ struct IndexSchema {
   std::vector<IndexColumn> columns;
   // False during an online build: writes maintain the index, but plans must not use it.
   bool is_readable = true;
+  // Each writer inserts into a key range of its own (see sql/table/index_shards.h). Never unique.
+  bool is_sharded = false;
 
   [[nodiscard]] bool is_clustered() const { return kind <= IndexKind::kPrimaryKey; }
   [[nodiscard]] bool is_unique() const { return kind != IndexKind::kNonUnique && !columns.empty(); }

@@ -42,6 +42,7 @@ class StatementContext {
   EvaluationContext evaluation;
   std::string user_name;
   std::string database_name;
+  std::uint8_t writer_slot = 0;
 
   // Table reads use at least this mode.
   ReadMode minimum_read_mode = ReadMode::kSnapshot;

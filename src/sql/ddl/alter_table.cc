@@ -23,7 +23,6 @@ class TableAlteration {
       : editor_(editor),
         context_(editor.get_context()),
         is_standalone_(is_standalone),
-        old_catalog_(editor.get_catalog()),
         old_table_(editor.get_table(table_id)),
         table_(old_table_) {}
 
@@ -116,7 +115,7 @@ class TableAlteration {
       return {};
     }));
     TRY(put_table_under_views());
-    for (const SequenceSchema* sequence : list_owned_sequences(old_catalog_, table_.id)) {
+    for (const SequenceSchema* sequence : list_owned_sequences(editor_.get_catalog(), table_.id)) {
       if (column.identity == IdentityKind::kNone || sequence->owner_column_id != column.id)
         continue;
       TRY(update_sequence(editor_, *sequence, {.type = action.type}));
@@ -170,10 +169,10 @@ class TableAlteration {
                       table_.name);
   }
 
-  // Stores a change to the columns, unless it changes what a view means.
+  // Stores a change to the columns, unless it breaks a view.
   Result<void> put_table_under_views() {
     TRY(editor_.put_object(table_));
-    return reject_changed_views(editor_, old_catalog_, table_.id);
+    return reject_broken_views(editor_, table_.id);
   }
 
   // Gives existing rows the default of a new column. Only a volatile one rewrites them.
@@ -227,7 +226,6 @@ class TableAlteration {
   CatalogEditor& editor_;
   StatementContext& context_;
   bool is_standalone_;
-  const Catalog& old_catalog_;
   const TableSchema& old_table_;
   TableSchema table_;
 };
@@ -282,11 +280,10 @@ Result<void> rename_object(CatalogEditor& editor, const ast::RenameObject& state
   if (std::holds_alternative<const SequenceSchema*>(*relation)) {
     TRY(rename_sequence_in_defaults(editor, id, statement.new_name));
   }
-  const Catalog& old_catalog = editor.get_catalog();
-  CatalogObject object = *old_catalog.get_objects().at(id);
+  CatalogObject object = *editor.get_catalog().get_objects().at(id);
   std::visit([&](auto& schema) { schema.name = statement.new_name; }, object);
   TRY(editor.put_object(std::move(object)));
-  return reject_changed_views(editor, old_catalog, id);
+  return reject_broken_views(editor, id);
 }
 
 }  // namespace quorate

@@ -49,6 +49,19 @@ Result<IndexColumn> define_index_column(const TableSchema& table, const IndexSch
                      .are_nulls_first = column.direction.are_nulls_first};
 }
 
+// Uniqueness rules out shards: equal keys have to meet on one leaf in order to conflict.
+Result<bool> choose_sharding(const TableSchema& table, const IndexSchema& index,
+                             std::optional<bool> requested) {
+  if (index.is_unique() && requested.value_or(false)) {
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "shard_by_writer cannot be on for a unique index");
+  }
+  const TypeId type = table.columns[index.columns.front().column_index].type.id;
+  const bool grows_with_time =
+      type == TypeId::kTimestamp || type == TypeId::kTimestampTz || type == TypeId::kDate;
+  return requested.value_or(grows_with_time && !index.is_unique());
+}
+
 void add_task(CatalogEditor& editor, PostCommitTask::Kind kind, ConstraintId constraint) {
   editor.get_result().tasks.push_back({.kind = kind, .constraint = constraint});
 }
@@ -203,6 +216,7 @@ Result<IndexSchema> define_index(CatalogEditor& editor, TableSchema& table,
     index.columns.push_back(TRY(define_index_column(table, index, column)));
     if (is_primary_key) table.columns[index.columns.back().column_index].is_not_null = true;
   }
+  index.is_sharded = TRY(choose_sharding(table, index, definition.is_sharded));
   if (!index.name.empty()) {
     TRY(editor.check_new_name({.name = index.name}));
     if (index.is_constraint()) TRY(check_constraint_name(table, index.name));

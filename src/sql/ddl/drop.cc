@@ -246,7 +246,7 @@ Result<void> drop_column(CatalogEditor& editor, ObjectId table_id, std::uint16_t
   for (const SequenceSchema* sequence : list_owned_sequences(old_catalog, table_id)) {
     if (sequence->owner_column_id == column.id) TRY(dropper.drop_relation(sequence->id));
   }
-  return dropper.drop_views(TRY(find_changed_views(editor, old_catalog, table_id)),
+  return dropper.drop_views(TRY(find_broken_views(editor, table_id)),
                             fmt::format("column {} of table {}", column.name, old_table.name));
 }
 

@@ -76,6 +76,14 @@ Result<std::string> format_check(StatementContext& context, const TableSchema& t
 
 Result<std::string> format_default(StatementContext& context, Type type,
                                    ast::Expression expression) {
+  bool has_column_reference = false;
+  visit_expressions(expression, [&](const ast::Expression& node) {
+    has_column_reference |= std::holds_alternative<ast::ColumnReference>(node.node);
+  });
+  if (has_column_reference) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "cannot use column reference in DEFAULT expression");
+  }
   TRY(RowExpression::create(expression, context, nullptr, type, kDefaultClause));
   for (const std::string* name : find_sequence_names(expression)) {
     TRY(resolve_relation_text(*context.catalog, *name));

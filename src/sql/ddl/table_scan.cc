@@ -8,6 +8,7 @@
 #include "sql/ddl/stored_expression.h"
 #include "sql/table/foreign_key.h"
 #include "sql/table/index_key.h"
+#include "sql/table/index_shards.h"
 #include "sql/table/table_writer.h"
 
 namespace quorate {
@@ -91,21 +92,20 @@ Result<NextKey> scan_table(StatementContext& context, const TableSchema& table,
 
 Result<NextKey> fill_index(StatementContext& context, const TableSchema& table,
                            const IndexSchema& index, const ScanExtent& extent) {
-  Transaction& transaction = *context.transaction;
   absl::btree_map<std::string, std::string> entries;
   std::string key;
   const auto collect_entry = [&](std::string_view row_key,
                                  std::vector<Value>& row) -> Result<void> {
     const std::string_view value = encode_index_entry(table, index, row, row_key, key);
     std::optional<std::string_view> existing;
-    if (!index.is_readable) existing = TRY(transaction.get(index.tree, key, ReadMode::kSnapshot));
+    if (!index.is_readable) existing = TRY(find_index_entry(context, index, key));
     if (existing ? *existing == value : entries.emplace(key, value).second) return {};
     return make_duplicate_error(context, table, index, row);
   };
   NextKey next_key = TRY(scan_table(context, table, index.get_column_indexes(),
                                     ReadMode::kExclusive, collect_entry, extent));
   TRY(drain_entries(entries, [&](const std::string& entry_key, const std::string& value) {
-    return transaction.put(index.tree, entry_key, value);
+    return insert_index_entry(context, index, entry_key, value);
   }));
   return next_key;
 }

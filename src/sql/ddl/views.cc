@@ -1,11 +1,10 @@
 #include "sql/ddl/views.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <limits>
 #include <set>
 
+#include "sql/parser/format.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/planner.h"
 
@@ -13,11 +12,11 @@ namespace quorate {
 namespace {
 
 // Returns whether the first columns of columns have the names and types of prefix.
-template <typename Column>
-bool starts_with_columns(std::span<const Column> columns, std::span<const Column> prefix) {
+bool starts_with_columns(std::span<const ColumnSchema> columns,
+                         std::span<const ColumnSchema> prefix) {
   return columns.size() >= prefix.size() &&
          std::ranges::equal(columns.first(prefix.size()), prefix,
-                            [](const Column& left, const Column& right) {
+                            [](const ColumnSchema& left, const ColumnSchema& right) {
                               return left.name == right.name && left.type == right.type;
                             });
 }
@@ -46,7 +45,7 @@ bool depends_on(const Catalog& catalog, const ViewSchema& view, ObjectId relatio
 
 Result<void> check_replacement(const Catalog& catalog, const ViewSchema& old_view,
                                const ViewSchema& view) {
-  if (!starts_with_columns<ColumnSchema>(view.columns, old_view.columns)) {
+  if (!starts_with_columns(view.columns, old_view.columns)) {
     return make_error(ErrorCode::kInvalidTableDefinition,
                       R"(cannot drop, rename or change the type of a column of view "{}")",
                       view.name);
@@ -56,15 +55,6 @@ Result<void> check_replacement(const Catalog& catalog, const ViewSchema& old_vie
                       view.name);
   }
   return {};
-}
-
-Result<std::vector<ResultColumn>> bind_view(StatementContext& context, const Catalog& catalog,
-                                            const ViewSchema& view) {
-  const absl::Cleanup restore_catalog = [&context, current = context.catalog] {
-    context.catalog = current;
-  };
-  context.catalog = &catalog;
-  return TRY(plan_query(*TRY(parse_query(view.sql)), context))->columns;
 }
 
 }  // namespace
@@ -127,29 +117,23 @@ std::vector<const ViewSchema*> list_dependent_views(const Catalog& catalog, Obje
   return views;
 }
 
-Result<std::vector<const ViewSchema*>> find_changed_views(CatalogEditor& editor,
-                                                          const Catalog& old_catalog,
-                                                          ObjectId relation_id) {
-  std::vector<const ViewSchema*> changed_views;
+Result<std::vector<const ViewSchema*>> find_broken_views(CatalogEditor& editor,
+                                                         ObjectId relation_id) {
+  std::vector<const ViewSchema*> broken_views;
   for (const ViewSchema* view : list_dependent_views(editor.get_catalog(), relation_id)) {
-    const auto old_columns = TRY(bind_view(editor.get_context(), old_catalog, *view));
-    const auto columns = bind_view(editor.get_context(), editor.get_catalog(), *view);
-    if (!columns || !starts_with_columns<ResultColumn>(*columns, old_columns)) {
-      changed_views.push_back(view);
-    }
+    const ast::QueryPointer query = TRY(parse_query("TABLE " + quote_identifier(view->name)));
+    if (!plan_query(*query, editor.get_context())) broken_views.push_back(view);
   }
-  return changed_views;
+  return broken_views;
 }
 
-Result<void> reject_changed_views(CatalogEditor& editor, const Catalog& old_catalog,
-                                  ObjectId relation_id) {
-  const std::vector<const ViewSchema*> views =
-      TRY(find_changed_views(editor, old_catalog, relation_id));
+Result<void> reject_broken_views(CatalogEditor& editor, ObjectId relation_id) {
+  const std::vector<const ViewSchema*> views = TRY(find_broken_views(editor, relation_id));
   if (views.empty()) return {};
   return Failure(Error(
       {.code = ErrorCode::kFeatureNotSupported,
-       .message = fmt::format(R"(a change that alters the meaning of view "{}" is not supported)",
-                              views.front()->name),
+       .message =
+           fmt::format(R"(a change that breaks view "{}" is not supported)", views.front()->name),
        .hint = "Drop the view, make the change and create the view again, in one transaction."}));
 }
 

@@ -19,14 +19,12 @@ Result<std::vector<ColumnSchema>> make_result_columns(const Plan& plan,
 [[nodiscard]] std::vector<const ViewSchema*> list_dependent_views(const Catalog& catalog,
                                                                   ObjectId relation_id);
 
-// Views are stored as SQL and bound at each use, so a change to a relation can alter their meaning.
-// Returns the views of relation_id that bind differently in the current catalog and in old_catalog.
-Result<std::vector<const ViewSchema*>> find_changed_views(CatalogEditor& editor,
-                                                          const Catalog& old_catalog,
-                                                          ObjectId relation_id);
+// Views are stored as SQL and bound at each use. Returns the views of relation_id that no longer
+// bind, or whose column types have changed.
+Result<std::vector<const ViewSchema*>> find_broken_views(CatalogEditor& editor,
+                                                         ObjectId relation_id);
 
-// Fails with kFeatureNotSupported if find_changed_views finds any.
-Result<void> reject_changed_views(CatalogEditor& editor, const Catalog& old_catalog,
-                                  ObjectId relation_id);
+// Fails with kFeatureNotSupported if find_broken_views finds any.
+Result<void> reject_broken_views(CatalogEditor& editor, ObjectId relation_id);
 
 }  // namespace quorate

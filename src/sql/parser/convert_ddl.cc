@@ -27,6 +27,20 @@ const ObjectKindName* find_object_kind(ObjectType type) {
   return kind == kKinds.end() ? nullptr : kind;
 }
 
+Result<void> check_storage_parameter(const DefElem& option) {
+  const std::string_view name = option.defname;
+  if (name == "fillfactor" || name.starts_with("autovacuum_")) return {};
+  return make_unsupported_error(fmt::format(R"(storage parameter "{}")", name), option.location);
+}
+
+// In a WITH list, a word that is not reserved, such as off, is parsed as a type name.
+Result<bool> convert_boolean_parameter(DefElem option) {
+  if (option.arg != nullptr && get_tag(option.arg) == T_TypeName) {
+    option.arg = static_cast<Node*>(cast_node<TypeName>(option.arg).names->elements[0].ptr_value);
+  }
+  return convert_boolean_option(option);
+}
+
 Result<ast::QualifiedName> convert_new_name(const RangeVar& relation) {
   // An UNLOGGED table is accepted: it is simply more durable than was asked for.
   TRY(reject_unsupported({{relation.relpersistence == 't', "a temporary object"}}));
@@ -80,13 +94,19 @@ Result<ast::DdlStatement> convert_create_index(const IndexStmt& statement) {
        {statement.indexIncludingParams != nullptr, "INCLUDE"},
        {statement.nulls_not_distinct, "NULLS NOT DISTINCT"},
        {statement.tableSpace != nullptr, "TABLESPACE"}}));
-  TRY(check_storage_parameters(statement.options));
   ast::CreateIndex result{
       .table = TRY(convert_table_name(*statement.relation)),
       .if_not_exists = statement.if_not_exists,
       .is_concurrent = statement.concurrent,
       .index = {.name = copy_string(statement.idxname),
                 .kind = statement.unique ? IndexKind::kUnique : IndexKind::kNonUnique}};
+  for (const DefElem* option : get_elements<DefElem>(statement.options)) {
+    if (std::string_view(option->defname) == "shard_by_writer") {
+      result.index.is_sharded = TRY(convert_boolean_parameter(*option));
+    } else {
+      TRY(check_storage_parameter(*option));
+    }
+  }
   for (const IndexElem* element : get_elements<IndexElem>(statement.indexParams)) {
     result.index.columns.push_back(TRY(convert_key_column(*element)));
   }
@@ -212,11 +232,7 @@ Result<void> reject_unsupported(std::initializer_list<UnsupportedSyntax> syntax)
 
 Result<void> check_storage_parameters(const List* options) {
   for (const DefElem* option : get_elements<DefElem>(options)) {
-    const std::string_view name = option->defname;
-    if (name != "fillfactor" && !name.starts_with("autovacuum_")) {
-      return make_unsupported_error(fmt::format(R"(storage parameter "{}")", name),
-                                    option->location);
-    }
+    TRY(check_storage_parameter(*option));
   }
   return {};
 }

@@ -54,6 +54,8 @@ struct IndexDefinition {
   std::string name;
   IndexKind kind = IndexKind::kNonUnique;
   std::vector<KeyColumn> columns;
+  // The storage parameter shard_by_writer.
+  std::optional<bool> is_sharded;
 };
 
 struct CheckDefinition {

@@ -19,6 +19,7 @@ SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sin
       independent_runner(shared.transaction_manager.create_runner()) {
   user_name = options.user_name;
   database_name = options.database_name;
+  writer_slot = shared.transaction_manager.get_tenure().slot;
   evaluation.read_clock = [this] { return read_clock(); };
   evaluation.random = {.seed_high = shared.loop.generate_random(),
                        .seed_low = shared.loop.generate_random()};

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "sql/table/index_key.h"
+#include "sql/table/index_shards.h"
 #include "sql/table/row_format.h"
 #include "types/key_encoding.h"
 
@@ -86,7 +87,7 @@ void TableReader::open(StatementContext& context, const IndexRange& range, ScanD
   KeyRange key_range = make_key_range(*table_, *index_, range, lookup_key_);
   if (key_range.end && key_range.begin >= *key_range.end) return;
   cursor_ =
-      context.transaction->scan(index_->tree, std::move(key_range), direction, get_index_mode());
+      scan_index(*context.transaction, *index_, std::move(key_range), direction, get_index_mode());
 }
 
 Result<bool> TableReader::read_row(std::span<Value> row) {

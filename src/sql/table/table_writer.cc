@@ -4,6 +4,7 @@
 
 #include "sql/table/foreign_key.h"
 #include "sql/table/index_key.h"
+#include "sql/table/index_shards.h"
 #include "sql/table/overflow.h"
 #include "sql/table/row_format.h"
 
@@ -99,7 +100,7 @@ Result<void> TableWriter::insert_row(StatementContext& context, std::span<const 
   }
   TRY(insert_encoded_row(context, row));
   for (const IndexSchema& index : get_secondary_indexes(*table_)) {
-    TRY(insert_index_entry(context, index, row));
+    TRY(add_to_index(context, index, row));
   }
   if (table_->foreign_keys.empty()) return {};
   return record_child_write(context, *table_, {}, row);
@@ -134,7 +135,7 @@ Result<void> TableWriter::update_row(StatementContext& context, StoredRow old_ro
   if (!updates_keys) return {};
 
   for (const IndexSchema* index : updated_indexes_) {
-    TRY(update_index_entry(context, *index, old_row.key));
+    TRY(update_index(context, *index, old_row.key));
   }
   record_parent_change(context, referencing_keys_, old_values_, new_values_);
   return record_child_write(context, *table_, old_values_, new_values_);
@@ -147,7 +148,7 @@ Result<void> TableWriter::delete_row(StatementContext& context, StoredRow old_ro
   TRY(discard_fields(context, *table_, old_row.value));
   TRY(context.transaction->erase(table_->get_clustered_index().tree, old_row.key));
   for (const IndexSchema& index : get_secondary_indexes(*table_)) {
-    TRY(erase_index_entry(context, index, old_row.key));
+    TRY(remove_from_index(context, index, old_row.key));
   }
   record_parent_change(context, referencing_keys_, old_values_, {});
   return {};
@@ -225,35 +226,33 @@ Result<void> TableWriter::insert_encoded_row(StatementContext& context,
   return make_unique_violation(context, *table_, index, row);
 }
 
-Result<void> TableWriter::insert_index_entry(StatementContext& context, const IndexSchema& index,
-                                             std::span<const Value> row) {
+Result<void> TableWriter::add_to_index(StatementContext& context, const IndexSchema& index,
+                                       std::span<const Value> row) {
   const std::string_view value = encode_index_entry(*table_, index, row, row_key_, index_key_);
-  if (TRY(context.transaction->insert(index.tree, index_key_, value))) return {};
+  if (TRY(insert_index_entry(context, index, index_key_, value))) return {};
   return make_unique_violation(context, *table_, index, row);
 }
 
-Result<void> TableWriter::erase_index_entry(StatementContext& context, const IndexSchema& index,
+Result<void> TableWriter::remove_from_index(StatementContext& context, const IndexSchema& index,
                                             std::string_view row_key) {
   const std::string_view value =
       encode_index_entry(*table_, index, old_values_, row_key, old_index_key_);
   // Until a unique index is complete, its entry may belong to a duplicate of this row.
-  if (!index.is_readable &&
-      TRY(context.transaction->get(index.tree, old_index_key_, ReadMode::kSnapshot)) != value) {
+  if (!index.is_readable && TRY(find_index_entry(context, index, old_index_key_)) != value) {
     return {};
   }
-  TRY(context.transaction->erase(index.tree, old_index_key_));
-  return {};
+  return erase_index_entry(context, index, old_index_key_);
 }
 
-Result<void> TableWriter::update_index_entry(StatementContext& context, const IndexSchema& index,
-                                             std::string_view old_row_key) {
+Result<void> TableWriter::update_index(StatementContext& context, const IndexSchema& index,
+                                       std::string_view old_row_key) {
   if (old_row_key == row_key_) {
     encode_key_columns(*table_, index, old_values_, old_index_key_);
     encode_key_columns(*table_, index, new_values_, index_key_);
     if (old_index_key_ == index_key_) return {};
   }
-  TRY(erase_index_entry(context, index, old_row_key));
-  return insert_index_entry(context, index, new_values_);
+  TRY(remove_from_index(context, index, old_row_key));
+  return add_to_index(context, index, new_values_);
 }
 
 }  // namespace quorate

@@ -48,12 +48,12 @@ class TableWriter {
                                   std::span<const Value> new_row);
   Result<void> fit_row(StatementContext& context);
   Result<void> insert_encoded_row(StatementContext& context, std::span<const Value> row);
-  Result<void> insert_index_entry(StatementContext& context, const IndexSchema& index,
-                                  std::span<const Value> row);
-  Result<void> erase_index_entry(StatementContext& context, const IndexSchema& index,
+  Result<void> add_to_index(StatementContext& context, const IndexSchema& index,
+                            std::span<const Value> row);
+  Result<void> remove_from_index(StatementContext& context, const IndexSchema& index,
                                  std::string_view row_key);
-  Result<void> update_index_entry(StatementContext& context, const IndexSchema& index,
-                                  std::string_view old_row_key);
+  Result<void> update_index(StatementContext& context, const IndexSchema& index,
+                            std::string_view old_row_key);
 
   const TableSchema* table_;
   std::span<const ForeignKeyReference> referencing_keys_;

@@ -65,7 +65,11 @@ TEST_F(SchemaChangeTest, TransactionalScanConflictsWithConcurrentInsert) {
   }
 }
 
-TEST_F(SchemaChangeTest, OnlineIndexIsCompleteDespiteConcurrentWrites) {
+class OnlineIndexTest : public SchemaChangeTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Sharding, OnlineIndexTest, testing::Bool());
+
+TEST_P(OnlineIndexTest, IsCompleteDespiteConcurrentWrites) {
   std::mt19937 random(1);
   int commit_count = 0;
   writer_.before_commit = [&] {
@@ -77,14 +81,15 @@ TEST_F(SchemaChangeTest, OnlineIndexIsCompleteDespiteConcurrentWrites) {
         "INSERT INTO items VALUES (2000 + {}, 7)",
         random() % 97, random() % 89, random() % 83, commit_count));
   };
-  EXPECT_THAT(session_.execute_query(kCreateIndex), has_responses("CREATE INDEX"));
+  session_.run_statements(fmt::format("{} WITH (shard_by_writer = {})", kCreateIndex, GetParam()));
   EXPECT_GT(commit_count, 6);
   expect_complete_index();
 }
 
 TEST_F(SchemaChangeTest, OnlineIndexSurvivesAConcurrentRewrite) {
-  run_before_commit([this] { peer_.run_statements("ALTER TABLE items DROP CONSTRAINT items_pkey"); },
-                    /*skipped_count=*/2);
+  run_before_commit(
+      [this] { peer_.run_statements("ALTER TABLE items DROP CONSTRAINT items_pkey"); },
+      /*skipped_count=*/2);
   session_.run_statements(kCreateIndex);
   expect_complete_index();
 }

@@ -21,6 +21,9 @@ ALTER TABLE t DROP a;
 
 ALTER TABLE t DROP IF EXISTS a;
 ALTER TABLE t ADD e int, ADD a serial;
+-- The order in which rows get their values is unspecified.
+SELECT a FROM t ORDER BY a;
+UPDATE t SET a = id;
 UPDATE t SET b = 'two' WHERE c = 2;
 SELECT * FROM t ORDER BY id;
 ALTER TABLE t RENAME c TO "C c";

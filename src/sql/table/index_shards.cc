@@ -1,0 +1,135 @@
+#include "sql/table/index_shards.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "sql/table/index_key.h"
+
+namespace quorate {
+namespace {
+
+using Slot = std::uint8_t;
+
+std::string make_shard_key(Slot slot, std::string_view key) {
+  return std::string(1, static_cast<char>(slot)).append(key);
+}
+
+// Returns the shards that have entries, with one seek for each.
+Result<std::vector<Slot>> list_shards(Transaction& transaction, TreeId tree, ReadMode mode) {
+  std::vector<Slot> slots;
+  for (std::optional<std::string> begin = ""; begin;) {
+    const std::unique_ptr<Cursor> cursor =
+        transaction.scan(tree, {.begin = *begin}, ScanDirection::kForward, mode);
+    if (!TRY(cursor->advance())) break;
+    slots.push_back(cursor->get_key().front());
+    begin = get_prefix_end(make_shard_key(slots.back(), ""));
+  }
+  return slots;
+}
+
+// Calls try_key with key in each shard until it returns true. The writer's own shard is first,
+// because a row is usually changed where it was inserted.
+template <typename Function>
+Result<void> search_shards(StatementContext& context, TreeId tree, std::string_view key,
+                           Function try_key) {
+  if (TRY(try_key(make_shard_key(context.writer_slot, key)))) return {};
+  for (const Slot slot : TRY(list_shards(*context.transaction, tree, ReadMode::kSnapshot))) {
+    if (slot != context.writer_slot && TRY(try_key(make_shard_key(slot, key)))) break;
+  }
+  return {};
+}
+
+class MergingCursor final : public Cursor {
+ public:
+  MergingCursor(Transaction& transaction, TreeId tree, KeyRange range, ScanDirection direction,
+                ReadMode mode)
+      : transaction_(transaction),
+        tree_(tree),
+        range_(std::move(range)),
+        direction_(direction),
+        mode_(mode) {}
+
+  Result<bool> advance() override {
+    if (!std::exchange(is_open_, true)) {
+      TRY(open_shards());
+    } else if (!cursors_.empty() && !TRY(cursors_.front()->advance())) {
+      cursors_.erase(cursors_.begin());
+    }
+    if (cursors_.empty()) return false;
+    const auto get_order_key = [](const auto& cursor) { return cursor->get_key().substr(1); };
+    std::iter_swap(cursors_.begin(), direction_ == ScanDirection::kForward
+                                         ? std::ranges::min_element(cursors_, {}, get_order_key)
+                                         : std::ranges::max_element(cursors_, {}, get_order_key));
+    return true;
+  }
+
+  [[nodiscard]] std::string_view get_key() const override {
+    return cursors_.front()->get_key().substr(1);
+  }
+  [[nodiscard]] std::string_view get_value() const override {
+    return cursors_.front()->get_value();
+  }
+
+ private:
+  Result<void> open_shards() {
+    for (const Slot slot : TRY(list_shards(transaction_, tree_, mode_))) {
+      KeyRange range{.begin = make_shard_key(slot, range_.begin),
+                     .end = range_.end ? make_shard_key(slot, *range_.end)
+                                       : get_prefix_end(make_shard_key(slot, ""))};
+      std::unique_ptr<Cursor> cursor =
+          transaction_.scan(tree_, std::move(range), direction_, mode_);
+      if (TRY(cursor->advance())) cursors_.push_back(std::move(cursor));
+    }
+    return {};
+  }
+
+  Transaction& transaction_;
+  TreeId tree_;
+  KeyRange range_;
+  ScanDirection direction_;
+  ReadMode mode_;
+  bool is_open_ = false;
+  // Each is at an entry, and the first is at the current one.
+  std::vector<std::unique_ptr<Cursor>> cursors_;
+};
+
+}  // namespace
+
+std::unique_ptr<Cursor> scan_index(Transaction& transaction, const IndexSchema& index,
+                                   KeyRange range, ScanDirection direction, ReadMode mode) {
+  if (!index.is_sharded) return transaction.scan(index.tree, std::move(range), direction, mode);
+  return std::make_unique<MergingCursor>(transaction, index.tree, std::move(range), direction,
+                                         mode);
+}
+
+Result<std::optional<std::string_view>> find_index_entry(StatementContext& context,
+                                                         const IndexSchema& index,
+                                                         std::string_view key) {
+  if (!index.is_sharded) return context.transaction->get(index.tree, key, ReadMode::kSnapshot);
+  std::optional<std::string_view> value;
+  TRY(search_shards(context, index.tree, key, [&](std::string_view shard_key) -> Result<bool> {
+    value = TRY(context.transaction->get(index.tree, shard_key, ReadMode::kSnapshot));
+    return value.has_value();
+  }));
+  return value;
+}
+
+Result<bool> insert_index_entry(StatementContext& context, const IndexSchema& index,
+                                std::string_view key, std::string_view value) {
+  if (!index.is_sharded) return context.transaction->insert(index.tree, key, value);
+  return context.transaction->insert(index.tree, make_shard_key(context.writer_slot, key), value);
+}
+
+Result<void> erase_index_entry(StatementContext& context, const IndexSchema& index,
+                               std::string_view key) {
+  const auto erase_key = [&](std::string_view stored_key) {
+    return context.transaction->erase(index.tree, stored_key);
+  };
+  if (index.is_sharded) return search_shards(context, index.tree, key, erase_key);
+  TRY(erase_key(key));
+  return {};
+}
+
+}  // namespace quorate
