@@ -11,7 +11,8 @@ namespace {
 using enum TypeId;
 
 // Matching takes up to text size times pattern size steps, and cannot be interrupted.
-constexpr std::size_t kMaxMatchSteps = std::size_t{1} << 28U;
+constexpr std::size_t kBaseStepLimit = std::size_t{1} << 24U;
+constexpr std::size_t kStepLimitPerByte = 8;
 
 // Only the latest % needs backtracking: it can match whatever an earlier one would have.
 Result<bool> match_like(std::string_view text, std::string_view pattern) {
@@ -25,7 +26,7 @@ Result<bool> match_like(std::string_view text, std::string_view pattern) {
   Position current = {TextScanner(text), TextScanner(pattern)};
   std::optional<Position> after_wildcard;
   for (std::size_t step = 0; !current.text.is_at_end(); ++step) {
-    if (step == kMaxMatchSteps) {
+    if (step == kBaseStepLimit + (kStepLimitPerByte * text.size())) {
       return make_error(ErrorCode::kProgramLimitExceeded, "LIKE exceeds the limit of {} steps",
                         step);
     }
