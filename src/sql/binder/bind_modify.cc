@@ -137,7 +137,7 @@ class InsertBinder {
   Result<Node> bind_source() {
     if (!insert_.source) return plan::make_single_row();
     const auto* values = std::get_if<ast::Values>(&insert_.source->body);
-    if (values != nullptr && !has_outer_clauses(*insert_.source)) return bind_values(*values);
+    if (values != nullptr && insert_.source->has_only_body()) return bind_values(*values);
     BoundQuery query = TRY(bind_query(state_, outer_, *insert_.source));
     TRY(check_scalar_columns(query));
     const std::vector<std::uint16_t> columns = TRY(resolve_columns(query.columns.size()));

@@ -10,10 +10,6 @@
 namespace quorate::binder {
 namespace {
 
-bool has_result_clauses(const ast::Query& query) {
-  return !query.order_by.empty() || query.limit || query.offset || !query.locking.empty();
-}
-
 Result<BoundQuery> bind_values(StatementState& state, const Scope& outer,
                                const ast::Values& values) {
   TRY(check_row_lengths(values));
@@ -67,7 +63,7 @@ Result<BoundQuery> bind_body(StatementState& state, const Scope& scope, const as
     return make_unsupported_error("row locking with VALUES, UNION, INTERSECT or EXCEPT");
   }
   BoundQuery source = TRY(bind_row_source(state, scope, query));
-  if (!has_result_clauses(query)) return source;
+  if (!query.has_result_clauses()) return source;
   const ast::Select select_all{.items = {{.expression = {.node = ast::ColumnReference{}}}}};
   return bind_select(state, scope, query, select_all,
                      TRY(make_derived_table(state, std::move(source), {})));
@@ -149,8 +145,9 @@ Result<BoundQuery> make_set_operation(StatementState& state, const ast::SetOpera
   result.root = make_node(plan::Append{}, project_columns(std::move(left), first_slot),
                           project_columns(std::move(right), first_slot));
   if (!is_union) {
-    result.root.operation = plan::SetOperation{syntax.set_operator == ast::SetOperator::kIntersect,
-                                               syntax.is_all, list_slot_columns(result)};
+    result.root.get_operation() =
+        plan::SetOperation{syntax.set_operator == ast::SetOperator::kIntersect, syntax.is_all,
+                           list_slot_columns(result)};
   } else if (!syntax.is_all) {
     result.root = make_node(plan::Distinct{list_slot_columns(result)}, std::move(result.root));
   }
@@ -174,10 +171,6 @@ Result<void> check_row_lengths(const ast::Values& values) {
     }
   }
   return {};
-}
-
-bool has_outer_clauses(const ast::Query& query) {
-  return !query.with.empty() || has_result_clauses(query);
 }
 
 }  // namespace quorate::binder

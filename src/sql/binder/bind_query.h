@@ -59,7 +59,4 @@ std::vector<plan::Column> list_slot_columns(const BoundQuery& query);
 // Fails unless the rows have equal lengths.
 Result<void> check_row_lengths(const ast::Values& values);
 
-// Returns whether query has a WITH, ORDER BY, LIMIT, OFFSET or locking clause.
-[[nodiscard]] bool has_outer_clauses(const ast::Query& query);
-
 }  // namespace quorate::binder

@@ -78,6 +78,8 @@ Result<Expression> bind_subquery(const Clause& clause, const ast::Subquery& synt
     return bind_quantified_comparison(clause, syntax, operands[0], std::move(subquery));
   }
   if (syntax.kind == SyntaxKind::kExists) {
+    // The planner can turn it into a join.
+    TRY(clause.state.count_relation());
     subquery.query.outputs.clear();
     return add_subquery(clause.state, std::move(subquery), {.kind = Kind::kExists},
                         plan::kBooleanType);

@@ -46,10 +46,10 @@ Result<void> make_recursive(const CommonTableEntry& entry, bool is_all, BoundQue
     }
   }
   if (!is_all) query.root = Node(std::move(query.root.inputs[0]));
-  query.root.operation = plan::RecursiveUnion{.common_table_index = entry.index,
-                                              .is_all = is_all,
-                                              .columns = list_slot_columns(query),
-                                              .iteration_slot = entry.outer_slots[0]};
+  query.root.get_operation() = plan::RecursiveUnion{.common_table_index = entry.index,
+                                                    .is_all = is_all,
+                                                    .columns = list_slot_columns(query),
+                                                    .iteration_slot = entry.outer_slots[0]};
   return {};
 }
 
@@ -60,7 +60,7 @@ Result<BoundQuery> bind_recursive_query(StatementState& state, const Scope& scop
   entry.state = State::kInAnchor;
   const auto* operation = std::get_if<ast::SetOperation>(&syntax.query->body);
   if (operation == nullptr || operation->set_operator != ast::SetOperator::kUnion ||
-      has_outer_clauses(*syntax.query)) {
+      !syntax.query->has_only_body()) {
     return bind_query(state, scope, *syntax.query);
   }
   BoundQuery anchor = TRY(bind_query(state, scope, *operation->left));

@@ -10,8 +10,9 @@
 
 namespace quorate {
 
-// The limit on the FROM items, common tables and windows of one statement, with views expanded.
-// Together with kMaxNestingDepth it bounds the depth of a plan, and so the stack that it needs.
+// The limit on the FROM items, common tables, windows and EXISTS tests of one statement, with
+// views expanded. Together with kMaxNestingDepth it bounds the depth of a plan, and so the stack
+// that it needs.
 inline constexpr int kMaxRelationCount = 2000;
 
 // The limit on the columns of a result, as in PostgreSQL.

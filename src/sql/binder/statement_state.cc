@@ -29,9 +29,10 @@ Slot StatementState::allocate_slots(std::size_t count) {
 
 Result<void> StatementState::count_relation() {
   if (++relation_count_ <= kMaxRelationCount) return {};
-  return make_error(ErrorCode::kStatementTooComplex,
-                    "statement has more than {} FROM items, common tables and windows",
-                    kMaxRelationCount);
+  return make_error(
+      ErrorCode::kStatementTooComplex,
+      "statement has more than {} FROM items, common tables, windows and EXISTS tests",
+      kMaxRelationCount);
 }
 
 Result<Expression> StatementState::copy_expression(const Expression& expression) {

@@ -37,7 +37,7 @@ std::unique_ptr<Operator> build_operator_tree(Frame& frame, const plan::Node& ro
   }
   std::unique_ptr<Operator> result =
       std::visit([&](const auto& operation) { return make_operator(std::move(parts), operation); },
-                 root.operation);
+                 root.get_operation());
   if (!frame.statistics) return result;
   OperatorParts counter_parts{.frame = frame};
   counter_parts.inputs.push_back(std::move(result));

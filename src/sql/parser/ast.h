@@ -321,6 +321,11 @@ struct Query {
   std::optional<Expression> limit;
   std::optional<Expression> offset;
   std::vector<LockingClause> locking;
+
+  [[nodiscard]] bool has_result_clauses() const {
+    return !order_by.empty() || limit || offset || !locking.empty();
+  }
+  [[nodiscard]] bool has_only_body() const { return with.empty() && !has_result_clauses(); }
 };
 
 struct Explain {

@@ -112,12 +112,13 @@ Result<ast::QueryPointer> parse_query(std::string_view text) {
 }
 
 Result<ast::Expression> parse_expression(std::string_view text) {
-  const ast::QueryPointer query = TRY(parse_query(fmt::format("SELECT ({}\n)", text)));
-  const auto* select = std::get_if<ast::Select>(&query->body);
-  if (select == nullptr || select->items.size() != 1 || !select->from.empty()) {
+  const ast::QueryPointer query = TRY(parse_query(fmt::format("VALUES ({}\n)", text)));
+  const auto* values = std::get_if<ast::Values>(&query->body);
+  if (values == nullptr || values->rows.size() != 1 || values->rows[0].size() != 1 ||
+      query->has_result_clauses()) {
     return make_syntax_error("expected exactly one expression");
   }
-  return select->items[0].expression;
+  return values->rows[0][0];
 }
 
 }  // namespace quorate

@@ -2,6 +2,9 @@
 
 namespace quorate::plan {
 
+Node::Node(const Node& other)
+    : inputs(other.inputs), operation_(std::make_unique<Operation>(other.get_operation())) {}
+
 Node add_filter(Node input, std::vector<Expression> conjuncts) {
   if (conjuncts.empty()) return input;
   return make_node(Filter{.conjuncts = std::move(conjuncts)}, std::move(input));

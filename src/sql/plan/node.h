@@ -3,6 +3,7 @@
 // The relational operations. The binder builds a tree that follows the text of the statement, and
 // the planner rewrites it and sets the fields marked "Planned".
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <variant>
@@ -294,27 +295,47 @@ struct Modify {
   bool is_deferred = true;
 };
 
-struct Node {
-  std::variant<ValuesScan, TableScan, VirtualScan, FunctionScan, CommonTableScan, Filter, Project,
-               Join, Aggregation, Distinct, Window, Sort, Limit, Append, SetOperation,
-               RecursiveUnion, With, Lock, Modify>
-      operation;
+using Operation = std::variant<ValuesScan, TableScan, VirtualScan, FunctionScan, CommonTableScan,
+                               Filter, Project, Join, Aggregation, Distinct, Window, Sort, Limit,
+                               Append, SetOperation, RecursiveUnion, With, Lock, Modify>;
+
+// A tree with value semantics. The operation is on the heap, because recursive passes hold many
+// nodes in each stack frame.
+class Node {
+ public:
+  // Has no operation, as after a move.
+  Node() = default;
+  explicit Node(Operation&& operation)
+      : operation_(std::make_unique<Operation>(std::move(operation))) {}
+  Node(const Node& other);
+  Node(Node&&) noexcept = default;
+  Node& operator=(const Node& other) { return *this = Node(other); }
+  Node& operator=(Node&&) noexcept = default;
+  ~Node() = default;
+
+  [[nodiscard]] Operation& get_operation() { return *operation_; }
+  [[nodiscard]] const Operation& get_operation() const { return *operation_; }
+
+  template <typename Alternative>
+  [[nodiscard]] Alternative* get_if() {
+    return std::get_if<Alternative>(operation_.get());
+  }
+
+  template <typename Alternative>
+  [[nodiscard]] const Alternative* get_if() const {
+    return std::get_if<Alternative>(operation_.get());
+  }
+
   std::vector<Node> inputs;
 
-  template <typename Operation>
-  [[nodiscard]] Operation* get_if() {
-    return std::get_if<Operation>(&operation);
-  }
-
-  template <typename Operation>
-  [[nodiscard]] const Operation* get_if() const {
-    return std::get_if<Operation>(&operation);
-  }
+ private:
+  std::unique_ptr<Operation> operation_;
 };
 
-template <typename... Inputs>
-Node make_node(decltype(Node::operation) operation, Inputs... inputs) {
-  Node node{.operation = std::move(operation)};
+// Not inlined, which keeps the large Operation out of the frames of recursive callers.
+template <typename Alternative, typename... Inputs>
+[[gnu::noinline]] Node make_node(Alternative&& operation, Inputs... inputs) {
+  Node node{Operation(std::forward<Alternative>(operation))};
   node.inputs.reserve(sizeof...(inputs));
   (node.inputs.push_back(std::move(inputs)), ...);
   return node;

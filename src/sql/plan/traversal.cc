@@ -117,8 +117,8 @@ struct ReadSlotCollector : SlotCollector {
     }
   }
 
-  template <typename Operation>
-  void operator()(const Operation& /*operation*/) const {}
+  template <typename OtherOperation>
+  void operator()(const OtherOperation& /*operation*/) const {}
 };
 
 struct WrittenSlotCollector : SlotCollector {
@@ -150,8 +150,8 @@ struct WrittenSlotCollector : SlotCollector {
     }
   }
 
-  template <typename Operation>
-  void operator()(const Operation& /*operation*/) const {}
+  template <typename OtherOperation>
+  void operator()(const OtherOperation& /*operation*/) const {}
 };
 
 // The read-only traversals share the implementation of the others, and pass on a const reference.
@@ -162,7 +162,7 @@ Node& remove_const(const Node& node) {
 }  // namespace
 
 void visit_expressions(Node& node, absl::FunctionRef<void(Expression&)> visit) {
-  std::visit(ExpressionVisitor{visit}, node.operation);
+  std::visit(ExpressionVisitor{visit}, node.get_operation());
 }
 
 void visit_expressions(const Node& node, absl::FunctionRef<void(const Expression&)> visit) {
@@ -182,13 +182,14 @@ void visit_nodes(const Node& root, absl::FunctionRef<void(const Node&)> visit) {
 
 void add_read_slots(const Node& node, SlotSet& slots) {
   visit_expressions(node, [&](const Expression& expression) { add_read_slots(expression, slots); });
-  std::visit(ReadSlotCollector(slots), node.operation);
+  std::visit(ReadSlotCollector(slots), node.get_operation());
 }
 
 SlotSet get_written_slots(const Node& root) {
   SlotSet slots;
-  visit_nodes(root,
-              [&](const Node& node) { std::visit(WrittenSlotCollector(slots), node.operation); });
+  visit_nodes(root, [&](const Node& node) {
+    std::visit(WrittenSlotCollector(slots), node.get_operation());
+  });
   return slots;
 }
 

@@ -182,6 +182,7 @@ class OperationFormatter {
 
   std::string operator()(const plan::FunctionScan& scan) const {
     return "Function Scan: " + format_list(scan.calls, [&](const plan::SetFunctionCall& call) {
+             if (call.function.columns.size() == 1) format_.name_slot(call.first_slot, call.name);
              return fmt::format("{}({})", call.name,
                                 format_list(call.arguments, std::ref(format_)));
            });
@@ -313,9 +314,9 @@ class PlanFormatter {
     for (const Node& input : node.inputs) {
       add_tree(input, depth + 1);
     }
-    lines_[line_index] = fmt::format("{:{}}{}{}", "", 2 * depth,
-                                     std::visit(OperationFormatter(plan_, format_), node.operation),
-                                     format_counts(node));
+    lines_[line_index] = fmt::format(
+        "{:{}}{}{}", "", 2 * depth,
+        std::visit(OperationFormatter(plan_, format_), node.get_operation()), format_counts(node));
     // Finds the subqueries in the expressions that the line omits.
     visit_expressions(node, [&](const Expression& expression) { format_(expression); });
     const auto* with = node.get_if<plan::With>();

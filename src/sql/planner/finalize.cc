@@ -19,7 +19,7 @@ class ColumnPruner {
   explicit ColumnPruner(SlotSet needed) : needed_(std::move(needed)) {}
 
   void prune_tree(Node& node) {
-    std::visit([&](auto& operation) { prune_operation(operation, node); }, node.operation);
+    std::visit([&](auto& operation) { prune_operation(operation, node); }, node.get_operation());
     add_read_slots(node, needed_);
     for (auto input = node.inputs.rbegin(); input != node.inputs.rend(); ++input) {
       prune_tree(*input);
@@ -75,8 +75,8 @@ class ColumnPruner {
     window.buffered_slots = list_needed_slots(node.inputs[0]);
   }
 
-  template <typename Operation>
-  void prune_operation(Operation& /*operation*/, Node& /*node*/) const {}
+  template <typename OtherOperation>
+  void prune_operation(OtherOperation& /*operation*/, Node& /*node*/) const {}
 
   SlotSet needed_;
 };

@@ -186,8 +186,8 @@ class NodeOptimizer {
 
   PlannedNode operator()(plan::Lock& /*lock*/) { return optimize_input(take_conjuncts(), order_); }
 
-  template <typename Operation>
-  PlannedNode operator()(Operation& /*operation*/) {
+  template <typename OtherOperation>
+  PlannedNode operator()(OtherOperation& /*operation*/) {
     return optimize_opaque_node();
   }
 
@@ -286,7 +286,8 @@ class NodeOptimizer {
 
 PlannedNode optimize_tree(const Plan& plan, Node node, std::vector<Expression> conjuncts,
                           const OrderRequest& order) {
-  PlannedNode result = std::visit(NodeOptimizer(plan, node, conjuncts, order), node.operation);
+  PlannedNode result =
+      std::visit(NodeOptimizer(plan, node, conjuncts, order), node.get_operation());
   return add_planned_filter(std::move(result), std::move(conjuncts));
 }
 

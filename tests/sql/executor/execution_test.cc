@@ -1,0 +1,100 @@
+#include "sql/executor/execution.h"
+
+#include <gtest/gtest.h>
+
+#include "sql/parser/parser.h"
+#include "sql/planner/planner.h"
+#include "tests/support/memory_transaction_manager.h"
+#include "tests/support/result_assertions.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kMemoryLimitBytes = 100'000;
+
+// Runs statements that need no table.
+class ExecutionTest : public testing::Test, private StatementContext {
+ protected:
+  ExecutionTest() {
+    catalog = &catalog_;
+    transaction = transaction_.get();
+  }
+
+  Execution create_execution(std::string_view sql) {
+    const std::array parameter_types{Type{TypeId::kInt4}};
+    return Execution(plan_query(*parse_query(sql).value(), *this, parameter_types).value(),
+                     kMemoryLimitBytes);
+  }
+
+  // Returns the SQLSTATE of a complete run.
+  std::string run_execution(Execution& execution, int parameter) {
+    Result<bool> has_row =
+        execution.open(*this, std::array{Value::from_integer(parameter)}).map([] { return true; });
+    while (has_row && *has_row) {
+      has_row = execution.advance();
+    }
+    execution.close();
+    return get_result_sqlstate(has_row);
+  }
+
+  MemoryTransactionManager manager;
+  std::unique_ptr<TransactionRunner> runner = manager.create_runner();
+
+ private:
+  UniqueId generate_unique_id() override { return {}; }
+
+  SystemObjects system_objects_;
+  Catalog catalog_{system_objects_, {}};
+  std::unique_ptr<Transaction> transaction_ = runner->begin({}).value();
+};
+
+TEST_F(ExecutionTest, EveryBufferCountsAgainstTheMemoryLimit) {
+  for (const char* sql : {
+           "SELECT n FROM generate_series(1, $1) n ORDER BY n DESC",
+           "SELECT n, count(*) FROM generate_series(1, $1) n GROUP BY n",
+           "SELECT DISTINCT n FROM generate_series(1, $1) n",
+           "SELECT count(DISTINCT n) FROM generate_series(1, $1) n",
+           "SELECT array_agg(n) FROM generate_series(1, $1) n",
+           "SELECT ARRAY(SELECT generate_series(1, $1))",
+           "SELECT 0 IN (SELECT generate_series(1, $1))",
+           "SELECT 0 EXCEPT SELECT generate_series(1, $1)",
+           "SELECT count(*) OVER (), n FROM generate_series(1, $1) n",
+           "SELECT FROM generate_series(1, 2) m LEFT JOIN generate_series(1, $1) n ON m = n",
+           "WITH c AS MATERIALIZED (SELECT generate_series(1, $1)) TABLE c",
+       }) {
+    SCOPED_TRACE(sql);
+    Execution execution = create_execution(sql);
+    EXPECT_EQ(run_execution(execution, 10'000), "53200");
+    // Each run has the whole budget again.
+    for (int run = 0; run < 20; ++run) {
+      EXPECT_EQ(run_execution(execution, 500), "00000");
+    }
+  }
+}
+
+TEST_F(ExecutionTest, SortBelowLimitKeepsOnlyTheFirstRows) {
+  Execution execution = create_execution(
+      "SELECT repeat('x', 50) || n FROM generate_series(1, $1) n ORDER BY 1 DESC LIMIT 10");
+  EXPECT_EQ(run_execution(execution, 100'000), "00000");
+}
+
+TEST_F(ExecutionTest, EndlessStatementsCanBeInterrupted) {
+  for (const char* sql : {
+           "SELECT count(*) FROM generate_series(1, $1) a, generate_series(1, $1) b, "
+           "generate_series(1, $1) c, generate_series(1, $1) d, generate_series(1, $1) e",
+           "SELECT max(n) FROM generate_series(1, 1e18::bigint * sign($1)::integer) n",
+           "WITH RECURSIVE c (n) AS (SELECT $1 UNION ALL TABLE c) SELECT FROM c WHERE n < 0",
+       }) {
+    SCOPED_TRACE(sql);
+    int check_count = 0;
+    runner->set_interrupt(std::nullopt);
+    manager.on_interrupt_check = [&] {
+      if (++check_count == 2000) runner->set_interrupt(Error({.code = ErrorCode::kQueryCanceled}));
+    };
+    Execution execution = create_execution(sql);
+    EXPECT_EQ(run_execution(execution, 100), "57014");
+  }
+}
+
+}  // namespace
+}  // namespace quorate

@@ -1,0 +1,50 @@
+#include <gtest/gtest.h>
+
+#include "tests/support/manual_event_loop.h"
+#include "tests/support/memory_transaction_manager.h"
+#include "tests/support/test_session.h"
+
+namespace quorate {
+namespace {
+
+// Returns whether a transaction that ran query can commit after another has run statement.
+bool can_commit_after(const std::string& query, const std::string& statement) {
+  ManualEventLoop loop;
+  MemoryTransactionManager manager;
+  Database database(loop, manager);
+  return loop.run_on_fiber([&] {
+    TestSession first(database);
+    TestSession second(database);
+    first.run_statements(
+        "CREATE TABLE t (id integer PRIMARY KEY, rank integer); CREATE TABLE log (id integer);"
+        "INSERT INTO t VALUES (1, 30), (2, 10), (3, 20)");
+    first.run_statements("BEGIN; INSERT INTO log VALUES (1); " + query);
+    second.run_statements(statement);
+    return first.execute_query("COMMIT") == Transcript{"COMMIT"};
+  });
+}
+
+TEST(RowLockingTest, OnlyReturnedRowsAreLocked) {
+  for (const std::string strength : {"UPDATE", "SHARE"}) {
+    const std::string query = "SELECT id FROM t WHERE id > 1 ORDER BY rank LIMIT 1 FOR " + strength;
+    EXPECT_TRUE(can_commit_after(query, "UPDATE t SET rank = 0 WHERE id IN (1, 3)"));
+    EXPECT_FALSE(can_commit_after(query, "UPDATE t SET rank = 0 WHERE id = 2"));
+  }
+}
+
+TEST(RowLockingTest, SharedLocksConflictOnlyWithExclusiveOnes) {
+  const std::string query = "SELECT FROM t WHERE id = 1 FOR ";
+  EXPECT_TRUE(can_commit_after(query + "SHARE", query + "SHARE"));
+  EXPECT_FALSE(can_commit_after(query + "SHARE", query + "UPDATE"));
+  EXPECT_FALSE(can_commit_after(query + "UPDATE", query + "UPDATE"));
+}
+
+TEST(RowLockingTest, LockAppliesToNamedTablesAndInsideSubqueries) {
+  const std::string query =
+      "SELECT FROM t, (SELECT id FROM t) s WHERE t.id = 1 AND s.id = 2 FOR UPDATE OF s";
+  EXPECT_TRUE(can_commit_after(query, "DELETE FROM t WHERE id = 1"));
+  EXPECT_FALSE(can_commit_after(query, "DELETE FROM t WHERE id = 2"));
+}
+
+}  // namespace
+}  // namespace quorate

@@ -1,0 +1,139 @@
+#include <absl/strings/str_join.h>
+#include <gtest/gtest.h>
+
+#include "tests/sql/support/local_database.h"
+
+namespace quorate {
+namespace {
+
+class PlanShapeTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    database_.query_column(R"(
+        CREATE TABLE account (region integer, id integer, name varchar(20) UNIQUE, balance numeric,
+                              PRIMARY KEY (region, id));
+        CREATE TABLE parcel (region integer, id bigint, account_id integer, weight integer,
+                             status integer, PRIMARY KEY (region, id));
+        CREATE INDEX by_account ON parcel (region, account_id);
+        CREATE INDEX by_weight ON parcel (weight);
+        CREATE TABLE note (parcel_id bigint, body text))");
+  }
+
+  // Each level of indentation becomes one '>'.
+  std::string explain(const std::string& sql) {
+    std::vector<std::string> lines = database_.query_column("EXPLAIN " + sql);
+    for (std::string& line : lines) {
+      const std::size_t indentation = line.find_first_not_of(' ');
+      line.replace(0, indentation, indentation / 2, '>');
+    }
+    return absl::StrJoin(lines, " ");
+  }
+
+ private:
+  LocalDatabase database_;
+};
+
+TEST_F(PlanShapeTest, EqualitiesAndRangesChooseTheIndex) {
+  EXPECT_EQ(explain("SELECT * FROM parcel WHERE id = 5 AND 1::bigint = region"),
+            "Scan on parcel using parcel_pkey: region = 1 AND id = 5");
+  EXPECT_EQ(
+      explain("SELECT * FROM parcel WHERE region = 1 AND account_id = 2 AND id > 3"),
+      "Filter: parcel.id > 3 >Scan on parcel using by_account: region = 1 AND account_id = 2");
+  EXPECT_EQ(explain("SELECT * FROM parcel WHERE region = 1 AND id BETWEEN 2 AND 1 + 2"),
+            "Scan on parcel using parcel_pkey: region = 1 AND id >= 2 AND id <= 3");
+  EXPECT_EQ(explain("SELECT * FROM account WHERE name = 'a'"),
+            "Scan on account using account_name_key: name = 'a'");
+}
+
+TEST_F(PlanShapeTest, ListsAreSearchedFor) {
+  EXPECT_EQ(explain("SELECT * FROM parcel WHERE region = 1 AND id IN (3, 2)"),
+            "Scan on parcel using parcel_pkey: region = 1 AND id = ANY '{2,3}'");
+  EXPECT_EQ(explain("SELECT * FROM parcel WHERE region = 1 AND id IN (SELECT parcel_id FROM note)"),
+            "Scan on parcel using parcel_pkey: region = 1 AND id = ANY ARRAY (Subquery 1) "
+            "Subquery 1 >Scan on note");
+}
+
+TEST_F(PlanShapeTest, VolatileAndConvertedOperandsUseNoIndex) {
+  EXPECT_EQ(explain("SELECT * FROM parcel WHERE weight = random()::integer"),
+            "Filter: parcel.weight = random()::integer >Scan on parcel using parcel_pkey");
+  EXPECT_EQ(explain("SELECT * FROM parcel WHERE weight = 1.5"),
+            "Filter: parcel.weight::numeric = 1.5 >Scan on parcel using parcel_pkey");
+}
+
+TEST_F(PlanShapeTest, IndexOrderReplacesSort) {
+  EXPECT_EQ(explain("SELECT * FROM parcel WHERE region = 1 ORDER BY id DESC LIMIT 5"),
+            "Limit: 5 >Backward Scan on parcel using parcel_pkey: region = 1");
+  EXPECT_EQ(explain("SELECT * FROM parcel ORDER BY weight, region, id LIMIT 5"),
+            "Limit: 5 >Scan on parcel using by_weight");
+  EXPECT_EQ(explain("SELECT * FROM parcel WHERE weight = 1 ORDER BY status LIMIT 5"),
+            "Limit: 5 >Sort: parcel.status >>Scan on parcel using by_weight: weight = 1");
+}
+
+TEST_F(PlanShapeTest, ExtremesReadOneRowEach) {
+  EXPECT_EQ(explain("SELECT max(id) FROM parcel WHERE region = 1"),
+            "Aggregate: max(parcel.id) >Limit: 1 >>Filter: NOT(IS_NULL(parcel.id)) "
+            ">>>Backward Scan on parcel using parcel_pkey: region = 1");
+}
+
+TEST_F(PlanShapeTest, GroupsInIndexOrderAreStreamed) {
+  EXPECT_EQ(explain("SELECT count(*) FROM parcel GROUP BY id, region"),
+            "Streaming Aggregate by parcel.id, parcel.region: count() "
+            ">Scan on parcel using parcel_pkey");
+  EXPECT_EQ(explain("SELECT sum(weight) FROM parcel GROUP BY status HAVING status > 1"),
+            "Hash Aggregate by parcel.status: sum(parcel.weight) >Filter: parcel.status > 1 "
+            ">>Scan on parcel using parcel_pkey");
+}
+
+TEST_F(PlanShapeTest, JoinStartsFromTheSelectiveSide) {
+  EXPECT_EQ(
+      explain("SELECT 1 FROM parcel p, account a "
+              "WHERE a.region = p.region AND a.id = p.account_id AND a.name = 'a'"),
+      "Nested Loop Join >Scan on account using account_name_key: name = 'a' "
+      ">Scan on parcel using by_account: region = account.region AND account_id = account.id");
+}
+
+TEST_F(PlanShapeTest, JoinWithoutIndexIsHashed) {
+  EXPECT_EQ(explain("SELECT 1 FROM parcel LEFT JOIN note ON parcel_id = id AND body > 'a'"),
+            "Hash Left Join: parcel.id = note.parcel_id >Scan on parcel using parcel_pkey "
+            ">Filter: note.body > 'a' >>Scan on note");
+  EXPECT_EQ(
+      explain("SELECT 1 FROM parcel WHERE NOT EXISTS (SELECT FROM note WHERE parcel_id = id)"),
+      "Hash Anti Join: parcel.id = note.parcel_id >Scan on parcel using parcel_pkey "
+      ">Scan on note");
+}
+
+TEST_F(PlanShapeTest, ConditionsReachScansInsideSubqueries) {
+  const std::string scan = "Scan on parcel using by_weight: weight = 1";
+  EXPECT_EQ(explain("SELECT 1 FROM (SELECT *, id + 1 FROM parcel) s WHERE weight = 1"), scan);
+  EXPECT_EQ(explain("WITH c AS (TABLE parcel) SELECT 1 FROM c WHERE weight = 1"), scan);
+  EXPECT_EQ(explain("SELECT 1 FROM (TABLE parcel UNION ALL TABLE parcel) s WHERE weight = 1"),
+            "Append >" + scan + " >" + scan);
+}
+
+TEST_F(PlanShapeTest, WritesAreDeferredOnlyIfAScanCouldSeeThem) {
+  EXPECT_EQ(explain("UPDATE parcel SET id = 7 WHERE region = 1 AND id = 2"),
+            "Update on parcel >Scan on parcel using parcel_pkey: region = 1 AND id = 2");
+  EXPECT_EQ(explain("UPDATE parcel SET status = 1 WHERE weight = 2"),
+            "Update on parcel >Scan on parcel using by_weight: weight = 2");
+  EXPECT_EQ(explain("UPDATE parcel SET weight = weight + 1 WHERE weight = 2"),
+            "Update on parcel (deferred) >Scan on parcel using by_weight: weight = 2");
+  EXPECT_EQ(explain("INSERT INTO note TABLE note"), "Insert on note (deferred) >Scan on note");
+}
+
+TEST(ExplainTest, OnlyAnalyzeExecutes) {
+  LocalDatabase database;
+  database.query_column("CREATE TABLE t (a integer)");
+  const std::string insert = "INSERT INTO t SELECT n FROM generate_series(1, 5) n WHERE n > 2";
+  database.query_column("EXPLAIN " + insert);
+  std::vector<std::string> lines = database.query_column("EXPLAIN ANALYZE " + insert);
+  EXPECT_TRUE(lines.back().starts_with("Execution Time: "));
+  lines.pop_back();
+  EXPECT_EQ(lines,
+            (std::vector<std::string>{
+                "Insert on t (rows=3 loops=1)", "  Filter: generate_series > 2 (rows=3 loops=1)",
+                "    Function Scan: generate_series(1, 5) (rows=5 loops=1)"}));
+  EXPECT_EQ(database.query_column("SELECT count(*) FROM t"), std::vector<std::string>{"3"});
+}
+
+}  // namespace
+}  // namespace quorate
