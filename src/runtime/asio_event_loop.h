@@ -8,7 +8,7 @@
 #include "runtime/event_loop.h"
 
 namespace boost::asio {
-class io_context;
+class io_context;  // NOLINT(readability-identifier-naming)
 }  // namespace boost::asio
 
 namespace quorate {

@@ -49,13 +49,13 @@ class MergeAdapter final : public rocksdb::MergeOperator {
 // Replaces RocksDB's own log file, whose writer fails an assertion after a write to a full disk.
 class LogAdapter final : public rocksdb::Logger {
  public:
-  LogAdapter() : Logger(rocksdb::WARN_LEVEL) {}
+  LogAdapter() : Logger(rocksdb::ERROR_LEVEL) {}
 
   using Logger::Logv;
   void Logv(const char* format, va_list arguments) override {
     std::array<char, 1024> message{};
     std::vsnprintf(message.data(), message.size(), format, arguments);
-    spdlog::warn("rocksdb: {}", message.data());
+    spdlog::error("rocksdb: {}", message.data());
   }
 
   void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}

@@ -131,12 +131,11 @@ class Launcher {
 
  private:
   Result<void> launch_missing_nodes() {
-    // Storage nodes come last in the list, and take longer to start.
-    for (auto node = config_.nodes.rbegin(); node != config_.nodes.rend(); ++node) {
-      if (directory_.find_process(*node)) continue;
-      if (!launched_nodes_.insert(node->id).second) return make_exit_error(*node);
-      TRY(start_daemon(get_arguments(*node), directory_.get_lock_file(*node),
-                       directory_.get_log_file(*node)));
+    for (const NodeConfig& node : config_.nodes) {
+      if (directory_.find_process(node)) continue;
+      if (!launched_nodes_.insert(node.id).second) return make_exit_error(node);
+      TRY(start_daemon(get_arguments(node), directory_.get_lock_file(node),
+                       directory_.get_log_file(node)));
     }
     return {};
   }
