@@ -26,7 +26,8 @@ ClusterOptions draw_cluster_options(Random& random) {
       .checkpoint_bytes = random.draw_size(1024, 1024 * 1024),
       .transfer_bytes = random.draw_size(500, 256 * 1024),
       .scrub_bytes = random.draw_size(500, 16 * 1024)};
-  options.engine.cache_bytes = random.draw_size(1, 1000) * kPageBytes;
+  options.engine = {.cache_bytes = random.draw_size(1, 1000) * kPageBytes,
+                    .merge_delay = random.draw_duration(1ms, 1s)};
   return options;
 }
 

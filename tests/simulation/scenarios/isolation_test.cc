@@ -45,6 +45,24 @@ TEST_F(IsolationTest, OverwriteOfOwnValidatedReadIsLoggedAfterIt) {
   wait_for_outcome(overwriter);
 }
 
+TEST_F(IsolationTest, ReadOnlyAttemptKeepsItsVotesUntilItsPredecessorHasWon) {
+  load_pages();
+  const RuleId late_votes = hold<VoteRequest>({kWriterA}, get_replicas_of_y());
+  const TransactionRecord& predecessor = start(kWriterA, plan_increment({kY, kZ}));
+  run_for(2ms);
+  const TransactionRecord& reader = start(kWriterA, plan_increment({}, {kX, kZ}));
+  run_for(10ms);
+  // It precedes the predecessor, and would follow the reader.
+  const TransactionRecord& overwriter =
+      start(kWriterB, make_interactive(plan_increment({kX}, {kY})));
+  run_for(50ms);
+  remove_rule(late_votes);
+
+  wait_for_outcome(predecessor);
+  wait_for_outcome(reader);
+  EXPECT_EQ(wait_for_outcome(overwriter), Outcome::kFailed);
+}
+
 TEST_F(IsolationTest, ConflictCheckStartsAtTheSnapshot) {
   const auto write_later = [](RecordingTransaction& transaction) -> Result<void> {
     TRY(transaction.read_register(kZ));

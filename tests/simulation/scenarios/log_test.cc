@@ -5,8 +5,6 @@
 namespace quorate::simulation {
 namespace {
 
-constexpr NodeId kRivalOfA = get_rival_writer_id(0);
-
 class LogTest : public Scenario {
  protected:
   // Commits an increment of kX whose entry is on nodes 0 to 3 only, and that only they and its
@@ -131,30 +129,75 @@ TEST_F(LogTest, ReportsOfReplicasThatHaveSinceBeenWipedDoNotCount) {
   EXPECT_EQ(read_number(kWriterB, kX), 0);
 }
 
-TEST_F(LogTest, EntryCopiedAfterALaterPromiseIsNotChosen) {
-  const Nodes holders = select_storage({0, 1});
-  drop<AppendRequest>({kWriterA}, get_other_storage(holders));
-  const RuleId no_copies = drop<CopyLogReply>(kAnyNode, kAnyNode);
-  const TransactionRecord& transaction = start(kWriterA, plan_increment({kX}));
-  run_for(10ms);
+// Writer A's last entry is on nodes 0 and 1. Node 5 has obtained the next epoch from nodes 2 to 5,
+// and its marker, which would replace that entry, is delayed. No replica copies, and no other
+// election runs.
+class DelayedMarkerTest : public LogTest {
+ protected:
+  static constexpr NodeId kCloser = get_storage_id(5);
 
-  // Node 5 obtains the next epoch from nodes 2 to 5, and its marker is delayed.
-  const NodeId closer = get_storage_id(5);
-  const std::vector<RuleId> election_rules = {
-      drop<Heartbeat>({kWriterA}, kAnyNode), drop<EpochRequest>(kAnyNode, holders),
-      drop<EpochRequest>(get_other_storage({closer}), kAnyNode),
-      drop<EpochRequest>({kWriterA}, kAnyNode)};
-  const RuleId late_marker = hold<AppendRequest>({closer}, kAnyNode);
-  wait_for_message<AppendRequest>({closer});
-  const RuleId no_retries = drop<EpochRequest>(kAnyNode, kAnyNode);
-  remove_rule(no_copies);
-  run_for(300ms);
-  EXPECT_NE(transaction.outcome, Outcome::kCommitted);
+  void SetUp() override {
+    LogTest::SetUp();
+    const Nodes holders = select_storage({0, 1});
+    drop<AppendRequest>({kWriterA}, get_other_storage(holders));
+    no_copies_ = drop<CopyLogReply>(kAnyNode, kAnyNode);
+    transaction_ = &start(kWriterA, plan_increment({kX}));
+    run_for(10ms);
 
-  remove_rule(late_marker);
+    drop<Heartbeat>({kWriterA}, kAnyNode);
+    drop<EpochRequest>({kWriterA}, kAnyNode);
+    const std::vector<RuleId> election_rules = {
+        drop<EpochRequest>(kAnyNode, holders),
+        drop<EpochRequest>(get_other_storage({kCloser}), kAnyNode)};
+    late_marker_ = hold<AppendRequest>({kCloser}, kAnyNode);
+    wait_for_message<AppendRequest>({kCloser});
+    remove_rules(election_rules);
+    no_elections_ = drop<EpochRequest>(kAnyNode, kAnyNode);
+  }
+
+  const TransactionRecord* transaction_ = nullptr;
+  RuleId no_copies_{};
+  RuleId late_marker_{};
+  RuleId no_elections_{};
+
+ private:
+  // Each reply carries one chosen entry.
+  void adjust_options(ClusterOptions& options) override { options.storage.transfer_bytes = 1; }
+};
+
+TEST_F(DelayedMarkerTest, EntryCopiedAfterALaterPromiseIsNotChosen) {
+  remove_rule(no_copies_);
   run_for(300ms);
-  remove_rule(no_retries);
+  EXPECT_NE(transaction_->outcome, Outcome::kCommitted);
+
+  remove_rule(late_marker_);
+  run_for(300ms);
+  remove_rule(no_elections_);
   EXPECT_EQ(read_number(kWriterB, kX), 0);
+}
+
+TEST_F(DelayedMarkerTest, MarkerDoesNotReplaceAnEntryThatALaterEpochHasChosen) {
+  // Nodes 0 to 3 close the log after the entry.
+  const Nodes uninformed = select_storage({4, 5});
+  drop<EpochRequest>(uninformed, kAnyNode);
+  drop<EpochRequest>(kAnyNode, uninformed);
+  drop<AppendRequest>(get_other_storage(uninformed), uninformed);
+  add_rule<CopyLogReply>(kAnyNode, uninformed, [](const Envelope& envelope) {
+    const CopyLogReply& reply = *envelope.get_if<CopyLogReply>();
+    return reply.entries.size() == 1 && reply.entries.front().header.kind == EntryKind::kCommit;
+  });
+  remove_rule(no_elections_);
+  wait_for_message<AppendRequest>(get_other_storage(uninformed));
+  remove_rule(no_copies_);
+  wait_for_message<LogStatusReport>({uninformed.front()}, [&](const LogStatusReport& report) {
+    const LogIndex marker_index = get_cluster().get_observer().get_chosen_snapshot()[0];
+    return report.status.slot == 0 && report.status.chosen.index + 1 == marker_index &&
+           get_cluster().get_observer().get_last_chosen_header(0).kind == EntryKind::kCloseMarker;
+  });
+
+  remove_rule(late_marker_);
+  run_for(100ms);
+  EXPECT_EQ(read_number(kWriterB, kX), 1);
 }
 
 TEST_F(LogTest, MarkerCountsOnlyWithTheEntriesBeforeIt) {

@@ -14,6 +14,7 @@ using Nodes = std::vector<NodeId>;
 inline constexpr NodeId kWriterA = get_writer_id(0);
 inline constexpr NodeId kWriterB = get_writer_id(1);
 inline constexpr NodeId kWriterC = get_writer_id(2);
+inline constexpr NodeId kRivalOfA = get_rival_writer_id(0);
 
 // Registers, each on a page of its own. kY is in the last segment, the others are in the first.
 inline constexpr RegisterId kX = 0;

@@ -76,6 +76,26 @@ TEST_F(VoteTest, RestartedReplicasDoNotVoteAgainOnTheSameBase) {
   EXPECT_EQ(read_number(kWriterC, kX), 2);
 }
 
+TEST_F(VoteTest, DeposedProcessCannotValidateAgainstItsSuccessorsWrite) {
+  EXPECT_EQ(read_number(kWriterA, kX), 0);
+  // Writer A and nodes 0 to 3 do not learn that the epoch ends.
+  const Nodes lagging = select_storage({0, 1, 2, 3});
+  drop<CommitNotice>(kAnyNode, lagging);
+  drop<FetchReply>(kAnyNode, lagging);
+  drop<Heartbeat>({kWriterA}, kAnyNode);
+  add_rule<Message>(kAnyNode, {kWriterA}, [](const Envelope& envelope) {
+    return envelope.get_if<VoteReply>() != nullptr;
+  });
+  for (const NodeId node : get_cluster().get_storage_nodes()) {
+    get_cluster().get_network().report_disconnect(kWriterA, node);
+  }
+  restart({kRivalOfA});
+  commit(kRivalOfA, plan_increment({kX}));
+  ASSERT_TRUE(get_cluster().is_ready(kWriterA));
+
+  EXPECT_EQ(run(kWriterA, make_interactive(plan_increment({}, {kX}))), Outcome::kFailed);
+}
+
 TEST_F(VoteTest, VoteOfSlowWriterDoesNotExpire) {
   const RuleId late_append = hold<AppendRequest>({kWriterA}, kAnyNode);
   start(kWriterA, plan_increment({kX}));

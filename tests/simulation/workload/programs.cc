@@ -109,6 +109,16 @@ Result<void> write_many_rows(RecordingTransaction& transaction, Random& random) 
   return {};
 }
 
+// Leaves pages empty, to be merged.
+Result<void> erase_many_rows(RecordingTransaction& transaction, Random& random) {
+  const std::size_t row_count = transaction.get_dataset().row_count;
+  const std::size_t begin_row = random.draw_index(row_count);
+  return transaction.scan_rows(
+      begin_row, std::min(row_count, begin_row + random.draw_size(4, row_count)),
+      ScanDirection::kForward, ReadMode::kSnapshot,
+      [&](std::size_t row) { return transaction.erase_row(row).map([] { return true; }); });
+}
+
 Result<void> scan_random_rows(RecordingTransaction& transaction, Random& random) {
   const std::size_t row_count = transaction.get_dataset().row_count;
   const std::size_t length = random.draw_size(1, row_count);
@@ -221,6 +231,7 @@ std::span<const Program> get_programs() {
       Program{"attempt_write_skew", attempt_write_skew, 1.5},
       Program{"write_random_row", write_random_row, 2},
       Program{"write_many_rows", write_many_rows, 0.1},
+      Program{"erase_many_rows", erase_many_rows, 0.1},
       Program{"scan_random_rows", scan_random_rows, 0.5},
       Program{"run_random_operations", run_random_operations, 1},
       Program{"use_savepoints", use_savepoints, 0.3},

@@ -100,8 +100,7 @@ Result<void> RecordingTransaction::truncate_rows() {
   for (const RegisterId manifest : dataset_.manifests) {
     TRY(write_register(manifest, {.row_tree = new_tree}));
   }
-  if (old_tree != dataset_.initial_row_tree) transaction_.drop_tree(old_tree);
-  return {};
+  return transaction_.drop_tree(old_tree);
 }
 
 Result<void> RecordingTransaction::scan_rows(

@@ -1,0 +1,129 @@
+#!/usr/bin/env python3
+"""Removes each safety rule of docs/protocol.md in turn, and checks that the simulator notices."""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+
+MUTATIONS_PATH = Path(__file__).resolve().with_name("mutations.toml")
+REPOSITORY = MUTATIONS_PATH.parents[3]
+BUILD_INPUTS = ["CMakeLists.txt", "CMakePresets.json", "cmake", "src", "tests"]
+BUILD_DIRECTORY = "build/release"
+
+
+@dataclass(frozen=True)
+class Mutation:
+    rule: str
+    effect: str
+    file: str
+    old: str
+    new: str
+
+    def apply_to(self, source: str) -> str:
+        pattern = r"\s+".join(map(re.escape, self.old.split()))
+        mutant, count = re.subn(pattern, lambda _: self.new, source)
+        if count != 1:
+            sys.exit(f"{self.rule}: src/{self.file} has {count} occurrences of {self.old!r}")
+        return mutant
+
+
+def load_mutations() -> list[Mutation]:
+    """Exits unless every mutation applies and every labelled rule has one."""
+    entries = tomllib.loads(MUTATIONS_PATH.read_text())["mutation"]
+    mutations = [Mutation(**entry) for entry in entries]
+    for mutation in mutations:
+        mutation.apply_to((REPOSITORY / "src" / mutation.file).read_text())
+    protocol = (REPOSITORY / "docs/protocol.md").read_text()
+    rules = set(re.findall(r"^\| \*\*([A-Z]\d+)\*\* \|", protocol, re.MULTILINE))
+    if unmatched := rules ^ {mutation.rule for mutation in mutations}:
+        sys.exit(f"rules in only one of docs/protocol.md and mutations.toml: {sorted(unmatched)}")
+    return mutations
+
+
+@dataclass(frozen=True)
+class Workspace:
+    """A scratch copy of the repository."""
+
+    directory: Path
+    job_count: int
+    seed_count: int
+
+    def run_command(self, *command: str) -> subprocess.CompletedProcess[str]:
+        return subprocess.run(
+            command, cwd=self.directory, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+            text=True, errors="replace", check=False)
+
+    def run_build_step(self, *command: str) -> None:
+        result = self.run_command(*command)
+        if result.returncode != 0:
+            sys.exit(f"{' '.join(command)} failed:\n{result.stdout}")
+
+    def create(self) -> None:
+        for name in BUILD_INPUTS:
+            copy = shutil.copytree if (REPOSITORY / name).is_dir() else shutil.copy
+            copy(REPOSITORY / name, self.directory / name)
+        # A mutant has unused variables and constant conditions.
+        self.run_build_step("cmake", "--preset", "release", "-DCMAKE_CXX_FLAGS=-O2 -DNDEBUG -w")
+
+    def find_failures(self) -> list[str]:
+        """Builds the copy, and describes its failing scripted tests and its first failing seed."""
+        jobs = str(self.job_count)
+        self.run_build_step("ninja", "-C", BUILD_DIRECTORY, "-j", jobs, "simulation_test")
+        tests = self.run_command(
+            "ctest", "--test-dir", f"{BUILD_DIRECTORY}/tests/simulation", "-j", jobs,
+            "--timeout", "120", "--exclude-regex", "QuickSeeds|Determinism")
+        seeds = self.run_command(
+            f"{BUILD_DIRECTORY}/quorate_simulator", "--seeds", str(self.seed_count),
+            "--jobs", jobs, "--max-failures", "1")
+        failures = []
+        if names := re.findall(r"^\s+\d+ - (\S+)", tests.stdout, re.MULTILINE):
+            failures.append(f"{len(names)} scripted tests failed, including {names[0]}")
+        if seed := re.search(r"^(seed \d+ failed: )(.* failed (?=\S))?(.*)", seeds.stdout, re.M):
+            failures.append(seed[1] + seed[3])
+        return failures
+
+    def test_mutation(self, mutation: Mutation) -> list[str]:
+        path = self.directory / "src" / mutation.file
+        source = path.read_text()
+        path.write_text(mutation.apply_to(source))
+        failures = self.find_failures()
+        path.write_text(source)
+        return failures
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("rules", nargs="*", help="labels such as V2; by default, all")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--seeds", type=int, default=1000, help="the most seeds per mutation")
+    arguments = parser.parse_args()
+    mutations = load_mutations()
+    if unknown := set(arguments.rules) - {mutation.rule for mutation in mutations}:
+        parser.error(f"unknown rules: {sorted(unknown)}")
+    if arguments.rules:
+        mutations = [mutation for mutation in mutations if mutation.rule in arguments.rules]
+
+    undetected_count = 0
+    with tempfile.TemporaryDirectory(prefix="quorate-mutations-") as directory:
+        workspace = Workspace(Path(directory), arguments.jobs, arguments.seeds)
+        workspace.create()
+        if failures := workspace.find_failures():
+            sys.exit(f"the unmutated source fails: {failures}")
+        for mutation in mutations:
+            failures = workspace.test_mutation(mutation)
+            undetected_count += not failures
+            print(f"{mutation.rule} {mutation.effect}", *(failures or ["NOT DETECTED"]),
+                  sep="\n    ", flush=True)
+    print(f"{len(mutations) - undetected_count} of {len(mutations)} mutations detected")
+    return 1 if undetected_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
