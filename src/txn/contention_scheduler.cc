@@ -37,7 +37,8 @@ std::unique_ptr<ContentionScheduler::Ticket> ContentionScheduler::enqueue(Reques
   PageCache& cache = writer_.get_cache();
   for (const PageId page : ticket->pages_) {
     PageQueue& queue = queues_[page];
-    if (queue.priorities.empty()) queue.claim_id = ++last_claim_id_;
+    // During a turn, the replicas may have passed the page on to an older claim.
+    if (queue.priorities.empty() || queue.granted_count > 0) replace_claim(page, queue);
     if (queue.pin_generation != cache.get_generation() && cache.pin(page)) {
       queue.pin_generation = cache.get_generation();
     }
@@ -64,15 +65,17 @@ void ContentionScheduler::remove(Ticket& ticket) {
       --queue.granted_count;
       queue.holder.reset();
     }
-    if (queue.granted_count == 0 && (was_granted || was_oldest)) {
-      // The turn has ended, and whoever is left needs a new one.
-      queue.claim_id = ++last_claim_id_;
-      queue.notices = {};
-      queue.first_notice_tick.reset();
-      changed_claims_.insert(page);
-    }
+    // The turn has ended, and whoever is left needs a new one.
+    if (queue.granted_count == 0 && (was_granted || was_oldest)) replace_claim(page, queue);
   }
   run_queues_.request();
+}
+
+void ContentionScheduler::replace_claim(PageId page, PageQueue& queue) {
+  queue.claim_id = ++last_claim_id_;
+  queue.notices = {};
+  queue.first_notice_tick.reset();
+  changed_claims_.insert(page);
 }
 
 std::vector<PageId> ContentionScheduler::find_blocked_pages(const Attempt& attempt,

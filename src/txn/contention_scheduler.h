@@ -99,6 +99,8 @@ class ContentionScheduler {
   [[nodiscard]] bool can_grant(const Ticket& ticket) const;
   void grant(Ticket& ticket);
   void remove(Ticket& ticket);
+  // Discards the notices of the page and asks for new ones.
+  void replace_claim(PageId page, PageQueue& queue);
   void run_queues();
   void send_claims();
   void expire_tickets();
