@@ -8,24 +8,27 @@
 namespace quorate::simulation {
 namespace {
 
-// Covers the longest transaction of the workloads and the writer's own timeouts.
-constexpr Duration kClientDrainTimeout = 20s;
+// With a cache of one page, an execution can take seconds, and every client can be queued behind
+// it.
+constexpr Duration kClientDrainTimeout = 300s;
 
-ClusterOptions draw_cluster_options(Random& random) {
+ClusterOptions draw_cluster_options(FaultProfile profile, Random& random) {
   ClusterOptions options = {
       .seed = random.draw_bits(),
       .storage_node_count = random.draw_one_of<std::size_t>({6, 6, 6, 6, 6, 7, 9, 12}),
       .writer_count = random.draw_one_of<std::size_t>({1, 2, 2, 2, 3, 3, 3, 4, 6}),
       .segment_count = random.draw_one_of({1U, 1U, 2U, 3U, 5U})};
-  const std::size_t retention_bytes = random.draw_size(100, 1024 * 1024);
-  options.storage = {
-      .wal_file_bytes = random.draw_size(kDiskBlockBytes, 256 * 1024),
-      .log_retention_bytes = retention_bytes,
-      .max_log_bytes = retention_bytes + random.draw_size(16 * 1024, 16 * 1024 * 1024),
-      .checkpoint_interval = random.draw_duration(20ms, 1s),
-      .checkpoint_bytes = random.draw_size(1024, 1024 * 1024),
-      .transfer_bytes = random.draw_size(500, 256 * 1024),
-      .scrub_bytes = random.draw_size(500, 16 * 1024)};
+  options.storage = {.wal_file_bytes = random.draw_size(kDiskBlockBytes, 256 * 1024),
+                     .checkpoint_interval = random.draw_duration(20ms, 1s),
+                     .transfer_bytes = random.draw_size(500, 256 * 1024),
+                     .scrub_bytes = random.draw_size(500, 16 * 1024)};
+  // Limits this low are faults in themselves: they refuse writes and cut off lagging writers.
+  if (profile == FaultProfile::kAll) {
+    options.storage.log_retention_bytes = random.draw_size(100, 1024 * 1024);
+    options.storage.max_log_bytes =
+        options.storage.log_retention_bytes + random.draw_size(16 * 1024, 16 * 1024 * 1024);
+    options.storage.checkpoint_bytes = random.draw_size(1024, 1024 * 1024);
+  }
   options.engine = {.cache_bytes = random.draw_size(1, 1000) * kPageBytes,
                     .merge_delay = random.draw_duration(1ms, 1s)};
   return options;
@@ -56,7 +59,8 @@ Result<void> check_progress_of_survivors(Simulation& simulation, NodeSet failed_
   for (const NodeId node : crashed_nodes) {
     cluster.crash_node(node, CrashKind::kPowerLoss);
   }
-  TRY(simulation.check_progress({&survivor, 1}));
+  TRY(simulation.check_progress({&survivor, 1},
+                                {simulation.get_recorder().get_dataset().get_progress_register()}));
   for (const NodeId node : crashed_nodes) {
     cluster.start_node(node);
   }
@@ -112,7 +116,10 @@ RunSummary summarize_run(Simulation& simulation, const FaultInjector& injector) 
 
 Result<RunSummary> run_seed(std::uint64_t seed, bool prints_trace) {
   Random random(seed);
-  ClusterOptions options = draw_cluster_options(random);
+  const FaultProfile profile =
+      random.draw_bool(0.85) ? FaultProfile::kAll
+                             : random.draw_one_of({FaultProfile::kNone, FaultProfile::kSlowness});
+  ClusterOptions options = draw_cluster_options(profile, random);
   options.prints_trace = prints_trace;
   Simulation simulation(options, generate_dataset(random, options.segment_count));
   SimulatedCluster& cluster = simulation.get_cluster();
@@ -122,9 +129,6 @@ Result<RunSummary> run_seed(std::uint64_t seed, bool prints_trace) {
     initial_epochs.push_back(cluster.get_observer().get_highest_epoch(get_slot(writer)));
   }
 
-  const FaultProfile profile =
-      random.draw_bool(0.85) ? FaultProfile::kAll
-                             : random.draw_one_of({FaultProfile::kNone, FaultProfile::kSlowness});
   const Duration duration = random.draw_duration(1s, 8s);
   ClientPool clients(cluster, simulation.get_recorder(), random.fork(), random.draw_size(100, 800),
                      duration);
@@ -135,7 +139,8 @@ Result<RunSummary> run_seed(std::uint64_t seed, bool prints_trace) {
   if (profile == FaultProfile::kAll && random.draw_bool(0.2)) {
     TRY(check_progress_of_survivors(simulation, injector.get_lost_nodes(), random));
   }
-  TRY(simulation.check_progress(cluster.get_writers()));
+  TRY(simulation.check_progress(cluster.get_writers(),
+                                {simulation.get_recorder().get_dataset().get_progress_register()}));
   if (!cluster.get_scheduler().run_until([&] { return clients.has_finished(); },
                                          kClientDrainTimeout)) {
     return make_violation("a transaction is still running long after the faults ended");

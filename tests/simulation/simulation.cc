@@ -12,7 +12,8 @@ namespace quorate::simulation {
 namespace {
 
 constexpr Duration kRecoveryBound = 5s;
-constexpr Duration kConvergenceBound = 20s;
+// A seed can copy or fetch a thousand pages one at a time.
+constexpr Duration kConvergenceBound = 120s;
 constexpr Duration kPollInterval = 10ms;
 // The spare WAL files, and a few in use.
 constexpr std::size_t kMaxIdleFileCount = 20;
@@ -61,6 +62,19 @@ void configure_logging(bool prints_trace) {
   spdlog::set_level(prints_trace ? spdlog::level::debug : spdlog::level::off);
 }
 
+TransactionPlan plan_increment(std::vector<RegisterId> written, std::vector<RegisterId> validated) {
+  return {.body = [written = std::move(written), validated = std::move(validated)](
+                      RecordingTransaction& transaction) -> Result<void> {
+    for (const RegisterId id : validated) {
+      TRY(transaction.read_register(id, ReadMode::kValidated));
+    }
+    for (const RegisterId id : written) {
+      TRY(transaction.add_to_register(id, 1));
+    }
+    return {};
+  }};
+}
+
 Simulation::Simulation(const ClusterOptions& options, Dataset dataset)
     : cluster_(options), recorder_(cluster_.get_scheduler(), std::move(dataset)) {
   CHECK(poll_until(
@@ -91,27 +105,32 @@ Result<const TransactionRecord*> Simulation::commit_with_retries(NodeId writer,
     if (transaction.outcome == Outcome::kCommitted) return &transaction;
     get_scheduler().run_for(kPollInterval);
   }
-  return make_violation("writer {} has not committed {} by {:.3f} s", get_node_index(writer),
-                        plan.name, convert_to_seconds(deadline));
+  return make_violation("writer {} has not committed the {} transaction by {:.3f} s",
+                        get_node_index(writer), plan.name, convert_to_seconds(deadline));
 }
 
-Result<void> Simulation::check_progress(std::span<const NodeId> writers) {
+Result<void> Simulation::check_progress(std::span<const NodeId> writers,
+                                        const std::vector<RegisterId>& registers) {
   const Time deadline = get_scheduler().get_time() + kRecoveryBound;
   for (const NodeId writer : writers) {
-    TRY(commit_with_retries(writer, kIncrementCounters.create_plan(0), deadline));
+    TRY(commit_with_retries(writer, plan_increment(registers), deadline));
   }
   return {};
 }
 
 Result<void> Simulation::check_final_state() {
-  TRY(check_progress(cluster_.get_writers()));
+  TRY(check_progress(cluster_.get_writers(), recorder_.get_dataset().counters));
   TRY(check_convergence());
-  TransactionPlan plan = kReadEverything.create_plan(0);
-  plan.options.is_strong = true;
+  const auto read_all = [](RecordingTransaction& transaction) -> Result<void> {
+    TRY(transaction.read_register(transaction.get_dataset().get_progress_register()));
+    return read_everything(transaction);
+  };
+  const TransactionPlan plan = {
+      .name = "final read", .body = read_all, .options = {.is_strong = true}};
   const TransactionRecord* final_read = nullptr;
   for (const NodeId writer : cluster_.get_writers()) {
     final_read =
-        TRY(commit_with_retries(writer, plan, get_scheduler().get_time() + kRecoveryBound));
+        TRY(commit_with_retries(writer, plan, get_scheduler().get_time() + kConvergenceBound));
   }
   TRY(check_history(recorder_.get_dataset(), recorder_.get_history(), *final_read->last_execution));
   cluster_.get_observer().check_served_pages();

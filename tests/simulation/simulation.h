@@ -10,6 +10,10 @@ namespace quorate::simulation {
 // Makes the nodes' log messages part of the trace, or discards them.
 void configure_logging(bool prints_trace);
 
+// Validates the registers in validated, then adds one to those in written.
+TransactionPlan plan_increment(std::vector<RegisterId> written,
+                               std::vector<RegisterId> validated = {});
+
 // A cluster together with the history of its clients, and the checks that end every run.
 class Simulation {
  public:
@@ -30,11 +34,13 @@ class Simulation {
   Result<const TransactionRecord*> commit_with_retries(NodeId writer, const TransactionPlan& plan,
                                                        Time deadline);
 
-  // Checks that each of writers commits a write to the same pages within the recovery bound.
-  Result<void> check_progress(std::span<const NodeId> writers);
+  // Checks that each of writers commits an increment of registers within the recovery bound.
+  Result<void> check_progress(std::span<const NodeId> writers,
+                              const std::vector<RegisterId>& registers);
 
   // Checks that the replicas converge, that nothing accumulates, and that the whole history keeps
-  // every promise. Requires that all nodes are running and all faults have been repaired.
+  // every promise. Requires that all nodes are running, all faults have been repaired, and no long
+  // transaction is running.
   Result<void> check_final_state();
 
  private:

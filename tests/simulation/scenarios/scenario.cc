@@ -9,13 +9,14 @@ constexpr Duration kStepTimeout = 30s;
 
 Dataset create_dataset(const ClusterOptions& options) {
   constexpr RegisterId kManifest = kRelation + 1;
+  constexpr std::size_t kRegisterCount = kManifest + 2;
   Dataset dataset = {.counters = {kX, kY},
                      .schema = kSchema,
                      .relation_registers = {kRelation},
                      .manifests = {kManifest},
-                     .initial_row_tree = get_initial_tree(0, kManifest + 1),
+                     .initial_row_tree = get_initial_tree(0, kRegisterCount),
                      .row_count = 64};
-  for (RegisterId id = 0; id <= kManifest; ++id) {
+  for (RegisterId id = 0; id < kRegisterCount; ++id) {
     dataset.registers.push_back(
         {.tree = get_initial_tree(id == kY ? options.segment_count - 1 : 0, id),
          .key = "key",
@@ -34,19 +35,6 @@ Nodes select_storage(std::initializer_list<std::size_t> indexes) {
   Nodes nodes(indexes.size());
   std::ranges::transform(indexes, nodes.begin(), get_storage_id);
   return nodes;
-}
-
-TransactionPlan plan_increment(std::vector<RegisterId> written, std::vector<RegisterId> validated) {
-  return {.body = [written = std::move(written), validated = std::move(validated)](
-                      RecordingTransaction& transaction) -> Result<void> {
-    for (const RegisterId id : validated) {
-      TRY(transaction.read_register(id, ReadMode::kValidated));
-    }
-    for (const RegisterId id : written) {
-      TRY(transaction.add_to_register(id, 1));
-    }
-    return {};
-  }};
 }
 
 TransactionPlan make_interactive(TransactionPlan plan) {

@@ -29,9 +29,6 @@ inline const Nodes kAnyNode;
 // Returns the storage nodes with the given indexes. Nodes i and i + 3 share a zone.
 Nodes select_storage(std::initializer_list<std::size_t> indexes);
 
-// Validates the registers in validated, then adds one to those in written.
-TransactionPlan plan_increment(std::vector<RegisterId> written,
-                               std::vector<RegisterId> validated = {});
 TransactionPlan make_interactive(TransactionPlan plan);
 
 // The base of scripted tests. When a test ends, it repairs whatever the script left broken and

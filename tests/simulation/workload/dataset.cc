@@ -27,6 +27,8 @@ class DatasetGenerator {
     dataset_.relation_registers = add_registers(random_.draw_size(1, 8), add_trees(1));
     dataset_.manifests = add_registers(random_.draw_between(1, 6), add_trees(16));
 
+    add_registers(1, add_trees(1));
+
     dataset_.initial_row_tree = add_trees(1).front();
     dataset_.row_count = random_.draw_size(16, 256);
     dataset_.rows_per_stripe = random_.draw_size(1, 32);

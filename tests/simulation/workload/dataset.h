@@ -34,6 +34,9 @@ struct Dataset {
   RegisterId schema = 0;
   std::vector<RegisterId> relation_registers;
 
+  // The last register. No program touches it, so a commit to it never waits for a long transaction.
+  [[nodiscard]] RegisterId get_progress_register() const { return registers.size() - 1; }
+
   // Rows are inserted, replaced and erased in one shared tree. Each belongs to a manifest, which
   // is rewritten with every change to its rows. The rows that a snapshot must contain therefore
   // follow from the manifests that it contains. Rows of different manifests share leaves.

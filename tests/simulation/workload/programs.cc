@@ -56,7 +56,7 @@ Result<void> increment_counters(RecordingTransaction& transaction, Random& /*ran
 Result<void> read_any_registers(RecordingTransaction& transaction, Random& random) {
   const Dataset& dataset = transaction.get_dataset();
   for (std::size_t count = random.draw_size(1, 12); count > 0; --count) {
-    TRY(transaction.read_register(random.draw_index(dataset.registers.size())));
+    TRY(transaction.read_register(random.draw_index(dataset.get_progress_register())));
     pause_occasionally(random);
   }
   if (random.draw_bool(0.3)) {
@@ -208,19 +208,16 @@ Result<void> change_schema(RecordingTransaction& transaction, Random& /*random*/
   return {};
 }
 
-Result<void> read_everything(RecordingTransaction& transaction, Random& /*random*/) {
+}  // namespace
+
+Result<void> read_everything(RecordingTransaction& transaction) {
   const Dataset& dataset = transaction.get_dataset();
-  for (RegisterId id = 0; id < dataset.registers.size(); ++id) {
+  for (RegisterId id = 0; id < dataset.get_progress_register(); ++id) {
     TRY(transaction.read_register(id));
   }
   return transaction.scan_rows(0, dataset.row_count, ScanDirection::kForward, ReadMode::kSnapshot,
                                [](std::size_t /*row*/) { return true; });
 }
-
-}  // namespace
-
-constexpr Program kIncrementCounters{"increment_counters", increment_counters, 0.3};
-constexpr Program kReadEverything{"read_everything", read_everything, 0.1};
 
 std::span<const Program> get_programs() {
   static constexpr std::array kPrograms = {
@@ -239,8 +236,11 @@ std::span<const Program> get_programs() {
       Program{"truncate_rows", truncate_rows, 0.02},
       Program{"write_relation", write_relation, 1.5},
       Program{"change_schema", change_schema, 0.3},
-      kIncrementCounters,
-      kReadEverything,
+      Program{"increment_counters", increment_counters, 0.3},
+      Program{
+          "read_everything",
+          [](RecordingTransaction& transaction, Random&) { return read_everything(transaction); },
+          0.1},
   };
   return kPrograms;
 }

@@ -24,9 +24,7 @@ struct Program {
 
 std::span<const Program> get_programs();
 
-// Writes every counter.
-extern const Program kIncrementCounters;
-// Reads every register and row.
-extern const Program kReadEverything;
+// Reads every row, and every register but the progress register.
+Result<void> read_everything(RecordingTransaction& transaction);
 
 }  // namespace quorate::simulation
