@@ -37,7 +37,7 @@ target_include_directories(quorate_sql_test_support PUBLIC ${PROJECT_SOURCE_DIR}
 target_link_libraries(quorate_sql_test_support PUBLIC quorate_sql)
 add_layer_test(sql postgres_server quorate_sql_test_support)
 
-add_layer_test(pgwire quorate_sql_test_support)
+add_layer_test(pgwire quorate_sql_test_support postgres_server)
 
 add_library(quorate_local_cluster STATIC support/local_cluster.cc)
 target_include_directories(quorate_local_cluster PUBLIC ${PROJECT_SOURCE_DIR})

@@ -8,6 +8,7 @@
 #include "pgwire/field_reader.h"
 #include "pgwire/scram_exchange.h"
 #include "runtime/crypto.h"
+#include "sql/session/database.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -58,38 +59,58 @@ Result<std::string_view> negotiate_mechanism(MessageReader& reader, MessageWrite
   return message;
 }
 
-}  // namespace
-
-Authenticator::Authenticator(std::string superuser_name, std::string_view superuser_password)
-    : salt_key_(generate_secret_bytes(kScramKeyBytes)),
-      superuser_name_(std::move(superuser_name)),
-      superuser_verifier_(derive_scram_verifier(superuser_password, derive_salt(superuser_name_))) {
-}
-
-Result<void> Authenticator::authenticate(std::string_view user_name, MessageReader& reader,
-                                         MessageWriter& writer) const {
-  ScramExchange exchange(TRY(find_verifier(user_name)),
-                         absl::Base64Escape(generate_secret_bytes(kNonceBytes)));
+// Returns whether the client has proved that it knows the password.
+Result<bool> verify_password(const ScramVerifier& verifier, MessageReader& reader,
+                             MessageWriter& writer) {
+  ScramExchange exchange(verifier, absl::Base64Escape(generate_secret_bytes(kNonceBytes)));
   const std::string server_first =
       TRY(exchange.answer_client_first(TRY(negotiate_mechanism(reader, writer))));
   const std::string_view client_final =
       TRY(exchange_messages(AuthenticationCode::kSaslContinue, server_first, reader, writer));
   const std::optional<std::string> server_final = TRY(exchange.answer_client_final(client_final));
-  if (!server_final) {
-    return make_error(ErrorCode::kInvalidPassword, "password authentication failed for user \"{}\"",
-                      user_name);
+  if (server_final) add_authentication(writer, AuthenticationCode::kSaslFinal, *server_final);
+  return server_final.has_value();
+}
+
+}  // namespace
+
+Authenticator::Authenticator(Database& database, const std::string& superuser_name,
+                             std::string_view superuser_password)
+    : database_(&database),
+      salt_key_(generate_secret_bytes(kScramKeyBytes)),
+      superuser_{
+          .id = kSuperuserId,
+          .name = superuser_name,
+          .can_log_in = true,
+          .is_superuser = true,
+          .verifier = derive_scram_verifier(superuser_password, derive_salt(superuser_name))} {}
+
+Result<void> Authenticator::authenticate(SessionOptions& options, MessageReader& reader,
+                                         MessageWriter& writer) const {
+  const RoleSchema role = TRY(find_role(options.user_name));
+  if (!TRY(verify_password(*role.verifier, reader, writer))) {
+    return make_error(ErrorCode::kInvalidPassword,
+                      R"(password authentication failed for user "{}")", options.user_name);
   }
-  add_authentication(writer, AuthenticationCode::kSaslFinal, *server_final);
+  if (!role.can_log_in) {
+    return make_error(ErrorCode::kInvalidAuthorization, R"(role "{}" is not permitted to log in)",
+                      role.name);
+  }
+  options.role_id = role.id;
+  options.is_superuser = role.is_superuser;
+  options.superuser_name = superuser_.name;
   add_authentication(writer, AuthenticationCode::kOk, {});
   return {};
 }
 
-Result<ScramVerifier> Authenticator::find_verifier(std::string_view user_name) const {
-  if (user_name == superuser_name_) return superuser_verifier_;
-  // No password matches random keys, and the salt is as stable as a real one.
-  return ScramVerifier{.salt = derive_salt(user_name),
-                       .stored_key = generate_secret_bytes(kScramKeyBytes),
-                       .server_key = generate_secret_bytes(kScramKeyBytes)};
+Result<RoleSchema> Authenticator::find_role(const std::string& user_name) const {
+  if (user_name == superuser_.name) return superuser_;
+  std::optional<RoleSchema> role = TRY(database_->find_role(user_name));
+  if (role && role->verifier) return std::move(*role);
+  // No password matches random keys, and the salt does not change between attempts.
+  return RoleSchema{.verifier = ScramVerifier{.salt = derive_salt(user_name),
+                                              .stored_key = generate_secret_bytes(kScramKeyBytes),
+                                              .server_key = generate_secret_bytes(kScramKeyBytes)}};
 }
 
 std::string Authenticator::derive_salt(std::string_view user_name) const {

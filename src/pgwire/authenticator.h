@@ -6,27 +6,30 @@
 #include "base/result.h"
 #include "pgwire/message_reader.h"
 #include "pgwire/message_writer.h"
-#include "sql/system/scram_verifier.h"
+#include "sql/catalog/role.h"
+#include "sql/session/session.h"
 
 namespace quorate::pgwire {
 
 // Checks passwords for all connections of a server.
 class Authenticator {
  public:
-  Authenticator(std::string superuser_name, std::string_view superuser_password);
+  Authenticator(Database& database, const std::string& superuser_name,
+                std::string_view superuser_password);
 
-  // Runs the SASL exchange, and leaves AuthenticationOk in writer. An unknown user_name and a
-  // wrong password are indistinguishable to the client.
-  Result<void> authenticate(std::string_view user_name, MessageReader& reader,
+  // Runs the SASL exchange for options.user_name, sets the role in options, and leaves
+  // AuthenticationOk in writer. An unknown user and a wrong password look alike to the client.
+  Result<void> authenticate(SessionOptions& options, MessageReader& reader,
                             MessageWriter& writer) const;
 
  private:
-  [[nodiscard]] Result<ScramVerifier> find_verifier(std::string_view user_name) const;
+  // The result always has a verifier.
+  [[nodiscard]] Result<RoleSchema> find_role(const std::string& user_name) const;
   [[nodiscard]] std::string derive_salt(std::string_view user_name) const;
 
+  Database* database_;
   std::string salt_key_;
-  std::string superuser_name_;
-  ScramVerifier superuser_verifier_;
+  RoleSchema superuser_;
 };
 
 }  // namespace quorate::pgwire

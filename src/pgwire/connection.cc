@@ -59,7 +59,7 @@ Result<void> Connection::serve_client() {
     return {};
   }
   auto& options = std::get<SessionOptions>(request);
-  TRY(environment_.authenticator.authenticate(options.user_name, reader_, writer_));
+  TRY(environment_.authenticator.authenticate(options, reader_, writer_));
   reader_.clear_deadline();
   reader_.allow_large_messages();
   return serve_session(std::move(options));

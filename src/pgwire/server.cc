@@ -33,7 +33,7 @@ class Server::State {
                      .database_name = std::move(options.database_name),
                      .requires_tls = options.requires_tls,
                      .startup_timeout = options.startup_timeout,
-                     .authenticator = Authenticator(std::move(options.user), options.password),
+                     .authenticator = Authenticator(database, options.user, options.password),
                      .registry = ConnectionRegistry(options.max_connections)},
         fibers_(loop, kFiberStackBytes) {}
 

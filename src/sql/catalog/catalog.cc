@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/overloaded.h"
+
 namespace quorate {
 
 ObjectId get_relation_id(const Relation& relation) {
@@ -19,8 +21,10 @@ ObjectId get_relation_id(const Relation& relation) {
 Catalog::Catalog(const SystemObjects& system_objects, ObjectMap objects)
     : system_objects_(&system_objects), objects_(std::move(objects)) {
   for (const auto& [id, object] : objects_) {
-    std::visit([&](const auto& schema) { relations_by_name_.emplace(schema.name, &schema); },
-               *object);
+    std::visit(
+        Overloaded{[&](const RoleSchema& role) { roles_by_name_.emplace(role.name, &role); },
+                   [&](const auto& schema) { relations_by_name_.emplace(schema.name, &schema); }},
+        *object);
     if (const auto* table = std::get_if<TableSchema>(object.get())) add_table(*table);
   }
 }
@@ -55,6 +59,11 @@ Result<Relation> Catalog::resolve_relation(std::string_view namespace_name,
   }
   return make_error(ErrorCode::kUndefinedTable, R"(relation "{}{}{}" does not exist)",
                     namespace_name, namespace_name.empty() ? "" : ".", name);
+}
+
+const RoleSchema* Catalog::find_role(std::string_view name) const {
+  const auto entry = roles_by_name_.find(name);
+  return entry == roles_by_name_.end() ? nullptr : entry->second;
 }
 
 std::span<const ForeignKeyReference> Catalog::get_referencing_keys(ObjectId table_id) const {

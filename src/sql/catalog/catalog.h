@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -11,12 +12,13 @@
 #include <vector>
 
 #include "base/result.h"
+#include "sql/catalog/role.h"
 #include "sql/catalog/schema.h"
 #include "sql/catalog/system_objects.h"
 
 namespace quorate {
 
-using CatalogObject = std::variant<TableSchema, ViewSchema, SequenceSchema>;
+using CatalogObject = std::variant<TableSchema, ViewSchema, SequenceSchema, RoleSchema>;
 
 struct IndexReference {
   const TableSchema* table = nullptr;
@@ -57,7 +59,10 @@ class Catalog {
   [[nodiscard]] Result<Relation> resolve_relation(std::string_view namespace_name,
                                                   std::string_view name) const;
 
-  // Returns nullptr if id is not a TableSchema, ViewSchema or SequenceSchema as given by Schema.
+  // Returns nullptr if there is no such role.
+  [[nodiscard]] const RoleSchema* find_role(std::string_view name) const;
+
+  // Returns nullptr if id is not an object of the kind Schema.
   template <typename Schema>
   [[nodiscard]] const Schema* find_object(ObjectId id) const {
     const auto entry = objects_.find(id);
@@ -86,6 +91,7 @@ class Catalog {
   const SystemObjects* system_objects_;
   ObjectMap objects_;
   absl::flat_hash_map<std::string, Relation> relations_by_name_;
+  std::map<std::string_view, const RoleSchema*> roles_by_name_;
   absl::flat_hash_map<ObjectId, std::vector<ForeignKeyReference>> referencing_keys_;
 };
 

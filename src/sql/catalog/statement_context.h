@@ -41,6 +41,9 @@ class StatementContext {
   const Catalog* catalog = nullptr;
   EvaluationContext evaluation;
   std::string user_name;
+  ObjectId role_id = kSuperuserId;
+  // The name of the role kSuperuserId.
+  std::string superuser_name;
   std::string database_name;
   std::uint8_t writer_slot = 0;
 

@@ -8,6 +8,7 @@
 #include "sql/copy/copy_encoder.h"
 #include "sql/executor/execution.h"
 #include "sql/planner/planner.h"
+#include "sql/system/privileges.h"
 
 namespace quorate {
 namespace {
@@ -112,6 +113,7 @@ Result<void> plan_rows(const ast::CopyStatement& statement, StatementContext& co
 Result<CopyPlan> plan_copy(const ast::CopyStatement& statement, StatementContext& context) {
   CopyPlan plan{.options = TRY(resolve_copy_options(statement))};
   TRY(plan_rows(statement, context, plan));
+  TRY(check_plan_privileges(context, *plan.query));
   const std::size_t parameter_count = statement.is_from ? plan.layout.column_types.size() : 0;
   if (plan.query->parameter_types.size() > parameter_count) {
     return make_error(ErrorCode::kUndefinedParameter, "COPY cannot have parameters");

@@ -8,11 +8,14 @@
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/tables.h"
 #include "sql/ddl/views.h"
+#include "sql/system/privileges.h"
+#include "sql/system/role_commands.h"
 
 namespace quorate {
 
 Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, StatementContext& context,
                               std::shared_ptr<const Catalog> catalog, bool is_standalone) {
+  TRY(check_ddl_privileges(context, statement));
   const std::unique_ptr<CatalogEditor> owner =
       TRY(CatalogEditor::create(context, std::move(catalog)));
   CatalogEditor& editor = *owner;
@@ -28,6 +31,9 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, StatementConte
           [&](const ast::Truncate& body) { return truncate_tables(editor, body); },
           [&](const ast::AlterTable& body) { return alter_table(editor, body, is_standalone); },
           [&](const ast::RenameObject& body) { return rename_object(editor, body); },
+          [&](const ast::DefineRole& body) { return define_role(editor, body); },
+          [&](const ast::DropRoles& body) { return drop_roles(editor, body); },
+          [&](const ast::ChangePrivileges& body) { return change_privileges(editor, body); },
       },
       statement.body));
   return editor.take_result();

@@ -286,7 +286,7 @@ Result<std::optional<ast::DdlStatement>> convert_ddl_statement(const Node* node,
     case T_RenameStmt:
       return convert_rename(cast_node<RenameStmt>(node));
     default:
-      return std::nullopt;
+      return convert_role_statement(node);
   }
 }
 

@@ -38,6 +38,9 @@ Result<void> convert_column(const ColumnDef& column, ast::TableElements& element
 Result<ast::ConstraintDefinition> convert_constraint(const Constraint& constraint,
                                                      const std::string& column_name = {});
 
+// Returns nullopt if node is not one of the statements of role_ast.h.
+Result<std::optional<ast::DdlStatement>> convert_role_statement(const Node* node);
+
 // Returns nullopt if node is not one of the statements of ast::DdlStatement.
 Result<std::optional<ast::DdlStatement>> convert_ddl_statement(const Node* node,
                                                                std::string_view statement_text);

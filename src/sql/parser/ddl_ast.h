@@ -10,6 +10,7 @@
 
 #include "sql/catalog/schema.h"
 #include "sql/parser/ast.h"
+#include "sql/parser/role_ast.h"
 
 namespace quorate::ast {
 
@@ -206,7 +207,8 @@ struct RenameObject {
 
 struct DdlStatement {
   std::variant<CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSequence, AlterSequence,
-               DropObjects, Truncate, AlterTable, RenameObject>
+               DropObjects, Truncate, AlterTable, RenameObject, DefineRole, DropRoles,
+               ChangePrivileges>
       body;
   // The command tag, such as "DROP INDEX".
   std::string tag;

@@ -22,6 +22,16 @@ bool Database::is_available() const {
   return state_->transaction_manager.is_available();
 }
 
+Result<std::optional<RoleSchema>> Database::find_role(std::string_view name) {
+  // A schema change is acknowledged only when every writer has applied it, so no snapshot lags.
+  const std::unique_ptr<TransactionRunner> runner = state_->transaction_manager.create_runner();
+  const std::unique_ptr<Transaction> transaction = TRY(runner->begin({}));
+  const std::shared_ptr<const Catalog> catalog = TRY(state_->catalogs.get_catalog(*transaction));
+  const RoleSchema* role = catalog->find_role(name);
+  if (role == nullptr) return std::nullopt;
+  return *role;
+}
+
 SystemObjects& Database::get_system_objects() {
   return state_->system_objects;
 }

@@ -1,8 +1,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
+#include <string_view>
 
 #include "runtime/event_loop.h"
+#include "sql/catalog/role.h"
 #include "sql/catalog/system_objects.h"
 #include "txn/transaction_manager.h"
 
@@ -21,6 +24,9 @@ class Database {
 
   // Returns whether statements can be executed now.
   [[nodiscard]] bool is_available() const;
+
+  // Reads the newest catalog, which can suspend.
+  Result<std::optional<RoleSchema>> find_role(std::string_view name);
 
   // For adding tables and functions before the first session is created.
   SystemObjects& get_system_objects();

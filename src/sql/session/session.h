@@ -9,6 +9,7 @@
 
 #include "base/result.h"
 #include "runtime/event_loop.h"
+#include "sql/catalog/role.h"
 #include "sql/session/request.h"
 #include "sql/session/result_sink.h"
 
@@ -25,6 +26,11 @@ struct SettingValue {
 
 struct SessionOptions {
   std::string user_name;
+  // The role that user_name has authenticated as.
+  ObjectId role_id = kSuperuserId;
+  bool is_superuser = true;
+  // The name of the role kSuperuserId.
+  std::string superuser_name;
   std::string database_name;
   // For pg_backend_pid.
   std::int32_t process_id = 0;

@@ -18,6 +18,8 @@ SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sin
       runner(shared.transaction_manager.create_runner()),
       independent_runner(shared.transaction_manager.create_runner()) {
   user_name = options.user_name;
+  role_id = options.role_id;
+  superuser_name = options.superuser_name;
   database_name = options.database_name;
   writer_slot = shared.transaction_manager.get_tenure().slot;
   evaluation.read_clock = [this] { return read_clock(); };

@@ -6,6 +6,7 @@
 
 #include "runtime/fiber.h"
 #include "sql/session/session_context.h"
+#include "sql/system/privileges.h"
 
 namespace quorate {
 namespace {
@@ -76,6 +77,7 @@ Result<const SequenceSchema*> resolve_sequence(const SessionContext& context, co
 
 Result<Value> generate_sequence_value(SessionContext& context, Arguments arguments) {
   const SequenceSchema& sequence = *TRY(resolve_sequence(context, arguments[0]));
+  TRY(check_sequence_usage(context, sequence));
   return context.sequences.generate_value(sequence, context.transaction->get_schema_version())
       .map(Value::from_integer);
 }
@@ -91,8 +93,9 @@ Result<Value> get_last_sequence_value(SessionContext& context, Arguments /*argum
 
 Result<Value> set_sequence_value(SessionContext& context, Arguments arguments) {
   const bool is_called = arguments.size() == 2 || arguments[2].get_bool();
-  TRY(context.sequences.set_value(*TRY(resolve_sequence(context, arguments[0])),
-                                  arguments[1].get_integer(), is_called));
+  const SequenceSchema& sequence = *TRY(resolve_sequence(context, arguments[0]));
+  TRY(check_privilege(context, {sequence.id, Privilege::kUpdate}));
+  TRY(context.sequences.set_value(sequence, arguments[1].get_integer(), is_called));
   return arguments[1];
 }
 

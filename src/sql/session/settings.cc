@@ -73,6 +73,7 @@ Result<void> Settings::initialize(const SessionOptions& options) {
     if (definition.parse != nullptr) TRY(definition.parse(definition.default_value, *values));
   }
   values->texts["session_authorization"] = options.user_name;
+  values->texts["is_superuser"] = options.is_superuser ? "on" : "off";
   for (const auto& [name, text] : options.settings) {
     TRY(store_value(is_transaction_mode(name) ? "default_" + name : name, text, *values));
   }

@@ -6,6 +6,7 @@
 #include "sql/copy/copy_plan.h"
 #include "sql/copy/replayable_input.h"
 #include "sql/session/referential_actions.h"
+#include "sql/system/privileges.h"
 
 namespace quorate {
 namespace {
@@ -127,6 +128,7 @@ Result<CommandTag> StatementExecutor::start_query(
   TRY(transactions_.acquire_snapshot());
   std::shared_ptr<CachedPlan> cached_plan = TRY(statement->get_current_plan(context_));
   const Plan& plan = *cached_plan->plan;
+  TRY(check_plan_privileges(context_, plan));
   if (plan.is_writing && plan.explain_mode != ExplainMode::kPlan) {
     if (context_.settings.is_read_only()) TRY(context_.check_writable(get_command_name(plan)));
     if (plan.is_modifying) TRY(portals_.buffer_running_portals());

@@ -1,3 +1,6 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <initializer_list>
 #include <utility>
@@ -5,6 +8,7 @@
 #include "sql/parser/format.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/definitions.h"
+#include "sql/system/privileges.h"
 #include "sql/system/system_catalog.h"
 #include "sql/system/table_builder.h"
 #include "types/wire_format.h"
@@ -91,8 +95,32 @@ Result<Value> evaluate_encoding_to_char(StatementContext& /*context*/, Arguments
   return make_value(arguments[0].get_integer() == kUtf8EncodingId ? "UTF8" : "");
 }
 
-Result<Value> evaluate_get_userbyid(StatementContext& context, Arguments /*arguments*/) {
-  return make_value(context.user_name);
+Result<Value> evaluate_get_userbyid(StatementContext& context, Arguments arguments) {
+  const std::optional<RoleSchema> role = find_entry(list_roles(context), arguments[0]);
+  return make_value(role ? role->name
+                         : fmt::format("unknown (OID={})", arguments[0].get_integer()));
+}
+
+Result<ObjectId> resolve_role_id(const StatementContext& context, std::string_view name) {
+  if (name == context.superuser_name) return kSuperuserId;
+  if (const RoleSchema* role = context.catalog->find_role(name)) return role->id;
+  return make_error(ErrorCode::kUndefinedObject, R"(role "{}" does not exist)", name);
+}
+
+// The arguments are an optional role, a relation, and a list of privileges of which one suffices.
+Result<Value> evaluate_has_table_privilege(StatementContext& context, Arguments arguments) {
+  const ObjectId role_id = arguments.size() == 3
+                               ? TRY(resolve_role_id(context, arguments[0].get_string()))
+                               : context.role_id;
+  const ObjectId relation_id = get_object_id(arguments.last(2)[0]);
+  const std::string names = absl::AsciiStrToLower(std::string(arguments.back().get_string()));
+  bool has_any = false;
+  for (const absl::string_view name : absl::StrSplit(names, ',')) {
+    const Privilege privilege =
+        TRY(resolve_privilege(std::string(absl::StripAsciiWhitespace(name))));
+    has_any = has_any || has_privilege(*context.catalog, role_id, {relation_id, privilege});
+  }
+  return make_value(has_any);
 }
 
 Result<Value> return_first_argument(StatementContext& /*context*/, Arguments arguments) {
@@ -138,6 +166,8 @@ void add_catalog_functions(SystemObjects& objects) {
                 evaluate_get_serial_sequence);
   add_overloads(objects, "pg_encoding_to_char", {{kInt4}}, kName, evaluate_encoding_to_char);
   add_overloads(objects, "pg_get_userbyid", {{kOid}}, kName, evaluate_get_userbyid);
+  add_overloads(objects, "has_table_privilege", {{kRegclass, kText}, {kName, kRegclass, kText}},
+                kBool, evaluate_has_table_privilege);
   // The catalog tables hold expressions as SQL text already.
   add_overloads(objects, "pg_get_expr", {{kText, kOid}, {kText, kOid, kBool}}, kText,
                 return_first_argument);

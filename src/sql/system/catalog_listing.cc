@@ -132,6 +132,17 @@ std::vector<OwnedSequenceEntry> list_owned_sequences(const StatementContext& con
   return entries;
 }
 
+std::vector<RoleSchema> list_roles(const StatementContext& context) {
+  std::vector<RoleSchema> roles = {{.id = kSuperuserId,
+                                    .name = context.superuser_name,
+                                    .can_log_in = true,
+                                    .is_superuser = true}};
+  for (const RoleSchema* role : list_schemas<RoleSchema>(context)) {
+    if (role->name != kPublicRoleName) roles.push_back(*role);
+  }
+  return roles;
+}
+
 ObjectId get_collation_id(TypeId type) {
   const TypeId element_type = get_type_info(type).element_type.value_or(type);
   return get_type_info(element_type).category == TypeCategory::kString ? kDefaultCollationId : 0;

@@ -16,7 +16,6 @@ namespace quorate {
 inline constexpr std::string_view kInformationSchema = "information_schema";
 
 // OIDs that are fixed in PostgreSQL.
-inline constexpr ObjectId kSuperuserId = 10;
 inline constexpr ObjectId kPgClassId = 1259;
 inline constexpr ObjectId kHeapAccessMethodId = 2;
 inline constexpr ObjectId kBtreeAccessMethodId = 403;
@@ -85,6 +84,8 @@ std::vector<ColumnEntry> list_columns(const StatementContext& context);
 std::vector<IndexReference> list_indexes(const StatementContext& context);
 std::vector<ConstraintEntry> list_constraints(const StatementContext& context);
 std::vector<OwnedSequenceEntry> list_owned_sequences(const StatementContext& context);
+// Includes the superuser of the cluster file, but not PUBLIC.
+std::vector<RoleSchema> list_roles(const StatementContext& context);
 
 template <typename Schema>
 std::vector<const Schema*> list_schemas(const StatementContext& context) {

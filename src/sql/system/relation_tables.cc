@@ -28,6 +28,25 @@ bool is_stored_table(const RelationEntry& relation) {
   return relation.kind == RelationKind::kTable;
 }
 
+// Returns an entry "<grantee>=<privilege letters>/<grantor>" for each role with a grant on
+// relation.
+std::optional<std::vector<std::string>> format_access_list(const RelationEntry& relation,
+                                                           const StatementContext& context) {
+  constexpr std::string_view kPrivilegeLetters = "arwdDU";  // In the order of Privilege.
+  std::vector<std::string> entries;
+  for (const RoleSchema* role : list_schemas<RoleSchema>(context)) {
+    std::string letters;
+    for (const Grant grant :
+         std::ranges::equal_range(role->grants, relation.id, {}, &Grant::relation_id)) {
+      letters += kPrivilegeLetters[static_cast<std::size_t>(grant.privilege)];
+    }
+    if (letters.empty()) continue;
+    entries.push_back(fmt::format("{}={}/{}", role->name == kPublicRoleName ? "" : role->name,
+                                  letters, context.superuser_name));
+  }
+  return make_optional_if(!entries.empty(), entries);
+}
+
 void add_pg_class(SystemObjects& objects) {
   using Item = RelationEntry;
   add_virtual_table<Item>(
@@ -64,7 +83,7 @@ void add_pg_class(SystemObjects& objects) {
        {"relispopulated", kBool, true},
        {"relreplident", kChar, [](const Item& item) { return is_stored_table(item) ? 'd' : 'n'; }},
        {"relispartition", kBool, false},
-       {"relacl", kTextArray, kNull},
+       {"relacl", kTextArray, format_access_list},
        {"reloptions", kTextArray, kNull},
        {"relpartbound", kText, kNull}});
 }
@@ -184,7 +203,11 @@ void add_pg_constraint(SystemObjects& objects) {
        {"contype", kChar, [](const Item& item) { return static_cast<char>(item.kind); }},
        {"condeferrable", kBool, false},
        {"condeferred", kBool, false},
-       {"convalidated", kBool, true},
+       {"convalidated", kBool,
+        [](const Item& item) {
+          if (item.check != nullptr) return item.check->is_validated;
+          return item.foreign_key == nullptr || item.foreign_key->is_validated;
+        }},
        {"conrelid", kOid, [](const Item& item) { return item.table->id; }},
        {"contypid", kOid, 0},
        {"conindid", kOid, [](const Item& item) { return item.check ? 0 : item.index.index->id; }},
@@ -237,12 +260,14 @@ void add_pg_depend(SystemObjects& objects) {
 }
 
 void add_convenience_views(SystemObjects& objects) {
-  add_virtual_table<const TableSchema*>(
-      objects, {12001, "pg_tables"}, list_schemas<TableSchema>,
-      {{"schemaname", kName, kUserNamespace}, {"tablename", kName, &TableSchema::name}});
+  add_virtual_table<const TableSchema*>(objects, {12001, "pg_tables"}, list_schemas<TableSchema>,
+                                        {{"schemaname", kName, kUserNamespace},
+                                         {"tablename", kName, &TableSchema::name},
+                                         {"tableowner", kName, &StatementContext::superuser_name}});
   add_virtual_table<const ViewSchema*>(objects, {12002, "pg_views"}, list_schemas<ViewSchema>,
                                        {{"schemaname", kName, kUserNamespace},
                                         {"viewname", kName, &ViewSchema::name},
+                                        {"viewowner", kName, &StatementContext::superuser_name},
                                         {"definition", kText, &ViewSchema::sql}});
   using Index = IndexReference;
   add_virtual_table<Index>(

@@ -10,8 +10,8 @@ namespace quorate {
 // pg_class, pg_attribute, pg_index, pg_constraint and the other descriptions of relations.
 void add_relation_tables(SystemObjects& objects);
 
-// pg_type, pg_namespace, pg_database and the other tables that no statement changes.
-void add_fixed_tables(SystemObjects& objects);
+// pg_type, pg_namespace, pg_roles and the other descriptions of the database as a whole.
+void add_database_tables(SystemObjects& objects);
 
 // Tables of PostgreSQL features that do not exist here, and that clients join all the same.
 void add_empty_tables(SystemObjects& objects);
@@ -23,7 +23,7 @@ void add_catalog_functions(SystemObjects& objects);
 
 inline void add_system_catalog(SystemObjects& objects) {
   add_relation_tables(objects);
-  add_fixed_tables(objects);
+  add_database_tables(objects);
   add_empty_tables(objects);
   add_information_schema(objects);
   add_catalog_functions(objects);

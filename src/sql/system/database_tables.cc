@@ -107,14 +107,31 @@ void add_pg_collation(SystemObjects& objects) {
                                   {"collnamespace", kOid, get_namespace_id(kSystemNamespace)}});
 }
 
+void add_pg_roles(SystemObjects& objects) {
+  using Item = RoleSchema;
+  add_virtual_table<Item>(objects, {12000, "pg_roles"}, list_roles,
+                          {{"rolname", kName, &Item::name},
+                           {"rolsuper", kBool, &Item::is_superuser},
+                           {"rolinherit", kBool, true},
+                           {"rolcreaterole", kBool, false},
+                           {"rolcreatedb", kBool, false},
+                           {"rolcanlogin", kBool, &Item::can_log_in},
+                           {"rolreplication", kBool, false},
+                           {"rolconnlimit", kInt4, -1},
+                           {"rolvaliduntil", kTimestampTz, kNull},
+                           {"rolbypassrls", kBool, false},
+                           {"oid", kOid, &Item::id}});
+}
+
 }  // namespace
 
-void add_fixed_tables(SystemObjects& objects) {
+void add_database_tables(SystemObjects& objects) {
   add_pg_type(objects);
   add_pg_namespace(objects);
   add_pg_database(objects);
   add_pg_am(objects);
   add_pg_collation(objects);
+  add_pg_roles(objects);
 }
 
 }  // namespace quorate

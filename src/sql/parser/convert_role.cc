@@ -1,0 +1,103 @@
+#include <absl/strings/ascii.h>
+
+#include "sql/catalog/role.h"
+#include "sql/parser/convert_ddl.h"
+
+namespace quorate {
+namespace {
+
+std::string convert_role_name(const RoleSpec& role) {
+  if (role.roletype == ROLESPEC_PUBLIC) return std::string(kPublicRoleName);
+  return copy_string(role.rolename);
+}
+
+std::vector<std::string> convert_role_names(const List* roles) {
+  std::vector<std::string> names;
+  for (const RoleSpec* role : get_elements<RoleSpec>(roles)) {
+    names.push_back(convert_role_name(*role));
+  }
+  return names;
+}
+
+// Returns whether option asks for what every role has, as NOCREATEDB does.
+bool is_default_role_option(const DefElem& option) {
+  return option.arg != nullptr && get_tag(option.arg) == T_Boolean &&
+         cast_node<Boolean>(option.arg).boolval == (std::string_view(option.defname) == "inherit");
+}
+
+Result<ast::DdlStatement> convert_role_definition(ast::DefineRole role, const List* options) {
+  for (const DefElem* option : get_elements<DefElem>(options)) {
+    const std::string name = option->defname;
+    if (name == "canlogin") {
+      role.can_log_in = TRY(convert_boolean_option(*option));
+    } else if (name == "superuser") {
+      role.is_superuser = TRY(convert_boolean_option(*option));
+    } else if (name == "password") {
+      role.password = option->arg == nullptr ? "" : get_string(option->arg);
+    } else if (!is_default_role_option(*option)) {
+      return make_unsupported_error("the role option " + absl::AsciiStrToUpper(name),
+                                    option->location);
+    }
+  }
+  const char* tag = role.is_new ? "CREATE ROLE" : "ALTER ROLE";
+  return ast::DdlStatement{.body = std::move(role), .tag = tag};
+}
+
+Result<std::vector<ast::QualifiedName>> convert_grant_targets(const GrantStmt& statement) {
+  if (statement.objtype != OBJECT_TABLE && statement.objtype != OBJECT_SEQUENCE) {
+    return make_unsupported_error("a privilege on anything but tables, views and sequences");
+  }
+  if (statement.targtype == ACL_TARGET_OBJECT) return convert_table_names(statement.objects);
+  for (const std::string& name : convert_strings(statement.objects)) {
+    if (name != kUserNamespace) {
+      return make_error(ErrorCode::kInvalidSchemaName, R"(schema "{}" has no user objects)", name);
+    }
+  }
+  return std::vector<ast::QualifiedName>();
+}
+
+Result<ast::DdlStatement> convert_grant(const GrantStmt& statement) {
+  if (statement.grant_option) return make_unsupported_error("GRANT OPTION");
+  if (statement.grantor != nullptr) return make_unsupported_error("GRANTED BY");
+  ast::ChangePrivileges change{.is_grant = statement.is_grant,
+                               .targets_sequences = statement.objtype == OBJECT_SEQUENCE,
+                               .relations = TRY(convert_grant_targets(statement)),
+                               .role_names = convert_role_names(statement.grantees)};
+  for (const AccessPriv* privilege : get_elements<AccessPriv>(statement.privileges)) {
+    if (privilege->cols != nullptr) return make_unsupported_error("a privilege on columns");
+    change.privilege_names.emplace_back(privilege->priv_name);
+  }
+  return ast::DdlStatement{.body = std::move(change),
+                           .tag = statement.is_grant ? "GRANT" : "REVOKE"};
+}
+
+}  // namespace
+
+Result<std::optional<ast::DdlStatement>> convert_role_statement(const Node* node) {
+  switch (get_tag(node)) {
+    case T_CreateRoleStmt: {
+      const auto& statement = cast_node<CreateRoleStmt>(node);
+      return convert_role_definition({.name = statement.role,
+                                      .is_new = true,
+                                      .can_log_in = statement.stmt_type == ROLESTMT_USER},
+                                     statement.options);
+    }
+    case T_AlterRoleStmt: {
+      const auto& statement = cast_node<AlterRoleStmt>(node);
+      return convert_role_definition({.name = convert_role_name(*statement.role)},
+                                     statement.options);
+    }
+    case T_DropRoleStmt: {
+      const auto& statement = cast_node<DropRoleStmt>(node);
+      return ast::DdlStatement{.body = ast::DropRoles{.names = convert_role_names(statement.roles),
+                                                      .if_exists = statement.missing_ok},
+                               .tag = "DROP ROLE"};
+    }
+    case T_GrantStmt:
+      return convert_grant(cast_node<GrantStmt>(node));
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace quorate

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sql/parser/ast.h"
+
+namespace quorate::ast {
+
+// CREATE ROLE or ALTER ROLE. An option that was not given is absent.
+struct DefineRole {
+  // Empty for CURRENT_USER, here and below.
+  std::string name;
+  bool is_new = false;
+  std::optional<bool> can_log_in;
+  std::optional<bool> is_superuser;
+  // Empty for PASSWORD NULL.
+  std::optional<std::string> password;
+};
+
+struct DropRoles {
+  std::vector<std::string> names;
+  bool if_exists = false;
+};
+
+// GRANT or REVOKE.
+struct ChangePrivileges {
+  bool is_grant = true;
+  // In lower case. Empty for ALL PRIVILEGES.
+  std::vector<std::string> privilege_names;
+  bool targets_sequences = false;
+  // Empty for ALL TABLES or ALL SEQUENCES IN SCHEMA public.
+  std::vector<QualifiedName> relations;
+  std::vector<std::string> role_names;
+};
+
+}  // namespace quorate::ast

@@ -1,0 +1,35 @@
+#pragma once
+
+// The access checks. Superusers own every object and pass every check. Each function judges
+// context.role_id by context.catalog, and fails with kInsufficientPrivilege.
+
+#include <span>
+#include <string_view>
+
+#include "base/result.h"
+#include "sql/catalog/role.h"
+#include "sql/catalog/statement_context.h"
+#include "sql/parser/ddl_ast.h"
+#include "sql/plan/plan.h"
+
+namespace quorate {
+
+[[nodiscard]] bool is_superuser(const Catalog& catalog, ObjectId role_id);
+
+[[nodiscard]] bool has_privilege(const Catalog& catalog, ObjectId role_id, Grant grant);
+
+Result<void> check_privilege(const StatementContext& context, Grant grant);
+
+Result<void> check_plan_privileges(const StatementContext& context, const Plan& plan);
+
+// Without being a superuser, a role can only truncate tables and change its own password.
+Result<void> check_ddl_privileges(const StatementContext& context,
+                                  const ast::DdlStatement& statement);
+
+// For nextval.
+Result<void> check_sequence_usage(const StatementContext& context, const SequenceSchema& sequence);
+
+// Takes a name in lower case. Fails with kFeatureNotSupported or kSyntaxError.
+Result<Privilege> resolve_privilege(std::string_view name);
+
+}  // namespace quorate

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "base/result.h"
+#include "sql/ddl/catalog_editor.h"
+#include "sql/parser/role_ast.h"
+
+namespace quorate {
+
+Result<void> define_role(CatalogEditor& editor, const ast::DefineRole& statement);
+Result<void> drop_roles(CatalogEditor& editor, const ast::DropRoles& statement);
+Result<void> change_privileges(CatalogEditor& editor, const ast::ChangePrivileges& statement);
+
+}  // namespace quorate
