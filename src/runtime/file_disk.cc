@@ -16,7 +16,8 @@ namespace quorate {
 namespace {
 
 // A write that extends a file pads it with zeros to a multiple of this size. The following writes
-// then change no file system metadata, which halves their latency (journal/wal-write-mode.md).
+// then change no file system metadata, which about halves their latency
+// (journal/wal-write-mode.md).
 constexpr std::size_t kExtensionBytes = 256 * 1024;
 
 struct WritableFile {

@@ -98,6 +98,8 @@ rocksdb::Options create_rocksdb_options(KeyValueStore::MergeFunction merge,
 
   options.max_open_files = 1024;
   options.allow_fallocate = false;
+  // The memtable is unused, but its size is the free space that RocksDB awaits after a full disk.
+  options.write_buffer_size = kMebibyte;
   options.max_manifest_file_size = 16 * kMebibyte;
   options.info_log = std::make_shared<LogAdapter>();
   options.stats_dump_period_sec = 0;

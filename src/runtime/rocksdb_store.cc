@@ -142,7 +142,7 @@ class RocksDbStore final : public KeyValueStore {
     // A failed compaction or manifest write leaves RocksDB read-only. Reopening needs disk space,
     // so it is attempted only here, after a batch has fit.
     if (needs_reopen_) TRY(reopen_database(/*discards_contents=*/false));
-    wait_for_compaction();
+    TRY(wait_for_compaction());
     rocksdb::IngestExternalFileOptions options;
     options.move_files = true;
     options.write_global_seqno = false;
@@ -151,11 +151,17 @@ class RocksDbStore final : public KeyValueStore {
     return convert_status(status);
   }
 
-  void wait_for_compaction() {
+  Result<void> wait_for_compaction() {
+    const int initial_error_count = get_property("rocksdb.background-errors");
     while (get_property("rocksdb.num-files-at-level0") >= kMaxLevelZeroFiles &&
            get_property("rocksdb.num-running-compactions") > 0) {
+      // RocksDB retries a compaction that does not fit on the disk indefinitely.
+      if (get_property("rocksdb.background-errors") > initial_error_count) {
+        return make_error(ErrorCode::kDiskFull, "page store: compaction is failing");
+      }
       std::this_thread::sleep_for(std::chrono::milliseconds(20));
     }
+    return {};
   }
 
   int get_property(const char* name) {

@@ -12,6 +12,8 @@ namespace {
 
 // The receiver's handlers run on these stacks.
 constexpr std::size_t kFiberStackBytes = std::size_t{8} << 20U;
+// Bounds the memory that unauthenticated connections can take.
+constexpr std::size_t kMaxHandshakeCount = 512;
 constexpr Duration kMinReconnectDelay = std::chrono::milliseconds(2);
 constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(50);
 constexpr Duration kRejectionLogInterval = std::chrono::seconds(10);
@@ -34,6 +36,8 @@ Result<void> TcpNetwork::start(const SocketAddress& listen_address,
   control_handler_ = std::move(control_handler);
   listener_ = create_tcp_listener(loop_, listen_address, credentials_.tls);
   TRY(listener_->open([this](std::unique_ptr<Stream> stream) {
+    if (handshake_count_ == kMaxHandshakeCount) return;
+    ++handshake_count_;
     fibers_.spawn([this, stream = std::move(stream)]() mutable {
       const Result<void> result = handle_accepted_stream(FramedStream(std::move(stream)));
       if (result || loop_.get_time() < next_rejection_log_time_) return;
@@ -97,7 +101,9 @@ void TcpNetwork::maintain_connection(Peer& peer) {
 }
 
 Result<void> TcpNetwork::handle_accepted_stream(FramedStream stream) {
-  const NodeId sender = TRY(authenticate_initiator(credentials_, stream));
+  const Result<NodeId> initiator = authenticate_initiator(credentials_, stream);
+  --handshake_count_;
+  const NodeId sender = TRY(initiator);
   if (sender == kControlClientId) {
     const std::string_view request = TRY(stream.read_frame(kMaxControlBytes, kControlTimeout));
     return stream.write_frame(control_handler_(request));

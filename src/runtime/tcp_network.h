@@ -54,6 +54,7 @@ class TcpNetwork final : public Network {
   MessageReceiver* receiver_ = nullptr;
   ControlHandler control_handler_;
   FrameBuilder local_queue_;
+  std::size_t handshake_count_ = 0;
   // Rejected connections are not logged before this time.
   MonotonicTime next_rejection_log_time_;
   std::unique_ptr<Listener> listener_;

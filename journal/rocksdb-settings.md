@@ -1,0 +1,37 @@
+# RocksDB settings
+
+The page store receives one sorted batch of merge operands every few seconds. The storage node's
+own log makes them durable before that, so RocksDB needs no WAL.
+
+## Measurement
+
+60 batches with 963 MB in all: each up to 60,000 operands of 60 to 560 bytes, on one million keys
+with a cubic skew. Compaction finished after each batch. Then 20,000 uniform reads, from the
+operating system's cache. The five variants ran at the same time, three times, on a busy machine.
+
+| Variant | Write, ms per batch | CPU, s | Written, MB | Final size, MB | Read, µs |
+|---|---|---|---|---|---|
+| **Ingestion, universal, trigger 8, LZ4** | 95, 131, 170 | 19.3, 19.8, 20.4 | 1713 | 491 | 41, 55, 65 |
+| Memtable and flush instead of ingestion | 216, 282, 374 | 25.5, 26.2, 26.5 | 1722 | 492 | 37, 71, 39 |
+| Trigger 4 | 97, 142, 142 | 23.8, 25.8, 24.8 | 2051 | 504 | 46, 89, 51 |
+| Leveled compaction | 98, 131, 164 | 18.3, 19.8, 19.4 | 1655 | 502 | 48, 61, 52 |
+| No compression | 70, 79, 134 | 13.4, 15.1, 15.4 | 3267 | 941 | 37, 40, 48 |
+
+Ingestion halves the time of a write and saves a quarter of the CPU. LZ4 halves the bytes written
+and stored for a third more CPU.
+
+Universal compaction was expected to write less than leveled, and at this size it does not. It is
+kept because leveled write amplification grows much faster with the number of levels, which is an
+argument and not a measurement. Universal compaction needs more free space, so the choice should be
+measured again at 100 GB.
+
+## Full disks
+
+- Debian builds RocksDB with assertions. After one failed write to its own `LOG` file, the next log
+  line aborted the process. A test with `RLIMIT_FSIZE` found this. RocksDB now logs through spdlog.
+- Ingestion bypasses write stalls, so the store waits for compaction at 32 level-0 files. On a full
+  100 MB tmpfs that wait never ended, because RocksDB retries a compaction that does not fit every
+  second. The wait now fails when the background error count rises. In six rounds of filling the
+  tmpfs and freeing space, reads kept working and the next 25 writes all succeeded.
+- A failed manifest write leaves the database read-only. The store reopens it at the next write
+  whose batch file has fit on the disk.
