@@ -15,7 +15,16 @@ void ReplayedLog::apply(LogStateRecord record) {
 void ReplayedLog::apply(LogEntryRecord record) {
   state.last_index = record.entry.header.position.index;
   entries.erase(entries.lower_bound(state.last_index), entries.end());
-  entries.emplace(state.last_index, std::move(record.entry));
+  entries.emplace(state.last_index, std::move(record));
+}
+
+bool ReplayedLog::is_contiguous() const {
+  LogPosition last = state.base.position;
+  for (const auto& [index, record] : entries) {
+    if (record.previous != last) return false;
+    last = record.entry.header.position;
+  }
+  return last.index == state.last_index;
 }
 
 DurableLog::DurableLog(Slot slot, WriteAheadLog& wal, ReplayedLog replayed)
@@ -25,17 +34,15 @@ DurableLog::DurableLog(Slot slot, WriteAheadLog& wal, ReplayedLog replayed)
       promised_epoch_(replayed.state.promised_epoch),
       incarnations_(replayed.state.incarnations) {
   log_.truncate_through(replayed.state.base);
-  const LogIndex base_index = log_.get_last().index;
-  if (replayed.entries.size() != replayed.state.last_index - base_index ||
-      (!replayed.entries.empty() && replayed.entries.begin()->first != base_index + 1)) {
+  if (!replayed.is_contiguous()) {
     PROBE("log.found_damaged_wal");
-    spdlog::error("log {}: the WAL lacks entries between {} and {}", slot, base_index,
+    spdlog::error("log {}: the WAL lacks entries between {} and {}", slot, log_.get_last().index,
                   replayed.state.last_index);
     is_empty_ = true;
     replayed.entries.clear();
   }
-  for (auto& [index, entry] : replayed.entries) {
-    append_in_memory(std::move(entry));
+  for (auto& [index, record] : replayed.entries) {
+    append_in_memory(std::move(record.entry));
   }
 }
 
@@ -65,7 +72,8 @@ void DurableLog::mark_non_empty() {
 }
 
 void DurableLog::append(LogEntry entry) {
-  WalRecord record = LogEntryRecord{.slot = slot_, .entry = std::move(entry)};
+  const LogPosition previous = log_.get_header(entry.header.position.index - 1).position;
+  WalRecord record = LogEntryRecord{.slot = slot_, .previous = previous, .entry = std::move(entry)};
   wal_.append(record);
   append_in_memory(std::move(std::get<LogEntryRecord>(record).entry));
 }

@@ -23,6 +23,7 @@ struct LogStateRecord {
 // Replaces the entries from its index on.
 struct LogEntryRecord {
   Slot slot = 0;
+  LogPosition previous;
   LogEntry entry;
 };
 
@@ -34,8 +35,12 @@ struct ReplayedLog {
   void apply(LogStateRecord record);
   void apply(LogEntryRecord record);
 
+  // Returns false if a damaged frame took an entry with it. That leaves a gap, or brings back the
+  // entry that the lost one replaced.
+  [[nodiscard]] bool is_contiguous() const;
+
   LogStateRecord state;
-  std::map<LogIndex, LogEntry> entries;
+  std::map<LogIndex, LogEntryRecord> entries;
 };
 
 // The state of a log replica that survives a restart. Changes take effect at once and are appended

@@ -161,8 +161,11 @@ class DelayedMarkerTest : public LogTest {
   RuleId no_elections_{};
 
  private:
-  // Each reply carries one chosen entry.
-  void adjust_options(ClusterOptions& options) override { options.storage.transfer_bytes = 1; }
+  // Each reply carries one chosen entry, and each WAL file one frame.
+  void adjust_options(ClusterOptions& options) override {
+    options.storage.transfer_bytes = 1;
+    options.storage.wal_file_bytes = kDiskBlockBytes;
+  }
 };
 
 TEST_F(DelayedMarkerTest, EntryCopiedAfterALaterPromiseIsNotChosen) {
@@ -198,6 +201,38 @@ TEST_F(DelayedMarkerTest, MarkerDoesNotReplaceAnEntryThatALaterEpochHasChosen) {
   remove_rule(late_marker_);
   run_for(100ms);
   EXPECT_EQ(read_number(kWriterB, kX), 1);
+}
+
+TEST_F(DelayedMarkerTest, ReplacedEntryDoesNotReturnWhenTheWalLosesItsReplacement) {
+  drop<CheckpointReport>(kAnyNode, kAnyNode);
+  const NodeId holder = get_storage_id(0);
+  auto& files = get_cluster().get_device(holder).image.files;
+  const auto files_before_marker = files;
+  remove_rule(late_marker_);
+  run_for(10ms);
+  const auto files_with_marker = files;
+  remove_rule(no_elections_);
+  remove_rule(no_copies_);
+  crash({kWriterA});
+  restart({kRivalOfA});
+  commit(kRivalOfA, plan_increment({kY}));
+
+  crash({holder});
+  for (const auto& [name, contents] : files_with_marker) {
+    const auto old_file = files_before_marker.find(name);
+    if (old_file == files_before_marker.end() || old_file->second != contents)
+      files.at(name).front() ^= 1;
+  }
+  restart({holder});
+  wait_until_ready({holder});
+
+  // Node 1 rebuilds its pages from the log of the damaged node.
+  const Nodes rebuilt = select_storage({1});
+  drop<FetchRequest>(rebuilt, get_other_storage({holder}));
+  wipe(rebuilt);
+  restart(rebuilt);
+  wait_until_ready(rebuilt);
+  EXPECT_EQ(read_number(kWriterB, kX), 0);
 }
 
 TEST_F(LogTest, MarkerCountsOnlyWithTheEntriesBeforeIt) {
