@@ -54,6 +54,7 @@ function(discover_cluster_tests target label)
                        PROPERTIES LABELS ${label} PROCESSORS 4 TIMEOUT 600)
 endfunction()
 
+add_subdirectory(clients)
 add_subdirectory(cluster)
 add_subdirectory(promises)
 add_subdirectory(simulation)

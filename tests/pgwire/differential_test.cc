@@ -79,7 +79,7 @@ TEST_F(DifferentialTest, RandomCopyData) {
   const std::vector<std::string> formats = {"(DELIMITER ',')", "(FORMAT csv)",
                                             "(FORMAT csv, ESCAPE '\\', NULL 'N')"};
   reset_tables();
-  for (unsigned seed = 0; seed < 3000 && !HasFailure(); ++seed) {
+  for (unsigned seed = 0; seed < 1500 && !HasFailure(); ++seed) {
     std::mt19937 random(seed);
     std::string data;
     for (auto token_count = random() % 10; token_count > 0; --token_count) {

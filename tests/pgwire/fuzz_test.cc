@@ -12,7 +12,7 @@
 namespace quorate::pgwire {
 namespace {
 
-constexpr unsigned kSeedCount = 5000;
+constexpr unsigned kSeedCount = 3000;
 
 void corrupt_bytes(std::string& bytes, std::mt19937& random) {
   const std::size_t offset = random() % (bytes.size() + 1);

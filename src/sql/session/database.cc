@@ -2,6 +2,7 @@
 
 #include "sql/session/session_context.h"
 #include "sql/session/session_functions.h"
+#include "sql/system/monitoring_tables.h"
 #include "sql/system/system_catalog.h"
 
 namespace quorate {
@@ -9,6 +10,7 @@ namespace quorate {
 Database::Database(EventLoop& loop, TransactionManager& transaction_manager)
     : state_(std::make_unique<SharedState>(loop, transaction_manager)) {
   add_system_catalog(state_->system_objects);
+  add_monitoring_tables(state_->system_objects, transaction_manager);
   add_session_objects(state_->system_objects);
   transaction_manager.set_tree_describer(
       [this](TreeId tree) { return state_->catalogs.describe_tree(tree); });

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/parser/parser.h"
+
 namespace quorate {
 namespace {
 
@@ -26,6 +28,27 @@ void add_table_relations(const Catalog& catalog, const TableSchema& table,
                          .table = &table,
                          .index = &index});
   }
+}
+
+void collect_columns(const TableSchema& table, const ast::Expression& expression,
+                     ColumnList& columns) {
+  if (const auto* reference = std::get_if<ast::ColumnReference>(&expression.node)) {
+    const auto column = std::ranges::find(table.columns, reference->column, &ColumnSchema::name);
+    if (column != table.columns.end() && std::ranges::count(columns, &*column) == 0) {
+      columns.push_back(&*column);
+    }
+  }
+  for (const ast::Expression& operand : expression.operands) {
+    collect_columns(table, operand, columns);
+  }
+}
+
+ColumnList find_check_columns(const TableSchema& table, const CheckConstraint& check) {
+  ColumnList columns;
+  if (const Result<ast::Expression> condition = parse_expression(check.sql)) {
+    collect_columns(table, *condition, columns);
+  }
+  return columns;
 }
 
 ConstraintEntry describe_foreign_key(const Catalog& catalog, const TableSchema& table,
@@ -111,7 +134,11 @@ std::vector<ConstraintEntry> list_constraints(const StatementContext& context) {
   }
   for (const TableSchema* table : list_schemas<TableSchema>(context)) {
     for (const CheckConstraint& check : table->checks) {
-      entries.push_back({.id = check.id, .name = check.name, .table = table, .check = &check});
+      entries.push_back({.id = check.id,
+                         .name = check.name,
+                         .table = table,
+                         .columns = find_check_columns(*table, check),
+                         .check = &check});
     }
     for (const ForeignKey& foreign_key : table->foreign_keys) {
       entries.push_back(describe_foreign_key(*context.catalog, *table, foreign_key));

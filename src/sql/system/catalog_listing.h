@@ -64,7 +64,6 @@ struct ConstraintEntry {
   std::string_view name;
   ConstraintKind kind = ConstraintKind::kCheck;
   const TableSchema* table = nullptr;
-  // Empty for a check constraint.
   ColumnList columns;
   // The index that enforces a key, or that a foreign key refers to, and its table.
   IndexReference index;

@@ -14,11 +14,10 @@ using enum TypeId;
 // Adds a view whose first column, named catalog_column, is the name of the database.
 template <typename Item>
 void add_view(SystemObjects& objects, ObjectId id, std::string name, std::string catalog_column,
-              std::vector<Item> (*list_items)(const StatementContext&),
-              std::vector<VirtualColumn<Item>> columns) {
+              ItemLister<Item> list_items, std::vector<VirtualColumn<Item>> columns) {
   columns.insert(columns.begin(),
                  {std::move(catalog_column), kName, &StatementContext::database_name});
-  add_virtual_table<Item>(objects, {id, std::move(name), kInformationSchema}, list_items,
+  add_virtual_table<Item>(objects, {id, std::move(name), kInformationSchema}, std::move(list_items),
                           std::move(columns));
 }
 
@@ -164,37 +163,52 @@ void add_constraint_views(SystemObjects& objects) {
         [](const Item& item) { return get_action_name(item.foreign_key->on_delete).sql; }}});
 }
 
-struct KeyColumnEntry {
+struct ConstraintColumnEntry {
   std::string_view constraint_name;
   bool is_foreign_key;
-  int position;
   std::string_view table_name;
   std::string_view column_name;
-  // The same as the two above, except in a foreign key.
-  std::string_view referenced_table_name;
-  std::string_view referenced_column_name;
+  int position;
 };
 
-std::vector<KeyColumnEntry> list_key_columns(const StatementContext& context) {
-  std::vector<KeyColumnEntry> entries;
+void append_constraint_columns(const ConstraintEntry& constraint, const TableSchema& table,
+                               const ColumnList& columns,
+                               std::vector<ConstraintColumnEntry>& entries) {
+  int position = 0;
+  for (const ColumnSchema* column : columns) {
+    entries.push_back({.constraint_name = constraint.name,
+                       .is_foreign_key = constraint.foreign_key != nullptr,
+                       .table_name = table.name,
+                       .column_name = column->name,
+                       .position = ++position});
+  }
+}
+
+std::vector<ConstraintColumnEntry> list_key_columns(const StatementContext& context) {
+  std::vector<ConstraintColumnEntry> entries;
   for (const ConstraintEntry& constraint : list_constraints(context)) {
     if (constraint.check != nullptr) continue;
-    const ColumnList referenced_columns = get_index_columns(constraint.index);
-    for (std::size_t index = 0; index < constraint.columns.size(); ++index) {
-      entries.push_back({.constraint_name = constraint.name,
-                         .is_foreign_key = constraint.foreign_key != nullptr,
-                         .position = static_cast<int>(index) + 1,
-                         .table_name = constraint.table->name,
-                         .column_name = constraint.columns[index]->name,
-                         .referenced_table_name = constraint.index.table->name,
-                         .referenced_column_name = referenced_columns[index]->name});
+    append_constraint_columns(constraint, *constraint.table, constraint.columns, entries);
+  }
+  return entries;
+}
+
+// For a foreign key, lists the columns that it refers to.
+std::vector<ConstraintColumnEntry> list_used_columns(const StatementContext& context) {
+  std::vector<ConstraintColumnEntry> entries;
+  for (const ConstraintEntry& constraint : list_constraints(context)) {
+    if (constraint.check != nullptr) {
+      append_constraint_columns(constraint, *constraint.table, constraint.columns, entries);
+    } else {
+      append_constraint_columns(constraint, *constraint.index.table,
+                                get_index_columns(constraint.index), entries);
     }
   }
   return entries;
 }
 
 void add_key_column_views(SystemObjects& objects) {
-  using Item = KeyColumnEntry;
+  using Item = ConstraintColumnEntry;
   add_view<Item>(objects, 13007, "key_column_usage", "constraint_catalog", list_key_columns,
                  {{"constraint_schema", kName, kUserNamespace},
                   {"constraint_name", kName, &Item::constraint_name},
@@ -205,10 +219,10 @@ void add_key_column_views(SystemObjects& objects) {
                   {"position_in_unique_constraint", kInt4, [](const Item& item) {
                      return make_optional_if(item.is_foreign_key, item.position);
                    }}});
-  add_view<Item>(objects, 13008, "constraint_column_usage", "table_catalog", list_key_columns,
+  add_view<Item>(objects, 13008, "constraint_column_usage", "table_catalog", list_used_columns,
                  {{"table_schema", kName, kUserNamespace},
-                  {"table_name", kName, &Item::referenced_table_name},
-                  {"column_name", kName, &Item::referenced_column_name},
+                  {"table_name", kName, &Item::table_name},
+                  {"column_name", kName, &Item::column_name},
                   {"constraint_schema", kName, kUserNamespace},
                   {"constraint_name", kName, &Item::constraint_name}});
 }

@@ -79,6 +79,9 @@ struct VirtualColumn {
   std::function<Value(const Item&, const StatementContext&)> get_value;
 };
 
+template <typename Item>
+using ItemLister = std::function<std::vector<Item>(const StatementContext&)>;
+
 struct VirtualTableName {
   // The OID of the same table in PostgreSQL, where it is fixed.
   ObjectId id;
@@ -87,8 +90,7 @@ struct VirtualTableName {
 };
 
 template <typename Item>
-void add_virtual_table(SystemObjects& objects, VirtualTableName name,
-                       std::vector<Item> (*list_items)(const StatementContext&),
+void add_virtual_table(SystemObjects& objects, VirtualTableName name, ItemLister<Item> list_items,
                        std::vector<VirtualColumn<Item>> columns) {
   VirtualTable table{.id = name.id,
                      .namespace_name = std::string(name.namespace_name),
@@ -97,7 +99,8 @@ void add_virtual_table(SystemObjects& objects, VirtualTableName name,
     table.columns.push_back(column.schema);
     table.columns.back().id = static_cast<std::uint16_t>(table.columns.size() - 1);
   }
-  table.generate_rows = [list_items, columns = std::move(columns)](StatementContext& context) {
+  table.generate_rows = [list_items = std::move(list_items),
+                         columns = std::move(columns)](StatementContext& context) {
     std::vector<std::vector<Value>> rows;
     for (const Item& item : list_items(context)) {
       std::vector<Value>& row = rows.emplace_back();
