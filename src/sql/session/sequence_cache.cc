@@ -12,6 +12,8 @@ namespace quorate {
 namespace {
 
 constexpr std::int64_t kMaxRangeSize = 8192;
+// Bounds the memory that lets a re-execution repeat values. New values would be as unique.
+constexpr std::size_t kMaxRepeatedValues = std::size_t{1} << 20U;
 // A range that is used up within this time is followed by one of twice the size.
 constexpr Duration kRangeLifetime = std::chrono::seconds(5);
 
@@ -62,6 +64,7 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
     }
     if (range.remaining_count == 0) TRY(reserve_range(state));
     range.schema_version = schema_version;
+    if (state.returned_count == kMaxRepeatedValues) state.forget_generated_values();
     state.generated_values.push_back(range.next_value);
     if (--range.remaining_count > 0) range.next_value += sequence.increment;
   }
@@ -78,8 +81,7 @@ Result<void> SequenceCache::set_value(const SequenceSchema& sequence, std::int64
   }
   State& state = use_state(sequence);
   state.range = {};
-  state.generated_values.clear();
-  state.returned_count = 0;
+  state.forget_generated_values();
   TRY(runner_.run_one_shot({}, [&](Transaction& transaction) {
     // The new schema version makes every session confirm its ranges.
     transaction.mark_schema_change(kSequenceTree);
@@ -117,8 +119,7 @@ void SequenceCache::rewind_transaction() {
 void SequenceCache::end_transaction() {
   for (State* state : used_states_) {
     state->is_used = false;
-    state->generated_values = std::vector<std::int64_t>();
-    state->returned_count = 0;
+    state->forget_generated_values();
   }
   used_states_.clear();
   initial_last_state_ = last_state_;

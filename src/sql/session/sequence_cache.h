@@ -62,6 +62,11 @@ class SequenceCache {
     std::vector<std::int64_t> generated_values;
     // How many of generated_values the current execution has returned.
     std::size_t returned_count = 0;
+
+    void forget_generated_values() {
+      generated_values = std::vector<std::int64_t>();
+      returned_count = 0;
+    }
   };
 
   State& use_state(const SequenceSchema& sequence);

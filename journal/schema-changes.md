@@ -1,0 +1,50 @@
+# Schema changes without locks
+
+## Problem
+
+Writers do not talk to each other before committing, so for a short time after a schema change some
+of them still commit under the old schema. Ordinary commits must not pay for that.
+
+## Scanning existing rows
+
+**In the changing transaction, with exclusive reads.** Every old-schema write then conflicts with the
+change. This is simple and transactional, but it writes every leaf. It is used inside transaction
+blocks, for rewrites, and for tables of up to 1,000 rows. `pgbench -i -s 5` spent 2.5 s adding its
+primary keys (500,000 rows) this way.
+
+**Online.** Commit the object as incomplete, wait for every writer, then process the rows in steps.
+On 100,000 rows, with three writers committing about 1,200 random upsert-and-delete transactions a
+second and a machine load average near 88, two index builds took 5.0 s and 6.7 s and a CHECK took
+0.1 s. No client transaction failed, and both indexes agreed with the table.
+
+A backfill step has to read exclusively; a validated read is not enough. A delete with an older
+snapshot finds no index entry to erase, so it writes only the row's leaf. If the step had merely
+validated that leaf and committed first, the delete would succeed and leave the entry behind.
+
+## New foreign keys
+
+Scanning the child is not enough. Between the commit of the constraint and the moment the last writer
+applies it, one writer can insert a child while another, with the old schema, deletes the parent
+without searching. This was found by reasoning, and these were the options:
+
+| Option | Why not |
+|---|---|
+| Scan the parent exclusively too | `CREATE TABLE ... REFERENCES` would write all of a large parent |
+| Document the window | It leaves an orphan |
+
+Instead, child writes read the parent exclusively until a second, small commit marks the constraint as
+propagated. If the writer dies before that, the constraint is slower but still correct.
+
+## Views and new columns
+
+A view is stored as SQL, so `SELECT *` would grow with its table. The first design exposed only the
+view's original number of columns, and scanned the SQL for `DISTINCT`, set operations and natural joins
+to refuse the rest. That refused `ADD COLUMN` under as plain a view as `SELECT * FROM a, b`. Now a view
+records each table's next column id, and the binder hides newer columns.
+
+## Sequence counters
+
+Counters are written by independent transactions, which has two consequences. Their key cannot be the
+sequence's object id, because a rollback gives that id to the next sequence, counter included. And
+`DROP SEQUENCE` cannot erase the counter itself, because it would conflict with a `nextval` earlier in
+its own transaction. The key is a unique id, and the erase follows the commit.
