@@ -66,8 +66,7 @@ Result<ClusterConfig> plan_cluster(const ClusterInitOptions& options) {
 }
 
 Result<std::filesystem::path> initialize_cluster(const ClusterInitOptions& options) {
-  std::filesystem::path path =
-      std::filesystem::path(options.output_directory) / kClusterFileName;
+  std::filesystem::path path = std::filesystem::path(options.output_directory) / kClusterFileName;
   TRY(create_cluster_file(TRY(plan_cluster(options)), path));
   return path;
 }
