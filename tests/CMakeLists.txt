@@ -58,3 +58,6 @@ add_subdirectory(clients)
 add_subdirectory(cluster)
 add_subdirectory(promises)
 add_subdirectory(simulation)
+
+add_test(NAME model COMMAND ${PROJECT_SOURCE_DIR}/model/check)
+set_tests_properties(model PROPERTIES LABELS "model;external" PROCESSORS 8 TIMEOUT 1200)

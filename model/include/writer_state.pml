@@ -1,0 +1,14 @@
+/* What a writer process knows. */
+
+typedef Writer {
+  byte epoch;  /* The epoch that it believes it owns, or 0. */
+  byte applied[SLOT_COUNT]
+};
+
+Writer writer[WRITER_COUNT];
+
+#define IS_UNAPPENDED(id) (attempt[id].status == EXECUTED || attempt[id].status == VOTING)
+#define IS_UNDECIDED(id) (attempt[id].status == VOTING || attempt[id].status == APPENDED)
+#define HAS_SENT_ABORT_NOTICE(id)                                     \
+  (attempt[id].status == ABORTED || attempt[id].status == VALIDATED || \
+   (attempt[id].status == ACKNOWLEDGED && written_pages[id] == 0))
