@@ -224,6 +224,7 @@ class FromBinder {
       return make_error(ErrorCode::kFeatureNotSupported,
                         "WITH query \"{}\" has no RETURNING clause", entry.name);
     }
+    TRY(StatementState::NestingGuard(state_, entry.depth).check_depth());
     plan::CommonTableScan scan{
         .index = entry.index,
         .reads_working_table = entry.state == CommonTableEntry::State::kInRecursiveTerm,

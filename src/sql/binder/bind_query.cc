@@ -78,7 +78,10 @@ std::string_view get_operator_name(ast::SetOperator set_operator) {
 
 Result<BoundQuery> bind_query(StatementState& state, const Scope& outer, const ast::Query& query,
                               const QueryOptions& options) {
-  const StatementState::NestingGuard guard(state, 2);
+  // The weights are about the numbers of plan nodes that can result.
+  const bool is_plain_set_operation =
+      std::holds_alternative<ast::SetOperation>(query.body) && query.has_only_body();
+  const StatementState::NestingGuard guard(state, is_plain_set_operation ? 2 : 8);
   TRY(guard.check_depth());
   if (query.with.empty()) return bind_body(state, outer, query, options);
   return bind_with_clause(state, outer, query, options.is_statement, [&](const Scope& scope) {

@@ -121,8 +121,11 @@ Result<BoundQuery> bind_with_clause(StatementState& state, const Scope& outer,
       return locate_error(syntax.position,
                           make_unsupported_error("a data-modifying WITH below the top level"));
     }
-    TRY(locate_error(syntax.position,
-                     bind_common_table(state, scope, syntax, query.is_recursive, entries[index])));
+    Result<void> result;
+    entries[index].depth = state.measure_depth([&] {
+      result = bind_common_table(state, scope, syntax, query.is_recursive, entries[index]);
+    });
+    TRY(locate_error(syntax.position, std::move(result)));
     with.common_table_indexes.push_back(entries[index].index);
   }
   BoundQuery body = TRY(bind_body(scope));

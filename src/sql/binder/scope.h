@@ -46,6 +46,8 @@ struct CommonTableEntry {
   std::vector<ScopeColumn> columns;
   std::vector<plan::Slot> outer_slots;
   int self_reference_count = 0;
+  // The levels of nesting that a scan adds.
+  int depth = 0;
 };
 
 // The names that one query level adds to those of the enclosing levels.

@@ -13,18 +13,26 @@ constexpr std::size_t kMaxCopiedNodeCount = 1'000'000;
 StatementState::NestingGuard::NestingGuard(StatementState& state, int level_count)
     : state_(state), level_count_(level_count) {
   state_.depth_ += level_count_;
+  state_.max_depth_ = std::max(state_.max_depth_, state_.depth_);
 }
 
 Result<void> StatementState::NestingGuard::check_depth() const {
   // The margin is for nodes that the parser adds without counting them, such as NOT for NOT IN.
   if (state_.depth_ <= 2 * kMaxNestingDepth) return {};
-  return make_error(ErrorCode::kStatementTooComplex,
-                    "statement and its views exceed the nesting depth limit of {}",
-                    2 * kMaxNestingDepth);
+  return make_error(
+      ErrorCode::kStatementTooComplex,
+      "statement, with views and common tables expanded, exceeds the nesting depth limit of {}",
+      2 * kMaxNestingDepth);
 }
 
 Slot StatementState::allocate_slots(std::size_t count) {
   return std::exchange(plan.slot_count, plan.slot_count + static_cast<Slot>(count));
+}
+
+int StatementState::measure_depth(absl::FunctionRef<void()> bind) {
+  const int outer_max_depth = std::exchange(max_depth_, depth_);
+  bind();
+  return std::exchange(max_depth_, std::max(max_depth_, outer_max_depth)) - depth_;
 }
 
 Result<void> StatementState::count_relation() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <string_view>
 
@@ -17,7 +19,7 @@ using plan::Slot;
 class StatementState {
  public:
   // Counts as one or more levels of nesting for as long as it lives. The parser's limit is not
-  // enough, because views nest without appearing in the text.
+  // enough, because views and common tables nest without appearing so in the text.
   class NestingGuard {
    public:
     NestingGuard(StatementState& state, int level_count);
@@ -40,6 +42,9 @@ class StatementState {
   [[nodiscard]] Slot get_next_slot() const { return plan.slot_count; }
   Slot allocate_slots(std::size_t count = 1);
 
+  // Calls bind, and returns how many levels below the current one it has reached.
+  int measure_depth(absl::FunctionRef<void()> bind);
+
   // Counts against kMaxRelationCount.
   Result<void> count_relation();
 
@@ -58,6 +63,7 @@ class StatementState {
 
  private:
   int depth_ = 0;
+  int max_depth_ = 0;
   int relation_count_ = 0;
   std::size_t copied_node_count_ = 0;
 };

@@ -44,11 +44,13 @@ const std::vector<Nesting> kNestings{
     {"ExistsSubqueries", "", "SELECT FROM t t{0} WHERE EXISTS (", "SELECT WHERE t0.a = 1", ")",
      190},
     {"DerivedTables", "", "SELECT a + 1 AS a FROM (", "TABLE t", ") s ORDER BY 1 LIMIT 1", 190},
-    {"NestedCommonTables", "", "WITH c AS (", "TABLE t", ") TABLE c", 240},
+    {"NestedCommonTables", "", "WITH c AS (", "TABLE t", ") TABLE c", 190},
     {"ChainedCommonTables", "WITH c0 AS (TABLE t)", ", c{1} AS MATERIALIZED (TABLE c{0})",
-     " TABLE c50", "", 990},
-    {"InlinedCommonTables", "WITH c0 AS (TABLE t)", ", c{1} AS (SELECT DISTINCT a FROM c{0})",
-     " TABLE c990", "", 990},
+     " TABLE c200", "", 200},
+    {"InlinedCommonTables", "WITH c0 AS (TABLE t)",
+     ", c{1} AS (SELECT DISTINCT unnest(ARRAY[rank() OVER (ORDER BY -max(a))]) + 0 AS a FROM c{0} "
+     "WHERE a > 0 GROUP BY a + 1 HAVING count(*) > 0 ORDER BY 1 LIMIT 1)",
+     " TABLE c200", "", 200},
     {"SetOperations", "TABLE t", "", "", " UNION TABLE t", 990},
     {"Joins", "SELECT 1 FROM t", "", "", " JOIN t t{0} ON t{0}.a = t.a", 990},
     {"OuterJoins", "SELECT 1 FROM t", "", "", " LEFT JOIN t t{0} USING (a)", 990},
@@ -96,6 +98,15 @@ TEST(WideStatementTest, FlatListsHaveNoDepthLimit) {
     EXPECT_EQ(database.query_column(statement.make_statement(100'000)),
               std::vector<std::string>{"1"});
   }
+}
+
+TEST(CommonTableNestingTest, DepthsOfChainedQueriesAddUp) {
+  LocalDatabase database;
+  const std::string unions = Nesting{"", "", "", "", " UNION SELECT 1", 0}.make_statement(400);
+  const std::string link = ", c{1} AS (TABLE c{0}" + unions + ")";
+  const Nesting chain{"", "WITH c0 AS (SELECT 1)", link, " TABLE c2", "", 0};
+  EXPECT_EQ(database.execute(chain.make_statement(2)).rows.size(), 1);
+  EXPECT_EQ(database.execute(chain.make_statement(3)).sqlstate, "54001");
 }
 
 TEST(ViewNestingTest, DepthOfViewsIsLimited) {
