@@ -19,9 +19,8 @@ Value Value::from_string(std::string_view bytes) {
     return {Kind::kSharedString, string};
   }
   Value value;
-  std::ranges::copy(bytes, value.storage_.bytes.begin());
-  value.storage_.size = static_cast<std::uint8_t>(bytes.size());
-  value.storage_.kind = Kind::kInlineString;
+  value.storage_.tail = make_tail(Kind::kInlineString) | bytes.size() << kSizeShift;
+  std::ranges::copy(bytes, std::bit_cast<char*>(&value.storage_));
   return value;
 }
 
@@ -38,7 +37,7 @@ std::span<const Value> Value::get_array() const {
 
 std::size_t Value::get_heap_size() const {
   if (!is_shared()) return 0;
-  if (storage_.kind == Kind::kSharedString) return sizeof(Block) + get_string().size();
+  if (get_kind() == Kind::kSharedString) return sizeof(Block) + get_string().size();
   std::size_t size = sizeof(Block);
   for (const Value& element : get_array()) {
     size += sizeof(Value) + element.get_heap_size();
@@ -49,7 +48,7 @@ std::size_t Value::get_heap_size() const {
 void Value::release_block() noexcept {
   Block* block = get_block();
   if (--block->reference_count != 0) return;
-  if (storage_.kind == Kind::kSharedArray) {
+  if (get_kind() == Kind::kSharedArray) {
     const auto array = load<SharedRange<Value>>();
     std::destroy_n(array.get_data(), array.size);
   }

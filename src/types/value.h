@@ -46,11 +46,11 @@ class Value {
   Value(const Value& other) : storage_(other.storage_) {
     if (is_shared()) ++get_block()->reference_count;
   }
-  Value(Value&& other) noexcept : storage_(other.storage_) { other.storage_.kind = Kind::kNull; }
+  Value(Value&& other) noexcept : storage_(other.storage_) { other.storage_.tail = 0; }
   Value& operator=(const Value& other) { return *this = Value(other); }
   Value& operator=(Value&& other) noexcept {
     const Storage incoming = other.storage_;
-    other.storage_.kind = Kind::kNull;
+    other.storage_.tail = 0;
     if (is_shared()) release_block();
     storage_ = incoming;
     return *this;
@@ -68,8 +68,8 @@ class Value {
   static Value from_string(std::string_view bytes);
   static Value from_array(std::vector<Value> elements);
 
-  [[nodiscard]] bool is_null() const { return storage_.kind == Kind::kNull; }
-  [[nodiscard]] bool is_small_decimal() const { return storage_.kind == Kind::kSmallDecimal; }
+  [[nodiscard]] bool is_null() const { return get_kind() == Kind::kNull; }
+  [[nodiscard]] bool is_small_decimal() const { return get_kind() == Kind::kSmallDecimal; }
 
   [[nodiscard]] bool get_bool() const { return get_integer() != 0; }
   [[nodiscard]] std::int64_t get_integer() const { return load<std::int64_t>(); }
@@ -78,7 +78,9 @@ class Value {
   [[nodiscard]] SmallDecimal get_small_decimal() const { return load<SmallDecimal>(); }
   // The view can point into this object, so a move invalidates it.
   [[nodiscard]] std::string_view get_string() const {
-    if (storage_.kind == Kind::kInlineString) return {storage_.bytes.data(), storage_.size};
+    if (get_kind() == Kind::kInlineString) {
+      return {std::bit_cast<const char*>(&storage_), (storage_.tail >> kSizeShift) & 0xFFU};
+    }
     const auto string = load<SharedRange<char>>();
     return {string.get_data(), string.size};
   }
@@ -99,11 +101,17 @@ class Value {
     kSharedArray,
   };
 
-  struct alignas(8) Storage {
-    std::array<char, kInlineCapacity> bytes;
-    std::uint8_t size;
-    Kind kind;
+  // Each member is always written and copied whole. A load that spans several recent stores stalls
+  // the processor, and most values are copied right after they are made (journal/sql-executor.md).
+  // An inline string starts in head and continues in the low bytes of tail.
+  using Head [[gnu::vector_size(16), gnu::aligned(8)]] = std::uint64_t;
+  struct Storage {
+    Head head;
+    std::uint64_t tail;
   };
+  static_assert(std::endian::native == std::endian::little);
+  static constexpr unsigned kSizeShift = 48;
+  static constexpr unsigned kKindShift = 56;
 
   // The header of an allocation, which the elements follow.
   struct Block {
@@ -120,21 +128,28 @@ class Value {
 
   template <typename Payload>
   Value(Kind kind, const Payload& payload) {
-    std::memcpy(storage_.bytes.data(), &payload, sizeof(payload));
-    storage_.kind = kind;
+    std::array<std::uint64_t, 2> words{};
+    static_assert(sizeof(payload) <= sizeof(words));
+    std::memcpy(words.data(), &payload, sizeof(payload));
+    storage_.head = Head{words[0], words[1]};
+    storage_.tail = make_tail(kind);
   }
 
   template <typename Payload>
   [[nodiscard]] Payload load() const {
     Payload payload;
-    std::memcpy(&payload, storage_.bytes.data(), sizeof(payload));
+    std::memcpy(&payload, &storage_.head, sizeof(payload));
     return payload;
   }
 
   template <typename Element>
   static SharedRange<Element> allocate_range(std::size_t size);
 
-  [[nodiscard]] bool is_shared() const { return storage_.kind >= Kind::kSharedString; }
+  static constexpr std::uint64_t make_tail(Kind kind) {
+    return static_cast<std::uint64_t>(kind) << kKindShift;
+  }
+  [[nodiscard]] Kind get_kind() const { return static_cast<Kind>(storage_.tail >> kKindShift); }
+  [[nodiscard]] bool is_shared() const { return get_kind() >= Kind::kSharedString; }
   [[nodiscard]] Block* get_block() const { return load<SharedRange<char>>().block; }
   void release_block() noexcept;
 
