@@ -75,7 +75,7 @@ class HashJoin final : public JoinOperator<HashJoin> {
  public:
   HashJoin(OperatorParts parts, const plan::Join& join)
       : JoinOperator(std::move(parts), join),
-        keys_(get_frame().memory, get_key_types(join)),
+        keys_(get_frame().memory, list_key_types(join)),
         rows_(get_frame().memory, join.right_slots.size()),
         reservation_(get_frame().memory),
         key_(join.keys.size()) {}
@@ -129,7 +129,7 @@ class HashJoin final : public JoinOperator<HashJoin> {
     bool is_matched = false;
   };
 
-  static std::vector<TypeId> get_key_types(const plan::Join& join) {
+  static std::vector<TypeId> list_key_types(const plan::Join& join) {
     std::vector<TypeId> types;
     for (const plan::JoinKey& key : join.keys) {
       types.push_back(key.type);

@@ -48,6 +48,15 @@ void KeyTable::clear() {
   reservation_.release_all();
 }
 
+std::vector<TypeId> get_key_types(const TableSchema& table, const IndexSchema& index) {
+  std::vector<TypeId> types;
+  types.reserve(index.columns.size());
+  for (const IndexColumn& column : index.columns) {
+    types.push_back(table.columns[column.column_index].type.id);
+  }
+  return types;
+}
+
 bool are_rows_equal(std::span<const TypeId> types, Row left, Row right) {
   for (std::size_t index = 0; index < types.size(); ++index) {
     if (std::is_neq(compare_values(types[index], left[index], right[index]))) return false;

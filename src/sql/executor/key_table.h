@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "sql/catalog/schema.h"
 #include "sql/executor/row_buffer.h"
 #include "types/type.h"
 
@@ -65,6 +66,8 @@ class KeyTable {
   MemoryReservation reservation_;
   absl::flat_hash_set<Entry, Hash, Equal> entries_;
 };
+
+[[nodiscard]] std::vector<TypeId> get_key_types(const TableSchema& table, const IndexSchema& index);
 
 [[nodiscard]] bool are_rows_equal(std::span<const TypeId> types, Row left, Row right);
 

@@ -80,14 +80,6 @@ class Arbiter {
   void clear() { written_keys_.clear(); }
 
  private:
-  static std::vector<TypeId> get_key_types(const TableSchema& table, const IndexSchema& index) {
-    std::vector<TypeId> types;
-    for (const IndexColumn& column : index.columns) {
-      types.push_back(table.columns[column.column_index].type.id);
-    }
-    return types;
-  }
-
   Row extract_key(Row row) {
     key_.clear();
     for (const IndexColumn& column : index_.columns) {

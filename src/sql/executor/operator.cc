@@ -39,9 +39,7 @@ std::unique_ptr<Operator> build_operator_tree(Frame& frame, const plan::Node& ro
       std::visit([&](const auto& operation) { return make_operator(std::move(parts), operation); },
                  root.get_operation());
   if (!frame.statistics) return result;
-  OperatorParts counter_parts{.frame = frame};
-  counter_parts.inputs.push_back(std::move(result));
-  return std::make_unique<CountingOperator>(std::move(counter_parts), root);
+  return std::make_unique<CountingOperator>(make_parts(frame, std::move(result)), root);
 }
 
 }  // namespace quorate::executor

@@ -56,6 +56,12 @@ class Operator {
   absl::InlinedVector<std::unique_ptr<Operator>, 2> inputs_;
 };
 
+inline OperatorParts make_parts(Frame& frame, std::unique_ptr<Operator> input) {
+  OperatorParts parts{.frame = frame};
+  parts.inputs.push_back(std::move(input));
+  return parts;
+}
+
 // frame and root must outlive the result.
 std::unique_ptr<Operator> build_operator_tree(Frame& frame, const plan::Node& root);
 

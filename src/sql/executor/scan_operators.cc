@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/executor/evaluator.h"
+#include "sql/executor/lookup_cache.h"
 #include "sql/executor/operator.h"
 #include "sql/table/table_reader.h"
 #include "types/comparison.h"
@@ -205,7 +206,8 @@ class FunctionScanOperator final : public Operator {
 }  // namespace
 
 std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::TableScan& scan) {
-  return std::make_unique<TableScanOperator>(std::move(parts), scan);
+  Frame& frame = parts.frame;
+  return add_lookup_cache(frame, scan, std::make_unique<TableScanOperator>(std::move(parts), scan));
 }
 
 std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::VirtualScan& scan) {

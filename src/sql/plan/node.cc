@@ -1,6 +1,13 @@
 #include "sql/plan/node.h"
 
+#include <algorithm>
+
 namespace quorate::plan {
+
+bool TableScan::is_point_lookup() const {
+  return index->is_unique() && prefix.size() == index->columns.size() &&
+         std::ranges::none_of(prefix, &SearchKey::is_list);
+}
 
 Node::Node(const Node& other)
     : inputs(other.inputs), operation_(std::make_unique<Operation>(other.get_operation())) {}

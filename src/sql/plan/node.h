@@ -63,6 +63,9 @@ struct TableScan {
     return first_slot + static_cast<Slot>(table->columns.size());
   }
   [[nodiscard]] Slot get_value_slot() const { return get_key_slot() + 1; }
+
+  // Returns whether the planned scan searches for one whole key of a unique index.
+  [[nodiscard]] bool is_point_lookup() const;
 };
 
 struct VirtualScan {

@@ -17,14 +17,11 @@ using plan::Node;
 
 // Returns whether scan can meet a row again after an update of columns.
 bool can_rescan_row(const plan::TableScan& scan, const std::vector<bool>& columns) {
-  const bool is_point_lookup = scan.index->is_unique() &&
-                               scan.prefix.size() == scan.index->columns.size() &&
-                               std::ranges::none_of(scan.prefix, &plan::SearchKey::is_list);
   const auto changes_key = [&](const IndexSchema& index) {
     return std::ranges::any_of(index.columns,
                                [&](const IndexColumn& key) { return columns[key.column_index]; });
   };
-  return !is_point_lookup &&
+  return !scan.is_point_lookup() &&
          (changes_key(*scan.index) || changes_key(scan.table->get_clustered_index()));
 }
 

@@ -59,6 +59,10 @@ SELECT generate_series(1, count(*)) FROM depot ORDER BY 1 DESC LIMIT 3;
 SELECT (s.pair).x, (pair).n, m FROM (SELECT information_schema._pg_expandarray(ARRAY[5, 6]) AS pair,
                                           (information_schema._pg_expandarray(ARRAY[5, 6])).n AS m) s;
 
+-- Repeated lookups are cached, including those that find nothing.
+SELECT n, d.* FROM generate_series(1, 300) n LEFT JOIN depot d ON d.id = nullif(n % 7, 6);
+SELECT n, (SELECT weight FROM parcel WHERE id = n % 20 AND region <> n % 3) FROM generate_series(1, 300) n;
+
 -- errors
 SELECT * FROM depot, depot;
 SELECT * FROM depot d JOIN parcel d ON true;
