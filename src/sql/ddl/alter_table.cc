@@ -130,7 +130,7 @@ class TableAlteration {
     for (CheckConstraint& check : table_.checks) {
       check.sql = TRY(rename_column_references(check.sql, action.old_name, action.new_name));
     }
-    return put_table_under_views();
+    return put_table_under_views(table_.columns[column_index].id);
   }
 
   Result<void> operator()(const ast::RenameConstraint& action) {
@@ -170,9 +170,10 @@ class TableAlteration {
   }
 
   // Stores a change to the columns, unless it breaks a view.
-  Result<void> put_table_under_views() {
+  Result<void> put_table_under_views(
+      std::optional<std::uint16_t> renamed_column_id = std::nullopt) {
     TRY(editor_.put_object(table_));
-    return reject_broken_views(editor_, table_.id);
+    return reject_broken_views(editor_, table_.id, renamed_column_id);
   }
 
   // Gives existing rows the default of a new column. Only a volatile one rewrites them.

@@ -158,8 +158,8 @@ Result<std::vector<ObjectId>> list_column_constraints(StatementContext& context,
   for (const CheckConstraint& check : table.checks) {
     add_if_used(check.id, TRY(bind_check(context, table, check.sql)).get_column_indexes());
   }
-  for (auto index = table.indexes.rbegin(); index != table.indexes.rend(); ++index) {
-    add_if_used(index->id, index->get_column_indexes());
+  for (const IndexSchema& index : table.indexes) {
+    add_if_used(index.id, index.get_column_indexes());
   }
   return ids;
 }
@@ -246,7 +246,7 @@ Result<void> drop_column(CatalogEditor& editor, ObjectId table_id, std::uint16_t
   for (const SequenceSchema* sequence : list_owned_sequences(old_catalog, table_id)) {
     if (sequence->owner_column_id == column.id) TRY(dropper.drop_relation(sequence->id));
   }
-  return dropper.drop_views(TRY(find_broken_views(editor, table_id)),
+  return dropper.drop_views(TRY(find_broken_views(editor, table_id, column.id)),
                             fmt::format("column {} of table {}", column.name, old_table.name));
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "sql/parser/format.h"
+#include "sql/parser/keywords.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/planner.h"
 
@@ -41,6 +42,12 @@ bool depends_on(const Catalog& catalog, const ViewSchema& view, ObjectId relatio
     }
   }
   return visited.contains(relation_id);
+}
+
+bool may_use_implicitly(const ViewSchema& view, ObjectId table_id, std::uint16_t column_id) {
+  const auto dependency = std::ranges::find(view.dependencies, table_id);
+  return column_id < view.column_id_limits[dependency - view.dependencies.begin()] &&
+         compares_implicit_columns(view.sql);
 }
 
 Result<void> check_replacement(const Catalog& catalog, const ViewSchema& old_view,
@@ -118,17 +125,23 @@ std::vector<const ViewSchema*> list_dependent_views(const Catalog& catalog, Obje
 }
 
 Result<std::vector<const ViewSchema*>> find_broken_views(CatalogEditor& editor,
-                                                         ObjectId relation_id) {
+                                                         ObjectId relation_id,
+                                                         std::optional<std::uint16_t> column_id) {
   std::vector<const ViewSchema*> broken_views;
   for (const ViewSchema* view : list_dependent_views(editor.get_catalog(), relation_id)) {
     const ast::QueryPointer query = TRY(parse_query("TABLE " + quote_identifier(view->name)));
-    if (!plan_query(*query, editor.get_context())) broken_views.push_back(view);
+    if (!plan_query(*query, editor.get_context()) ||
+        (column_id && may_use_implicitly(*view, relation_id, *column_id))) {
+      broken_views.push_back(view);
+    }
   }
   return broken_views;
 }
 
-Result<void> reject_broken_views(CatalogEditor& editor, ObjectId relation_id) {
-  const std::vector<const ViewSchema*> views = TRY(find_broken_views(editor, relation_id));
+Result<void> reject_broken_views(CatalogEditor& editor, ObjectId relation_id,
+                                 std::optional<std::uint16_t> column_id) {
+  const std::vector<const ViewSchema*> views =
+      TRY(find_broken_views(editor, relation_id, column_id));
   if (views.empty()) return {};
   return Failure(Error(
       {.code = ErrorCode::kFeatureNotSupported,

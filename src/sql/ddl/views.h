@@ -20,11 +20,14 @@ Result<std::vector<ColumnSchema>> make_result_columns(const Plan& plan,
                                                                   ObjectId relation_id);
 
 // Views are stored as SQL and bound at each use. Returns the views of relation_id that no longer
-// bind, or whose column types have changed.
-Result<std::vector<const ViewSchema*>> find_broken_views(CatalogEditor& editor,
-                                                         ObjectId relation_id);
+// bind, or whose column types have changed. column_id is a column that was dropped or renamed:
+// the views that may use it implicitly are returned too.
+Result<std::vector<const ViewSchema*>> find_broken_views(
+    CatalogEditor& editor, ObjectId relation_id,
+    std::optional<std::uint16_t> column_id = std::nullopt);
 
 // Fails with kFeatureNotSupported if find_broken_views finds any.
-Result<void> reject_broken_views(CatalogEditor& editor, ObjectId relation_id);
+Result<void> reject_broken_views(CatalogEditor& editor, ObjectId relation_id,
+                                 std::optional<std::uint16_t> column_id = std::nullopt);
 
 }  // namespace quorate

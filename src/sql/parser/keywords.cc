@@ -22,7 +22,7 @@ std::vector<Token> scan_tokens(std::string_view statement) {
   const PgQueryScanResult scan = pg_query_scan(std::string(statement).c_str());
   CHECK(scan.error == nullptr);
   PgQuery__ScanResult* result = pg_query__scan_result__unpack(
-      nullptr, scan.pbuf.len, static_cast<const std::uint8_t*>(static_cast<void*>(scan.pbuf.data)));
+      nullptr, scan.pbuf.len, reinterpret_cast<const std::uint8_t*>(scan.pbuf.data));
   std::vector<Token> tokens;
   for (const PgQuery__ScanToken* token : std::span(result->tokens, result->n_tokens)) {
     if (token->token != PG_QUERY__TOKEN__SQL_COMMENT &&
@@ -52,6 +52,21 @@ SplitText split_at_as_keyword(std::string_view statement) {
     }
   }
   return split;
+}
+
+bool compares_implicit_columns(std::string_view query) {
+  bool has_wildcard = false;
+  bool compares_rows = false;
+  bool expects_select_item = false;
+  for (const auto& [kind, text] : scan_tokens(query)) {
+    if (kind == PG_QUERY__TOKEN__NATURAL) return true;
+    has_wildcard |= kind == PG_QUERY__TOKEN__TABLE || (text == "*" && expects_select_item);
+    compares_rows |= kind == PG_QUERY__TOKEN__DISTINCT || kind == PG_QUERY__TOKEN__UNION ||
+                     kind == PG_QUERY__TOKEN__INTERSECT || kind == PG_QUERY__TOKEN__EXCEPT;
+    expects_select_item = kind == PG_QUERY__TOKEN__SELECT || kind == PG_QUERY__TOKEN__DISTINCT ||
+                          kind == PG_QUERY__TOKEN__ALL || text == "," || text == ".";
+  }
+  return has_wildcard && compares_rows;
 }
 
 std::string get_command_name(std::string_view statement) {

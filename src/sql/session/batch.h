@@ -32,6 +32,9 @@ class Batch {
   // Starts portal under the statement timeout.
   Result<void> start_portal(Portal& portal);
 
+  // Does nothing inside a transaction block, or if the batch does not end its transaction.
+  Result<void> commit_implicit_transaction();
+
   SessionState& session_;
 
  private:
@@ -46,7 +49,6 @@ class Batch {
   Segment find_segment(std::size_t begin);
   Result<void> execute_steps(std::size_t begin, std::size_t end);
   Result<void> execute_one_shot(std::size_t begin, std::size_t end);
-  Result<void> commit_implicit_transaction();
 
   std::size_t step_count_;
   bool ends_transaction_;

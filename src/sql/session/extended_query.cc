@@ -96,6 +96,10 @@ class ExtendedQuery final : public Batch {
           R"(bind message supplies {} parameters, but prepared statement "{}" requires {})",
           request.parameters.size(), request.statement_name, types.size());
     }
+    if (request.result_formats.size() > 1) {
+      TRY(check_result_formats(request.result_formats,
+                               session_.executor.describe_result(*statement)));
+    }
     const std::shared_ptr<Portal> portal =
         TRY(session_.portals.create_portal(request.portal_name, std::move(statement)));
     portal->result_formats.assign(request.result_formats.begin(), request.result_formats.end());
@@ -124,7 +128,7 @@ class ExtendedQuery final : public Batch {
       sink_.add_acknowledgement(Acknowledgement::kNoData);
       return {};
     }
-    TRY(check_result_formats(formats, *columns));
+    TRY(check_result_formats(formats, columns));
     sink_.add_row_description(*columns, formats);
     return {};
   }
@@ -141,8 +145,14 @@ class ExtendedQuery final : public Batch {
       return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                         R"(portal "{}" has already been executed)", request.portal_name);
     }
-    if (portal->columns) TRY(check_result_formats(portal->result_formats, *portal->columns));
-    return session_.executor.send_rows(*portal, request.row_limit);
+    TRY(check_result_formats(portal->result_formats, portal->columns));
+    const std::uint64_t row_count = TRY(session_.executor.send_rows(*portal, request.row_limit));
+    if (row_count > 0 && row_count == request.row_limit) {
+      sink_.add_acknowledgement(Acknowledgement::kPortalSuspended);
+    } else {
+      session_.executor.send_completion(*portal->tag, row_count);
+    }
+    return {};
   }
 
   Result<void> execute_request(const CloseRequest& request) {
@@ -185,12 +195,13 @@ class ExtendedQuery final : public Batch {
     return {};
   }
 
+  // Repeated after Bind, because the columns of FETCH and EXECUTE can change until they run.
   static Result<void> check_result_formats(FormatList formats,
-                                           std::span<const ResultColumn> columns) {
-    if (formats.size() <= 1 || formats.size() == columns.size()) return {};
+                                           const StatementExecutor::Columns& columns) {
+    if (!columns || formats.size() <= 1 || formats.size() == columns->size()) return {};
     return make_error(ErrorCode::kProtocolViolation,
                       "bind message has {} result formats but query has {} columns", formats.size(),
-                      columns.size());
+                      columns->size());
   }
 
   SessionContext& context_;

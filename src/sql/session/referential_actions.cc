@@ -20,6 +20,7 @@ std::vector<std::string> format_equalities(ForeignKeyReference constraint,
                                            std::size_t first_parameter,
                                            std::string_view constant = {}) {
   std::vector<std::string> equalities;
+  equalities.reserve(constraint.foreign_key->column_indexes.size());
   for (const std::uint16_t column_index : constraint.foreign_key->column_indexes) {
     equalities.push_back(fmt::format(
         "{} = {}", quote_identifier(constraint.table->columns[column_index].name),

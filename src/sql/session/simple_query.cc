@@ -30,7 +30,13 @@ class SimpleQuery final : public Batch {
         TRY(session_.portals.create_portal("", std::move(statement)));
     TRY(start_portal(*portal));
     if (portal->columns) session_.context.sink.add_row_description(*portal->columns, {});
-    return session_.executor.send_rows(*portal, /*row_limit=*/0);
+    const std::uint64_t row_count = TRY(session_.executor.send_rows(*portal, /*row_limit=*/0));
+    // Clients take the last command tag as proof of the commit.
+    if (step_index + 1 == statements_.size() && session_.transactions.is_interactive()) {
+      TRY(commit_implicit_transaction());
+    }
+    session_.executor.send_completion(*portal->tag, row_count);
+    return {};
   }
 
   const StatementList& statements_;

@@ -100,26 +100,25 @@ Result<void> StatementExecutor::start_portal(Portal& portal, bool is_standalone)
   return {};
 }
 
-Result<void> StatementExecutor::send_rows(Portal& portal, std::uint64_t row_limit) {
-  ResultSink& sink = context_.sink;
+Result<std::uint64_t> StatementExecutor::send_rows(Portal& portal, std::uint64_t row_limit) {
   std::uint64_t row_count = 0;
   while (const std::optional<std::span<const Value>> row = TRY(portal.rows.read_row())) {
-    TRY(sink.add_row(*row, *portal.columns, portal.result_formats));
-    if (++row_count == row_limit) {
-      sink.add_acknowledgement(Acknowledgement::kPortalSuspended);
-      return {};
-    }
+    TRY(context_.sink.add_row(*row, *portal.columns, portal.result_formats));
+    if (++row_count == row_limit) break;
   }
-  const CommandTag& tag = *portal.tag;
+  return row_count;
+}
+
+void StatementExecutor::send_completion(const CommandTag& tag, std::uint64_t sent_row_count) {
+  ResultSink& sink = context_.sink;
   if (tag.name.empty()) {
     sink.add_acknowledgement(Acknowledgement::kEmptyQuery);
   } else if (tag.count == CommandTag::Count::kNone) {
     sink.add_command_complete(tag.name, std::nullopt);
   } else {
-    sink.add_command_complete(tag.name,
-                              tag.count == CommandTag::Count::kFixed ? tag.fixed_count : row_count);
+    sink.add_command_complete(
+        tag.name, tag.count == CommandTag::Count::kFixed ? tag.fixed_count : sent_row_count);
   }
-  return {};
 }
 
 Result<CommandTag> StatementExecutor::start_query(

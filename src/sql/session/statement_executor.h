@@ -34,8 +34,10 @@ class StatementExecutor {
   // the whole transaction.
   Result<void> start_portal(Portal& portal, bool is_standalone);
 
-  // Sends up to row_limit rows of a started portal, or all if that is 0, and then its status.
-  Result<void> send_rows(Portal& portal, std::uint64_t row_limit);
+  // Sends up to row_limit rows of a started portal, or all if that is 0. Returns their number.
+  Result<std::uint64_t> send_rows(Portal& portal, std::uint64_t row_limit);
+
+  void send_completion(const CommandTag& tag, std::uint64_t sent_row_count);
 
  private:
   Result<CommandTag> start_query(const std::shared_ptr<PreparedStatement>& statement,

@@ -25,6 +25,7 @@ class TransactionController {
 
   [[nodiscard]] TransactionStatus get_status() const { return status_; }
   [[nodiscard]] bool has_snapshot() const { return context_.transaction != nullptr; }
+  [[nodiscard]] bool is_interactive() const { return interactive_transaction_ != nullptr; }
   ReplayLog& get_replay_log() { return replay_log_; }
 
   // Sets the statement timestamp, and for a new transaction the transaction timestamp.

@@ -80,6 +80,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::ShowSetting& st
 Result<CommandTag> StatementExecutor::execute_utility(const ast::Prepare& statement,
                                                       Portal& portal) {
   std::vector<Type> types;
+  types.reserve(statement.parameter_types.size());
   for (const ast::TypeName& name : statement.parameter_types) {
     types.push_back({TRY(resolve_type(name.name, name.modifiers, name.is_array)).id});
   }

@@ -125,3 +125,15 @@ ROLLBACK;
 ALTER TABLE base DROP b CASCADE;
 -- errors
 SELECT * FROM w;
+
+-- Columns that a view uses without naming them.
+CREATE TABLE pairs (a int, b int);
+CREATE VIEW pair_count AS SELECT count(*) FROM (SELECT DISTINCT * FROM pairs) s;
+ALTER TABLE pairs ADD c int;
+ALTER TABLE pairs DROP c;
+-- errors
+ALTER TABLE pairs DROP b;
+
+-- unsupported
+ALTER TABLE pairs RENAME b TO d;
+ALTER TABLE pairs RENAME TO other_pairs;

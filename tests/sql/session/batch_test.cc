@@ -57,6 +57,13 @@ TEST_F(BatchTest, InteractiveLoserGetsErrorThatNamesTheTable) {
   EXPECT_EQ(session_.get_session().get_transaction_status(), TransactionStatus::kIdle);
 }
 
+TEST_F(BatchTest, FailedImplicitCommitReplacesTheLastCommandTag) {
+  writer_.forced_conflict_count = 1;
+  // The cursor makes the transaction interactive.
+  EXPECT_THAT(session_.execute_query("DECLARE c CURSOR FOR SELECT 1; DELETE FROM counters"),
+              has_responses("DECLARE CURSOR", "ERROR 40001"));
+}
+
 TEST_F(BatchTest, ExhaustedRetriesDiscardOutputAndPreparedStatements) {
   session_.run_statements("SET quorate.max_retries = 2");
   const std::vector<Request> requests = {ParseRequest{.statement_name = "s", .sql = kIncrement},
@@ -157,6 +164,10 @@ TEST_F(BatchTest, BindChecksItsParameters) {
   session_.execute_batch({ParseRequest{.sql = "SELECT total FROM counters WHERE id = $1"}});
   EXPECT_THAT(session_.execute_batch({BindRequest{}}), has_responses("ERROR 08P01"));
   const std::vector<std::optional<std::string_view>> parameters = {"one"};
+  const std::vector<ValueFormat> formats(2);
+  EXPECT_THAT(
+      session_.execute_batch({BindRequest{.parameters = parameters, .result_formats = formats}}),
+      has_responses("ERROR 08P01"));
   EXPECT_THAT(session_.execute_batch({BindRequest{.parameters = parameters}}),
               has_responses("ERROR 22P02"));
 }
