@@ -108,12 +108,12 @@ Result<void> put_new_constraint(CatalogEditor& editor, TableSchema table, Object
 
 Result<void> add_definition(CatalogEditor& editor, TableSchema table,
                             const ast::CheckDefinition& definition, ExistingRows existing_rows) {
-  TRY(check_constraint_name(table, definition.name));
   const ObjectId id = editor.allocate_id();
   CheckConstraint check{
       .id = id,
       .name = definition.name,
       .sql = TRY(format_check(editor.get_context(), table, definition.condition))};
+  TRY(check_constraint_name(table, check.name));
   if (check.name.empty()) {
     const std::vector<std::uint16_t> columns =
         TRY(bind_check(editor.get_context(), table, check.sql)).get_column_indexes();
@@ -203,10 +203,6 @@ Result<ExistingRows> choose_existing_rows(CatalogEditor& editor, const TableSche
 Result<IndexSchema> define_index(CatalogEditor& editor, TableSchema& table,
                                  const ast::IndexDefinition& definition) {
   const bool is_primary_key = definition.kind == IndexKind::kPrimaryKey;
-  if (is_primary_key && table.get_clustered_index().kind == IndexKind::kPrimaryKey) {
-    return make_error(ErrorCode::kInvalidTableDefinition,
-                      R"(multiple primary keys for table "{}" are not allowed)", table.name);
-  }
   if (definition.columns.size() > kMaxIndexColumns) {
     return make_error(ErrorCode::kTooManyColumns, "cannot use more than {} columns in an index",
                       kMaxIndexColumns);
@@ -215,6 +211,10 @@ Result<IndexSchema> define_index(CatalogEditor& editor, TableSchema& table,
   for (const ast::KeyColumn& column : definition.columns) {
     index.columns.push_back(TRY(define_index_column(table, index, column)));
     if (is_primary_key) table.columns[index.columns.back().column_index].is_not_null = true;
+  }
+  if (is_primary_key && table.get_clustered_index().kind == IndexKind::kPrimaryKey) {
+    return make_error(ErrorCode::kInvalidTableDefinition,
+                      R"(multiple primary keys for table "{}" are not allowed)", table.name);
   }
   index.is_sharded = TRY(choose_sharding(table, index, definition.is_sharded));
   if (!index.name.empty()) {
@@ -265,7 +265,8 @@ Result<void> create_index(CatalogEditor& editor, const ast::CreateIndex& stateme
   if (existing != table.indexes.end() && !existing->is_readable) {
     TRY(drop_constraint(editor, {table.id, existing->id}, /*cascades=*/false));
   }
-  if (!name.empty() && !TRY(editor.check_new_name({.name = name}, statement.if_not_exists))) {
+  if (statement.if_not_exists &&
+      !TRY(editor.check_new_name({.name = name}, /*if_not_exists=*/true))) {
     return {};
   }
   return add_constraint(editor, table.id, statement.index,

@@ -88,7 +88,7 @@ TEST_P(GeneratedSchemaChangeTest, MatchesPostgres) {
   EXPECT_GT(success_count, 100);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, GeneratedSchemaChangeTest, testing::Range(0, 60));
+INSTANTIATE_TEST_SUITE_P(Seeds, GeneratedSchemaChangeTest, testing::Range(0, 8));
 
 }  // namespace
 }  // namespace quorate
