@@ -134,13 +134,17 @@ void FaultInjector::hold_faults(int minimum_ms, int maximum_ms) {
   std::this_thread::sleep_for(std::chrono::milliseconds(draw_integer(minimum_ms, maximum_ms)));
 }
 
+Result<void> FaultInjector::restart_nodes() {
+  TRY(check_node_states(false));
+  killed_names_.clear();
+  return cluster_.start(start_options_);
+}
+
 Result<void> FaultInjector::restore_cluster() {
   const Time start_time = get_current_time();
   TRY(signal_nodes(std::exchange(paused_names_, {}), SIGCONT));
-  TRY(check_node_states(false));
   TRY(cluster_.inject_fault({"heal"}));
-  TRY(cluster_.start(start_options_));
-  killed_names_.clear();
+  TRY(restart_nodes());
   TRY(retry_until_success(kRecoveryTimeout, [&] { return check_node_states(true); }));
   record_event(EventKind::kFault, "restore", start_time);
   return {};

@@ -51,8 +51,11 @@ class FaultInjector {
   // Sleeps for a random time in the given range.
   void hold_faults(int minimum_ms, int maximum_ms);
 
-  // Ends all faults, restarts the killed nodes and waits until every node is up. Fails if a node
-  // has exited without being killed.
+  // Starts the killed nodes and waits until the writers accept commits. The faults of running nodes
+  // stay. Fails if a node has exited without being killed.
+  Result<void> restart_nodes();
+
+  // Ends all faults, restarts the killed nodes and waits until every node is up.
   Result<void> restore_cluster();
 
   // Adds an event that lasts from start_time until now.

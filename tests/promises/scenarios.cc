@@ -83,14 +83,29 @@ Result<void> lose_zone(FaultInjector& faults) {
   return hold_past_timeouts(faults);
 }
 
-// The latest commits are on only four replicas, three of which are then lost.
+// The latest commits are on only four replicas, three of which are then lost. The fourth is the
+// last to answer during their restart.
 Result<void> wipe_three_of_four_current_replicas(FaultInjector& faults) {
   const NodeNames lagging = draw_storage_nodes(faults, 2);
   TRY(faults.inject_fault("partition", lagging));
   faults.hold_faults(500, 1500);
   const NodeNames lost = faults.draw_nodes(faults.get_storage_nodes(), 3, lagging);
   TRY(faults.kill_nodes(lost + faults.get_writers()));
-  return faults.wipe_nodes(lost);
+  TRY(faults.wipe_nodes(lost));
+  const NodeNames survivor = faults.draw_nodes(faults.get_storage_nodes(), 1, lagging + lost);
+  TRY(faults.inject_fault("heal", survivor));
+  TRY(faults.inject_fault("delay", survivor,
+                          {"--ms", std::to_string(faults.draw_integer(100, 1200))}));
+  TRY(faults.inject_fault("heal", lagging));
+  return faults.restart_nodes();
+}
+
+// Every replica forgets its votes while a slow writer still counts on them.
+Result<void> restart_all_storage(FaultInjector& faults) {
+  TRY(faults.inject_fault("delay", draw_writer(faults), {"--ms", "300"}));
+  faults.hold_faults(500, 1000);
+  TRY(faults.kill_nodes(faults.get_storage_nodes()));
+  return faults.restart_nodes();
 }
 
 Result<void> roll_back_storage(FaultInjector& faults) {
@@ -253,6 +268,7 @@ const std::map<std::string, Scenario>& get_scenarios() {
       {"pause_storage", pause_storage},
       {"lose_zone", lose_zone},
       {"wipe_current_replicas", wipe_three_of_four_current_replicas},
+      {"restart_all_storage", restart_all_storage},
       {"roll_back_storage", roll_back_storage},
       {"isolate_writer", isolate_writer},
       {"isolate_zone", isolate_zone},
