@@ -92,6 +92,10 @@ Result<void> FaultInjector::pause_nodes(const NodeNames& names) {
   return signal_nodes(names, SIGSTOP);
 }
 
+Result<void> FaultInjector::resume_paused_nodes() {
+  return signal_nodes(std::exchange(paused_names_, {}), SIGCONT);
+}
+
 Result<void> FaultInjector::wipe_nodes(const NodeNames& names) {
   record_event(EventKind::kFault, fmt::format("wipe {}", fmt::join(names, ",")));
   for (const std::string& name : names) {
@@ -142,7 +146,7 @@ Result<void> FaultInjector::restart_nodes() {
 
 Result<void> FaultInjector::restore_cluster() {
   const Time start_time = get_current_time();
-  TRY(signal_nodes(std::exchange(paused_names_, {}), SIGCONT));
+  TRY(resume_paused_nodes());
   TRY(cluster_.inject_fault({"heal"}));
   TRY(restart_nodes());
   TRY(retry_until_success(kRecoveryTimeout, [&] { return check_node_states(true); }));

@@ -38,6 +38,7 @@ class FaultInjector {
   // Sends all signals before it waits for any process, so that the nodes die together.
   Result<void> kill_nodes(const NodeNames& names);
   Result<void> pause_nodes(const NodeNames& names);
+  Result<void> resume_paused_nodes();
 
   // These require that the nodes were killed.
   Result<void> wipe_nodes(const NodeNames& names);

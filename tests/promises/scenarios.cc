@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <future>
+
 #include "cli/bench/connection.h"
 #include "tests/support/wait.h"
 
@@ -83,8 +85,8 @@ Result<void> lose_zone(FaultInjector& faults) {
   return hold_past_timeouts(faults);
 }
 
-// The latest commits are on only four replicas, three of which are then lost. The fourth is the
-// last to answer during their restart.
+// The latest commits are on only four replicas, three of which are then lost. The fourth is
+// silent during their restart, which must wait for it.
 Result<void> wipe_three_of_four_current_replicas(FaultInjector& faults) {
   const NodeNames lagging = draw_storage_nodes(faults, 2);
   TRY(faults.inject_fault("partition", lagging));
@@ -94,10 +96,12 @@ Result<void> wipe_three_of_four_current_replicas(FaultInjector& faults) {
   TRY(faults.wipe_nodes(lost));
   const NodeNames survivor = faults.draw_nodes(faults.get_storage_nodes(), 1, lagging + lost);
   TRY(faults.inject_fault("heal", survivor));
-  TRY(faults.inject_fault("delay", survivor,
-                          {"--ms", std::to_string(faults.draw_integer(100, 1200))}));
+  TRY(faults.pause_nodes(survivor));
   TRY(faults.inject_fault("heal", lagging));
-  return faults.restart_nodes();
+  auto restart = std::async(std::launch::async, [&] { return faults.restart_nodes(); });
+  faults.hold_faults(5000, 6000);
+  TRY(faults.resume_paused_nodes());
+  return restart.get();
 }
 
 // Every replica forgets its votes while a slow writer still counts on them.
