@@ -109,7 +109,11 @@ Result<void> RecordingClient::execute_one_shot(TransactionRecord& record) {
   for (const Operation& operation : record.operations) {
     sql += format_operation(operation, record.id);
   }
-  const std::vector<bench::Rows> results = TRY(connection_->execute_statements(sql));
+  // A write that matches no row lets a reader see what writers see, yet leaves nothing to commit.
+  const bool has_empty_write = draw_event(0.3);
+  if (has_empty_write) sql += "DELETE FROM promise_lists WHERE list_id = -2";
+  std::vector<bench::Rows> results = TRY(connection_->execute_statements(sql));
+  if (has_empty_write && !results.empty()) results.pop_back();
   if (results.size() != record.operations.size()) {
     return make_error(ErrorCode::kProtocolViolation, "{} results for {} statements", results.size(),
                       record.operations.size());
