@@ -39,10 +39,13 @@ class ByteReader {
 
   template <typename T>
   T read_big_endian() {
-    std::array<unsigned char, sizeof(T)> bytes{};
-    if (const std::string_view field = read_bytes(sizeof(T)); !field.empty()) {
-      std::memcpy(bytes.data(), field.data(), field.size());
+    if (remainder_.size() < sizeof(T)) [[unlikely]] {
+      mark_failed();
+      return {};
     }
+    std::array<unsigned char, sizeof(T)> bytes{};
+    std::memcpy(bytes.data(), remainder_.data(), sizeof(T));
+    remainder_.remove_prefix(sizeof(T));
     return boost::endian::endian_load<T, sizeof(T), boost::endian::order::big>(bytes.data());
   }
 

@@ -112,12 +112,17 @@ Value read_value(Type type, ByteReader& reader) {
   return value;
 }
 
+[[gnu::noinline]] Failure make_malformed_error(Type type) {
+  return make_error(ErrorCode::kDataCorrupted, "malformed stored value of type {}",
+                    format_type(type));
+}
+
 Result<void> finish_value(Type type, const ByteReader& reader, std::string_view& row) {
   if (reader.has_failed()) [[unlikely]] {
-    return make_error(ErrorCode::kDataCorrupted, "malformed stored value of type {}",
-                      format_type(type));
+    return make_malformed_error(type);
   }
-  row = reader.get_remainder();
+  // Copying the view whole would stall on the two stores that have just written it.
+  row.remove_prefix(row.size() - reader.get_remainder().size());
   return {};
 }
 

@@ -8,15 +8,19 @@
 namespace quorate {
 namespace {
 
-Result<Value> decode_field(StatementContext& context, const TableSchema& table, Type type,
-                           Field field) {
-  if (field.payload.empty()) return Value();
-  if (!field.is_overflow) [[likely]] {
-    return read_stored(type, field.payload);
-  }
-  const std::string bytes = TRY(read_overflow_value(context, table, field.payload));
+[[gnu::noinline]] Result<Value> decode_overflow_field(StatementContext& context,
+                                                      const TableSchema& table, Type type,
+                                                      std::string_view reference) {
+  const std::string bytes = TRY(read_overflow_value(context, table, reference));
   std::string_view encoding = bytes;
   return read_stored(type, encoding);
+}
+
+Result<Value> decode_field(StatementContext& context, const TableSchema& table, Type type,
+                           std::string_view payload, bool is_overflow) {
+  if (payload.empty()) return Value();
+  return is_overflow ? decode_overflow_field(context, table, type, payload)
+                     : read_stored(type, payload);
 }
 
 }  // namespace
@@ -43,14 +47,16 @@ Result<void> RowDecoder::decode_row(StatementContext& context, StoredRow stored_
                            row));
   }
   std::size_t field_count = 0;
+  std::string_view fields = stored_row.value;
   for (const std::uint16_t column_index : value_columns_) {
     const ColumnSchema& column = table_->columns[column_index];
     Field field;
-    for (; field_count <= column.id && !stored_row.value.empty(); ++field_count) {
-      field = TRY(read_field(stored_row.value));
+    for (; field_count <= column.id && !fields.empty(); ++field_count) {
+      field = TRY(read_field(fields));
     }
     if (field_count <= column.id) field = get_initial_field(column);
-    row[column_index] = TRY(decode_field(context, *table_, column.type, field));
+    row[column_index] =
+        TRY(decode_field(context, *table_, column.type, field.payload, field.is_overflow));
   }
   return {};
 }

@@ -8,7 +8,7 @@
 
 namespace quorate {
 
-Result<Field> read_field(std::string_view& fields) {
+Result<Field> read_long_field(std::string_view& fields) {
   Decoder decoder(fields);
   std::size_t tag = 0;
   if (!decoder.read(tag) || tag / 2 > decoder.get_remainder().size()) [[unlikely]] {

@@ -21,8 +21,24 @@ struct Field {
   bool is_overflow = false;
 };
 
-// Consumes one field from the front of fields, which must not be empty.
-Result<Field> read_field(std::string_view& fields);
+// Like read_field, for a tag of any length.
+Result<Field> read_long_field(std::string_view& fields);
+
+// Consumes one field from the front of fields, which must not be empty. Scans spend most of their
+// time here, so the case of a one-byte tag is inline.
+[[gnu::always_inline]] inline Result<Field> read_field(std::string_view& fields) {
+  const std::size_t tag = static_cast<std::uint8_t>(fields.front());
+  const std::size_t size = tag / 2;
+  if (tag >= 0x80 || size >= fields.size()) [[unlikely]] {
+    std::string_view remainder = fields;
+    const Field field = TRY(read_long_field(remainder));
+    fields = remainder;
+    return field;
+  }
+  const Field field{.payload = {fields.data() + 1, size}, .is_overflow = tag % 2 == 1};
+  fields.remove_prefix(1 + size);
+  return field;
+}
 
 void append_field(Field field, std::string& fields);
 
