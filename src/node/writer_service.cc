@@ -28,7 +28,8 @@ class WriterService final : public NodeService {
                 {.cache_bytes = get_cache_bytes(environment)}, environment.loop,
                 environment.network),
         database_(environment.loop, engine_),
-        listener_(create_tcp_listener(environment.loop, address, std::move(tls))),
+        listener_(
+            create_tcp_listener(environment.loop, address, std::move(tls), PeerKind::kClient)),
         server_(environment.loop, *listener_, engine_, database_,
                 get_server_options(environment.config, address)) {}
 

@@ -24,17 +24,12 @@ void NodeContext::start_ticking(Task tick) {
   });
 }
 
-void NodeContext::send(std::span<const NodeId> destinations, const Message& message,
-                       Urgency urgency) {
+void NodeContext::send(std::span<const NodeId> destinations, const Message& message) {
   if (destinations.empty()) return;
   buffer_.clear();
   encode_to(buffer_, message);
   for (const NodeId destination : destinations) {
-    if (urgency == Urgency::kLazy) {
-      network_.send_lazily(destination, buffer_);
-    } else {
-      network_.send(destination, buffer_);
-    }
+    network_.send(destination, buffer_);
   }
   if (buffer_.capacity() > kRetainedBufferBytes) std::string().swap(buffer_);
 }

@@ -17,8 +17,6 @@ inline constexpr Duration kTickInterval = std::chrono::milliseconds(20);
 // The interval of heartbeats, sync_logs rounds and idle gossip.
 inline constexpr std::uint64_t kTicksPerHeartbeat = 5;
 
-enum class Urgency : std::uint8_t { kImmediate, kLazy };
-
 // What the state machines of one process share: its identity, its event loop and typed messaging.
 class NodeContext {
  public:
@@ -35,12 +33,9 @@ class NodeContext {
   [[nodiscard]] std::uint64_t get_tick_count() const { return tick_count_; }
   [[nodiscard]] bool is_heartbeat_tick() const { return tick_count_ % kTicksPerHeartbeat == 0; }
 
-  void send(NodeId destination, const Message& message, Urgency urgency = Urgency::kImmediate) {
-    send({&destination, 1}, message, urgency);
-  }
+  void send(NodeId destination, const Message& message) { send({&destination, 1}, message); }
 
-  void send(std::span<const NodeId> destinations, const Message& message,
-            Urgency urgency = Urgency::kImmediate);
+  void send(std::span<const NodeId> destinations, const Message& message);
 
  private:
   Placement placement_;
@@ -61,17 +56,25 @@ class DeferredCall {
   DeferredCall(EventLoop& loop, Task function) : loop_(loop), function_(std::move(function)) {}
 
   void request() {
-    if (std::exchange(is_requested_, true)) return;
-    loop_.defer([this] {
-      is_requested_ = false;
-      function_();
-    });
+    if (!std::exchange(is_requested_, true)) loop_.defer([this] { run(is_requested_); });
+  }
+
+  // See EventLoop::defer_until_idle.
+  void request_when_idle() {
+    if (!std::exchange(is_requested_when_idle_, true))
+      loop_.defer_until_idle([this] { run(is_requested_when_idle_); });
   }
 
  private:
+  void run(bool& is_pending) {
+    is_pending = false;
+    function_();
+  }
+
   EventLoop& loop_;
   Task function_;
   bool is_requested_ = false;
+  bool is_requested_when_idle_ = false;
 };
 
 }  // namespace quorate

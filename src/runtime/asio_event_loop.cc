@@ -21,6 +21,10 @@ namespace asio = boost::asio;
 
 constexpr std::size_t kFiberStackBytes = std::size_t{8} << 20U;
 
+// See journal/commit-path.md.
+constexpr Duration kRequestBudget = std::chrono::microseconds(150);
+constexpr Duration kMaxIdleTaskDelay = std::chrono::milliseconds(1);
+
 struct Timer {
   MonotonicTime deadline;
   // Orders timers with equal deadlines, and tells which iteration scheduled this one.
@@ -71,9 +75,27 @@ class AsioEventLoop::State {
     // Read first, so that all input that precedes a timeout is handled before that timeout.
     const MonotonicTime now = read_boot_clock();
     io_context.poll();
-    while (run_first_task(posted_tasks) || run_first_timer(now, sequence_limit) ||
-           run_first_task(deferred_tasks) || run_first_task(output_tasks)) {
+    const auto run_ready_tasks = [&] {
+      while (run_first_task(posted_tasks) || run_first_timer(now, sequence_limit) ||
+             run_first_task(deferred_tasks) || run_first_task(output_tasks)) {
+      }
+    };
+    // Without a backlog, one batch of output can serve messages and requests alike.
+    if (is_saturated) run_ready_tasks();
+    run_requests();
+    if (!is_saturated || now >= idle_task_deadline_) {
+      std::ranges::move(std::exchange(idle_tasks_, {}), std::back_inserter(deferred_tasks));
     }
+    run_ready_tasks();
+  }
+
+  void add_idle_task(Task task) {
+    if (!is_saturated && request_tasks.empty()) {
+      deferred_tasks.push_back(std::move(task));
+      return;
+    }
+    if (idle_tasks_.empty()) idle_task_deadline_ = read_boot_clock() + kMaxIdleTaskDelay;
+    idle_tasks_.push_back(std::move(task));
   }
 
   // Other threads only post, so sockets need no locks.
@@ -82,10 +104,25 @@ class AsioEventLoop::State {
   std::deque<Task> posted_tasks;
   std::deque<Task> deferred_tasks;
   std::deque<Task> output_tasks;
+  std::deque<Task> request_tasks;
+  bool is_saturated = false;
 
  private:
+  void run_requests() {
+    while (run_first_task(posted_tasks)) {
+    }
+    const MonotonicTime deadline = read_boot_clock() + kRequestBudget;
+    while (run_first_task(request_tasks)) {
+      while (run_first_task(posted_tasks)) {
+      }
+      if (read_boot_clock() >= deadline) break;
+    }
+    is_saturated = !request_tasks.empty();
+  }
+
   [[nodiscard]] bool is_idle() const {
     return posted_tasks.empty() && deferred_tasks.empty() && output_tasks.empty() &&
+           request_tasks.empty() && idle_tasks_.empty() &&
            (timers_.empty() || timers_.front().deadline > read_boot_clock());
   }
 
@@ -112,6 +149,8 @@ class AsioEventLoop::State {
   }
 
   asio::executor_work_guard<asio::io_context::executor_type> work_guard_{io_context.get_executor()};
+  std::vector<Task> idle_tasks_;
+  MonotonicTime idle_task_deadline_;
   // A heap whose front expires first.
   std::vector<Timer> timers_;
   std::uint64_t next_timer_sequence_ = 0;
@@ -141,6 +180,18 @@ void AsioEventLoop::post(Task task) {
 
 void AsioEventLoop::defer(Task task) {
   state_->deferred_tasks.push_back(std::move(task));
+}
+
+void AsioEventLoop::defer_until_idle(Task task) {
+  state_->add_idle_task(std::move(task));
+}
+
+void AsioEventLoop::post_request(Task task) {
+  state_->request_tasks.push_back(std::move(task));
+}
+
+bool AsioEventLoop::is_saturated() const {
+  return state_->is_saturated;
 }
 
 void AsioEventLoop::schedule(Duration delay, Task task) {

@@ -16,6 +16,9 @@ namespace quorate {
 // The production event loop. An iteration collects all ready input, then runs posted tasks, due
 // timers, deferred tasks and output tasks, in this order of priority, until none is left.
 //
+// Client requests come last and get a time budget per iteration, so that under any load a message
+// from another node waits only that long.
+//
 // Asio completion handlers only post or wake: they never start the next operation. That bounds
 // the input phase, however busy the sockets are.
 class AsioEventLoop final : public EventLoop {
@@ -28,10 +31,17 @@ class AsioEventLoop final : public EventLoop {
   std::uint64_t generate_random() override;
   void post(Task task) override;
   void defer(Task task) override;
+  void defer_until_idle(Task task) override;
   void schedule(Duration delay, Task task) override;
 
   // Runs task in the current iteration, once no posted or deferred task is left.
   void defer_output(Task task);
+
+  // Queues the start of a client request behind all other work.
+  void post_request(Task task);
+
+  // Returns whether requests had to wait for a later iteration.
+  [[nodiscard]] bool is_saturated() const;
 
   // Like post, but thread-safe.
   void post_from_any_thread(Task task);

@@ -39,6 +39,10 @@ class EventLoop {
   // before buffered output is written. Batches are closed here.
   virtual void defer(Task task) = 0;
 
+  // Like defer, but while client requests are queued, task may wait up to a millisecond. A
+  // saturated node so sends fewer, larger batches, and an unsaturated one adds no latency.
+  virtual void defer_until_idle(Task task) { defer(std::move(task)); }
+
   // Runs task in a later iteration, at least delay from now. With a zero delay, pending input is
   // handled first.
   virtual void schedule(Duration delay, Task task) = 0;

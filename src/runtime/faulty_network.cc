@@ -14,14 +14,6 @@ void FaultyNetwork::set_receiver(MessageReceiver& receiver) {
   network_.set_receiver(*this);
 }
 
-void FaultyNetwork::send(NodeId destination, std::string_view message) {
-  submit(destination, message, /*is_lazy=*/false);
-}
-
-void FaultyNetwork::send_lazily(NodeId destination, std::string_view message) {
-  submit(destination, message, /*is_lazy=*/true);
-}
-
 void FaultyNetwork::handle_message(NodeId sender, std::string_view message) {
   if (!get_faults(sender).drops_incoming) receiver_->handle_message(sender, message);
 }
@@ -30,11 +22,11 @@ void FaultyNetwork::handle_disconnect(NodeId peer) {
   if (!get_faults(peer).drops_incoming) receiver_->handle_disconnect(peer);
 }
 
-void FaultyNetwork::submit(NodeId destination, std::string_view message, bool is_lazy) {
+void FaultyNetwork::send(NodeId destination, std::string_view message) {
   Link& link = links_[destination];
   if (link.faults.drops_outgoing) return;
   if (link.faults.send_delay == Duration::zero()) {
-    forward(destination, message, is_lazy);
+    network_.send(destination, message);
     return;
   }
   if (link.delayed_bytes + link.batch.size() >= kMaxDelayedBytes) return;
@@ -42,28 +34,18 @@ void FaultyNetwork::submit(NodeId destination, std::string_view message, bool is
     loop_.defer([this, destination] { schedule_batch(destination, links_[destination]); });
   }
   encode_to(link.batch, message);
-  link.is_batch_lazy = link.is_batch_lazy && is_lazy;
 }
 
 void FaultyNetwork::schedule_batch(NodeId destination, Link& link) {
   link.delayed_bytes += link.batch.size();
   loop_.schedule(link.faults.send_delay,
-                 [this, destination, &link, batch = std::exchange(link.batch, {}),
-                  is_lazy = std::exchange(link.is_batch_lazy, true)] {
+                 [this, destination, &link, batch = std::exchange(link.batch, {})] {
                    link.delayed_bytes -= batch.size();
                    Decoder decoder(batch);
                    for (std::string_view message; decoder.read(message);) {
-                     forward(destination, message, is_lazy);
+                     network_.send(destination, message);
                    }
                  });
-}
-
-void FaultyNetwork::forward(NodeId destination, std::string_view message, bool is_lazy) {
-  if (is_lazy) {
-    network_.send_lazily(destination, message);
-  } else {
-    network_.send(destination, message);
-  }
 }
 
 }  // namespace quorate

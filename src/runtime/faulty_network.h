@@ -26,23 +26,19 @@ class FaultyNetwork final : public Network, private MessageReceiver {
 
   void set_receiver(MessageReceiver& receiver) override;
   void send(NodeId destination, std::string_view message) override;
-  void send_lazily(NodeId destination, std::string_view message) override;
 
  private:
   struct Link {
     LinkFaults faults;
     // The delayed messages of the current iteration, which share one timer.
     std::string batch;
-    bool is_batch_lazy = true;
     std::size_t delayed_bytes = 0;
   };
 
   void handle_message(NodeId sender, std::string_view message) override;
   void handle_disconnect(NodeId peer) override;
 
-  void submit(NodeId destination, std::string_view message, bool is_lazy);
   void schedule_batch(NodeId destination, Link& link);
-  void forward(NodeId destination, std::string_view message, bool is_lazy);
 
   EventLoop& loop_;
   Network& network_;

@@ -34,10 +34,6 @@ class Network {
   // peer travel in one frame. Drops message if the peer is unreachable or its bounded queue is
   // full. destination may be the local node. Requires message.size() <= kMaxMessageBytes.
   virtual void send(NodeId destination, std::string_view message) = 0;
-
-  // Like send, but does not by itself cause a frame: message leaves, in order, with the next
-  // frame to destination, or after about a millisecond.
-  virtual void send_lazily(NodeId destination, std::string_view message) = 0;
 };
 
 }  // namespace quorate

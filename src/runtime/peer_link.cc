@@ -9,7 +9,6 @@
 namespace quorate {
 namespace {
 
-constexpr Duration kLazyDelay = std::chrono::milliseconds(1);
 // The queue limit, one more message, and that message's size prefix.
 constexpr std::size_t kMaxFrameBytes = PeerLink::kMaxQueuedBytes + kMaxMessageBytes + 8;
 
@@ -45,25 +44,13 @@ struct PeerLink::Connection {
 };
 
 void PeerLink::send(std::string_view message) {
-  enqueue(message);
-  request_frame();
-}
-
-void PeerLink::send_lazily(std::string_view message) {
-  if (queue_.get_payload_size() == 0) {
-    lazy_deadline_ = loop_.get_time() + kLazyDelay;
-    if (!is_lazy_timer_pending_) start_lazy_timer(kLazyDelay);
-  }
-  enqueue(message);
-}
-
-void PeerLink::enqueue(std::string_view message) {
   CHECK(message.size() <= kMaxMessageBytes, "message of {} bytes", message.size());
   if (queue_.get_payload_size() >= kMaxQueuedBytes) {
     PROBE("network.queue_full");
     return;
   }
   queue_.append_message(message);
+  request_frame();
 }
 
 void PeerLink::request_frame() {
@@ -71,22 +58,6 @@ void PeerLink::request_frame() {
   loop_.defer_output([this] {
     if (connection_ != nullptr) connection_->writer.notify();
   });
-}
-
-void PeerLink::start_lazy_timer(Duration delay) {
-  is_lazy_timer_pending_ = true;
-  loop_.schedule(delay, [this] { handle_lazy_timer(); });
-}
-
-void PeerLink::handle_lazy_timer() {
-  is_lazy_timer_pending_ = false;
-  if (queue_.get_payload_size() == 0) return;
-  const Duration remaining_time = lazy_deadline_ - loop_.get_time();
-  if (remaining_time > Duration::zero()) {
-    start_lazy_timer(remaining_time);
-  } else {
-    request_frame();
-  }
 }
 
 Error PeerLink::serve(FramedStream stream, FiberGroup& fibers, MessageReceiver& receiver) {

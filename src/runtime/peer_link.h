@@ -25,7 +25,6 @@ class PeerLink {
   PeerLink(AsioEventLoop& loop, NodeId peer) : loop_(loop), peer_(peer) {}
 
   void send(std::string_view message);
-  void send_lazily(std::string_view message);
 
   // Exchanges frames over stream, on the calling fiber and one more from fibers, until it fails
   // or a later call replaces it. Returns the cause.
@@ -38,21 +37,15 @@ class PeerLink {
  private:
   struct Connection;
 
-  void enqueue(std::string_view message);
   void request_frame();
-  void start_lazy_timer(Duration delay);
-  void handle_lazy_timer();
   Result<void> read_frames(Connection& connection, MessageReceiver& receiver);
   void write_frames(Connection& connection);
 
   AsioEventLoop& loop_;
   NodeId peer_;
   FrameBuilder queue_;
-  // When the oldest message of queue_ must leave, if it was sent lazily.
-  MonotonicTime lazy_deadline_;
   Connection* connection_ = nullptr;
   bool is_frame_requested_ = false;
-  bool is_lazy_timer_pending_ = false;
   bool has_sent_since_tick_ = false;
 };
 

@@ -11,6 +11,7 @@
 
 #include "base/check.h"
 #include "runtime/fiber.h"
+#include "runtime/send_thread.h"
 
 namespace quorate {
 namespace {
@@ -25,6 +26,8 @@ using Acceptor = asio::basic_socket_acceptor<tcp, Executor>;
 using TlsRole = asio::ssl::stream_base::handshake_type;
 
 constexpr int kMaxAcceptsPerIteration = 64;
+// A larger write is not worth copying for the send thread.
+constexpr std::size_t kMaxOffloadedBytes = 16384;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 
 // The outcome of an asynchronous operation. Shared with its handlers, which can outlive the fiber.
@@ -85,10 +88,22 @@ void configure_socket(Socket& socket) {
   socket.non_blocking(true, ignored);
 }
 
+// What the streams of a listener for clients share.
+struct ClientScheduling {
+  explicit ClientScheduling(AsioEventLoop& event_loop)
+      : loop(event_loop), send_thread(event_loop) {}
+
+  AsioEventLoop& loop;
+  SendThread send_thread;
+};
+
 class TcpStream final : public Stream {
  public:
-  TcpStream(Socket socket, TlsContext tls_context, TlsRole tls_role)
+  // scheduling is null for a stream between nodes.
+  TcpStream(Socket socket, TlsContext tls_context, TlsRole tls_role,
+            std::shared_ptr<ClientScheduling> scheduling)
       : state_(std::make_shared<State>(std::move(socket))),
+        scheduling_(std::move(scheduling)),
         tls_context_(std::move(tls_context)),
         tls_role_(tls_role) {
     configure_socket(state_->socket);
@@ -103,6 +118,7 @@ class TcpStream final : public Stream {
   }
 
   Result<std::size_t> read(std::span<char> buffer, std::optional<Duration> timeout) override {
+    if (state_->is_closed) return make_connection_error(asio::error::connection_aborted);
     const asio::mutable_buffer destination(buffer.data(), buffer.size());
     const Operation& operation = await(state_->input, timeout, [&](auto handler) {
       visit_transport(
@@ -114,6 +130,13 @@ class TcpStream final : public Stream {
   }
 
   Result<void> write(std::string_view data) override {
+    state_->output.waiter.wait_until([&] { return !state_->is_offloading; });
+    if (state_->is_closed) return make_connection_error(asio::error::connection_aborted);
+    if (scheduling_ && scheduling_->loop.is_saturated() && !state_->tls &&
+        data.size() <= kMaxOffloadedBytes) {
+      offload_write(data);
+      return {};
+    }
     asio::const_buffer source(data.data(), data.size());
     if (!state_->tls) {
       // The socket buffer nearly always has room, and then the fiber need not suspend. An error
@@ -128,8 +151,14 @@ class TcpStream final : public Stream {
   }
 
   void close() override {
+    state_->is_closed = true;
     error_code ignored;
-    state_->socket.close(ignored);
+    // The send thread may be using the descriptor.
+    if (state_->is_offloading) {
+      state_->socket.cancel(ignored);
+    } else {
+      state_->socket.close(ignored);
+    }
   }
 
   void close_input() override {
@@ -141,6 +170,7 @@ class TcpStream final : public Stream {
 
   Result<void> start_tls(Duration timeout) override {
     CHECK(supports_tls() && !state_->tls);
+    state_->output.waiter.wait_until([&] { return !state_->is_offloading; });
     state_->tls.emplace(state_->socket, *tls_context_);
     return convert_outcome(await(state_->input, timeout, [&](auto handler) {
       state_->tls->async_handshake(tls_role_, std::move(handler));
@@ -155,7 +185,36 @@ class TcpStream final : public Stream {
     std::optional<asio::ssl::stream<Socket&>> tls;
     Operation input;
     Operation output;
+    bool is_closed = false;
+    // A write has returned but is not finished.
+    bool is_offloading = false;
+
+    void finish_offloading() {
+      is_offloading = false;
+      error_code ignored;
+      if (is_closed) socket.close(ignored);
+      output.waiter.notify();
+    }
   };
+
+  // A failure shows at the next use of the socket.
+  void offload_write(std::string_view data) {
+    state_->is_offloading = true;
+    scheduling_->send_thread.send(
+        state_->socket.native_handle(), std::string(data), [state = state_](std::string remainder) {
+          if (remainder.empty() || state->is_closed) {
+            state->finish_offloading();
+            return;
+          }
+          auto buffer = std::make_unique<std::string>(std::move(remainder));
+          const asio::const_buffer source = asio::buffer(*buffer);
+          asio::async_write(state->socket, source,
+                            [state, buffer = std::move(buffer)](error_code error, std::size_t) {
+                              state->is_closed |= error.failed();
+                              state->finish_offloading();
+                            });
+        });
+  }
 
   void visit_transport(auto visit) {
     if (state_->tls) {
@@ -178,11 +237,18 @@ class TcpStream final : public Stream {
   // Calls initiate with a completion handler, and suspends until that handler has run.
   const Operation& await(Operation& operation, std::optional<Duration> timeout, auto initiate) {
     operation.is_complete = operation.is_timed_out = false;
-    initiate([state = state_, &operation](error_code error, std::size_t byte_count = 0) {
+    AsioEventLoop* const request_loop =
+        scheduling_ && &operation == &state_->input ? &scheduling_->loop : nullptr;
+    initiate([state = state_, &operation, request_loop](error_code error,
+                                                        std::size_t byte_count = 0) mutable {
       operation.is_complete = true;
       operation.error = error;
       operation.byte_count = byte_count;
-      operation.waiter.notify();
+      if (request_loop == nullptr) {
+        operation.waiter.notify();
+      } else {
+        request_loop->post_request([state = std::move(state)] { state->input.waiter.notify(); });
+      }
     });
     if (timeout) cancel_after(operation, *timeout);
     operation.waiter.wait_until([&] { return operation.is_complete; });
@@ -199,20 +265,21 @@ class TcpStream final : public Stream {
     do {
       operation.waiter.wait();
     } while (!operation.is_complete && std::chrono::steady_clock::now() < timer.expiry());
-    if (operation.is_complete || !state_->socket.is_open()) return;
+    if (operation.is_complete || state_->is_closed) return;
     operation.is_timed_out = true;
     state_->socket.cancel();
   }
 
   Result<void> convert_outcome(const Operation& operation) const {
     // TLS can deliver buffered data after close.
-    if (!state_->socket.is_open()) return make_connection_error(asio::error::connection_aborted);
+    if (state_->is_closed) return make_connection_error(asio::error::connection_aborted);
     if (operation.is_timed_out) return make_connection_error(asio::error::timed_out);
     if (operation.error) return make_connection_error(operation.error);
     return {};
   }
 
   std::shared_ptr<State> state_;
+  std::shared_ptr<ClientScheduling> scheduling_;
   TlsContext tls_context_;
   TlsRole tls_role_;
 };
@@ -221,10 +288,11 @@ class TcpStream final : public Stream {
 class AcceptLoop : public std::enable_shared_from_this<AcceptLoop> {
  public:
   AcceptLoop(AsioEventLoop& loop, Acceptor acceptor, TlsContext tls,
-             Listener::AcceptHandler handler)
+             std::shared_ptr<ClientScheduling> scheduling, Listener::AcceptHandler handler)
       : loop_(loop),
         acceptor_(std::move(acceptor)),
         tls_(std::move(tls)),
+        scheduling_(std::move(scheduling)),
         handler_(std::move(handler)) {}
 
   void wait_for_connections() {
@@ -243,7 +311,9 @@ class AcceptLoop : public std::enable_shared_from_this<AcceptLoop> {
     error_code error;
     for (int count = 0; count < kMaxAcceptsPerIteration && acceptor_.is_open() && !error; ++count) {
       Socket socket = acceptor_.accept(error);
-      if (!error) handler_(std::make_unique<TcpStream>(std::move(socket), tls_, TlsRole::server));
+      if (!error)
+        handler_(
+            std::make_unique<TcpStream>(std::move(socket), tls_, TlsRole::server, scheduling_));
     }
     if (!acceptor_.is_open()) return;
     if (!error || error == asio::error::would_block) {
@@ -258,13 +328,18 @@ class AcceptLoop : public std::enable_shared_from_this<AcceptLoop> {
   AsioEventLoop& loop_;
   Acceptor acceptor_;
   TlsContext tls_;
+  std::shared_ptr<ClientScheduling> scheduling_;
   Listener::AcceptHandler handler_;
 };
 
 class AsioListener final : public TcpListener {
  public:
-  AsioListener(AsioEventLoop& loop, SocketAddress address, TlsContext tls)
-      : loop_(loop), address_(std::move(address)), tls_(std::move(tls)) {}
+  AsioListener(AsioEventLoop& loop, SocketAddress address, TlsContext tls, PeerKind peer_kind)
+      : loop_(loop),
+        address_(std::move(address)),
+        tls_(std::move(tls)),
+        scheduling_(peer_kind == PeerKind::kClient ? std::make_shared<ClientScheduling>(loop)
+                                                   : nullptr) {}
 
   ~AsioListener() override { close(); }
 
@@ -278,8 +353,8 @@ class AsioListener final : public TcpListener {
       }
       Acceptor acceptor(loop_.get_io_context(), *endpoint_, /*reuse_addr=*/true);
       acceptor.non_blocking(true);
-      accept_loop_ =
-          std::make_shared<AcceptLoop>(loop_, std::move(acceptor), tls_, std::move(handler));
+      accept_loop_ = std::make_shared<AcceptLoop>(loop_, std::move(acceptor), tls_, scheduling_,
+                                                  std::move(handler));
     } catch (const boost::system::system_error& error) {
       return make_error(ErrorCode::kConnectionFailure, "cannot listen on {}: {}",
                         format_socket_address(address_), error.code().message());
@@ -298,6 +373,7 @@ class AsioListener final : public TcpListener {
   AsioEventLoop& loop_;
   SocketAddress address_;
   TlsContext tls_;
+  std::shared_ptr<ClientScheduling> scheduling_;
   std::optional<tcp::endpoint> endpoint_;
   std::shared_ptr<AcceptLoop> accept_loop_;
 };
@@ -311,14 +387,15 @@ Result<std::unique_ptr<Stream>> connect_tcp(AsioEventLoop& loop, const SocketAdd
   error_code error;
   socket.open(endpoint.protocol(), error);
   if (error) return make_connection_error(error);
-  auto stream = std::make_unique<TcpStream>(std::move(socket), std::move(tls), TlsRole::client);
+  auto stream =
+      std::make_unique<TcpStream>(std::move(socket), std::move(tls), TlsRole::client, nullptr);
   TRY(stream->connect(endpoint, timeout));
   return stream;
 }
 
 std::unique_ptr<TcpListener> create_tcp_listener(AsioEventLoop& loop, SocketAddress address,
-                                                 TlsContext tls) {
-  return std::make_unique<AsioListener>(loop, std::move(address), std::move(tls));
+                                                 TlsContext tls, PeerKind peer_kind) {
+  return std::make_unique<AsioListener>(loop, std::move(address), std::move(tls), peer_kind);
 }
 
 }  // namespace quorate

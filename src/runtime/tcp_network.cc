@@ -61,14 +61,6 @@ void TcpNetwork::send(NodeId destination, std::string_view message) {
   }
 }
 
-void TcpNetwork::send_lazily(NodeId destination, std::string_view message) {
-  if (const auto found = peers_.find(destination); found != peers_.end()) {
-    found->second->link.send_lazily(message);
-  } else {
-    send(destination, message);
-  }
-}
-
 // Delivery waits for the next iteration, so that a node that answers itself cannot starve input.
 void TcpNetwork::send_to_self(std::string_view message) {
   if (local_queue_.get_payload_size() == 0) {

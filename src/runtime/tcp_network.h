@@ -34,7 +34,6 @@ class TcpNetwork final : public Network {
 
   void set_receiver(MessageReceiver& receiver) override { receiver_ = &receiver; }
   void send(NodeId destination, std::string_view message) override;
-  void send_lazily(NodeId destination, std::string_view message) override;
 
  private:
   struct Peer {

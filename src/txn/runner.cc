@@ -144,6 +144,7 @@ Result<Runner::Outcome> Runner::try_commit(std::unique_ptr<PageTransaction> tran
       attempt.abort_reason = {.cause = AbortCause::kNoQuorum};
       return outcome;
     }
+    attempt.is_urgent = ticket != nullptr;
     writer_.submit(outcome.attempt);
     ticket.reset();
     fiber_.wait_until(attempt.on_settled, [&] { return attempt.is_settled(); });

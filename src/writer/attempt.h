@@ -68,6 +68,8 @@ struct Attempt {
   std::vector<TreeId> altered_trees;
   // No transaction may read its pages before it commits.
   bool is_hidden = false;
+  // Other writers are probably waiting for it, so its messages are not held back for batching.
+  bool is_urgent = false;
   // The undecided attempts whose pages it read (W3). Cleared when it leaves kVoting.
   absl::InlinedVector<AttemptRef, 2> predecessors;
 

@@ -14,7 +14,10 @@ constexpr std::size_t kBytesPerTick = std::size_t{256} << 10U;
 
 }  // namespace
 
-LogAppender::LogAppender(NodeContext& context, Slot slot) : context_(context), slot_(slot) {
+LogAppender::LogAppender(NodeContext& context, Slot slot)
+    : context_(context),
+      slot_(slot),
+      send_queued_notices_(context.get_loop(), [this] { send_queued_notices(); }) {
   const std::vector<NodeInfo>& writers = context.get_placement().get_topology().writers;
   for (std::size_t index = 0; index < writers.size(); ++index) {
     if (index != slot) other_writers_.push_back(writers[index].id);
@@ -48,6 +51,7 @@ void LogAppender::append(EntryHeader header, std::vector<AttemptRef> attempts) {
                       .position = last_header_.position,
                       .attempts = std::move(attempts),
                       .append_tick = context_.get_tick_count()});
+  send_queued_notices();
   send_entry(pending_.back());
 }
 
@@ -71,7 +75,7 @@ void LogAppender::tick() {
   }
   // Nodes that recent entries did not concern learn here that they are up to date.
   for (std::size_t index = 0; index < notified_indexes_.size(); ++index) {
-    if (notified_indexes_[index] < last_notice_.position.index) send_commit_notice(index, {});
+    if (notified_indexes_[index] < last_notice_.position.index) queue_commit_notice(index, {});
   }
 }
 
@@ -104,7 +108,8 @@ std::optional<std::vector<AttemptRef>> LogAppender::resolve(LogEntry& chosen) {
   }
   std::vector<AttemptRef> attempts = std::move(pending_.front().attempts);
   pending_.pop_front();
-  send_commit_notices(chosen.header, attempts);
+  queue_commit_notices(chosen.header, attempts);
+  if (std::ranges::any_of(attempts, &Attempt::is_urgent)) send_queued_notices();
   context_.send(other_writers_, ChosenEntry{slot_, chosen});
   return attempts;
 }
@@ -124,8 +129,8 @@ std::vector<AttemptRef> LogAppender::resolve_skipped(const EntryHeader& header) 
   return attempts;
 }
 
-void LogAppender::send_commit_notices(const EntryHeader& header,
-                                      const std::vector<AttemptRef>& attempts) {
+void LogAppender::queue_commit_notices(const EntryHeader& header,
+                                       const std::vector<AttemptRef>& attempts) {
   last_notice_.position = header.position;
   last_notice_.low_water_mark = header.low_water_mark;
   const Placement& placement = context_.get_placement();
@@ -141,17 +146,25 @@ void LogAppender::send_commit_notices(const EntryHeader& header,
     }
     if (!sequences.empty() ||
         std::ranges::find_first_of(nodes, placement.get_log_replicas(slot_)) != nodes.end()) {
-      send_commit_notice(index, std::move(sequences));
+      queue_commit_notice(index, std::move(sequences));
     }
   }
 }
 
-void LogAppender::send_commit_notice(std::size_t class_index,
-                                     std::vector<AttemptSequence> sequences) {
+void LogAppender::queue_commit_notice(std::size_t class_index,
+                                      std::vector<AttemptSequence> sequences) {
   CommitNotice notice = last_notice_;
   notice.previous_index = std::exchange(notified_indexes_[class_index], notice.position.index);
   notice.sequences = std::move(sequences);
-  context_.send(context_.get_placement().get_node_classes()[class_index], std::move(notice));
+  queued_notices_.emplace_back(class_index, std::move(notice));
+  send_queued_notices_.request_when_idle();
+}
+
+void LogAppender::send_queued_notices() {
+  for (auto& [class_index, notice] : queued_notices_) {
+    context_.send(context_.get_placement().get_node_classes()[class_index], std::move(notice));
+  }
+  queued_notices_.clear();
 }
 
 }  // namespace quorate

@@ -52,8 +52,9 @@ class LogAppender {
   };
 
   void send_entry(PendingEntry& pending);
-  void send_commit_notices(const EntryHeader& header, const std::vector<AttemptRef>& attempts);
-  void send_commit_notice(std::size_t class_index, std::vector<AttemptSequence> sequences);
+  void queue_commit_notices(const EntryHeader& header, const std::vector<AttemptRef>& attempts);
+  void queue_commit_notice(std::size_t class_index, std::vector<AttemptSequence> sequences);
+  void send_queued_notices();
 
   NodeContext& context_;
   Slot slot_;
@@ -66,6 +67,9 @@ class LogAppender {
   // The last entry published, and per node class the last one announced to it.
   CommitNotice last_notice_;
   std::vector<LogIndex> notified_indexes_;
+  // With their class indexes. They wait to share a frame with the next votes or entry.
+  std::vector<std::pair<std::size_t, CommitNotice>> queued_notices_;
+  DeferredCall send_queued_notices_;
 };
 
 }  // namespace quorate

@@ -66,7 +66,11 @@ void VoteRound::submit(const AttemptRef& attempt) {
   undecided_.add(attempt);
   ballot.has_quorum = ballot.replica_sets.empty();
   if (ballot.has_quorum) on_change_();
-  flush_.request();
+  if (attempt->is_urgent) {
+    flush_.request();
+  } else {
+    flush_.request_when_idle();
+  }
 }
 
 void VoteRound::enqueue_records(Ballot& ballot) {

@@ -24,8 +24,7 @@ class VoteRound {
   // Requires that the attempt's base versions are the newest, undecided ones included (W1).
   void submit(const AttemptRef& attempt);
 
-  // Sends the buffered requests and abort notices. Otherwise they leave at the end of the
-  // iteration.
+  // Sends the buffered requests and abort notices. Otherwise they leave when their batch closes.
   void flush();
 
   // Removes the attempts that may be logged now, up to about byte_limit, and returns them in log

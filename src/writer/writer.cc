@@ -12,7 +12,7 @@ constexpr Duration kMaxStaleness = std::chrono::seconds(1);
 // Storage keeps old page versions for snapshots up to this age.
 constexpr Duration kMaxSnapshotAge = std::chrono::minutes(30);
 // While this many entries are in flight, winners accumulate into a larger one.
-constexpr std::size_t kMaxPendingEntryCount = 4;
+constexpr std::size_t kMaxPendingEntryCount = 8;
 constexpr std::size_t kEntryBytes = std::size_t{4} << 20U;
 
 template <typename... Handlers>

@@ -13,7 +13,6 @@ using namespace std::chrono_literals;
 struct CountingNetwork final : Network {
   void set_receiver(MessageReceiver& /*receiver*/) override {}
   void send(NodeId /*destination*/, std::string_view /*message*/) override { ++sent_count; }
-  void send_lazily(NodeId /*destination*/, std::string_view /*message*/) override { ++sent_count; }
 
   int sent_count = 0;
 };

@@ -20,9 +20,6 @@ struct EchoNetwork final : Network {
   void send(NodeId destination, std::string_view message) override {
     receiver->handle_message(destination, message);
   }
-  void send_lazily(NodeId destination, std::string_view message) override {
-    send(destination, message);
-  }
 
   MessageReceiver* receiver = nullptr;
 };
@@ -39,7 +36,7 @@ class FaultyNetworkTest : public testing::Test {
 
 TEST_F(FaultyNetworkTest, DelayAppliesToOnePeerAndKeepsOrder) {
   network_.get_faults(kFaultyPeer).send_delay = 10ms;
-  network_.send_lazily(kFaultyPeer, "a");
+  network_.send(kFaultyPeer, "a");
   network_.send(kFaultyPeer, "b");
   network_.send(kHealthyPeer, "c");
   loop_.advance(9ms);

@@ -86,18 +86,18 @@ class TcpNetworkTest : public testing::Test {
 
 TEST_F(TcpNetworkTest, DeliversInOrderInBothDirectionsAndToSelf) {
   wait_for_connection();
-  first_->network.send_lazily(kSecond, "lazy");
+  first_->network.send(kSecond, "first");
   first_->network.send(kSecond, "");
-  first_->network.send(kSecond, "eager");
-  second_->network.send_lazily(kFirst, "only lazy");
+  first_->network.send(kSecond, "last");
+  second_->network.send(kFirst, "reply");
   first_->network.send(kFirst, "self");
   EXPECT_TRUE(first_->receiver.messages.empty());
 
   ASSERT_TRUE(run_nodes_until([&] {
     return first_->receiver.messages.size() == 2 && second_->receiver.messages.size() == 3;
   }));
-  EXPECT_THAT(second_->receiver.messages, ElementsAre("1:lazy", "1:", "1:eager"));
-  EXPECT_THAT(first_->receiver.messages, testing::UnorderedElementsAre("1:self", "2:only lazy"));
+  EXPECT_THAT(second_->receiver.messages, ElementsAre("1:first", "1:", "1:last"));
+  EXPECT_THAT(first_->receiver.messages, testing::UnorderedElementsAre("1:self", "2:reply"));
 }
 
 TEST_F(TcpNetworkTest, ReportsDisconnectAndReconnectsToRestartedPeer) {

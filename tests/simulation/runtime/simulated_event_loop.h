@@ -21,6 +21,15 @@ class SimulatedEventLoop final : public EventLoop {
   std::uint64_t generate_random() override { return random_.draw_bits(); }
   void post(Task task) override;
   void defer(Task task) override;
+  // As if the node were saturated a quarter of the time.
+  void defer_until_idle(Task task) override {
+    const std::uint64_t delay_us = generate_random() % 4000;
+    if (delay_us < 1000) {
+      schedule(Duration(delay_us), std::move(task));
+    } else {
+      defer(std::move(task));
+    }
+  }
   void schedule(Duration delay, Task task) override;
 
   // Sets the task that writes buffered output at the end of every iteration.

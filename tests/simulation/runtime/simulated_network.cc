@@ -4,11 +4,7 @@
 #include <utility>
 
 namespace quorate::simulation {
-namespace {
-
-constexpr Duration kLazySendDelay = 1ms;
-
-}  // namespace
+namespace {}  // namespace
 
 void SimulatedNetwork::unblock_link(NodeId sender, NodeId destination) {
   CHECK(get_link(sender, destination).block_count-- > 0);
@@ -86,14 +82,6 @@ void NetworkEndpoint::send(NodeId destination, std::string_view message) {
   CHECK(message.size() <= kMaxMessageBytes);
   buffers_.at(get_node_index(destination)).frame.emplace_back(message);
   mark_due(destination);
-}
-
-void NetworkEndpoint::send_lazily(NodeId destination, std::string_view message) {
-  Buffer& buffer = buffers_.at(get_node_index(destination));
-  if (buffer.frame.empty()) {
-    loop_.schedule(kLazySendDelay, [this, destination] { mark_due(destination); });
-  }
-  buffer.frame.emplace_back(message);
 }
 
 void NetworkEndpoint::mark_due(NodeId destination) {

@@ -99,7 +99,6 @@ class NetworkEndpoint final : public Network {
 
   void set_receiver(MessageReceiver& receiver) override { receiver_ = &receiver; }
   void send(NodeId destination, std::string_view message) override;
-  void send_lazily(NodeId destination, std::string_view message) override;
 
  private:
   friend class SimulatedNetwork;
