@@ -10,8 +10,11 @@ namespace quorate::simulation {
 // What faults act on, and the repairs that are due for those in effect.
 class FaultContext {
  public:
-  FaultContext(SimulatedCluster& simulated_cluster, Random fault_random)
-      : cluster(simulated_cluster), random(fault_random), budget(simulated_cluster) {}
+  FaultContext(SimulatedCluster& simulated_cluster, Random fault_random, Duration max_duration)
+      : cluster(simulated_cluster),
+        random(fault_random),
+        budget(simulated_cluster),
+        max_duration_(max_duration) {}
 
   // Calls repair after duration, or in repair_all if that comes first.
   void schedule_repair(Duration duration, Task repair);
@@ -20,8 +23,8 @@ class FaultContext {
   // Counts nodes as unreachable for duration. Returns false if the budget does not permit that.
   bool reserve_outage(const std::vector<NodeId>& nodes, Duration duration);
 
-  // Returns how long a fault lasts: shorter or longer than each timeout of the protocol.
-  Duration draw_duration() { return random.draw_duration(2ms, 4s); }
+  // Returns how long a fault lasts.
+  Duration draw_duration() { return random.draw_duration(max_duration_ / 200, max_duration_); }
 
   // Returns 1 to max_count distinct storage nodes, starting with target if it is one.
   std::vector<NodeId> draw_storage_nodes(NodeId target, std::size_t max_count);
@@ -38,6 +41,7 @@ class FaultContext {
   std::map<NodeId, std::vector<DeviceImage>> old_images;
 
  private:
+  Duration max_duration_;
   std::map<std::size_t, Task> repairs_;
   std::size_t repair_count_ = 0;
 };

@@ -8,8 +8,10 @@ constexpr std::size_t kMaxOldImageCount = 3;
 }  // namespace
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, Random random, FaultProfile profile)
-    : context_(cluster, random.fork()),
-      mean_interval_(random.draw_duration(40ms, 1s)),
+    : mean_interval_(random.draw_duration(20ms, 600ms)),
+      // Frequent faults are mostly short, because a cluster that is down throughout tests little.
+      context_(cluster, random.fork(),
+               std::min<Duration>(mean_interval_ * random.draw_size(10, 100), 8s)),
       trigger_probability_(random.draw_one_of({0.0, 0.5, 0.9})) {
   if (profile == FaultProfile::kNone) return;
   for (const auto kinds : {get_process_faults(), get_network_faults(), get_device_faults()}) {

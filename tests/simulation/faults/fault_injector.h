@@ -37,10 +37,11 @@ class FaultInjector {
   void check_triggers(const Envelope& envelope);
   void inject_fault(NodeId target);
 
+  Duration mean_interval_;
   FaultContext context_;
   std::vector<FaultKind> kinds_;
   std::vector<double> weights_;
-  Duration mean_interval_;
+
   double trigger_probability_;
   // The probability that a trigger crashes the sender in the middle of its output.
   double interruption_probability_ = 0;

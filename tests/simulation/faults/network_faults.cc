@@ -96,37 +96,62 @@ void delay_node(FaultContext& context, NodeId target) {
                           [&network, target] { network.set_node_delay(target, {}); });
 }
 
-// Drops one type of message to or from some nodes, or holds it back until the fault ends.
+bool is_restart_message(std::size_t type_index) {
+  return type_index == Message(RestartRequest()).index() ||
+         type_index == Message(RestartReply()).index();
+}
+
+// For duration, drops the selected messages, or holds them back until it has elapsed.
+void block_messages(FaultContext& context, Duration duration,
+                    SimulatedCluster::Filter is_selected) {
+  SimulatedCluster& cluster = context.cluster;
+  const Time end_time = cluster.get_scheduler().get_time() + duration;
+  const auto filter =
+      cluster.add_filter([&cluster, end_time, holds_back = context.random.draw_bool(),
+                          is_selected = std::move(is_selected)](const Envelope& envelope) {
+        if (!is_selected(envelope)) return true;
+        if (holds_back) {
+          cluster.get_network().inject(envelope.sender, envelope.destination,
+                                       std::string(envelope.encoded),
+                                       end_time - cluster.get_scheduler().get_time());
+        }
+        return false;
+      });
+  context.schedule_repair(duration, [&cluster, filter] { cluster.remove_filter(filter); });
+}
+
+// Blocks one type of message to and from some nodes.
 void block_message_type(FaultContext& context, NodeId target) {
   const std::size_t type_index = context.random.draw_index(std::variant_size_v<Message>);
   const Duration duration = context.draw_duration();
-  const bool hides_peers = type_index == Message(RestartRequest()).index() ||
-                           type_index == Message(RestartReply()).index();
-  if (hides_peers && !context.reserve_outage(context.cluster.get_storage_nodes(), duration)) return;
+  if (is_restart_message(type_index) &&
+      !context.reserve_outage(context.cluster.get_storage_nodes(), duration))
+    return;
   std::vector<NodeId> nodes = context.draw_storage_nodes(target, kReplicaCount);
   if (context.random.draw_bool(0.3)) nodes = {context.draw_writer(target)};
-  const bool holds_back = context.random.draw_bool();
+  context.cluster.get_scheduler().print_trace("{} is blocked for {:.3f} s",
+                                              get_message_type_name(type_index),
+                                              convert_to_seconds(duration));
+  block_messages(context, duration,
+                 [type_index, nodes = std::move(nodes)](const Envelope& envelope) {
+                   return envelope.message.index() == type_index &&
+                          (std::ranges::count(nodes, envelope.sender) > 0 ||
+                           std::ranges::count(nodes, envelope.destination) > 0);
+                 });
+}
 
-  SimulatedCluster& cluster = context.cluster;
-  const Time end_time = cluster.get_scheduler().get_time() + duration;
-  cluster.get_scheduler().print_trace("{} is blocked for {:.3f} s",
-                                      get_message_type_name(type_index),
-                                      convert_to_seconds(duration));
-  const auto filter = cluster.add_filter([=, &cluster](const Envelope& envelope) {
-    if (envelope.message.index() != type_index ||
-        std::ranges::count(nodes, envelope.sender) +
-                std::ranges::count(nodes, envelope.destination) ==
-            0) {
-      return true;
-    }
-    if (holds_back) {
-      cluster.get_network().inject(envelope.sender, envelope.destination,
-                                   std::string(envelope.encoded),
-                                   end_time - cluster.get_scheduler().get_time());
-    }
-    return false;
-  });
-  context.schedule_repair(duration, [&cluster, filter] { cluster.remove_filter(filter); });
+// Blocks a random share of the combinations of message type and link, so that each step of the
+// protocol reaches a different set of nodes.
+void block_types_per_link(FaultContext& context, NodeId /*target*/) {
+  using Channel = std::tuple<std::size_t, NodeId, NodeId>;
+  block_messages(context, 4 * context.draw_duration(),
+                 [random = context.random.fork(), share = context.random.draw_log_uniform(0.1, 0.5),
+                  is_blocked = std::map<Channel, bool>()](const Envelope& envelope) mutable {
+                   const Channel channel = {envelope.message.index(), envelope.sender,
+                                            envelope.destination};
+                   return !is_restart_message(envelope.message.index()) &&
+                          is_blocked.try_emplace(channel, random.draw_bool(share)).first->second;
+                 });
 }
 
 // The hint is false: target is alive.
@@ -139,6 +164,18 @@ void reset_connections(FaultContext& context, NodeId target) {
   }
 }
 
+// Makes a live writer compete with the replicas for its log, while messages reach only some of
+// them.
+void provoke_elections(FaultContext& context, NodeId target) {
+  const NodeId writer = context.draw_writer(target);
+  block_types_per_link(context, writer);
+  const Duration duration = context.random.draw_duration(50ms, 2s);
+  block_messages(context, duration, [writer](const Envelope& envelope) {
+    return envelope.sender == writer && envelope.get_if<Heartbeat>() != nullptr;
+  });
+  reset_connections(context, writer);
+}
+
 }  // namespace
 
 std::span<const FaultKind> get_network_faults() {
@@ -148,6 +185,8 @@ std::span<const FaultKind> get_network_faults() {
       FaultKind{"separate_writer_from_replicas", separate_writer_from_replicas, 1.5},
       FaultKind{"block_random_links", block_random_links, 0.7},
       FaultKind{"block_message_type", block_message_type, 4},
+      FaultKind{"block_types_per_link", block_types_per_link, 2},
+      FaultKind{"provoke_elections", provoke_elections, 2},
       FaultKind{"lose_messages", raise_probability<&NetworkConditions::loss_probability>, 1},
       FaultKind{"duplicate_messages",
                 raise_probability<&NetworkConditions::duplication_probability>, 1},

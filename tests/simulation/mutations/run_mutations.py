@@ -67,8 +67,10 @@ class Workspace:
 
     def create(self) -> None:
         for name in BUILD_INPUTS:
-            copy = shutil.copytree if (REPOSITORY / name).is_dir() else shutil.copy
-            copy(REPOSITORY / name, self.directory / name)
+            if (REPOSITORY / name).is_dir():
+                shutil.copytree(REPOSITORY / name, self.directory / name)
+            else:
+                shutil.copy(REPOSITORY / name, self.directory)
         # A mutant has unused variables and constant conditions.
         self.run_build_step("cmake", "--preset", "release", "-DCMAKE_CXX_FLAGS=-O2 -DNDEBUG -w")
 

@@ -1,6 +1,7 @@
 // Interleavings of transactions that would show undecided, stale or unserializable results.
 
 #include "tests/simulation/scenarios/scenario.h"
+#include "tests/simulation/workload/programs.h"
 
 namespace quorate::simulation {
 namespace {
@@ -138,17 +139,6 @@ TEST_F(IsolationTest, WriterThatCannotFollowTheLogsStopsReading) {
 }
 
 TEST_F(IsolationTest, SchemaChangeWaitsForWriteUnderTheOldSchema) {
-  const auto write_relation = [](RecordingTransaction& transaction) -> Result<void> {
-    TRY(transaction.read_register(kSchema));
-    TRY(transaction.add_to_register(kRelation, 1));
-    return {};
-  };
-  const auto change_schema = [](RecordingTransaction& transaction) -> Result<void> {
-    TRY(transaction.add_to_register(kSchema, 1));
-    transaction.get_transaction().mark_schema_change(
-        transaction.get_dataset().registers[kRelation].tree);
-    return {};
-  };
   const RuleId late_append = hold<AppendRequest>({kWriterB}, kAnyNode);
   start(kWriterB, {.body = write_relation});
   wait_for_message<AppendRequest>({kWriterB});
@@ -159,6 +149,16 @@ TEST_F(IsolationTest, SchemaChangeWaitsForWriteUnderTheOldSchema) {
 
   EXPECT_EQ(wait_for_outcome(change), Outcome::kCommitted);
   EXPECT_EQ(read_number(kWriterA, kRelation, /*is_strong=*/false), 1);
+}
+
+TEST_F(IsolationTest, SchemaChangeAbortsWriteThatIsStillCollectingVotes) {
+  const RuleId late_votes = hold<VoteRequest>({kWriterB}, kAnyNode);
+  const TransactionRecord& write = start(kWriterB, {.body = write_relation, .is_one_shot = false});
+  wait_for_message<VoteRequest>({kWriterB});
+  EXPECT_EQ(run(kWriterA, {.body = change_schema}), Outcome::kCommitted);
+  remove_rule(late_votes);
+
+  EXPECT_EQ(wait_for_outcome(write), Outcome::kFailed);
 }
 
 }  // namespace

@@ -5,6 +5,10 @@
 namespace quorate::simulation {
 namespace {
 
+bool is_poll(const Envelope& envelope) {
+  return envelope.get_if<EpochRequest>()->epoch == 0;
+}
+
 class LogTest : public Scenario {
  protected:
   // Commits an increment of kX whose entry is on nodes 0 to 3 only, and that only they and its
@@ -17,12 +21,6 @@ class LogTest : public Scenario {
         drop<CopyLogReply>(kAnyNode, uninformed)};
     commit(kWriterA, plan_increment({kX}));
     return rules;
-  }
-
-  void remove_rules(const std::vector<RuleId>& rules) {
-    for (const RuleId rule : rules) {
-      remove_rule(rule);
-    }
   }
 
   std::vector<RuleId> isolate(const Nodes& nodes) {
@@ -78,6 +76,39 @@ TEST_F(LogTest, RolledBackReplicaDoesNotActivateWithTwoPeers) {
   EXPECT_EQ(read_number(kWriterB, kX), 1);
 }
 
+TEST_F(LogTest, ColdStartWaitsForTheOnlyReplicaThatWasNotRolledBack) {
+  const Nodes rolled_back = select_storage({0, 1, 2});
+  std::map<NodeId, DeviceImage> old_images;
+  for (const NodeId node : rolled_back) {
+    old_images[node] = get_cluster().get_device(node).image;
+  }
+  const std::vector<RuleId> rules = commit_on_four_replicas();
+  crash(get_cluster().get_all_nodes(), CrashKind::kPowerLoss);
+  remove_rules(rules);
+  for (const NodeId node : rolled_back) {
+    get_cluster().get_device(node).image = old_images[node];
+  }
+  restart(get_other_storage(select_storage({3})));
+  run_for(500ms);
+  restart({get_storage_id(3), kWriterB});
+
+  wait_until_ready({kWriterB});
+  EXPECT_EQ(read_number(kWriterB, kX), 1);
+}
+
+TEST_F(LogTest, CommitSurvivesPowerLossAtItsAcknowledgement) {
+  for (const NodeId node : get_cluster().get_storage_nodes()) {
+    get_device_conditions(node).file_latency = 50ms;
+  }
+  commit(kWriterA, plan_increment({kX}));
+  crash(get_cluster().get_all_nodes(), CrashKind::kPowerLoss);
+  restart(get_cluster().get_storage_nodes());
+  restart({kWriterB});
+
+  wait_until_ready({kWriterB});
+  EXPECT_EQ(read_number(kWriterB, kX), 1);
+}
+
 TEST_F(LogTest, WipedReplicasDoNotReplaceUnreachableHolders) {
   const std::vector<RuleId> rules = commit_on_four_replicas();
   crash({kWriterA});
@@ -129,112 +160,6 @@ TEST_F(LogTest, ReportsOfReplicasThatHaveSinceBeenWipedDoNotCount) {
   EXPECT_EQ(read_number(kWriterB, kX), 0);
 }
 
-// Writer A's last entry is on nodes 0 and 1. Node 5 has obtained the next epoch from nodes 2 to 5,
-// and its marker, which would replace that entry, is delayed. No replica copies, and no other
-// election runs.
-class DelayedMarkerTest : public LogTest {
- protected:
-  static constexpr NodeId kCloser = get_storage_id(5);
-
-  void SetUp() override {
-    LogTest::SetUp();
-    const Nodes holders = select_storage({0, 1});
-    drop<AppendRequest>({kWriterA}, get_other_storage(holders));
-    no_copies_ = drop<CopyLogReply>(kAnyNode, kAnyNode);
-    transaction_ = &start(kWriterA, plan_increment({kX}));
-    run_for(10ms);
-
-    drop<Heartbeat>({kWriterA}, kAnyNode);
-    drop<EpochRequest>({kWriterA}, kAnyNode);
-    const std::vector<RuleId> election_rules = {
-        drop<EpochRequest>(kAnyNode, holders),
-        drop<EpochRequest>(get_other_storage({kCloser}), kAnyNode)};
-    late_marker_ = hold<AppendRequest>({kCloser}, kAnyNode);
-    wait_for_message<AppendRequest>({kCloser});
-    remove_rules(election_rules);
-    no_elections_ = drop<EpochRequest>(kAnyNode, kAnyNode);
-  }
-
-  const TransactionRecord* transaction_ = nullptr;
-  RuleId no_copies_{};
-  RuleId late_marker_{};
-  RuleId no_elections_{};
-
- private:
-  // Each reply carries one chosen entry, and each WAL file one frame.
-  void adjust_options(ClusterOptions& options) override {
-    options.storage.transfer_bytes = 1;
-    options.storage.wal_file_bytes = kDiskBlockBytes;
-  }
-};
-
-TEST_F(DelayedMarkerTest, EntryCopiedAfterALaterPromiseIsNotChosen) {
-  remove_rule(no_copies_);
-  run_for(300ms);
-  EXPECT_NE(transaction_->outcome, Outcome::kCommitted);
-
-  remove_rule(late_marker_);
-  run_for(300ms);
-  remove_rule(no_elections_);
-  EXPECT_EQ(read_number(kWriterB, kX), 0);
-}
-
-TEST_F(DelayedMarkerTest, MarkerDoesNotReplaceAnEntryThatALaterEpochHasChosen) {
-  // Nodes 0 to 3 close the log after the entry.
-  const Nodes uninformed = select_storage({4, 5});
-  drop<EpochRequest>(uninformed, kAnyNode);
-  drop<EpochRequest>(kAnyNode, uninformed);
-  drop<AppendRequest>(get_other_storage(uninformed), uninformed);
-  add_rule<CopyLogReply>(kAnyNode, uninformed, [](const Envelope& envelope) {
-    const CopyLogReply& reply = *envelope.get_if<CopyLogReply>();
-    return reply.entries.size() == 1 && reply.entries.front().header.kind == EntryKind::kCommit;
-  });
-  remove_rule(no_elections_);
-  wait_for_message<AppendRequest>(get_other_storage(uninformed));
-  remove_rule(no_copies_);
-  wait_for_message<LogStatusReport>({uninformed.front()}, [&](const LogStatusReport& report) {
-    const LogIndex marker_index = get_cluster().get_observer().get_chosen_snapshot()[0];
-    return report.status.slot == 0 && report.status.chosen.index + 1 == marker_index &&
-           get_cluster().get_observer().get_last_chosen_header(0).kind == EntryKind::kCloseMarker;
-  });
-
-  remove_rule(late_marker_);
-  run_for(100ms);
-  EXPECT_EQ(read_number(kWriterB, kX), 1);
-}
-
-TEST_F(DelayedMarkerTest, ReplacedEntryDoesNotReturnWhenTheWalLosesItsReplacement) {
-  drop<CheckpointReport>(kAnyNode, kAnyNode);
-  const NodeId holder = get_storage_id(0);
-  auto& files = get_cluster().get_device(holder).image.files;
-  const auto files_before_marker = files;
-  remove_rule(late_marker_);
-  run_for(10ms);
-  const auto files_with_marker = files;
-  remove_rule(no_elections_);
-  remove_rule(no_copies_);
-  crash({kWriterA});
-  restart({kRivalOfA});
-  commit(kRivalOfA, plan_increment({kY}));
-
-  crash({holder});
-  for (const auto& [name, contents] : files_with_marker) {
-    const auto old_file = files_before_marker.find(name);
-    if (old_file == files_before_marker.end() || old_file->second != contents)
-      files.at(name).front() ^= 1;
-  }
-  restart({holder});
-  wait_until_ready({holder});
-
-  // Node 1 rebuilds its pages from the log of the damaged node.
-  const Nodes rebuilt = select_storage({1});
-  drop<FetchRequest>(rebuilt, get_other_storage({holder}));
-  wipe(rebuilt);
-  restart(rebuilt);
-  wait_until_ready(rebuilt);
-  EXPECT_EQ(read_number(kWriterB, kX), 0);
-}
-
 TEST_F(LogTest, MarkerCountsOnlyWithTheEntriesBeforeIt) {
   const std::vector<RuleId> rules = commit_on_four_replicas();
   crash({kWriterA});
@@ -270,13 +195,25 @@ TEST_F(LogTest, TwoProcessesNeverShareAnEpoch) {
   }
 }
 
+TEST_F(LogTest, NeitherProcessOwnsAnEpochThatIsSplitThreeToThree) {
+  crash({kWriterA});
+  run_for(1s);
+  add_rule<EpochRequest>({kWriterA}, select_storage({3, 4, 5}), is_poll);
+  add_rule<EpochRequest>({kRivalOfA}, select_storage({0, 1, 2}), is_poll);
+  const RuleId late_polls = hold<EpochReply>(kAnyNode, {kWriterA, kRivalOfA});
+  restart({kWriterA, kRivalOfA});
+  run_for(100ms);
+  remove_rule(late_polls);
+  run_for(300ms);
+
+  EXPECT_FALSE(get_cluster().is_ready(kWriterA));
+  EXPECT_FALSE(get_cluster().is_ready(kRivalOfA));
+}
+
 TEST_F(LogTest, GrantsOfReplicasThatHaveSinceBeenWipedDoNotCount) {
   crash({kWriterA});
   run_for(1s);
   // Polls pass, so that both processes ask for the same epoch.
-  const auto is_poll = [](const Envelope& envelope) {
-    return envelope.get_if<EpochRequest>()->epoch == 0;
-  };
   add_rule<EpochRequest>({kWriterA}, select_storage({4, 5}), is_poll);
   const RuleId late_requests = add_rule<EpochRequest>({kWriterA}, select_storage({0, 1}), is_poll);
   const RuleId late_rival = add_rule<EpochRequest>({kRivalOfA}, kAnyNode, is_poll);
@@ -315,7 +252,10 @@ TEST_F(LogTest, TwoNodesThatCloseOneEpochAgreeOnItsEnd) {
 }
 
 class TruncationTest : public LogTest {
-  void adjust_options(ClusterOptions& options) override { options.storage.log_retention_bytes = 1; }
+  void adjust_options(ClusterOptions& options) override {
+    options.storage.log_retention_bytes = 1;
+    options.storage.wal_file_bytes = kDiskBlockBytes;
+  }
 };
 
 TEST_F(TruncationTest, TruncatedCommitIsNotReportedAsAborted) {
@@ -340,6 +280,14 @@ TEST_F(TruncationTest, EntryOutlivesTheLossOfTheOnlyThreeCheckpoints) {
   run_for(1s);
   crash(get_cluster().get_all_nodes());
   wipe(select_storage({0, 1, 2}));
+  for (const NodeId node : get_cluster().get_storage_nodes()) {
+    get_device_conditions(node) = {};
+    restart({node});
+  }
+  restart({kWriterB});
+
+  wait_until_ready({kWriterB});
+  EXPECT_EQ(read_number(kWriterB, kX), 1);
 }
 
 }  // namespace

@@ -12,7 +12,7 @@ Dataset create_dataset(const ClusterOptions& options) {
   constexpr std::size_t kRegisterCount = kManifest + 2;
   Dataset dataset = {.counters = {kX, kY},
                      .schema = kSchema,
-                     .relation_registers = {kRelation},
+                     .relation = kRelation,
                      .manifests = {kManifest},
                      .initial_row_tree = get_initial_tree(0, kRegisterCount),
                      .row_count = 64};
@@ -52,7 +52,9 @@ void Scenario::SetUp() {
 }
 
 void Scenario::TearDown() {
-  remove_all_rules();
+  while (!rules_.empty()) {
+    remove_rule(rules_.begin()->first);
+  }
   SimulatedCluster& cluster = get_cluster();
   for (const NodeId node : cluster.get_storage_nodes()) {
     get_device_conditions(node) = {};
@@ -152,9 +154,9 @@ void Scenario::remove_rule(RuleId rule) {
   }
 }
 
-void Scenario::remove_all_rules() {
-  while (!rules_.empty()) {
-    remove_rule(rules_.begin()->first);
+void Scenario::remove_rules(const std::vector<RuleId>& rules) {
+  for (const RuleId rule : rules) {
+    remove_rule(rule);
   }
 }
 

@@ -127,7 +127,7 @@ class Scenario : public testing::Test {
   }
 
   void remove_rule(RuleId rule);
-  void remove_all_rules();
+  void remove_rules(const std::vector<RuleId>& rules);
 
  private:
   struct HeldMessage {

@@ -128,5 +128,69 @@ TEST_F(VoteTest, StaleWriterLosesAfterReplicasForgetTheVersion) {
   EXPECT_EQ(wait_for_outcome(stale), Outcome::kFailed);
 }
 
+// Writer B and nodes 4 and 5 have missed a commit to kX. With two wiped replicas, they would be
+// enough for a second commit on the same base.
+class MissedCommitTest : public Scenario {
+ protected:
+  void SetUp() override {
+    Scenario::SetUp();
+    EXPECT_EQ(read_number(kWriterB, kX), 0);
+    drop<ChosenEntry>(kAnyNode, {kWriterB});
+    no_writer_fetches_ = drop<FetchReply>(kAnyNode, {kWriterB});
+    drop<VoteRequest>({kWriterB}, select_storage({0, 1}));
+    drop({kWriterA}, select_storage({4, 5}));
+    no_fetches_ = drop<FetchReply>(kAnyNode, select_storage({4, 5}));
+    commit(kWriterA, plan_increment({kX}));
+  }
+
+  void expect_stale_write_fails_after_wipe() {
+    wipe(select_storage({2, 3}));
+    restart(select_storage({2, 3}));
+    run_for(300ms);
+    ASSERT_TRUE(get_cluster().is_ready(kWriterB));
+    EXPECT_EQ(run(kWriterB, make_interactive(plan_increment({kX}))), Outcome::kFailed);
+  }
+
+  RuleId no_fetches_{};
+  RuleId no_writer_fetches_{};
+
+ private:
+  void adjust_options(ClusterOptions& options) override {
+    options.storage.checkpoint_interval = 20ms;
+    options.storage.log_retention_bytes = 1;
+  }
+};
+
+TEST_F(MissedCommitTest, WipedReplicasDoNotVoteBeforeApplyingTheLogs) {
+  drop<FetchReply>(kAnyNode, select_storage({2, 3}));
+  expect_stale_write_fails_after_wipe();
+}
+
+TEST_F(MissedCommitTest, WriterThatSkipsTheCommitAbortsItsAttempt) {
+  const RuleId no_votes = drop<VoteRequest>({kWriterB}, kAnyNode);
+  const TransactionRecord& stale = start(kWriterB, make_interactive(plan_increment({kX})));
+  remove_rule(no_fetches_);
+  // Later checkpoints move the commit below the floor.
+  for (int count = 0; count < 5; ++count) {
+    commit(kWriterA, plan_increment({kY}));
+    run_for(100ms);
+  }
+  remove_rule(no_writer_fetches_);
+  run_for(200ms);
+  remove_rule(no_votes);
+
+  EXPECT_EQ(wait_for_outcome(stale), Outcome::kFailed);
+}
+
+TEST_F(MissedCommitTest, ReplicasThatSkipTheCommitRejectSnapshotsWithoutIt) {
+  drop<CopyPagesReply>(kAnyNode, kAnyNode);
+  run_for(250ms);
+  for (const NodeId node : get_cluster().get_storage_nodes()) {
+    ASSERT_EQ(get_storage_status(node).log_bytes, 0);
+  }
+  remove_rule(no_fetches_);
+  expect_stale_write_fails_after_wipe();
+}
+
 }  // namespace
 }  // namespace quorate::simulation

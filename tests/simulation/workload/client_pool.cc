@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "tests/simulation/workload/programs.h"
-
 namespace quorate::simulation {
 namespace {
 
@@ -66,7 +64,10 @@ void ClientPool::run_session(Client& client, WriterProcess& writer) {
   const std::unique_ptr<TransactionRunner> runner = writer.engine.create_runner();
   if (!runner->synchronize()) return;
   while (cluster_.get_scheduler().get_time() < end_time_) {
-    run_transaction(client, writer, *runner);
+    const Program* program = &get_programs()[client.random.draw_weighted_index(program_weights_)];
+    for (; program != nullptr; program = program->follow_up) {
+      run_transaction(client, writer, *runner, *program);
+    }
     if (client.random.draw_bool(reconnect_probability_)) return;
     wait_for_next_transaction(client.random);
     // Staying tests that an unavailable writer refuses transactions on existing connections.
@@ -84,8 +85,7 @@ void ClientPool::wait_for_next_transaction(Random& random) {
   sleep_fiber(std::clamp(end_time_ - now, Duration(), delay));
 }
 
-TransactionPlan ClientPool::draw_plan(Random& random) const {
-  const Program& program = get_programs()[random.draw_weighted_index(program_weights_)];
+TransactionPlan ClientPool::draw_plan(const Program& program, Random& random) const {
   TransactionPlan plan = program.create_plan(random.draw_bits());
   plan.is_one_shot = random.draw_bool(one_shot_probability_);
   plan.options.is_serializable = random.draw_bool(serializable_probability_);
@@ -97,8 +97,9 @@ TransactionPlan ClientPool::draw_plan(Random& random) const {
   return plan;
 }
 
-void ClientPool::run_transaction(Client& client, WriterProcess& writer, TransactionRunner& runner) {
-  TransactionPlan plan = draw_plan(client.random);
+void ClientPool::run_transaction(Client& client, WriterProcess& writer, TransactionRunner& runner,
+                                 const Program& program) {
+  TransactionPlan plan = draw_plan(program, client.random);
   if (client.random.draw_bool(long_execution_probability_)) {
     plan.body = [body = std::move(plan.body), &writer,
                  call_count = client.random.draw_between(100, 200)](

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "tests/simulation/cluster/simulated_cluster.h"
-#include "tests/simulation/workload/history_recorder.h"
+#include "tests/simulation/workload/programs.h"
 
 namespace quorate::simulation {
 
@@ -32,8 +32,9 @@ class ClientPool {
   void connect_clients();
   void run_session(Client& client, WriterProcess& writer);
   void wait_for_next_transaction(Random& random);
-  TransactionPlan draw_plan(Random& random) const;
-  void run_transaction(Client& client, WriterProcess& writer, TransactionRunner& runner);
+  TransactionPlan draw_plan(const Program& program, Random& random) const;
+  void run_transaction(Client& client, WriterProcess& writer, TransactionRunner& runner,
+                       const Program& program);
 
   SimulatedCluster& cluster_;
   HistoryRecorder& recorder_;

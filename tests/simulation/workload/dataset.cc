@@ -24,7 +24,7 @@ class DatasetGenerator {
     dataset_.general_registers =
         add_registers(random_.draw_size(2, 16), add_trees(random_.draw_size(1, 16)));
     dataset_.schema = add_registers(1, add_trees(1)).front();
-    dataset_.relation_registers = add_registers(random_.draw_size(1, 8), add_trees(1));
+    dataset_.relation = add_registers(1, add_trees(1)).front();
     dataset_.manifests = add_registers(random_.draw_between(1, 6), add_trees(16));
 
     add_registers(1, add_trees(1));

@@ -32,7 +32,7 @@ struct Dataset {
 
   // The definition of a relation, and the contents of that relation.
   RegisterId schema = 0;
-  std::vector<RegisterId> relation_registers;
+  RegisterId relation = 0;
 
   // The last register. No program touches it, so a commit to it never waits for a long transaction.
   [[nodiscard]] RegisterId get_progress_register() const { return registers.size() - 1; }

@@ -134,9 +134,9 @@ class HistoryChecker {
     return {};
   }
 
-  [[nodiscard]] bool writes_any(ExecutionId id, const std::vector<RegisterId>& registers) const {
+  [[nodiscard]] bool writes_register(ExecutionId id, RegisterId register_id) const {
     return std::ranges::any_of(history_.executions[id].writes, [&](VersionId version) {
-      return std::ranges::count(registers, history_.versions[version].register_id) > 0;
+      return history_.versions[version].register_id == register_id;
     });
   }
 
@@ -148,7 +148,7 @@ class HistoryChecker {
       if (get_transaction(id).outcome == Outcome::kCommitted) {
         merge_frontier(acknowledged_by_time_[get_transaction(id).end_time], past);
       }
-      if (writes_any(id, dataset_.relation_registers)) relation_writers_.push_back(id);
+      if (writes_register(id, dataset_.relation)) relation_writers_.push_back(id);
     }
     Frontier acknowledged;
     for (auto& [time, frontier] : acknowledged_by_time_) {
@@ -178,7 +178,7 @@ class HistoryChecker {
     TRY(check_reads_include(id, session.written_under_old_schema, "the schema barrier"));
     if (transaction.outcome != Outcome::kUnknown)
       merge_frontier(session.observed, causal_pasts_[id]);
-    if (transaction.outcome == Outcome::kCommitted && writes_any(id, {dataset_.schema})) {
+    if (transaction.outcome == Outcome::kCommitted && writes_register(id, dataset_.schema)) {
       return check_schema_barrier(id, session.written_under_old_schema);
     }
     return {};

@@ -57,7 +57,7 @@ class HistoryCheckerTest : public testing::Test {
       reads[history_.versions[version].register_id].version = version;
     }
     add_transaction(std::move(reads));
-    const Dataset dataset = {.registers{4}, .schema = kSchema, .relation_registers = {kRelation}};
+    const Dataset dataset = {.registers{4}, .schema = kSchema, .relation = kRelation};
     const Result<void> result = check_history(dataset, history_, history_.executions.size() - 1);
     return result ? "" : result.error()->message;
   }

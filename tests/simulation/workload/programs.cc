@@ -191,24 +191,36 @@ Result<void> truncate_rows(RecordingTransaction& transaction, Random& random) {
   return random.draw_bool() ? write_many_rows(transaction, random) : Result<void>();
 }
 
-// Like DML: it reads the definition without validation, and relies on the schema barrier.
-Result<void> write_relation(RecordingTransaction& transaction, Random& random) {
-  const Dataset& dataset = transaction.get_dataset();
-  TRY(transaction.read_register(dataset.schema));
-  pause_occasionally(random);
-  TRY(transaction.add_to_register(random.draw_element(dataset.relation_registers), 1));
+Result<void> read_relation(RecordingTransaction& transaction) {
+  TRY(transaction.read_register(transaction.get_dataset().relation));
   return {};
 }
 
-Result<void> change_schema(RecordingTransaction& transaction, Random& /*random*/) {
-  const Dataset& dataset = transaction.get_dataset();
-  TRY(transaction.add_to_register(dataset.schema, 1));
-  transaction.get_transaction().mark_schema_change(
-      dataset.registers[dataset.relation_registers.front()].tree);
-  return {};
+Result<void> write_relation_slowly(RecordingTransaction& transaction, Random& random) {
+  pause_occasionally(random);
+  return write_relation(transaction);
+}
+
+template <Result<void> (*kBody)(RecordingTransaction&)>
+Result<void> run_without_random(RecordingTransaction& transaction, Random& /*random*/) {
+  return kBody(transaction);
 }
 
 }  // namespace
+
+Result<void> write_relation(RecordingTransaction& transaction) {
+  const Dataset& dataset = transaction.get_dataset();
+  TRY(transaction.read_register(dataset.schema));
+  TRY(transaction.add_to_register(dataset.relation, 1));
+  return {};
+}
+
+Result<void> change_schema(RecordingTransaction& transaction) {
+  const Dataset& dataset = transaction.get_dataset();
+  TRY(transaction.add_to_register(dataset.schema, 1));
+  transaction.get_transaction().mark_schema_change(dataset.registers[dataset.relation].tree);
+  return {};
+}
 
 Result<void> read_everything(RecordingTransaction& transaction) {
   const Dataset& dataset = transaction.get_dataset();
@@ -220,6 +232,7 @@ Result<void> read_everything(RecordingTransaction& transaction) {
 }
 
 std::span<const Program> get_programs() {
+  static constexpr Program kBackfill = {"backfill", run_without_random<read_relation>};
   static constexpr std::array kPrograms = {
       Program{"transfer_money", transfer_money, 2},
       Program{"audit_accounts", audit_accounts, 0.5},
@@ -234,13 +247,10 @@ std::span<const Program> get_programs() {
       Program{"use_savepoints", use_savepoints, 0.3},
       Program{"hold_old_snapshot", hold_old_snapshot, 0.05},
       Program{"truncate_rows", truncate_rows, 0.02},
-      Program{"write_relation", write_relation, 1.5},
-      Program{"change_schema", change_schema, 0.3},
+      Program{"write_relation", write_relation_slowly, 1.5},
+      Program{"change_schema", run_without_random<change_schema>, 0.5, &kBackfill},
       Program{"increment_counters", increment_counters, 0.3},
-      Program{
-          "read_everything",
-          [](RecordingTransaction& transaction, Random&) { return read_everything(transaction); },
-          0.1},
+      Program{"read_everything", run_without_random<read_everything>, 0.1},
   };
   return kPrograms;
 }
