@@ -52,6 +52,7 @@ void PageCopier::start_sweep() {
 
 void PageCopier::tick() {
   if (!is_complete() && !is_importing_ && context_.get_tick_count() >= timeout_tick_) {
+    ++source_index_;
     request_pages();
   }
 }
@@ -73,7 +74,7 @@ void PageCopier::request_pages() {
     return;
   }
   timeout_tick_ = context_.get_tick_count() + kRequestTimeoutTicks;
-  context_.send(sources[nonce_ % sources.size()],
+  context_.send(sources[source_index_ % sources.size()],
                 CopyPagesRequest{.nonce = nonce_,
                                  .first_page = next_page_,
                                  .since = database_.get_checkpoint().closed_snapshot});

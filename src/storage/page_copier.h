@@ -54,6 +54,9 @@ class PageCopier {
   PageId next_page_ = PageId::kNone;
   // Changes with each request and restart.
   Nonce nonce_ = 0;
+  // Changes only after a timeout, so that a peer that is down costs one timeout, not one per
+  // request.
+  std::size_t source_index_ = context_.get_loop().generate_random();
   bool is_importing_ = false;
   std::uint64_t timeout_tick_ = 0;
 };
