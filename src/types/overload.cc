@@ -94,6 +94,11 @@ Result<Signature> instantiate_signature(TypeList parameters, TypeId result, Type
 }
 
 Candidates collect_candidates(std::span<const Overload> overloads, TypeList arguments) {
+  // An exact match wins in any case, and is the common case.
+  for (std::size_t index = 0; index < overloads.size(); ++index) {
+    const std::vector<TypeId>& parameters = overloads[index].parameter_types;
+    if (std::ranges::equal(parameters, arguments)) return {{index, parameters}};
+  }
   Candidates candidates;
   for (std::size_t index = 0; index < overloads.size(); ++index) {
     std::vector<TypeId> parameters = overloads[index].parameter_types;

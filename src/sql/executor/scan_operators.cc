@@ -11,6 +11,52 @@
 namespace quorate::executor {
 namespace {
 
+// The values that a scan searches for in one index column.
+class SearchList {
+ public:
+  SearchList(const plan::TableScan& scan, std::size_t position)
+      : position_(position),
+        type_(scan.table->columns[scan.index->columns[position].column_index].type.id),
+        is_descending_(scan.index->columns[position].is_descending !=
+                       (scan.direction == ScanDirection::kBackward)) {}
+
+  // Replaces the array in prefix by its first element, or by NULL, which matches no row. Searching
+  // for the distinct elements in index order keeps the rows in that order.
+  void load_array(std::span<Value> prefix) {
+    const Value array = std::move(prefix[position_]);
+    const Row elements = array.is_null() ? Row() : array.get_array();
+    elements_.assign(elements.begin(), elements.end());
+    const auto order = is_descending_ ? std::weak_ordering::greater : std::weak_ordering::less;
+    std::ranges::sort(elements_, [&](const Value& left, const Value& right) {
+      return compare_values(type_, left, right) == order;
+    });
+    const auto duplicates =
+        std::ranges::unique(elements_, [&](const Value& left, const Value& right) {
+          return std::is_eq(compare_values(type_, left, right));
+        });
+    elements_.erase(duplicates.begin(), duplicates.end());
+    if (elements_.empty()) elements_.emplace_back();
+    index_ = 0;
+    prefix[position_] = elements_[0];
+  }
+
+  // Stores the next element in prefix. Returns false if it has wrapped around to the first.
+  bool store_next_element(std::span<Value> prefix) {
+    index_ = (index_ + 1) % elements_.size();
+    prefix[position_] = elements_[index_];
+    return index_ != 0;
+  }
+
+  void clear() { clear_and_trim(elements_); }
+
+ private:
+  std::size_t position_;
+  TypeId type_;
+  bool is_descending_;
+  std::vector<Value> elements_;
+  std::size_t index_ = 0;
+};
+
 class TableScanOperator final : public Operator {
  public:
   TableScanOperator(OperatorParts parts, const plan::TableScan& scan)
@@ -18,9 +64,11 @@ class TableScanOperator final : public Operator {
         scan_(scan),
         reader_(*scan.table, *scan.index, scan.needed_columns, scan.needs_key || scan.needs_value),
         row_(std::span(get_frame().slots).subspan(scan.first_slot, scan.table->columns.size())),
-        prefix_(scan.prefix.size()),
-        list_position_(std::ranges::find_if(scan.prefix, &plan::SearchKey::is_list) -
-                       scan.prefix.begin()) {}
+        prefix_(scan.prefix.size()) {
+    for (std::size_t position = prefix_.size(); position-- > 0;) {
+      if (scan.prefix[position].is_list) lists_.emplace_back(scan, position);
+    }
+  }
 
   Result<void> open() override {
     for (std::size_t position = 0; position < prefix_.size(); ++position) {
@@ -29,20 +77,17 @@ class TableScanOperator final : public Operator {
     range_.prefix = prefix_;
     TRY(evaluate_bound(scan_.lower, range_.lower));
     TRY(evaluate_bound(scan_.upper, range_.upper));
-    if (list_position_ == prefix_.size()) {
-      open_reader();
-    } else {
-      reader_.close();
-      load_list(prefix_[list_position_]);
+    for (SearchList& list : lists_) {
+      list.load_array(prefix_);
     }
+    open_reader();
     return {};
   }
 
   Result<bool> advance() override {
     while (!TRY(reader_.read_row(row_))) {
-      if (remaining_list_.empty()) return false;
-      prefix_[list_position_] = std::move(remaining_list_.back());
-      remaining_list_.pop_back();
+      if (!store_next_prefix()) return false;
+      TRY(get_frame().check_for_interrupt());
       open_reader();
     }
     if (scan_.needs_key) {
@@ -58,7 +103,7 @@ class TableScanOperator final : public Operator {
  private:
   void release_resources() override {
     reader_.close();
-    clear_and_trim(remaining_list_);
+    std::ranges::for_each(lists_, &SearchList::clear);
   }
 
   Result<void> evaluate_bound(const std::optional<plan::SearchBound>& bound,
@@ -72,24 +117,12 @@ class TableScanOperator final : public Operator {
     reader_.open(*get_frame().context, range_, scan_.direction, ReadMode::kSnapshot);
   }
 
-  // Searching for the distinct elements in index order keeps the rows in that order.
-  void load_list(const Value& array) {
-    remaining_list_.clear();
-    if (array.is_null()) return;
-    remaining_list_.assign(array.get_array().begin(), array.get_array().end());
-    const IndexColumn& column = scan_.index->columns[list_position_];
-    const TypeId type = scan_.table->columns[column.column_index].type.id;
-    const bool is_descending =
-        column.is_descending != (scan_.direction == ScanDirection::kBackward);
-    const auto last_first = is_descending ? std::weak_ordering::less : std::weak_ordering::greater;
-    std::ranges::sort(remaining_list_, [&](const Value& left, const Value& right) {
-      return compare_values(type, left, right) == last_first;
-    });
-    const auto duplicates =
-        std::ranges::unique(remaining_list_, [&](const Value& left, const Value& right) {
-          return std::is_eq(compare_values(type, left, right));
-        });
-    remaining_list_.erase(duplicates.begin(), duplicates.end());
+  // Moves to the next combination of list elements. Returns false after the last.
+  bool store_next_prefix() {
+    for (SearchList& list : lists_) {
+      if (list.store_next_element(prefix_)) return true;
+    }
+    return false;
   }
 
   const plan::TableScan& scan_;
@@ -97,10 +130,8 @@ class TableScanOperator final : public Operator {
   std::span<Value> row_;
   absl::InlinedVector<Value, 3> prefix_;
   IndexRange range_;
-  // The position of the list in prefix_, or the size of prefix_.
-  std::size_t list_position_;
-  // The elements not yet searched for, the next one last.
-  std::vector<Value> remaining_list_;
+  // The list of the last index column, which varies fastest, comes first.
+  std::vector<SearchList> lists_;
 };
 
 class VirtualScanOperator final : public Operator {

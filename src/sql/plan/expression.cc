@@ -21,8 +21,8 @@ struct NodeEquivalence {
   TypeId right_type;
 
   bool operator()(const Constant& left, const Constant& right) const {
-    return encode_constant(left_type, left.value) == encode_constant(right_type, right.value) &&
-           get_type_info(left_type).category == get_type_info(right_type).category;
+    return left_type == right_type &&
+           encode_constant(left_type, left.value) == encode_constant(right_type, right.value);
   }
   bool operator()(SlotReference left, SlotReference right) const { return left.slot == right.slot; }
   bool operator()(ParameterReference left, ParameterReference right) const {

@@ -103,17 +103,14 @@ std::optional<IndexCondition> find_condition(const ConditionList& conditions,
 AccessPath match_index(const IndexSchema& index, const ConditionList& conditions) {
   using enum ComparisonOperator;
   AccessPath path{.index = &index};
-  bool has_list = false;
   for (const IndexColumn& column : index.columns) {
     std::optional<IndexCondition> key = find_condition(conditions, column.column_index, {kEqual});
-    // Several lists would multiply the number of searches.
-    if (!key && !has_list) key = find_condition(conditions, column.column_index, {kEqual}, true);
+    if (!key) key = find_condition(conditions, column.column_index, {kEqual}, true);
     if (!key) {
       path.lower = find_condition(conditions, column.column_index, {kGreater, kGreaterOrEqual});
       path.upper = find_condition(conditions, column.column_index, {kLess, kLessOrEqual});
       break;
     }
-    has_list = has_list || key->is_list;
     path.prefix.push_back(*key);
   }
   return path;
@@ -128,8 +125,8 @@ double estimate_scanned_rows(const AccessPath& path) {
     if (path.upper) row_count *= kBoundSelectivity;
     row_count += kRowsPerKey;
   }
-  if (std::ranges::any_of(path.prefix, &IndexCondition::is_list)) row_count *= kListLength;
-  return row_count;
+  return row_count *
+         std::pow(kListLength, std::ranges::count_if(path.prefix, &IndexCondition::is_list));
 }
 
 // Compares the order of an index with a request.

@@ -5,6 +5,7 @@
 #include "sql/plan/traversal.h"
 #include "sql/plan/vector_operations.h"
 #include "sql/planner/estimate.h"
+#include "sql/planner/implied_conditions.h"
 #include "sql/planner/join_planner.h"
 
 namespace quorate::planner {
@@ -105,6 +106,7 @@ class NodeOptimizer {
   PlannedNode operator()(plan::Filter& filter) {
     std::vector<Expression> pushed = std::move(filter.conjuncts);
     std::vector<Expression> kept = take_elements(pushed, plan::is_volatile);
+    add_implied_conditions(pushed);
     append_elements(take_conjuncts(), pushed);
     conjuncts_ = std::move(kept);
     Node input = add_semijoins(std::move(node_.inputs[0]), pushed);

@@ -109,6 +109,11 @@ std::string QueryGenerator::generate_simple_condition(const Columns& columns, in
                          generate_list(2, generate_operand, " AND "));
     case 3:
       return fmt::format("{} IS {} DISTINCT FROM {}", value, negation, generate_operand());
+    case 5:
+      return fmt::format("({}, {}) {} IN ({})", value, choose_string(columns), negation,
+                         generate_list(3, [&] {
+                           return "(" + generate_list(2, [&] { return generate_constant(); }) + ")";
+                         }));
     case 4:
       return fmt::format("({}, {}) {} ({})", value, choose_string(columns),
                          choose_string(kComparisons), generate_list(2, generate_operand));

@@ -1,5 +1,5 @@
 #include <absl/strings/str_join.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "tests/sql/support/local_database.h"
 
@@ -51,6 +51,14 @@ TEST_F(PlanShapeTest, ListsAreSearchedFor) {
   EXPECT_EQ(explain("SELECT * FROM parcel WHERE region = 1 AND id IN (SELECT parcel_id FROM note)"),
             "Scan on parcel using parcel_pkey: region = 1 AND id = ANY ARRAY (Subquery 1) "
             "Subquery 1 >Scan on note");
+}
+
+TEST_F(PlanShapeTest, DisjunctionsAndPatternsImplySearchConditions) {
+  EXPECT_THAT(
+      explain("SELECT * FROM parcel WHERE (region, id) IN ((1, 2), (3, 4))"),
+      testing::EndsWith("using parcel_pkey: region = ANY ARRAY(1, 3) AND id = ANY ARRAY(2, 4)"));
+  EXPECT_THAT(explain("SELECT * FROM account WHERE name LIKE 'ab%'"),
+              testing::EndsWith("using account_name_key: name >= 'ab' AND name < 'ac'"));
 }
 
 TEST_F(PlanShapeTest, VolatileAndConvertedOperandsUseNoIndex) {

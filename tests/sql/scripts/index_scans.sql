@@ -34,6 +34,21 @@ SELECT d, c FROM t WHERE d IN ('a', 'd') ORDER BY d DESC, c NULLS FIRST;
 SELECT d, c FROM t WHERE d IN ('a', 'd') ORDER BY d, c DESC NULLS LAST;
 SELECT * FROM t WHERE a IN (SELECT c FROM t WHERE b = 0) AND b = 1 ORDER BY a;
 
+-- Conditions that imply a list or a range.
+SELECT * FROM t WHERE (a, b) IN ((1, 2), (3, 4), (1, 4), (NULL, 0)) ORDER BY a, b;
+SELECT * FROM t WHERE a = 1 AND c = 0 OR 4 = a OR a = 2 AND b > 2;
+SELECT * FROM t WHERE a = 1 OR c = 0;
+CREATE TABLE words (word varchar(10) PRIMARY KEY, padded char(4) UNIQUE);
+INSERT INTO words SELECT w, w FROM unnest(ARRAY['a', 'ab', 'abc', 'ab%', 'ac', 'b', 'aé', 'aéb', 'aê', '']) w;
+SELECT word FROM words WHERE word LIKE 'ab%';
+SELECT word FROM words WHERE word LIKE 'a_c';
+SELECT word FROM words WHERE word LIKE 'ab\%';
+SELECT word FROM words WHERE word LIKE 'aé%';
+SELECT word FROM words WHERE word LIKE 'ab';
+SELECT word FROM words WHERE word LIKE '%';
+SELECT word FROM words WHERE word LIKE NULL;
+SELECT word FROM words WHERE padded LIKE 'ab %';
+
 -- Orders.
 SELECT a, b FROM t ORDER BY a DESC, b DESC LIMIT 7;
 SELECT a, b FROM t ORDER BY a DESC, b LIMIT 7;

@@ -121,3 +121,11 @@ INSERT INTO t (id) VALUES (1) ON CONFLICT (id) WHERE id > 0 DO NOTHING;
 INSERT INTO t (id) VALUES (1) ON CONFLICT (lower(code)) DO NOTHING;
 UPDATE t SET code[1] = 'a';
 DELETE FROM t WHERE CURRENT OF c;
+
+-- An open cursor does not see later writes of its transaction.
+BEGIN;
+DECLARE c CURSOR FOR SELECT id, hits FROM t ORDER BY id;
+FETCH 1 FROM c;
+UPDATE t SET id = id + 5000, hits = 0;
+FETCH ALL FROM c;
+COMMIT;

@@ -59,8 +59,8 @@ CREATE VIEW child (child_id) AS SELECT id, parent_id FROM t WHERE parent_id IS N
 CREATE VIEW pair AS SELECT * FROM child, u WHERE a = parent_id;
 SELECT * FROM child WHERE child_id = 2;
 WITH t AS (SELECT 1) SELECT * FROM pair p LEFT JOIN child c ON c.child_id = p.b;
-CREATE VIEW product AS SELECT DISTINCT * FROM t, u WHERE id = 1;
-ALTER TABLE u ADD COLUMN extra integer;
+CREATE VIEW product AS SELECT DISTINCT * FROM u, t WHERE id = 1;
+ALTER TABLE u ADD COLUMN id integer;
 INSERT INTO u VALUES (1, 1, 1);
 SELECT * FROM product;
 
