@@ -12,6 +12,7 @@ TEST_F(SchemaChangeTest, NewTableIsUsableAtOnceOnOpenConnectionsOfOtherWriters) 
   ASSERT_TRUE(
       is_success(cluster_.inject_fault({"delay", "writers", "--peers", "writers", "--ms", "300"})));
   std::vector<SqlClient> clients;
+  clients.reserve(kWriterCount);
   for (int index = 0; index < kWriterCount; ++index) {
     clients.push_back(connect_to(index));
   }

@@ -43,6 +43,7 @@ UPDATE totals SET total = total - :amount WHERE total_id = 2;
 \endpipeline
 )";
   std::vector<std::future<testing::AssertionResult>> runs;
+  runs.reserve(kWriterCount);
   for (int index = 0; index < kWriterCount; ++index) {
     runs.push_back(std::async(std::launch::async, [&, dsn = cluster_.get_dsn(index)] {
       return run_to_success({"pgbench", "--no-vacuum", "--protocol=prepared", "--client=4",

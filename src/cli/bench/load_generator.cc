@@ -60,6 +60,7 @@ class LoadGenerator {
   Result<RunStatistics> run_clients(ProgressHandler handle_progress) {
     const std::size_t thread_count = choose_thread_count(plan_);
     std::vector<std::jthread> threads;
+    threads.reserve(thread_count);
     for (std::size_t index = 0; index < thread_count; ++index) {
       // Contiguous ranges keep one region's reconnections from delaying the other regions.
       threads.emplace_back(&LoadGenerator::run_thread, this,
