@@ -62,13 +62,12 @@ LocalDatabase::LocalDatabase() : sink_(std::make_unique<Sink>()) {
 LocalDatabase::~LocalDatabase() = default;
 
 PostgresResult LocalDatabase::execute(const std::string& sql) {
-  return take_result(loop_.run_on_fiber([&] { return session_->execute_query(sql); }));
+  return run_request([&] { return session_->execute_query(sql); });
 }
 
 PostgresResult LocalDatabase::describe(const std::string& sql) {
   const std::array<Request, 2> requests{ParseRequest{.sql = sql}, DescribeRequest{}};
-  return take_result(
-      loop_.run_on_fiber([&] { return session_->execute_batch(requests, BatchEnd::kSync); }));
+  return run_request([&] { return session_->execute_batch(requests, BatchEnd::kSync); });
 }
 
 std::vector<std::string> LocalDatabase::query_column(const std::string& sql) {
@@ -82,7 +81,14 @@ std::vector<std::string> LocalDatabase::query_column(const std::string& sql) {
   return values;
 }
 
-PostgresResult LocalDatabase::take_result(const Result<void>& outcome) {
+PostgresResult LocalDatabase::run_request(absl::FunctionRef<Result<void>()> request) {
+  Result<void> outcome;
+  bool is_finished = false;
+  fibers_.spawn([&] {
+    outcome = request();
+    is_finished = true;
+  });
+  CHECK(loop_.run_until([&] { return is_finished; }), "the request is blocked");
   PostgresResult result = std::exchange(sink_->current, {});
   std::optional<PostgresResult> completed = std::exchange(sink_->completed, {});
   if (!outcome) {

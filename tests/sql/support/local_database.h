@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <string>
 #include <vector>
@@ -34,13 +36,19 @@ class LocalDatabase {
  private:
   class Sink;
 
-  PostgresResult take_result(const Result<void>& outcome);
+  // AddressSanitizer makes stack frames several times larger.
+  static constexpr std::size_t kStackBytes =
+      ManualEventLoop::kFiberStackBytes * (__has_feature(address_sanitizer) ? 8 : 1);
+
+  // Runs request on a fiber, and returns its responses.
+  PostgresResult run_request(absl::FunctionRef<Result<void>()> request);
 
   ManualEventLoop loop_;
   MemoryTransactionManager transaction_manager_;
   Database database_{loop_, transaction_manager_};
   std::unique_ptr<Sink> sink_;
   std::unique_ptr<Session> session_;
+  FiberGroup fibers_{loop_, kStackBytes};
 };
 
 }  // namespace quorate
