@@ -47,6 +47,17 @@ def test_describe_commands(psql, command, expected_lines):
     assert [line for line in expected_lines if line not in lines] == [], "\n".join(lines)
 
 
+def test_roles(psql, run_client, environment):
+    psql("CREATE USER clerk; GRANT SELECT, INSERT ON depots TO clerk")
+    # With setsid, psql has no terminal and reads the password from standard input.
+    run_client("setsid", "-w", "psql", "-Xc", r"\password clerk", standard_input="pässword\n" * 2)
+    environment.update(PGUSER="clerk", PGPASSWORD="pässword")
+    lines = psql("TABLE depots;\n\\du\n\\dp depots")
+    assert "1 | north" in lines
+    assert "clerk | | {}" in lines
+    assert "public | depots | table | clerk=ar/quorate | |" in lines
+
+
 def test_copy_round_trip(psql, tmp_path):
     data = 'id,name\n7,"say ""hi"", twice"\n8,"two\nlines"\n9,Malmö\n'
     (tmp_path / "input.csv").write_text(data)

@@ -49,9 +49,8 @@ TEST_F(CopyTransferTest, InputAboveTheReplayLimitStreamsInOneTransaction) {
     for (std::size_t index = 0; index < row_count; ++index) {
       client_.send(encode_message('d', line));
     }
-    EXPECT_THAT(client_.exchange(kCopyDone),
-                testing::EndsWith(has_conflict ? "E(40001) Z(I)"
-                                               : fmt::format("C(COPY {}) Z(I)", row_count)));
+    EXPECT_EQ(client_.exchange(kCopyDone),
+              has_conflict ? "E(40001) Z(I)" : fmt::format("C(COPY {}) Z(I)", row_count));
   }
   EXPECT_THAT(client_.run_query("SELECT sum(grams) FROM weights"),
               HasSubstr(fmt::format("D({})", row_count)));

@@ -33,6 +33,7 @@ std::vector<std::string> list_query_scripts() {
               {.parameters = {encode_int32(1)}, .parameter_formats = {1}, .result_formats = {1}}) +
           run_portal,
       parse_one + encode_bind({.parameters = {"1"}, .result_formats = {1, 0, 1}}) + run_portal,
+      parse_one + encode_bind({.parameters = {"1"}, .result_formats = {1, 0}}) + run_portal,
       parse_one + encode_bind({.parameters = {"1"}, .parameter_formats = {0, 0}}) + run_portal,
       parse_one + encode_bind({.parameters = {"1"}, .parameter_formats = {2}}) + run_portal,
       parse_one + encode_bind({.parameters = {"12345"}, .parameter_formats = {1}}) + run_portal,

@@ -95,6 +95,8 @@ Result<std::optional<ast::DdlStatement>> convert_role_statement(const Node* node
     }
     case T_GrantStmt:
       return convert_grant(cast_node<GrantStmt>(node));
+    case T_GrantRoleStmt:
+      return make_unsupported_error("role membership");
     default:
       return std::nullopt;
   }

@@ -63,8 +63,10 @@ Result<ast::SetSettings> convert_set(const VariableSetStmt& statement) {
   const bool is_reset = statement.kind == VAR_RESET || statement.kind == VAR_RESET_ALL;
   ast::SetSettings result{.is_local = statement.is_local, .tag = is_reset ? "RESET" : "SET"};
   const std::string name = copy_string(statement.name);
-  TRY(reject_unsupported({{statement.kind == VAR_SET_CURRENT, "SET FROM CURRENT"},
-                          {name == "TRANSACTION SNAPSHOT", "SET TRANSACTION SNAPSHOT"}}));
+  TRY(reject_unsupported(
+      {{statement.kind == VAR_SET_CURRENT, "SET FROM CURRENT"},
+       {name == "role" || name == "session_authorization", "changing the role of a session"},
+       {name == "TRANSACTION SNAPSHOT", "SET TRANSACTION SNAPSHOT"}}));
   if (statement.kind == VAR_SET_MULTI) {
     result.is_local = result.is_local || name == "TRANSACTION";
     result.assignments =

@@ -232,6 +232,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"lock_timeout", "0", accept_timeout},
     {"max_identifier_length", "63"},
     {"max_index_keys", "32"},
+    {"password_encryption", "scram-sha-256"},
     {"quorate.max_retries", "100", store_integer<&Values::max_retries, 0, kMaxInteger>},
     {"quorate.on_conflict", "error", store_conflict_policy},
     {"quorate.read_consistency", "session", store_read_consistency},

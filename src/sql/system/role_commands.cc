@@ -11,6 +11,7 @@ namespace quorate {
 namespace {
 
 constexpr std::size_t kMd5PasswordBytes = 35;
+constexpr std::size_t kMaxPasswordBytes = 1024;
 
 // An empty name stands for the current role.
 Result<const RoleSchema*> resolve_role(const CatalogEditor& editor, const std::string& name) {
@@ -42,6 +43,10 @@ Result<RoleSchema> create_role(CatalogEditor& editor, const std::string& name) {
 // password is plain text, a verifier that the client has derived, or empty for none.
 Result<std::optional<ScramVerifier>> create_verifier(const std::string& password) {
   if (password.empty()) return std::nullopt;
+  if (password.size() > kMaxPasswordBytes) {
+    return make_error(ErrorCode::kProgramLimitExceeded, "password is longer than {} bytes",
+                      kMaxPasswordBytes);
+  }
   if (password.size() == kMd5PasswordBytes && password.starts_with("md5")) {
     return make_error(ErrorCode::kFeatureNotSupported, "MD5 password hashes are not supported");
   }
