@@ -77,7 +77,10 @@ void LogReplica::gossip() {
 }
 
 void LogReplica::close_if_abandoned() {
-  const bool is_abandoned = restart_.is_active() && !is_closed() && get_owner() == ProcessId::kNone;
+  // A replica that lacks chosen entries cannot tell whether the last one is a close marker.
+  const bool is_current = log_.get_entries().get_last() >= tracker_.get_chosen();
+  const bool is_abandoned =
+      restart_.is_active() && is_current && !is_closed() && get_owner() == ProcessId::kNone;
   abandoned_ticks_ = is_abandoned ? abandoned_ticks_ + 1 : 0;
   if (abandoned_ticks_ > replica_index_ * kClosingStaggerTicks) {
     closer_.start();
