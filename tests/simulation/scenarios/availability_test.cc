@@ -132,6 +132,16 @@ TEST_F(AvailabilityTest, SlowDisksEndNoEpoch) {
   EXPECT_EQ(get_epoch(kWriterA), epoch);
 }
 
+TEST_F(AvailabilityTest, ReplicaThatCannotAppendDoesNotCloseALogRepeatedly) {
+  const Epoch epoch = get_epoch(kWriterA);
+  drop<AppendRequest>(kAnyNode, select_storage({0}));
+  drop<CopyLogReply>(kAnyNode, select_storage({0}));
+  crash({kWriterA});
+  run_for(3s);
+  // Elections can collide.
+  EXPECT_LE(get_epoch(kWriterA), epoch + 3);
+}
+
 TEST_F(AvailabilityTest, StallOfTheWholeMachineEndsNoEpoch) {
   const Epoch epoch = get_epoch(kWriterA);
   for (const bool is_paused : {true, false}) {

@@ -33,7 +33,8 @@ class DelayedMarkerTest : public Scenario {
     no_elections_ = drop<EpochRequest>(kAnyNode, kAnyNode);
   }
 
-  // Makes node 1 read every entry from replica. Requires that none has been truncated.
+  // Makes node 1 read every entry from replica. To keep replica from truncating, drop the
+  // checkpoint reports to it.
   void rebuild_pages_from_log_of(NodeId replica) {
     const Nodes rebuilt = select_storage({1});
     drop<FetchRequest>(rebuilt, get_other_storage({replica}));
@@ -91,7 +92,7 @@ TEST_F(DelayedMarkerTest, MarkerDoesNotReplaceAnEntryThatALaterEpochHasChosen) {
 }
 
 TEST_F(DelayedMarkerTest, ReplacedEntryDoesNotReturnWhenTheWalLosesItsReplacement) {
-  drop<CheckpointReport>(kAnyNode, kAnyNode);
+  drop<CheckpointReport>(kAnyNode, select_storage({0}));
   const NodeId holder = get_storage_id(0);
   auto& files = get_cluster().get_device(holder).image.files;
   const auto files_before_marker = files;
@@ -118,13 +119,14 @@ TEST_F(DelayedMarkerTest, ReplacedEntryDoesNotReturnWhenTheWalLosesItsReplacemen
 }
 
 TEST_F(DelayedMarkerTest, ReplicaThatMissedTheMarkerAppendsNothingAfterTheReplacedEntry) {
-  drop<CheckpointReport>(kAnyNode, kAnyNode);
+  drop<CheckpointReport>(kAnyNode, select_storage({0}));
   const Nodes holders = select_storage({0, 1});
   const LogIndex entry_index = get_cluster().get_observer().get_chosen_snapshot()[0] + 1;
   add_rule<AppendRequest>(kAnyNode, holders, [=](const Envelope& envelope) {
     return envelope.get_if<AppendRequest>()->entry.header.position.index > entry_index;
   });
   drop<EpochRequest>(kAnyNode, holders);
+  drop<EpochRequest>({kCloser}, kAnyNode);
   crash({kWriterA});
   remove_rule(no_elections_);
   wait_until([&] { return get_cluster().get_observer().get_chosen_snapshot()[0] == entry_index; });

@@ -160,6 +160,34 @@ TEST_F(LogTest, ReportsOfReplicasThatHaveSinceBeenWipedDoNotCount) {
   EXPECT_EQ(read_number(kWriterB, kX), 0);
 }
 
+TEST_F(LogTest, ReplicaThatLearnsOfAHigherOwnIncarnationRegistersAgain) {
+  const Nodes replica = select_storage({0});
+  const Nodes witness = select_storage({1});
+  // Two restarts register incarnations 2 and 3 with the witness only.
+  const Nodes others = select_storage({2, 3, 4, 5});
+  const RuleId silent_witness = drop(witness, others);
+  const RuleId no_registration = add_rule<RestartRequest>(
+      replica, others,
+      [](const Envelope& envelope) { return envelope.get_if<RestartRequest>()->incarnation == 0; });
+  for (int count = 0; count < 2; ++count) {
+    restart(replica);
+    run_for(50ms);
+  }
+  remove_rule(no_registration);
+  const RuleId hidden_witness = drop(witness, replica);
+  restart_empty(replica);
+
+  const auto wait_for_incarnation = [&](Incarnation incarnation) {
+    wait_for_message<LogStatusReport>(replica, [=](const LogStatusReport& report) {
+      return report.status.slot == 0 && report.status.incarnations.front() == incarnation;
+    });
+  };
+  wait_for_incarnation(2);
+  remove_rules({silent_witness, hidden_witness});
+  start(kWriterA, plan_increment({kX}));
+  wait_for_incarnation(4);
+}
+
 TEST_F(LogTest, MarkerCountsOnlyWithTheEntriesBeforeIt) {
   const std::vector<RuleId> rules = commit_on_four_replicas();
   crash({kWriterA});
@@ -270,6 +298,29 @@ TEST_F(TruncationTest, TruncatedCommitIsNotReportedAsAborted) {
 
   EXPECT_NE(wait_for_outcome(transaction), Outcome::kFailed);
   EXPECT_EQ(read_number(kWriterB, kX), 1);
+}
+
+TEST_F(TruncationTest, ReadOfACollectedVersionFails) {
+  commit(kWriterB, plan_increment({kX}));
+  const auto read_later = [](RecordingTransaction& transaction) -> Result<void> {
+    sleep_fiber(10s);
+    TRY(transaction.read_register(kX));
+    return {};
+  };
+  const TransactionRecord& reader =
+      start(kWriterA, {.body = read_later, .options = {.is_strong = true}, .is_one_shot = false});
+  run_for(10ms);
+  // The replicas forget the snapshots of a writer that they do not hear from.
+  const std::vector<RuleId> rules = isolate({kWriterA});
+  for (int count = 0; count < 9; ++count) {
+    commit(kWriterB, plan_increment({kX}));
+    run_for(1s);
+  }
+  drop<Heartbeat>({kWriterA}, kAnyNode);
+  remove_rules(rules);
+
+  wait_for_outcome(reader);
+  EXPECT_EQ(reader.error_code, ErrorCode::kSnapshotTooOld);
 }
 
 TEST_F(TruncationTest, EntryOutlivesTheLossOfTheOnlyThreeCheckpoints) {

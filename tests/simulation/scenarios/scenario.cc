@@ -43,7 +43,8 @@ TransactionPlan make_interactive(TransactionPlan plan) {
 }
 
 void Scenario::SetUp() {
-  ClusterOptions options = {.writer_count = 3,
+  ClusterOptions options = {.seed = static_cast<std::uint64_t>(GTEST_FLAG_GET(random_seed)),
+                            .writer_count = 3,
                             .storage = {.checkpoint_interval = 200ms},
                             .prints_trace = std::getenv("QUORATE_TRACE") != nullptr};
   adjust_options(options);
