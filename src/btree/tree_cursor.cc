@@ -24,6 +24,7 @@ Result<void> TreeCursor::read_next_leaf() {
     leaf_ = TRY(find_page(source_, tree_, remaining_.begin));
   }
   const Page& image = *leaf_.image;
+  image.prefetch();
   begin_index_ = image.find_lower_bound(remaining_.begin);
   end_index_ = remaining_.end ? image.find_lower_bound(*remaining_.end) : image.get_entry_count();
   if (direction_ == ScanDirection::kBackward) {

@@ -56,6 +56,13 @@ class Page : public boost::intrusive_ref_counter<Page, boost::thread_unsafe_coun
     return kEntryOverhead + get_key(index).size() + get_value(index).size();
   }
 
+  // Starts loading the whole page, so that its cache misses overlap.
+  void prefetch() const {
+    for (std::size_t offset = 0; offset < kCapacity; offset += 64) {
+      __builtin_prefetch(data_.data() + offset);
+    }
+  }
+
   // Returns the index of the first entry whose key is not less than key.
   [[nodiscard]] std::size_t find_lower_bound(std::string_view key) const;
 

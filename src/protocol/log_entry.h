@@ -37,8 +37,10 @@ struct Record {
 // An attempt, or the part of it that concerns one storage node.
 struct AttemptRecords {
   AttemptSequence sequence = 0;
-  // Zero in log entries.
+  // Only for the vote round; zero in log entries.
   Priority priority = 0;
+  // Its redo must not be shown to a rival.
+  bool is_hidden = false;
   absl::InlinedVector<Record, 4> records;
 };
 

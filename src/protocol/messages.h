@@ -105,6 +105,16 @@ struct TurnNotice {
   Slot author = 0;
   // Another writer has claimed the page or holds a vote on it.
   bool has_rivals = false;
+  // If the author's undecided votes lead from this version to `version`, their redo.
+  std::optional<PageVersion> redo_base_version;
+  std::string redo;
+};
+
+// The author's write on base_version, which a TurnNotice may have announced, was aborted.
+struct RivalAbortNotice {
+  PageId page = PageId::kNone;
+  Slot author = 0;
+  PageVersion base_version = 0;
 };
 
 // --- Commit logs ---
@@ -272,6 +282,6 @@ using Message =
                  ClaimUpdate, TurnNotice, AppendRequest, LogStatusReport, EpochRequest, EpochReply,
                  Heartbeat, CopyLogRequest, CopyLogReply, RestartRequest, RestartReply, ChosenEntry,
                  FetchRequest, FetchReply, SyncRequest, SyncReply, PageRequest, PageReply,
-                 CheckpointReport, CopyPagesRequest, CopyPagesReply>;
+                 CheckpointReport, CopyPagesRequest, CopyPagesReply, RivalAbortNotice>;
 
 }  // namespace quorate

@@ -23,6 +23,7 @@ std::optional<std::size_t> find_replica_index(const ReplicaSet& replicas, NodeId
 
 Placement::Placement(Topology topology) : topology_(std::move(topology)) {
   CHECK(topology_.segment_count >= 1 && topology_.segment_count <= kMaxSegmentCount);
+  std::ranges::transform(topology_.writers, std::back_inserter(writer_nodes_), &NodeInfo::id);
   std::array<std::vector<NodeId>, kZoneCount> zones;
   for (const NodeInfo& node : topology_.storage_nodes) {
     storage_nodes_.push_back(node.id);

@@ -46,6 +46,8 @@ class Placement {
 
   [[nodiscard]] const Topology& get_topology() const { return topology_; }
   [[nodiscard]] const std::vector<NodeId>& get_storage_nodes() const { return storage_nodes_; }
+  // Indexed by slot.
+  [[nodiscard]] const std::vector<NodeId>& get_writer_nodes() const { return writer_nodes_; }
 
   [[nodiscard]] const ReplicaSet& get_log_replicas(Slot slot) const {
     return get_group(slot).replicas;
@@ -86,6 +88,7 @@ class Placement {
 
   Topology topology_;
   std::vector<NodeId> storage_nodes_;
+  std::vector<NodeId> writer_nodes_;
   // Segment i and log i share group i.
   std::vector<ReplicaGroup> groups_;
   std::vector<std::vector<NodeId>> node_classes_;

@@ -11,9 +11,9 @@ constexpr std::uint64_t kClaimLifetimeTicks = 5;
 
 }  // namespace
 
-ClaimTable::ClaimTable(NodeContext& context, PreconditionReader get_precondition)
+ClaimTable::ClaimTable(NodeContext& context, NoticeBuilder build_notice)
     : context_(context),
-      get_precondition_(std::move(get_precondition)),
+      build_notice_(std::move(build_notice)),
       send_notices_(context.get_loop(), [this] { send_notices(); }) {}
 
 std::optional<Slot> ClaimTable::find_older_claimant(PageId page, Slot slot,
@@ -78,16 +78,12 @@ void ClaimTable::send_notices() {
       continue;
     }
     Claimant& oldest = claimants->second.front();
-    const Precondition precondition = get_precondition_(page, oldest.slot);
-    if (precondition.has_rival_read_vote || oldest.notified_version == precondition.version)
-      continue;
-    oldest.notified_version = precondition.version;
-    context_.send(oldest.node, TurnNotice{.page = page,
-                                          .claim_id = oldest.claim.id,
-                                          .version = precondition.version,
-                                          .author = precondition.author,
-                                          .has_rivals = precondition.has_rival_write_vote ||
-                                                        claimants->second.size() > 1});
+    std::optional<TurnNotice> notice = build_notice_(page, oldest.slot);
+    if (!notice || oldest.notified_version == notice->version) continue;
+    oldest.notified_version = notice->version;
+    notice->claim_id = oldest.claim.id;
+    notice->has_rivals |= claimants->second.size() > 1;
+    context_.send(oldest.node, std::move(*notice));
   }
 }
 

@@ -11,20 +11,16 @@ namespace quorate {
 // are hints: they only cause rejections, and they expire.
 class ClaimTable {
  public:
-  // What a claimant must wait for on a page.
-  struct Precondition {
-    PageVersion version = 0;
-    Slot author = 0;
-    bool has_rival_write_vote = false;
-    bool has_rival_read_vote = false;
-  };
-  using PreconditionReader = absl::AnyInvocable<Precondition(PageId page, Slot claimant)>;
+  // Returns what claimant must wait for, or nothing while that is not a version.
+  using NoticeBuilder = absl::AnyInvocable<std::optional<TurnNotice>(PageId page, Slot claimant)>;
 
-  ClaimTable(NodeContext& context, PreconditionReader get_precondition);
+  ClaimTable(NodeContext& context, NoticeBuilder build_notice);
 
   // Returns the slot whose claim takes precedence over a record of slot with priority, if any.
   [[nodiscard]] std::optional<Slot> find_older_claimant(PageId page, Slot slot,
                                                         Priority priority) const;
+
+  [[nodiscard]] bool is_claimed(PageId page) const { return pages_.contains(page); }
 
   // Call when the votes or the version of page change.
   void mark_changed(PageId page);
@@ -48,7 +44,7 @@ class ClaimTable {
   void send_notices();
 
   NodeContext& context_;
-  PreconditionReader get_precondition_;
+  NoticeBuilder build_notice_;
   absl::btree_map<PageId, Claimants> pages_;
   std::vector<PageId> changed_pages_;
   DeferredCall send_notices_;

@@ -17,6 +17,12 @@ class PageStore {
 
   void add(PageId page, const PageRevision& revision) { active_->add(page, revision); }
 
+  // Starts loading what get_newest_version and add will read.
+  void prefetch(PageId page) const {
+    active_->prefetch(page);
+    previous_->prefetch(page);
+  }
+
   // Covers every version committed by an entry that has been applied and is not in the floor (V3).
   [[nodiscard]] KnownVersion get_newest_version(PageId page) const;
   [[nodiscard]] const Snapshot& get_floor() const { return floor_; }

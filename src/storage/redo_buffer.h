@@ -24,6 +24,8 @@ class RedoBuffer {
 
   void add(PageId page, const PageRevision& revision);
 
+  void prefetch(PageId page) const { pages_.prefetch(page); }
+
   // Returns version 0 for a page without revisions here.
   [[nodiscard]] KnownVersion get_newest_version(PageId page) const;
 

@@ -101,9 +101,7 @@ void SegmentReplica::handle(NodeId sender, const VoteRequest& request) {
 }
 
 void SegmentReplica::handle(NodeId /*sender*/, const AbortNotice& notice) {
-  for (const AttemptSequence sequence : notice.sequences) {
-    votes_.release(notice.slot, notice.epoch, sequence);
-  }
+  votes_.handle(notice);
 }
 
 void SegmentReplica::handle(NodeId /*sender*/, const CommitNotice& notice) {

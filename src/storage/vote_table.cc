@@ -5,16 +5,26 @@
 #include "base/probe.h"
 
 namespace quorate {
+namespace {
+
+constexpr std::size_t kMaxAnnouncedRedoBytes = 2 * kPageBytes;
+
+}  // namespace
 
 VoteTable::VoteTable(NodeContext& context, const PageStore& pages)
-    : pages_(pages), claims_(context, [this](PageId page, Slot claimant) {
-        return get_precondition(page, claimant);
+    : context_(context), pages_(pages), claims_(context, [this](PageId page, Slot claimant) {
+        return build_notice(page, claimant);
       }) {}
 
 VoteReply VoteTable::receive(const VoteRequest& request, const LogProgress& applied,
                              bool may_vote) {
   VoteReply reply{.epoch = request.epoch};
   const auto buffer = std::make_shared<const std::string>(request.attempts);
+  for_each_attempt(*buffer, [&](const AttemptRecords& attempt) {
+    for (const Record& record : attempt.records) {
+      pages_.prefetch(record.page);
+    }
+  });
   AttemptRecords attempt;
   for (Decoder decoder(*buffer); !decoder.is_at_end();) {
     std::string_view encoded = decoder.get_remainder();
@@ -37,9 +47,11 @@ VoteReply VoteTable::receive(const VoteRequest& request, const LogProgress& appl
         reply.rejections.back().sequence = attempt.sequence;
         continue;
       }
-      entry->second.is_accepted = true;
+      // The votes point into this copy.
+      entry->second = {.buffer = buffer, .encoded = encoded, .is_accepted = true};
       for (const Record& record : attempt.records) {
-        votes_[record.page].push_back({key, record.base_version, request.slot, record.kind});
+        votes_[record.page].push_back(
+            {key, record.base_version, request.slot, record.kind, attempt.is_hidden, record.redo});
         claims_.mark_changed(record.page);
       }
     }
@@ -131,22 +143,58 @@ VoteTable::HeldAttempts::iterator VoteTable::release(Slot slot, HeldAttempts::it
   return attempts_.at(slot).erase(attempt);
 }
 
-ClaimTable::Precondition VoteTable::get_precondition(PageId page, Slot claimant) const {
-  const KnownVersion known = pages_.get_newest_version(page);
-  ClaimTable::Precondition precondition{.version = known.version, .author = known.origin.slot};
+bool VoteTable::has_rivals(PageId page, Slot slot) const {
   const auto votes = votes_.find(page);
-  if (votes == votes_.end()) return precondition;
+  return claims_.is_claimed(page) ||
+         (votes != votes_.end() &&
+          std::ranges::any_of(votes->second, [&](const Vote& vote) { return vote.slot != slot; }));
+}
+
+void VoteTable::handle(const AbortNotice& notice) {
+  absl::btree_map<PageId, PageVersion> contended_writes;
+  HeldAttempts& attempts = attempts_.at(notice.slot);
+  for (const AttemptSequence sequence : notice.sequences) {
+    const auto attempt = attempts.find({notice.epoch, sequence});
+    if (attempt == attempts.end()) continue;
+    if (attempt->second.is_accepted) {
+      for_each_attempt(attempt->second.encoded, [&](const AttemptRecords& decoded) {
+        for (const Record& record : decoded.records) {
+          if (record.kind == RecordKind::kWrite && has_rivals(record.page, notice.slot)) {
+            contended_writes.try_emplace(record.page, record.base_version);
+          }
+        }
+      });
+    }
+    release(notice.slot, attempt);
+  }
+  for (const auto& [page, base_version] : contended_writes) {
+    context_.send(context_.get_placement().get_writer_nodes(),
+                  RivalAbortNotice{page, notice.slot, base_version});
+  }
+}
+
+std::optional<TurnNotice> VoteTable::build_notice(PageId page, Slot claimant) const {
+  const KnownVersion known = pages_.get_newest_version(page);
+  TurnNotice notice{.page = page, .version = known.version, .author = known.origin.slot};
+  const auto votes = votes_.find(page);
+  if (votes == votes_.end()) return notice;
   for (const Vote& vote : votes->second) {
     if (vote.slot == claimant || vote.base_version < known.version) continue;
-    if (vote.kind == RecordKind::kRead) {
-      precondition.has_rival_read_vote = true;
-    } else if (vote.base_version >= precondition.version) {
-      precondition.version = vote.base_version + 1;
-      precondition.author = vote.slot;
-      precondition.has_rival_write_vote = true;
+    if (vote.kind == RecordKind::kRead) return std::nullopt;
+    if (vote.base_version < notice.version) continue;
+    // Only the last rival's chain is announced, so the claimant stays at most one turn ahead.
+    if (!notice.has_rivals || vote.slot != notice.author || vote.base_version > notice.version) {
+      notice.redo_base_version = vote.base_version;
+      notice.redo.clear();
     }
+    if (vote.is_hidden || notice.redo.size() > kMaxAnnouncedRedoBytes)
+      notice.redo_base_version.reset();
+    if (notice.redo_base_version) notice.redo += vote.redo;
+    notice.version = vote.base_version + 1;
+    notice.author = vote.slot;
+    notice.has_rivals = true;
   }
-  return precondition;
+  return notice;
 }
 
 }  // namespace quorate

@@ -28,8 +28,11 @@ class VoteTable {
   [[nodiscard]] std::optional<std::string_view> find_attempt(Slot slot, Epoch epoch,
                                                              AttemptSequence sequence) const;
 
-  // Requires that the attempt is aborted, or that its records are in the page store.
+  // Requires that the attempt's records are in the page store.
   void release(Slot slot, Epoch epoch, AttemptSequence sequence);
+
+  // Releases the attempts, and warns the writers that may be building on them.
+  void handle(const AbortNotice& notice);
 
   // Releases the attempts that are decided according to applied.
   void release_decided(Slot slot, const LogProgress& applied);
@@ -52,6 +55,9 @@ class VoteTable {
     PageVersion base_version = 0;
     Slot slot = 0;
     RecordKind kind = RecordKind::kWrite;
+    bool is_hidden = false;
+    // Points into the held attempt.
+    std::string_view redo;
   };
 
   [[nodiscard]] std::optional<Rejection> judge(const VoteRequest& request,
@@ -59,8 +65,10 @@ class VoteTable {
   [[nodiscard]] std::optional<Rejection> judge_record(const VoteRequest& request, Priority priority,
                                                       const Record& record) const;
   HeldAttempts::iterator release(Slot slot, HeldAttempts::iterator attempt);
-  [[nodiscard]] ClaimTable::Precondition get_precondition(PageId page, Slot claimant) const;
+  [[nodiscard]] std::optional<TurnNotice> build_notice(PageId page, Slot claimant) const;
+  [[nodiscard]] bool has_rivals(PageId page, Slot slot) const;
 
+  NodeContext& context_;
   const PageStore& pages_;
   ClaimTable claims_;
   std::array<HeldAttempts, kSlotCount> attempts_;

@@ -126,8 +126,10 @@ bool ContentionScheduler::has_page_turn(PageId page, const PageQueue& queue) con
     return queue.first_notice_tick &&
            writer_.get_context().get_tick_count() > *queue.first_notice_tick;
   }
+  const PageVersion version =
+      writer_.get_speculations().find_version(page).value_or(newest->version);
   const auto is_satisfied = [&](const std::optional<TurnNotice>& notice) {
-    return notice && notice->version <= newest->version;
+    return notice && notice->version <= version;
   };
   return std::cmp_greater_equal(std::ranges::count_if(queue.notices, is_satisfied), kQuorum);
 }
@@ -159,9 +161,31 @@ void ContentionScheduler::grant(Ticket& ticket) {
   ticket.waiters_.notify_all();
 }
 
+// A version that a quorum of replicas has voted for will very likely commit.
+void ContentionScheduler::speculate(PageId page) {
+  const PageQueue& queue = queues_.at(page);
+  if (!queue.exclusive_priorities.empty() || has_page_turn(page, queue)) return;
+  for (const std::optional<TurnNotice>& notice : queue.notices) {
+    const auto agrees = [&](const std::optional<TurnNotice>& other) {
+      return other && other->version == notice->version;
+    };
+    if (notice && notice->redo_base_version &&
+        std::cmp_greater_equal(std::ranges::count_if(queue.notices, agrees), kQuorum)) {
+      writer_.get_speculations().start(*notice);
+      return;
+    }
+  }
+}
+
 void ContentionScheduler::run_queues() {
   for (const auto& [priority, ticket] : tickets_) {
-    if (ticket->is_waiting() && can_grant(*ticket)) grant(*ticket);
+    if (!ticket->is_waiting()) continue;
+    if (ticket->kind_ == TurnKind::kShared) {
+      for (const PageId page : ticket->pages_) {
+        if (*queues_.at(page).priorities.begin() == priority) speculate(page);
+      }
+    }
+    if (can_grant(*ticket)) grant(*ticket);
   }
   send_claims();
 }

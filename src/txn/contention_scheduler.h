@@ -101,6 +101,7 @@ class ContentionScheduler {
   void remove(Ticket& ticket);
   // Discards the notices of the page and asks for new ones.
   void replace_claim(PageId page, PageQueue& queue);
+  void speculate(PageId page);
   void run_queues();
   void send_claims();
   void expire_tickets();

@@ -249,6 +249,11 @@ void PageTransaction::report_underfull_leaf(TreeId tree, PageId leaf, std::strin
 
 Result<AttemptRef> PageTransaction::bind() {
   auto attempt = std::make_shared<Attempt>();
+  if (view_.is_speculative()) {
+    std::ranges::copy_if(
+        view_.get_leaf_reads(), std::back_inserter(attempt->speculative_reads),
+        [&](const PageRead& read) { return buffer_.find_access(read.page) == nullptr; });
+  }
   buffer_.move_into(*attempt);
   if (attempt->get_redo_bytes() > kMaxRedoBytes) {
     return make_error(ErrorCode::kProgramLimitExceeded,
@@ -267,9 +272,12 @@ std::optional<AbortReason> PageTransaction::find_conflict(const Attempt& attempt
   if (writer_.get_recovery_count() != recovery_count_ || has_lost_pages_) {
     return AbortReason{.cause = AbortCause::kWriterRecovered};
   }
-  if (std::ranges::any_of(attempt.predecessors, [](const AttemptRef& predecessor) {
-        return predecessor->state == AttemptState::kAborted;
-      })) {
+  const auto is_aborted = [](const AttemptRef& other) {
+    return other->state == AttemptState::kAborted;
+  };
+  // A speculation that settled before this bind has not checked this attempt's reads.
+  if (std::ranges::any_of(attempt.predecessors, is_aborted) ||
+      (view_.is_speculative() && view_.is_outdated())) {
     return AbortReason{.cause = AbortCause::kPredecessorAborted};
   }
   for (const PageAccess& access : attempt.pages) {

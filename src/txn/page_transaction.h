@@ -43,6 +43,8 @@ class PageTransaction final : public Transaction, private PageSource {
   [[nodiscard]] const std::vector<Separator>& get_splits() const { return buffer_.get_splits(); }
   [[nodiscard]] MonotonicTime get_start_time() const { return start_time_; }
 
+  [[nodiscard]] bool has_pages() const { return buffer_.get_page_count() > 0; }
+
   // Returns whether the execution outlasted a time slice.
   [[nodiscard]] bool is_long() const { return is_long_; }
 

@@ -21,12 +21,15 @@ ReadView::ReadView(Writer& writer, ClientFiber& fiber, Visibility visibility)
       snapshot_(writer.get_snapshots(), writer.get_applier().get_snapshot(),
                 writer.get_context().get_time()),
       visibility_(visibility),
-      change_count_(writer.get_change_count()) {}
+      change_count_(writer.get_change_count()),
+      may_speculate_(visibility != Visibility::kCommitted &&
+                     !writer.get_speculations().is_empty()) {}
 
 Result<void> ReadView::check_for_changes() {
-  if (writer_.get_change_count() == change_count_) return {};
+  if (!is_outdated()) return {};
   if (predecessors_.empty()) {
     visibility_ = Visibility::kCommitted;
+    may_speculate_ = false;
     return {};
   }
   PROBE("txn.restarted_after_suspension");
@@ -50,6 +53,13 @@ std::optional<PageHandle> ReadView::find_undecided(PageId page) {
 }
 
 Result<PageHandle> ReadView::read_page(PageId page) {
+  Result<PageHandle> handle = find_page_version(page);
+  if (may_speculate_ && handle && handle->image->is_leaf())
+    leaf_reads_.push_back({page, handle->version});
+  return handle;
+}
+
+Result<PageHandle> ReadView::find_page_version(PageId page) {
   if (visibility_ != Visibility::kCommitted) TRY(check_for_changes());
   if (visibility_ != Visibility::kCommitted) {
     if (std::optional<PageHandle> handle = find_undecided(page)) return std::move(*handle);

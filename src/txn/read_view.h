@@ -33,12 +33,21 @@ class ReadView {
 
   [[nodiscard]] bool needs_restart() const { return needs_restart_; }
 
+  // Returns whether the view may include part of a rival's attempt. Its results count only if it
+  // commits with get_leaf_reads as its speculative reads.
+  [[nodiscard]] bool is_speculative() const { return may_speculate_ && !predecessors_.empty(); }
+  [[nodiscard]] const std::vector<PageRead>& get_leaf_reads() const { return leaf_reads_; }
+
+  // Returns whether any page may have changed since the view was taken.
+  [[nodiscard]] bool is_outdated() const { return writer_.get_change_count() != change_count_; }
+
   // The undecided attempts that the view has read from.
   [[nodiscard]] const absl::InlinedVector<AttemptRef, 2>& get_predecessors() const {
     return predecessors_;
   }
 
  private:
+  Result<PageHandle> find_page_version(PageId page);
   std::optional<PageHandle> find_undecided(PageId page);
   Result<void> check_for_changes();
   Result<void> load_page(PageId page);
@@ -49,6 +58,8 @@ class ReadView {
   SnapshotRegistry::Pin snapshot_;
   Visibility visibility_;
   std::uint64_t change_count_;
+  bool may_speculate_;
+  std::vector<PageRead> leaf_reads_;
   bool needs_restart_ = false;
   absl::InlinedVector<AttemptRef, 2> predecessors_;
   // Recently fetched versions that are too old for the shared cache.

@@ -93,6 +93,11 @@ Result<void> Runner::run_with_retries(const TransactionOptions& options, TurnKin
       contender.kind = TurnKind::kExclusive;
     }
     if (needs_restart) continue;
+    if (transaction->get_view().is_speculative() && (!result || !transaction->has_pages())) {
+      // Without an attempt, nothing would validate its reads.
+      contender.kind = TurnKind::kExclusive;
+      continue;
+    }
 
     if (!result) {
       const auto predecessors = transaction->get_view().get_predecessors();

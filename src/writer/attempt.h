@@ -29,6 +29,11 @@ struct PageAccess {
   [[nodiscard]] Record to_record() const { return {page, base_version, kind, redo}; }
 };
 
+struct PageRead {
+  PageId page = PageId::kNone;
+  PageVersion version = 0;
+};
+
 enum class AttemptState : std::uint8_t {
   kVoting,
   // In a log entry that is not known to be chosen.
@@ -72,6 +77,9 @@ struct Attempt {
   bool is_urgent = false;
   // The undecided attempts whose pages it read (W3). Cleared when it leaves kVoting.
   absl::InlinedVector<AttemptRef, 2> predecessors;
+
+  // If it may have built on a speculation: the leaves that it read and did not write.
+  std::vector<PageRead> speculative_reads;
 
   // --- Set by the commit pipeline ---
   AttemptSequence sequence = 0;

@@ -18,10 +18,8 @@ LogAppender::LogAppender(NodeContext& context, Slot slot)
     : context_(context),
       slot_(slot),
       send_queued_notices_(context.get_loop(), [this] { send_queued_notices(); }) {
-  const std::vector<NodeInfo>& writers = context.get_placement().get_topology().writers;
-  for (std::size_t index = 0; index < writers.size(); ++index) {
-    if (index != slot) other_writers_.push_back(writers[index].id);
-  }
+  other_writers_ = context.get_placement().get_writer_nodes();
+  other_writers_.erase(other_writers_.begin() + slot);
 }
 
 void LogAppender::start_epoch(const EntryHeader& marker) {

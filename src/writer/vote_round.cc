@@ -81,7 +81,8 @@ void VoteRound::enqueue_records(Ballot& ballot) {
   const Placement& placement = context_.get_placement();
   for (std::size_t index = 0; index < outboxes_.size(); ++index) {
     const std::vector<NodeId>& nodes = placement.get_node_classes()[index];
-    AttemptRecords part{.sequence = attempt.sequence, .priority = attempt.priority};
+    AttemptRecords part{
+        .sequence = attempt.sequence, .priority = attempt.priority, .is_hidden = attempt.is_hidden};
     for (const PageAccess& access : attempt.pages) {
       if (placement.stores_page(nodes.front(), access.page))
         part.records.push_back(access.to_record());

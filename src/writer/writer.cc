@@ -33,6 +33,7 @@ Writer::Writer(const Topology& topology, Slot slot, std::size_t cache_bytes, Eve
       page_fetcher_(context_, ranking_, cache_),
       applier_(context_, ranking_, *this),
       sync_(context_, ranking_, applier_, [this] { handle_sync_completion(); }),
+      speculations_(context_, cache_, undecided_),
       votes_(context_, slot, applier_, undecided_, [this] { append_winners_.request(); }),
       appender_(context_, slot),
       election_(context_, slot, EntryKind::kOpenMarker,
@@ -67,6 +68,10 @@ void Writer::handle_message(NodeId sender, std::string_view encoded) {
                         [&](SyncReply& reply) { sync_.handle(sender, reply); },
                         [&](PageReply& reply) { page_fetcher_.handle(reply); },
                         [&](TurnNotice& notice) { observer_.handle(sender, notice); },
+                        [&](RivalAbortNotice& notice) {
+                          speculations_.handle(notice);
+                          check_speculative_attempts();
+                        },
                         [&](EpochReply& reply) { election_.handle(sender, reply); },
                         [&](FenceRequest& request) {
                           if (phase_ != Phase::kOpen) return;
@@ -96,6 +101,8 @@ void Writer::tick() {
     }
   }
   election_.tick();
+  speculations_.tick();
+  check_speculative_attempts();
   votes_.tick();
   appender_.tick();
   // Replicas release the votes of lost abort notices, and pass fences, by the low-water mark.
@@ -158,8 +165,19 @@ void Writer::lose_epoch() {
 
 void Writer::abort_all() {
   ++recovery_count_;
+  speculations_.abort_all();
   votes_.abort_if(
       [](const Attempt&) { return AbortReason{.cause = AbortCause::kWriterRecovered}; });
+}
+
+void Writer::check_speculative_attempts() {
+  if (!speculations_.take_has_settled()) return;
+  votes_.abort_if([&](const Attempt& attempt) -> std::optional<AbortReason> {
+    if (!speculations_.has_stale_read(attempt)) return std::nullopt;
+    PROBE("speculation.stale_read");
+    return AbortReason{.cause = AbortCause::kPredecessorAborted};
+  });
+  append_winners_.request();
 }
 
 // --- Appending ---
@@ -219,6 +237,7 @@ void Writer::apply_foreign_attempts(EntryId origin, std::string_view encoded_att
   for_each_attempt(encoded_attempts, [&](const AttemptRecords& attempt) {
     for (const Record& record : attempt.records) {
       cache_.apply(record, origin, nullptr);
+      if (speculations_.absorb(record)) continue;
       for (const auto& [own, access] : undecided_.find_accesses(record.page)) {
         if (own->state == AttemptState::kVoting) {
           has_conflict = true;  // W7
@@ -230,6 +249,7 @@ void Writer::apply_foreign_attempts(EntryId origin, std::string_view encoded_att
       }
     }
   });
+  check_speculative_attempts();
   if (has_conflict) votes_.abort_marked();
   if (has_lost_entry) lose_epoch();
 }

@@ -5,6 +5,7 @@
 #include "writer/log_sync.h"
 #include "writer/page_fetcher.h"
 #include "writer/schema_tracker.h"
+#include "writer/speculations.h"
 #include "writer/vote_round.h"
 
 namespace quorate {
@@ -62,6 +63,7 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
   [[nodiscard]] const PageCache& get_cache() const { return cache_; }
   [[nodiscard]] PageFetcher& get_page_fetcher() { return page_fetcher_; }
   [[nodiscard]] const UndecidedPages& get_undecided() const { return undecided_; }
+  [[nodiscard]] Speculations& get_speculations() { return speculations_; }
   [[nodiscard]] const SchemaTracker& get_schema() const { return schema_; }
 
   // Changes whenever the newest version of any page, committed or undecided, may have changed.
@@ -101,6 +103,8 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
   void handle_sync_completion();
   void lose_epoch();
   void abort_all();
+  // Aborts the attempts that a settled speculation has invalidated.
+  void check_speculative_attempts();
 
   void apply_entry(Slot slot, LogEntry& entry) override;
   void skip_entries(Slot slot, const EntryHeader& header) override;
@@ -122,6 +126,7 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
   LogApplier applier_;
   LogSync sync_;
   UndecidedPages undecided_;
+  Speculations speculations_;
   VoteRound votes_;
   LogAppender appender_;
   EpochElection election_;

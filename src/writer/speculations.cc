@@ -1,0 +1,95 @@
+#include "writer/speculations.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "page/redo.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::uint64_t kTimeoutTicks = 5;
+
+}  // namespace
+
+std::optional<PageVersion> Speculations::find_version(PageId page) const {
+  const auto speculation = pages_.find(page);
+  if (speculation == pages_.end()) return std::nullopt;
+  return speculation->second.version;
+}
+
+void Speculations::start(const TurnNotice& notice) {
+  const CommittedPage* const base = cache_.find_newest(notice.page);
+  if (base == nullptr || !base->image->is_leaf() || notice.redo_base_version != base->version ||
+      !undecided_.find_accesses(notice.page).empty()) {
+    return;
+  }
+  PageRef image = base->image;
+  if (!apply_redo(make_exclusive(image), notice.redo) || !image->is_leaf() ||
+      image->get_right_sibling() != base->image->get_right_sibling()) {
+    return;
+  }
+  PROBE("speculation.started");
+  const auto attempt = std::make_shared<Attempt>();
+  attempt->pages.push_back(
+      {.page = notice.page, .base_version = notice.version - 1, .image = std::move(image)});
+  undecided_.add(attempt);
+  pages_[notice.page] = {.attempt = attempt,
+                         .author = notice.author,
+                         .base_version = base->version,
+                         .version = notice.version,
+                         .timeout_tick = context_.get_tick_count() + kTimeoutTicks};
+}
+
+bool Speculations::absorb(const Record& record) {
+  const auto speculation = pages_.find(record.page);
+  if (speculation == pages_.end()) return false;
+  if (record.base_version + 1 < speculation->second.version) return true;
+  const CommittedPage* const committed = cache_.find_newest(record.page);
+  const Page& expected = *speculation->second.attempt->pages.front().image;
+  const bool is_confirmed =
+      committed != nullptr && encode_page_image(*committed->image) == encode_page_image(expected);
+  settle(speculation, is_confirmed ? AttemptState::kCommitted : AttemptState::kAborted);
+  return true;
+}
+
+bool Speculations::has_stale_read(const Attempt& attempt) const {
+  return std::ranges::any_of(attempt.speculative_reads, [&](const auto& read) {
+    const CommittedPage* const committed = cache_.find_version(read.page);
+    return committed == nullptr || committed->version > read.version;
+  });
+}
+
+Speculations::Pages::iterator Speculations::settle(Pages::iterator speculation,
+                                                   AttemptState state) {
+  if (state == AttemptState::kAborted) PROBE("speculation.refuted");
+  has_settled_ = true;
+  undecided_.remove(*speculation->second.attempt);
+  speculation->second.attempt->settle(state);
+  return pages_.erase(speculation);
+}
+
+void Speculations::handle(const RivalAbortNotice& notice) {
+  const auto speculation = pages_.find(notice.page);
+  if (speculation != pages_.end() && speculation->second.author == notice.author &&
+      notice.base_version >= speculation->second.base_version &&
+      notice.base_version < speculation->second.version) {
+    settle(speculation, AttemptState::kAborted);
+  }
+}
+
+void Speculations::abort_all() {
+  while (!pages_.empty()) {
+    settle(pages_.begin(), AttemptState::kAborted);
+  }
+}
+
+void Speculations::tick() {
+  for (auto speculation = pages_.begin(); speculation != pages_.end();) {
+    speculation = context_.get_tick_count() >= speculation->second.timeout_tick
+                      ? settle(speculation, AttemptState::kAborted)
+                      : std::next(speculation);
+  }
+}
+
+}  // namespace quorate

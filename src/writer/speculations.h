@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "writer/page_cache.h"
+#include "writer/undecided_pages.h"
+
+namespace quorate {
+
+// Page versions that a rival has won the votes for but not yet committed. Building on them lets
+// this writer's vote round overlap the rival's commit round, which shortens every turn on a hot
+// page.
+//
+// Each is a stand-in attempt at the start of the page's chain. It commits if the log produces the
+// same page at the same version (W9), so nothing is assumed about who writes it.
+class Speculations {
+ public:
+  Speculations(const NodeContext& context, PageCache& cache, UndecidedPages& undecided)
+      : context_(context), cache_(cache), undecided_(undecided) {}
+
+  [[nodiscard]] bool is_empty() const { return pages_.empty(); }
+  [[nodiscard]] std::optional<PageVersion> find_version(PageId page) const;
+
+  // Speculates on the version that notice announces, if its redo follows the cached version of a
+  // leaf that no own attempt is using, and does not split it.
+  void start(const TurnNotice& notice);
+
+  // Call after the cache has applied another writer's record. Returns whether the record is within
+  // a speculation, and so no conflict.
+  bool absorb(const Record& record);
+
+  // Returns whether a speculation has been confirmed or refuted since the last call.
+  bool take_has_settled() { return std::exchange(has_settled_, false); }
+
+  // Returns whether a page that attempt read has a later committed version (W9). A speculation
+  // shows only one page of the rival's attempt, so this means that attempt may have seen part of
+  // it.
+  [[nodiscard]] bool has_stale_read(const Attempt& attempt) const;
+
+  void handle(const RivalAbortNotice& notice);
+  void abort_all();
+  void tick();
+
+ private:
+  struct Speculation {
+    AttemptRef attempt;
+    Slot author = 0;
+    PageVersion base_version = 0;
+    PageVersion version = 0;
+    std::uint64_t timeout_tick = 0;
+  };
+  using Pages = absl::btree_map<PageId, Speculation>;
+
+  Pages::iterator settle(Pages::iterator speculation, AttemptState state);
+
+  const NodeContext& context_;
+  PageCache& cache_;
+  UndecidedPages& undecided_;
+  Pages pages_;
+  bool has_settled_ = false;
+};
+
+}  // namespace quorate
