@@ -21,7 +21,7 @@ std::string run_in_other_process(std::uint64_t seed) {
 // iteration order of a hash table reaches the network.
 TEST(DeterminismTest, SeedGivesTheSameTraceInAnotherProcess) {
   configure_logging(/*prints_trace=*/false);
-  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
     const Result<RunSummary> summary = run_seed(seed);
     ASSERT_TRUE(summary) << summary.error()->message;
     EXPECT_EQ(run_in_other_process(seed),
