@@ -25,8 +25,11 @@ using boost::context::detail::jump_fcontext;
 using boost::context::detail::make_fcontext;
 using boost::context::detail::transfer_t;
 
+// ASan's red zones make stack frames several times larger.
+constexpr std::size_t kStackSizeFactor = __has_feature(address_sanitizer) ? 8 : 1;
+
 ExecutionContext::ExecutionContext(std::size_t stack_bytes)
-    : stack_(protected_fixedsize_stack(stack_bytes).allocate()) {
+    : stack_(protected_fixedsize_stack(stack_bytes * kStackSizeFactor).allocate()) {
   void* stack_bottom = static_cast<char*>(stack_.sp) - stack_.size;
   // A transparent huge page would commit 2 MiB for a fiber that uses a few KiB.
   madvise(stack_bottom, stack_.size, MADV_NOHUGEPAGE);
