@@ -44,7 +44,7 @@ class ByteReader {
       return {};
     }
     std::array<unsigned char, sizeof(T)> bytes{};
-    std::memcpy(bytes.data(), remainder_.data(), sizeof(T));
+    std::memcpy(bytes.data(), &remainder_.front(), sizeof(T));
     remainder_.remove_prefix(sizeof(T));
     return boost::endian::endian_load<T, sizeof(T), boost::endian::order::big>(bytes.data());
   }

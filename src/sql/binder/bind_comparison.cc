@@ -38,6 +38,7 @@ Result<std::vector<Expression>> compare_columns(StatementState& state,
                                                 std::string_view operator_name, const Row& left,
                                                 const Row& right, std::size_t count) {
   std::vector<Expression> terms;
+  terms.reserve(count);
   for (std::size_t index = 0; index < count; ++index) {
     terms.push_back(TRY(compare_copies(state, operator_name, left[index], right[index])));
   }

@@ -199,6 +199,7 @@ std::vector<ScopeColumn> list_function_columns(const plan::SetFunctionCall& call
                                                std::string_view default_name) {
   std::vector<ScopeColumn> columns;
   Slot slot = call.first_slot;
+  columns.reserve(call.function.columns.size());
   for (const SetFunctionColumn& column : call.function.columns) {
     columns.push_back({.name = std::string(column.name.empty() ? default_name : column.name),
                        .slot = slot++,

@@ -20,6 +20,7 @@ Result<BoundQuery> bind_values(StatementState& state, const Scope& outer,
   }
   for (std::size_t index = 0; index < values.rows[0].size(); ++index) {
     std::vector<Expression*> cells;
+    cells.reserve(scan.rows.size());
     for (std::vector<Expression>& row : scan.rows) {
       cells.push_back(&row[index]);
     }
@@ -119,6 +120,7 @@ Slot assign_slot(StatementState& state, Expression& value, Slot first_slot,
 
 Node project_columns(BoundQuery query, Slot first_slot) {
   std::vector<plan::Assignment> assignments;
+  assignments.reserve(query.columns.size());
   for (OutputColumn& column : query.columns) {
     assignments.push_back({first_slot++, std::move(column.value)});
   }
@@ -159,6 +161,7 @@ Result<BoundQuery> make_set_operation(StatementState& state, const ast::SetOpera
 
 std::vector<plan::Column> list_slot_columns(const BoundQuery& query) {
   std::vector<plan::Column> columns;
+  columns.reserve(query.columns.size());
   for (const OutputColumn& column : query.columns) {
     columns.push_back(
         {std::get<plan::SlotReference>(column.value.node).slot, column.value.type.id});

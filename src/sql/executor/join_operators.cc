@@ -131,6 +131,7 @@ class HashJoin final : public JoinOperator<HashJoin> {
 
   static std::vector<TypeId> list_key_types(const plan::Join& join) {
     std::vector<TypeId> types;
+    types.reserve(join.keys.size());
     for (const plan::JoinKey& key : join.keys) {
       types.push_back(key.type);
     }

@@ -25,7 +25,8 @@ class LookupCacheOperator final : public Operator {
   Result<void> open() override {
     const MemoryBudget& memory = get_frame().memory;
     const bool is_full = memory.used_bytes > memory.limit_bytes / kMemoryLimitDivisor;
-    if (++lookup_count_ <= kUncachedLookupCount || (is_full && 2 * hit_count_ < lookup_count_)) {
+    ++lookup_count_;
+    if (lookup_count_ <= kUncachedLookupCount || (is_full && 2 * hit_count_ < lookup_count_)) {
       return search_table();
     }
     for (std::size_t index = 0; index < key_.size(); ++index) {

@@ -164,6 +164,7 @@ class NodeFormatter {
 
 Result<std::string> format_expression(const ast::Expression& expression) {
   std::vector<std::string> operands;
+  operands.reserve(expression.operands.size());
   for (const ast::Expression& operand : expression.operands) {
     operands.push_back(TRY(format_expression(operand)));
   }

@@ -71,8 +71,8 @@ class ExpressionFormatter {
   [[nodiscard]] std::string format(const plan::Constant& constant, Type type,
                                    const Strings& /*operands*/) const {
     if (constant.value.is_null()) return "NULL";
-    const std::string text = format_value(type.id == TypeId::kUnknown ? TypeId::kText : type.id,
-                                          constant.value, context_);
+    std::string text = format_value(type.id == TypeId::kUnknown ? TypeId::kText : type.id,
+                                    constant.value, context_);
     if (get_type_info(type.id).category == TypeCategory::kNumeric) return text;
     return fmt::format("'{}'", absl::StrReplaceAll(text, {{"'", "''"}}));
   }
@@ -293,8 +293,8 @@ class PlanFormatter {
   Strings format_statement() {
     add_query(plan_.query, 0);
     // Formatting a subquery can append more.
-    for (std::size_t position = 0; position < format_.subquery_indexes.size(); ++position) {
-      const std::uint32_t index = format_.subquery_indexes[position];
+    for (std::size_t position = 0; position < format_.subquery_indexes.size();) {
+      const std::uint32_t index = format_.subquery_indexes[position++];
       lines_.push_back(fmt::format("Subquery {}", index + 1));
       add_query(plan_.subqueries[index], 1);
     }

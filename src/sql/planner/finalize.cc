@@ -1,6 +1,7 @@
 #include "sql/planner/finalize.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "sql/plan/traversal.h"
 
@@ -21,8 +22,8 @@ class ColumnPruner {
   void prune_tree(Node& node) {
     std::visit([&](auto& operation) { prune_operation(operation, node); }, node.get_operation());
     add_read_slots(node, needed_);
-    for (auto input = node.inputs.rbegin(); input != node.inputs.rend(); ++input) {
-      prune_tree(*input);
+    for (Node& input : std::views::reverse(node.inputs)) {
+      prune_tree(input);
     }
     if (const auto* project = node.get_if<plan::Project>();
         project != nullptr && project->assignments.empty()) {
@@ -60,6 +61,7 @@ class ColumnPruner {
     join.right_slots = list_needed_slots(node.inputs[1]);
     if (!join.is_hashed) return;
     std::vector<Expression> right_keys;
+    right_keys.reserve(join.keys.size());
     for (const plan::JoinKey& key : join.keys) {
       right_keys.push_back(key.right);
     }

@@ -36,8 +36,8 @@ class StatementPlanner {
   void plan_statement() {
     queries_.push_back(&plan_.query);
     // Planning a query appends those that it uses.
-    for (std::size_t index = 0; index < queries_.size(); ++index) {
-      plan_one_query(*queries_[index]);
+    for (std::size_t index = 0; index < queries_.size();) {
+      plan_one_query(*queries_[index++]);
     }
     if (!plan_.is_modifying) return;
     visit_planned_nodes([&](Node& node) {

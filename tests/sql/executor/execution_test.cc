@@ -37,15 +37,15 @@ class ExecutionTest : public testing::Test, private StatementContext {
     return get_result_sqlstate(has_row);
   }
 
-  MemoryTransactionManager manager;
-  std::unique_ptr<TransactionRunner> runner = manager.create_runner();
+  MemoryTransactionManager manager_;
+  std::unique_ptr<TransactionRunner> runner_ = manager_.create_runner();
 
  private:
   UniqueId generate_unique_id() override { return {}; }
 
   SystemObjects system_objects_;
   Catalog catalog_{system_objects_, {}};
-  std::unique_ptr<Transaction> transaction_ = runner->begin({}).value();
+  std::unique_ptr<Transaction> transaction_ = runner_->begin({}).value();
 };
 
 TEST_F(ExecutionTest, EveryBufferCountsAgainstTheMemoryLimit) {
@@ -87,9 +87,9 @@ TEST_F(ExecutionTest, EndlessStatementsCanBeInterrupted) {
        }) {
     SCOPED_TRACE(sql);
     int check_count = 0;
-    runner->set_interrupt(std::nullopt);
-    manager.on_interrupt_check = [&] {
-      if (++check_count == 2000) runner->set_interrupt(Error({.code = ErrorCode::kQueryCanceled}));
+    runner_->set_interrupt(std::nullopt);
+    manager_.on_interrupt_check = [&] {
+      if (++check_count == 2000) runner_->set_interrupt(Error({.code = ErrorCode::kQueryCanceled}));
     };
     Execution execution = create_execution(sql);
     EXPECT_EQ(run_execution(execution, 100), "57014");

@@ -67,21 +67,21 @@ void PrintTo(const Nesting& nesting, std::ostream* output) {
 class NestingTest : public testing::TestWithParam<Nesting> {
  protected:
   void SetUp() override {
-    database.query_column("CREATE TABLE t (a integer PRIMARY KEY); INSERT INTO t VALUES (1)");
+    database_.query_column("CREATE TABLE t (a integer PRIMARY KEY); INSERT INTO t VALUES (1)");
   }
 
-  LocalDatabase database;
+  LocalDatabase database_;
 };
 
 TEST_P(NestingTest, WorksUpToTheLimitAndFailsBeyondIt) {
   const std::string supported_sql = GetParam().make_statement(GetParam().supported_count);
-  const PostgresResult result = database.execute(supported_sql);
+  const PostgresResult result = database_.execute(supported_sql);
   EXPECT_EQ(result.error_message, "");
   EXPECT_EQ(result.rows.size(), 1);
-  EXPECT_EQ(database.execute("EXPLAIN ANALYZE " + supported_sql).error_message, "");
+  EXPECT_EQ(database_.execute("EXPLAIN ANALYZE " + supported_sql).error_message, "");
 
   for (const int count : {2100, 100'000}) {
-    const PostgresResult failure = database.execute(GetParam().make_statement(count));
+    const PostgresResult failure = database_.execute(GetParam().make_statement(count));
     EXPECT_TRUE(failure.sqlstate.starts_with("54")) << count << ": " << failure.error_message;
   }
 }
