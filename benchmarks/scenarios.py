@@ -1,0 +1,188 @@
+#!/usr/bin/env python3
+"""Measures contention and failure scenarios on local clusters with `quorate bench`.
+
+Prints one line per run, and checks every invariant after each group of runs.
+"""
+
+import argparse
+import json
+import os
+import re
+import signal
+import subprocess
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+ZONES = "--zone-rtt-ms 1"
+RATE = "--rate 40000"
+COUNTER = "--mix hot --rate 2000"
+REPLAY = "--mode interactive --set quorate.on_conflict=replay"
+HOT_CLASSES = ("hub_transfer", "inspect")
+
+
+@dataclass
+class Cluster:
+    options: argparse.Namespace
+    directory: str
+
+    def run_command(self, arguments: str) -> str:
+        words = arguments.split()
+        command = [self.options.quorate, *words[:2], "--data-dir", self.directory, *words[2:]]
+        return subprocess.check_output(command, text=True)
+
+    def list_nodes(self) -> list[dict[str, Any]]:
+        return list(json.loads(self.run_command("cluster status --json"))["nodes"])
+
+    def restart(self, arguments: str) -> None:
+        self.run_command("cluster stop")
+        self.run_command(f"cluster start {arguments}")
+
+    def kill(self, *names: str) -> None:
+        for node in self.list_nodes():
+            if node["name"] in names:
+                os.kill(node["pid"], signal.SIGKILL)
+
+    def read_counters(self) -> Counter[str]:
+        """Returns the sums of the writers' counters."""
+        counters = Counter[str]()
+        for node in self.list_nodes():
+            if node["role"] == "writer" and node["state"] == "up":
+                query = "SELECT name, value FROM quorate_counters"
+                rows = subprocess.check_output(
+                    ["psql", "-XAt", node["dsn"], "-c", query], text=True
+                )
+                counters.update({row.split("|")[0]: int(row.split("|")[1]) for row in rows.split()})
+        return counters
+
+    def measure(self, label: str, arguments: str, warmup_seconds: int = 2) -> None:
+        initial_counters = self.read_counters()
+        output = self.run_command(
+            f"bench run --no-idempotency-keys --seconds {self.options.seconds} "
+            f"--warmup {warmup_seconds} {arguments}"
+        )
+        counters = self.read_counters() - initial_counters
+        print(label, *describe_run(json.loads(output.splitlines()[-1]), counters), flush=True)
+
+    def measure_failure(self, label: str, *names: str) -> None:
+        """Kills nodes under load, restarts them 4 s later, and prints each second's p99."""
+        command = f"bench run --data-dir {self.directory} {RATE} --seconds 12 --warmup 4".split()
+        with subprocess.Popen([self.options.quorate, *command], stdout=subprocess.PIPE) as load:
+            time.sleep(6)
+            self.kill(*names)
+            time.sleep(4)
+            self.run_command("cluster start")
+            output = load.communicate()[0].decode()
+        latencies = re.findall(r"^ *\d+ s .* p99 +([\d.]+) ms", output, re.MULTILINE)
+        failed_count = json.loads(output.splitlines()[-1])["failed"]
+        print(label, "p99/s", *(round(float(ms)) for ms in latencies), f"failed={failed_count}")
+
+
+def describe_run(run: dict[str, Any], counters: Counter[str]) -> Iterator[str]:
+    classes = run["classes"]
+    yield f"{run['commits_per_second']:.0f}/s p50={run['p50_ms']:.1f} p99={run['p99_ms']:.1f}"
+    if hot_latencies := [classes[name]["p99_ms"] for name in HOT_CLASSES if name in classes]:
+        yield f"hot={max(hot_latencies):.0f}"
+    if "bulk_update" in classes:
+        bulk = classes["bulk_update"]
+        yield f"bulk={bulk['max_ms']:.0f} short_max={classes['scan']['max_ms']:.0f}"
+    yield f"aborts={counters['commit.aborted_attempt'] / counters['commit.committed_attempt']:.2%}"
+    if run["retried"]:
+        yield f"40001={run['retried'] / (run['commits_per_second'] * run['seconds']):.1%}"
+    if run["failed"]:
+        yield f"failed={run['failed']}"
+    if run["mix"] == "hot":
+        commits = run["writer_commits"]
+        yield f"min_share={min(commits) * len(commits) / sum(commits):.0%}"
+
+
+@contextmanager
+def create_cluster(
+    options: argparse.Namespace, start: str, features: str = ""
+) -> Iterator[Cluster]:
+    with tempfile.TemporaryDirectory(prefix="quorate-scenarios-") as directory:
+        cluster = Cluster(options, str(Path(directory, "cluster")))
+        try:
+            cluster.run_command(f"cluster start --base-port {options.base_port} {start}")
+            cluster.run_command(f"bench load --scale {options.scale} {features}")
+            yield cluster
+            cluster.run_command("bench check")
+        finally:
+            cluster.run_command("cluster stop")
+
+
+def measure_contention(options: argparse.Namespace) -> None:
+    with create_cluster(options, ZONES) as cluster:
+        cluster.measure("counter", COUNTER)
+        cluster.measure("counter-closed", "--mix hot")
+        cluster.measure("counter-replay", f"{COUNTER} {REPLAY}")
+        cluster.measure("counter-mixed", "--mix hot --clients 60 --interactive-percent 10")
+        cluster.measure("freight", RATE, 4)
+        cluster.measure("freight-closed", "")
+        cluster.measure("bulk", "--rate 10000 --bulk-update-interval 2")
+        cluster.measure("single", "--routing single", 4)
+        cluster.measure("random", "--routing random", 4)
+
+
+def measure_degraded(options: argparse.Namespace) -> None:
+    with create_cluster(options, f"{ZONES} --segments 200 --cache-lag-ms 50") as cluster:
+        cluster.measure("cache-lag", RATE, 4)
+        cluster.restart(f"{ZONES} --slow-storage-ms 100")
+        cluster.measure("slow-replica", RATE, 6)
+        cluster.restart(ZONES)
+        cluster.kill("storage-3", "storage-6")
+        cluster.measure("zone-down", RATE, 6)
+        cluster.measure("zone-down-counter", COUNTER)
+
+
+def measure_schemas(options: argparse.Namespace) -> None:
+    with create_cluster(options, ZONES, "--with timestamp-index") as cluster:
+        cluster.measure("timestamp-index", "", 4)
+    features = "--with serial-keys,random-index,status-index,upserts,tracking"
+    with create_cluster(options, ZONES, features) as cluster:
+        cluster.measure("harsh", "--weight track=10 --region-skew 0.5", 4)
+        cluster.measure("harsh-interactive", "--mix regional --mode interactive --rate 20000", 20)
+
+
+def measure_failures(options: argparse.Namespace) -> None:
+    with create_cluster(options, "") as cluster:
+        cluster.measure_failure("kill-storage", "storage-1")
+        cluster.measure_failure("kill-writer", "writer-1")
+        cluster.measure_failure("kill-zone", "storage-3", "storage-6", "writer-3", "writer-6")
+
+
+def measure_load(options: argparse.Namespace) -> None:
+    with create_cluster(options, "") as cluster:
+        cluster.measure("closed", "", 4)
+        for rate in (10, 40, 70, 100, 120, 140, 280):
+            cluster.measure(f"rate-{rate}k", f"--rate {rate}000")
+
+
+GROUPS: dict[str, Callable[[argparse.Namespace], None]] = {
+    "contention": measure_contention,
+    "degraded": measure_degraded,
+    "schemas": measure_schemas,
+    "failures": measure_failures,
+    "load": measure_load,
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("groups", nargs="+", choices=GROUPS)
+    parser.add_argument("--quorate", default="build/release/quorate", help="the binary to measure")
+    parser.add_argument("--seconds", type=int, default=10, help="the measured interval of a run")
+    parser.add_argument("--scale", type=int, default=50)
+    parser.add_argument("--base-port", type=int, default=7000)
+    options = parser.parse_args()
+    for name in options.groups:
+        GROUPS[name](options)
+
+
+if __name__ == "__main__":
+    main()
