@@ -13,8 +13,7 @@ namespace {
 std::int32_t generate_process_id() {
   const std::string bytes = generate_secret_bytes(sizeof(std::uint32_t));
   constexpr std::uint32_t kMaxProcessId = std::numeric_limits<std::int32_t>::max();
-  return static_cast<std::int32_t>(1 +
-                                   load_big_endian<std::uint32_t>(bytes.data()) % kMaxProcessId);
+  return static_cast<std::int32_t>(1 + load_big_endian<std::uint32_t>(bytes) % kMaxProcessId);
 }
 
 }  // namespace

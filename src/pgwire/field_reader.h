@@ -25,7 +25,7 @@ class FieldReader {
   template <std::integral Integer>
   Integer read_integer() {
     const std::string_view bytes = read_bytes(sizeof(Integer));
-    return bytes.empty() ? Integer{} : load_big_endian<Integer>(bytes.data());
+    return bytes.empty() ? Integer{} : load_big_endian<Integer>(bytes);
   }
 
   // Reads up to and including a zero byte, which is not returned.

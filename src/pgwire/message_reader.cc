@@ -17,8 +17,8 @@ constexpr std::size_t kBulkBufferBytes = std::size_t{128} * 1024;
 constexpr std::size_t kRetainedBufferBytes = std::size_t{16} * 1024;
 
 // The length counts itself, but not the type byte.
-std::size_t load_length(const char* header) {
-  return load_big_endian<std::uint32_t>(header + 1);
+std::size_t load_length(std::string_view header) {
+  return load_big_endian<std::uint32_t>(header.substr(1));
 }
 
 }  // namespace
@@ -26,7 +26,7 @@ std::size_t load_length(const char* header) {
 Message take_message(std::string_view& messages) {
   const Message message{
       .type = static_cast<FrontendType>(messages.front()),
-      .body = messages.substr(Message::kHeaderBytes, load_length(messages.data()) - kLengthBytes)};
+      .body = messages.substr(Message::kHeaderBytes, load_length(messages) - kLengthBytes)};
   messages.remove_prefix(message.get_wire_size());
   return message;
 }
@@ -37,7 +37,7 @@ void MessageReader::set_deadline(Duration timeout, Error error) {
 
 Result<std::string_view> MessageReader::read_startup_packet() {
   TRY(fill(kLengthBytes));
-  const std::size_t length = load_big_endian<std::uint32_t>(get_pending_input().data());
+  const std::size_t length = load_big_endian<std::uint32_t>(get_pending_input());
   if (length < 2 * kLengthBytes || length > kMaxSmallMessageBytes) {
     return fail(
         make_error(ErrorCode::kProtocolViolation, "invalid length of startup packet: {}", length)
@@ -55,7 +55,7 @@ Result<Message> MessageReader::read_message() {
 
 Result<Message> MessageReader::peek_message(std::size_t offset) {
   TRY(fill(offset + Message::kHeaderBytes));
-  Result<std::size_t> wire_size = validate_header(get_pending_input().data() + offset);
+  Result<std::size_t> wire_size = validate_header(get_pending_input().substr(offset));
   if (!wire_size) return fail(std::move(wire_size.error()));
   TRY(fill(offset + *wire_size));
   std::string_view input = get_pending_input().substr(offset);
@@ -64,7 +64,7 @@ Result<Message> MessageReader::peek_message(std::size_t offset) {
 
 bool MessageReader::has_message(std::size_t offset) const {
   const std::string_view input = get_pending_input().substr(offset);
-  return input.size() >= Message::kHeaderBytes && input.size() > load_length(input.data());
+  return input.size() >= Message::kHeaderBytes && input.size() > load_length(input);
 }
 
 std::string_view MessageReader::consume(std::size_t size) {
@@ -97,9 +97,9 @@ std::string_view MessageReader::get_pending_input() const {
   return {buffer_.data() + begin_, end_ - begin_};
 }
 
-Result<std::size_t> MessageReader::validate_header(const char* header) const {
+Result<std::size_t> MessageReader::validate_header(std::string_view header) const {
   std::size_t max_length = 0;
-  switch (static_cast<FrontendType>(*header)) {
+  switch (static_cast<FrontendType>(header.front())) {
     case FrontendType::kBind:
     case FrontendType::kCopyData:
     case FrontendType::kFunctionCall:
@@ -120,13 +120,13 @@ Result<std::size_t> MessageReader::validate_header(const char* header) const {
       break;
     default:
       return make_error(ErrorCode::kProtocolViolation, "invalid frontend message type {}",
-                        static_cast<std::uint8_t>(*header));
+                        static_cast<std::uint8_t>(header.front()));
   }
   const std::size_t length = load_length(header);
   if (length < kLengthBytes || length > max_length) {
     return make_error(ErrorCode::kProtocolViolation,
                       "length {} of message type '{}' is outside the range {} to {}", length,
-                      *header, kLengthBytes, max_length);
+                      header.front(), kLengthBytes, max_length);
   }
   return 1 + length;
 }

@@ -75,7 +75,7 @@ class MessageReader {
   };
 
   [[nodiscard]] std::string_view get_pending_input() const;
-  [[nodiscard]] Result<std::size_t> validate_header(const char* header) const;
+  [[nodiscard]] Result<std::size_t> validate_header(std::string_view header) const;
   // Waits until size bytes are pending.
   Result<void> fill(std::size_t size);
   void make_room();

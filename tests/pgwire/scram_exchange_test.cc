@@ -43,10 +43,14 @@ TEST(ScramExchangeTest, RejectsMalformedFirstMessages) {
 TEST(ScramExchangeTest, RejectsMalformedFinalMessages) {
   ScramExchange exchange = create_exchange("pencil");
   ASSERT_TRUE(exchange.answer_client_first(kClientFirst));
-  for (const std::string& message :
-       {std::string(), "c=biws,r=" + kNonce, "c=biws,r=" + kNonce + ",",
-        "c=biws,r=" + kNonce + ",p=AAAA", "c=eSws,r=" + kNonce + ",p=" + kProof,
-        "c=biws,r=other,p=" + kProof, "c=biws,r=" + kNonce + ",p=" + kProof + ",x=1"}) {
+  const std::vector<std::string> messages = {std::string(),
+                                             "c=biws,r=" + kNonce,
+                                             "c=biws,r=" + kNonce + ",",
+                                             "c=biws,r=" + kNonce + ",p=AAAA",
+                                             "c=eSws,r=" + kNonce + ",p=" + kProof,
+                                             "c=biws,r=other,p=" + kProof,
+                                             "c=biws,r=" + kNonce + ",p=" + kProof + ",x=1"};
+  for (const std::string& message : messages) {
     EXPECT_FALSE(exchange.answer_client_final(message)) << message;
   }
 }

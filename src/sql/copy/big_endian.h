@@ -1,21 +1,25 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <bit>
 #include <boost/endian/conversion.hpp>
 #include <concepts>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
 #include <string>
+#include <string_view>
 
 // Network byte order, as used by the binary COPY format and the protocol around it.
 
 namespace quorate {
 
+// Reads the start of bytes, which must be long enough.
 template <std::integral Integer>
-[[nodiscard]] Integer load_big_endian(const char* bytes) {
+[[nodiscard]] Integer load_big_endian(std::string_view bytes) {
   Integer value = 0;
-  std::memcpy(&value, bytes, sizeof(value));
+  std::copy_n(bytes.begin(), sizeof(value), std::bit_cast<char*>(&value));
   return boost::endian::big_to_native(value);
 }
 

@@ -81,7 +81,7 @@ class BinaryReader final : public RecordReader {
   template <typename Integer>
   Result<Integer> read_integer() {
     TRY(skip_bytes(sizeof(Integer)));
-    return load_big_endian<Integer>(&window_.get_bytes()[record_size_ - sizeof(Integer)]);
+    return load_big_endian<Integer>(window_.get_bytes().substr(record_size_ - sizeof(Integer)));
   }
 
   Result<void> skip_bytes(std::int32_t size) {

@@ -106,7 +106,7 @@ void CopyEncoder::append_escaped_field(std::string_view text) {
   };
   while (true) {
     const auto* special = std::ranges::find_if(text, is_special);
-    pending_output_.append(text.data(), static_cast<std::size_t>(special - text.begin()));
+    pending_output_.append(std::string_view(text.begin(), special));
     if (special == text.end()) return;
     const std::size_t index = kEscapedControlCharacters.find(*special);
     pending_output_.push_back('\\');

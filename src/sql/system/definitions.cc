@@ -33,6 +33,7 @@ std::string format_action(std::string_view event, ReferentialAction action) {
 
 std::string format_index_definition(IndexReference index, bool is_qualified) {
   std::vector<std::string> columns;
+  columns.reserve(index.index->columns.size());
   for (const IndexColumn& column : index.index->columns) {
     columns.push_back(format_index_column(*index.table, column));
   }

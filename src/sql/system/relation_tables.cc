@@ -149,6 +149,7 @@ std::vector<int> get_index_options(const IndexReference& reference) {
   constexpr int kDescending = 1;
   constexpr int kNullsFirst = 2;
   std::vector<int> options;
+  options.reserve(reference.index->columns.size());
   for (const IndexColumn& column : reference.index->columns) {
     options.push_back((column.is_descending ? kDescending : 0) +
                       (column.are_nulls_first ? kNullsFirst : 0));
