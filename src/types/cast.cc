@@ -25,6 +25,13 @@ Result<Value> convert_elements(const Call& call) {
                          [&](const Value& element) { return cast->apply(element, call.context); });
 }
 
+// Fails only when it runs, because psql plans such a cast over a catalog table that is empty.
+Result<Value> reject_vector_cast(const Call& call) {
+  return make_error(ErrorCode::kFeatureNotSupported,
+                    "a cast from {} to an array is not supported: the array would start at index 0",
+                    format_type({call.signature.argument_types.front()}));
+}
+
 template <LengthOverflow kOverflow>
 Result<Value> coerce_to_typmod(const Call& call) {
   return apply_typmod(call.signature.result_type, call.arguments.front(), kOverflow);
@@ -93,7 +100,10 @@ std::optional<Cast> find_cast(Type source, Type target, CastContext context) {
   const std::optional<Conversion> conversion = find_conversion(source.id, target.id);
   if (!conversion || conversion->context > context) return std::nullopt;
   Cast cast;
-  if (conversion->implementation != nullptr) {
+  if (context == CastContext::kExplicit && is_vector_type(source.id) && source.id != target.id &&
+      is_array_type(target.id)) {
+    cast.steps.push_back(make_step(source.id, target, reject_vector_cast, Volatility::kImmutable));
+  } else if (conversion->implementation != nullptr) {
     cast.steps.push_back(
         make_step(source.id, target, conversion->implementation, conversion->volatility));
   }

@@ -35,6 +35,9 @@ Result<Routine> resolve_routine(const OverloadTable<Routine>& table, std::string
 }  // namespace
 
 Result<Function> resolve_function(std::string_view name, std::span<const TypeId> argument_types) {
+  if (!get_registry().functions.has_name(name) && is_postgres_function_name(name)) {
+    return make_error(ErrorCode::kFeatureNotSupported, "function {} is not supported", name);
+  }
   return resolve_routine(get_registry().functions, name, CallSyntax::kFunction, argument_types);
 }
 

@@ -65,7 +65,7 @@ Texts get_vocabulary(std::string_view name, std::size_t index, const Overload& o
             "yyyymmdd \\\"x"};
   }
   if (is_regex && index == 1) {
-    return {"a",      "^a.*b$",  "(a|ab)(b?)", "[[:upper:]]+", "\\s+", "a*",      "",
+    return {"a",      "^a.*b$",  "(a|ba)(b?)", "[[:upper:]]+", "\\s+", "a*",      "",
             "\\w+?",  "(a)|(b)", "[^a,]",      "é{1,2}",       "É",    "\\ya\\y", "(?i)A",
             "[\\s,]", "(",       "\\\\",       "(?:a )+\\Z"};
   }
@@ -132,6 +132,8 @@ class FunctionTest : public DifferentialTest {
       if (type == kText || type == kName) texts = get_vocabulary(name, arguments.size(), overload);
       if (type == kInt4 && (name == "repeat" || name.ends_with("pad")))
         texts = {"-1", "0", "1", "5", "12"};
+      // PostgreSQL 15 overflows silently on larger fields.
+      if (name == "make_interval") texts = {"-70", "0", "1", "13", "100000"};
       Literal& argument = arguments.emplace_back(Literal{.type = {type}});
       if (samples_.generate_index(20) == 0) continue;
       argument.text = texts.empty() ? samples_.generate_text(type) : samples_.choose_element(texts);

@@ -1,7 +1,10 @@
 #include "sql/ddl/alter_table.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 
+#include "base/overloaded.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/sequences.h"
@@ -19,10 +22,13 @@ namespace {
 class TableAlteration {
  public:
   // is_standalone says that the action is the whole transaction.
-  TableAlteration(CatalogEditor& editor, ObjectId table_id, bool is_standalone)
+  // converted_columns holds the ids of the columns whose type the statement has changed so far.
+  TableAlteration(CatalogEditor& editor, ObjectId table_id, bool is_standalone,
+                  std::set<std::uint16_t>& converted_columns)
       : editor_(editor),
         context_(editor.get_context()),
         is_standalone_(is_standalone),
+        converted_columns_(converted_columns),
         old_table_(editor.get_table(table_id)),
         table_(old_table_) {}
 
@@ -110,6 +116,8 @@ class TableAlteration {
         TRY(RowExpression::create(action.conversion.value_or(ast::Expression{
                                       .node = ast::ColumnReference{.column = column.name}}),
                                   context_, &old_table_, column.type, "transform expressions"));
+    TRY(check_unconverted(conversion.get_column_indexes()));
+    converted_columns_.insert(column.id);
     TRY(rewrite_table(context_, old_table_, table_, [&](std::vector<Value>& row) -> Result<void> {
       row[column_index] = TRY(conversion.evaluate(context_, row));
       return {};
@@ -167,6 +175,19 @@ class TableAlteration {
     return make_error(ErrorCode::kSyntaxError,
                       R"(column "{}" of relation "{}" is an identity column)", column.name,
                       table_.name);
+  }
+
+  // In PostgreSQL, every USING clause of a statement sees the original row.
+  Result<void> check_unconverted(std::span<const std::uint16_t> column_indexes) const {
+    for (const std::uint16_t column_index : column_indexes) {
+      const ColumnSchema& column = table_.columns[column_index];
+      if (!converted_columns_.contains(column.id)) continue;
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        R"(reading column "{}" after changing its type in the same ALTER TABLE )"
+                        "is not supported",
+                        column.name);
+    }
+    return {};
   }
 
   // Stores a change to the columns, unless it breaks a view.
@@ -227,9 +248,31 @@ class TableAlteration {
   CatalogEditor& editor_;
   StatementContext& context_;
   bool is_standalone_;
+  std::set<std::uint16_t>& converted_columns_;
   const TableSchema& old_table_;
   TableSchema table_;
 };
+
+// The actions of one statement run in this order, as in PostgreSQL.
+enum class Pass : std::uint8_t { kDrop, kChangeType, kAddColumn, kAddIndex, kOther, kValidate };
+
+Pass get_pass(const ast::TableAction& action) {
+  using enum Pass;
+  return std::visit(
+      Overloaded{
+          [](const ast::DropColumn&) { return kDrop; },
+          [](const ast::DropConstraint&) { return kDrop; },
+          [](const ast::SetColumnDefault& change) { return change.value ? kOther : kDrop; },
+          [](const ast::SetColumnNotNull& change) { return change.is_not_null ? kOther : kDrop; },
+          [](const ast::SetColumnType&) { return kChangeType; },
+          [](const ast::AddColumn&) { return kAddColumn; },
+          [](const ast::ConstraintDefinition& constraint) {
+            return std::holds_alternative<ast::IndexDefinition>(constraint) ? kAddIndex : kOther;
+          },
+          [](const auto&) { return kValidate; },
+      },
+      action);
+}
 
 Result<void> rename_sequence_in_defaults(CatalogEditor& editor, ObjectId sequence_id,
                                          std::string_view new_name) {
@@ -254,10 +297,15 @@ Result<void> alter_table(CatalogEditor& editor, const ast::AlterTable& statement
                          bool is_standalone) {
   const TableSchema* table = TRY(editor.resolve_table(statement.table, statement.if_exists));
   if (table == nullptr) return {};
+  std::multimap<Pass, const ast::TableAction*> actions;
   for (const ast::TableAction& action : statement.actions) {
+    actions.emplace(get_pass(action), &action);
+  }
+  std::set<std::uint16_t> converted_columns;
+  for (const auto& [pass, action] : actions) {
     TRY(std::visit(
-        TableAlteration(editor, table->id, is_standalone && statement.actions.size() == 1),
-        action));
+        TableAlteration(editor, table->id, is_standalone && actions.size() == 1, converted_columns),
+        *action));
   }
   return {};
 }

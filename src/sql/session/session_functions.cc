@@ -5,6 +5,7 @@
 #include <initializer_list>
 
 #include "runtime/fiber.h"
+#include "sql/catalog/object_names.h"
 #include "sql/session/session_context.h"
 #include "sql/system/privileges.h"
 
@@ -65,6 +66,12 @@ Result<Value> sleep_for_seconds(SessionContext& context, Arguments arguments) {
     TRY(context.transaction->check_for_interrupt());
   }
   return make_text("");
+}
+
+Result<Value> find_relation_id(SessionContext& context, Arguments arguments) {
+  Result<Relation> relation = resolve_relation_text(*context.catalog, arguments[0].get_string());
+  if (!relation && relation.error()->code != ErrorCode::kInvalidName) return Value();
+  return Value::from_integer(get_relation_id(TRY(std::move(relation))));
 }
 
 Result<const SequenceSchema*> resolve_sequence(const SessionContext& context, const Value& oid) {
@@ -179,6 +186,7 @@ void add_session_objects(SystemObjects& objects) {
            make_function("pg_sleep", {kFloat8}, kVoid, sleep_for_seconds, kVolatile),
            make_function("current_setting", {kText}, kText, get_setting),
            make_function("current_setting", {kText, kBool}, kText, get_setting),
+           make_function("to_regclass", {kText}, kRegclass, find_relation_id),
            make_function("nextval", {kRegclass}, kInt8, generate_sequence_value, kWriting),
            make_function("currval", {kRegclass}, kInt8, get_sequence_value, kVolatile),
            make_function("lastval", {}, kInt8, get_last_sequence_value, kVolatile),

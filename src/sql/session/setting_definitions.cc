@@ -5,6 +5,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <array>
@@ -171,6 +172,11 @@ Result<std::string> accept_interval_style(std::string_view text, SettingValues& 
   return make_unsupported_value_error("postgres");
 }
 
+Result<std::string> accept_memory_size(std::string_view text, SettingValues& /*values*/) {
+  if (RE2::FullMatch(text, R"(\d+ *(B|kB|MB|GB|TB)?)")) return std::string(text);
+  return make_error(ErrorCode::kInvalidParameterValue, "expected a size such as 64MB");
+}
+
 Result<std::string> accept_date_style(std::string_view text, SettingValues& /*values*/) {
   for (const std::string& word : split_list(text)) {
     if (!parse_choice(word, {"iso", "mdy", "us", "default"})) {
@@ -218,6 +224,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
      store_isolation<&Values::is_serializable_by_default>},
     {"default_transaction_read_only", "off", store_boolean<&Values::is_read_only_by_default>,
      kReported},
+    {"enable_seqscan", "on", accept_boolean},
     {"extra_float_digits", "1", store_integer<&Values::extra_float_digits, -15, 3>},
     {"idle_in_transaction_session_timeout", "0",
      store_timeout<&Values::idle_in_transaction_timeout>},
@@ -230,6 +237,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"lc_collate", "C"},
     {"lc_ctype", "C"},
     {"lock_timeout", "0", accept_timeout},
+    {"maintenance_work_mem", "64MB", accept_memory_size},
     {"max_identifier_length", "63"},
     {"max_index_keys", "32"},
     {"password_encryption", "scram-sha-256"},
@@ -250,6 +258,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"transaction_deferrable", "", accept_boolean, kTransactionMode},
     {"transaction_isolation", "", store_isolation<&Values::is_serializable>, kTransactionMode},
     {"transaction_read_only", "", store_boolean<&Values::is_read_only>, kTransactionMode},
+    {"work_mem", "4MB", accept_memory_size},
 });
 
 }  // namespace

@@ -2,10 +2,40 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
+#include <array>
+
 namespace quorate {
 namespace {
 
+// The parameters of PostgreSQL that applications and tools commonly use, or their prefixes.
+constexpr auto kUnsupportedPrefixes = std::to_array<std::string_view>({"array_nulls",
+                                                                       "backslash_quote",
+                                                                       "cpu_",
+                                                                       "deadlock_timeout",
+                                                                       "default_table",
+                                                                       "default_text_",
+                                                                       "effective_",
+                                                                       "enable_",
+                                                                       "escape_string_warning",
+                                                                       "lc_",
+                                                                       "log_",
+                                                                       "max_",
+                                                                       "plan_cache_mode",
+                                                                       "random_page_cost",
+                                                                       "role",
+                                                                       "session_replication_role",
+                                                                       "shared_",
+                                                                       "tcp_",
+                                                                       "temp_",
+                                                                       "xml"});
+
 Failure make_unknown_setting_error(std::string_view name) {
+  if (std::ranges::any_of(kUnsupportedPrefixes,
+                          [&](std::string_view prefix) { return name.starts_with(prefix); })) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      R"(configuration parameter "{}" is not supported)", name);
+  }
   return make_error(ErrorCode::kUndefinedObject, R"(unrecognized configuration parameter "{}")",
                     name);
 }

@@ -26,21 +26,23 @@ bool is_writing(const ast::Query& query) {
 
 StatementEffect classify_utility(const ast::UtilityStatement& statement) {
   using enum StatementEffect;
-  return std::visit(
-      Overloaded{
-          [](const ast::DdlStatement&) { return kWrite; },
-          // Refined when the prepared statement is known.
-          [](const ast::Execute&) { return kWrite; },
-          [](const ast::BeginTransaction&) { return kBegin; },
-          [](const ast::EndTransaction& end) { return end.commits ? kCommit : kInteractive; },
-          [](const ast::SetSettings&) { return kSetting; },
-          [](const ast::ShowSetting&) { return kNone; },
-          [](const ast::Prepare&) { return kNone; },
-          [](const ast::Deallocate&) { return kNone; },
-          [](const ast::NoOperation&) { return kNone; },
-          [](const auto&) { return kInteractive; },
-      },
-      statement.body);
+  return std::visit(Overloaded{
+                        [](const ast::DdlStatement&) { return kWrite; },
+                        // Refined when the prepared statement is known.
+                        [](const ast::Execute&) { return kWrite; },
+                        [](const ast::BeginTransaction&) { return kBegin; },
+                        // AND CHAIN fails outside a block, so nothing may be committed ahead of it.
+                        [](const ast::EndTransaction& end) {
+                          return end.commits && !end.chains ? kCommit : kInteractive;
+                        },
+                        [](const ast::SetSettings&) { return kSetting; },
+                        [](const ast::ShowSetting&) { return kNone; },
+                        [](const ast::Prepare&) { return kNone; },
+                        [](const ast::Deallocate&) { return kNone; },
+                        [](const ast::NoOperation&) { return kNone; },
+                        [](const auto&) { return kInteractive; },
+                    },
+                    statement.body);
 }
 
 StatementEffect classify_statement(const ast::Statement& statement) {

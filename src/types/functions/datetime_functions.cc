@@ -1,3 +1,5 @@
+#include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "types/datetime/arithmetic.h"
@@ -117,6 +119,32 @@ Result<int64_t> compute_date_bin(Interval stride, int64_t timestamp, int64_t ori
   return check_timestamp(__int128{timestamp} - get_floor_remainder(distance, length));
 }
 
+// Takes years, months, weeks, days, hours, minutes and seconds, of which the last may be omitted.
+Result<Interval> make_interval(const Call& call) {
+  std::array<int64_t, 6> fields{};
+  std::ranges::transform(call.arguments.first(std::min(call.arguments.size(), fields.size())),
+                         fields.begin(), &Value::get_integer);
+  const auto [years, months, weeks, days, hours, minutes] = fields;
+  const double seconds =
+      call.arguments.size() > fields.size() ? call.arguments.back().get_float() : 0;
+  // The negated comparison also holds for NaN.
+  if (!(std::abs(seconds) < 0x1p63)) {
+    return make_error(ErrorCode::kDatetimeFieldOverflow, "interval out of range");
+  }
+  return check_interval(12 * years + months, 7 * weeks + days,
+                        __int128{60 * hours + minutes} * 60'000'000 +
+                            static_cast<__int128>(std::rint(seconds * 1e6)));
+}
+
+void add_make_interval(Registry& registry) {
+  const std::array parameters = {kInt4, kInt4, kInt4, kInt4, kInt4, kInt4, kFloat8};
+  for (std::size_t count = 0; count <= parameters.size(); ++count) {
+    registry.functions.add_overload("make_interval",
+                                    {{parameters.begin(), parameters.begin() + count}, kInterval},
+                                    Function{{}, adapt<make_interval>()});
+  }
+}
+
 void add_clock_functions(Registry& registry) {
   for (const std::string_view name : {"now", "transaction_timestamp"}) {
     registry.add_function(name, {}, kTimestampTz, adapt([](const Call& call) {
@@ -135,6 +163,7 @@ void add_clock_functions(Registry& registry) {
 
 void register_datetime_functions(Registry& registry) {
   add_clock_functions(registry);
+  add_make_interval(registry);
   for (const TypeId zone_type : {kText, kInterval}) {
     registry.add_function("timezone", {zone_type, kTimestampTz}, kTimestamp,
                           adapt<convert_at_zone>());

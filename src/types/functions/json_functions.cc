@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <span>
 
 #include "types/functions/registry.h"
@@ -12,27 +13,36 @@ namespace {
 
 using enum TypeId;
 
-// Of duplicate keys, the last one counts.
-std::optional<JsonView> find_member(JsonView json, std::string_view key) {
-  std::optional<JsonView> match;
-  for (const JsonMember& member : json.get_members()) {
-    if (member.key == key) match = member.value;
-  }
-  return match;
-}
-
 std::optional<JsonView> find_element(JsonView json, std::int64_t index) {
   const std::vector<JsonView> elements = json.get_elements();
   const std::optional<std::size_t> resolved = resolve_json_index(index, elements.size());
   return resolved ? std::optional(elements[*resolved]) : std::nullopt;
 }
 
+// Of duplicate keys, the last one that has the rest of path counts. Requires no NULL in path.
+std::optional<JsonView> find_at_path(JsonView json, std::span<const Value> path) {
+  if (path.empty()) return json;
+  const std::string_view step = path.front().get_string();
+  if (json.get_kind() == JsonKind::kArray) {
+    const std::optional<std::int64_t> index = parse_json_index(step);
+    const std::optional<JsonView> element = index ? find_element(json, *index) : std::nullopt;
+    return element ? find_at_path(*element, path.subspan(1)) : std::nullopt;
+  }
+  std::optional<JsonView> match;
+  for (const JsonMember& member : json.get_members()) {
+    if (member.key != step) continue;
+    if (const auto part = find_at_path(member.value, path.subspan(1))) match = part;
+  }
+  return match;
+}
+
 Value convert_result(std::optional<JsonView> part, const Call& call) {
   return part ? convert_json_part(*part, call.signature.result_type.id) : Value();
 }
 
-Value get_member(std::string_view json, std::string_view key, const Call& call) {
-  return convert_result(find_member(JsonView(json), key), call);
+Value get_member(std::string_view json, const Value& key, const Call& call) {
+  if (JsonView(json).get_kind() != JsonKind::kObject) return {};
+  return convert_result(find_at_path(JsonView(json), std::span(&key, 1)), call);
 }
 
 Value get_element(std::string_view text, std::int64_t index, const Call& call) {
@@ -44,14 +54,8 @@ Value get_element(std::string_view text, std::int64_t index, const Call& call) {
 }
 
 Value get_at_path(std::string_view json, std::span<const Value> path, const Call& call) {
-  std::optional<JsonView> part(json);
-  for (const Value& step : path) {
-    if (!part || step.is_null()) return {};
-    const std::optional<std::int64_t> index = parse_json_index(step.get_string());
-    part = part->get_kind() == JsonKind::kArray && index ? find_element(*part, *index)
-                                                         : find_member(*part, step.get_string());
-  }
-  return convert_result(part, call);
+  if (std::ranges::any_of(path, &Value::is_null)) return {};
+  return convert_result(find_at_path(JsonView(json), path), call);
 }
 
 Value get_at_variadic_path(std::string_view json, const Call& call) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "types/functions/registry.h"
+#include "types/regex_translation.h"
 #include "types/text.h"
 #include "types/utf8.h"
 
@@ -19,112 +20,39 @@ using std::string_view;
 
 constexpr std::size_t kMaxCachedPatterns = 32;
 
-Failure make_unsupported_error(string_view construct) {
-  return make_error(ErrorCode::kFeatureNotSupported,
-                    "\"{}\" is not supported in a regular expression", construct);
-}
-
-// Rewrites a PostgreSQL pattern for RE2, and rejects what RE2 lacks or would read differently.
-class PatternTranslator {
- public:
-  explicit PatternTranslator(string_view pattern) : scanner_(pattern) {}
-
-  Result<std::string> translate_pattern() {
-    if (scanner_.get_remainder().starts_with("(?i)")) output_ += scanner_.take_bytes(4);
-    while (!scanner_.is_at_end()) {
-      if (scanner_.consume_character('\\')) {
-        TRY(translate_escape(/*is_in_brackets=*/false));
-      } else if (scanner_.consume_character('[')) {
-        TRY(translate_brackets());
-      } else {
-        TRY(translate_character());
-      }
+struct Regex {
+  Regex(const TranslatedRegex& translation, const RE2::Options& options)
+      : program(translation.pattern, options),
+        has_mixed_greediness(translation.has_lazy_quantifier && translation.has_greedy_quantifier) {
+    if (program.NumberOfCapturingGroups() > 0 &&
+        translation.reversed_pattern != translation.pattern) {
+      reversed_program.emplace(translation.reversed_pattern, options);
     }
-    return std::move(output_);
   }
 
-  [[nodiscard]] bool has_lazy_quantifier() const { return has_lazy_quantifier_; }
-
- private:
-  Result<void> translate_character() {
-    const string_view next = scanner_.get_remainder().substr(0, 3);
-    if ((next.starts_with("(?") && next != "(?:") || next == "***") {
-      return make_unsupported_error(next);
-    }
-    if (scanner_.peek_character(1) == '?' && next.find_first_of("*+?}") == 0) {
-      has_lazy_quantifier_ = true;
-    }
-    const string_view character =
-        scanner_.take_bytes(take_characters(scanner_.get_remainder(), 1).size());
-    // Only ASCII letters have case in the "C" locale.
-    output_ += character.size() == 1 ? std::string(character) : fmt::format("(?-i:{})", character);
-    return {};
-  }
-
-  Result<void> translate_escape(bool is_in_brackets) {
-    const char letter = scanner_.peek_character();
-    const string_view escaped = scanner_.take_bytes(1);
-    if (letter == 's') {
-      output_ += is_in_brackets ? "[:space:]" : "[[:space:]]";
-    } else if (letter == 'S') {
-      output_ += is_in_brackets ? "[:^space:]" : "[[:^space:]]";
-    } else if (letter == 'y' || letter == 'Y') {
-      output_ += letter == 'y' ? "\\b" : "\\B";
-    } else if (letter == 'Z') {
-      output_ += "\\z";
-    } else if ((is_letter(letter) || is_digit(letter)) &&
-               escaped.find_first_of("AadDfnrtvwW") != 0) {
-      return make_unsupported_error(fmt::format("\\{}", letter));
-    } else {
-      output_.append("\\").append(escaped);
-    }
-    return {};
-  }
-
-  Result<void> translate_brackets() {
-    output_ += '[';
-    if (scanner_.consume_character('^')) output_ += '^';
-    if (scanner_.consume_character(']')) output_ += ']';
-    while (!scanner_.is_at_end() && scanner_.peek_character() != ']') {
-      const string_view rest = scanner_.get_remainder();
-      if (rest.starts_with("[.") || rest.starts_with("[=") || rest.starts_with("[:<") ||
-          rest.starts_with("[:>")) {
-        return make_unsupported_error(rest.substr(0, 2));
-      }
-      if (rest.starts_with("[:")) {
-        output_ += scanner_.take_while([](char character) { return character != ']'; });
-        output_ += scanner_.take_bytes(1);
-      } else if (scanner_.consume_character('\\')) {
-        TRY(translate_escape(/*is_in_brackets=*/true));
-      } else {
-        output_ += scanner_.take_bytes(1);
-      }
-    }
-    return {};
-  }
-
-  TextScanner scanner_;
-  std::string output_;
-  bool has_lazy_quantifier_ = false;
+  RE2 program;
+  // Set if the order of alternatives can affect a group.
+  std::optional<RE2> reversed_program;
+  // PostgreSQL gives such a pattern one greediness as a whole, which RE2 cannot imitate.
+  bool has_mixed_greediness;
 };
 
 // The result is valid until the next call.
-Result<const RE2*> compile_pattern(string_view pattern, bool ignores_case) {
-  thread_local absl::flat_hash_map<std::pair<std::string, bool>, std::unique_ptr<RE2>> cache;
+Result<const Regex*> compile_pattern(string_view pattern, bool ignores_case) {
+  thread_local absl::flat_hash_map<std::pair<std::string, bool>, std::unique_ptr<Regex>> cache;
   std::pair<std::string, bool> key(pattern, ignores_case);
   if (const auto entry = cache.find(key); entry != cache.end()) return entry->second.get();
 
-  PatternTranslator translator(pattern);
-  const std::string translated = TRY(translator.translate_pattern());
+  const TranslatedRegex translation = TRY(translate_regex(pattern, ignores_case));
   RE2::Options options;
   options.set_log_errors(false);
   options.set_dot_nl(true);
   options.set_case_sensitive(!ignores_case);
-  options.set_longest_match(!translator.has_lazy_quantifier());
-  auto regex = std::make_unique<RE2>(translated, options);
-  if (!regex->ok()) {
+  options.set_longest_match(!translation.has_lazy_quantifier);
+  auto regex = std::make_unique<Regex>(translation, options);
+  if (!regex->program.ok()) {
     return make_error(ErrorCode::kInvalidRegularExpression, "invalid regular expression: {}",
-                      regex->error());
+                      regex->program.error());
   }
   if (cache.size() == kMaxCachedPatterns) cache.clear();
   return cache.emplace(std::move(key), std::move(regex)).first->second.get();
@@ -150,10 +78,17 @@ class Matcher {
     return Matcher(text, *TRY(compile_pattern(pattern, ignores_case)));
   }
 
-  bool find_next() {
+  [[nodiscard]] bool has_match() const { return RE2::PartialMatch(text_, regex_->program); }
+
+  Result<bool> find_next() {
+    if (regex_->has_mixed_greediness) {
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        "locating a match is not supported for a regular expression that combines "
+                        "a non-greedy quantifier with a greedy one or with |");
+    }
     if (search_offset_ > text_.size() ||
-        !regex_->Match(text_, search_offset_, text_.size(), RE2::UNANCHORED, groups_.data(),
-                       static_cast<int>(groups_.size()))) {
+        !regex_->program.Match(text_, search_offset_, text_.size(), RE2::UNANCHORED, groups_.data(),
+                               static_cast<int>(groups_.size()))) {
       return false;
     }
     search_offset_ = get_match_end();
@@ -172,45 +107,65 @@ class Matcher {
   }
 
   // Group 0 is the whole match. Returns nothing for a group that took no part in it.
-  [[nodiscard]] std::optional<string_view> get_group(std::size_t index) const {
+  [[nodiscard]] Result<std::optional<string_view>> get_group(std::size_t index) const {
+    if (index > 0 && index < groups_.size() && is_group_ambiguous(index)) {
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        "group {} of the regular expression can match in several ways with "
+                        "different alternatives, which is not supported",
+                        index);
+    }
     if (index >= groups_.size() || groups_[index].data() == nullptr) return std::nullopt;
     return string_view(groups_[index].data(), groups_[index].size());
   }
 
   // Returns the parenthesized groups, or the whole match if the pattern has none.
-  [[nodiscard]] std::vector<Value> get_captures() const {
+  [[nodiscard]] Result<std::vector<Value>> get_captures() const {
     std::vector<Value> captures;
     for (std::size_t index = groups_.size() > 1 ? 1 : 0; index < groups_.size(); ++index) {
-      const std::optional<string_view> group = get_group(index);
+      const std::optional<string_view> group = TRY(get_group(index));
       captures.push_back(group ? Value::from_string(*group) : Value());
     }
     return captures;
   }
 
  private:
-  Matcher(string_view text, const RE2& regex)
-      : text_(text), regex_(&regex), groups_(1 + regex.NumberOfCapturingGroups()) {}
+  Matcher(string_view text, const Regex& regex)
+      : text_(text), regex_(&regex), groups_(1 + regex.program.NumberOfCapturingGroups()) {}
+
+  [[nodiscard]] bool is_group_ambiguous(std::size_t index) const {
+    if (!regex_->reversed_program) return false;
+    const RE2& program = *regex_->reversed_program;
+    std::vector<re2::StringPiece> groups(groups_.size());
+    if (!program.Match(text_, get_match_start(), get_match_end(), RE2::ANCHOR_BOTH, groups.data(),
+                       static_cast<int>(groups.size()))) {
+      return true;
+    }
+    const re2::StringPiece group = groups[program.NamedCapturingGroups().at(std::to_string(index))];
+    return group.data() != groups_[index].data() || group.size() != groups_[index].size();
+  }
 
   string_view text_;
-  const RE2* regex_;
+  const Regex* regex_;
   std::vector<re2::StringPiece> groups_;
   std::size_t search_offset_ = 0;
 };
 
 template <bool kIgnoresCase, bool kIsNegated>
 Result<bool> test_match(string_view text, string_view pattern) {
-  return kIsNegated != RE2::PartialMatch(text, *TRY(compile_pattern(pattern, kIgnoresCase)));
+  return kIsNegated !=
+         RE2::PartialMatch(text, TRY(compile_pattern(pattern, kIgnoresCase))->program);
 }
 
 Result<bool> test_match_with_flags(string_view text, string_view pattern,
                                    std::optional<string_view> flags) {
-  return TRY(Matcher::create(text, pattern, flags)).find_next();
+  return TRY(Matcher::create(text, pattern, flags)).has_match();
 }
 
 Result<std::optional<std::vector<Value>>> find_captures(string_view text, string_view pattern,
                                                         std::optional<string_view> flags) {
   Matcher matcher = TRY(Matcher::create(text, pattern, flags));
-  return matcher.find_next() ? std::optional(matcher.get_captures()) : std::nullopt;
+  if (!TRY(matcher.find_next())) return std::nullopt;
+  return TRY(matcher.get_captures());
 }
 
 Result<Value> find_first_capture(string_view text, string_view pattern) {
@@ -227,7 +182,7 @@ Result<void> append_replacement(string_view replacement, const Matcher& matcher,
       output += scanner.take_bytes(1);
     } else if (next == '&' || (next >= '1' && next <= '9')) {
       scanner.take_bytes(1);
-      output += matcher.get_group(next == '&' ? 0 : next - '0').value_or("");
+      output += TRY(matcher.get_group(next == '&' ? 0 : next - '0')).value_or("");
     } else {
       scanner.consume_character('\\');
       output += '\\';
@@ -243,7 +198,7 @@ Result<std::string> replace_matches(string_view text, string_view pattern, strin
   const bool is_global = flags.value_or("").find('g') != string_view::npos;
   std::string result;
   std::size_t copied_size = 0;
-  while (matcher.find_next()) {
+  while (TRY(matcher.find_next())) {
     result += text.substr(copied_size, matcher.get_match_start() - copied_size);
     TRY(append_replacement(replacement, matcher, result));
     copied_size = matcher.get_match_end();
@@ -258,7 +213,7 @@ Result<std::vector<Value>> split_at_matches(string_view text, string_view patter
   Matcher matcher = TRY(Matcher::create(text, pattern, flags));
   std::vector<Value> parts;
   std::size_t start = 0;
-  while (matcher.find_next() && matcher.get_match_start() < text.size()) {
+  while (TRY(matcher.find_next()) && matcher.get_match_start() < text.size()) {
     if (matcher.get_match_end() == start) continue;
     parts.push_back(Value::from_string(text.substr(start, matcher.get_match_start() - start)));
     TRY(check_array_size(parts.size()));

@@ -103,6 +103,9 @@ struct Registry {
 // Returns all built-in routines.
 [[nodiscard]] const Registry& get_registry();
 
+// For a name that the registry lacks, returns whether PostgreSQL may have such a function.
+[[nodiscard]] bool is_postgres_function_name(std::string_view name);
+
 // Each is defined in the file of the same name.
 void register_aggregates(Registry& registry);
 void register_array_functions(Registry& registry);

@@ -1,8 +1,10 @@
-#include <array>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
 
 #include "types/functions/registry.h"
 
-// PostgreSQL routines that are not implemented. They are registered so that a call fails as
+// PostgreSQL routines that are not implemented. They are listed so that a call fails as
 // unsupported, not as undefined, and is not resolved to another overload through a cast.
 
 namespace quorate {
@@ -10,74 +12,30 @@ namespace {
 
 using enum TypeId;
 
-constexpr auto kFunctionNames = std::to_array<std::string_view>({"acosd",
-                                                                 "acosh",
-                                                                 "array_dims",
-                                                                 "array_fill",
-                                                                 "array_positions",
-                                                                 "asind",
-                                                                 "asinh",
-                                                                 "atan2d",
-                                                                 "atand",
-                                                                 "atanh",
-                                                                 "bit_count",
-                                                                 "convert",
-                                                                 "corr",
-                                                                 "cosd",
-                                                                 "cot",
-                                                                 "cotd",
-                                                                 "covar_pop",
-                                                                 "covar_samp",
-                                                                 "factorial",
-                                                                 "get_bit",
-                                                                 "hashtext",
-                                                                 "is_normalized",
-                                                                 "json_object",
-                                                                 "json_populate_record",
-                                                                 "json_strip_nulls",
-                                                                 "json_to_record",
-                                                                 "json_to_recordset",
-                                                                 "jsonb_insert",
-                                                                 "jsonb_object",
-                                                                 "jsonb_path_exists",
-                                                                 "jsonb_path_match",
-                                                                 "jsonb_path_query",
-                                                                 "jsonb_path_query_array",
-                                                                 "jsonb_path_query_first",
-                                                                 "jsonb_populate_record",
-                                                                 "jsonb_set_lax",
-                                                                 "jsonb_to_record",
-                                                                 "jsonb_to_recordset",
-                                                                 "mode",
-                                                                 "normalize",
-                                                                 "overlaps",
-                                                                 "parse_ident",
-                                                                 "percentile_cont",
-                                                                 "percentile_disc",
-                                                                 "plainto_tsquery",
-                                                                 "regexp_count",
-                                                                 "regexp_instr",
-                                                                 "regexp_matches",
-                                                                 "regexp_split_to_table",
-                                                                 "regexp_substr",
-                                                                 "regr_intercept",
-                                                                 "regr_slope",
-                                                                 "row_to_json",
-                                                                 "set_bit",
-                                                                 "set_byte",
-                                                                 "setseed",
-                                                                 "sind",
-                                                                 "string_to_table",
-                                                                 "tand",
-                                                                 "timeofday",
-                                                                 "to_ascii",
-                                                                 "to_number",
-                                                                 "to_tsquery",
-                                                                 "to_tsvector",
-                                                                 "trim_array",
-                                                                 "unistr",
-                                                                 "width_bucket",
-                                                                 "make_interval"});
+// Separated by spaces.
+constexpr const char* kFunctionNames =
+    "abbrev acldefault aclexplode acosd acosh area array_dims array_fill array_positions "
+    "array_to_tsvector asind asinh atan2d atand atanh bit_count bound_box box broadcast "
+    "cash_words center circle convert corr cosd cot cotd covar_pop covar_samp cume_dist "
+    "current_query datemultirange daterange diagonal diameter factorial family get_bit "
+    "get_current_ts_config getdatabaseencoding getpgusername hashtext hashtextextended height "
+    "host hostmask int4multirange int4range int8multirange int8range is_normalized isclosed "
+    "isempty isopen json_object json_strip_nulls jsonb_insert jsonb_object jsonb_set_lax line "
+    "lower_inc lower_inf lseg makeaclitem masklen mode multirange netmask network normalize "
+    "npoints nummultirange numnode numrange oidvectortypes overlaps parse_ident path pclose "
+    "percent_rank percentile_cont percentile_disc phraseto_tsquery plainto_tsquery point polygon "
+    "popen querytree radius regexp_count regexp_instr regexp_matches regexp_split_to_table "
+    "regexp_substr row_security_active row_to_json set_bit set_byte set_masklen setseed setweight "
+    "shobj_description sind slope string_to_table strip tand timeofday to_ascii to_number "
+    "to_tsquery to_tsvector trim_array tsmultirange tsquery_phrase tsrange tstzmultirange "
+    "tstzrange tsvector_to_array unistr upper_inc upper_inf websearch_to_tsquery width "
+    "width_bucket xpath xpath_exists";
+
+// The families of functions that share a prefix, separated by spaces.
+constexpr const char* kFunctionPrefixes =
+    "brin_ cursor_to_xml database_to_xml enum_ gin_ has_ inet_ json_populate_ json_to_ "
+    "jsonb_path_ jsonb_populate_ jsonb_to_ lo_ pg_ query_to_xml range_ regr_ schema_to_xml "
+    "table_to_xml to_reg ts_ txid_ xml";
 
 void add_function_overloads(OverloadTable<Function>& functions) {
   for (const std::string_view name : {"btrim", "ltrim", "rtrim", "like_escape"}) {
@@ -102,10 +60,16 @@ void add_function_overloads(OverloadTable<Function>& functions) {
 
 }  // namespace
 
+bool is_postgres_function_name(std::string_view name) {
+  const auto contains_word = [](const char* words, auto predicate) {
+    return std::ranges::any_of(std::vector<std::string>(absl::StrSplit(words, ' ')), predicate);
+  };
+  return contains_word(kFunctionNames, [&](std::string_view word) { return name == word; }) ||
+         contains_word(kFunctionPrefixes,
+                       [&](std::string_view prefix) { return name.starts_with(prefix); });
+}
+
 void register_unsupported_functions(Registry& registry) {
-  for (const std::string_view name : kFunctionNames) {
-    registry.functions.add_unsupported_name(name);
-  }
   add_function_overloads(registry.functions);
   registry.operators.add_unsupported_name("@@");
   registry.operators.add_unsupported_name("@?");

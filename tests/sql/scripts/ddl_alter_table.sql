@@ -137,3 +137,16 @@ ALTER TABLE pairs DROP b;
 -- unsupported
 ALTER TABLE pairs RENAME b TO d;
 ALTER TABLE pairs RENAME TO other_pairs;
+
+-- The order of the actions of one statement.
+CREATE TABLE passes (a int, b int CONSTRAINT positive CHECK (b > 0));
+INSERT INTO passes VALUES (1, 2);
+ALTER TABLE passes ADD CHECK (c > 0), ADD FOREIGN KEY (a) REFERENCES passes (a), ADD c int, ADD UNIQUE (a);
+ALTER TABLE passes ADD CONSTRAINT positive CHECK (b > 1), DROP CONSTRAINT positive;
+
+-- errors
+ALTER TABLE passes ADD d int, DROP d;
+INSERT INTO passes VALUES (2, 1);
+
+-- unsupported
+ALTER TABLE passes ALTER a TYPE bigint USING b, ALTER b TYPE bigint USING a;

@@ -172,3 +172,19 @@ CLOSE held;
 
 CLOSE ALL;
 UNLISTEN *;
+
+-- AND CHAIN outside a block fails, and commits nothing.
+CREATE TABLE chained (a int);
+
+-- errors
+INSERT INTO chained VALUES (1); COMMIT AND CHAIN;
+SET work_mem = 'large';
+
+TABLE chained;
+SET work_mem = '64MB';
+SHOW work_mem;
+SELECT to_regclass('public.chained')::text, to_regclass('missing'), to_regclass('missing.chained');
+
+-- unsupported
+SET ROLE postgres;
+SET session_replication_role = replica;
