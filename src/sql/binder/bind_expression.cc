@@ -61,6 +61,7 @@ class ExpressionBinder {
   Result<Expression> operator()(const ast::ColumnReference& reference) const {
     const ScopeColumn& column = *TRY(resolve_column(clause_.scope, reference));
     if (!column.fields.empty()) return make_unsupported_error("a value of type record");
+    state_.record_column_use(column.slot);
     return column.make_reference();
   }
 
@@ -348,6 +349,7 @@ Result<std::vector<ScopeColumn>> bind_columns(const Clause& clause,
                                               const ast::Expression& expression) {
   if (const auto* reference = std::get_if<ast::ColumnReference>(&expression.node)) {
     const ScopeColumn& column = *TRY(resolve_column(clause.scope, *reference));
+    clause.state.record_column_use(column.slot);
     return column.fields.empty() ? std::vector{column} : column.fields;
   }
   const auto* call = std::get_if<ast::FunctionCall>(&expression.node);

@@ -57,6 +57,9 @@ class FromBinder {
     if (!item.alias.name.empty()) {
       result.tables[0].name = item.alias.name;
       TRY(rename_columns(item.alias, result.tables[0].columns));
+      for (std::size_t index = 0; index < item.alias.column_names.size(); ++index) {
+        state_.record_column_use(result.tables[0].columns[index].slot);
+      }
     }
     return result;
   }
@@ -167,6 +170,7 @@ class FromBinder {
   BoundFrom bind_table(const TableSchema& table, const std::string& name) {
     state_.record_access(table.id, QueryCommand::kSelect);
     BoundFrom result = make_table_scan(state_, table, name);
+    if (state_.trace != nullptr) state_.trace->tables.push_back({table.id, result.first_slot});
     hide_new_columns(table.id, table.columns, result.tables[0].columns);
     if (const std::optional<ReadMode> mode = find_lock_mode(lock_request_, name)) {
       state_.record_access(table.id, QueryCommand::kUpdate);

@@ -28,8 +28,8 @@ std::vector<std::string> list_common_names(const std::vector<ScopeColumn>& left,
 }
 
 // Removes the column called name from columns.
-Result<Expression> take_using_column(const std::string& name, std::string_view side,
-                                     std::vector<ScopeColumn>& columns) {
+Result<Expression> take_using_column(const StatementState& state, const std::string& name,
+                                     std::string_view side, std::vector<ScopeColumn>& columns) {
   const auto match_count = std::ranges::count(columns, name, &ScopeColumn::name);
   if (match_count != 1) {
     return make_error(match_count == 0 ? ErrorCode::kUndefinedColumn : ErrorCode::kAmbiguousColumn,
@@ -38,6 +38,7 @@ Result<Expression> take_using_column(const std::string& name, std::string_view s
   }
   const auto column = std::ranges::find(columns, name, &ScopeColumn::name);
   if (!column->fields.empty()) return make_unsupported_error("a value of type record");
+  state.record_column_use(column->slot);
   Expression reference = column->make_reference();
   columns.erase(column);
   return reference;
@@ -54,8 +55,8 @@ Result<MergedColumns> merge_columns(StatementState& state, const ast::Join& synt
       return make_error(ErrorCode::kDuplicateColumn, "USING names column \"{}\" twice", name);
     }
     std::vector<Expression> sides;
-    sides.push_back(TRY(take_using_column(name, "left", left_columns)));
-    sides.push_back(TRY(take_using_column(name, "right", right_columns)));
+    sides.push_back(TRY(take_using_column(state, name, "left", left_columns)));
+    sides.push_back(TRY(take_using_column(state, name, "right", right_columns)));
     Expression value{.node = plan::Construct::kCoalesce, .operands = sides};
     value.type = TRY(coerce_to_common_type(state, value.operands, "JOIN/USING"));
     merged.conjuncts.push_back(TRY(make_operator(state, "=", std::move(sides))));

@@ -31,6 +31,7 @@ Result<void> append_select_item(const Clause& clause, const ast::SelectItem& ite
   const auto* reference = std::get_if<ast::ColumnReference>(&expression.node);
   if (reference != nullptr && reference->column.empty()) {
     for (ScopeColumn& column : TRY(expand_star(clause.scope, reference->table))) {
+      clause.state.record_column_use(column.slot);
       outputs.push_back(make_output_column(std::move(column), expression.position));
     }
     return {};

@@ -26,10 +26,11 @@ Result<void> check_parameter_types(std::span<const Type> types) {
 }  // namespace
 
 Result<Plan> bind_statement(const ast::Query& query, StatementContext& context,
-                            std::span<const Type> parameter_types) {
+                            std::span<const Type> parameter_types, BindingTrace* trace) {
   Plan plan{.command = get_command(query),
             .parameter_types = {parameter_types.begin(), parameter_types.end()}};
   binder::StatementState state(context, plan);
+  state.trace = trace;
   binder::BoundQuery bound = TRY(bind_query(state, binder::Scope(), query, {.is_statement = true}));
   plan.returns_rows = bound.returns_rows;
   plan.columns.reserve(bound.columns.size());
@@ -44,9 +45,11 @@ Result<Plan> bind_statement(const ast::Query& query, StatementContext& context,
 
 Result<plan::Expression> bind_row_expression(const ast::Expression& expression,
                                              StatementContext& context, const TableSchema* table,
-                                             Type type, std::string_view clause_name) {
+                                             Type type, std::string_view clause_name,
+                                             BindingTrace* trace) {
   Plan plan;
   binder::StatementState state(context, plan);
+  state.trace = trace;
   binder::Scope scope;
   if (table != nullptr) {
     scope.tables.push_back(binder::make_scope_table(table->name, table->columns, 0));

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "sql/binder/binding_trace.h"
 #include "sql/catalog/statement_context.h"
 #include "sql/parser/ast.h"
 #include "sql/plan/plan.h"
@@ -20,11 +21,12 @@ inline constexpr std::size_t kMaxResultColumnCount = 1664;
 
 // Resolves the names and types in query. The fields marked "Planned" in plan/node.h stay unset.
 Result<Plan> bind_statement(const ast::Query& query, StatementContext& context,
-                            std::span<const Type> parameter_types);
+                            std::span<const Type> parameter_types, BindingTrace* trace = nullptr);
 
 // See RowExpression::create. Column i of table is slot i.
 Result<plan::Expression> bind_row_expression(const ast::Expression& expression,
                                              StatementContext& context, const TableSchema* table,
-                                             Type type, std::string_view clause_name);
+                                             Type type, std::string_view clause_name,
+                                             BindingTrace* trace = nullptr);
 
 }  // namespace quorate

@@ -4,6 +4,7 @@
 
 #include "types/comparison.h"
 #include "types/key_encoding.h"
+#include "types/wire_format.h"
 
 namespace quorate::binder {
 namespace {
@@ -52,16 +53,32 @@ Result<void> infer_parameter_type(StatementState& state, plan::ParameterReferenc
   return {};
 }
 
+void trace_literal(StatementState& state, int position, Type type, const Value& value,
+                   bool depends_on_session) {
+  if (state.trace == nullptr || value.is_null()) return;
+  if (type.id == TypeId::kRegclass) state.trace->named_relations.push_back(value.get_integer());
+  if (state.current_view != nullptr) return;
+  BindingTrace::Literal& literal = state.trace->literals.emplace_back();
+  literal = {.position = position, .type = type};
+  if (depends_on_session) {
+    literal.absolute_text = format_value(type.id, value, state.context.evaluation);
+  }
+}
+
 // Converts an untyped literal now, so that a malformed one fails even if it is never evaluated.
 // Returns nullopt if the value depends on the time or on settings.
 Result<std::optional<Value>> convert_literal(StatementState& state, const Value& literal,
-                                             const Cast& cast, TypeId type) {
+                                             int position, const Cast& cast, Type type) {
   Result<Value> value = cast.apply(literal, state.context.evaluation);
   // An object name depends only on the catalog, as the plan does. An unknown one is looked up again
   // later, because a DEFAULT can name a sequence that the same statement creates.
-  if (type == TypeId::kRegclass) return value ? std::optional(std::move(*value)) : std::nullopt;
+  const bool is_object_name = type.id == TypeId::kRegclass;
+  if (!value && is_object_name) return std::nullopt;
   if (!value) return Failure(std::move(value.error()));
-  if (cast.get_volatility() != Volatility::kImmutable && !literal.is_null()) return std::nullopt;
+  const bool depends_on_session =
+      !is_object_name && cast.get_volatility() != Volatility::kImmutable && !literal.is_null();
+  trace_literal(state, position, type, *value, depends_on_session);
+  if (depends_on_session) return std::nullopt;
   return std::move(*value);
 }
 
@@ -74,7 +91,8 @@ Result<Expression> apply_cast(StatementState& state, Expression expression, Type
   }
   if (expression.type.id == TypeId::kUnknown && is_constant(expression)) {
     Value& literal = std::get<plan::Constant>(expression.node).value;
-    if (std::optional<Value> value = TRY(convert_literal(state, literal, *cast, target.id))) {
+    if (std::optional<Value> value =
+            TRY(convert_literal(state, literal, expression.position, *cast, target))) {
       literal = std::move(*value);
       cast->steps.clear();
     }

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "sql/binder/binding_trace.h"
 #include "sql/catalog/statement_context.h"
 #include "sql/plan/plan.h"
 
@@ -54,12 +55,18 @@ class StatementState {
 
   void record_access(ObjectId id, QueryCommand command);
 
+  void record_column_use(Slot slot) const {
+    if (trace != nullptr) trace->used_slots.push_back(slot);
+  }
+
   StatementContext& context;
   Plan& plan;
   // A construct is volatile if this grows while it is bound.
   int volatile_call_count = 0;
   // The innermost view whose definition is being bound.
   const ViewSchema* current_view = nullptr;
+  // Null unless DDL asks for it.
+  BindingTrace* trace = nullptr;
 
  private:
   int depth_ = 0;

@@ -42,7 +42,7 @@ class TableAlteration {
     }
     TRY(append_column(editor_, table_, definition));
     TRY(fill_last_column());
-    TRY(put_table_under_views());
+    TRY(editor_.put_object(table_));
     return add_constraints(editor_, table_.id, action.elements.constraints,
                            ExistingRows::kInTransaction);
   }
@@ -105,6 +105,8 @@ class TableAlteration {
   Result<void> operator()(const ast::SetColumnType& action) {
     const std::uint16_t column_index = TRY(resolve_column(table_, action.column));
     ColumnSchema& column = table_.columns[column_index];
+    const auto views = TRY(list_column_views(editor_, old_table_, column_index));
+    if (!views.empty()) return make_broken_view_error(*views.front());
     column.type = TRY(resolve_column_type(action.type));
     if (!column.default_sql.empty()) TRY(bind_default(context_, column));
     for (const IndexSchema& index : table_.indexes) {
@@ -122,7 +124,7 @@ class TableAlteration {
       row[column_index] = TRY(conversion.evaluate(context_, row));
       return {};
     }));
-    TRY(put_table_under_views());
+    TRY(editor_.put_object(table_));
     for (const SequenceSchema* sequence : list_owned_sequences(editor_.get_catalog(), table_.id)) {
       if (column.identity == IdentityKind::kNone || sequence->owner_column_id != column.id)
         continue;
@@ -138,7 +140,7 @@ class TableAlteration {
     for (CheckConstraint& check : table_.checks) {
       check.sql = TRY(rename_column_references(check.sql, action.old_name, action.new_name));
     }
-    return put_table_under_views(table_.columns[column_index].id);
+    return put_renamed_object(editor_, table_.id, table_);
   }
 
   Result<void> operator()(const ast::RenameConstraint& action) {
@@ -188,13 +190,6 @@ class TableAlteration {
                         column.name);
     }
     return {};
-  }
-
-  // Stores a change to the columns, unless it breaks a view.
-  Result<void> put_table_under_views(
-      std::optional<std::uint16_t> renamed_column_id = std::nullopt) {
-    TRY(editor_.put_object(table_));
-    return reject_broken_views(editor_, table_.id, renamed_column_id);
   }
 
   // Gives existing rows the default of a new column. Only a volatile one rewrites them.
@@ -331,8 +326,7 @@ Result<void> rename_object(CatalogEditor& editor, const ast::RenameObject& state
   }
   CatalogObject object = *editor.get_catalog().get_objects().at(id);
   std::visit([&](auto& schema) { schema.name = statement.new_name; }, object);
-  TRY(editor.put_object(std::move(object)));
-  return reject_broken_views(editor, id);
+  return put_renamed_object(editor, id, std::move(object));
 }
 
 }  // namespace quorate

@@ -112,6 +112,7 @@ class ObjectDropper {
 
   Result<void> drop_sequence(const SequenceSchema& sequence) {
     const Catalog& catalog = editor_.get_catalog();
+    TRY(drop_views(list_dependent_views(catalog, sequence.id), "sequence " + sequence.name));
     for (const TableSchema* table : catalog.list_objects<TableSchema>()) {
       for (std::size_t column_index = 0; column_index < table->columns.size(); ++column_index) {
         if (!TRY(uses_sequence(catalog, table->columns[column_index], sequence.id))) continue;
@@ -236,6 +237,8 @@ Result<void> drop_column(CatalogEditor& editor, ObjectId table_id, std::uint16_t
   const Catalog& old_catalog = editor.get_catalog();
   const TableSchema& old_table = editor.get_table(table_id);
   const ColumnSchema& column = old_table.columns[column_index];
+  TRY(dropper.drop_views(TRY(list_column_views(editor, old_table, column_index)),
+                         fmt::format("column {} of table {}", column.name, old_table.name)));
   for (const ObjectId id :
        TRY(list_column_constraints(editor.get_context(), old_table, column_index))) {
     TRY(dropper.drop_constraint({table_id, id}));
@@ -246,8 +249,7 @@ Result<void> drop_column(CatalogEditor& editor, ObjectId table_id, std::uint16_t
   for (const SequenceSchema* sequence : list_owned_sequences(old_catalog, table_id)) {
     if (sequence->owner_column_id == column.id) TRY(dropper.drop_relation(sequence->id));
   }
-  return dropper.drop_views(TRY(find_broken_views(editor, table_id, column.id)),
-                            fmt::format("column {} of table {}", column.name, old_table.name));
+  return {};
 }
 
 Result<void> truncate_tables(CatalogEditor& editor, const ast::Truncate& statement) {

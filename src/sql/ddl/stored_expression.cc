@@ -2,9 +2,11 @@
 
 #include <vector>
 
+#include "sql/binder/binder.h"
 #include "sql/catalog/object_names.h"
 #include "sql/parser/format.h"
 #include "sql/parser/parser.h"
+#include "types/array.h"
 
 namespace quorate {
 namespace {
@@ -51,6 +53,42 @@ std::vector<std::string*> find_sequence_references(const Catalog& catalog, ast::
   return names;
 }
 
+ast::TypeName make_type_name(TypeId type) {
+  const bool is_array = is_array_type(type) && !is_vector_type(type);
+  return {.name = std::string(get_type_info(is_array ? get_element_type(type) : type).name),
+          .is_array = is_array};
+}
+
+// Gives each string literal the type and value that it has now, so that neither a later change of
+// a column's type nor the time zone and clock of another session can reinterpret it.
+void freeze_literals(ast::Expression& expression, const BindingTrace& trace, bool is_cast = false) {
+  for (ast::Expression& operand : expression.operands) {
+    freeze_literals(operand, trace, std::holds_alternative<ast::Cast>(expression.node));
+  }
+  auto* literal = std::get_if<ast::Literal>(&expression.node);
+  const auto traced =
+      std::ranges::find(trace.literals, expression.position, &BindingTrace::Literal::position);
+  if (literal == nullptr || literal->kind != ast::Literal::Kind::kString ||
+      expression.position == 0 || traced == trace.literals.end()) {
+    return;
+  }
+  if (traced->absolute_text) literal->text = *traced->absolute_text;
+  if (is_cast) return;
+  ast::Expression cast{.node = ast::Cast{make_type_name(traced->type.id)}};
+  cast.operands.push_back(std::move(expression));
+  expression = std::move(cast);
+}
+
+// Fails unless expression is valid in clause; see RowExpression::create.
+Result<std::string> format_stored_expression(ast::Expression expression, StatementContext& context,
+                                             const TableSchema* table, Type type,
+                                             std::string_view clause) {
+  BindingTrace trace;
+  TRY(bind_row_expression(expression, context, table, type, clause, &trace));
+  freeze_literals(expression, trace);
+  return format_expression(expression);
+}
+
 }  // namespace
 
 Result<RowExpression> bind_check(StatementContext& context, const TableSchema& table,
@@ -66,12 +104,8 @@ Result<RowExpression> bind_default(StatementContext& context, const ColumnSchema
 
 Result<std::string> format_check(StatementContext& context, const TableSchema& table,
                                  ast::Expression expression) {
-  TRY(RowExpression::create(expression, context, &table, {TypeId::kBool}, kCheckClause));
-  // Without qualifiers, the expression survives a rename of the table.
-  visit_expressions(expression, [](ast::Expression& node) {
-    if (auto* reference = std::get_if<ast::ColumnReference>(&node.node)) reference->table.clear();
-  });
-  return format_expression(expression);
+  return format_stored_expression(std::move(expression), context, &table, {TypeId::kBool},
+                                  kCheckClause);
 }
 
 Result<std::string> format_default(StatementContext& context, Type type,
@@ -84,13 +118,12 @@ Result<std::string> format_default(StatementContext& context, Type type,
     return make_error(ErrorCode::kFeatureNotSupported,
                       "cannot use column reference in DEFAULT expression");
   }
-  TRY(RowExpression::create(expression, context, nullptr, type, kDefaultClause));
   for (const std::string* name : find_sequence_names(expression)) {
     TRY(resolve_relation_text(*context.catalog, *name));
   }
   const auto* literal = std::get_if<ast::Literal>(&expression.node);
   if (literal != nullptr && literal->kind == ast::Literal::Kind::kNull) return "";
-  return format_expression(expression);
+  return format_stored_expression(std::move(expression), context, nullptr, type, kDefaultClause);
 }
 
 Result<std::string> format_nextval_call(std::string_view sequence_name) {

@@ -4,6 +4,7 @@
 #include <limits>
 #include <set>
 
+#include "sql/binder/binder.h"
 #include "sql/parser/format.h"
 #include "sql/parser/keywords.h"
 #include "sql/parser/parser.h"
@@ -44,10 +45,23 @@ bool depends_on(const Catalog& catalog, const ViewSchema& view, ObjectId relatio
   return visited.contains(relation_id);
 }
 
-bool may_use_implicitly(const ViewSchema& view, ObjectId table_id, std::uint16_t column_id) {
-  const auto dependency = std::ranges::find(view.dependencies, table_id);
-  return column_id < view.column_id_limits[dependency - view.dependencies.begin()] &&
-         compares_implicit_columns(view.sql);
+Result<BindingTrace> trace_query(StatementContext& context, std::string_view sql) {
+  BindingTrace trace;
+  TRY(bind_statement(*TRY(parse_query(sql)), context, {}, &trace));
+  return trace;
+}
+
+Result<BindingTrace> trace_view(CatalogEditor& editor, const ViewSchema& view) {
+  return trace_query(editor.get_context(), "TABLE " + quote_identifier(view.name));
+}
+
+// Makes literals such as 'today' mean the same to every later session.
+std::string freeze_literals(std::string_view sql, const BindingTrace& trace) {
+  std::map<int, std::string> values;
+  for (const BindingTrace::Literal& literal : trace.literals) {
+    if (literal.absolute_text) values.emplace(literal.position, *literal.absolute_text);
+  }
+  return replace_string_literals(sql, values);
 }
 
 Result<void> check_replacement(const Catalog& catalog, const ViewSchema& old_view,
@@ -73,11 +87,15 @@ Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement
                       "a data-modifying statement in a view is not supported");
   }
   ViewSchema view{.name = statement.name.name,
-                  .sql = statement.query_sql,
                   .columns = TRY(make_result_columns(*plan, statement.column_names))};
+  const BindingTrace trace = TRY(trace_query(editor.get_context(), statement.query_sql));
+  view.sql = freeze_literals(statement.query_sql, trace);
+  view.dependencies = trace.named_relations;
   for (const RelationAccess& access : plan->accesses) {
     view.dependencies.push_back(access.id);
-    view.column_id_limits.push_back(get_column_id_limit(editor.get_catalog(), access.id));
+  }
+  for (const ObjectId id : view.dependencies) {
+    view.column_id_limits.push_back(get_column_id_limit(editor.get_catalog(), id));
   }
   const std::optional<Relation> existing =
       editor.get_catalog().find_relation(statement.name.schema, view.name);
@@ -124,29 +142,41 @@ std::vector<const ViewSchema*> list_dependent_views(const Catalog& catalog, Obje
   return views;
 }
 
-Result<std::vector<const ViewSchema*>> find_broken_views(CatalogEditor& editor,
-                                                         ObjectId relation_id,
-                                                         std::optional<std::uint16_t> column_id) {
-  std::vector<const ViewSchema*> broken_views;
-  for (const ViewSchema* view : list_dependent_views(editor.get_catalog(), relation_id)) {
-    const ast::QueryPointer query = TRY(parse_query("TABLE " + quote_identifier(view->name)));
-    if (!plan_query(*query, editor.get_context()) ||
-        (column_id && may_use_implicitly(*view, relation_id, *column_id))) {
-      broken_views.push_back(view);
-    }
+Result<std::vector<const ViewSchema*>> list_column_views(CatalogEditor& editor,
+                                                         const TableSchema& table,
+                                                         std::uint16_t column_index) {
+  std::vector<const ViewSchema*> views;
+  for (const ViewSchema* view : list_dependent_views(editor.get_catalog(), table.id)) {
+    const BindingTrace trace = TRY(trace_view(editor, *view));
+    const auto uses_column = [&](const BindingTrace::Table& use) {
+      return use.id == table.id &&
+             std::ranges::count(trace.used_slots, use.first_slot + column_index) > 0;
+    };
+    if (std::ranges::any_of(trace.tables, uses_column)) views.push_back(view);
   }
-  return broken_views;
+  return views;
 }
 
-Result<void> reject_broken_views(CatalogEditor& editor, ObjectId relation_id,
-                                 std::optional<std::uint16_t> column_id) {
-  const std::vector<const ViewSchema*> views =
-      TRY(find_broken_views(editor, relation_id, column_id));
-  if (views.empty()) return {};
+Result<void> put_renamed_object(CatalogEditor& editor, ObjectId id, CatalogObject object) {
+  std::vector<std::pair<const ViewSchema*, BindingTrace>> old_traces;
+  for (const ViewSchema* view : list_dependent_views(editor.get_catalog(), id)) {
+    old_traces.emplace_back(view, TRY(trace_view(editor, *view)));
+  }
+  TRY(editor.put_object(std::move(object)));
+  for (const auto& [view, old_trace] : old_traces) {
+    const Result<BindingTrace> trace = trace_view(editor, *view);
+    if (!trace || trace->used_slots != old_trace.used_slots ||
+        trace->named_relations != old_trace.named_relations) {
+      return make_broken_view_error(*view);
+    }
+  }
+  return {};
+}
+
+Failure make_broken_view_error(const ViewSchema& view) {
   return Failure(Error(
       {.code = ErrorCode::kFeatureNotSupported,
-       .message =
-           fmt::format(R"(a change that breaks view "{}" is not supported)", views.front()->name),
+       .message = fmt::format(R"(a change that breaks view "{}" is not supported)", view.name),
        .hint = "Drop the view, make the change and create the view again, in one transaction."}));
 }
 

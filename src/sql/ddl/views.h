@@ -15,19 +15,20 @@ Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement
 Result<std::vector<ColumnSchema>> make_result_columns(const Plan& plan,
                                                       std::span<const std::string> names);
 
-// Returns the views that read relation_id directly.
+// Returns the views that read relation_id directly, or name it in a regclass literal.
 [[nodiscard]] std::vector<const ViewSchema*> list_dependent_views(const Catalog& catalog,
                                                                   ObjectId relation_id);
 
-// Views are stored as SQL and bound at each use. Returns the views of relation_id that no longer
-// bind, or whose column types have changed. column_id is a column that was dropped or renamed:
-// the views that may use it implicitly are returned too.
-Result<std::vector<const ViewSchema*>> find_broken_views(
-    CatalogEditor& editor, ObjectId relation_id,
-    std::optional<std::uint16_t> column_id = std::nullopt);
+// Returns those of list_dependent_views that use a column of table, by name, wildcard or position.
+Result<std::vector<const ViewSchema*>> list_column_views(CatalogEditor& editor,
+                                                         const TableSchema& table,
+                                                         std::uint16_t column_index);
 
-// Fails with kFeatureNotSupported if find_broken_views finds any.
-Result<void> reject_broken_views(CatalogEditor& editor, ObjectId relation_id,
-                                 std::optional<std::uint16_t> column_id = std::nullopt);
+// Stores a relation in which something was renamed. Views are stored as SQL, so this fails with
+// kFeatureNotSupported if a name in one of them would be unresolved or resolve differently.
+Result<void> put_renamed_object(CatalogEditor& editor, ObjectId id, CatalogObject object);
+
+// Returns the kFeatureNotSupported error for a change that view cannot follow.
+Failure make_broken_view_error(const ViewSchema& view);
 
 }  // namespace quorate

@@ -1,6 +1,7 @@
 #include "sql/parser/keywords.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <pg_query.h>
 #include <pg_query/pg_query.pb-c.h>
 
@@ -54,19 +55,19 @@ SplitText split_at_as_keyword(std::string_view statement) {
   return split;
 }
 
-bool compares_implicit_columns(std::string_view query) {
-  bool has_wildcard = false;
-  bool compares_rows = false;
-  bool expects_select_item = false;
-  for (const auto& [kind, text] : scan_tokens(query)) {
-    if (kind == PG_QUERY__TOKEN__NATURAL) return true;
-    has_wildcard |= kind == PG_QUERY__TOKEN__TABLE || (text == "*" && expects_select_item);
-    compares_rows |= kind == PG_QUERY__TOKEN__DISTINCT || kind == PG_QUERY__TOKEN__UNION ||
-                     kind == PG_QUERY__TOKEN__INTERSECT || kind == PG_QUERY__TOKEN__EXCEPT;
-    expects_select_item = kind == PG_QUERY__TOKEN__SELECT || kind == PG_QUERY__TOKEN__DISTINCT ||
-                          kind == PG_QUERY__TOKEN__ALL || text == "," || text == ".";
+std::string replace_string_literals(std::string_view statement,
+                                    const std::map<int, std::string>& values) {
+  std::string result;
+  std::size_t copied_size = 0;
+  for (const auto& [kind, text] : scan_tokens(statement)) {
+    const auto offset = static_cast<int>(text.data() - statement.data());
+    const auto value = values.find(offset + 1);
+    if (kind != PG_QUERY__TOKEN__SCONST || value == values.end()) continue;
+    result += statement.substr(copied_size, offset - copied_size);
+    result += "'" + absl::StrReplaceAll(value->second, {{"'", "''"}}) + "'";
+    copied_size = offset + text.size();
   }
-  return has_wildcard && compares_rows;
+  return result.append(statement.substr(copied_size));
 }
 
 std::string get_command_name(std::string_view statement) {

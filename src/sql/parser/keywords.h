@@ -2,6 +2,7 @@
 
 // Lexical questions about statements that have already been parsed without error.
 
+#include <map>
 #include <string>
 #include <string_view>
 
@@ -17,9 +18,10 @@ struct SplitText {
 // Splits statement at its first AS keyword.
 [[nodiscard]] SplitText split_at_as_keyword(std::string_view statement);
 
-// Returns whether the rows of query can depend on a column that it does not name: it has a natural
-// join, or compares rows that a wildcard selects.
-[[nodiscard]] bool compares_implicit_columns(std::string_view query);
+// Returns statement with other values in some string literals. Each key of values is the position
+// of a literal (see ast.h).
+[[nodiscard]] std::string replace_string_literals(std::string_view statement,
+                                                  const std::map<int, std::string>& values);
 
 // Returns the first keywords of statement in upper case, such as "CREATE TRIGGER".
 [[nodiscard]] std::string get_command_name(std::string_view statement);

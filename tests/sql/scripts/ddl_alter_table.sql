@@ -134,8 +134,8 @@ ALTER TABLE pairs DROP c;
 -- errors
 ALTER TABLE pairs DROP b;
 
--- unsupported
 ALTER TABLE pairs RENAME b TO d;
+TABLE pair_count;
 ALTER TABLE pairs RENAME TO other_pairs;
 
 -- The order of the actions of one statement.

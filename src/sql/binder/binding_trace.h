@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sql/catalog/schema.h"
+#include "sql/plan/expression.h"
+
+namespace quorate {
+
+// What the names and untyped literals of a query or expression were resolved to. The catalog
+// stores views, defaults and constraints as SQL, and DDL uses this to keep their meaning fixed.
+struct BindingTrace {
+  struct Table {
+    ObjectId id = 0;
+    plan::Slot first_slot = 0;
+  };
+
+  // A string literal that is not part of a view which the statement reads.
+  struct Literal {
+    int position = 0;
+    Type type;
+    // Set if the text needs the session to be read, as 'today' does: a spelling that does not.
+    std::optional<std::string> absolute_text;
+  };
+
+  // The uses of stored tables.
+  std::vector<Table> tables;
+  // The column that each name, wildcard and positional alias stands for, in binding order.
+  std::vector<plan::Slot> used_slots;
+  // The relations that regclass literals name.
+  std::vector<ObjectId> named_relations;
+  std::vector<Literal> literals;
+};
+
+}  // namespace quorate
