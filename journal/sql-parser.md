@@ -33,7 +33,8 @@ comparison again.
 overflowed the fiber's 8 MiB in the planner, whose frames held many plan nodes by value: 7,080 bytes
 in `plan_join`. With the operation of a node on the heap, that frame is 2,424 bytes. Chains of
 common tables are flat in the text but deep when they run, so the binder now adds a common table's
-depth at each use, as it does for a view.
+depth at each use, as it does for a view. The limit on relations was first 2,000; 1,990 semijoins
+fitted in 8 MiB but not in 4, so it is 1,000, at which every nesting test passes in 4 MiB.
 
 **Parsing was not the cost of a simple query.** In a profile of point reads with literals, parsing
 was 5.5% of the writer's time and operator resolution 12.9%, because it tried every overload of `=`.

@@ -14,7 +14,7 @@ namespace quorate {
 // The limit on the FROM items, common tables, windows and EXISTS tests of one statement, with
 // views expanded. Together with kMaxNestingDepth it bounds the depth of a plan, and so the stack
 // that it needs.
-inline constexpr int kMaxRelationCount = 2000;
+inline constexpr int kMaxRelationCount = 1000;
 
 // The limit on the columns of a result, as in PostgreSQL.
 inline constexpr std::size_t kMaxResultColumnCount = 1664;

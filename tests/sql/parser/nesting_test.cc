@@ -54,9 +54,9 @@ const std::vector<Nesting> kNestings{
     {"SetOperations", "TABLE t", "", "", " UNION TABLE t", 990},
     {"Joins", "SELECT 1 FROM t", "", "", " JOIN t t{0} ON t{0}.a = t.a", 990},
     {"OuterJoins", "SELECT 1 FROM t", "", "", " LEFT JOIN t t{0} USING (a)", 990},
-    {"FromItems", "SELECT 1 FROM t", "", "", ", t t{0}", 1990},
+    {"FromItems", "SELECT 1 FROM t", "", "", ", t t{0}", 990},
     {"Semijoins", "SELECT FROM t WHERE true", "", "", " AND EXISTS (SELECT WHERE a > -{0})", 990},
-    {"Windows", "SELECT 1", "", "", ", rank() OVER (ORDER BY {0} + 0)", 1600},
+    {"Windows", "SELECT 1", "", "", ", rank() OVER (ORDER BY {0} + 0)", 990},
     {"Ranges", "SELECT ", "(", "(random() < 2)", " BETWEEN false AND true)", 10},
 };
 
