@@ -259,7 +259,10 @@ void Writer::apply_schema_change(const std::vector<TreeId>& trees) {
   const absl::flat_hash_set<TreeId> altered(trees.begin(), trees.end());
   votes_.abort_if([&](const Attempt& attempt) -> std::optional<AbortReason> {
     const auto is_altered = [&](const PageAccess& access) { return altered.contains(access.tree); };
-    if (std::ranges::none_of(attempt.pages, is_altered)) return std::nullopt;
+    // A speculation may have shown it rows written under the new definition.
+    if (std::ranges::none_of(attempt.pages, is_altered) && attempt.speculative_reads.empty()) {
+      return std::nullopt;
+    }
     PROBE("commit.aborted_by_schema_change");
     return AbortReason{.cause = AbortCause::kSchemaChanged};
   });
