@@ -151,6 +151,29 @@ TEST_F(IsolationTest, SchemaChangeWaitsForWriteUnderTheOldSchema) {
   EXPECT_EQ(read_number(kWriterA, kRelation, /*is_strong=*/false), 1);
 }
 
+TEST_F(IsolationTest, WriterWhoseLogWasClosedAppliesSchemaChangeBeforeItReopens) {
+  load_pages();
+  const RuleId no_election = drop<EpochRequest>({kWriterA}, kAnyNode);
+  const RuleId no_heartbeats = drop<Heartbeat>({kWriterA}, kAnyNode);
+  wait_until([&] { return !get_cluster().is_ready(kWriterA); });
+  run_for(300ms);
+  remove_rule(no_heartbeats);
+
+  // A sync_logs round that starts before the change is answered after the election.
+  const RuleId late_replies = hold<SyncReply>(kAnyNode, {kWriterA});
+  run_for(110ms);
+  drop<ChosenEntry>(kAnyNode, {kWriterA});
+  add_rule<FetchReply>(kAnyNode, {kWriterA}, [](const Envelope& envelope) {
+    return envelope.get_if<FetchReply>()->slot == get_slot(kWriterA);
+  });
+  EXPECT_EQ(run(kWriterB, {.body = change_schema}), Outcome::kCommitted);
+  remove_rule(no_election);
+  wait_for_message<Heartbeat>({kWriterA});
+  remove_rule(late_replies);
+
+  EXPECT_EQ(run(kWriterA, {.body = write_relation}), Outcome::kFailed);
+}
+
 TEST_F(IsolationTest, SchemaChangeAbortsWriteThatIsStillCollectingVotes) {
   const RuleId late_votes = hold<VoteRequest>({kWriterB}, kAnyNode);
   const TransactionRecord& write = start(kWriterB, {.body = write_relation, .is_one_shot = false});
