@@ -82,13 +82,7 @@ std::vector<std::string> LocalDatabase::query_column(const std::string& sql) {
 }
 
 PostgresResult LocalDatabase::run_request(absl::FunctionRef<Result<void>()> request) {
-  Result<void> outcome;
-  bool is_finished = false;
-  fibers_.spawn([&] {
-    outcome = request();
-    is_finished = true;
-  });
-  CHECK(loop_.run_until([&] { return is_finished; }), "the request is blocked");
+  const Result<void> outcome = loop_.run_on_fiber(request);
   PostgresResult result = std::exchange(sink_->current, {});
   std::optional<PostgresResult> completed = std::exchange(sink_->completed, {});
   if (!outcome) {

@@ -36,10 +36,6 @@ class LocalDatabase {
  private:
   class Sink;
 
-  // AddressSanitizer makes stack frames several times larger.
-  static constexpr std::size_t kStackBytes =
-      ManualEventLoop::kFiberStackBytes * (__has_feature(address_sanitizer) ? 8 : 1);
-
   // Runs request on a fiber, and returns its responses.
   PostgresResult run_request(absl::FunctionRef<Result<void>()> request);
 
@@ -48,7 +44,6 @@ class LocalDatabase {
   Database database_{loop_, transaction_manager_};
   std::unique_ptr<Sink> sink_;
   std::unique_ptr<Session> session_;
-  FiberGroup fibers_{loop_, kStackBytes};
 };
 
 }  // namespace quorate
