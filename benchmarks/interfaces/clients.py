@@ -58,7 +58,7 @@ def make_pgbench_client(script: str, transaction_count: int, *, protocol: str = 
 
     def run_pgbench(server: Server) -> Run:
         def measure_seconds(port_index: int) -> float:
-            output = server.run_client(arguments, script.encode(), port_index, options)
+            output = server.run_client(arguments, f"{script}\n".encode(), port_index, options)
             if find_number(r"actually processed: (\d+)", output) != transaction_count:
                 raise RuntimeError(f"expected {transaction_count} transactions: {output!r}")
             return transaction_count / find_number(r"tps = ([0-9.]+)", output)
