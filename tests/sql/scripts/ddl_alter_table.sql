@@ -136,6 +136,8 @@ ALTER TABLE pairs DROP b;
 
 ALTER TABLE pairs RENAME b TO d;
 TABLE pair_count;
+
+-- unsupported
 ALTER TABLE pairs RENAME TO other_pairs;
 
 -- The order of the actions of one statement.
