@@ -5,7 +5,7 @@ namespace quorate {
 Engine::Engine(const Topology& topology, Slot slot, EngineOptions options, EventLoop& loop,
                Network& network)
     : writer_(topology, slot, options.cache_bytes, loop, network, *this),
-      services_(writer_),
+      services_(writer_, options.spill_page_count),
       maintainer_(services_, options.merge_delay) {}
 
 void Engine::start() {

@@ -13,7 +13,6 @@ namespace {
 // allocated are spilled.
 constexpr std::size_t kMaxPageCount = 262'144;
 constexpr std::size_t kMaxRedoBytes = std::size_t{96} << 20U;
-constexpr std::size_t kSpillPageCount = 2048;
 constexpr std::size_t kPagesPerSpillAttempt = 256;
 
 }  // namespace
@@ -44,7 +43,8 @@ class PageTransaction::RangeCursor final : public Cursor {
 };
 
 PageTransaction::PageTransaction(Writer& writer, ClientFiber& fiber, MaintenanceQueue& maintenance,
-                                 Visibility visibility, bool is_serializable)
+                                 Visibility visibility, bool is_serializable,
+                                 std::size_t spill_page_count)
     : writer_(writer),
       fiber_(fiber),
       maintenance_(maintenance),
@@ -54,7 +54,8 @@ PageTransaction::PageTransaction(Writer& writer, ClientFiber& fiber, Maintenance
       cache_generation_(writer.get_cache().get_generation()),
       schema_version_(writer.get_schema().get_version()),
       view_(writer, fiber, visibility),
-      next_spill_page_count_(kSpillPageCount) {
+      spill_page_count_(spill_page_count),
+      next_spill_page_count_(spill_page_count) {
   fiber.start_time_slice();
 }
 
@@ -173,7 +174,7 @@ Result<void> PageTransaction::spill_private_pages() {
     return allocation != private_pages_.end() &&
            allocation->second == buffer_.get_savepoint_generation();
   });
-  next_spill_page_count_ = buffer_.get_page_count() + kSpillPageCount;
+  next_spill_page_count_ = buffer_.get_page_count() + spill_page_count_;
   for (auto page = pages.begin(); page != pages.end();) {
     PROBE("txn.spilled_pages");
     const auto attempt = std::make_shared<Attempt>();

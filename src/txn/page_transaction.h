@@ -13,7 +13,7 @@ class PageTransaction final : public Transaction, private PageSource {
  public:
   // Requires an available writer.
   PageTransaction(Writer& writer, ClientFiber& fiber, MaintenanceQueue& maintenance,
-                  Visibility visibility, bool is_serializable);
+                  Visibility visibility, bool is_serializable, std::size_t spill_page_count);
   PageTransaction(const PageTransaction&) = delete;
   PageTransaction& operator=(const PageTransaction&) = delete;
   ~PageTransaction() override;
@@ -98,6 +98,7 @@ class PageTransaction final : public Transaction, private PageSource {
   // Splits in trees whose root this transaction has written, to be added to their parents by
   // itself.
   std::vector<Separator> unposted_splits_;
+  std::size_t spill_page_count_;
   std::size_t next_spill_page_count_;
   bool is_long_ = false;
   bool is_hidden_ = false;

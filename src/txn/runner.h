@@ -11,10 +11,14 @@ namespace quorate {
 
 // What the transactions of one writer share.
 struct TransactionServices {
-  explicit TransactionServices(Writer& page_writer)
-      : writer(page_writer), scheduler(page_writer), conflicts(page_writer, maintenance) {}
+  TransactionServices(Writer& page_writer, std::size_t pages_per_spill)
+      : writer(page_writer),
+        spill_page_count(pages_per_spill),
+        scheduler(page_writer),
+        conflicts(page_writer, maintenance) {}
 
   Writer& writer;
+  std::size_t spill_page_count;
   ContentionScheduler scheduler;
   MaintenanceQueue maintenance;
   ConflictTracker conflicts;

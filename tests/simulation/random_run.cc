@@ -30,7 +30,8 @@ ClusterOptions draw_cluster_options(FaultProfile profile, Random& random) {
     options.storage.checkpoint_bytes = random.draw_size(1024, 1024 * 1024);
   }
   options.engine = {.cache_bytes = random.draw_size(1, 1000) * kPageBytes,
-                    .merge_delay = random.draw_duration(1ms, 1s)};
+                    .merge_delay = random.draw_duration(1ms, 1s),
+                    .spill_page_count = random.draw_size(2, 200)};
   return options;
 }
 
