@@ -50,7 +50,7 @@ bool is_underfull(const Page& page) {
 }
 
 Result<void> merge_page(PageSource& source, TreeId tree, std::uint8_t level, std::string_view key) {
-  const PageHandle parent = TRY(find_page(source, tree, key, level + 1));
+  const PageHandle parent = TRY(find_position(source, tree, key, level + 1)).page;
   if (parent.image->get_level() <= level) return {};
   const std::size_t index = find_child_index(*parent.image, key);
   for (const std::size_t right_index : {index, index + 1}) {

@@ -1,6 +1,8 @@
 #pragma once
 
-#include <optional>
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
 #include <string>
 #include <string_view>
 
@@ -58,6 +60,37 @@ class PageSource {
   // any. Without it, a transaction that splits n pages would follow O(n^2) right links.
   [[nodiscard]] virtual const Separator* find_own_split(TreeId tree, std::uint8_t level,
                                                         std::string_view key) const = 0;
+
+  // Returns the leaf at which the last search of tree ended, or PageId::kNone.
+  [[nodiscard]] PageId get_leaf_hint(TreeId tree) const {
+    const auto* const hint = std::ranges::find(leaf_hints_, tree, &LeafHint::tree);
+    return hint == leaf_hints_.end() ? PageId::kNone : hint->leaf;
+  }
+
+  void set_leaf_hint(TreeId tree, PageId leaf) {
+    auto* const hint = std::ranges::find(leaf_hints_, tree, &LeafHint::tree);
+    if (hint != leaf_hints_.end()) {
+      hint->leaf = leaf;
+    } else if (leaf_hints_.size() < kMaxLeafHintCount) {
+      leaf_hints_.push_back({tree, leaf});
+    } else {
+      leaf_hints_.assign({{tree, leaf}});
+    }
+  }
+
+ protected:
+  // Must be called when a leaf leaves its tree without being freed, as in a rollback.
+  void clear_leaf_hints() { leaf_hints_.clear(); }
+
+ private:
+  static constexpr std::size_t kMaxLeafHintCount = 8;
+
+  struct LeafHint {
+    TreeId tree;
+    PageId leaf;
+  };
+
+  absl::InlinedVector<LeafHint, kMaxLeafHintCount> leaf_hints_;
 };
 
 }  // namespace quorate

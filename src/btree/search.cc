@@ -42,63 +42,75 @@ Link choose_right_link(PageSource& source, TreeId tree, const PageHandle& page, 
 }
 
 // The first key of an internal page is the start of its range, so some child always qualifies.
-std::size_t choose_child(const Page& page, Target target) {
-  std::size_t index = page.find_lower_bound(target.key);
-  if (index == page.get_entry_count() || !target.is_at_or_above(page.get_key(index))) {
-    index = std::max<std::size_t>(index, 1) - 1;
-  }
-  return index;
+std::size_t choose_child(const Page& page, std::size_t lower_bound, Target target) {
+  const bool is_exact = target.is_inclusive && lower_bound < page.get_entry_count() &&
+                        page.get_key(lower_bound) == target.key;
+  return is_exact ? lower_bound : std::max<std::size_t>(lower_bound, 1) - 1;
 }
 
-Result<PageHandle> descend(PageSource& source, TreeId tree, Target target, std::uint8_t level,
-                           std::string* low_key) {
+Result<EntryPosition> descend(PageSource& source, TreeId tree, Target target, std::uint8_t level,
+                              std::string* low_key) {
   PageHandle page = TRY(source.read_page(tree));
   while (true) {
-    if (is_freed(*page.image)) {
+    const Page& image = *page.image;
+    if (is_freed(image)) {
       return make_error(ErrorCode::kUndefinedObject, "tree {:x} has been dropped",
                         static_cast<std::uint64_t>(tree));
     }
+    const std::size_t index = image.find_lower_bound(target.key);
     Link link;
-    if (target.is_right_of(*page.image)) {
+    // Testing the index first saves a cache miss on the high key.
+    if (index == image.get_entry_count() && target.is_right_of(image)) {
       link = choose_right_link(source, tree, page, target);
-    } else if (page.image->get_level() > level) {
-      const std::size_t index = choose_child(*page.image, target);
-      link = {page.image->get_key(index), TRY(get_child(*page.image, index))};
+    } else if (image.get_level() > level) {
+      const std::size_t child_index = choose_child(image, index, target);
+      link = {image.get_key(child_index), TRY(get_child(image, child_index))};
     } else {
-      return page;
+      return EntryPosition{std::move(page), index};
     }
     if (low_key != nullptr) *low_key = link.low_key;
     page = TRY(source.read_page(link.page));
   }
 }
 
+// A write usually follows a read of its key, and bulk operations stay on one leaf for many keys.
+Result<EntryPosition> find_leaf_position(PageSource& source, TreeId tree, Target target) {
+  if (const PageId hint = source.get_leaf_hint(tree); hint != PageId::kNone) {
+    PageHandle page = TRY(source.read_page(hint));
+    const Page& image = *page.image;
+    if (image.is_leaf() && image.get_entry_count() > 0 && image.get_key(0) <= target.key &&
+        !target.is_right_of(image)) {
+      const std::size_t index = image.find_lower_bound(target.key);
+      return EntryPosition{std::move(page), index};
+    }
+  }
+  Result<EntryPosition> position = descend(source, tree, target, 0, nullptr);
+  if (position) source.set_leaf_hint(tree, position->page.id);
+  return position;
+}
+
 }  // namespace
 
 std::size_t find_child_index(const Page& page, std::string_view key) {
-  return choose_child(page, {.key = key});
+  return choose_child(page, page.find_lower_bound(key), {.key = key});
 }
 
 Result<PageId> get_child(const Page& page, std::size_t index) {
   return decode<PageId>(page.get_value(index));
 }
 
-Result<PageHandle> find_page(PageSource& source, TreeId tree, std::string_view key,
-                             std::uint8_t level) {
-  return descend(source, tree, {.key = key}, level, nullptr);
+Result<EntryPosition> find_position(PageSource& source, TreeId tree, std::string_view key,
+                                    std::uint8_t level) {
+  return level == 0 ? find_leaf_position(source, tree, {.key = key})
+                    : descend(source, tree, {.key = key}, level, nullptr);
 }
 
 Result<PageHandle> find_leaf_below(PageSource& source, TreeId tree,
                                    const std::optional<std::string>& end, std::string& low_key) {
   static const std::string kAboveEveryKey(kMaxKeyBytes + 1, '\xFF');
   low_key.clear();
-  return descend(source, tree, {.key = end ? *end : kAboveEveryKey, .is_inclusive = false}, 0,
-                 &low_key);
-}
-
-std::optional<std::size_t> find_entry(const Page& page, std::string_view key) {
-  const std::size_t index = page.find_lower_bound(key);
-  if (index == page.get_entry_count() || page.get_key(index) != key) return std::nullopt;
-  return index;
+  const Target target{.key = end ? *end : kAboveEveryKey, .is_inclusive = false};
+  return TRY(descend(source, tree, target, 0, &low_key)).page;
 }
 
 }  // namespace quorate

@@ -15,21 +15,29 @@ inline bool is_freed(const Page& page) {
   return page.get_level() == kFreedLevel;
 }
 
+// Where a key is, or would be inserted.
+struct EntryPosition {
+  PageHandle page;
+  // Of the first entry that is not below the key.
+  std::size_t index = 0;
+
+  [[nodiscard]] bool has_key(std::string_view key) const {
+    return index < page.image->get_entry_count() && page.image->get_key(index) == key;
+  }
+};
+
 // Both require an internal page.
 std::size_t find_child_index(const Page& page, std::string_view key);
 Result<PageId> get_child(const Page& page, std::size_t index);
 
-// Returns the page at `level` whose key range contains key, or the root if that is lower. Fails
+// Searches the page at `level` whose key range contains key, or the root if that is lower. Fails
 // with kUndefinedObject in a tree that has been dropped.
-Result<PageHandle> find_page(PageSource& source, TreeId tree, std::string_view key,
-                             std::uint8_t level = 0);
+Result<EntryPosition> find_position(PageSource& source, TreeId tree, std::string_view key,
+                                    std::uint8_t level = 0);
 
 // Returns the leaf whose key range contains the keys just below end, or the rightmost leaf if end
 // is absent. Sets low_key to the start of that range.
 Result<PageHandle> find_leaf_below(PageSource& source, TreeId tree,
                                    const std::optional<std::string>& end, std::string& low_key);
-
-// Returns the index of key in page, if present.
-std::optional<std::size_t> find_entry(const Page& page, std::string_view key);
 
 }  // namespace quorate

@@ -105,8 +105,7 @@ void split_for_insertion(PageSource& source, TreeId tree, PageHandle page, std::
 }
 
 Result<void> split_at_key(PageSource& source, TreeId tree, std::string_view key) {
-  PageHandle leaf = TRY(find_page(source, tree, key));
-  const std::size_t index = leaf.image->find_lower_bound(key);
+  auto [leaf, index] = TRY(find_position(source, tree, key));
   if (index == 0 || index == leaf.image->get_entry_count()) return {};
   // The new high key fits, because the entry that has it leaves.
   SplitPoint point{index, std::string(leaf.image->get_key(index))};

@@ -21,7 +21,7 @@ Result<void> TreeCursor::read_next_leaf() {
   } else if (leaf_.image) {
     leaf_ = TRY(source_.read_page(leaf_.image->get_right_sibling()));
   } else {
-    leaf_ = TRY(find_page(source_, tree_, remaining_.begin));
+    leaf_ = TRY(find_position(source_, tree_, remaining_.begin)).page;
   }
   const Page& image = *leaf_.image;
   image.prefetch();

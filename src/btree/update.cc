@@ -25,10 +25,11 @@ Result<bool> store_at_level(PageSource& source, TreeId tree, std::uint8_t level,
                             std::string_view key, std::string_view value,
                             OnExistingKey on_existing_key) {
   while (true) {
-    PageHandle page = TRY(find_page(source, tree, key, level));
+    EntryPosition position = TRY(find_position(source, tree, key, level));
+    PageHandle& page = position.page;
     const Page& image = *page.image;
-    const auto index = static_cast<std::uint16_t>(image.find_lower_bound(key));
-    const bool exists = index < image.get_entry_count() && image.get_key(index) == key;
+    const auto index = static_cast<std::uint16_t>(position.index);
+    const bool exists = position.has_key(key);
     if (exists && on_existing_key == OnExistingKey::kKeep) return false;
     if (exists && image.get_value(index).size() == value.size()) {
       const PatchValue patch = make_patch(index, image.get_value(index), value);
@@ -64,12 +65,11 @@ Result<bool> store_entry(PageSource& source, TreeId tree, std::string_view key,
 }
 
 Result<bool> erase_entry(PageSource& source, TreeId tree, std::string_view key) {
-  PageHandle leaf = TRY(find_page(source, tree, key));
-  const std::optional<std::size_t> index = find_entry(*leaf.image, key);
-  if (!index) return false;
-  const PageId id = leaf.id;
-  PageEditor editor = source.edit_page(std::move(leaf));
-  editor.apply(EraseEntry{.index = static_cast<std::uint16_t>(*index)});
+  EntryPosition position = TRY(find_position(source, tree, key));
+  if (!position.has_key(key)) return false;
+  const PageId id = position.page.id;
+  PageEditor editor = source.edit_page(std::move(position.page));
+  editor.apply(EraseEntry{.index = static_cast<std::uint16_t>(position.index)});
   if (id != tree && is_underfull(editor.get_page())) source.report_underfull_leaf(tree, id, key);
   return true;
 }

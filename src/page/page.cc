@@ -1,19 +1,71 @@
 #include "page/page.h"
 
 #include <algorithm>
+#include <bit>
+#include <boost/endian/conversion.hpp>
 #include <string>
 
 namespace quorate {
+namespace {
 
+constexpr std::size_t kPrefixBytes = sizeof(std::uint64_t);
+// The steps of a binary search whose cache misses overlap.
+constexpr int kStepsPerPrefetch = 3;
+
+// Returns the first bytes of key, padded with zeros, as a number. Of two keys whose numbers differ,
+// the lower key has the lower number. Requires kPrefixBytes readable bytes at key.data().
+std::uint64_t load_key_prefix(std::string_view key) {
+  std::uint64_t word = 0;
+  std::memcpy(&word, key.data(), kPrefixBytes);
+  const std::uint64_t excess_bits = key.size() < kPrefixBytes ? ~0ULL >> (8 * key.size()) : 0;
+  return boost::endian::big_to_native(word) & ~excess_bits;
+}
+
+}  // namespace
+
+// NOLINTNEXTLINE(*-member-init, *-copy-constructor-init): skips the free space and the count.
+Page::Page(const Page& other)
+    : entry_count_(other.entry_count_),
+      high_key_bytes_(other.high_key_bytes_),
+      heap_begin_(other.heap_begin_),
+      used_bytes_(other.used_bytes_),
+      level_(other.level_),
+      right_sibling_(other.right_sibling_) {
+  std::memcpy(data_.data(), other.data_.data(), entry_count_ * kOffsetBytes);
+  std::memcpy(data_.data() + heap_begin_, other.data_.data() + heap_begin_,
+              kCapacity - heap_begin_);
+}
+
+bool Page::is_key_below(std::size_t index, std::string_view key, std::uint64_t key_prefix) const {
+  const std::string_view entry_key = get_key(index);
+  const std::uint64_t entry_prefix = load_key_prefix(entry_key);
+  if (entry_prefix != key_prefix) [[likely]] {
+    return entry_prefix < key_prefix;
+  }
+  return entry_key < key;
+}
+
+void Page::prefetch_keys(std::size_t first_index, std::size_t stride) const {
+  const std::size_t end_index =
+      std::min<std::size_t>(entry_count_, first_index + ((stride << kStepsPerPrefetch) - stride));
+  for (std::size_t index = first_index; index < end_index; index += stride) {
+    __builtin_prefetch(data_.data() + get_cell_offset(index));
+  }
+}
+
+// Most leaves are not in the processor's cache. With steps that are powers of two, the keys that
+// the next steps can compare are evenly spaced, and are loaded together (journal/page-search.md).
 std::size_t Page::find_lower_bound(std::string_view key) const {
+  std::array<char, kPrefixBytes> padded_key{};
+  const std::uint64_t key_prefix =
+      load_key_prefix({padded_key.data(), key.copy(padded_key.data(), kPrefixBytes)});
   std::size_t low = 0;
-  std::size_t high = entry_count_;
-  while (low < high) {
-    const std::size_t middle = (low + high) / 2;
-    if (get_key(middle) < key) {
-      low = middle + 1;
-    } else {
-      high = middle;
+  for (std::size_t step = std::bit_floor(entry_count_); step > 0;) {
+    const std::size_t last_step = std::max<std::size_t>(step >> (kStepsPerPrefetch - 1), 1);
+    prefetch_keys(low + last_step - 1, last_step);
+    for (; step >= last_step; step /= 2) {
+      if (low + step > entry_count_) continue;
+      low += is_key_below(low + step - 1, key, key_prefix) ? step : 0;
     }
   }
   return low;

@@ -7,6 +7,7 @@
 #include <cstring>
 #include <string_view>
 
+#include "base/prefetch.h"
 #include "page/page_id.h"
 
 namespace quorate {
@@ -27,6 +28,10 @@ class Page : public boost::intrusive_ref_counter<Page, boost::thread_unsafe_coun
 
   // Constructs an empty leaf.
   Page() {}  // NOLINT(*-member-init, modernize-use-equals-default): data_ needs no initialization.
+
+  Page(const Page& other);
+  Page& operator=(const Page&) = delete;
+  ~Page() = default;
 
   // Leaves have level 0.
   [[nodiscard]] std::uint8_t get_level() const { return level_; }
@@ -57,11 +62,7 @@ class Page : public boost::intrusive_ref_counter<Page, boost::thread_unsafe_coun
   }
 
   // Starts loading the whole page, so that its cache misses overlap.
-  void prefetch() const {
-    for (std::size_t offset = 0; offset < kCapacity; offset += 64) {
-      __builtin_prefetch(data_.data() + offset);
-    }
-  }
+  void prefetch() const { prefetch_memory(this, sizeof(Page)); }
 
   // Returns the index of the first entry whose key is not less than key.
   [[nodiscard]] std::size_t find_lower_bound(std::string_view key) const;
@@ -86,6 +87,16 @@ class Page : public boost::intrusive_ref_counter<Page, boost::thread_unsafe_coun
   static constexpr std::size_t kOffsetBytes = 2;
   static constexpr std::size_t kCellHeaderBytes = kEntryOverhead - kOffsetBytes;
 
+  // Lets is_key_below load a whole word at any key.
+  static constexpr std::size_t kPaddingBytes = 8;
+
+  // key_prefix is the first word of key, as from load_key_prefix.
+  [[nodiscard]] bool is_key_below(std::size_t index, std::string_view key,
+                                  std::uint64_t key_prefix) const;
+
+  // Starts loading the key at first_index and the next few at multiples of stride from it.
+  void prefetch_keys(std::size_t first_index, std::size_t stride) const;
+
   [[nodiscard]] std::size_t load_uint16(std::size_t offset) const {
     std::uint16_t number = 0;
     std::memcpy(&number, data_.data() + offset, sizeof(number));
@@ -103,12 +114,12 @@ class Page : public boost::intrusive_ref_counter<Page, boost::thread_unsafe_coun
 
   std::uint16_t entry_count_ = 0;
   std::uint16_t high_key_bytes_ = 0;
-  PageId right_sibling_ = PageId::kNone;
   std::uint16_t heap_begin_ = kCapacity;
   std::uint16_t used_bytes_ = 0;
   std::uint8_t level_ = 0;
+  PageId right_sibling_ = PageId::kNone;
   // Cell offsets in key order, free space, cells (key size, value size, key, value), high key.
-  alignas(16) std::array<char, kCapacity> data_;
+  std::array<char, kCapacity + kPaddingBytes> data_;
 };
 static_assert(sizeof(Page) == kPageBytes);
 

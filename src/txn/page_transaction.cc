@@ -85,12 +85,11 @@ Result<void> PageTransaction::begin_operation(TreeId tree) {
 Result<std::optional<std::string_view>> PageTransaction::get(TreeId tree, std::string_view key,
                                                              ReadMode mode) {
   TRY(begin_operation(tree));
-  PageHandle leaf = TRY(find_page(*this, tree, key));
-  observe_leaf(tree, leaf, mode);
-  const std::optional<std::size_t> index = find_entry(*leaf.image, key);
-  last_leaf_ = std::move(leaf.image);
-  if (!index) return std::nullopt;
-  return last_leaf_->get_value(*index);
+  EntryPosition position = TRY(find_position(*this, tree, key));
+  observe_leaf(tree, position.page, mode);
+  if (!position.has_key(key)) return std::nullopt;
+  last_leaf_ = std::move(position.page.image);
+  return last_leaf_->get_value(position.index);
 }
 
 std::unique_ptr<Cursor> PageTransaction::scan(TreeId tree, KeyRange range, ScanDirection direction,
@@ -134,6 +133,11 @@ Result<void> PageTransaction::drop_tree(TreeId tree) {
   return record_dropped_tree(*this, tree);
 }
 
+void PageTransaction::roll_back_to(SavepointId savepoint) {
+  buffer_.roll_back_to(savepoint);
+  clear_leaf_hints();
+}
+
 Result<void> PageTransaction::restructure(TreeId tree,
                                           absl::FunctionRef<Result<void>(PageSource&)> change) {
   TRY(begin_operation(tree));
@@ -151,7 +155,8 @@ void PageTransaction::observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode
 
 // A write that changed nothing has still told the caller whether key exists.
 Result<void> PageTransaction::observe_key(TreeId tree, std::string_view key) {
-  if (is_serializable_) observe_leaf(tree, TRY(find_page(*this, tree, key)), ReadMode::kValidated);
+  if (!is_serializable_) return {};
+  observe_leaf(tree, TRY(find_position(*this, tree, key)).page, ReadMode::kValidated);
   return {};
 }
 

@@ -28,7 +28,7 @@ class PageTransaction final : public Transaction, private PageSource {
   Result<TreeId> create_tree() override;
   Result<void> drop_tree(TreeId tree) override;
   SavepointId create_savepoint() override { return buffer_.create_savepoint(); }
-  void roll_back_to(SavepointId savepoint) override { buffer_.roll_back_to(savepoint); }
+  void roll_back_to(SavepointId savepoint) override;
   void mark_schema_change(TreeId tree) override { buffer_.mark_schema_change(tree); }
   [[nodiscard]] std::uint64_t get_schema_version() const override { return schema_version_; }
   Result<void> check_for_interrupt() override;

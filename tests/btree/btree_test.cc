@@ -141,12 +141,12 @@ TEST(BtreeTest, SearchReportsAnUnpostedSplitUntilItIsPosted) {
   for (int row = 0; source.splits.empty(); ++row) {
     put(source, fmt::format("{:05}", row), std::string(500, 'v'));
   }
-  ASSERT_TRUE(find_page(source, kTree, "99999"));
+  ASSERT_TRUE(find_position(source, kTree, "99999"));
   EXPECT_EQ(source.missing, source.splits);
 
   source.post_splits();
   source.missing.clear();
-  ASSERT_TRUE(find_page(source, kTree, "99999"));
+  ASSERT_TRUE(find_position(source, kTree, "99999"));
   EXPECT_TRUE(source.missing.empty());
 }
 
