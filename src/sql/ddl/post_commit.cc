@@ -14,10 +14,10 @@
 namespace quorate {
 namespace {
 
-// A backfill step conflicts with writes to its rows and index leaves, so it is small. A validation
-// step only reads, and is limited so that its snapshot never gets too old.
-constexpr std::size_t kBackfillStepRows = 256;
-constexpr std::size_t kValidationStepRows = 16384;
+// A backfill step conflicts with writes to its rows and index leaves, so steps start small and grow
+// only while they meet none. The maximum keeps a step's redo small and its snapshot recent.
+constexpr std::size_t kMinStepRows = 256;
+constexpr std::size_t kMaxStepRows = 16384;
 
 // Runs transactions on one index or constraint, each with the definition at its own snapshot.
 class ConstraintTask {
@@ -30,10 +30,15 @@ class ConstraintTask {
   Result<void> complete() {
     for (NextKey first_key = ""; first_key;) {
       NextKey next_key;
+      std::size_t execution_count = 0;
       TRY(run_step([&](CatalogEditor&, TableSchema& table) -> Result<void> {
+        if (++execution_count > 1) backfill_step_rows_ = kMinStepRows;
         next_key = TRY(process_rows(table, *first_key));
         return {};
       }));
+      if (execution_count == 1) {
+        backfill_step_rows_ = std::min(2 * backfill_step_rows_, kMaxStepRows);
+      }
       first_key = std::move(next_key);
     }
     return run_step([&](CatalogEditor& editor, TableSchema& table) {
@@ -64,9 +69,9 @@ class ConstraintTask {
     if (tree != scanned_tree_) first_key.clear();
     const IndexSchema* index = table.find_index(constraint_.id);
     NextKey next_key =
-        TRY(index != nullptr ? fill_index(context_, table, *index, {first_key, kBackfillStepRows})
+        TRY(index != nullptr ? fill_index(context_, table, *index, {first_key, backfill_step_rows_})
                              : validate_rows(context_, table, constraint_.id, ReadMode::kSnapshot,
-                                             {first_key, kValidationStepRows}));
+                                             {first_key, kMaxStepRows}));
     last_tree_ = tree;
     return next_key;
   }
@@ -98,6 +103,7 @@ class ConstraintTask {
   TransactionRunner& runner_;
   CatalogCache& catalogs_;
   StatementContext& context_;
+  std::size_t backfill_step_rows_ = kMinStepRows;
   // The clustered index of the last committed step, and of the last executed one.
   TreeId scanned_tree_ = TreeId::kNone;
   TreeId last_tree_ = TreeId::kNone;
