@@ -54,6 +54,7 @@ Result<Message> CommandLoop::wait_for_message() {
     reader_.set_deadline(timeout->duration, std::move(timeout->error));
   }
   Result<Message> message = reader_.peek_message(0);
+  session_.prefetch_state();
   reader_.clear_deadline();
   return message;
 }

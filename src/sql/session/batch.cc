@@ -1,5 +1,6 @@
 #include "sql/session/batch.h"
 
+#include "base/prefetch.h"
 #include "types/utf8.h"
 
 namespace quorate {
@@ -115,6 +116,8 @@ Result<void> Batch::execute_one_shot(std::size_t begin, std::size_t end) {
     step_failure = steps_result ? std::nullopt : std::optional(steps_result.error()->code);
     return steps_result;
   });
+  // Other sessions have run during the commit.
+  prefetch_memory(&session_, sizeof(session_));
   is_reexecuting_ = false;
   if (result && end == step_count_) result = commit_implicit_transaction();
   // The responses before a failed step stand, as in PostgreSQL. Other failures are reported alone.

@@ -103,7 +103,7 @@ class ExtendedQuery final : public Batch {
     const std::shared_ptr<Portal> portal =
         TRY(session_.portals.create_portal(request.portal_name, std::move(statement)));
     portal->result_formats.assign(request.result_formats.begin(), request.result_formats.end());
-    if (Result<void> result = bind_parameters(request, types, portal->parameters); !result) {
+    if (Result<void> result = bind_parameters(request, types, *portal); !result) {
       session_.portals.close_portal(request.portal_name);
       return result;
     }
@@ -177,8 +177,8 @@ class ExtendedQuery final : public Batch {
   }
 
   Result<void> bind_parameters(const BindRequest& request, std::span<const Type> types,
-                               std::vector<Value>& parameters) {
-    parameters.resize(types.size());
+                               Portal& portal) {
+    portal.parameters.resize(types.size());
     for (std::size_t index = 0; index < types.size(); ++index) {
       const std::optional<std::string_view>& bytes = request.parameters[index];
       if (!bytes) continue;
@@ -190,7 +190,7 @@ class ExtendedQuery final : public Batch {
         value.error()->context = fmt::format("parameter ${}", index + 1);
         return Failure(std::move(value.error()));
       }
-      parameters[index] = std::move(*value);
+      portal.parameters[index] = std::move(*value);
     }
     return {};
   }

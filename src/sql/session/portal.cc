@@ -5,14 +5,14 @@ namespace quorate {
 Result<std::shared_ptr<Portal>> PortalSet::create_portal(
     std::string_view name, std::shared_ptr<PreparedStatement> statement) {
   if (name.empty()) {
-    unnamed_->rows.close();
-    unnamed_->statement = std::move(statement);
-    unnamed_->parameters.clear();
-    unnamed_->result_formats.clear();
-    unnamed_->tag.reset();
-    unnamed_->columns.reset();
+    unnamed_.rows.close();
+    unnamed_.statement = std::move(statement);
+    unnamed_.parameters.clear();
+    unnamed_.result_formats.clear();
+    unnamed_.tag.reset();
+    unnamed_.columns.reset();
     has_unnamed_ = true;
-    return unnamed_;
+    return get_unnamed_portal();
   }
   if (named_.contains(name) || held_.contains(name)) {
     return make_error(ErrorCode::kDuplicateCursor, R"(cursor "{}" already exists)", name);
@@ -23,8 +23,8 @@ Result<std::shared_ptr<Portal>> PortalSet::create_portal(
   return portal;
 }
 
-Result<std::shared_ptr<Portal>> PortalSet::get_portal(std::string_view name) const {
-  if (name.empty() && has_unnamed_) return unnamed_;
+Result<std::shared_ptr<Portal>> PortalSet::get_portal(std::string_view name) {
+  if (name.empty() && has_unnamed_) return get_unnamed_portal();
   for (const Map* portals : {&named_, &held_}) {
     if (const auto entry = portals->find(name); entry != portals->end()) return entry->second;
   }
@@ -33,7 +33,7 @@ Result<std::shared_ptr<Portal>> PortalSet::get_portal(std::string_view name) con
 
 void PortalSet::close_portal(std::string_view name) {
   if (name.empty()) {
-    unnamed_->rows.close();
+    unnamed_.rows.close();
     has_unnamed_ = false;
   } else {
     named_.erase(std::string(name));
@@ -50,11 +50,11 @@ Result<void> PortalSet::buffer_running_portals() {
   for (const auto& [name, portal] : named_) {
     TRY(portal->rows.buffer_remaining_rows());
   }
-  return unnamed_->rows.buffer_remaining_rows();
+  return unnamed_.rows.buffer_remaining_rows();
 }
 
 void PortalSet::close_running_portals() {
-  if (unnamed_->rows.is_running()) close_portal("");
+  if (unnamed_.rows.is_running()) close_portal("");
   std::erase_if(named_, [](const auto& entry) { return entry.second->rows.is_running(); });
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <map>
 #include <memory>
 #include <optional>
@@ -24,8 +26,8 @@ struct CommandTag {
 // A statement with its parameters, and its result once it has started. An SQL cursor is a portal.
 struct Portal {
   std::shared_ptr<PreparedStatement> statement;
-  std::vector<Value> parameters;
-  std::vector<ValueFormat> result_formats;
+  absl::InlinedVector<Value, 8> parameters;
+  absl::InlinedVector<ValueFormat, 16> result_formats;
   // Outlives its transaction, if that commits.
   bool is_holdable = false;
 
@@ -44,7 +46,7 @@ class PortalSet {
                                                 std::shared_ptr<PreparedStatement> statement);
 
   // Fails with kInvalidCursorName.
-  [[nodiscard]] Result<std::shared_ptr<Portal>> get_portal(std::string_view name) const;
+  [[nodiscard]] Result<std::shared_ptr<Portal>> get_portal(std::string_view name);
 
   void close_portal(std::string_view name);
   void close_named_portals();
@@ -61,8 +63,10 @@ class PortalSet {
  private:
   using Map = std::map<std::string, std::shared_ptr<Portal>, std::less<>>;
 
-  // Kept for its buffers while it is closed.
-  std::shared_ptr<Portal> unnamed_ = std::make_shared<Portal>();
+  // The result owns nothing, because the unnamed portal lives as long as the session.
+  std::shared_ptr<Portal> get_unnamed_portal() { return {std::shared_ptr<Portal>(), &unnamed_}; }
+
+  Portal unnamed_;
   bool has_unnamed_ = false;
   Map named_;
   Map held_;

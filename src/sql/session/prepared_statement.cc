@@ -6,16 +6,22 @@ namespace quorate {
 
 Result<std::shared_ptr<PreparedStatement>> PreparedStatement::create(
     std::shared_ptr<ParsedStatement> statement, SessionContext& context) {
-  auto prepared = std::make_shared<PreparedStatement>(std::move(statement));
-  if (prepared->parsed_->has_plan()) {
-    prepared->plan_ = TRY(prepared->parsed_->get_plan(context, context.get_catalog()));
+  if (!statement->has_plan())
+    return std::make_shared<PreparedStatement>(std::move(statement), nullptr);
+  std::shared_ptr<CachedPlan> plan = TRY(statement->get_plan(context, context.get_catalog()));
+  std::shared_ptr<PreparedStatement> prepared = plan->prepared_statement.lock();
+  if (!prepared) {
+    prepared = std::make_shared<PreparedStatement>(std::move(statement), plan);
+    plan->prepared_statement = prepared;
   }
   return prepared;
 }
 
-std::span<const Type> PreparedStatement::get_parameter_types() const {
-  return plan_ ? plan_->plan->parameter_types : parsed_->get_declared_types();
-}
+PreparedStatement::PreparedStatement(std::shared_ptr<ParsedStatement> statement,
+                                     std::shared_ptr<CachedPlan> plan)
+    : parsed_(std::move(statement)),
+      plan_(std::move(plan)),
+      parameter_types_(plan_ ? plan_->plan->parameter_types : parsed_->get_declared_types()) {}
 
 Result<std::shared_ptr<CachedPlan>> PreparedStatement::get_current_plan(SessionContext& context) {
   if (plan_->catalog.get() == context.catalog) [[likely]] {
@@ -40,7 +46,7 @@ Result<std::shared_ptr<CachedPlan>> PreparedStatement::get_current_plan(SessionC
 const std::shared_ptr<PreparedStatement>* PreparedStatementSet::find_statement(
     std::string_view name) const {
   if (name.empty()) return unnamed_ ? &unnamed_ : nullptr;
-  const auto entry = named_->find(name);
+  const auto entry = named_->find(absl::string_view(name.data(), name.size()));
   return entry == named_->end() ? nullptr : &entry->second;
 }
 

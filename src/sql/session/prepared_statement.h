@@ -1,6 +1,7 @@
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 #include <string>
 #include <string_view>
@@ -10,7 +11,8 @@
 
 namespace quorate {
 
-// A statement whose parameter and result types one session has fixed.
+// A statement whose parameter and result types are fixed. The sessions that prepare a statement
+// with the same plan share one.
 class PreparedStatement {
  public:
   // Plans statement with the catalog of context, if it has a plan.
@@ -18,21 +20,22 @@ class PreparedStatement {
       std::shared_ptr<ParsedStatement> statement, SessionContext& context);
 
   // Use create.
-  explicit PreparedStatement(std::shared_ptr<ParsedStatement> statement)
-      : parsed_(std::move(statement)) {}
+  PreparedStatement(std::shared_ptr<ParsedStatement> statement, std::shared_ptr<CachedPlan> plan);
 
   [[nodiscard]] const ParsedStatement& get_parsed() const { return *parsed_; }
-  [[nodiscard]] std::span<const Type> get_parameter_types() const;
+  [[nodiscard]] std::span<const Type> get_parameter_types() const { return parameter_types_; }
 
   // Requires has_plan. Every later plan has the same parameter types and result columns.
-  [[nodiscard]] const std::shared_ptr<const Plan>& get_latest_plan() const { return plan_->plan; }
+  [[nodiscard]] std::shared_ptr<const Plan> get_latest_plan() const { return plan_->plan; }
 
   // Returns the plan for the catalog of context. Requires has_plan.
   Result<std::shared_ptr<CachedPlan>> get_current_plan(SessionContext& context);
 
  private:
   std::shared_ptr<ParsedStatement> parsed_;
+  // Any session can replace it.
   std::shared_ptr<CachedPlan> plan_;
+  std::vector<Type> parameter_types_;
 };
 
 // The prepared statements of a session. A copy is cheap, and serves to undo an execution.
@@ -53,7 +56,7 @@ class PreparedStatementSet {
   void remove_named_statements() { named_ = std::make_shared<Map>(); }
 
  private:
-  using Map = std::map<std::string, std::shared_ptr<PreparedStatement>, std::less<>>;
+  using Map = absl::flat_hash_map<std::string, std::shared_ptr<PreparedStatement>>;
 
   Map& get_unshared_map();
 

@@ -1,5 +1,6 @@
 #include "sql/session/session.h"
 
+#include "base/prefetch.h"
 #include "sql/session/database.h"
 #include "sql/session/extended_query.h"
 #include "sql/session/simple_query.h"
@@ -22,7 +23,7 @@ Result<void> execute_interruptibly(SessionState& state, absl::FunctionRef<Result
 Result<std::unique_ptr<Session>> Session::create(Database& database, ResultSink& sink,
                                                  const SessionOptions& options) {
   auto state = std::make_unique<SessionState>(*database.state_, sink, options);
-  TRY(state->context.settings.initialize(options));
+  TRY(state->context.settings.initialize(options, database.state_->initial_settings));
   // A client that comes from another writer must see its earlier commits.
   TRY(state->context.runner->synchronize());
   TRY(state->transactions.refresh_catalog());
@@ -32,6 +33,10 @@ Result<std::unique_ptr<Session>> Session::create(Database& database, ResultSink&
 Session::Session(std::unique_ptr<SessionState> state) : state_(std::move(state)) {}
 
 Session::~Session() = default;
+
+void Session::prefetch_state() const {
+  prefetch_memory(state_.get(), sizeof(SessionState));
+}
 
 Result<void> Session::execute_query(std::string_view sql) {
   return execute_interruptibly(*state_, [&] { return execute_simple_query(*state_, sql); });

@@ -63,6 +63,10 @@ class Session {
   Session& operator=(const Session&) = delete;
   ~Session();
 
+  // A hint that an execute call follows. Other sessions have usually evicted this one from the
+  // processor's cache.
+  void prefetch_state() const;
+
   // Executes the statements of a simple Query message, up to the first failure.
   Result<void> execute_query(std::string_view sql);
 

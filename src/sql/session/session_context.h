@@ -23,6 +23,8 @@ struct SharedState {
   CatalogCache catalogs{system_objects};
   StatementCache statements{};
   OutcomeLog outcomes{loop, transaction_manager};
+  // Of the last session. The connections of a pool then keep one copy in the processor's cache.
+  std::shared_ptr<const SettingValues> initial_settings{};
   // The number of blocks of unique ids that sessions have taken.
   std::uint64_t id_block_count = 0;
 };

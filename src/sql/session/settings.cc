@@ -95,7 +95,8 @@ bool is_transaction_mode(std::string_view name) {
 
 }  // namespace
 
-Result<void> Settings::initialize(const SessionOptions& options) {
+Result<void> Settings::initialize(const SessionOptions& options,
+                                  std::shared_ptr<const SettingValues>& latest_initial_values) {
   auto values = std::make_shared<SettingValues>();
   for (const SettingDefinition& definition : get_setting_definitions()) {
     if (definition.kind == SettingKind::kTransactionMode) continue;
@@ -107,7 +108,10 @@ Result<void> Settings::initialize(const SessionOptions& options) {
   for (const auto& [name, text] : options.settings) {
     TRY(store_value(is_transaction_mode(name) ? "default_" + name : name, text, *values));
   }
-  initial_ = committed_ = std::move(values);
+  if (!latest_initial_values || latest_initial_values->texts != values->texts) {
+    latest_initial_values = std::move(values);
+  }
+  initial_ = committed_ = latest_initial_values;
   roll_back();
   return {};
 }

@@ -26,8 +26,10 @@ class Settings {
   // Keeps the time zone and float format of evaluation up to date.
   explicit Settings(EvaluationContext& evaluation) : evaluation_(evaluation) {}
 
-  // Must be the first call.
-  Result<void> initialize(const SessionOptions& options);
+  // Must be the first call. Shares latest_initial_values if they equal the session's own, and
+  // otherwise replaces them.
+  Result<void> initialize(const SessionOptions& options,
+                          std::shared_ptr<const SettingValues>& latest_initial_values);
 
   [[nodiscard]] const SettingValues& get_values() const { return *state_.current; }
   [[nodiscard]] bool is_serializable() const {

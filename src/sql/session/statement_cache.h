@@ -29,11 +29,15 @@ enum class StatementEffect : std::uint8_t {
   kInteractive,
 };
 
+class PreparedStatement;
+
 // A plan with the catalog that it points into, and its executions that are not in use.
 struct CachedPlan {
   std::shared_ptr<const Catalog> catalog;
   std::shared_ptr<const Plan> plan;
   std::vector<std::unique_ptr<Execution>> idle_executions;
+  // The statement that was prepared with this plan, while a session has it.
+  std::weak_ptr<PreparedStatement> prepared_statement;
 };
 
 // Borrows an execution of a plan, and closes it on destruction.

@@ -12,6 +12,7 @@ void StatementTimer::start(Duration timeout) {
     stop();
     return;
   }
+  is_started_ = true;
   state_->deadline = state_->loop.get_time() + timeout;
   if (!state_->wake_time || state_->deadline < state_->wake_time) schedule_task(state_);
 }

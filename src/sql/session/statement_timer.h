@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "runtime/event_loop.h"
 
@@ -16,7 +17,9 @@ class StatementTimer {
 
   // Replaces the deadline. A zero timeout stops the timer.
   void start(Duration timeout);
-  void stop() { state_->deadline.reset(); }
+  void stop() {
+    if (std::exchange(is_started_, false)) state_->deadline.reset();
+  }
 
  private:
   struct State {
@@ -30,6 +33,8 @@ class StatementTimer {
   static void schedule_task(const std::shared_ptr<State>& state);
 
   std::shared_ptr<State> state_;
+  // Saves a session without a timeout the cache miss on state_.
+  bool is_started_ = false;
 };
 
 }  // namespace quorate
