@@ -84,12 +84,12 @@ bool is_compared_by_call(std::string_view name, const Overload& overload) {
                                                        "clock_timestamp",
                                                        "similar_to_escape",
                                                        "to_date",
-                                                       "_pg_expandarray",
                                                        "pg_partition_ancestors",
                                                        "generate_series"};
   const std::vector<TypeId>& types = overload.parameter_types;
-  return !kExcluded.contains(name) && std::ranges::count(types, kRegproc) == 0 &&
-         !(name == "age" && types.size() == 1) && !(name == "to_timestamp" && types.size() == 2);
+  return !kExcluded.contains(name) && !name.starts_with('_') &&
+         std::ranges::count(types, kRegproc) == 0 && !(name == "age" && types.size() == 1) &&
+         !(name == "to_timestamp" && types.size() == 2);
 }
 
 class FunctionTest : public DifferentialTest {

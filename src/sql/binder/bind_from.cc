@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/binder/bind_function.h"
+#include "sql/binder/bind_index.h"
 #include "sql/binder/bind_join.h"
 #include "sql/binder/coercion.h"
 #include "sql/binder/column_name.h"
@@ -96,7 +97,9 @@ class FromBinder {
         (first_call == nullptr || !is_set_function_name(first_call->name.name))) {
       BoundQuery query{.root = plan::make_single_row(), .first_slot = first_slot};
       query.columns.push_back({table.name, TRY(bind_expression(clause, function.calls[0]))});
-      return make_derived_table(state_, std::move(query), table.name);
+      BoundFrom result = TRY(make_derived_table(state_, std::move(query), table.name));
+      result.tables[0].is_scalar = true;
+      return result;
     }
     plan::FunctionScan scan;
     for (const ast::Expression& call : function.calls) {
@@ -111,6 +114,7 @@ class FromBinder {
       scan.ordinality_slot = state_.allocate_slots();
       table.columns.push_back({"ordinality", *scan.ordinality_slot, {TypeId::kInt8}});
     }
+    table.is_scalar = table.columns.size() == 1;
     return make_single_table(make_node(std::move(scan)), std::move(table), first_slot);
   }
 
@@ -167,9 +171,9 @@ class FromBinder {
     return make_unsupported_error("a sequence in FROM");
   }
 
-  BoundFrom bind_table(const TableSchema& table, const std::string& name) {
+  Result<BoundFrom> bind_table(const TableSchema& table, const std::string& name) {
     state_.record_access(table.id, QueryCommand::kSelect);
-    BoundFrom result = make_table_scan(state_, table, name);
+    BoundFrom result = TRY(make_table_scan(state_, table, name));
     if (state_.trace != nullptr) state_.trace->tables.push_back({table.id, result.first_slot});
     hide_new_columns(table.id, table.columns, result.tables[0].columns);
     if (const std::optional<ReadMode> mode = find_lock_mode(lock_request_, name)) {
@@ -269,12 +273,18 @@ Result<BoundFrom> bind_from_clause(StatementState& state, const Scope& outer,
   return result;
 }
 
-BoundFrom make_table_scan(StatementState& state, const TableSchema& table, std::string name) {
-  const plan::TableScan scan{.table = &table, .first_slot = state.get_next_slot()};
+Result<BoundFrom> make_table_scan(StatementState& state, const TableSchema& table,
+                                  std::string name) {
+  const Slot first_slot = state.get_next_slot();
+  plan::TableScan scan{.table = &table, .first_slot = first_slot};
+  for (const IndexSchema& index : table.indexes) {
+    if (!index.is_readable || !index.has_expressions()) continue;
+    scan.bound_indexes.push_back(TRY(bind_index(state.context, table, index, first_slot)));
+  }
   state.allocate_slots(scan.get_value_slot() + 1 - scan.first_slot);
-  ScopeTable scope_table = make_scope_table(std::move(name), table.columns, scan.first_slot);
+  ScopeTable scope_table = make_scope_table(std::move(name), table.columns, first_slot);
   scope_table.schema = &table;
-  return make_single_table(make_node(scan), std::move(scope_table), scan.first_slot);
+  return make_single_table(make_node(std::move(scan)), std::move(scope_table), first_slot);
 }
 
 Result<BoundFrom> make_derived_table(StatementState& state, BoundQuery query, std::string name) {

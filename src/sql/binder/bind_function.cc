@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/binder/bind_whole_row.h"
 #include "sql/binder/bind_window.h"
 #include "sql/binder/coercion.h"
 #include "types/overload.h"
@@ -85,6 +86,25 @@ Result<Expression> make_scalar_call(StatementState& state, const std::string& na
   return Failure(std::move(function.error()));
 }
 
+struct CallArguments {
+  std::vector<Expression> values;
+  // One of them was a whole-row reference, and is now json.
+  bool has_whole_row = false;
+};
+
+Result<CallArguments> bind_arguments(const Clause& clause, const ast::FunctionCall& call,
+                                     std::span<const ast::Expression> arguments) {
+  CallArguments result;
+  for (const ast::Expression& argument : arguments) {
+    // Unlike records, json values cannot be compared for DISTINCT.
+    std::optional<Expression> row;
+    if (!call.is_distinct) row = TRY(bind_whole_row(clause, call.name.name, argument));
+    result.has_whole_row |= row.has_value();
+    result.values.push_back(row ? std::move(*row) : TRY(bind_expression(clause, argument)));
+  }
+  return result;
+}
+
 bool is_same_aggregate(const plan::AggregateCall& left, const plan::AggregateCall& right) {
   return left.name == right.name && left.is_distinct == right.is_distinct &&
          left.aggregate.argument_types == right.aggregate.argument_types &&
@@ -163,9 +183,11 @@ Result<void> bind_sort_items(const Clause& clause, std::span<const ast::SortItem
 
 Result<plan::AggregateCall> bind_aggregate_call(const Clause& clause, const ast::FunctionCall& call,
                                                 std::span<const ast::Expression> arguments) {
-  plan::AggregateCall result{.name = call.name.name,
-                             .arguments = TRY(bind_expressions(clause, arguments)),
-                             .is_distinct = call.is_distinct};
+  auto [values, has_whole_row] = TRY(bind_arguments(clause, call, arguments));
+  plan::AggregateCall result{
+      .name = has_whole_row && call.name.name == "json_agg" ? "_json_agg_rows" : call.name.name,
+      .arguments = std::move(values),
+      .is_distinct = call.is_distinct};
   result.aggregate = TRY(resolve_aggregate(result.name, get_type_ids(result.arguments)));
   if (arguments.empty() && !call.has_star) {
     return make_error(ErrorCode::kWrongObjectType, "{0}() must be written {0}(*)", result.name);
@@ -242,8 +264,9 @@ Result<Expression> bind_function_call(const Clause& clause, const ast::FunctionC
     if (columns.size() > 1) return make_unsupported_error("a value of type record");
     return columns[0].make_reference();
   }
-  Expression result =
-      TRY(make_scalar_call(clause.state, name, TRY(bind_expressions(clause, arguments))));
+  auto [values, has_whole_row] = TRY(bind_arguments(clause, call, arguments));
+  Expression result = TRY(make_scalar_call(
+      clause.state, has_whole_row && name == "row_to_json" ? "to_json" : name, std::move(values)));
   TRY(check_plain_call(call));
   return result;
 }

@@ -71,9 +71,16 @@ Result<MergedColumns> merge_columns(StatementState& state, const ast::Join& synt
   return merged;
 }
 
-Result<void> check_outer_join(ast::JoinKind kind, const BoundFrom& left, const BoundFrom& right) {
+// Marks the tables of the nullable sides, and checks what those sides may contain.
+Result<void> prepare_outer_join(ast::JoinKind kind, BoundFrom& left, BoundFrom& right) {
   const bool is_left_nullable = kind == ast::JoinKind::kRight || kind == ast::JoinKind::kFull;
   const bool is_right_nullable = kind == ast::JoinKind::kLeft || kind == ast::JoinKind::kFull;
+  for (ScopeTable& table : left.tables) {
+    table.is_nullable |= is_left_nullable;
+  }
+  for (ScopeTable& table : right.tables) {
+    table.is_nullable |= is_right_nullable;
+  }
   if ((is_left_nullable && left.is_locked) || (is_right_nullable && right.is_locked)) {
     return make_unsupported_error("row locking on the nullable side of an outer join");
   }
@@ -89,7 +96,7 @@ Result<void> check_outer_join(ast::JoinKind kind, const BoundFrom& left, const B
 
 Result<BoundFrom> bind_join(StatementState& state, const Scope& outer, const ast::Join& syntax,
                             BoundFrom left, BoundFrom right) {
-  TRY(check_outer_join(syntax.kind, left, right));
+  TRY(prepare_outer_join(syntax.kind, left, right));
   const bool merges_columns = syntax.is_natural || !syntax.using_columns.empty();
   MergedColumns merged;
   if (merges_columns) merged = TRY(merge_columns(state, syntax, left, right));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "sql/binder/bind_index.h"
 #include "sql/binder/bind_select.h"
 #include "sql/binder/new_row.h"
 
@@ -148,40 +149,9 @@ class InsertBinder {
     return std::move(query.root);
   }
 
-  [[nodiscard]] Result<std::vector<const IndexSchema*>> find_arbiters(
-      const ast::OnConflict& syntax) const {
-    plan::SlotSet target_columns;
-    for (const ast::ColumnName& column : syntax.columns) {
-      target_columns.insert(TRY(row_.resolve_column(column)));
-    }
-    const auto is_arbiter = [&](const IndexSchema& index) {
-      if (!syntax.constraint_name.empty()) {
-        return index.is_constraint() && index.name == syntax.constraint_name;
-      }
-      plan::SlotSet index_columns;
-      for (const IndexColumn& column : index.columns) {
-        index_columns.insert(column.column_index);
-      }
-      return target_columns.empty() || index_columns == target_columns;
-    };
-    std::vector<const IndexSchema*> arbiters;
-    for (const IndexSchema& index : table_.indexes) {
-      if (index.is_unique() && index.is_readable && is_arbiter(index)) arbiters.push_back(&index);
-    }
-    if (arbiters.empty() && !syntax.constraint_name.empty()) {
-      return make_error(ErrorCode::kUndefinedObject, R"(table "{}" has no unique constraint "{}")",
-                        table_.name, syntax.constraint_name);
-    }
-    if (arbiters.empty() && !target_columns.empty()) {
-      return make_error(ErrorCode::kInvalidColumnReference,
-                        "table \"{}\" has no unique index on the ON CONFLICT columns", table_.name);
-    }
-    return arbiters;
-  }
-
   Result<void> bind_on_conflict(const ast::OnConflict& syntax, Modify& modify) {
     plan::OnConflict& clause = modify.on_conflict.emplace();
-    clause.arbiters = TRY(find_arbiters(syntax));
+    clause.arbiters = TRY(find_arbiters(state_.context, table_, syntax));
     if (syntax.assignments.empty()) return {};
 
     state_.record_access(table_.id, QueryCommand::kSelect);
@@ -222,7 +192,7 @@ template <typename Statement>
 Result<Search> bind_search(StatementState& state, const Scope& outer, const Statement& statement,
                            Modify::Kind kind, QueryCommand command) {
   const TableSchema* table = TRY(resolve_target(state, statement.table.name, command));
-  BoundFrom from = make_table_scan(state, *table, get_target_name(statement.table));
+  BoundFrom from = TRY(make_table_scan(state, *table, get_target_name(statement.table)));
   const plan::TableScan& scan = *from.root.get_if<plan::TableScan>();
   Search search{.scope = {.parent = &outer},
                 .modify = {.kind = kind,

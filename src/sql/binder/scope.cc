@@ -113,6 +113,15 @@ Result<const ScopeColumn*> resolve_column(const Scope& scope,
   return make_undefined_column_error(reference);
 }
 
+const ScopeTable* find_whole_row(const Scope& scope, const ast::ColumnReference& reference) {
+  if (reference.column.empty() == reference.table.empty()) return nullptr;
+  if (reference.column.empty()) return find_table(scope, reference.table);
+  for (const Scope* level = &scope; level != nullptr; level = level->parent) {
+    if (has_local_column(*level, reference.column)) return nullptr;
+  }
+  return find_table(scope, reference.column);
+}
+
 CommonTableEntry* find_common_table(const Scope& scope, std::string_view name) {
   for (const Scope* level = &scope; level != nullptr; level = level->parent) {
     const auto entry = std::ranges::find(level->common_tables, name, &CommonTableEntry::name);

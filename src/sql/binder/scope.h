@@ -32,6 +32,10 @@ struct ScopeTable {
   // Set for a stored table.
   const TableSchema* schema = nullptr;
   bool requires_qualifier = false;
+  // On the nullable side of an outer join.
+  bool is_nullable = false;
+  // A function that returns no record.
+  bool is_scalar = false;
 };
 
 struct CommonTableEntry {
@@ -75,6 +79,9 @@ bool has_local_column(const Scope& scope, std::string_view name);
 
 Result<const ScopeColumn*> resolve_column(const Scope& scope,
                                           const ast::ColumnReference& reference);
+
+// Returns the table if reference is `t.*`, or a name `t` that no column has. Otherwise nullptr.
+const ScopeTable* find_whole_row(const Scope& scope, const ast::ColumnReference& reference);
 
 // Returns nullptr if there is none.
 CommonTableEntry* find_common_table(const Scope& scope, std::string_view name);

@@ -4,9 +4,17 @@
 
 namespace quorate {
 
+bool IndexSchema::has_expressions() const {
+  return !predicate_sql.empty() ||
+         std::ranges::count(columns, IndexColumn::kExpression, &IndexColumn::column_index) > 0;
+}
+
 std::vector<std::uint16_t> IndexSchema::get_column_indexes() const {
-  std::vector<std::uint16_t> column_indexes(columns.size());
-  std::ranges::transform(columns, column_indexes.begin(), &IndexColumn::column_index);
+  std::vector<std::uint16_t> column_indexes;
+  for (const IndexColumn& column : columns) {
+    if (!column.expression) column_indexes.push_back(column.column_index);
+  }
+  column_indexes.insert(column_indexes.end(), expression_inputs.begin(), expression_inputs.end());
   return column_indexes;
 }
 

@@ -36,13 +36,26 @@ struct ColumnSchema {
   IdentityKind identity = IdentityKind::kNone;
   // The stored encoding of the value in rows that are older than the column. Absent for NULL.
   std::optional<std::string> initial_value;
+  // Here and below, the text of COMMENT ON.
+  std::string comment;
+};
+
+// An immutable expression over the columns of a table, whose value an index stores.
+struct KeyExpression {
+  // Only name and type are set.
+  ColumnSchema result;
+  std::string sql;
 };
 
 struct IndexColumn {
-  // An index into TableSchema::columns.
+  static constexpr std::uint16_t kExpression = 0xFFFF;
+
+  // An index into TableSchema::columns, or kExpression.
   std::uint16_t column_index = 0;
   bool is_descending = false;
   bool are_nulls_first = false;
+  // Set for kExpression.
+  std::optional<KeyExpression> expression;
 };
 
 enum class IndexKind : std::uint8_t {
@@ -64,12 +77,20 @@ struct IndexSchema {
   bool is_readable = true;
   // Each writer inserts into a key range of its own (see sql/table/index_shards.h). Never unique.
   bool is_sharded = false;
+  // An immutable boolean expression that selects the rows of a partial index, or empty.
+  std::string predicate_sql;
+  // The columns that predicate_sql and the key expressions read.
+  std::vector<std::uint16_t> expression_inputs;
+  std::string comment;
 
   [[nodiscard]] bool is_clustered() const { return kind <= IndexKind::kPrimaryKey; }
   [[nodiscard]] bool is_unique() const { return kind != IndexKind::kNonUnique && !columns.empty(); }
   [[nodiscard]] bool is_constraint() const {
     return kind == IndexKind::kPrimaryKey || kind == IndexKind::kUniqueConstraint;
   }
+  // Returns whether the index has a predicate or a key expression. A constraint has neither.
+  [[nodiscard]] bool has_expressions() const;
+  // Returns the columns that determine a row's entry: the key columns, then expression_inputs.
   [[nodiscard]] std::vector<std::uint16_t> get_column_indexes() const;
 };
 
@@ -118,8 +139,12 @@ struct TableSchema {
   // Holds values that do not fit in a row.
   TreeId overflow_tree = TreeId::kNone;
   std::uint16_t next_column_id = 0;
+  std::string comment;
 
   [[nodiscard]] const IndexSchema& get_clustered_index() const { return indexes.front(); }
+  [[nodiscard]] const ColumnSchema& get_key_column(const IndexColumn& column) const {
+    return column.expression ? column.expression->result : columns[column.column_index];
+  }
   [[nodiscard]] std::optional<std::uint16_t> find_column(std::string_view column_name) const;
   [[nodiscard]] const IndexSchema* find_index(ObjectId index_id) const;
 };
@@ -129,13 +154,14 @@ struct ViewSchema {
   std::string name;
   // A SELECT statement.
   std::string sql;
-  // One for each result column of sql. Only name, type and id are set.
+  // One for each result column of sql. Only name, type, id and comment are set.
   std::vector<ColumnSchema> columns;
   // The tables and views that sql reads.
   std::vector<ObjectId> dependencies;
   // For each dependency, the first ColumnSchema::id that it did not have when the view was
   // created. sql is bound without the newer columns.
   std::vector<std::uint16_t> column_id_limits;
+  std::string comment;
 };
 
 struct SequenceSchema {
@@ -154,6 +180,7 @@ struct SequenceSchema {
   // The table and ColumnSchema::id with which the sequence is dropped. The table is 0 if none.
   ObjectId owner_table_id = 0;
   std::uint16_t owner_column_id = 0;
+  std::string comment;
 };
 
 }  // namespace quorate

@@ -18,6 +18,21 @@
 namespace quorate {
 namespace {
 
+// Returns the stored SQL that can name the columns of table.
+std::vector<std::string*> list_row_expressions(TableSchema& table) {
+  std::vector<std::string*> expressions;
+  for (CheckConstraint& check : table.checks) {
+    expressions.push_back(&check.sql);
+  }
+  for (IndexSchema& index : table.indexes) {
+    if (!index.predicate_sql.empty()) expressions.push_back(&index.predicate_sql);
+    for (IndexColumn& column : index.columns) {
+      if (column.expression) expressions.push_back(&column.expression->sql);
+    }
+  }
+  return expressions;
+}
+
 // Applies one action of ALTER TABLE.
 class TableAlteration {
  public:
@@ -109,10 +124,8 @@ class TableAlteration {
     if (!views.empty()) return make_broken_view_error(*views.front());
     column.type = TRY(resolve_column_type(action.type));
     if (!column.default_sql.empty()) TRY(bind_default(context_, column));
-    for (const IndexSchema& index : table_.indexes) {
-      for (const std::uint16_t indexed_column : index.get_column_indexes()) {
-        TRY(check_indexable(table_.columns[indexed_column].type));
-      }
+    for (IndexSchema& index : table_.indexes) {
+      TRY(resolve_key_types(context_, table_, index));
     }
     const RowExpression conversion =
         TRY(RowExpression::create(action.conversion.value_or(ast::Expression{
@@ -137,8 +150,8 @@ class TableAlteration {
     const std::uint16_t column_index = TRY(resolve_column(table_, action.old_name));
     TRY(check_column_name(table_, action.new_name));
     table_.columns[column_index].name = action.new_name;
-    for (CheckConstraint& check : table_.checks) {
-      check.sql = TRY(rename_column_references(check.sql, action.old_name, action.new_name));
+    for (std::string* sql : list_row_expressions(table_)) {
+      *sql = TRY(rename_column_references(*sql, action.old_name, action.new_name));
     }
     return put_renamed_object(editor_, table_.id, table_);
   }

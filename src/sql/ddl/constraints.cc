@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/binder/column_name.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_scan.h"
@@ -17,11 +18,10 @@ constexpr std::size_t kMaxIndexColumns = 32;
 // A table with more rows is checked or indexed online, where that is allowed.
 constexpr std::size_t kMaxLockedRows = 1000;
 
-std::string join_column_names(const TableSchema& table,
-                              std::span<const std::uint16_t> column_indexes) {
+std::string join_column_names(const TableSchema& table, const IndexSchema& index) {
   std::vector<std::string_view> names;
-  for (const std::uint16_t column_index : column_indexes) {
-    names.emplace_back(table.columns[column_index].name);
+  for (const IndexColumn& column : index.columns) {
+    names.emplace_back(table.get_key_column(column).name);
   }
   return fmt::format("{}", fmt::join(names, "_"));
 }
@@ -35,18 +35,29 @@ Result<std::vector<std::uint16_t>> resolve_columns(const TableSchema& table,
   return column_indexes;
 }
 
-Result<IndexColumn> define_index_column(const TableSchema& table, const IndexSchema& index,
-                                        const ast::KeyColumn& column) {
-  const std::uint16_t column_index = TRY(resolve_column(table, column.name));
-  TRY(check_indexable(table.columns[column_index].type));
+Result<KeyExpression> define_key_expression(StatementContext& context, const TableSchema& table,
+                                            const ast::Expression& expression) {
+  const std::string name = binder::choose_column_name(expression);
+  return KeyExpression{.result = {.name = name == "?column?" ? "expr" : name},
+                       .sql = TRY(format_index_expression(context, table, {}, expression))};
+}
+
+Result<IndexColumn> define_index_column(StatementContext& context, const TableSchema& table,
+                                        const IndexSchema& index, const ast::KeyColumn& column) {
+  IndexColumn result{.column_index = IndexColumn::kExpression,
+                     .is_descending = column.direction.is_descending,
+                     .are_nulls_first = column.direction.are_nulls_first};
+  if (column.expression) {
+    result.expression = TRY(define_key_expression(context, table, *column.expression));
+    return result;
+  }
+  result.column_index = TRY(resolve_column(table, column.name));
   if (index.is_constraint() &&
-      std::ranges::count(index.columns, column_index, &IndexColumn::column_index) > 0) {
+      std::ranges::count(index.columns, result.column_index, &IndexColumn::column_index) > 0) {
     return make_error(ErrorCode::kDuplicateColumn, R"(column "{}" appears twice in a constraint)",
                       column.name);
   }
-  return IndexColumn{.column_index = column_index,
-                     .is_descending = column.direction.is_descending,
-                     .are_nulls_first = column.direction.are_nulls_first};
+  return result;
 }
 
 // Uniqueness rules out shards: equal keys have to meet on one leaf in order to conflict.
@@ -56,7 +67,7 @@ Result<bool> choose_sharding(const TableSchema& table, const IndexSchema& index,
     return make_error(ErrorCode::kInvalidParameterValue,
                       "shard_by_writer cannot be on for a unique index");
   }
-  const TypeId type = table.columns[index.columns.front().column_index].type.id;
+  const TypeId type = table.get_key_column(index.columns.front()).type.id;
   const bool grows_with_time =
       type == TypeId::kTimestamp || type == TypeId::kTimestampTz || type == TypeId::kDate;
   return requested.value_or(grows_with_time && !index.is_unique());
@@ -130,7 +141,7 @@ Result<void> add_definition(CatalogEditor& editor, TableSchema table,
 Result<const IndexSchema*> find_referenced_index(const TableSchema& parent,
                                                  std::span<const std::uint16_t> column_indexes) {
   for (const IndexSchema& index : parent.indexes) {
-    if (index.is_unique() && index.is_readable &&
+    if (index.is_unique() && index.is_readable && !index.has_expressions() &&
         std::ranges::is_permutation(index.get_column_indexes(), column_indexes)) {
       return &index;
     }
@@ -209,9 +220,14 @@ Result<IndexSchema> define_index(CatalogEditor& editor, TableSchema& table,
   }
   IndexSchema index{.id = editor.allocate_id(), .name = definition.name, .kind = definition.kind};
   for (const ast::KeyColumn& column : definition.columns) {
-    index.columns.push_back(TRY(define_index_column(table, index, column)));
+    index.columns.push_back(TRY(define_index_column(editor.get_context(), table, index, column)));
     if (is_primary_key) table.columns[index.columns.back().column_index].is_not_null = true;
   }
+  if (definition.predicate) {
+    index.predicate_sql = TRY(format_index_expression(editor.get_context(), table, {TypeId::kBool},
+                                                      *definition.predicate));
+  }
+  TRY(resolve_key_types(editor.get_context(), table, index));
   if (is_primary_key && table.get_clustered_index().kind == IndexKind::kPrimaryKey) {
     return make_error(ErrorCode::kInvalidTableDefinition,
                       R"(multiple primary keys for table "{}" are not allowed)", table.name);
@@ -223,7 +239,7 @@ Result<IndexSchema> define_index(CatalogEditor& editor, TableSchema& table,
   } else if (is_primary_key) {
     index.name = editor.generate_name(table, "", "pkey");
   } else {
-    index.name = editor.generate_name(table, join_column_names(table, index.get_column_indexes()),
+    index.name = editor.generate_name(table, join_column_names(table, index),
                                       index.is_constraint() ? "key" : "idx");
   }
   return index;
@@ -313,10 +329,16 @@ Result<void> check_constraint_name(const TableSchema& table, std::string_view na
                     R"(constraint "{}" for relation "{}" already exists)", name, table.name);
 }
 
-Result<void> check_indexable(Type type) {
-  if (is_comparable(type.id)) return {};
-  return make_error(ErrorCode::kUndefinedObject,
-                    "data type {} has no ordering and cannot be indexed", format_type(type));
+Result<void> resolve_key_types(StatementContext& context, const TableSchema& table,
+                               IndexSchema& index) {
+  TRY(analyze_index_expressions(context, table, index));
+  for (const IndexColumn& column : index.columns) {
+    const Type type = table.get_key_column(column).type;
+    if (is_comparable(type.id)) continue;
+    return make_error(ErrorCode::kUndefinedObject,
+                      "data type {} has no ordering and cannot be indexed", format_type(type));
+  }
+  return {};
 }
 
 Result<void> check_key_types(const TableSchema& child, const ForeignKey& foreign_key,

@@ -54,7 +54,9 @@ bool* find_completion_flag(TableSchema& table, ObjectId constraint_id);
 // Fails with kDuplicateObject if table has a constraint called name.
 Result<void> check_constraint_name(const TableSchema& table, std::string_view name);
 
-Result<void> check_indexable(Type type);
+// Calls analyze_index_expressions, and fails unless every key of index has an ordering.
+Result<void> resolve_key_types(StatementContext& context, const TableSchema& table,
+                               IndexSchema& index);
 
 // Fails unless the columns of a foreign key can be looked up in the parent index.
 Result<void> check_key_types(const TableSchema& child, const ForeignKey& foreign_key,

@@ -3,6 +3,7 @@
 #include "base/overloaded.h"
 #include "sql/ddl/alter_table.h"
 #include "sql/ddl/catalog_editor.h"
+#include "sql/ddl/comments.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/sequences.h"
@@ -31,6 +32,7 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, StatementConte
           [&](const ast::Truncate& body) { return truncate_tables(editor, body); },
           [&](const ast::AlterTable& body) { return alter_table(editor, body, is_standalone); },
           [&](const ast::RenameObject& body) { return rename_object(editor, body); },
+          [&](const ast::SetComment& body) { return set_comment(editor, body); },
           [&](const ast::DefineRole& body) { return define_role(editor, body); },
           [&](const ast::DropRoles& body) { return drop_roles(editor, body); },
           [&](const ast::ChangePrivileges& body) { return change_privileges(editor, body); },

@@ -169,12 +169,13 @@ Result<std::vector<ObjectId>> list_column_constraints(StatementContext& context,
 void erase_column(TableSchema& table, std::uint16_t erased_index) {
   table.columns.erase(table.columns.begin() + erased_index);
   const auto renumber = [&](std::uint16_t& column_index) {
-    if (column_index > erased_index) --column_index;
+    if (column_index > erased_index && column_index != IndexColumn::kExpression) --column_index;
   };
   for (IndexSchema& index : table.indexes) {
     for (IndexColumn& column : index.columns) {
       renumber(column.column_index);
     }
+    std::ranges::for_each(index.expression_inputs, renumber);
   }
   for (ForeignKey& foreign_key : table.foreign_keys) {
     std::ranges::for_each(foreign_key.column_indexes, renumber);

@@ -12,6 +12,7 @@ namespace quorate {
 namespace {
 
 constexpr std::string_view kCheckClause = "check constraints";
+constexpr std::string_view kIndexClause = "index expressions";
 constexpr std::string_view kDefaultClause = "DEFAULT expressions";
 
 // Calls visit for expression and each of its descendants.
@@ -89,6 +90,15 @@ Result<std::string> format_stored_expression(ast::Expression expression, Stateme
   return format_expression(expression);
 }
 
+bool is_mutable_node(const plan::Expression& expression) {
+  const auto* call = expression.get_if<plan::FunctionCall>();
+  if (call == nullptr) return expression.get_if<plan::SystemCall>() != nullptr;
+  // After freeze_literals, the conversion of a literal does not depend on the session.
+  const bool converts_literal =
+      expression.operands.size() == 1 && expression.operands[0].type.id == TypeId::kUnknown;
+  return call->function->volatility != Volatility::kImmutable && !converts_literal;
+}
+
 }  // namespace
 
 Result<RowExpression> bind_check(StatementContext& context, const TableSchema& table,
@@ -124,6 +134,33 @@ Result<std::string> format_default(StatementContext& context, Type type,
   const auto* literal = std::get_if<ast::Literal>(&expression.node);
   if (literal != nullptr && literal->kind == ast::Literal::Kind::kNull) return "";
   return format_stored_expression(std::move(expression), context, nullptr, type, kDefaultClause);
+}
+
+Result<std::string> format_index_expression(StatementContext& context, const TableSchema& table,
+                                            Type type, ast::Expression expression) {
+  return format_stored_expression(std::move(expression), context, &table, type, kIndexClause);
+}
+
+Result<void> analyze_index_expressions(StatementContext& context, const TableSchema& table,
+                                       IndexSchema& index) {
+  plan::SlotSet inputs;
+  const auto analyze_sql = [&](std::string_view sql, Type type) -> Result<Type> {
+    const plan::Expression expression =
+        TRY(bind_row_expression(TRY(parse_expression(sql)), context, &table, type, kIndexClause));
+    if (contains_expression(expression, is_mutable_node)) {
+      return make_error(ErrorCode::kInvalidObjectDefinition,
+                        "index expression {} calls a function that is not immutable", sql);
+    }
+    add_read_slots(expression, inputs);
+    return expression.type;
+  };
+  if (!index.predicate_sql.empty()) TRY(analyze_sql(index.predicate_sql, {TypeId::kBool}));
+  for (IndexColumn& column : index.columns) {
+    if (!column.expression) continue;
+    column.expression->result.type = TRY(analyze_sql(column.expression->sql, {}));
+  }
+  index.expression_inputs.assign(inputs.begin(), inputs.end());
+  return {};
 }
 
 Result<std::string> format_nextval_call(std::string_view sequence_name) {

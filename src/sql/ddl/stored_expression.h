@@ -1,6 +1,6 @@
 #pragma once
 
-// DEFAULT and CHECK expressions, which the catalog stores as SQL.
+// DEFAULT, CHECK and index expressions, which the catalog stores as SQL.
 
 #include <absl/functional/function_ref.h>
 
@@ -22,6 +22,15 @@ Result<std::string> format_check(StatementContext& context, const TableSchema& t
                                  ast::Expression expression);
 Result<std::string> format_default(StatementContext& context, Type type,
                                    ast::Expression expression);
+
+// type is boolean for a predicate, and unknown for a key.
+Result<std::string> format_index_expression(StatementContext& context, const TableSchema& table,
+                                            Type type, ast::Expression expression);
+
+// Sets the expression_inputs of index and the types of its key expressions from their SQL. Fails
+// unless every expression is immutable.
+Result<void> analyze_index_expressions(StatementContext& context, const TableSchema& table,
+                                       IndexSchema& index);
 
 Result<std::string> format_nextval_call(std::string_view sequence_name);
 

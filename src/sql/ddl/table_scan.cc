@@ -14,14 +14,12 @@
 namespace quorate {
 namespace {
 
-Failure make_duplicate_error(StatementContext& context, const TableSchema& table,
-                             const IndexSchema& index, std::span<const Value> row) {
-  const std::vector<std::uint16_t> column_indexes = index.get_column_indexes();
+Result<void> report_duplicate(StatementContext& context, const TableSchema& table,
+                              const IndexSchema& index, std::span<const Value> row) {
+  const std::string key = TRY(IndexEncoder(table, index).describe_key(context, row));
   return Failure(Error({.code = ErrorCode::kUniqueViolation,
                         .message = fmt::format(R"(could not create unique index "{}")", index.name),
-                        .detail = fmt::format("Key {} is duplicated.",
-                                              describe_key(context, table, column_indexes,
-                                                           select_values(row, column_indexes))),
+                        .detail = fmt::format("Key {} is duplicated.", key),
                         .table_name = table.name,
                         .constraint_name = index.name}));
 }
@@ -94,13 +92,16 @@ Result<NextKey> fill_index(StatementContext& context, const TableSchema& table,
                            const IndexSchema& index, const ScanExtent& extent) {
   absl::btree_map<std::string, std::string> entries;
   std::string key;
+  IndexEncoder encoder(table, index);
   const auto collect_entry = [&](std::string_view row_key,
                                  std::vector<Value>& row) -> Result<void> {
-    const std::string_view value = encode_index_entry(table, index, row, row_key, key);
+    const std::optional<std::string_view> value =
+        TRY(encoder.encode_entry(context, row, row_key, key));
+    if (!value) return {};
     std::optional<std::string_view> existing;
     if (!index.is_readable) existing = TRY(find_index_entry(context, index, key));
-    if (existing ? *existing == value : entries.emplace(key, value).second) return {};
-    return make_duplicate_error(context, table, index, row);
+    if (existing ? existing == value : entries.emplace(key, *value).second) return {};
+    return report_duplicate(context, table, index, row);
   };
   NextKey next_key = TRY(scan_table(context, table, index.get_column_indexes(),
                                     ReadMode::kExclusive, collect_entry, extent));
@@ -173,7 +174,7 @@ Result<void> rewrite_table(StatementContext& context, const TableSchema& old_tab
     TRY(check_not_null(context, bare_table, row));
     encode_key_columns(bare_table, clustered_index, row, key);
     if (rows.emplace(key, row).second) return {};
-    return make_duplicate_error(context, bare_table, clustered_index, row);
+    return report_duplicate(context, bare_table, clustered_index, row);
   };
   std::vector<std::uint16_t> all_columns(old_table.columns.size());
   std::iota(all_columns.begin(), all_columns.end(), 0);

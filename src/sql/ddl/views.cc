@@ -105,6 +105,9 @@ Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement
   } else if (const auto* old_view = get_relation_as<ViewSchema>(*existing)) {
     TRY(check_replacement(editor.get_catalog(), *old_view, view));
     view.id = old_view->id;
+    // The comments stay.
+    view.comment = old_view->comment;
+    std::ranges::copy(old_view->columns, view.columns.begin());
   } else {
     return make_error(ErrorCode::kWrongObjectType, R"("{}" is not a view)", view.name);
   }

@@ -52,7 +52,7 @@ std::vector<TypeId> get_key_types(const TableSchema& table, const IndexSchema& i
   std::vector<TypeId> types;
   types.reserve(index.columns.size());
   for (const IndexColumn& column : index.columns) {
-    types.push_back(table.columns[column.column_index].type.id);
+    types.push_back(table.get_key_column(column).type.id);
   }
   return types;
 }

@@ -62,33 +62,28 @@ class ModifyOperator final : public Operator {
 class Arbiter {
  public:
   Arbiter(MemoryBudget& budget, const TableSchema& table, const IndexSchema& index)
-      : index_(index), written_keys_(budget, get_key_types(table, index)) {}
+      : index_(index), encoder_(table, index), written_keys_(budget, get_key_types(table, index)) {}
 
   [[nodiscard]] const IndexSchema& get_index() const { return index_; }
 
-  bool has_written_key(Row row) {
-    return written_keys_.get_key_count() > 0 && written_keys_.find_key(extract_key(row));
+  Result<bool> has_written_key(StatementContext& context, Row row) {
+    if (written_keys_.get_key_count() == 0) return false;
+    return TRY(encoder_.compute_values(context, row, key_)) && written_keys_.find_key(key_);
   }
 
-  Result<void> add_written_key(Row row) {
-    const Row key = extract_key(row);
+  Result<void> add_written_key(StatementContext& context, Row row) {
     // A key with a NULL conflicts with none.
-    if (!has_null(key)) TRY(written_keys_.insert_key(key));
+    if (TRY(encoder_.compute_values(context, row, key_)) && !has_null(key_)) {
+      TRY(written_keys_.insert_key(key_));
+    }
     return {};
   }
 
   void clear() { written_keys_.clear(); }
 
  private:
-  Row extract_key(Row row) {
-    key_.clear();
-    for (const IndexColumn& column : index_.columns) {
-      key_.push_back(row[column.column_index]);
-    }
-    return key_;
-  }
-
   const IndexSchema& index_;
+  IndexEncoder encoder_;
   KeyTable written_keys_;
   std::vector<Value> key_;
 };
@@ -127,7 +122,7 @@ class UpsertOperator final : public Operator {
   // Returns whether a row was inserted or updated.
   Result<bool> upsert_row(Row row) {
     for (const std::unique_ptr<Arbiter>& arbiter : arbiters_) {
-      if (arbiter->has_written_key(row)) {
+      if (TRY(arbiter->has_written_key(*get_frame().context, row))) {
         if (!clause_.updated_row) return false;
         return make_error(ErrorCode::kCardinalityViolation,
                           "ON CONFLICT DO UPDATE cannot change one row twice");
@@ -158,7 +153,7 @@ class UpsertOperator final : public Operator {
     // For DO NOTHING, the table itself shows the keys that were written at once.
     if (clause_.updated_row || modify_.is_deferred) {
       for (const std::unique_ptr<Arbiter>& arbiter : arbiters_) {
-        TRY(arbiter->add_written_key(new_row));
+        TRY(arbiter->add_written_key(*get_frame().context, new_row));
       }
     }
     return queue_.write_row(kind, old_row, new_row);

@@ -16,7 +16,7 @@ class SearchList {
  public:
   SearchList(const plan::TableScan& scan, std::size_t position)
       : position_(position),
-        type_(scan.table->columns[scan.index->columns[position].column_index].type.id),
+        type_(scan.table->get_key_column(scan.index->columns[position]).type.id),
         is_descending_(scan.index->columns[position].is_descending !=
                        (scan.direction == ScanDirection::kBackward)) {}
 

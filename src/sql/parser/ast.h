@@ -262,8 +262,9 @@ struct Assignment {
 };
 
 struct OnConflict {
-  // The conflict target: columns, a constraint, or neither.
-  std::vector<ColumnName> columns;
+  // The conflict target: columns and expressions with an index predicate, a constraint, or neither.
+  std::vector<Expression> keys;
+  std::optional<Expression> index_predicate;
   std::string constraint_name;
   // Empty for DO NOTHING.
   std::vector<Assignment> assignments;

@@ -90,7 +90,6 @@ Result<ast::DdlStatement> convert_create_table_as(const CreateTableAsStmt& state
 Result<ast::DdlStatement> convert_create_index(const IndexStmt& statement) {
   TRY(reject_unsupported(
       {{copy_string(statement.accessMethod) != "btree", "an index method other than btree"},
-       {statement.whereClause != nullptr, "a partial index"},
        {statement.indexIncludingParams != nullptr, "INCLUDE"},
        {statement.nulls_not_distinct, "NULLS NOT DISTINCT"},
        {statement.tableSpace != nullptr, "TABLESPACE"}}));
@@ -99,7 +98,8 @@ Result<ast::DdlStatement> convert_create_index(const IndexStmt& statement) {
       .if_not_exists = statement.if_not_exists,
       .is_concurrent = statement.concurrent,
       .index = {.name = copy_string(statement.idxname),
-                .kind = statement.unique ? IndexKind::kUnique : IndexKind::kNonUnique}};
+                .kind = statement.unique ? IndexKind::kUnique : IndexKind::kNonUnique,
+                .predicate = TRY(convert_optional_expression(statement.whereClause))}};
   for (const DefElem* option : get_elements<DefElem>(statement.options)) {
     if (std::string_view(option->defname) == "shard_by_writer") {
       result.index.is_sharded = TRY(convert_boolean_parameter(*option));
@@ -157,6 +157,24 @@ Result<ast::DdlStatement> convert_truncate(const TruncateStmt& statement) {
                                          .restarts_sequences = statement.restart_seqs,
                                          .cascades = statement.behavior == DROP_CASCADE},
                            "TRUNCATE TABLE"};
+}
+
+Result<ast::DdlStatement> convert_comment(const CommentStmt& statement) {
+  const ObjectKindName* kind = find_object_kind(statement.objtype);
+  TRY(reject_unsupported({{kind == nullptr && statement.objtype != OBJECT_COLUMN,
+                           "a comment on an object other than a relation or a column"}}));
+  ast::SetComment result{.text = copy_string(statement.comment)};
+  std::vector<std::string> parts = convert_strings(&cast_node<List>(statement.object));
+  if (kind != nullptr) {
+    result.kind = kind->kind;
+  } else {
+    result.column = parts.back();
+    parts.pop_back();
+  }
+  if (parts.empty()) return make_syntax_error("column name must be qualified");
+  TRY(reject_unsupported({{parts.size() > 2, "a database-qualified name"}}));
+  result.relation = {.schema = parts.size() == 2 ? parts.front() : "", .name = parts.back()};
+  return ast::DdlStatement{std::move(result), "COMMENT"};
 }
 
 Result<ast::TableAction> convert_table_action(const AlterTableCmd& command) {
@@ -283,6 +301,8 @@ Result<std::optional<ast::DdlStatement>> convert_ddl_statement(const Node* node,
     case T_AlterTableStmt:
       if (cast_node<AlterTableStmt>(node).objtype != OBJECT_TABLE) return std::nullopt;
       return convert_alter_table(cast_node<AlterTableStmt>(node));
+    case T_CommentStmt:
+      return convert_comment(cast_node<CommentStmt>(node));
     case T_RenameStmt:
       return convert_rename(cast_node<RenameStmt>(node));
     default:

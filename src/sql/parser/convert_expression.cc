@@ -1,3 +1,9 @@
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <bitset>
+
 #include "sql/parser/convert.h"
 
 namespace quorate {
@@ -134,6 +140,35 @@ Result<Expression> convert_boolean_test(const BooleanTest& test, int depth) {
                    TRY(convert_node(construct, test.location, {test.arg}, depth)));
 }
 
+// The one function that takes named arguments. Passes all of them by position.
+Result<Expression> convert_make_interval(const FuncCall& node, ast::FunctionCall call, int depth) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"years", "months", "weeks", "days", "hours", "mins", "secs"});
+  Expression result = make_expression(std::move(call), node.location);
+  result.operands.resize(kNames.size(),
+                         {.node = ast::Literal{.kind = ast::Literal::Kind::kInteger}});
+  std::bitset<kNames.size()> is_given;
+  bool has_name = false;
+  for (const Node* argument : get_elements(node.args)) {
+    std::size_t index = is_given.count();
+    if (get_tag(argument) == T_NamedArgExpr) {
+      const auto& named = cast_node<NamedArgExpr>(argument);
+      index = std::ranges::find(kNames, named.name) - kNames.begin();
+      argument = reinterpret_cast<const Node*>(named.arg);
+      has_name = true;
+    } else if (has_name) {
+      return make_syntax_error("a positional argument cannot follow a named one", node.location);
+    }
+    if (index >= kNames.size() || is_given[index]) {
+      return make_error(ErrorCode::kUndefinedFunction,
+                        "make_interval takes each of {} at most once", fmt::join(kNames, ", "));
+    }
+    is_given[index] = true;
+    result.operands[index] = TRY(convert_expression(argument, depth));
+  }
+  return result;
+}
+
 Result<Expression> convert_function_call(const FuncCall& node, int depth) {
   if (node.agg_within_group) return make_unsupported_error("WITHIN GROUP", node.location);
   if (node.func_variadic) return make_unsupported_error("VARIADIC", node.location);
@@ -151,6 +186,7 @@ Result<Expression> convert_function_call(const FuncCall& node, int depth) {
     if (!window->name.empty()) window->base_name = std::exchange(window->name, {});
     call.window = std::move(window);
   }
+  if (call.name.name == "make_interval") return convert_make_interval(node, std::move(call), depth);
   return convert_node(std::move(call), node.location, {node.args}, depth);
 }
 

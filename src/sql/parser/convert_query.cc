@@ -211,16 +211,19 @@ Result<std::vector<ast::Assignment>> convert_assignments(const List* list, int d
 Result<ast::OnConflict> convert_on_conflict(const OnConflictClause& clause, int depth) {
   ast::OnConflict result;
   if (const InferClause* target = clause.infer; target != nullptr) {
-    if (target->whereClause != nullptr) {
-      return make_unsupported_error("an index predicate in ON CONFLICT", target->location);
-    }
+    result.index_predicate = TRY(convert_optional_expression(target->whereClause, depth));
     result.constraint_name = copy_string(target->conname);
     for (const IndexElem* element : get_elements<IndexElem>(target->indexElems)) {
-      if (element->name == nullptr || element->collation != nullptr ||
-          element->opclass != nullptr) {
-        return make_unsupported_error("a conflict target other than columns", target->location);
+      if (element->collation != nullptr || element->opclass != nullptr) {
+        return make_unsupported_error("a collation or operator class in ON CONFLICT",
+                                      target->location);
       }
-      result.columns.push_back({element->name, get_position(target->location)});
+      if (element->name == nullptr) {
+        result.keys.push_back(TRY(convert_expression(element->expr, depth)));
+      } else {
+        result.keys.push_back({.node = ast::ColumnReference{.column = element->name},
+                               .position = get_position(target->location)});
+      }
     }
   } else if (clause.action == ONCONFLICT_UPDATE) {
     return make_syntax_error("ON CONFLICT DO UPDATE requires columns or a constraint name",

@@ -113,11 +113,22 @@ Result<ast::SequenceOptions> convert_sequence_options(const List* options) {
 }
 
 Result<ast::KeyColumn> convert_key_column(const IndexElem& element) {
-  TRY(reject_unsupported({{element.name == nullptr, "an index on an expression"},
-                          {element.opclass != nullptr, "an operator class"}}));
+  // Text is compared by its bytes, so these two operator classes equal the default.
+  const std::string operator_class =
+      element.opclass == nullptr ? "" : TRY(convert_qualified_name(element.opclass)).name;
+  TRY(reject_unsupported({{!operator_class.empty() && operator_class != "text_pattern_ops" &&
+                               operator_class != "varchar_pattern_ops",
+                           "an operator class"}}));
   if (element.collation != nullptr) TRY(check_collation(element.collation, -1));
-  return ast::KeyColumn{element.name,
-                        convert_sort_direction(element.ordering, element.nulls_ordering)};
+  ast::KeyColumn column{copy_string(element.name),
+                        convert_sort_direction(element.ordering, element.nulls_ordering),
+                        TRY(convert_optional_expression(element.expr))};
+  // A column in parentheses is still a column.
+  const auto* reference =
+      column.expression ? std::get_if<ast::ColumnReference>(&column.expression->node) : nullptr;
+  if (reference != nullptr)
+    return ast::KeyColumn{.name = reference->column, .direction = column.direction};
+  return column;
 }
 
 Result<void> convert_column(const ColumnDef& column, ast::TableElements& elements) {

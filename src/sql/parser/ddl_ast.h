@@ -45,8 +45,10 @@ struct ColumnDefinition {
 };
 
 struct KeyColumn {
+  // Empty for an expression.
   std::string name;
   SortDirection direction;
+  std::optional<Expression> expression;
 };
 
 // In the three kinds of constraint, an empty name asks for a generated one.
@@ -57,6 +59,7 @@ struct IndexDefinition {
   std::vector<KeyColumn> columns;
   // The storage parameter shard_by_writer.
   std::optional<bool> is_sharded;
+  std::optional<Expression> predicate;
 };
 
 struct CheckDefinition {
@@ -205,9 +208,18 @@ struct RenameObject {
   std::string new_name;
 };
 
+struct SetComment {
+  // Absent for a column, which can be of a table or a view.
+  std::optional<ObjectKind> kind;
+  QualifiedName relation;
+  std::string column;
+  // Empty removes the comment.
+  std::string text;
+};
+
 struct DdlStatement {
   std::variant<CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSequence, AlterSequence,
-               DropObjects, Truncate, AlterTable, RenameObject, DefineRole, DropRoles,
+               DropObjects, Truncate, AlterTable, RenameObject, SetComment, DefineRole, DropRoles,
                ChangePrivileges>
       body;
   // The command tag, such as "DROP INDEX".

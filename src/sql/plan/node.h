@@ -44,10 +44,21 @@ struct SearchBound {
   bool is_inclusive = true;
 };
 
+// The definition of an index in terms of the slots of one row.
+struct BoundIndex {
+  const IndexSchema* index = nullptr;
+  // One for each index column.
+  std::vector<Expression> keys;
+  // The conjuncts of the predicate.
+  std::vector<Expression> predicate;
+};
+
 // Writes consecutive slots: the columns of the table, the stored key and the stored value.
 struct TableScan {
   const TableSchema* table = nullptr;
   Slot first_slot = 0;
+  // One for each readable index that has expressions.
+  std::vector<BoundIndex> bound_indexes;
 
   // Planned.
   const IndexSchema* index = nullptr;

@@ -24,31 +24,42 @@ bool reads_table(const TableScan& scan, const SlotSet& slots) {
   return plan::has_slot_in_range(slots, scan.first_slot, scan.table->columns.size());
 }
 
-// Returns the column that operand reads, if its keys are encoded as values of compared_type are.
-std::optional<std::uint16_t> find_key_column(const TableScan& scan, const Expression& operand,
-                                             TypeId compared_type) {
-  const auto* reference = operand.get_if<plan::SlotReference>();
-  if (reference == nullptr || reference->slot < scan.first_slot ||
-      reference->slot >= scan.get_key_slot()) {
-    return std::nullopt;
+// Returns a condition with only its column set, if operand is a column or an indexed expression
+// whose keys are encoded as values of compared_type are.
+std::optional<IndexCondition> match_key(const TableScan& scan, const Expression& operand,
+                                        TypeId compared_type) {
+  const auto has_encoding = [&](Type type) {
+    return type.id == compared_type || have_same_key_encoding(type.id, compared_type);
+  };
+  if (const auto* reference = operand.get_if<plan::SlotReference>()) {
+    if (reference->slot < scan.first_slot || reference->slot >= scan.get_key_slot())
+      return std::nullopt;
+    const auto index = static_cast<std::uint16_t>(reference->slot - scan.first_slot);
+    if (!has_encoding(scan.table->columns[index].type)) return std::nullopt;
+    return IndexCondition{.column_index = index};
   }
-  const auto index = static_cast<std::uint16_t>(reference->slot - scan.first_slot);
-  const TypeId type = scan.table->columns[index].type.id;
-  if (type != compared_type && !have_same_key_encoding(type, compared_type)) return std::nullopt;
-  return index;
+  for (const plan::BoundIndex& index : scan.bound_indexes) {
+    for (const Expression& key : index.keys) {
+      if (has_encoding(key.type) && is_equivalent(key, operand)) {
+        return IndexCondition{.column_index = IndexColumn::kExpression, .key = &key};
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<IndexCondition> match_comparison(const TableScan& scan, const Expression& conjunct,
                                                plan::Comparison comparison) {
   for (const std::size_t side : {0U, 1U}) {
     const Expression& value = conjunct.operands[1 - side];
-    const auto column = find_key_column(scan, conjunct.operands[side], comparison.type);
-    if (!column || reads_table(scan, get_read_slots(value))) continue;
-    return IndexCondition{
-        .conjunct = &conjunct,
-        .column_index = *column,
-        .comparison = side == 0 ? comparison.comparison : commute_operator(comparison.comparison),
-        .value = &value};
+    std::optional<IndexCondition> condition =
+        match_key(scan, conjunct.operands[side], comparison.type);
+    if (!condition || reads_table(scan, get_read_slots(value))) continue;
+    condition->conjunct = &conjunct;
+    condition->comparison =
+        side == 0 ? comparison.comparison : commute_operator(comparison.comparison);
+    condition->value = &value;
+    return condition;
   }
   return std::nullopt;
 }
@@ -69,10 +80,12 @@ std::optional<IndexCondition> match_list(const TableScan& scan, const Expression
     value_slots.insert(subquery->outer_slots.begin(), subquery->outer_slots.end());
   }
   if (equality == nullptr || reads_table(scan, value_slots)) return std::nullopt;
-  const auto column = find_key_column(scan, conjunct.operands[0], equality->type);
-  if (!column) return std::nullopt;
-  return IndexCondition{
-      .conjunct = &conjunct, .column_index = *column, .value = value, .is_list = true};
+  std::optional<IndexCondition> condition = match_key(scan, conjunct.operands[0], equality->type);
+  if (!condition) return std::nullopt;
+  condition->conjunct = &conjunct;
+  condition->value = value;
+  condition->is_list = true;
+  return condition;
 }
 
 ConditionList find_conditions(const TableScan& scan, const ConjunctList& conjuncts) {
@@ -87,28 +100,61 @@ ConditionList find_conditions(const TableScan& scan, const ConjunctList& conjunc
   return conditions;
 }
 
-std::optional<IndexCondition> find_condition(const ConditionList& conditions,
-                                             std::uint16_t column_index,
-                                             std::initializer_list<ComparisonOperator> comparisons,
-                                             bool is_list = false) {
-  for (const IndexCondition& condition : conditions) {
-    if (condition.column_index == column_index && condition.is_list == is_list &&
-        std::ranges::count(comparisons, condition.comparison) != 0) {
-      return condition;
-    }
-  }
-  return std::nullopt;
+// Returns nullptr for an index without expressions.
+const plan::BoundIndex* find_bound_index(const TableScan& scan, const IndexSchema& index) {
+  const auto bound = std::ranges::find(scan.bound_indexes, &index, &plan::BoundIndex::index);
+  return bound == scan.bound_indexes.end() ? nullptr : &*bound;
 }
 
-AccessPath match_index(const IndexSchema& index, const ConditionList& conditions) {
+// Returns whether every row that satisfies conjuncts is known to satisfy required.
+bool is_implied(const Expression& required, const ConjunctList& conjuncts) {
+  const bool is_null_test =
+      required.is(plan::Construct::kNot) && required.operands[0].is(plan::Construct::kIsNull);
+  const auto is_tested_value = [&](const Expression& operand) {
+    return is_equivalent(operand, required.operands[0].operands[0]);
+  };
+  return std::ranges::any_of(conjuncts, [&](const Expression* conjunct) {
+    return is_equivalent(*conjunct, required) ||
+           (is_null_test && conjunct->get_if<plan::Comparison>() != nullptr &&
+            std::ranges::any_of(conjunct->operands, is_tested_value));
+  });
+}
+
+// Returns whether the index has an entry for every row that satisfies conjuncts.
+bool is_usable(const TableScan& scan, const IndexSchema& index, const ConjunctList& conjuncts) {
+  const plan::BoundIndex* bound = find_bound_index(scan, index);
+  if (bound == nullptr) return index.is_readable;
+  return std::ranges::all_of(bound->predicate, [&](const Expression& required) {
+    return is_implied(required, conjuncts);
+  });
+}
+
+AccessPath match_index(const TableScan& scan, const IndexSchema& index,
+                       const ConditionList& conditions) {
   using enum ComparisonOperator;
   AccessPath path{.index = &index};
-  for (const IndexColumn& column : index.columns) {
-    std::optional<IndexCondition> key = find_condition(conditions, column.column_index, {kEqual});
-    if (!key) key = find_condition(conditions, column.column_index, {kEqual}, true);
+  const auto is_on_next_column = [&](const IndexCondition& condition) {
+    if (condition.column_index != index.columns[path.prefix.size()].column_index) return false;
+    if (condition.key == nullptr) return true;
+    const Expression& key = find_bound_index(scan, index)->keys[path.prefix.size()];
+    return key.type.id == condition.key->type.id && is_equivalent(key, *condition.key);
+  };
+  const auto find_condition = [&](std::initializer_list<ComparisonOperator> comparisons,
+                                  bool is_list = false) -> std::optional<IndexCondition> {
+    for (const IndexCondition& condition : conditions) {
+      if (is_on_next_column(condition) && condition.is_list == is_list &&
+          std::ranges::count(comparisons, condition.comparison) != 0) {
+        return condition;
+      }
+    }
+    return std::nullopt;
+  };
+  while (path.prefix.size() < index.columns.size()) {
+    std::optional<IndexCondition> key = find_condition({kEqual});
+    if (!key) key = find_condition({kEqual}, /*is_list=*/true);
     if (!key) {
-      path.lower = find_condition(conditions, column.column_index, {kGreater, kGreaterOrEqual});
-      path.upper = find_condition(conditions, column.column_index, {kLess, kLessOrEqual});
+      path.lower = find_condition({kGreater, kGreaterOrEqual});
+      path.upper = find_condition({kLess, kLessOrEqual});
       break;
     }
     path.prefix.push_back(*key);
@@ -123,6 +169,7 @@ double estimate_scanned_rows(const AccessPath& path) {
     row_count = kTableRowCount * std::pow(kEqualitySelectivity, key_count);
     if (path.lower) row_count *= kBoundSelectivity;
     if (path.upper) row_count *= kBoundSelectivity;
+    if (!path.index->predicate_sql.empty()) row_count *= kEqualitySelectivity;
     row_count += kRowsPerKey;
   }
   return row_count *
@@ -156,8 +203,8 @@ class OrderMatcher {
  private:
   [[nodiscard]] bool is_constant(Slot slot) const {
     return std::ranges::any_of(conditions_, [&](const IndexCondition& condition) {
-      return scan_.first_slot + condition.column_index == slot && !condition.is_list &&
-             condition.comparison == ComparisonOperator::kEqual;
+      return condition.key == nullptr && scan_.first_slot + condition.column_index == slot &&
+             !condition.is_list && condition.comparison == ComparisonOperator::kEqual;
     });
   }
 
@@ -172,6 +219,7 @@ class OrderMatcher {
   }
 
   bool match_column(const IndexColumn& column) {
+    if (column.expression) return false;
     const Slot slot = scan_.first_slot + column.column_index;
     if (is_constant(slot) || matched_slots_.contains(slot)) return true;
     const auto has_slot = [&](const plan::SortKey& key) { return key.column.slot == slot; };
@@ -249,8 +297,8 @@ AccessPath choose_access_path(const TableScan& scan, const ConjunctList& conjunc
   // The result is the same on every path, and the most selective one gives the best estimate.
   double row_count = 2 * kTableRowCount;
   for (const IndexSchema& index : scan.table->indexes) {
-    if (!index.is_readable) continue;
-    const AccessPath& path = paths.emplace_back(match_index(index, conditions));
+    if (!is_usable(scan, index, conjuncts)) continue;
+    const AccessPath& path = paths.emplace_back(match_index(scan, index, conditions));
     row_count = std::min(row_count, apply_selectivity(estimate_scanned_rows(path),
                                                       conjuncts.size() - count_conditions(path)));
   }

@@ -49,7 +49,10 @@ struct Estimate {
 // A conjunct of the form `column comparison value`, where value does not read the table.
 struct IndexCondition {
   const Expression* conjunct = nullptr;
+  // As in IndexColumn.
   std::uint16_t column_index = 0;
+  // The key of a BoundIndex, if column_index is kExpression.
+  const Expression* key = nullptr;
   plan::ComparisonOperator comparison = plan::ComparisonOperator::kEqual;
   // For a list, an array or the IN subquery itself.
   const Expression* value = nullptr;

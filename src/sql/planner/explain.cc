@@ -149,8 +149,11 @@ class OperationFormatter {
     format_.name_columns(scan.table->name, scan.table->columns, scan.first_slot);
     const auto format_condition = [&](std::size_t position, std::string_view comparison,
                                       const Expression& value) {
-      const ColumnSchema& column = scan.table->columns[scan.index->columns[position].column_index];
-      return fmt::format("{} {} {}", column.name, comparison, format_(value));
+      const IndexColumn& column = scan.index->columns[position];
+      return fmt::format(
+          "{} {} {}",
+          column.expression ? column.expression->sql : scan.table->get_key_column(column).name,
+          comparison, format_(value));
     };
     Strings conditions;
     for (const plan::SearchKey& key : scan.prefix) {

@@ -18,8 +18,8 @@ using plan::Node;
 // Returns whether scan can meet a row again after an update of columns.
 bool can_rescan_row(const plan::TableScan& scan, const std::vector<bool>& columns) {
   const auto changes_key = [&](const IndexSchema& index) {
-    return std::ranges::any_of(index.columns,
-                               [&](const IndexColumn& key) { return columns[key.column_index]; });
+    return std::ranges::any_of(index.get_column_indexes(),
+                               [&](std::uint16_t column_index) { return columns[column_index]; });
   };
   return !scan.is_point_lookup() &&
          (changes_key(*scan.index) || changes_key(scan.table->get_clustered_index()));

@@ -60,8 +60,9 @@ Result<Value> evaluate_get_indexdef(StatementContext& context, Arguments argumen
   if (arguments.size() == 1) return make_value(format_index_definition(index, true));
   const auto number = static_cast<std::size_t>(arguments[1].get_integer());
   if (number == 0) return make_value(format_index_definition(index, !arguments[2].get_bool()));
-  const ColumnList columns = get_index_columns(index);
-  return make_value(number > columns.size() ? "" : quote_identifier(columns[number - 1]->name));
+  const std::vector<IndexColumn>& columns = index.index->columns;
+  return make_value(number > columns.size() ? ""
+                                            : format_index_key(*index.table, columns[number - 1]));
 }
 
 Result<Value> evaluate_get_constraintdef(StatementContext& context, Arguments arguments) {
@@ -72,6 +73,27 @@ Result<Value> evaluate_get_constraintdef(StatementContext& context, Arguments ar
 Result<Value> evaluate_get_viewdef(StatementContext& context, Arguments arguments) {
   const auto* view = context.catalog->find_object<ViewSchema>(get_object_id(arguments[0]));
   return view == nullptr ? Value() : make_value(view->sql + ";");
+}
+
+Value find_comment(const StatementContext& context, const Value& relation_id,
+                   std::int64_t attribute_number) {
+  for (const CommentEntry& entry : list_comments(context)) {
+    if (entry.relation_id == get_object_id(relation_id) &&
+        entry.attribute_number == attribute_number) {
+      return make_value(entry.text);
+    }
+  }
+  return {};
+}
+
+// The optional argument is the catalog table that lists the object.
+Result<Value> evaluate_obj_description(StatementContext& context, Arguments arguments) {
+  if (arguments.size() == 2 && arguments[1].get_string() != "pg_class") return Value();
+  return find_comment(context, arguments[0], 0);
+}
+
+Result<Value> evaluate_col_description(StatementContext& context, Arguments arguments) {
+  return find_comment(context, arguments[0], arguments[1].get_integer());
 }
 
 Result<Value> evaluate_get_serial_sequence(StatementContext& context, Arguments arguments) {
@@ -172,9 +194,10 @@ void add_catalog_functions(SystemObjects& objects) {
   add_overloads(objects, "pg_get_expr", {{kText, kOid}, {kText, kOid, kBool}}, kText,
                 return_first_argument);
 
-  // There are no comments, triggers, statistics objects or publications.
-  add_overloads(objects, "obj_description", {{kOid}, {kOid, kName}}, kText, return_null);
-  add_overloads(objects, "col_description", {{kOid, kInt4}}, kText, return_null);
+  add_overloads(objects, "obj_description", {{kOid}, {kOid, kName}}, kText,
+                evaluate_obj_description);
+  add_overloads(objects, "col_description", {{kOid, kInt4}}, kText, evaluate_col_description);
+  // There are no triggers, statistics objects or publications.
   add_overloads(objects, "pg_get_triggerdef", {{kOid}, {kOid, kBool}}, kText, return_null);
   add_overloads(objects, "pg_get_statisticsobjdef_columns", {{kOid}}, kText, return_null);
   add_overloads(objects, "pg_relation_is_publishable", {{kRegclass}}, kBool, return_false);

@@ -19,14 +19,16 @@ void add_table_relations(const Catalog& catalog, const TableSchema& table,
        .columns = table.columns,
        .table = &table,
        .has_foreign_key_relationship =
-           !table.foreign_keys.empty() || !catalog.get_referencing_keys(table.id).empty()});
+           !table.foreign_keys.empty() || !catalog.get_referencing_keys(table.id).empty(),
+       .comment = table.comment});
   for (const IndexSchema& index : table.indexes) {
     if (index.kind == IndexKind::kRowId) continue;
     relations.push_back({.id = index.id,
                          .name = index.name,
                          .kind = RelationKind::kIndex,
                          .table = &table,
-                         .index = &index});
+                         .index = &index,
+                         .comment = index.comment});
   }
 }
 
@@ -81,11 +83,14 @@ std::vector<RelationEntry> list_relations(const StatementContext& context) {
     relations.push_back({.id = view->id,
                          .name = view->name,
                          .kind = RelationKind::kView,
-                         .columns = view->columns});
+                         .columns = view->columns,
+                         .comment = view->comment});
   }
   for (const SequenceSchema* sequence : list_schemas<SequenceSchema>(context)) {
-    relations.push_back(
-        {.id = sequence->id, .name = sequence->name, .kind = RelationKind::kSequence});
+    relations.push_back({.id = sequence->id,
+                         .name = sequence->name,
+                         .kind = RelationKind::kSequence,
+                         .comment = sequence->comment});
   }
   for (const auto& [name, table] : context.catalog->get_system_objects().get_tables()) {
     relations.push_back({.id = table.id,
@@ -107,6 +112,18 @@ std::vector<ColumnEntry> list_columns(const StatementContext& context) {
     std::int16_t attribute_number = 0;
     for (const ColumnSchema* column : get_index_columns({relation.table, relation.index})) {
       entries.push_back({relation, column, ++attribute_number});
+    }
+  }
+  return entries;
+}
+
+std::vector<CommentEntry> list_comments(const StatementContext& context) {
+  std::vector<CommentEntry> entries;
+  for (const RelationEntry& relation : list_relations(context)) {
+    if (!relation.comment.empty()) entries.push_back({relation.id, 0, relation.comment});
+    for (const ColumnSchema& column : relation.columns) {
+      if (column.comment.empty()) continue;
+      entries.push_back({relation.id, get_attribute_number(column), column.comment});
     }
   }
   return entries;
@@ -188,7 +205,7 @@ ObjectId get_namespace_id(std::string_view namespace_name) {
 ColumnList get_index_columns(IndexReference index) {
   ColumnList columns;
   for (const IndexColumn& column : index.index->columns) {
-    columns.push_back(&index.table->columns[column.column_index]);
+    columns.push_back(&index.table->get_key_column(column));
   }
   return columns;
 }

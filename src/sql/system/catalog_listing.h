@@ -41,6 +41,7 @@ struct RelationEntry {
   const TableSchema* table = nullptr;
   const IndexSchema* index = nullptr;
   bool has_foreign_key_relationship = false;
+  std::string_view comment;
 };
 
 struct ColumnEntry {
@@ -71,6 +72,13 @@ struct ConstraintEntry {
   const ForeignKey* foreign_key = nullptr;
 };
 
+struct CommentEntry {
+  ObjectId relation_id = 0;
+  // 0 for the relation itself.
+  std::int16_t attribute_number = 0;
+  std::string_view text;
+};
+
 struct OwnedSequenceEntry {
   const SequenceSchema* sequence = nullptr;
   const ColumnSchema* column = nullptr;
@@ -82,6 +90,7 @@ std::vector<RelationEntry> list_relations(const StatementContext& context);
 std::vector<ColumnEntry> list_columns(const StatementContext& context);
 std::vector<IndexReference> list_indexes(const StatementContext& context);
 std::vector<ConstraintEntry> list_constraints(const StatementContext& context);
+std::vector<CommentEntry> list_comments(const StatementContext& context);
 std::vector<OwnedSequenceEntry> list_owned_sequences(const StatementContext& context);
 // Includes the superuser of the cluster file, but not PUBLIC.
 std::vector<RoleSchema> list_roles(const StatementContext& context);

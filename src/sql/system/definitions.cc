@@ -16,7 +16,7 @@ std::string format_column_list(const ColumnList& columns) {
 }
 
 std::string format_index_column(const TableSchema& table, const IndexColumn& column) {
-  std::string text = quote_identifier(table.columns[column.column_index].name);
+  std::string text = format_index_key(table, column);
   if (column.is_descending) text += " DESC";
   if (column.are_nulls_first != column.is_descending) {
     text += column.are_nulls_first ? " NULLS FIRST" : " NULLS LAST";
@@ -31,16 +31,25 @@ std::string format_action(std::string_view event, ReferentialAction action) {
 
 }  // namespace
 
+std::string format_index_key(const TableSchema& table, const IndexColumn& column) {
+  if (!column.expression) return quote_identifier(table.columns[column.column_index].name);
+  // Only a function call is valid without parentheses of its own.
+  const std::string& sql = column.expression->sql;
+  const bool is_call = sql.starts_with(column.expression->result.name + "(") && sql.ends_with(')');
+  return is_call ? sql : fmt::format("({})", sql);
+}
+
 std::string format_index_definition(IndexReference index, bool is_qualified) {
   std::vector<std::string> columns;
   columns.reserve(index.index->columns.size());
   for (const IndexColumn& column : index.index->columns) {
     columns.push_back(format_index_column(*index.table, column));
   }
-  return fmt::format("CREATE {}INDEX {} ON {}{} USING btree ({})",
-                     index.index->is_unique() ? "UNIQUE " : "", quote_identifier(index.index->name),
-                     is_qualified ? fmt::format("{}.", kUserNamespace) : "",
-                     quote_identifier(index.table->name), fmt::join(columns, ", "));
+  return fmt::format(
+      "CREATE {}INDEX {} ON {}{} USING btree ({}){}{}", index.index->is_unique() ? "UNIQUE " : "",
+      quote_identifier(index.index->name), is_qualified ? fmt::format("{}.", kUserNamespace) : "",
+      quote_identifier(index.table->name), fmt::join(columns, ", "),
+      index.index->predicate_sql.empty() ? "" : " WHERE ", index.index->predicate_sql);
 }
 
 std::string format_constraint_definition(const ConstraintEntry& constraint) {

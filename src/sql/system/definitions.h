@@ -9,6 +9,9 @@
 
 namespace quorate {
 
+// Returns the column name or expression, without its order.
+[[nodiscard]] std::string format_index_key(const TableSchema& table, const IndexColumn& column);
+
 // Returns a CREATE INDEX statement. is_qualified adds the namespace to the table name.
 [[nodiscard]] std::string format_index_definition(IndexReference index, bool is_qualified);
 

@@ -30,8 +30,6 @@ void add_empty_tables(SystemObjects& objects) {
   // clang-format off
   add_empty_table(objects, {1261, "pg_auth_members"},
       {{"roleid", kOid}, {"member", kOid}, {"grantor", kOid}, {"admin_option", kBool}});
-  add_empty_table(objects, {2609, "pg_description"},
-      {{"objoid", kOid}, {"classoid", kOid}, {"objsubid", kInt4}, {"description", kText}});
   add_empty_table(objects, {3501, "pg_enum"},
       {{"oid", kOid}, {"enumtypid", kOid}, {"enumsortorder", kFloat4}, {"enumlabel", kName}});
   add_empty_table(objects, {3079, "pg_extension"},

@@ -28,22 +28,23 @@ struct HotPageEntry {
   std::optional<std::string> last_key;
 };
 
-// Returns the indexed values, such as "(7, north)". "?" stands for a value whose key encoding is
-// not reversible.
+// Returns the indexed values, such as "(7, north)". "?" stands for an expression, or a
+// value whose key encoding is not reversible.
 std::optional<std::string> format_key(const StatementContext& context, const TableSchema& table,
                                       const IndexSchema& index, std::string_view key) {
   if (key.empty() || index.columns.empty()) return std::nullopt;
   if (index.is_sharded) key.remove_prefix(1);
   std::vector<bool> is_decodable;
-  for (const ColumnSchema* column : get_index_columns({&table, &index})) {
-    is_decodable.push_back(is_key_decodable(column->type));
+  for (const IndexColumn& column : index.columns) {
+    is_decodable.push_back(!column.expression &&
+                           is_key_decodable(table.get_key_column(column).type));
   }
   std::vector<Value> row(table.columns.size());
   if (!decode_key_columns(table, index, is_decodable, key, row)) return std::nullopt;
   std::vector<std::string> values;
   for (const IndexColumn& column : index.columns) {
-    const Type type = table.columns[column.column_index].type;
-    values.push_back(is_key_decodable(type)
+    const Type type = table.get_key_column(column).type;
+    values.push_back(is_decodable[values.size()]
                          ? format_value(type.id, row[column.column_index], context.evaluation)
                          : "?");
   }

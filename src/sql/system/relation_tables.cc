@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "sql/system/catalog_listing.h"
@@ -157,6 +159,23 @@ std::vector<int> get_index_options(const IndexReference& reference) {
   return options;
 }
 
+// An expression has the number 0.
+std::vector<std::int16_t> get_key_numbers(const IndexReference& reference) {
+  std::vector<std::int16_t> numbers = get_attribute_numbers(get_index_columns(reference));
+  for (std::size_t position = 0; position < numbers.size(); ++position) {
+    if (reference.index->columns[position].expression) numbers[position] = 0;
+  }
+  return numbers;
+}
+
+std::optional<std::string> format_key_expressions(const IndexReference& reference) {
+  std::vector<std::string_view> expressions;
+  for (const IndexColumn& column : reference.index->columns) {
+    if (column.expression) expressions.emplace_back(column.expression->sql);
+  }
+  return make_optional_if(!expressions.empty(), fmt::to_string(fmt::join(expressions, ", ")));
+}
+
 void add_pg_index(SystemObjects& objects) {
   using Item = IndexReference;
   const auto count_columns = [](const Item& item) { return item.index->columns.size(); };
@@ -177,11 +196,12 @@ void add_pg_index(SystemObjects& objects) {
        {"indisready", kBool, true},
        {"indislive", kBool, true},
        {"indisreplident", kBool, false},
-       {"indkey", kInt2Vector,
-        [](const Item& item) { return get_attribute_numbers(get_index_columns(item)); }},
+       {"indkey", kInt2Vector, get_key_numbers},
        {"indoption", kInt2Vector, get_index_options},
-       {"indexprs", kText, kNull},
-       {"indpred", kText, kNull}});
+       {"indexprs", kText, format_key_expressions},
+       {"indpred", kText, [](const Item& item) {
+          return make_optional_if(!item.index->predicate_sql.empty(), item.index->predicate_sql);
+        }}});
 }
 
 char get_action_code(const ConstraintEntry& entry, ReferentialAction ForeignKey::* action) {
@@ -260,6 +280,15 @@ void add_pg_depend(SystemObjects& objects) {
         }}});
 }
 
+void add_pg_description(SystemObjects& objects) {
+  using Item = CommentEntry;
+  add_virtual_table<Item>(objects, {2609, "pg_description"}, list_comments,
+                          {{"objoid", kOid, &Item::relation_id},
+                           {"classoid", kOid, kPgClassId},
+                           {"objsubid", kInt4, &Item::attribute_number},
+                           {"description", kText, &Item::text}});
+}
+
 void add_convenience_views(SystemObjects& objects) {
   add_virtual_table<const TableSchema*>(objects, {12001, "pg_tables"}, list_schemas<TableSchema>,
                                         {{"schemaname", kName, kUserNamespace},
@@ -290,6 +319,7 @@ void add_relation_tables(SystemObjects& objects) {
   add_pg_constraint(objects);
   add_pg_sequence(objects);
   add_pg_depend(objects);
+  add_pg_description(objects);
   add_convenience_views(objects);
 }
 

@@ -54,11 +54,8 @@ Failure make_check_violation(StatementContext& context, const TableSchema& table
              .constraint_name = check.name}));
 }
 
-Failure make_unique_violation(StatementContext& context, const TableSchema& table,
-                              const IndexSchema& index, std::span<const Value> row) {
-  const std::vector<std::uint16_t> column_indexes = index.get_column_indexes();
-  const std::string key =
-      describe_key(context, table, column_indexes, select_values(row, column_indexes));
+Failure make_unique_violation(const TableSchema& table, const IndexSchema& index,
+                              std::string_view key) {
   return Failure(Error(
       {.code = ErrorCode::kUniqueViolation,
        .message = fmt::format(R"(duplicate key value violates unique constraint "{}")", index.name),

@@ -17,9 +17,9 @@ Result<void> check_not_null(StatementContext& context, const TableSchema& table,
 Failure make_check_violation(StatementContext& context, const TableSchema& table,
                              const CheckConstraint& check, std::span<const Value> row);
 
-// Returns the kUniqueViolation for the indexed columns of row.
-Failure make_unique_violation(StatementContext& context, const TableSchema& table,
-                              const IndexSchema& index, std::span<const Value> row);
+// Returns the kUniqueViolation for key, a result of IndexEncoder::describe_key.
+Failure make_unique_violation(const TableSchema& table, const IndexSchema& index,
+                              std::string_view key);
 
 // Returns text such as `(a, b)=(1, 2)`. key has one value for each of column_indexes.
 std::string describe_key(StatementContext& context, const TableSchema& table,

@@ -11,14 +11,14 @@ KeyOrder get_key_order(const IndexColumn& column) {
 
 Result<void> skip_key_column(const TableSchema& table, const IndexColumn& column,
                              std::string_view& key) {
-  return skip_key(table.columns[column.column_index].type.id, get_key_order(column), key);
+  return skip_key(table.get_key_column(column).type.id, get_key_order(column), key);
 }
 
 }  // namespace
 
 void append_key_column(const TableSchema& table, const IndexColumn& column, const Value& value,
                        std::string& key) {
-  append_key(table.columns[column.column_index].type.id, value, get_key_order(column), key);
+  append_key(table.get_key_column(column).type.id, value, get_key_order(column), key);
 }
 
 bool encode_key_columns(const TableSchema& table, const IndexSchema& index,
@@ -30,15 +30,6 @@ bool encode_key_columns(const TableSchema& table, const IndexSchema& index,
     append_key_column(table, column, row[column.column_index], key);
   }
   return has_null;
-}
-
-std::string_view encode_index_entry(const TableSchema& table, const IndexSchema& index,
-                                    std::span<const Value> row, std::string_view row_key,
-                                    std::string& key) {
-  const bool has_null = encode_key_columns(table, index, row, key);
-  if (index.is_unique() && !has_null) return row_key;
-  key.append(row_key);
-  return {};
 }
 
 Result<void> decode_key_columns(const TableSchema& table, const IndexSchema& index,
@@ -71,14 +62,6 @@ std::optional<std::string> get_prefix_end(std::string prefix) {
   prefix.resize(last_incrementable + 1);
   prefix.back() = static_cast<char>(static_cast<std::uint8_t>(prefix.back()) + 1);
   return prefix;
-}
-
-ColumnMask get_indexed_columns(const TableSchema& table, const IndexSchema& index) {
-  ColumnMask columns(table.columns.size());
-  for (const IndexColumn& column : index.columns) {
-    columns[column.column_index] = true;
-  }
-  return columns;
 }
 
 }  // namespace quorate

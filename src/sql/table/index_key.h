@@ -20,13 +20,9 @@ void append_key_column(const TableSchema& table, const IndexColumn& column, cons
                        std::string& key);
 
 // Sets key to the encoding of the indexed columns of row. Returns whether one of them is NULL.
+// Requires an index without expressions; IndexEncoder handles every index.
 bool encode_key_columns(const TableSchema& table, const IndexSchema& index,
                         std::span<const Value> row, std::string& key);
-
-// Sets key to that of the secondary index entry of row, and returns the entry's value.
-std::string_view encode_index_entry(const TableSchema& table, const IndexSchema& index,
-                                    std::span<const Value> row, std::string_view row_key,
-                                    std::string& key);
 
 // Consumes selection.size() columns from the front of key, and sets the selected ones in row.
 Result<void> decode_key_columns(const TableSchema& table, const IndexSchema& index,
@@ -39,8 +35,5 @@ Result<std::string_view> get_row_key(const TableSchema& table, const IndexSchema
 
 // Returns the smallest key that follows every key with prefix, if there is one.
 [[nodiscard]] std::optional<std::string> get_prefix_end(std::string prefix);
-
-// Returns the mask of the columns of index.
-[[nodiscard]] ColumnMask get_indexed_columns(const TableSchema& table, const IndexSchema& index);
 
 }  // namespace quorate

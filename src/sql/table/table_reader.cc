@@ -15,7 +15,7 @@ namespace {
 ColumnMask remove_indexed_columns(const TableSchema& table, const IndexSchema& index,
                                   ColumnMask needed_columns) {
   for (const IndexColumn& column : index.columns) {
-    if (is_key_decodable(table.columns[column.column_index].type)) {
+    if (!column.expression && is_key_decodable(table.columns[column.column_index].type)) {
       needed_columns[column.column_index] = false;
     }
   }
@@ -66,7 +66,7 @@ TableReader::TableReader(const TableSchema& table, const IndexSchema& index,
   decoder_ = RowDecoder(table, remove_indexed_columns(table, index, needed_columns));
   index_selection_.emplace();
   for (const IndexColumn& column : index.columns) {
-    index_selection_->push_back(needed_columns[column.column_index]);
+    index_selection_->push_back(!column.expression && needed_columns[column.column_index]);
   }
 }
 

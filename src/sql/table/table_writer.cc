@@ -18,8 +18,8 @@ std::span<const IndexSchema> get_secondary_indexes(const TableSchema& table) {
 ColumnMask get_key_columns(const TableSchema& table) {
   ColumnMask columns(table.columns.size());
   for (const IndexSchema& index : table.indexes) {
-    for (const IndexColumn& column : index.columns) {
-      columns[column.column_index] = true;
+    for (const std::uint16_t column_index : index.get_column_indexes()) {
+      columns[column_index] = true;
     }
   }
   for (const ForeignKey& foreign_key : table.foreign_keys) {
@@ -59,7 +59,7 @@ TableWriter::TableWriter(const Catalog& catalog, const TableSchema& table,
     return !updated_columns.empty() && updated_columns[column_index];
   };
   const auto is_index_updated = [&](const IndexSchema& index) {
-    return std::ranges::any_of(index.columns, is_updated, &IndexColumn::column_index);
+    return std::ranges::any_of(index.get_column_indexes(), is_updated);
   };
   for (std::size_t column_index = 0; column_index < table.columns.size(); ++column_index) {
     if (is_updated(column_index)) updated_columns_.push_back(column_index);
@@ -69,6 +69,10 @@ TableWriter::TableWriter(const Catalog& catalog, const TableSchema& table,
       field_sources_.push_back(is_updated(column_index) ? FieldSource::kNewRow
                                                         : FieldSource::kOldRow);
     }
+  }
+  encoders_.reserve(table.indexes.size());
+  for (const IndexSchema& index : table.indexes) {
+    encoders_.emplace_back(table, index);
   }
   updates_row_key_ = is_index_updated(table.get_clustered_index());
   for (const IndexSchema& index : get_secondary_indexes(table)) {
@@ -157,7 +161,9 @@ Result<void> TableWriter::delete_row(StatementContext& context, StoredRow old_ro
 Result<std::optional<StoredRow>> TableWriter::find_conflicting_row(StatementContext& context,
                                                                    const IndexSchema& index,
                                                                    std::span<const Value> row) {
-  if (encode_key_columns(*table_, index, row, conflicting_key_)) return std::nullopt;
+  const IndexEncoder::KeyKind kind =
+      TRY(get_encoder(index).encode_key(context, row, conflicting_key_));
+  if (kind != IndexEncoder::KeyKind::kNotNull) return std::nullopt;
   Transaction& transaction = *context.transaction;
   std::optional<std::string_view> value =
       TRY(transaction.get(index.tree, conflicting_key_, ReadMode::kSnapshot));
@@ -223,20 +229,22 @@ Result<void> TableWriter::insert_encoded_row(StatementContext& context,
   TRY(fit_row(context));
   const IndexSchema& index = table_->get_clustered_index();
   if (TRY(context.transaction->insert(index.tree, row_key_, row_value_))) return {};
-  return make_unique_violation(context, *table_, index, row);
+  return make_unique_violation(*table_, index, TRY(get_encoder(index).describe_key(context, row)));
 }
 
 Result<void> TableWriter::add_to_index(StatementContext& context, const IndexSchema& index,
                                        std::span<const Value> row) {
-  const std::string_view value = encode_index_entry(*table_, index, row, row_key_, index_key_);
-  if (TRY(insert_index_entry(context, index, index_key_, value))) return {};
-  return make_unique_violation(context, *table_, index, row);
+  const std::optional<std::string_view> value =
+      TRY(get_encoder(index).encode_entry(context, row, row_key_, index_key_));
+  if (!value || TRY(insert_index_entry(context, index, index_key_, *value))) return {};
+  return make_unique_violation(*table_, index, TRY(get_encoder(index).describe_key(context, row)));
 }
 
 Result<void> TableWriter::remove_from_index(StatementContext& context, const IndexSchema& index,
                                             std::string_view row_key) {
-  const std::string_view value =
-      encode_index_entry(*table_, index, old_values_, row_key, old_index_key_);
+  const std::optional<std::string_view> value =
+      TRY(get_encoder(index).encode_entry(context, old_values_, row_key, old_index_key_));
+  if (!value) return {};
   // Until a unique index is complete, its entry may belong to a duplicate of this row.
   if (!index.is_readable && TRY(find_index_entry(context, index, old_index_key_)) != value) {
     return {};
@@ -247,8 +255,8 @@ Result<void> TableWriter::remove_from_index(StatementContext& context, const Ind
 Result<void> TableWriter::update_index(StatementContext& context, const IndexSchema& index,
                                        std::string_view old_row_key) {
   if (old_row_key == row_key_) {
-    encode_key_columns(*table_, index, old_values_, old_index_key_);
-    encode_key_columns(*table_, index, new_values_, index_key_);
+    TRY(get_encoder(index).encode_key(context, old_values_, old_index_key_));
+    TRY(get_encoder(index).encode_key(context, new_values_, index_key_));
     if (old_index_key_ == index_key_) return {};
   }
   TRY(remove_from_index(context, index, old_row_key));

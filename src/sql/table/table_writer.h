@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sql/table/constraint_violation.h"
+#include "sql/table/index_encoder.h"
 #include "sql/table/row_decoder.h"
 
 namespace quorate {
@@ -42,6 +43,11 @@ class TableWriter {
  private:
   enum class FieldSource : std::uint8_t { kKey, kOldRow, kNewRow };
 
+  // Requires an element of table_->indexes.
+  IndexEncoder& get_encoder(const IndexSchema& index) {
+    return encoders_[&index - table_->indexes.data()];
+  }
+
   Result<void> check_updated_columns(StatementContext& context, StoredRow old_row,
                                      std::span<const Value> new_row);
   Result<void> encode_updated_row(StatementContext& context, std::string_view old_fields,
@@ -57,6 +63,7 @@ class TableWriter {
 
   const TableSchema* table_;
   std::span<const ForeignKeyReference> referencing_keys_;
+  std::vector<IndexEncoder> encoders_;
   // For each column, where an update takes its field from.
   std::vector<FieldSource> field_sources_;
   std::vector<std::uint16_t> updated_columns_;

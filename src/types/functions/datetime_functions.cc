@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <array>
 #include <cmath>
 
 #include "types/datetime/arithmetic.h"
@@ -119,14 +118,8 @@ Result<int64_t> compute_date_bin(Interval stride, int64_t timestamp, int64_t ori
   return check_timestamp(__int128{timestamp} - get_floor_remainder(distance, length));
 }
 
-// Takes years, months, weeks, days, hours, minutes and seconds, of which the last may be omitted.
-Result<Interval> make_interval(const Call& call) {
-  std::array<int64_t, 6> fields{};
-  std::ranges::transform(call.arguments.first(std::min(call.arguments.size(), fields.size())),
-                         fields.begin(), &Value::get_integer);
-  const auto [years, months, weeks, days, hours, minutes] = fields;
-  const double seconds =
-      call.arguments.size() > fields.size() ? call.arguments.back().get_float() : 0;
+Result<Interval> make_interval(int64_t years, int64_t months, int64_t weeks, int64_t days,
+                               int64_t hours, int64_t minutes, double seconds) {
   // The negated comparison also holds for NaN.
   if (!(std::abs(seconds) < 0x1p63)) {
     return make_error(ErrorCode::kDatetimeFieldOverflow, "interval out of range");
@@ -134,15 +127,6 @@ Result<Interval> make_interval(const Call& call) {
   return check_interval(12 * years + months, 7 * weeks + days,
                         __int128{60 * hours + minutes} * 60'000'000 +
                             static_cast<__int128>(std::rint(seconds * 1e6)));
-}
-
-void add_make_interval(Registry& registry) {
-  const std::array parameters = {kInt4, kInt4, kInt4, kInt4, kInt4, kInt4, kFloat8};
-  for (std::size_t count = 0; count <= parameters.size(); ++count) {
-    registry.functions.add_overload("make_interval",
-                                    {{parameters.begin(), parameters.begin() + count}, kInterval},
-                                    Function{{}, adapt<make_interval>()});
-  }
 }
 
 void add_clock_functions(Registry& registry) {
@@ -163,7 +147,6 @@ void add_clock_functions(Registry& registry) {
 
 void register_datetime_functions(Registry& registry) {
   add_clock_functions(registry);
-  add_make_interval(registry);
   for (const TypeId zone_type : {kText, kInterval}) {
     registry.add_function("timezone", {zone_type, kTimestampTz}, kTimestamp,
                           adapt<convert_at_zone>());
@@ -174,6 +157,9 @@ void register_datetime_functions(Registry& registry) {
   const TypeIds fields = {kInt4, kInt4, kInt4, kInt4, kInt4, kFloat8};
   registry.add_function("make_date", {kInt4, kInt4, kInt4}, kDate, adapt<make_date>());
   registry.add_function("make_time", {kInt4, kInt4, kFloat8}, kTime, adapt<make_time>());
+  // The parser supplies omitted arguments.
+  registry.add_function("make_interval", {kInt4, kInt4, kInt4, kInt4, kInt4, kInt4, kFloat8},
+                        kInterval, adapt<make_interval>());
   registry.add_function("make_timestamp", fields, kTimestamp, adapt<make_timestamp>());
   registry.add_function("make_timestamptz", fields, kTimestampTz, adapt<make_timestamp>(),
                         kStableFunction);

@@ -13,6 +13,9 @@ namespace {
 
 using enum TypeId;
 
+constexpr FunctionOptions kVariadic = {
+    .is_strict = false, .volatility = Volatility::kStable, .is_variadic = true};
+
 std::optional<JsonView> find_element(JsonView json, std::int64_t index) {
   const std::vector<JsonView> elements = json.get_elements();
   const std::optional<std::size_t> resolved = resolve_json_index(index, elements.size());
@@ -73,8 +76,11 @@ Result<Value> convert_to_json(const Value& value, const Call& call) {
   return make_json_value(call.signature.result_type.id, text);
 }
 
-template <bool kIsObject>
+// A compact container has no space around its separators.
+template <bool kIsObject, bool kIsCompact = false>
 Result<Value> build_container(const Call& call) {
+  constexpr std::string_view kColon = kIsCompact ? ":" : " : ";
+  constexpr std::string_view kComma = kIsCompact ? "," : ", ";
   if (kIsObject && call.arguments.size() % 2 != 0) {
     return make_error(ErrorCode::kInvalidParameterValue,
                       "argument list must have even number of elements");
@@ -82,7 +88,7 @@ Result<Value> build_container(const Call& call) {
   std::string text = kIsObject ? "{" : "[";
   for (std::size_t index = 0; index < call.arguments.size(); ++index) {
     const TypeId type = call.signature.argument_types[index];
-    if (index > 0) text += kIsObject && index % 2 != 0 ? " : " : ", ";
+    if (index > 0) text += kIsObject && index % 2 != 0 ? kColon : kComma;
     if (kIsObject && index % 2 == 0) {
       TRY(append_as_json_key(type, call.arguments[index], call.context, text));
     } else {
@@ -114,8 +120,6 @@ void add_routines(Registry& registry, TypeId type) {
   add_function("typeof", {type}, kText,
                adapt([](std::string_view json) { return JsonView(json).get_kind_name(); }));
 
-  constexpr FunctionOptions kVariadic = {
-      .is_strict = false, .volatility = Volatility::kStable, .is_variadic = true};
   add_function("build_object", {}, type, adapt<build_container<true>>());
   add_function("build_object", {kAny}, type, adapt<build_container<true>>(), kVariadic);
   add_function("build_array", {}, type, adapt<build_container<false>>());
@@ -130,6 +134,9 @@ void register_json_functions(Registry& registry) {
   registry.add_function("to_json", {kAnyElement}, kJson, adapt<convert_to_json>(), kStableFunction);
   registry.add_function("to_jsonb", {kAnyElement}, kJsonb, adapt<convert_to_json>(),
                         kStableFunction);
+  // Not in PostgreSQL: row_to_json, given the names and values of the row's columns.
+  registry.add_function("_members_to_json", {kAny}, kJson, adapt<build_container<true, true>>(),
+                        kVariadic);
   registry.add_function("array_to_json", {kAnyArray}, kJson, adapt<convert_to_json>(),
                         kStableFunction);
 }

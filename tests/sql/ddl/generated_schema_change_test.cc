@@ -21,6 +21,7 @@ constexpr auto kWrites = std::to_array<std::string_view>({
     "UPDATE <t> SET id = <n> WHERE id = <m>",
     "DELETE FROM <t> WHERE id = <m>",
     "SELECT id FROM <t> WHERE <c> >= <n> ORDER BY id",
+    "SELECT id FROM <t> WHERE <c> % 3 = <m> % 3 AND <d> > 2 ORDER BY id",
 });
 
 constexpr auto kSchemaChanges = std::to_array<std::string_view>({
@@ -38,6 +39,7 @@ constexpr auto kSchemaChanges = std::to_array<std::string_view>({
     "ALTER TABLE child ADD CONSTRAINT <k> FOREIGN KEY (<c>) REFERENCES parent (id)",
     "ALTER TABLE <t> DROP CONSTRAINT <k>",
     "CREATE INDEX <k> ON <t> (<c> DESC, <d>)",
+    "CREATE UNIQUE INDEX <k> ON <t> ((<c> % 3)) WHERE <d> > 2",
     "DROP INDEX <k>",
     "TRUNCATE child",
 });

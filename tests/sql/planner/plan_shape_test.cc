@@ -29,7 +29,6 @@ class PlanShapeTest : public testing::Test {
     return absl::StrJoin(lines, " ");
   }
 
- private:
   LocalDatabase database_;
 };
 
@@ -43,6 +42,18 @@ TEST_F(PlanShapeTest, EqualitiesAndRangesChooseTheIndex) {
             "Scan on parcel using parcel_pkey: region = 1 AND id >= 2 AND id <= 3");
   EXPECT_EQ(explain("SELECT * FROM account WHERE name = 'a'"),
             "Scan on account using account_name_key: name = 'a'");
+}
+
+TEST_F(PlanShapeTest, PartialIndexNeedsItsPredicateAndExpression) {
+  ASSERT_EQ(
+      database_.execute("CREATE INDEX folded ON account (lower(name)) WHERE name <> ''").sqlstate,
+      "");
+  EXPECT_THAT(explain("SELECT * FROM account WHERE lower(name) = 'a' AND name <> ''"),
+              testing::EndsWith("using folded: lower(name) = 'a'"));
+  EXPECT_THAT(explain("SELECT * FROM account WHERE lower(name) = 'a'"),
+              testing::EndsWith("using account_pkey"));
+  EXPECT_THAT(explain("SELECT * FROM account WHERE upper(name) = 'a' AND name <> ''"),
+              testing::Not(testing::HasSubstr("using folded:")));
 }
 
 TEST_F(PlanShapeTest, ListsAreSearchedFor) {

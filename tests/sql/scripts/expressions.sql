@@ -100,7 +100,7 @@ SELECT ROW(1, 2);
 SELECT ARRAY[[1], [2]];
 SELECT B'101';
 SELECT name COLLATE "en_US" FROM t;
-SELECT make_interval(days => 1);
+SELECT make_date(year => 2024, month => 1, day => 1);
 SELECT concat(VARIADIC ARRAY['a']);
 SELECT xmlelement(name a);
 SELECT * INTO other FROM t;

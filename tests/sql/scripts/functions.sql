@@ -19,3 +19,25 @@ SELECT tstzrange(now(), now());
 
 -- errors
 SELECT no_such_function(1);
+
+SELECT make_interval(), make_interval(1, 2), make_interval(days => 3, secs => 1.5), make_interval(1, mins := 2);
+
+-- errors
+SELECT make_interval(1, years => 2);
+SELECT make_interval(minutes => 2);
+SELECT make_interval(days => 1, 2);
+
+-- Whole rows as JSON.
+CREATE TABLE invoice (id int PRIMARY KEY, "a ""b" text, due date);
+CREATE TABLE line (note text, invoice_id int NOT NULL, amount numeric(6, 2), tags text[], details jsonb);
+INSERT INTO invoice VALUES (1, 'x', '2024-01-31'), (2, NULL, NULL) RETURNING row_to_json(invoice);
+INSERT INTO line VALUES (NULL, 1, 1.5, '{a,b}', '{"k": 1}'), ('y', 1, 2, NULL, NULL);
+SELECT row_to_json(i), to_json(i.*), to_jsonb(i), json_build_object('invoice', i), jsonb_build_array(i, 1) FROM invoice i;
+SELECT to_jsonb(i), json_agg(l ORDER BY amount), jsonb_agg(l ORDER BY amount) FROM invoice i LEFT JOIN line l ON l.invoice_id = i.id GROUP BY i.id;
+SELECT (SELECT json_agg(q) FROM (SELECT amount AS total FROM line WHERE invoice_id = id ORDER BY 1) q) FROM invoice;
+SELECT to_json(amount) FROM line amount;
+
+-- unsupported
+SELECT to_json(q) FROM invoice LEFT JOIN (SELECT 1 AS one) q ON false;
+SELECT to_json(g) FROM generate_series(1, 2) g (n);
+SELECT jsonb_agg(DISTINCT i) FROM invoice i;

@@ -116,9 +116,10 @@ SELECT * FROM (WITH c AS (DELETE FROM log RETURNING id) SELECT * FROM c) s;
 -- A failed statement changes nothing.
 SELECT * FROM t;
 
--- unsupported
-INSERT INTO t (id) VALUES (1) ON CONFLICT (id) WHERE id > 0 DO NOTHING;
+-- errors
 INSERT INTO t (id) VALUES (1) ON CONFLICT (lower(code)) DO NOTHING;
+
+-- unsupported
 UPDATE t SET code[1] = 'a';
 DELETE FROM t WHERE CURRENT OF c;
 

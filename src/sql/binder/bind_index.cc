@@ -1,0 +1,99 @@
+#include "sql/binder/bind_index.h"
+
+#include <algorithm>
+
+#include "sql/binder/binder.h"
+#include "sql/parser/parser.h"
+
+namespace quorate::binder {
+namespace {
+
+void shift_slots(Expression& expression, Slot offset) {
+  if (auto* reference = std::get_if<plan::SlotReference>(&expression.node))
+    reference->slot += offset;
+  for (Expression& operand : expression.operands) {
+    shift_slots(operand, offset);
+  }
+}
+
+bool includes_expressions(std::span<const Expression> superset,
+                          std::span<const Expression> subset) {
+  return std::ranges::all_of(subset, [&](const Expression& element) {
+    return std::ranges::any_of(
+        superset, [&](const Expression& other) { return is_equivalent(element, other); });
+  });
+}
+
+Result<plan::BoundIndex> bind_conflict_target(StatementContext& context, const TableSchema& table,
+                                              const ast::OnConflict& syntax) {
+  constexpr std::string_view kClause = "ON CONFLICT targets";
+  plan::BoundIndex target;
+  for (const ast::Expression& key : syntax.keys) {
+    target.keys.push_back(TRY(bind_row_expression(key, context, &table, {}, kClause)));
+  }
+  if (syntax.index_predicate) {
+    append_conjuncts(TRY(bind_row_expression(*syntax.index_predicate, context, &table,
+                                             plan::kBooleanType, kClause)),
+                     target.predicate);
+  }
+  return target;
+}
+
+bool matches_target(const plan::BoundIndex& index, const plan::BoundIndex& target) {
+  return includes_expressions(index.keys, target.keys) &&
+         includes_expressions(target.keys, index.keys) &&
+         includes_expressions(target.predicate, index.predicate);
+}
+
+}  // namespace
+
+Result<plan::BoundIndex> bind_index(StatementContext& context, const TableSchema& table,
+                                    const IndexSchema& index, Slot first_slot) {
+  const auto bind_sql = [&](std::string_view sql, Type type) -> Result<Expression> {
+    Expression expression =
+        TRY(bind_row_expression(TRY(parse_expression(sql)), context, &table, type, "an index"));
+    shift_slots(expression, first_slot);
+    return expression;
+  };
+  plan::BoundIndex bound{.index = &index};
+  for (const IndexColumn& column : index.columns) {
+    const Type type = table.get_key_column(column).type;
+    if (column.expression) {
+      bound.keys.push_back(TRY(bind_sql(column.expression->sql, type)));
+    } else {
+      bound.keys.push_back(
+          plan::make_expression(plan::SlotReference{first_slot + column.column_index}, type));
+    }
+  }
+  if (!index.predicate_sql.empty()) {
+    append_conjuncts(TRY(bind_sql(index.predicate_sql, plan::kBooleanType)), bound.predicate);
+  }
+  return bound;
+}
+
+Result<std::vector<const IndexSchema*>> find_arbiters(StatementContext& context,
+                                                      const TableSchema& table,
+                                                      const ast::OnConflict& syntax) {
+  const plan::BoundIndex target = TRY(bind_conflict_target(context, table, syntax));
+  const std::string& name = syntax.constraint_name;
+  std::vector<const IndexSchema*> arbiters;
+  for (const IndexSchema& index : table.indexes) {
+    if (!index.is_unique() || !index.is_readable) continue;
+    if (!name.empty() && (!index.is_constraint() || index.name != name)) continue;
+    if (target.keys.empty() || matches_target(TRY(bind_index(context, table, index, 0)), target)) {
+      arbiters.push_back(&index);
+    }
+  }
+  if (arbiters.empty() && !name.empty()) {
+    return make_error(ErrorCode::kUndefinedObject, R"(table "{}" has no unique constraint "{}")",
+                      table.name, name);
+  }
+  if (arbiters.empty() && !target.keys.empty()) {
+    return make_error(ErrorCode::kInvalidColumnReference,
+                      R"(table "{}" has no unique index that matches the ON CONFLICT target)",
+                      table.name);
+  }
+  return arbiters;
+}
+
+}  // namespace quorate::binder

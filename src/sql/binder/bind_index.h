@@ -1,0 +1,19 @@
+#pragma once
+
+#include <vector>
+
+#include "sql/binder/statement_state.h"
+#include "sql/parser/ast.h"
+
+namespace quorate::binder {
+
+// Column i of table is slot first_slot + i.
+Result<plan::BoundIndex> bind_index(StatementContext& context, const TableSchema& table,
+                                    const IndexSchema& index, Slot first_slot);
+
+// Returns the unique indexes of table that the target of an ON CONFLICT clause selects.
+Result<std::vector<const IndexSchema*>> find_arbiters(StatementContext& context,
+                                                      const TableSchema& table,
+                                                      const ast::OnConflict& syntax);
+
+}  // namespace quorate::binder
