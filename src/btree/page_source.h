@@ -39,6 +39,9 @@ class PageSource {
   // May suspend the calling fiber.
   virtual Result<PageHandle> read_page(PageId id) = 0;
 
+  // A hint that read_page(id) follows soon. Does not suspend.
+  virtual void prefetch_page(PageId id) = 0;
+
   // handle is the latest result of read_page for its page. The editor is valid until the next call
   // on this source.
   virtual PageEditor edit_page(PageHandle handle) = 0;

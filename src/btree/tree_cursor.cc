@@ -1,12 +1,20 @@
 #include "btree/tree_cursor.h"
 
+#include <algorithm>
+
 #include "btree/search.h"
 
 namespace quorate {
+namespace {
+
+constexpr std::size_t kMaxReadAheadCount = 64;
+
+}  // namespace
 
 Result<bool> TreeCursor::advance(LeafObserver observe_leaf) {
   while (begin_index_ >= end_index_) {
-    if (is_last_leaf_ || (remaining_.end && *remaining_.end <= remaining_.begin)) return false;
+    if (is_finished()) return false;
+    if (leaf_count_++ == read_ahead_leaf_count_) TRY(read_ahead());
     TRY(read_next_leaf());
     observe_leaf(leaf_);
   }
@@ -33,6 +41,25 @@ Result<void> TreeCursor::read_next_leaf() {
     is_last_leaf_ = image.get_right_sibling() == PageId::kNone;
     remaining_.begin = image.get_high_key();
   }
+  return {};
+}
+
+// A leaf links only to its neighbor, so the further ones are taken from the parent.
+Result<void> TreeCursor::read_ahead() {
+  const bool is_forward = direction_ == ScanDirection::kForward;
+  const std::string& next_key = is_forward ? remaining_.begin : *remaining_.end;
+  const PageRef parent = TRY(find_position(source_, tree_, next_key, 1)).page.image;
+  if (parent->is_leaf()) return {};
+  const std::size_t first_index = find_child_index(*parent, remaining_.begin);
+  const std::size_t last_index =
+      remaining_.end ? find_child_index(*parent, *remaining_.end) : parent->get_entry_count() - 1;
+  const std::size_t count =
+      std::min({last_index - first_index + 1, 2 * leaf_count_, kMaxReadAheadCount});
+  for (std::size_t offset = 0; offset < count; ++offset) {
+    source_.prefetch_page(
+        TRY(get_child(*parent, is_forward ? first_index + offset : last_index - offset)));
+  }
+  read_ahead_leaf_count_ = leaf_count_ + count / 2;
   return {};
 }
 

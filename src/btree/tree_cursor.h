@@ -29,12 +29,21 @@ class TreeCursor {
  private:
   // Reads the next leaf and removes its key range from remaining_.
   Result<void> read_next_leaf();
+  // Prefetches the next leaves of remaining_, more of them the longer the scan has run.
+  Result<void> read_ahead();
+
+  [[nodiscard]] bool is_finished() const {
+    return is_last_leaf_ || (remaining_.end && *remaining_.end <= remaining_.begin);
+  }
 
   PageSource& source_;
   TreeId tree_;
   KeyRange remaining_;
   ScanDirection direction_;
   bool is_last_leaf_ = false;
+  std::size_t leaf_count_ = 0;
+  // The leaf_count_ at which read_ahead is next due. A short scan never reaches it.
+  std::size_t read_ahead_leaf_count_ = 3;
   PageHandle leaf_;
   std::size_t index_ = 0;
   // The entries of leaf_ that are yet to be returned.

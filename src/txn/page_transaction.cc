@@ -213,6 +213,10 @@ Result<PageHandle> PageTransaction::read_page(PageId id) {
   return spilled;
 }
 
+void PageTransaction::prefetch_page(PageId id) {
+  if (buffer_.find_access(id) == nullptr) view_.prefetch_page(id);
+}
+
 void PageTransaction::lock_page(TreeId tree, const PageHandle& page) {
   const bool is_private = private_pages_.contains(page.id);
   if (buffer_.lock_page(tree, page, is_private) && !is_private) pin_page(page.id);

@@ -56,6 +56,7 @@ class PageTransaction final : public Transaction, private PageSource {
   class RangeCursor;
 
   Result<PageHandle> read_page(PageId id) override;
+  void prefetch_page(PageId id) override;
   PageEditor edit_page(PageHandle handle) override;
   PageHandle allocate_page() override;
   void report_split(Separator separator) override;

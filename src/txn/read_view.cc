@@ -87,6 +87,14 @@ Result<PageHandle> ReadView::find_page_version(PageId page) {
   return make_handle(page, old);
 }
 
+void ReadView::prefetch_page(PageId page) {
+  if (writer_.get_cache().find_newest(page) != nullptr || !writer_.get_applier().is_consistent()) {
+    return;
+  }
+  PROBE("txn.prefetched_page");
+  writer_.get_page_fetcher().load(page, writer_.get_applier().get_snapshot());
+}
+
 Result<PageHandle> ReadView::read_newest_page(PageId page) {
   while (true) {
     if (const CommittedPage* const cached = writer_.get_cache().find_newest(page)) {

@@ -28,6 +28,9 @@ class ReadView {
   // Fails with kSerializationFailure if the execution must be restarted.
   Result<PageHandle> read_page(PageId page);
 
+  // Starts loading a page that is not cached.
+  void prefetch_page(PageId page);
+
   // Returns the newest committed version, whatever the snapshot.
   Result<PageHandle> read_newest_page(PageId page);
 

@@ -24,6 +24,8 @@ class MemoryPageSource final : public PageSource {
     return PageHandle{.id = id, .image = page, .is_committed = true};
   }
 
+  void prefetch_page(PageId id) override { prefetched.insert(id); }
+
   PageEditor edit_page(PageHandle handle) override {
     handle.image.reset();
     return {make_exclusive(pages.at(handle.id)), redo[handle.id]};
@@ -58,6 +60,7 @@ class MemoryPageSource final : public PageSource {
 
   std::map<PageId, PageRef> pages;
   std::map<PageId, std::string> redo;
+  std::set<PageId> prefetched;
   std::set<Separator> splits;
   std::set<Separator> missing;
   std::map<PageId, std::string> underfull_keys;
@@ -148,6 +151,29 @@ TEST(BtreeTest, SearchReportsAnUnpostedSplitUntilItIsPosted) {
   source.missing.clear();
   ASSERT_TRUE(find_position(source, kTree, "99999"));
   EXPECT_TRUE(source.missing.empty());
+}
+
+TEST(BtreeTest, LongScanPrefetchesTheLeavesOfItsRangeOnly) {
+  MemoryPageSource source;
+  for (int row = 0; row < 20'000; ++row) {
+    put(source, fmt::format("{:05}", row), std::string(500, 'v'));
+    source.post_splits();
+  }
+  for (const ScanDirection direction : {ScanDirection::kForward, ScanDirection::kBackward}) {
+    source.prefetched.clear();
+    scan(source, {.begin = "05000", .end = "05020"}, direction);
+    EXPECT_TRUE(source.prefetched.empty());
+
+    scan(source, {.begin = "05000", .end = "15000"}, direction);
+    std::size_t row_count = 0;
+    for (const PageId id : source.prefetched) {
+      const Page& leaf = *source.pages.at(id);
+      EXPECT_GT(leaf.get_high_key(), "05000");
+      EXPECT_LE(leaf.get_key(0), "15000");
+      row_count += leaf.get_entry_count();
+    }
+    EXPECT_GT(row_count, 9900);
+  }
 }
 
 TEST(BtreeTest, CursorReturnsEachKeyOnceWhileItsUpdatesSplitPages) {
