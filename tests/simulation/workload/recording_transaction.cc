@@ -130,8 +130,11 @@ Result<void> RecordingTransaction::scan_rows(
       return {};
     }
   }
-  expect_consistent(!TRY(cursor->advance()), "the scan of rows [{}, {}) returned an extra row",
-                    begin_row, end_row);
+  if (TRY(cursor->advance())) {
+    expect_consistent(false, "the scan of rows [{}, {}) returned the extra row {} with value {}",
+                      begin_row, end_row, cursor->get_key().substr(dataset_.row_key_prefix_bytes),
+                      StoredValue::parse_bytes(cursor->get_value()).value_or(StoredValue()).id);
+  }
   record_range_read(begin_row, end_row, mode);
   return {};
 }
