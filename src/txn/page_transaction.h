@@ -61,7 +61,8 @@ class PageTransaction final : public Transaction, private PageSource {
   PageHandle allocate_page() override;
   void report_split(Separator separator) override;
   void report_missing_separator(Separator separator) override {
-    maintenance_.add_separator(std::move(separator));
+    // An undecided leaf can lead to spilled pages, which are committed but not part of the tree.
+    if (view_.get_predecessors().empty()) maintenance_.add_separator(std::move(separator));
   }
   void report_underfull_leaf(TreeId tree, PageId leaf, std::string_view key) override;
   [[nodiscard]] const Separator* find_own_split(TreeId tree, std::uint8_t level,

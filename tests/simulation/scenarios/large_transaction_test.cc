@@ -67,5 +67,52 @@ TEST_F(LargeTransactionTest, PagesOfACrashedTransactionAreNeitherVisibleNorReuse
   EXPECT_EQ(count_rows(kWriterB), kRowCount);
 }
 
+class EarlySpillTest : public Scenario {
+ protected:
+  static TransactionPlan plan_put_rows(std::size_t begin_row, std::size_t end_row) {
+    return {.body = [=](RecordingTransaction& transaction) -> Result<void> {
+      for (std::size_t row = begin_row; row < end_row; ++row) {
+        TRY(transaction.put_row(row, 2500));
+      }
+      return {};
+    }};
+  }
+
+  static TransactionPlan plan_read_row(std::size_t row) {
+    return {.body = [=](RecordingTransaction& transaction) {
+      return transaction.read_row(row, ReadMode::kSnapshot);
+    }};
+  }
+
+ private:
+  void adjust_options(ClusterOptions& options) override { options.engine.spill_page_count = 2; }
+};
+
+TEST_F(EarlySpillTest, SearchThroughAnUndecidedLeafLinksNoSpilledPageIntoTheTree) {
+  commit(kWriterA, plan_put_rows(0, 6));
+  run_for(100ms);
+  // Spills have priority 0, and the first attempt with another is the load itself.
+  std::optional<AttemptSequence> load_sequence;
+  const RuleId no_votes =
+      add_rule<VoteRequest>({kWriterA}, kAnyNode, [&](const Envelope& envelope) {
+        bool has_load = false;
+        for_each_attempt(envelope.get_if<VoteRequest>()->attempts,
+                         [&](const AttemptRecords& attempt) {
+                           if (!load_sequence && attempt.priority != 0)
+                             load_sequence = attempt.sequence;
+                           has_load = has_load || attempt.sequence == load_sequence;
+                         });
+        return !has_load;
+      });
+  start(kWriterA, plan_put_rows(6, 40));
+  wait_until([&] { return load_sequence.has_value(); });
+  start(kWriterA, plan_read_row(39));
+  run_for(100ms);
+  crash({kWriterA});
+  remove_rule(no_votes);
+
+  EXPECT_EQ(run(kWriterB, plan_read_row(30)), Outcome::kCommitted);
+}
+
 }  // namespace
 }  // namespace quorate::simulation
