@@ -12,6 +12,7 @@
 namespace quorate::promises {
 namespace {
 
+constexpr int kCacheMb = 1024;
 constexpr int kFaultSecond = 2;
 constexpr int kRunSeconds = 7;
 
@@ -58,7 +59,7 @@ Result<void> measure_failover(FaultInjector& faults, std::string_view kind,
 Result<void> run_failover_benchmark(const FailoverOptions& options) {
   LocalCluster cluster;
   FaultInjector faults(cluster, 1);
-  TRY(faults.start_cluster(bench::kRegionCount, options.zone_round_trip_ms));
+  TRY(faults.start_cluster(bench::kRegionCount, options.zone_round_trip_ms, kCacheMb));
   const std::vector<std::string> dsns = faults.get_writer_dsns();
   bench::Ledger ledger = TRY(bench::load_database(dsns, {.scale = options.scale}));
   const bench::RunOptions run_options = {.client_count = options.client_count,

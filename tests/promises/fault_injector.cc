@@ -29,9 +29,10 @@ NodeNames operator+(NodeNames left, const NodeNames& right) {
   return left;
 }
 
-Result<void> FaultInjector::start_cluster(int writer_count, int zone_round_trip_ms) {
-  start_options_ = {"--writers", std::to_string(writer_count), "--zone-rtt-ms",
-                    std::to_string(zone_round_trip_ms)};
+Result<void> FaultInjector::start_cluster(int writer_count, int zone_round_trip_ms, int cache_mb) {
+  start_options_ = {"--writers",     std::to_string(writer_count),
+                    "--zone-rtt-ms", std::to_string(zone_round_trip_ms),
+                    "--cache-mb",    std::to_string(cache_mb)};
   TRY(cluster_.start(start_options_));
   nodes_ = TRY(cluster_.get_status());
   return {};

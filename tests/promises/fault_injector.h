@@ -19,8 +19,7 @@ class FaultInjector {
  public:
   FaultInjector(LocalCluster& cluster, std::uint64_t seed) : cluster_(cluster), random_(seed) {}
 
-  // Starts a cluster with the given size and simulated round trip between zones.
-  Result<void> start_cluster(int writer_count, int zone_round_trip_ms);
+  Result<void> start_cluster(int writer_count, int zone_round_trip_ms, int cache_mb);
 
   [[nodiscard]] std::vector<std::string> get_writer_dsns() const;
   [[nodiscard]] NodeNames get_writers() const { return select_nodes("writer", ""); }

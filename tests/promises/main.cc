@@ -28,6 +28,7 @@ struct Arguments {
                               .writer_count = 6,
                               .recording_client_count = 24,
                               .freight_client_count = 60,
+                              .freight_scale = 10,
                               .freight_rate = 3000};
   RecordOptions record;
   std::string history_path;
@@ -79,6 +80,8 @@ void add_run_command(CLI::App& application, Arguments& arguments) {
   command.add_option("--zone-rtt-ms", options.zone_round_trip_ms);
   command.add_option("--clients", options.recording_client_count)->check(CLI::Range(8, 1000));
   command.add_option("--freight-clients", options.freight_client_count)->check(CLI::Range(1, 9000));
+  command.add_option("--cache-mb", options.cache_mb);
+  command.add_option("--freight-scale", options.freight_scale)->check(CLI::PositiveNumber);
   command.add_option("--freight-rate", options.freight_rate, "0 is a closed loop");
   command.add_option("--output-dir", options.output_directory, "For the evidence of failures");
   set_action(command, [&arguments] { return run_scenarios(arguments); });

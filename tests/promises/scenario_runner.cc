@@ -24,7 +24,8 @@ class BackgroundLoad {
 
   // Returns once all clients have connected.
   Result<void> start_load(const std::vector<std::string>& dsns, const ScenarioOptions& options) {
-    ledger_ = TRY(bench::load_database(dsns, {.scale = 1, .features = {"tracking"}}));
+    ledger_ =
+        TRY(bench::load_database(dsns, {.scale = options.freight_scale, .features = {"tracking"}}));
     plan_ = TRY(bench::plan_run(dsns,
                                 {.client_count = options.freight_client_count,
                                  .seconds = 1'000'000,
@@ -94,7 +95,7 @@ Result<void> write_on_each_writer(const std::vector<std::string>& dsns) {
 Result<std::string> record_and_check(Scenario scenario, const ScenarioOptions& options,
                                      LocalCluster& cluster, History& history) {
   FaultInjector faults(cluster, options.seed);
-  TRY(faults.start_cluster(options.writer_count, options.zone_round_trip_ms));
+  TRY(faults.start_cluster(options.writer_count, options.zone_round_trip_ms, options.cache_mb));
   const std::vector<std::string> dsns = faults.get_writer_dsns();
   const auto recorder =
       TRY(Recorder::start_recording(dsns, options.recording_client_count, options.seed));

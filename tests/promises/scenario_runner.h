@@ -12,9 +12,12 @@ struct ScenarioOptions {
   std::uint64_t seed = 1;
   int writer_count = 3;
   int zone_round_trip_ms = 0;
+  // Smaller than the freight data, so that writers keep fetching pages from storage.
+  int cache_mb = 16;
   int recording_client_count = 12;
   // Background load, whose invariants are checked too.
   int freight_client_count = 12;
+  int freight_scale = 1;
   double freight_rate = 300;
   // Where a failed run leaves its history and the nodes' logs.
   std::filesystem::path output_directory = "promise-failures";
