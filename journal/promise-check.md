@@ -1,0 +1,62 @@
+# The promise check
+
+## Problem
+
+The simulator and the model share their author's assumptions with the code. The promises also need
+a check that knows only what a client knows, on real processes. A check that passes proves little
+unless it is shown to fail.
+
+## Choice
+
+List-append histories: a read returns a key's whole write order, so an unknown outcome loses no
+information and the dependency graph needs no search over orders. Registers with a version column
+were considered and not built, because a lost reply hides which write made a version. Each key takes
+48 appends, to keep rows and histories small. Most key slots are cold on purpose: a key that lives
+for under a second cannot reveal a second of staleness.
+
+## Can it fail?
+
+All scenarios passed on the first version of the database that ran, which was suspicious. So safety
+rules were removed one at a time in a scratch copy, with three rounds of one scenario each.
+
+| Removed or weakened | Scenario | Result |
+|---|---|---|
+| The 1 s bound | `isolate_writer` | 10,121 staleness violations |
+| `sync_logs` for strong reads and new connections | `lag_one_writer` | 7,069 strong-read and 6 read-your-writes violations |
+| `sync_logs` takes the lowest of four replies | `delay_messages` | 4 strong-read violations |
+| Three votes win | `no_faults` | Writers abort on a failed `CHECK` |
+| Stale bases are accepted | `lag_one_writer` | Writers abort on a failed `CHECK` |
+| Three replicas choose an entry | `stall_disks` | 3 commits without a quorum, 1 strong-read violation |
+| Read votes conflict with nothing | `no_faults` | 1 serializability cycle |
+| The voting fence after a restart | `roll_back_storage` | **Missed.** `restart_all_storage` was added: a lost commit and failed `CHECK`s |
+| Results wait for undecided predecessors | `no_faults`, `delay_messages` | **Missed**, because plain reads never see undecided versions. With a write that matches no row added to some readers: 74 violations |
+| A cold start needs three non-empty disks | `wipe_current_replicas` | **Missed** while the last current replica was only delayed. Failed `CHECK`s once it is paused |
+| A restarting replica waits for its merge | `wipe_current_replicas` | **Still missed.** The likely reason is that gossip fills the log before any election |
+
+Another gap showed in the counts: `isolate_writer` recorded one `57P03` in a whole run. Writing
+clients were all waiting for a commit on the isolated writer, so nobody read from it. Each writer
+now has two clients that only read.
+
+## What it found
+
+No wrong answer or lost commit in 22 scenarios of 5 rounds and 22 of 3 rounds (1 ms between zones,
+16 MiB caches). Two liveness faults appeared without any injected fault, both on a busy machine:
+
+- The 100,000-row commit of `pgbench -i` got `57P03` once, on 2 shared cores.
+- With 16 MiB caches, a COPY batch of the freight load got no answer for 300 s in 1 of 23 loads, and
+  another load took about 4 minutes instead of 5 s.
+
+## Failover measurement
+
+With 300 clients at 10,000/s and a load average of 35 or more, even the run without a fault had a
+latency of 1.1 s once, and fault runs reached 4.2 s with gaps of up to 183 ms in other regions. The
+figures in `docs/guarantees.md` use 120 clients at 5,000/s, where the runs without a fault are clean.
+The gap after SIGKILL grew with the clients that reconnect on one thread: 128 to 151 ms for 20, and
+355 and 730 ms for 50.
+
+## The load generator's cost
+
+Against PostgreSQL with 120 clients and the regional mix, in single runs on a shared machine,
+`quorate bench` used 61 µs of CPU per commit on one thread and 96 µs on six. pgbench used 144 µs.
+About three quarters of its samples were in the kernel, most of them waking the server, so the
+user-space path was not tuned further.
