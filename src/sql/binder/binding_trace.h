@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -19,7 +20,6 @@ struct BindingTrace {
 
   // A string literal that is not part of a view which the statement reads.
   struct Literal {
-    int position = 0;
     Type type;
     // Set if the text needs the session to be read, as 'today' does: a spelling that does not.
     std::optional<std::string> absolute_text;
@@ -31,7 +31,8 @@ struct BindingTrace {
   std::vector<plan::Slot> used_slots;
   // The relations that regclass literals name.
   std::vector<ObjectId> named_relations;
-  std::vector<Literal> literals;
+  // By position in the statement.
+  std::map<int, Literal> literals;
 };
 
 }  // namespace quorate

@@ -57,9 +57,8 @@ void trace_literal(StatementState& state, int position, Type type, const Value& 
                    bool depends_on_session) {
   if (state.trace == nullptr || value.is_null()) return;
   if (type.id == TypeId::kRegclass) state.trace->named_relations.push_back(value.get_integer());
-  if (state.current_view != nullptr) return;
-  BindingTrace::Literal& literal = state.trace->literals.emplace_back();
-  literal = {.position = position, .type = type};
+  if (state.current_view != nullptr || position == 0) return;
+  BindingTrace::Literal& literal = state.trace->literals[position] = {.type = type};
   if (depends_on_session) {
     literal.absolute_text = format_value(type.id, value, state.context.evaluation);
   }

@@ -111,6 +111,13 @@ enum class ReferentialAction : std::uint8_t {
   kSetDefault
 };
 
+// When a constraint is checked, unless SET CONSTRAINTS says otherwise.
+enum class ConstraintTiming : std::uint8_t {
+  kNotDeferrable,
+  kInitiallyImmediate,
+  kInitiallyDeferred
+};
+
 struct ForeignKey {
   ObjectId id = 0;
   std::string name;
@@ -124,6 +131,7 @@ struct ForeignKey {
   bool is_validated = true;
   // False until every writer is known to enforce the constraint when it changes a parent row.
   bool is_propagated = false;
+  ConstraintTiming timing = ConstraintTiming::kNotDeferrable;
 };
 
 struct TableSchema {

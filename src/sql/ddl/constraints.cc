@@ -173,7 +173,8 @@ Result<ForeignKey> define_foreign_key(const TableSchema& table, const TableSchem
                          .parent_table_id = parent.id,
                          .parent_index_id = index.id,
                          .on_delete = definition.on_delete,
-                         .on_update = definition.on_update};
+                         .on_update = definition.on_update,
+                         .timing = definition.timing};
   for (const IndexColumn& column : index.columns) {
     const auto position = std::ranges::find(parent_columns, column.column_index);
     foreign_key.column_indexes.push_back(columns[position - parent_columns.begin()]);

@@ -67,15 +67,14 @@ void freeze_literals(ast::Expression& expression, const BindingTrace& trace, boo
     freeze_literals(operand, trace, std::holds_alternative<ast::Cast>(expression.node));
   }
   auto* literal = std::get_if<ast::Literal>(&expression.node);
-  const auto traced =
-      std::ranges::find(trace.literals, expression.position, &BindingTrace::Literal::position);
+  const auto traced = trace.literals.find(expression.position);
   if (literal == nullptr || literal->kind != ast::Literal::Kind::kString ||
-      expression.position == 0 || traced == trace.literals.end()) {
+      traced == trace.literals.end()) {
     return;
   }
-  if (traced->absolute_text) literal->text = *traced->absolute_text;
+  if (traced->second.absolute_text) literal->text = *traced->second.absolute_text;
   if (is_cast) return;
-  ast::Expression cast{.node = ast::Cast{make_type_name(traced->type.id)}};
+  ast::Expression cast{.node = ast::Cast{make_type_name(traced->second.type.id)}};
   cast.operands.push_back(std::move(expression));
   expression = std::move(cast);
 }
@@ -87,7 +86,10 @@ Result<std::string> format_stored_expression(ast::Expression expression, Stateme
   BindingTrace trace;
   TRY(bind_row_expression(expression, context, table, type, clause, &trace));
   freeze_literals(expression, trace);
-  return format_expression(expression);
+  std::string sql = TRY(format_expression(expression));
+  // The added casts count against the nesting limit at each later use.
+  TRY(parse_expression(sql));
+  return sql;
 }
 
 bool is_mutable_node(const plan::Expression& expression) {

@@ -58,8 +58,8 @@ Result<BindingTrace> trace_view(CatalogEditor& editor, const ViewSchema& view) {
 // Makes literals such as 'today' mean the same to every later session.
 std::string freeze_literals(std::string_view sql, const BindingTrace& trace) {
   std::map<int, std::string> values;
-  for (const BindingTrace::Literal& literal : trace.literals) {
-    if (literal.absolute_text) values.emplace(literal.position, *literal.absolute_text);
+  for (const auto& [position, literal] : trace.literals) {
+    if (literal.absolute_text) values.emplace(position, *literal.absolute_text);
   }
   return replace_string_literals(sql, values);
 }

@@ -66,6 +66,34 @@ ReferentialAction convert_referential_action(char action) {
   }
 }
 
+ConstraintTiming convert_timing(const Constraint& constraint) {
+  if (constraint.initdeferred) return ConstraintTiming::kInitiallyDeferred;
+  return constraint.deferrable ? ConstraintTiming::kInitiallyImmediate
+                               : ConstraintTiming::kNotDeferrable;
+}
+
+// In a column definition, the grammar lists DEFERRABLE and INITIALLY as constraints of their own.
+// Merges each into the constraint that it follows.
+Result<std::vector<Constraint>> merge_timing_clauses(const List* nodes) {
+  std::vector<Constraint> constraints;
+  for (const Constraint* node : get_elements<Constraint>(nodes)) {
+    const bool is_deferrable = node->contype == CONSTR_ATTR_DEFERRABLE;
+    const bool is_deferred = node->contype == CONSTR_ATTR_DEFERRED;
+    if (node->contype == CONSTR_ATTR_NOT_DEFERRABLE || node->contype == CONSTR_ATTR_IMMEDIATE)
+      continue;
+    if (!is_deferrable && !is_deferred) {
+      constraints.push_back(*node);
+      continue;
+    }
+    if (constraints.empty() || constraints.back().contype < CONSTR_PRIMARY) {
+      return make_syntax_error("misplaced DEFERRABLE or INITIALLY DEFERRED clause", node->location);
+    }
+    constraints.back().deferrable = true;
+    constraints.back().initdeferred |= is_deferred;
+  }
+  return constraints;
+}
+
 // Replaces a serial pseudo-type by its integer type and a sequence.
 Result<void> expand_serial_type(ast::ColumnDefinition& column) {
   static const std::map<std::string_view, std::string_view> kIntegerTypes = {
@@ -139,8 +167,8 @@ Result<void> convert_column(const ColumnDef& column, ast::TableElements& element
   }
   TRY(expand_serial_type(result));
   bool is_declared_nullable = false;
-  for (const Constraint* constraint : get_elements<Constraint>(column.constraints)) {
-    switch (constraint->contype) {
+  for (const Constraint& constraint : TRY(merge_timing_clauses(column.constraints))) {
+    switch (constraint.contype) {
       case CONSTR_NULL:
         is_declared_nullable = true;
         break;
@@ -149,13 +177,10 @@ Result<void> convert_column(const ColumnDef& column, ast::TableElements& element
         break;
       case CONSTR_DEFAULT:
       case CONSTR_IDENTITY:
-        TRY(convert_value_source(*constraint, result));
-        break;
-      case CONSTR_ATTR_NOT_DEFERRABLE:
-      case CONSTR_ATTR_IMMEDIATE:
+        TRY(convert_value_source(constraint, result));
         break;
       default:
-        elements.constraints.push_back(TRY(convert_constraint(*constraint, result.name)));
+        elements.constraints.push_back(TRY(convert_constraint(constraint, result.name)));
     }
   }
   if (is_declared_nullable && result.is_not_null) {
@@ -175,9 +200,8 @@ Result<ast::ConstraintDefinition> convert_constraint(const Constraint& constrain
   TRY(reject_unsupported({
       {constraint.contype == CONSTR_GENERATED, "a generated column"},
       {constraint.contype == CONSTR_EXCLUSION, "an exclusion constraint"},
-      {constraint.deferrable || constraint.contype == CONSTR_ATTR_DEFERRABLE ||
-           constraint.contype == CONSTR_ATTR_DEFERRED,
-       "a deferrable constraint"},
+      {constraint.deferrable && constraint.contype != CONSTR_FOREIGN,
+       "a deferrable constraint other than a foreign key"},
       {constraint.nulls_not_distinct, "NULLS NOT DISTINCT"},
       {constraint.including != nullptr, "INCLUDE"},
       {constraint.indexname != nullptr, "USING INDEX"},
@@ -199,6 +223,7 @@ Result<ast::ConstraintDefinition> convert_constraint(const Constraint& constrain
         .parent_columns = convert_strings(constraint.pk_attrs),
         .on_delete = convert_referential_action(constraint.fk_del_action),
         .on_update = convert_referential_action(constraint.fk_upd_action),
+        .timing = convert_timing(constraint),
         .skips_validation = constraint.skip_validation};
   }
   TRY(check_storage_parameters(constraint.options));

@@ -169,6 +169,11 @@ Result<ast::UtilityStatement> convert_utility_statement(const Node* node,
       return wrap_statement(convert_fetch(cast_node<FetchStmt>(node)));
     case T_ClosePortalStmt:
       return Statement{ast::CloseCursor{copy_string(cast_node<ClosePortalStmt>(node).portalname)}};
+    case T_ConstraintsSetStmt: {
+      const auto& statement = cast_node<ConstraintsSetStmt>(node);
+      return Statement{
+          ast::SetConstraints{TRY(convert_table_names(statement.constraints)), statement.deferred}};
+    }
     case T_VacuumStmt:
       return wrap_statement(convert_vacuum(cast_node<VacuumStmt>(node)));
     case T_LockStmt:

@@ -76,6 +76,7 @@ struct ForeignKeyDefinition {
   std::vector<std::string> parent_columns;
   ReferentialAction on_delete = ReferentialAction::kNoAction;
   ReferentialAction on_update = ReferentialAction::kNoAction;
+  ConstraintTiming timing = ConstraintTiming::kNotDeferrable;
   bool skips_validation = false;
 };
 

@@ -97,10 +97,16 @@ struct NoOperation {
   std::string tag;
 };
 
+struct SetConstraints {
+  // Empty for ALL.
+  std::vector<QualifiedName> names;
+  bool is_deferred = false;
+};
+
 struct UtilityStatement {
   std::variant<DdlStatement, BeginTransaction, EndTransaction, SavepointCommand, SetSettings,
                ShowSetting, Prepare, Execute, Deallocate, Discard, DeclareCursor, Fetch,
-               CloseCursor, NoOperation>
+               CloseCursor, SetConstraints, NoOperation>
       body;
 };
 

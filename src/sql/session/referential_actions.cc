@@ -111,13 +111,33 @@ Result<bool> perform_action(SessionContext& context, const ForeignKeyEvent& even
   return false;
 }
 
+Result<void> check_key(SessionContext& context, const ForeignKeyEvent& event) {
+  const ForeignKey& foreign_key = *event.constraint.foreign_key;
+  if (TRY(has_parent_row(context, foreign_key, event.key, get_parent_read_mode(foreign_key))))
+    return {};
+  return check_no_children(context, event);
+}
+
+// Makes reads validated until the result is destroyed.
+auto validate_reads(SessionContext& context) {
+  context.minimum_read_mode = ReadMode::kValidated;
+  return absl::Cleanup([&context] { context.minimum_read_mode = ReadMode::kSnapshot; });
+}
+
+std::optional<ForeignKeyReference> find_constraint(const Catalog& catalog,
+                                                   const DeferredCheck& check) {
+  const auto* table = catalog.find_object<TableSchema>(check.table_id);
+  if (table == nullptr) return std::nullopt;
+  const auto key = std::ranges::find(table->foreign_keys, check.foreign_key_id, &ForeignKey::id);
+  if (key == table->foreign_keys.end()) return std::nullopt;
+  return ForeignKeyReference{table, &*key};
+}
+
 }  // namespace
 
 Result<void> enforce_foreign_keys(SessionContext& context) {
   if (context.foreign_key_events.empty()) return {};
-  context.minimum_read_mode = ReadMode::kValidated;
-  const absl::Cleanup restore_mode = [&] { context.minimum_read_mode = ReadMode::kSnapshot; };
-
+  const auto restore_mode = validate_reads(context);
   // An action adds the events of its own changes, so a cascade of any depth needs no recursion.
   std::vector<ForeignKeyEvent> unchecked_events;
   while (!context.foreign_key_events.empty()) {
@@ -125,10 +145,47 @@ Result<void> enforce_foreign_keys(SessionContext& context) {
       if (TRY(perform_action(context, event))) unchecked_events.push_back(std::move(event));
     }
   }
-  for (const ForeignKeyEvent& event : unchecked_events) {
-    const ForeignKey& foreign_key = *event.constraint.foreign_key;
-    if (!TRY(has_parent_row(context, foreign_key, event.key, get_parent_read_mode(foreign_key)))) {
-      TRY(check_no_children(context, event));
+  for (ForeignKeyEvent& event : unchecked_events) {
+    const auto [table, foreign_key] = event.constraint;
+    if (context.constraint_modes.is_deferred(*foreign_key)) {
+      context.deferred_checks.push_back(
+          {event.kind, table->id, foreign_key->id, std::move(event.key)});
+    } else {
+      TRY(check_key(context, event));
+    }
+  }
+  return {};
+}
+
+Result<void> run_deferred_checks(SessionContext& context, bool is_commit) {
+  const auto restore_mode = validate_reads(context);
+  for (const DeferredCheck& check : context.deferred_checks) {
+    const std::optional<ForeignKeyReference> constraint = find_constraint(*context.catalog, check);
+    if (!constraint ||
+        (!is_commit && context.constraint_modes.is_deferred(*constraint->foreign_key)))
+      continue;
+    TRY(check_key(context, {.kind = check.kind, .constraint = *constraint, .key = check.key}));
+  }
+  return {};
+}
+
+Result<void> check_no_deferred_keys(const SessionContext& context,
+                                    const ast::DdlStatement& statement) {
+  const auto changes_type = [](const ast::TableAction& action) {
+    return std::holds_alternative<ast::SetColumnType>(action);
+  };
+  const auto* alteration = std::get_if<ast::AlterTable>(&statement.body);
+  if (alteration == nullptr || std::ranges::none_of(alteration->actions, changes_type)) return {};
+  const std::string& name = alteration->table.name;
+  for (const DeferredCheck& check : context.deferred_checks) {
+    const std::optional<ForeignKeyReference> constraint = find_constraint(*context.catalog, check);
+    if (constraint &&
+        (constraint->table->name == name ||
+         get_parent_index(*context.catalog, *constraint->foreign_key).table->name == name)) {
+      return make_error(ErrorCode::kObjectInUse,
+                        R"(cannot change a column type of table "{}" in a transaction that has )"
+                        R"(deferred a check of constraint "{}")",
+                        name, constraint->foreign_key->name);
     }
   }
   return {};

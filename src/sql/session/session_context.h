@@ -6,6 +6,7 @@
 
 #include "sql/catalog/catalog_cache.h"
 #include "sql/catalog/statement_context.h"
+#include "sql/session/deferred_constraints.h"
 #include "sql/session/name_resolver.h"
 #include "sql/session/outcome_log.h"
 #include "sql/session/result_sink.h"
@@ -65,6 +66,10 @@ class SessionContext final : public StatementContext {
   const std::unique_ptr<TransactionRunner> independent_runner;
   Settings settings{evaluation};
   SequenceCache sequences{shared.loop, *independent_runner};
+
+  ConstraintModes constraint_modes;
+  // Kept until the transaction ends, even once checked, so that a savepoint needs only a count.
+  std::vector<DeferredCheck> deferred_checks;
 
   // Set once the current transaction has asked for its id.
   std::optional<TransactionId> transaction_id;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "sql/ddl/post_commit.h"
+#include "sql/session/referential_actions.h"
 
 namespace quorate {
 namespace {
@@ -77,7 +78,7 @@ Result<void> TransactionController::run_one_shot(absl::FunctionRef<Result<void>(
         const absl::Cleanup detach = [&] { detach_transaction(); };
         TRY(attach_transaction(transaction));
         TRY(body());
-        return record_commit();
+        return prepare_commit();
       });
   release_transaction_id(get_outcome(result));
   return result;
@@ -133,7 +134,9 @@ Result<void> TransactionController::execute_savepoint_command(
                            .id = context_.transaction->create_savepoint(),
                            .settings = context_.settings.get_snapshot(),
                            .catalog = context_.get_catalog(),
-                           .task_count = post_commit_tasks_.size()});
+                           .task_count = post_commit_tasks_.size(),
+                           .constraint_modes = context_.constraint_modes,
+                           .deferred_check_count = context_.deferred_checks.size()});
     return {};
   }
   const auto savepoint =
@@ -152,6 +155,8 @@ Result<void> TransactionController::execute_savepoint_command(
   context_.settings.restore_snapshot(savepoint->settings);
   context_.set_catalog(savepoint->catalog);
   context_.foreign_key_events.clear();
+  context_.constraint_modes = savepoint->constraint_modes;
+  context_.deferred_checks.resize(savepoint->deferred_check_count);
   post_commit_tasks_.resize(savepoint->task_count);
   savepoints_.erase(savepoint.base(), savepoints_.end());
   status_ = TransactionStatus::kInBlock;
@@ -195,10 +200,12 @@ Result<void> TransactionController::attach_transaction(Transaction& transaction)
 void TransactionController::detach_transaction() {
   portals_.close_running_portals();
   context_.foreign_key_events.clear();
+  context_.deferred_checks.clear();
   context_.transaction = nullptr;
 }
 
-Result<void> TransactionController::record_commit() {
+Result<void> TransactionController::prepare_commit() {
+  if (!context_.deferred_checks.empty()) TRY(run_deferred_checks(context_, /*is_commit=*/true));
   if (!context_.transaction_id) return {};
   return context_.shared.outcomes.record_commit(*context_.transaction, *context_.transaction_id);
 }
@@ -210,7 +217,7 @@ void TransactionController::release_transaction_id(TransactionOutcome outcome) {
 }
 
 Result<void> TransactionController::commit_interactive() {
-  Result<void> result = record_commit();
+  Result<void> result = prepare_commit();
   detach_transaction();
   std::unique_ptr<Transaction> transaction = std::move(interactive_transaction_);
   if (result) result = context_.runner->commit(std::move(transaction));
@@ -253,6 +260,7 @@ void TransactionController::end_transaction(bool is_committed) {
     context_.settings.roll_back();
   }
   context_.sequences.end_transaction();
+  context_.constraint_modes = {};
   // Each transaction has its own seed, so that a re-execution only has to reset the counter.
   ++context_.evaluation.random.seed_low;
   context_.evaluation.random.counter = 0;

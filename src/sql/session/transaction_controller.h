@@ -62,12 +62,15 @@ class TransactionController {
     Settings::Snapshot settings;
     std::shared_ptr<const Catalog> catalog;
     std::size_t task_count = 0;
+    ConstraintModes constraint_modes;
+    std::size_t deferred_check_count = 0;
   };
 
   [[nodiscard]] TransactionOptions get_options() const;
   Result<void> attach_transaction(Transaction& transaction);
   void detach_transaction();
-  Result<void> record_commit();
+  // Checks deferred constraints, and records the outcome if the transaction has an id.
+  Result<void> prepare_commit();
   void release_transaction_id(TransactionOutcome outcome);
   Result<void> commit_interactive();
   Result<void> replay_transaction(Error conflict);

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "sql/executor/row_expression.h"
+#include "sql/session/referential_actions.h"
 #include "sql/session/statement_executor.h"
 
 namespace quorate {
@@ -18,6 +19,7 @@ CommandTag make_counted_tag(std::string_view name, std::uint64_t count) {
 Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& statement,
                                                       Portal& /*portal*/) {
   TRY(prepare_write(statement.tag));
+  TRY(check_no_deferred_keys(context_, statement));
   DdlResult result = TRY(execute_ddl(statement, context_, context_.get_catalog(), is_standalone_));
   for (const ErrorFields& notice : result.notices) {
     context_.add_notice(NoticeSeverity::kNotice, notice);
@@ -60,6 +62,19 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::SetSettings& st
     }
   }
   return CommandTag{statement.tag};
+}
+
+Result<CommandTag> StatementExecutor::execute_utility(const ast::SetConstraints& statement,
+                                                      Portal& /*portal*/) {
+  if (is_standalone_) {
+    context_.add_warning(ErrorCode::kNoActiveSqlTransaction,
+                         "SET CONSTRAINTS can only be used in transaction blocks");
+  }
+  TRY(transactions_.refresh_catalog());
+  transactions_.get_replay_log().stop_recording();
+  TRY(context_.constraint_modes.set_modes(*context_.catalog, statement));
+  TRY(run_deferred_checks(context_, /*is_commit=*/false));
+  return CommandTag{"SET CONSTRAINTS"};
 }
 
 Result<CommandTag> StatementExecutor::execute_utility(const ast::ShowSetting& statement,

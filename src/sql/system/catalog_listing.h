@@ -70,6 +70,13 @@ struct ConstraintEntry {
   IndexReference index;
   const CheckConstraint* check = nullptr;
   const ForeignKey* foreign_key = nullptr;
+
+  [[nodiscard]] bool is_deferrable() const {
+    return foreign_key != nullptr && foreign_key->timing != ConstraintTiming::kNotDeferrable;
+  }
+  [[nodiscard]] bool is_initially_deferred() const {
+    return foreign_key != nullptr && foreign_key->timing == ConstraintTiming::kInitiallyDeferred;
+  }
 };
 
 struct CommentEntry {

@@ -61,12 +61,14 @@ std::string format_constraint_definition(const ConstraintEntry& constraint) {
     case ConstraintKind::kUnique:
       return "UNIQUE " + format_column_list(constraint.columns);
     case ConstraintKind::kForeignKey:
-      return fmt::format("FOREIGN KEY {} REFERENCES {}{}{}{}",
+      return fmt::format("FOREIGN KEY {} REFERENCES {}{}{}{}{}{}",
                          format_column_list(constraint.columns),
                          quote_identifier(constraint.index.table->name),
                          format_column_list(get_index_columns(constraint.index)),
                          format_action("UPDATE", constraint.foreign_key->on_update),
-                         format_action("DELETE", constraint.foreign_key->on_delete));
+                         format_action("DELETE", constraint.foreign_key->on_delete),
+                         constraint.is_deferrable() ? " DEFERRABLE" : "",
+                         constraint.is_initially_deferred() ? " INITIALLY DEFERRED" : "");
   }
 }
 

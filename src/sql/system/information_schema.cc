@@ -142,14 +142,18 @@ void add_constraint_views(SystemObjects& objects) {
   using Item = ConstraintEntry;
   const VirtualColumn<Item> schema_column("constraint_schema", kName, kUserNamespace);
   const VirtualColumn<Item> name_column("constraint_name", kName, &Item::name);
-  add_view<Item>(objects, 13005, "table_constraints", "constraint_catalog", list_constraints,
-                 {schema_column,
-                  name_column,
-                  {"table_schema", kName, kUserNamespace},
-                  {"table_name", kName, [](const Item& item) { return item.table->name; }},
-                  {"constraint_type", kVarchar, get_constraint_type},
-                  {"is_deferrable", kVarchar, "NO"},
-                  {"initially_deferred", kVarchar, "NO"}});
+  add_view<Item>(
+      objects, 13005, "table_constraints", "constraint_catalog", list_constraints,
+      {schema_column,
+       name_column,
+       {"table_schema", kName, kUserNamespace},
+       {"table_name", kName, [](const Item& item) { return item.table->name; }},
+       {"constraint_type", kVarchar, get_constraint_type},
+       {"is_deferrable", kVarchar,
+        [](const ConstraintEntry& entry) { return entry.is_deferrable() ? "YES" : "NO"; }},
+       {"initially_deferred", kVarchar, [](const ConstraintEntry& entry) {
+          return entry.is_initially_deferred() ? "YES" : "NO";
+        }}});
   add_view<Item>(
       objects, 13006, "referential_constraints", "constraint_catalog", list_foreign_keys,
       {schema_column,

@@ -222,8 +222,8 @@ void add_pg_constraint(SystemObjects& objects) {
        {"conname", kName, &Item::name},
        {"connamespace", kOid, get_namespace_id(kUserNamespace)},
        {"contype", kChar, [](const Item& item) { return static_cast<char>(item.kind); }},
-       {"condeferrable", kBool, false},
-       {"condeferred", kBool, false},
+       {"condeferrable", kBool, &Item::is_deferrable},
+       {"condeferred", kBool, &Item::is_initially_deferred},
        {"convalidated", kBool,
         [](const Item& item) {
           if (item.check != nullptr) return item.check->is_validated;

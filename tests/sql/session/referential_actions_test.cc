@@ -39,6 +39,12 @@ TEST_F(ForeignKeyRaceTest, ParentDeleteLosesToChildInsert) {
   EXPECT_THAT(race(kDeleteParent, kInsertChild), has_responses("ERROR 40001"));
 }
 
+TEST_F(ForeignKeyRaceTest, DeferredCheckLosesToChildInsert) {
+  session_.run_statements(
+      "CREATE TABLE children (id int, parent_id int REFERENCES parents INITIALLY DEFERRED)");
+  EXPECT_THAT(race(kDeleteParent, kInsertChild), has_responses("ERROR 40001"));
+}
+
 TEST_F(ForeignKeyRaceTest, ParentKeyUpdateLosesToChildInsertThroughAnIndex) {
   session_.run_statements(fmt::format("{}; CREATE INDEX ON children (parent_id)", kCreateChildren));
   EXPECT_THAT(race("UPDATE parents SET id = 2", kInsertChild), has_responses("ERROR 40001"));
