@@ -25,14 +25,16 @@ bool includes_expressions(std::span<const Expression> superset,
 }
 
 Result<plan::BoundIndex> bind_conflict_target(StatementContext& context, const TableSchema& table,
+                                              const std::string& alias,
                                               const ast::OnConflict& syntax) {
+  const TableSchema scope{.name = alias, .columns = table.columns};
   constexpr std::string_view kClause = "ON CONFLICT targets";
   plan::BoundIndex target;
   for (const ast::Expression& key : syntax.keys) {
-    target.keys.push_back(TRY(bind_row_expression(key, context, &table, {}, kClause)));
+    target.keys.push_back(TRY(bind_row_expression(key, context, &scope, {}, kClause)));
   }
   if (syntax.index_predicate) {
-    append_conjuncts(TRY(bind_row_expression(*syntax.index_predicate, context, &table,
+    append_conjuncts(TRY(bind_row_expression(*syntax.index_predicate, context, &scope,
                                              plan::kBooleanType, kClause)),
                      target.predicate);
   }
@@ -73,8 +75,9 @@ Result<plan::BoundIndex> bind_index(StatementContext& context, const TableSchema
 
 Result<std::vector<const IndexSchema*>> find_arbiters(StatementContext& context,
                                                       const TableSchema& table,
+                                                      const std::string& alias,
                                                       const ast::OnConflict& syntax) {
-  const plan::BoundIndex target = TRY(bind_conflict_target(context, table, syntax));
+  const plan::BoundIndex target = TRY(bind_conflict_target(context, table, alias, syntax));
   const std::string& name = syntax.constraint_name;
   std::vector<const IndexSchema*> arbiters;
   for (const IndexSchema& index : table.indexes) {

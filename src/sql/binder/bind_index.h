@@ -14,6 +14,7 @@ Result<plan::BoundIndex> bind_index(StatementContext& context, const TableSchema
 // Returns the unique indexes of table that the target of an ON CONFLICT clause selects.
 Result<std::vector<const IndexSchema*>> find_arbiters(StatementContext& context,
                                                       const TableSchema& table,
+                                                      const std::string& alias,
                                                       const ast::OnConflict& syntax);
 
 }  // namespace quorate::binder

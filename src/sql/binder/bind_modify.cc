@@ -151,7 +151,8 @@ class InsertBinder {
 
   Result<void> bind_on_conflict(const ast::OnConflict& syntax, Modify& modify) {
     plan::OnConflict& clause = modify.on_conflict.emplace();
-    clause.arbiters = TRY(find_arbiters(state_.context, table_, syntax));
+    clause.arbiters =
+        TRY(find_arbiters(state_.context, table_, get_target_name(insert_.table), syntax));
     if (syntax.assignments.empty()) return {};
 
     state_.record_access(table_.id, QueryCommand::kSelect);

@@ -53,6 +53,11 @@ Result<std::optional<Expression>> bind_whole_row(const Clause& clause,
   }
   const ScopeTable* table = find_whole_row(clause.scope, *reference);
   if (table == nullptr || table->is_scalar || table->columns.empty()) return std::nullopt;
+  // In PostgreSQL it would follow later changes to the table's columns, which stored SQL does not.
+  if (clause.state.trace != nullptr &&
+      (table->schema != nullptr || !clause.allows_subqueries_and_parameters)) {
+    return make_unsupported_error("a whole row of a table in a view or constraint");
+  }
   return TRY(convert_row_to_json(clause.state, *table));
 }
 

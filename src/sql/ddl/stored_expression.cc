@@ -73,8 +73,10 @@ void freeze_literals(ast::Expression& expression, const BindingTrace& trace, boo
     return;
   }
   if (traced->second.absolute_text) literal->text = *traced->second.absolute_text;
-  if (is_cast) return;
-  ast::Expression cast{.node = ast::Cast{make_type_name(traced->second.type.id)}};
+  // The fields of an interval type take part in reading it, and the added cast would have none.
+  const Type type = traced->second.type;
+  if (is_cast || (type.id == TypeId::kInterval && type.typmod != kNoTypmod)) return;
+  ast::Expression cast{.node = ast::Cast{make_type_name(type.id)}};
   cast.operands.push_back(std::move(expression));
   expression = std::move(cast);
 }

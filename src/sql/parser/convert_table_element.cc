@@ -154,7 +154,7 @@ Result<ast::KeyColumn> convert_key_column(const IndexElem& element) {
   // A column in parentheses is still a column.
   const auto* reference =
       column.expression ? std::get_if<ast::ColumnReference>(&column.expression->node) : nullptr;
-  if (reference != nullptr)
+  if (reference != nullptr && reference->table.empty())
     return ast::KeyColumn{.name = reference->column, .direction = column.direction};
   return column;
 }

@@ -13,6 +13,7 @@ CREATE INDEX ON users (id) WHERE deleted_at > now();
 CREATE INDEX ON users (id) WHERE code;
 CREATE INDEX ON users ((details::json));
 CREATE INDEX ON users (lower(missing));
+CREATE INDEX ON users ((other.id));
 CREATE INDEX ON users ((1 / (id - 2)));
 INSERT INTO users (id, email) VALUES (4, 'B@X');
 UPDATE users SET deleted_at = NULL WHERE id = 2;
@@ -29,6 +30,7 @@ SELECT id, code FROM users WHERE details ->> 'k' >= 'a' ORDER BY code;
 SELECT a.id, b.id FROM users a LEFT JOIN users b ON lower(b.email) = a.email AND b.deleted_at IS NULL;
 
 INSERT INTO users (id, email) VALUES (4, 'B@X') ON CONFLICT DO NOTHING;
+INSERT INTO users AS u (id, email) VALUES (4, 'B@X') ON CONFLICT (lower(u.email)) WHERE u.deleted_at IS NULL DO NOTHING;
 INSERT INTO users (id, email, deleted_at) VALUES (4, 'B@X', '2024-02-01'), (5, 'b@X', '2024-02-01'), (6, 'b@X', NULL) ON CONFLICT (lower(email)) WHERE deleted_at IS NULL DO UPDATE SET code = 7 RETURNING id, code;
 UPDATE users SET deleted_at = '2024-03-01' WHERE lower(email) = 'a@x' AND deleted_at IS NULL;
 UPDATE users SET deleted_at = NULL WHERE id = 2;

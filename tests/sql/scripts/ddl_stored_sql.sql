@@ -61,3 +61,6 @@ SELECT column_default::text FROM information_schema.columns WHERE table_name = '
 -- errors
 ALTER TABLE retyped ALTER a TYPE text;
 ALTER TABLE retyped ALTER c TYPE int USING c::int;
+
+CREATE TABLE typed_defaults (a interval hour DEFAULT '1', b bool DEFAULT 'yes', c char(4) DEFAULT 'ab', d numeric(5, 1) DEFAULT '1.26', e date[] DEFAULT '{epoch}', f "char" DEFAULT 'q', g json DEFAULT '{"a":  1}');
+INSERT INTO typed_defaults DEFAULT VALUES RETURNING *;

@@ -41,3 +41,5 @@ SELECT to_json(amount) FROM line amount;
 SELECT to_json(q) FROM invoice LEFT JOIN (SELECT 1 AS one) q ON false;
 SELECT to_json(g) FROM generate_series(1, 2) g (n);
 SELECT jsonb_agg(DISTINCT i) FROM invoice i;
+CREATE VIEW documents AS SELECT to_json(i) FROM invoice i;
+ALTER TABLE invoice ADD CHECK (to_json(invoice) IS NOT NULL);
