@@ -92,6 +92,12 @@ void LogReplica::close_if_abandoned() {
 
 void LogReplica::handle(NodeId sender, const Heartbeat& heartbeat) {
   lease_.renew(sender, heartbeat.owner, heartbeat.epoch, OwnerLease::kWriterTicks);
+  // An idle writer would not otherwise learn of a candidate that died after its grants, and would
+  // keep a log in which nothing can be chosen.
+  if (restart_.is_active() && durable_status_ &&
+      durable_status_->promised_epoch > heartbeat.epoch) {
+    context_.send(sender, LogStatusReport{*durable_status_});
+  }
 }
 
 void LogReplica::handle(NodeId sender, const EpochRequest& request) {
