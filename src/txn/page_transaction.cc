@@ -192,6 +192,9 @@ Result<void> PageTransaction::spill_private_pages() {
     }
     if (attempt->state != AttemptState::kCommitted) {
       has_lost_pages_ = true;
+      if (attempt->abort_reason && attempt->abort_reason->cause != AbortCause::kNoQuorum) {
+        return view_.request_restart();
+      }
       return make_error(ErrorCode::kUnavailable,
                         "could not store the pages of a large transaction");
     }

@@ -33,6 +33,10 @@ Result<void> ReadView::check_for_changes() {
     return {};
   }
   PROBE("txn.restarted_after_suspension");
+  return request_restart();
+}
+
+Failure ReadView::request_restart() {
   needs_restart_ = true;
   return make_error(ErrorCode::kSerializationFailure, "the transaction must be re-executed");
 }

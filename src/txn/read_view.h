@@ -34,6 +34,8 @@ class ReadView {
   // Returns the newest committed version, whatever the snapshot.
   Result<PageHandle> read_newest_page(PageId page);
 
+  // Returns the failure with which the execution must end.
+  Failure request_restart();
   [[nodiscard]] bool needs_restart() const { return needs_restart_; }
 
   // Returns whether the view may include part of a rival's attempt. Its results count only if it
