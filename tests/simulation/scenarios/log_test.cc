@@ -16,9 +16,12 @@ class LogTest : public Scenario {
   std::vector<RuleId> commit_on_four_replicas() {
     const Nodes uninformed = {get_storage_id(4), get_storage_id(5), kWriterB, kWriterC};
     std::vector<RuleId> rules = {
-        drop<AppendRequest>({kWriterA}, uninformed), drop<CommitNotice>({kWriterA}, uninformed),
-        drop<ChosenEntry>({kWriterA}, uninformed), drop<FetchReply>(kAnyNode, uninformed),
-        drop<CopyLogReply>(kAnyNode, uninformed)};
+        drop<AppendRequest>({kWriterA}, uninformed),
+        drop<CommitNotice>({kWriterA}, uninformed),
+        drop<ChosenEntry>({kWriterA}, uninformed),
+        drop<FetchReply>(kAnyNode, uninformed),
+        drop<CopyLogReply>(kAnyNode, uninformed),
+        drop<LogStatusReport>(select_storage({0, 1, 2, 3}), select_storage({4, 5}))};
     commit(kWriterA, plan_increment({kX}));
     return rules;
   }
@@ -128,12 +131,15 @@ TEST_F(LogTest, WipedReplicasCopyTheLogBeforeTheyGrant) {
   const std::vector<RuleId> rules = commit_on_four_replicas();
   crash({kWriterA});
   const RuleId no_copies = drop<CopyLogReply>(kAnyNode, kAnyNode);
-  const RuleId no_grants = drop<EpochReply>(select_storage({2, 3}), kAnyNode);
+  const std::vector<RuleId> silent_holders = {
+      drop<EpochReply>(select_storage({2, 3}), kAnyNode),
+      drop<LogStatusReport>(select_storage({2, 3}), select_storage({0, 1}))};
   wipe(select_storage({0, 1}));
   restart(select_storage({0, 1}));
   run_for(3s);
   remove_rules(rules);
-  remove_rules({no_copies, no_grants});
+  remove_rules(silent_holders);
+  remove_rule(no_copies);
 
   wait_until_ready({kWriterB});
   EXPECT_EQ(read_number(kWriterB, kX), 1);
@@ -186,6 +192,35 @@ TEST_F(LogTest, ReplicaThatLearnsOfAHigherOwnIncarnationRegistersAgain) {
   remove_rules({silent_witness, hidden_witness});
   start(kWriterA, plan_increment({kX}));
   wait_for_incarnation(4);
+}
+
+TEST_F(LogTest, IdleWriterDoesNotKeepALogWhoseCloserDiedAfterItsGrants) {
+  const Nodes storage = get_cluster().get_storage_nodes();
+  // No node checkpoints the last entry.
+  for (const NodeId node : storage) {
+    get_device_conditions(node).store_latency = 5s;
+  }
+  commit(kWriterA, plan_increment({kX}));
+  const std::vector<RuleId> rules = {drop<Heartbeat>({kWriterA}, kAnyNode),
+                                     drop<AppendRequest>(storage, kAnyNode)};
+  wait_for_message<AppendRequest>(storage);
+  // The replicas forget that the last entry is chosen, and their promise keeps them from deriving
+  // it.
+  crash(storage, CrashKind::kPowerLoss);
+  remove_rules(rules);
+  for (const NodeId node : storage) {
+    get_device_conditions(node) = {};
+  }
+  // A heartbeat arrives before any replica is active.
+  const RuleId late_replies = hold<RestartReply>(kAnyNode, kAnyNode);
+  restart(storage);
+  run_for(150ms);
+  remove_rule(late_replies);
+
+  const Time start_time = get_time();
+  commit(kWriterB, plan_increment({kX}));
+  wait_until_ready(storage);
+  EXPECT_LT(get_time() - start_time, 5s);
 }
 
 TEST_F(LogTest, MarkerCountsOnlyWithTheEntriesBeforeIt) {
