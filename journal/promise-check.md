@@ -44,7 +44,9 @@ No wrong answer or lost commit in 22 scenarios of 5 rounds and 22 of 3 rounds (1
 
 - The 100,000-row commit of `pgbench -i` got `57P03` once, on 2 shared cores.
 - With 16 MiB caches, a COPY batch of the freight load got no answer for 300 s in 1 of 23 loads, and
-  another load took about 4 minutes instead of 5 s.
+  another load took about 4 minutes instead of 5 s. The first guess was a livelock between writers.
+  The counters of a stalled load showed otherwise: one writer followed about 450 right links per
+  second and fetched an old page version from storage for nearly every one.
 
 ## Failover measurement
 
