@@ -38,6 +38,13 @@ void ConflictTracker::record_conflict(const PageAccess& loser) {
   }
 }
 
+bool ConflictTracker::try_record_conflict(const PageAccess& loser) {
+  const CommittedPage* const winner = writer_.get_cache().find_version(loser.page);
+  if (winner == nullptr || winner->version <= loser.base_version) return false;
+  record_conflict(loser);
+  return true;
+}
+
 void ConflictTracker::tick() {
   if (writer_.get_context().get_tick_count() % kHalvingTicks != 0) return;
   for (auto& [page, conflicts] : pages_) {

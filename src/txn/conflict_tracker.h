@@ -18,6 +18,9 @@ class ConflictTracker {
   // Call once the winner's version of the page has been applied.
   void record_conflict(const PageAccess& loser);
 
+  // Records the conflict and returns true if that is already the case.
+  bool try_record_conflict(const PageAccess& loser);
+
   // Returns the pages with the highest conflict rates, highest first.
   [[nodiscard]] std::vector<HotPage> get_hot_pages(std::size_t max_count) const;
 

@@ -29,6 +29,7 @@ class PageTransaction final : public Transaction, private PageSource {
   Result<void> drop_tree(TreeId tree) override;
   SavepointId create_savepoint() override { return buffer_.create_savepoint(); }
   void roll_back_to(SavepointId savepoint) override;
+  void release_savepoint(SavepointId savepoint) override { buffer_.release_savepoint(savepoint); }
   void mark_schema_change(TreeId tree) override { buffer_.mark_schema_change(tree); }
   [[nodiscard]] std::uint64_t get_schema_version() const override { return schema_version_; }
   Result<void> check_for_interrupt() override;
@@ -43,7 +44,7 @@ class PageTransaction final : public Transaction, private PageSource {
   [[nodiscard]] const std::vector<Separator>& get_splits() const { return buffer_.get_splits(); }
   [[nodiscard]] MonotonicTime get_start_time() const { return start_time_; }
 
-  [[nodiscard]] bool has_pages() const { return buffer_.get_page_count() > 0; }
+  [[nodiscard]] bool has_pages() const { return !buffer_.is_empty(); }
 
   // Returns whether the execution outlasted a time slice.
   [[nodiscard]] bool is_long() const { return is_long_; }

@@ -15,6 +15,8 @@ constexpr std::uint32_t kMaxRestartCount = 3;
 constexpr std::size_t kLargePageCount = 16;
 constexpr std::size_t kMaxClaimedPageCount = 32'768;
 
+constexpr Priority kMaintenanceSeniority = Duration(std::chrono::hours(24)).count() * kSlotCount;
+
 constexpr Duration kOneShotWaitTimeout = 10'000ms;
 constexpr Duration kInteractiveWaitTimeout = 1000ms;
 constexpr Duration kRetryWindow = 1000ms;
@@ -80,6 +82,9 @@ Result<void> Runner::run_with_retries(const TransactionOptions& options, TurnKin
   if (options.is_strong) TRY(fiber_.synchronize());
   Contender contender = take_contender();
   contender.kind = kind;
+  // Maintenance removes the cause of conflicts, so it goes ahead of the transactions that have
+  // them.
+  if (kind == TurnKind::kExclusive) contender.priority -= kMaintenanceSeniority;
   std::uint32_t retry_count = 0;
   std::uint32_t restart_count = 0;
   while (true) {
@@ -129,6 +134,8 @@ Result<void> Runner::run_with_retries(const TransactionOptions& options, TurnKin
 Result<Runner::Outcome> Runner::try_commit(std::unique_ptr<PageTransaction> transaction,
                                            Contender& contender, bool is_one_shot) {
   auto ticket = std::move(contender.ticket);
+  // A stall of this process must not cost a transaction that has already done its work.
+  if (transaction->has_pages() && !writer_.is_available()) TRY(fiber_.wait_until_available());
   contender.duration = writer_.get_context().get_time() - transaction->get_start_time();
   Outcome outcome{.kind = Outcome::Kind::kAborted, .attempt = TRY(transaction->bind())};
   Attempt& attempt = *outcome.attempt;
@@ -146,10 +153,7 @@ Result<Runner::Outcome> Runner::try_commit(std::unique_ptr<PageTransaction> tran
       outcome.kind = Outcome::Kind::kBlocked;
       return outcome;
     }
-    if (!writer_.is_available()) {
-      attempt.abort_reason = {.cause = AbortCause::kNoQuorum};
-      return outcome;
-    }
+
     attempt.is_urgent = ticket != nullptr;
     writer_.submit(outcome.attempt);
     ticket.reset();
@@ -217,6 +221,9 @@ Result<void> Runner::wait_for_turn(Contender& contender, const Outcome& outcome,
   std::ranges::sort(pages);
   pages.erase(std::ranges::unique(pages).begin(), pages.end());
 
+  // The sooner a conflict is analysed, the fewer unrelated changes the page has.
+  const PageAccess* const access = outcome.find_lost_access();
+  const bool is_recorded = access == nullptr || services_.conflicts.try_record_conflict(*access);
   contender.ticket = services_.scheduler.enqueue(
       {.priority = contender.priority,
        .kind = contender.kind,
@@ -225,8 +232,7 @@ Result<void> Runner::wait_for_turn(Contender& contender, const Outcome& outcome,
        .turn_duration = std::min(2 * contender.duration + kTurnSlack, kMaxTurnDuration)});
   TRY(fiber_.wait_interruptibly(contender.ticket->get_waiters(),
                                 [&] { return !contender.ticket->is_waiting(); }));
-  if (const PageAccess* const access = outcome.find_lost_access())
-    services_.conflicts.record_conflict(*access);
+  if (!is_recorded) services_.conflicts.record_conflict(*access);
   return {};
 }
 

@@ -74,6 +74,8 @@ class Transaction {
   // A savepoint stays valid after a rollback to it. Cursors opened after it do not.
   virtual SavepointId create_savepoint() = 0;
   virtual void roll_back_to(SavepointId savepoint) = 0;
+  // Forgets savepoint and the later ones, and keeps their writes.
+  virtual void release_savepoint(SavepointId savepoint) = 0;
 
   // Declares that this transaction changes the definition of the relation stored in tree. The
   // commit then returns only when every writer has applied it, and this writer has applied every

@@ -94,6 +94,11 @@ void WriteBuffer::roll_back_to(SavepointId savepoint) {
   altered_trees_.resize(target.altered_tree_count);
 }
 
+void WriteBuffer::release_savepoint(SavepointId savepoint) {
+  savepoints_.resize(static_cast<std::size_t>(savepoint));
+  if (savepoints_.empty()) undo_log_.clear();
+}
+
 PageAccess WriteBuffer::finish_page(BufferedPage page) {
   if (page.needs_image) page.access.redo = encode_page_image(*page.access.image);
   return std::move(page.access);

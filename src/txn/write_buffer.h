@@ -18,7 +18,9 @@ class WriteBuffer {
  public:
   // Returns nullptr unless the transaction has written or validated page.
   [[nodiscard]] const PageAccess* find_access(PageId page) const;
-  [[nodiscard]] std::size_t get_page_count() const { return pages_.size(); }
+  [[nodiscard]] bool is_empty() const { return pages_.empty() && altered_trees_.empty(); }
+  // Includes the copies kept for savepoints.
+  [[nodiscard]] std::size_t get_page_count() const { return pages_.size() + undo_log_.size(); }
 
   // handle is the version that the transaction sees. Each returns whether the page was absent.
   bool validate_page(TreeId tree, const PageHandle& handle);
@@ -36,6 +38,7 @@ class WriteBuffer {
 
   SavepointId create_savepoint();
   void roll_back_to(SavepointId savepoint);
+  void release_savepoint(SavepointId savepoint);
 
   // Increases with each savepoint and rollback.
   [[nodiscard]] std::uint64_t get_savepoint_generation() const { return generation_; }

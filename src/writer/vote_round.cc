@@ -9,6 +9,8 @@ namespace {
 
 constexpr std::uint64_t kResendTicks = 2;
 constexpr std::uint64_t kTimeoutTicks = 50;
+// Added while the storage nodes answer other requests, because then they are probably only busy.
+constexpr std::uint64_t kBusyTimeoutTicks = 150;
 // Large attempts get an extra tick, for resending and for the timeout, per this many bytes.
 constexpr std::size_t kBytesPerTick = std::size_t{256} << 10U;
 constexpr std::size_t kMaxRequestBytes = std::size_t{4} << 20U;
@@ -162,7 +164,7 @@ void VoteRound::record_rejection(Ballot& ballot, NodeId sender, const Rejection&
     ballot.attempt->abort_reason = reason;
   } else if (!ballot.first_rejection) {
     // The replicas that could break the tie may be down.
-    const Duration delay = round_trip_ * 3 / 2;
+    const Duration delay = std::max(round_trip_, context_.get_time() - ballot.submit_time) * 3 / 2;
     ballot.first_rejection = reason;
     context_.get_loop().schedule(
         delay, [this, sequence = rejection.sequence] { abort_split_vote(sequence); });
@@ -177,14 +179,14 @@ void VoteRound::abort_split_vote(AttemptSequence sequence) {
   abort_marked();
 }
 
-void VoteRound::tick() {
+void VoteRound::tick(bool is_quorum_answering) {
   const std::uint64_t now = context_.get_tick_count();
   for (Ballot& ballot : ballots_) {
     if (!ballot.attempt || ballot.has_quorum ||
         ballot.attempt->sequence >= first_unsent_sequence_) {
       continue;
     }
-    if (now >= ballot.timeout_tick) {
+    if (now >= ballot.timeout_tick + (is_quorum_answering ? kBusyTimeoutTicks : 0)) {
       PROBE("commit.vote_timeout");
       ballot.attempt->abort_reason = {.cause = AbortCause::kNoQuorum};
     } else if (now >= ballot.resend_tick) {

@@ -41,7 +41,7 @@ class VoteRound {
     return first_sequence_ + ballots_.size();
   }
 
-  void tick();
+  void tick(bool is_quorum_answering);
   void handle(NodeId sender, const VoteReply& reply);
 
  private:

@@ -103,7 +103,7 @@ void Writer::tick() {
   election_.tick();
   speculations_.tick();
   check_speculative_attempts();
-  votes_.tick();
+  votes_.tick(sync_.has_quorum());
   appender_.tick();
   // Replicas release the votes of lost abort notices, and pass fences, by the low-water mark.
   if (votes_.get_low_water_mark() > appender_.get_last_header().low_water_mark &&

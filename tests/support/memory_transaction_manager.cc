@@ -120,6 +120,10 @@ class MemoryTransaction final : public Transaction {
     return static_cast<SavepointId>(savepoints_.size() - 1);
   }
 
+  void release_savepoint(SavepointId savepoint) override {
+    savepoints_.resize(static_cast<std::size_t>(savepoint));
+  }
+
   void roll_back_to(SavepointId savepoint) override {
     changes_ = savepoints_.at(static_cast<std::size_t>(savepoint));
   }

@@ -146,6 +146,7 @@ Result<void> TransactionController::execute_savepoint_command(
                       statement.name);
   }
   if (statement.kind == Kind::kRelease) {
+    context_.transaction->release_savepoint(savepoint->id);
     savepoints_.erase(std::prev(savepoint.base()), savepoints_.end());
     return {};
   }
