@@ -8,8 +8,11 @@ import java.util.Scanner;
 public class DepotService {
   private static final int RETRY_DELAY_MILLISECONDS = 100;
   private static final int MAX_ATTEMPT_COUNT = 30;
-  // A lost conflict, an unavailable or stopping writer, and connection errors with unknown outcome.
-  private static final String RETRYABLE_SQLSTATES = "40001|57P..|08...";
+  private static final String LOST_CONFLICT_SQLSTATE = "40001";
+  // An unavailable or stopping writer, and connection errors with unknown outcome.
+  private static final String FAILOVER_SQLSTATES = "57P..|08...";
+  // Only socketTimeout detects a writer that has stopped answering.
+  private static final String TIMEOUTS = "connectTimeout=2&socketTimeout=2&sslResponseTimeout=2000";
 
   // One statement is a one-shot transaction. Repeating it has no effect, so it is safe to retry
   // even if an earlier attempt committed.
@@ -23,9 +26,9 @@ public class DepotService {
   private Connection connection;
 
   private DepotService(String[] addresses) {
-    // The driver tries the addresses in order. Only socketTimeout detects a silent writer.
-    url = String.format("jdbc:postgresql://%s/%s?connectTimeout=2&socketTimeout=2&sslResponseTimeout=2000",
-        String.join(",", addresses), System.getenv("PGDATABASE"));
+    // The driver tries the addresses in order.
+    url = String.format("jdbc:postgresql://%s/%s?%s",
+        String.join(",", addresses), System.getenv("PGDATABASE"), TIMEOUTS);
   }
 
   public static void main(String[] addresses) throws Exception {
@@ -43,15 +46,23 @@ public class DepotService {
         executeOnce(sql, parameters);
         return;
       } catch (SQLException exception) {
-        boolean isRetryable = String.valueOf(exception.getSQLState()).matches(RETRYABLE_SQLSTATES);
-        if (!isRetryable || attemptCount == MAX_ATTEMPT_COUNT) {
+        if (attemptCount == MAX_ATTEMPT_COUNT) {
+          throw exception;
+        }
+        String sqlState = String.valueOf(exception.getSQLState());
+        if (sqlState.matches(FAILOVER_SQLSTATES)) {
+          disconnect();
+          Thread.sleep(RETRY_DELAY_MILLISECONDS);
+        } else if (!sqlState.equals(LOST_CONFLICT_SQLSTATE)) {
           throw exception;
         }
       }
-      if (connection != null) {
-        connection.close();
-      }
-      Thread.sleep(RETRY_DELAY_MILLISECONDS);
+    }
+  }
+
+  private void disconnect() throws SQLException {
+    if (connection != null) {
+      connection.close();
     }
   }
 

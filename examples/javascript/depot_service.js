@@ -7,8 +7,9 @@ const { Client, DatabaseError } = require('pg');
 const TIMEOUT_MILLISECONDS = 2000;
 const RETRY_DELAY_MILLISECONDS = 100;
 const MAX_ATTEMPT_COUNT = 30;
-// A lost conflict, an unavailable or stopping writer, and connection errors with unknown outcome.
-const RETRYABLE_SQLSTATES = /^(40001|57P|08)/;
+const LOST_CONFLICT_SQLSTATE = '40001';
+// An unavailable or stopping writer, and connection errors with unknown outcome.
+const FAILOVER_SQLSTATES = /^(57P|08)/;
 
 // One statement is a one-shot transaction. Repeating it has no effect, so it is safe to retry even
 // if an earlier attempt committed.
@@ -18,27 +19,36 @@ const BILL_SHIPMENT = `
   UPDATE accounts SET billed_cents = billed_cents + charge.cents
   FROM charge WHERE id = charge.account_id`;
 
-// Executes idempotent statements, and moves to the next writer after each failure.
+// Executes idempotent statements, and moves to the next writer when one fails.
 class FailoverClient {
   #addresses;
   #connectionCount = 0;
+  /** @type {Client | null} */
   #client = null;
 
+  /** @param {string[]} addresses */
   constructor(addresses) {
     this.#addresses = addresses;
   }
 
+  /**
+   * @param {string} sql
+   * @param {unknown[]} parameters
+   */
   async execute(sql, parameters) {
     for (let attemptCount = 1; ; ++attemptCount) {
       try {
-        if (this.#client === null) await this.#connect();
-        return await this.#client.query(sql, parameters);
+        const client = this.#client ?? (await this.#connect());
+        return await client.query(sql, parameters);
       } catch (error) {
-        const isRetryable = !(error instanceof DatabaseError) || RETRYABLE_SQLSTATES.test(error.code);
-        if (!isRetryable || attemptCount === MAX_ATTEMPT_COUNT) throw error;
+        if (attemptCount === MAX_ATTEMPT_COUNT) throw error;
+        if (!(error instanceof DatabaseError) || FAILOVER_SQLSTATES.test(error.code ?? '')) {
+          this.disconnect();
+          await sleep(RETRY_DELAY_MILLISECONDS);
+        } else if (error.code !== LOST_CONFLICT_SQLSTATE) {
+          throw error;
+        }
       }
-      this.disconnect();
-      await sleep(RETRY_DELAY_MILLISECONDS);
     }
   }
 
@@ -56,6 +66,7 @@ class FailoverClient {
     });
     this.#client.on('error', () => {}); // The next query reports a connection lost while idle.
     await this.#client.connect();
+    return this.#client;
   }
 }
 

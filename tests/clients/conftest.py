@@ -53,21 +53,27 @@ def base_port():
 
 
 @pytest.fixture(scope="session")
-def writers(tmp_path_factory, base_port):
-    """The status entries of the writers of a running cluster."""
+def run_cluster_command(tmp_path_factory, base_port):
+    """Starts a cluster, and returns a function that runs `quorate cluster` on it."""
     data_directory = tmp_path_factory.mktemp("cluster") / "data"
 
-    def run_cluster_command(*arguments):
+    def run(*arguments):
         command = [BUILD_DIRECTORY / "quorate", "cluster", *arguments, "--data-dir", data_directory]
         return subprocess.check_output(command, text=True)
 
     try:
-        run_cluster_command("start", "--writers", "2", "--base-port", str(base_port))
-        nodes = json.loads(run_cluster_command("status", "--json"))["nodes"]
-        yield [node for node in nodes if node["role"] == "writer"]
+        run("start", "--writers", "2", "--base-port", str(base_port))
+        yield run
     finally:
-        run_cluster_command("stop")
+        run("stop")
         shutil.rmtree(data_directory)
+
+
+@pytest.fixture
+def writers(run_cluster_command):
+    """The status entries of the writers."""
+    nodes = json.loads(run_cluster_command("status", "--json"))["nodes"]
+    return [node for node in nodes if node["role"] == "writer"]
 
 
 @pytest.fixture
@@ -91,7 +97,8 @@ def node_modules():
     if not (directory / "node_modules/pg").exists():
         directory.mkdir(exist_ok=True)
         shutil.copy(SOURCE_DIRECTORY / "examples/javascript/package.json", directory)
-        subprocess.run(["npm", "install", "--ignore-scripts"], cwd=directory, check=True)
+        subprocess.run(
+            ["npm", "install", "--omit=dev", "--ignore-scripts"], cwd=directory, check=True)
     return directory / "node_modules"
 
 

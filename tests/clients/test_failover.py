@@ -1,46 +1,13 @@
-import os
-import signal
 import subprocess
 import sys
-import time
-from contextlib import contextmanager
-from pathlib import Path
+from contextlib import ExitStack
 
 import psycopg
 import pytest
-from psycopg.conninfo import conninfo_to_dict
+from conftest import SOURCE_DIRECTORY
+from writer_faults import get_addresses, kill_writer, pause_writer
 
-EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
-
-
-def wait_until_available(writer, timeout_seconds=60):
-    """Waits for a commit and then a connection, because a resumed writer can accept a connection
-    before it finds that its epoch has ended and stops listening."""
-    deadline = time.monotonic() + timeout_seconds
-    while True:
-        try:
-            with psycopg.connect(writer["dsn"], autocommit=True) as connection:
-                connection.execute("INSERT INTO parcels DEFAULT VALUES")
-            return psycopg.connect(writer["dsn"]).close()
-        except psycopg.OperationalError:
-            if time.monotonic() > deadline:
-                raise
-            time.sleep(0.1)
-
-
-@contextmanager
-def pause_writer(writer):
-    """The kernel of a paused writer still accepts connections and acknowledges data."""
-    os.kill(writer["pid"], signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        os.kill(writer["pid"], signal.SIGCONT)
-        wait_until_available(writer)
-
-
-def get_addresses(writers):
-    return ["{host}:{port}".format(**conninfo_to_dict(writer["dsn"])) for writer in writers]
+EXAMPLES_DIRECTORY = SOURCE_DIRECTORY / "examples"
 
 
 def test_connect_timeout_moves_libpq_past_a_silent_writer(writers, run_client):
@@ -49,21 +16,30 @@ def test_connect_timeout_moves_libpq_past_a_silent_writer(writers, run_client):
         assert run_client("psql", "-XAt", "-c", "SELECT name FROM depots", url) == "north\n"
 
 
-@pytest.mark.parametrize("program, source", [
+@pytest.fixture(ids=["python", "java", "javascript"], params=[
     (sys.executable, "python/depot_service.py"),
     ("java", "java/DepotService.java"),
     ("node", "javascript/depot_service.js"),
 ])
-def test_example_bills_exactly_once_across_a_silent_writer(
-        program, source, writers, environment, node_modules):
+def start_service(request, writers, environment, node_modules):
+    """Resets the tables of the depot service, and returns a function that starts one."""
+    program, source = request.param
     with psycopg.connect(writers[0]["dsn"], autocommit=True) as connection:
         connection.execute("DROP TABLE IF EXISTS charges, accounts")
         connection.execute((EXAMPLES_DIRECTORY / "schema.sql").read_text())
+    return lambda: subprocess.Popen(
+        [program, EXAMPLES_DIRECTORY / source, *get_addresses(writers)], text=True, bufsize=1,
+        stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+        env=environment | {"NODE_PATH": str(node_modules)})
 
-    with subprocess.Popen(
-            [program, EXAMPLES_DIRECTORY / source, *get_addresses(writers)], text=True, bufsize=1,
-            stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-            env=environment | {"NODE_PATH": str(node_modules)}) as service:
+
+def read_billed_cents(writer):
+    with psycopg.connect(writer["dsn"]) as connection:
+        return connection.execute("SELECT billed_cents FROM accounts").fetchone()[0]
+
+
+def test_example_bills_exactly_once_across_a_silent_writer(start_service, writers):
+    with start_service() as service:
 
         def bill_shipment(shipment_id, cents):
             service.stdin.write(f"{shipment_id} 1 {cents}\n")
@@ -76,5 +52,20 @@ def test_example_bills_exactly_once_across_a_silent_writer(
             bill_shipment("first", 1)
 
     assert service.returncode == 0
-    with psycopg.connect(writers[0]["dsn"]) as connection:
-        assert connection.execute("SELECT billed_cents FROM accounts").fetchall() == [(11,)]
+    assert read_billed_cents(writers[0]) == 11
+
+
+def test_example_bills_exactly_once_across_a_killed_writer(
+        start_service, writers, run_cluster_command):
+    shipment_numbers = range(1, 401)
+    with start_service() as service, ExitStack() as faults:
+        service.stdin.writelines(f"{number} 1 {number}\n" for number in shipment_numbers[:-1])
+        for number in shipment_numbers:
+            if number == 20:
+                faults.enter_context(kill_writer(writers[0], run_cluster_command))
+                # The service cannot have finished before the fault.
+                service.stdin.write(f"{shipment_numbers[-1]} 1 {shipment_numbers[-1]}\n")
+            assert service.stdout.readline() == f"billed {number}\n"
+
+    assert service.returncode == 0
+    assert read_billed_cents(writers[0]) == sum(shipment_numbers)
