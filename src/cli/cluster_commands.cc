@@ -1,10 +1,13 @@
 #include "cli/cluster_commands.h"
 
+#include "cli/cluster/cluster_directory.h"
 #include "cli/cluster/fault.h"
 #include "cli/cluster/init.h"
 #include "cli/cluster/launcher.h"
 #include "cli/cluster/status.h"
+#include "cli/cluster/verify.h"
 #include "cli/command_support.h"
+#include "node/cluster_file.h"
 
 namespace quorate {
 namespace {
@@ -33,16 +36,7 @@ void add_start_command(CLI::App& cluster) {
       "start",
       "Create a local cluster or start its nodes that are down; print a connection string");
   add_data_directory_option(command, options->data_directory)->required();
-  add_count_option(command, "--writers", options->writer_count, 1, kSlotCount,
-                   fmt::format("Writer count (default {})", kDefaultNodeCount));
-  add_count_option(command, "--storage-nodes", options->storage_node_count, kReplicaCount,
-                   kMaxStorageNodeCount,
-                   fmt::format("Storage node count (default {})", kDefaultNodeCount));
-  add_base_port_option(command, options->base_port);
-  add_segments_option(command, options->segment_count);
-  add_count_option(command, "--cache-mb", options->cache_mb, kMinCacheMb, kMaxCacheMb,
-                   "Page cache of each writer in MiB (default: by memory size, at most 2048)");
-  command.add_flag("--tls", options->uses_tls, "Create certificates and encrypt all connections");
+  add_cluster_creation_options(command, *options);
   add_delay_option(command, "--zone-rtt-ms", options->zone_round_trip,
                    "Simulated round trip between zones");
   add_delay_option(command, "--cache-lag-ms", options->cache_lag,
@@ -62,17 +56,25 @@ void add_stop_command(CLI::App& cluster) {
   set_action(command, [path] { return stop_cluster(*path); });
 }
 
+// Exactly one member is set.
+struct ClusterLocation {
+  std::filesystem::path data_directory;
+  std::string cluster_file;
+};
+
+void add_location_options(CLI::App& command, ClusterLocation& location) {
+  CLI::App& group = *command.add_option_group("Cluster")->require_option(1);
+  add_data_directory_option(group, location.data_directory);
+  group.add_option("--cluster-file", location.cluster_file, "File of a cluster on many machines");
+}
+
 void add_status_command(CLI::App& cluster) {
-  struct Options {
-    std::filesystem::path data_directory;
-    std::string cluster_file;
+  struct Options : ClusterLocation {
     bool prints_json = false;
   };
   const auto options = std::make_shared<Options>();
   CLI::App& command = *cluster.add_subcommand("status", "List the nodes and their states");
-  CLI::App& source = *command.add_option_group("Cluster")->require_option(1);
-  add_data_directory_option(source, options->data_directory);
-  source.add_option("--cluster-file", options->cluster_file, "File of a cluster on many machines");
+  add_location_options(command, *options);
   command.add_flag("--json", options->prints_json,
                    "Print JSON, with connection strings and metrics");
   set_action(command, [options]() -> Result<void> {
@@ -82,6 +84,18 @@ void add_status_command(CLI::App& cluster) {
     fmt::print("{}",
                options->prints_json ? format_status_json(status) : format_status_table(status));
     return {};
+  });
+}
+
+void add_verify_command(CLI::App& cluster) {
+  const auto location = std::make_shared<ClusterLocation>();
+  CLI::App& command =
+      *cluster.add_subcommand("verify", "Check that the replicas of each segment are identical");
+  add_location_options(command, *location);
+  set_action(command, [location]() -> Result<void> {
+    return verify_replicas(TRY(location->cluster_file.empty()
+                                   ? ClusterDirectory(location->data_directory).load_config()
+                                   : load_cluster_file(location->cluster_file)));
   });
 }
 
@@ -140,12 +154,26 @@ void add_init_command(CLI::App& cluster) {
 
 }  // namespace
 
+void add_cluster_creation_options(CLI::App& command, ClusterStartOptions& options) {
+  add_count_option(command, "--writers", options.writer_count, 1, kSlotCount,
+                   fmt::format("Writer count (default {})", kDefaultNodeCount));
+  add_count_option(command, "--storage-nodes", options.storage_node_count, kReplicaCount,
+                   kMaxStorageNodeCount,
+                   fmt::format("Storage node count (default {})", kDefaultNodeCount));
+  add_base_port_option(command, options.base_port);
+  add_segments_option(command, options.segment_count);
+  add_count_option(command, "--cache-mb", options.cache_mb, kMinCacheMb, kMaxCacheMb,
+                   "Page cache of each writer in MiB (default: by memory size, at most 2048)");
+  command.add_flag("--tls", options.uses_tls, "Create certificates and encrypt all connections");
+}
+
 void add_cluster_commands(CLI::App& application) {
   CLI::App& cluster = *application.add_subcommand("cluster", "Manage a cluster");
   cluster.require_subcommand(1);
   add_start_command(cluster);
   add_stop_command(cluster);
   add_status_command(cluster);
+  add_verify_command(cluster);
   add_fault_command(cluster);
   add_init_command(cluster);
 }

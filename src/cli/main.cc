@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "cli/backup/backup_commands.h"
 #include "cli/bench/bench_command.h"
 #include "cli/cluster_commands.h"
 #include "cli/node_commands.h"
@@ -17,6 +18,7 @@ int main(int argument_count, char** arguments) {
   application.require_subcommand(1);
   quorate::add_node_commands(application);
   quorate::add_cluster_commands(application);
+  quorate::add_backup_commands(application);
   quorate::add_bench_commands(application);
   CLI11_PARSE(application, argument_count, arguments);
 }

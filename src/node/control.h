@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "node/cluster_config.h"
+#include "storage/page_digest.h"
 
 // The requests that commands send to running nodes, authenticated by the cluster secret.
 
@@ -22,6 +23,10 @@ struct NodeReport {
   // What an operator should know, such as why the node is not ready. Usually empty.
   std::string detail;
   std::vector<Metric> metrics;
+  // The log entries that the node has applied. A writer's snapshot is closed.
+  Snapshot applied;
+  // The answer to ControlRequest::digest.
+  std::optional<DigestReply> digest;
 };
 
 enum class FaultKind { kDropOutgoing, kDropIncoming, kDelay, kStallDisk, kFillDisk, kHeal };
@@ -36,6 +41,8 @@ struct Fault {
 struct ControlRequest {
   // Applied before the report is made.
   std::vector<Fault> faults;
+  // For a storage node.
+  std::optional<DigestRequest> digest;
 };
 
 struct ControlReply {

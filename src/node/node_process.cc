@@ -114,7 +114,13 @@ class NodeProcess {
       spdlog::warn("injected fault: {}", describe_fault(fault));
       faults_->apply_fault(fault);
     }
-    return {.report = get_report()};
+    ControlReply reply{.report = get_report()};
+    if (request->digest) {
+      const Result<DigestReply> digest = service_->compute_digest(*request->digest);
+      if (!digest) return {.error = digest.error()->message};
+      reply.report.digest = *digest;
+    }
+    return reply;
   }
 
   [[nodiscard]] NodeReport get_report() const {

@@ -48,6 +48,11 @@ class NodeService {
   virtual Result<void> start() = 0;
   [[nodiscard]] virtual NodeReport get_report() const = 0;
 
+  // Suspends the calling fiber for about a second at most.
+  virtual Result<DigestReply> compute_digest(const DigestRequest& /*request*/) {
+    return make_error(ErrorCode::kFeatureNotSupported, "the node stores no pages");
+  }
+
   // Begins a graceful shutdown. The process exits once is_drained, or after a timeout.
   virtual void drain() {}
   [[nodiscard]] virtual bool is_drained() const { return true; }

@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/node_process.h"
+#include "runtime/fiber.h"
 #include "runtime/file_disk.h"
 #include "runtime/rocksdb_store.h"
 #include "storage/storage_node.h"
@@ -10,6 +11,7 @@ namespace {
 
 constexpr std::uint32_t kDefaultCacheMb = 256;
 constexpr Duration kReadinessPollInterval = std::chrono::milliseconds(10);
+constexpr Duration kDigestCallDuration = std::chrono::seconds(1);
 
 class StorageService final : public NodeService {
  public:
@@ -36,13 +38,37 @@ class StorageService final : public NodeService {
                                   {"log_bytes", status.log_bytes},
                                   {"held_attempt_bytes", status.held_attempt_bytes},
                                   {"applied_entries", count_entries(status.applied)},
-                                  {"checkpointed_entries", count_entries(status.checkpointed)}}};
+                                  {"checkpointed_entries", count_entries(status.checkpointed)}},
+                      .applied = status.applied};
     if (!status.is_ready) report.detail = "catching up with the other replicas";
     if (status.is_disk_stalled) report.detail = "disk is stalled or full";
     return report;
   }
 
+  Result<DigestReply> compute_digest(const DigestRequest& request) override {
+    DigestReply reply{.next_page = request.first_page};
+    const MonotonicTime deadline = loop_.get_time() + kDigestCallDuration;
+    while (reply.next_page && loop_.get_time() < deadline) {
+      const DigestReply step = TRY(compute_digest_step({request.snapshot, *reply.next_page}));
+      if (step.next_page == reply.next_page) sleep_fiber(kReadinessPollInterval);
+      reply.digest.add(step.digest);
+      reply.next_page = step.next_page;
+    }
+    return reply;
+  }
+
  private:
+  Result<DigestReply> compute_digest_step(const DigestRequest& request) {
+    std::optional<Result<DigestReply>> result;
+    Waiter waiter;
+    node_.compute_digest(request, [&](Result<DigestReply> reply) {
+      result = std::move(reply);
+      waiter.notify();
+    });
+    waiter.wait_until([&] { return result.has_value(); });
+    return std::move(*result);
+  }
+
   // Until the node has been ready once, a crash repeats the creation.
   void finish_volume_creation() {
     if (!node_.get_status().is_ready) {

@@ -44,7 +44,8 @@ class WriterService final : public NodeService {
                       .metrics = {{"connections", server_.get_connection_count()},
                                   {"epoch", status.epoch},
                                   {"cache_bytes", status.cache_bytes},
-                                  {"applied_entries", count_entries(status.applied)}}};
+                                  {"applied_entries", count_entries(status.applied)}},
+                      .applied = status.applied};
     if (!report.is_ready) {
       report.detail =
           status.is_available ? "not listening for clients" : "waiting for a storage quorum";

@@ -32,6 +32,10 @@ constexpr PageId get_first_page(SegmentId segment) {
   return PageId{std::uint64_t{segment} << kSegmentShift};
 }
 
+constexpr PageId get_last_page(SegmentId segment) {
+  return PageId{static_cast<std::uint64_t>(get_first_page(segment + 1)) - 1};
+}
+
 constexpr PageId get_next_page(PageId page) {
   return PageId{static_cast<std::uint64_t>(page) + 1};
 }

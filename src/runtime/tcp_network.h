@@ -23,7 +23,7 @@ struct NodeAddress {
 // and reopens. The same port serves control requests.
 class TcpNetwork final : public Network {
  public:
-  // Returns the reply to one request.
+  // Returns the reply to one request. Runs on a fiber of its own, which it may suspend.
   using ControlHandler = std::function<std::string(std::string_view request)>;
 
   // nodes may include the local node.

@@ -11,10 +11,6 @@ constexpr std::uint64_t kRequestTimeoutTicks = 25;
 // Each reply becomes one file of the page store, so it is larger than a reply with log entries.
 constexpr std::size_t kTransferFactor = 4;
 
-PageId get_last_page(SegmentId segment) {
-  return PageId{static_cast<std::uint64_t>(get_first_page(segment + 1)) - 1};
-}
-
 }  // namespace
 
 void PageCopier::add_gaps(const Snapshot& missing) {

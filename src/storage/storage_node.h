@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "storage/log_store.h"
+#include "storage/page_digest.h"
 #include "storage/page_scrubber.h"
 #include "storage/segment_replica.h"
 
@@ -31,6 +32,10 @@ class StorageNode final : private MessageReceiver {
   Result<void> start();
 
   [[nodiscard]] StorageStatus get_status() const;
+
+  void compute_digest(const DigestRequest& request, Completion<DigestReply> completion) {
+    compute_page_digest(database_, request, std::move(completion));
+  }
 
  private:
   void handle_message(NodeId sender, std::string_view encoded) override;

@@ -1,4 +1,5 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(cluster_test ${sources})
+target_compile_definitions(cluster_test PRIVATE QUORATE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 target_link_libraries(cluster_test PRIVATE quorate_local_cluster GTest::gmock_main)
 discover_cluster_tests(cluster_test cluster)

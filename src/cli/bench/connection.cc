@@ -36,6 +36,8 @@ void dispatch_result(PGresult& result, const Connection::ResultHandler& handle_r
   }
 }
 
+void ignore_result(const PGresult& /*result*/) {}
+
 Rows read_rows(const PGresult& result) {
   Rows rows;
   for (int row_index = 0; row_index < PQntuples(&result); ++row_index) {
@@ -87,13 +89,7 @@ Result<std::vector<Rows>> Connection::execute_statements(const std::string& sql)
 }
 
 Result<void> Connection::copy_from(const std::string& sql, std::string_view data) {
-  TRY(send_query(sql));
-  const auto ignore_result = [](const PGresult& /*result*/) {};
-  const ResultHandle first_result = TRY(read_result());
-  if (PQresultStatus(first_result.get()) != PGRES_COPY_IN) {
-    TRY(read_query_results(ignore_result));
-    return convert_error(*first_result);
-  }
+  TRY(start_copy(sql, PGRES_COPY_IN));
   constexpr std::size_t kMessageBytes = std::size_t{64} * 1024;
   for (std::size_t offset = 0; offset < data.size(); offset += kMessageBytes) {
     const std::string_view message = data.substr(offset, kMessageBytes);
@@ -104,6 +100,33 @@ Result<void> Connection::copy_from(const std::string& sql, std::string_view data
   PQputCopyEnd(handle_.get(), nullptr);
   TRY(flush_output());
   return read_query_results(ignore_result);
+}
+
+Result<void> Connection::copy_to(const std::string& sql,
+                                 const std::function<Result<void>(std::string_view)>& handle_row) {
+  TRY(start_copy(sql, PGRES_COPY_OUT));
+  while (true) {
+    char* row = nullptr;
+    const int size = PQgetCopyData(handle_.get(), &row, /*async=*/1);
+    const std::unique_ptr<char, decltype(&PQfreemem)> row_owner(row, &PQfreemem);
+    if (size > 0) {
+      TRY(handle_row({row, static_cast<std::size_t>(size)}));
+      continue;
+    }
+    deadline_ = Clock::now() + timeout_;
+    if (size == -1) return read_query_results(ignore_result);
+    TRY(require_success(size == 0));
+    TRY(wait_for(SocketEvent::kReadable));
+    TRY(require_success(PQconsumeInput(handle_.get()) == 1));
+  }
+}
+
+Result<void> Connection::start_copy(const std::string& sql, ExecStatusType expected_status) {
+  TRY(send_query(sql));
+  const ResultHandle first_result = TRY(read_result());
+  if (PQresultStatus(first_result.get()) == expected_status) return {};
+  TRY(read_query_results(ignore_result));
+  return convert_error(*first_result);
 }
 
 Result<void> Connection::enqueue_prepare(const std::string& statement_name,

@@ -42,6 +42,11 @@ class Connection {
   // Runs sql, a COPY FROM STDIN statement, with data as its input.
   Result<void> copy_from(const std::string& sql, std::string_view data);
 
+  // Runs sql, a COPY TO STDOUT statement, and passes each row to handle_row. The timeout applies
+  // to each row. If handle_row fails, the connection must be discarded.
+  Result<void> copy_to(const std::string& sql,
+                       const std::function<Result<void>(std::string_view)>& handle_row);
+
   // These add a message to the pipeline, which run_pipeline sends.
   Result<void> enqueue_prepare(const std::string& statement_name, const std::string& sql);
   Result<void> enqueue_execute(const std::string& statement_name,
@@ -62,6 +67,7 @@ class Connection {
 
   Result<void> complete_handshake();
   Result<void> send_query(const std::string& sql);
+  Result<void> start_copy(const std::string& sql, ExecStatusType expected_status);
   Result<void> read_query_results(const ResultHandler& handle_result);
   Result<ResultHandle> read_result();
   Result<void> flush_output();

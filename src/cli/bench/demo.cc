@@ -109,13 +109,7 @@ Result<void> run_demo(const DemoOptions& options) {
 
 Result<std::vector<std::string>> get_running_writer_dsns(
     const std::filesystem::path& data_directory) {
-  std::vector<std::string> dsns;
-  const ClusterStatus cluster = TRY(get_cluster_status(data_directory));
-  for (const NodeStatus& status : cluster.nodes) {
-    if (!status.dsn.empty() && status.state == NodeState::kUp) dsns.push_back(status.dsn);
-  }
-  if (!dsns.empty()) return dsns;
-  return make_error(ErrorCode::kUnavailable, "no writer is up in {}", data_directory.string());
+  return quorate::get_running_writer_dsns(TRY(get_cluster_status(data_directory)));
 }
 
 }  // namespace quorate::bench

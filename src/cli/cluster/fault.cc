@@ -85,7 +85,7 @@ Result<std::vector<ControlCall>> plan_cluster_fault(const ClusterConfig& config,
   for (const NodeConfig& node : config.nodes) {
     std::vector<Fault> faults =
         plan_node_faults(config, node, links, {.kind = kind, .delay_ms = options.delay_ms});
-    if (!faults.empty()) calls.push_back({node, {std::move(faults)}});
+    if (!faults.empty()) calls.push_back({node, {.faults = std::move(faults)}});
   }
   if (calls.empty()) {
     return make_error(ErrorCode::kInvalidParameterValue,

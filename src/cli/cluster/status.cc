@@ -92,6 +92,15 @@ Result<ClusterStatus> get_remote_cluster_status(const std::filesystem::path& clu
   return query_nodes(TRY(load_cluster_file(cluster_file)));
 }
 
+Result<std::vector<std::string>> get_running_writer_dsns(const ClusterStatus& status) {
+  std::vector<std::string> dsns;
+  for (const NodeStatus& node : status.nodes) {
+    if (!node.dsn.empty() && node.state == NodeState::kUp) dsns.push_back(node.dsn);
+  }
+  if (dsns.empty()) return make_error(ErrorCode::kUnavailable, "no writer is up");
+  return dsns;
+}
+
 std::string format_status_json(const ClusterStatus& status) {
   Json json = {{"nodes", Json::array()}, {"segments_by_replicas_up", status.segment_counts}};
   for (const NodeStatus& node : status.nodes) {

@@ -36,6 +36,9 @@ struct ClusterStatus {
 Result<ClusterStatus> get_cluster_status(const std::filesystem::path& data_directory);
 Result<ClusterStatus> get_remote_cluster_status(const std::filesystem::path& cluster_file);
 
+// Returns the connection strings of the writers that are up, and fails if there is none.
+Result<std::vector<std::string>> get_running_writer_dsns(const ClusterStatus& status);
+
 [[nodiscard]] std::string format_status_json(const ClusterStatus& status);
 
 // Omits the connection strings, which contain the password.

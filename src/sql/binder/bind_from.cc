@@ -212,7 +212,7 @@ class FromBinder {
   // Inside a view, `*` and names keep the meaning that they had when the view was created.
   void hide_new_columns(ObjectId relation_id, std::span<const ColumnSchema> schema,
                         std::vector<ScopeColumn>& columns) const {
-    const ViewSchema* view = state_.current_view;
+    const ViewSchema* view = state_.current_view != nullptr ? state_.current_view : state_.new_view;
     for (std::size_t index = 0; view != nullptr && index < view->dependencies.size(); ++index) {
       if (view->dependencies[index] != relation_id) continue;
       columns.resize(std::ranges::count_if(schema, [&](const ColumnSchema& column) {

@@ -26,11 +26,13 @@ Result<void> check_parameter_types(std::span<const Type> types) {
 }  // namespace
 
 Result<Plan> bind_statement(const ast::Query& query, StatementContext& context,
-                            std::span<const Type> parameter_types, BindingTrace* trace) {
+                            std::span<const Type> parameter_types, BindingTrace* trace,
+                            const ViewSchema* new_view) {
   Plan plan{.command = get_command(query),
             .parameter_types = {parameter_types.begin(), parameter_types.end()}};
   binder::StatementState state(context, plan);
   state.trace = trace;
+  state.new_view = new_view;
   binder::BoundQuery bound = TRY(bind_query(state, binder::Scope(), query, {.is_statement = true}));
   plan.returns_rows = bound.returns_rows;
   plan.columns.reserve(bound.columns.size());

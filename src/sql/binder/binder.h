@@ -20,8 +20,10 @@ inline constexpr int kMaxRelationCount = 1000;
 inline constexpr std::size_t kMaxResultColumnCount = 1664;
 
 // Resolves the names and types in query. The fields marked "Planned" in plan/node.h stay unset.
+// query does not see the columns beyond the column_id_limits of new_view.
 Result<Plan> bind_statement(const ast::Query& query, StatementContext& context,
-                            std::span<const Type> parameter_types, BindingTrace* trace = nullptr);
+                            std::span<const Type> parameter_types, BindingTrace* trace = nullptr,
+                            const ViewSchema* new_view = nullptr);
 
 // See RowExpression::create. Column i of table is slot i.
 Result<plan::Expression> bind_row_expression(const ast::Expression& expression,

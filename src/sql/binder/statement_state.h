@@ -67,6 +67,8 @@ class StatementState {
   const ViewSchema* current_view = nullptr;
   // Null unless DDL asks for it.
   BindingTrace* trace = nullptr;
+  // The view that the statement defines. Only its column limits are used.
+  const ViewSchema* new_view = nullptr;
 
  private:
   int depth_ = 0;

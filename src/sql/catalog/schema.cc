@@ -29,4 +29,10 @@ const IndexSchema* TableSchema::find_index(ObjectId index_id) const {
   return index == indexes.end() ? nullptr : &*index;
 }
 
+bool TableSchema::is_sharded_by_default(const IndexSchema& index) const {
+  if (index.kind != IndexKind::kNonUnique) return false;
+  const TypeId type = get_key_column(index.columns.front()).type.id;
+  return type == TypeId::kTimestamp || type == TypeId::kTimestampTz || type == TypeId::kDate;
+}
+
 }  // namespace quorate

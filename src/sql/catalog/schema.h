@@ -155,6 +155,8 @@ struct TableSchema {
   }
   [[nodiscard]] std::optional<std::uint16_t> find_column(std::string_view column_name) const;
   [[nodiscard]] const IndexSchema* find_index(ObjectId index_id) const;
+  // The value of index.is_sharded if its definition has no shard_by_writer option.
+  [[nodiscard]] bool is_sharded_by_default(const IndexSchema& index) const;
 };
 
 struct ViewSchema {

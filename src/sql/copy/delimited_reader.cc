@@ -57,6 +57,8 @@ class DelimitedReader final : public RecordReader {
  private:
   void split_line(std::string_view input) {
     fields_.clear();
+    // Otherwise an empty line is one empty field.
+    if (column_count_ == 0 && input.empty()) return;
     decoded_.clear();
     // Decoding never lengthens a field, so views into decoded_ stay valid.
     decoded_.reserve(input.size());

@@ -67,10 +67,7 @@ Result<bool> choose_sharding(const TableSchema& table, const IndexSchema& index,
     return make_error(ErrorCode::kInvalidParameterValue,
                       "shard_by_writer cannot be on for a unique index");
   }
-  const TypeId type = table.get_key_column(index.columns.front()).type.id;
-  const bool grows_with_time =
-      type == TypeId::kTimestamp || type == TypeId::kTimestampTz || type == TypeId::kDate;
-  return requested.value_or(grows_with_time && !index.is_unique());
+  return requested.value_or(table.is_sharded_by_default(index));
 }
 
 void add_task(CatalogEditor& editor, PostCommitTask::Kind kind, ConstraintId constraint) {

@@ -86,18 +86,27 @@ Result<void> alter_sequence(CatalogEditor& editor, const ast::AlterSequence& sta
 }
 
 Result<void> create_column_sequence(CatalogEditor& editor, const TableSchema& table,
-                                    ColumnSchema& column, const ast::SequenceOptions& options) {
-  SequenceSchema sequence{.id = editor.allocate_id(),
-                          .name = editor.generate_name(table, column.name, "seq"),
-                          .type = column.type,
-                          .owner_table_id = table.id,
-                          .owner_column_id = column.id};
+                                    ColumnSchema& column, ast::SequenceOptions options) {
+  const std::string name = std::exchange(options.name, {});
+  if (name == table.name) {
+    return make_error(ErrorCode::kDuplicateTable, R"(relation "{}" already exists)", name);
+  }
+  if (!name.empty()) TRY(editor.check_new_name({.name = name}));
+  SequenceSchema sequence{
+      .id = editor.allocate_id(),
+      .name = name.empty() ? editor.generate_name(table, column.name, "seq") : name,
+      .type = column.type,
+      .owner_table_id = table.id,
+      .owner_column_id = column.id};
   column.default_sql = TRY(format_nextval_call(sequence.name));
   return update_sequence(editor, std::move(sequence), options);
 }
 
 Result<void> update_sequence(CatalogEditor& editor, SequenceSchema sequence,
                              const ast::SequenceOptions& options) {
+  if (!options.name.empty()) {
+    return make_error(ErrorCode::kSyntaxError, "invalid sequence option SEQUENCE NAME");
+  }
   const bool is_new = sequence.counter_key.empty();
   TRY(apply_range_options(options, is_new, sequence));
   const IntegerRange bounds{sequence.minimum, sequence.maximum};

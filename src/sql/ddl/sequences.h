@@ -11,7 +11,7 @@ Result<void> alter_sequence(CatalogEditor& editor, const ast::AlterSequence& sta
 
 // Creates the sequence of a serial or identity column of table, and makes it the column's default.
 Result<void> create_column_sequence(CatalogEditor& editor, const TableSchema& table,
-                                    ColumnSchema& column, const ast::SequenceOptions& options);
+                                    ColumnSchema& column, ast::SequenceOptions options);
 
 // Applies options to an existing sequence.
 Result<void> update_sequence(CatalogEditor& editor, SequenceSchema sequence,

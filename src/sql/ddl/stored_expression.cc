@@ -190,6 +190,14 @@ Result<bool> uses_sequence(const Catalog& catalog, const ColumnSchema& column,
   return !find_sequence_references(catalog, root, sequence_id).empty();
 }
 
+Result<const SequenceSchema*> find_default_sequence(const Catalog& catalog,
+                                                    const ColumnSchema& column) {
+  ast::Expression root = TRY(parse_expression(column.default_sql));
+  const std::vector<std::string*> names = find_sequence_names(root);
+  if (names.empty()) return nullptr;
+  return get_relation_as<SequenceSchema>(TRY(resolve_relation_text(catalog, *names.front())));
+}
+
 Result<std::string> rename_sequence_references(const Catalog& catalog, std::string_view sql,
                                                ObjectId sequence_id, std::string_view new_name) {
   ast::Expression root = TRY(parse_expression(sql));

@@ -44,4 +44,8 @@ Result<bool> uses_sequence(const Catalog& catalog, const ColumnSchema& column,
 Result<std::string> rename_sequence_references(const Catalog& catalog, std::string_view sql,
                                                ObjectId sequence_id, std::string_view new_name);
 
+// Returns the first sequence that the default of column uses, or nullptr. Requires a default.
+Result<const SequenceSchema*> find_default_sequence(const Catalog& catalog,
+                                                    const ColumnSchema& column);
+
 }  // namespace quorate

@@ -8,7 +8,6 @@
 #include "sql/parser/format.h"
 #include "sql/parser/keywords.h"
 #include "sql/parser/parser.h"
-#include "sql/planner/planner.h"
 
 namespace quorate {
 namespace {
@@ -31,6 +30,24 @@ std::uint16_t get_column_id_limit(const Catalog& catalog, ObjectId relation_id) 
   return view == nullptr ? std::numeric_limits<std::uint16_t>::max() : view->columns.size();
 }
 
+// Returns a view that has only the column limits that the options of statement ask for.
+Result<ViewSchema> resolve_column_limits(const Catalog& catalog, const ast::CreateView& statement) {
+  ViewSchema view;
+  for (const auto& [name, count] : statement.visible_column_counts) {
+    const ObjectId id = get_relation_id(TRY(catalog.resolve_relation(kUserNamespace, name)));
+    const std::span<const ColumnSchema> columns = get_stored_columns(catalog, id);
+    if (count > columns.size() || std::ranges::count(view.dependencies, id) > 0) {
+      return make_error(ErrorCode::kInvalidParameterValue,
+                        "visible_columns.{} must be given once and be at most {}", name,
+                        columns.size());
+    }
+    view.dependencies.push_back(id);
+    view.column_id_limits.push_back(count < columns.size() ? columns[count].id
+                                                           : get_column_id_limit(catalog, id));
+  }
+  return view;
+}
+
 bool depends_on(const Catalog& catalog, const ViewSchema& view, ObjectId relation_id) {
   std::set<ObjectId> visited;
   for (std::vector<ObjectId> pending = view.dependencies; !pending.empty();) {
@@ -45,9 +62,10 @@ bool depends_on(const Catalog& catalog, const ViewSchema& view, ObjectId relatio
   return visited.contains(relation_id);
 }
 
-Result<BindingTrace> trace_query(StatementContext& context, std::string_view sql) {
+Result<BindingTrace> trace_query(StatementContext& context, std::string_view sql,
+                                 const ViewSchema* new_view = nullptr) {
   BindingTrace trace;
-  TRY(bind_statement(*TRY(parse_query(sql)), context, {}, &trace));
+  TRY(bind_statement(*TRY(parse_query(sql)), context, {}, &trace, new_view));
   return trace;
 }
 
@@ -81,21 +99,27 @@ Result<void> check_replacement(const Catalog& catalog, const ViewSchema& old_vie
 }  // namespace
 
 Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement) {
-  const std::shared_ptr<const Plan> plan = TRY(plan_query(*statement.query, editor.get_context()));
-  if (plan->is_modifying) {
+  const ViewSchema limits = TRY(resolve_column_limits(editor.get_catalog(), statement));
+  const Plan plan =
+      TRY(bind_statement(*statement.query, editor.get_context(), {}, nullptr, &limits));
+  if (plan.is_modifying) {
     return make_error(ErrorCode::kFeatureNotSupported,
                       "a data-modifying statement in a view is not supported");
   }
   ViewSchema view{.name = statement.name.name,
-                  .columns = TRY(make_result_columns(*plan, statement.column_names))};
-  const BindingTrace trace = TRY(trace_query(editor.get_context(), statement.query_sql));
+                  .columns = TRY(make_result_columns(plan, statement.column_names))};
+  const BindingTrace trace = TRY(trace_query(editor.get_context(), statement.query_sql, &limits));
   view.sql = freeze_literals(statement.query_sql, trace);
   view.dependencies = trace.named_relations;
-  for (const RelationAccess& access : plan->accesses) {
+  for (const RelationAccess& access : plan.accesses) {
     view.dependencies.push_back(access.id);
   }
   for (const ObjectId id : view.dependencies) {
-    view.column_id_limits.push_back(get_column_id_limit(editor.get_catalog(), id));
+    const auto limit = std::ranges::find(limits.dependencies, id);
+    view.column_id_limits.push_back(
+        limit == limits.dependencies.end()
+            ? get_column_id_limit(editor.get_catalog(), id)
+            : limits.column_id_limits[limit - limits.dependencies.begin()]);
   }
   const std::optional<Relation> existing =
       editor.get_catalog().find_relation(statement.name.schema, view.name);
@@ -135,6 +159,12 @@ Result<std::vector<ColumnSchema>> make_result_columns(const Plan& plan,
         {.name = name, .type = column.type, .id = static_cast<std::uint16_t>(columns.size())});
   }
   return columns;
+}
+
+std::span<const ColumnSchema> get_stored_columns(const Catalog& catalog, ObjectId relation_id) {
+  if (const auto* table = catalog.find_object<TableSchema>(relation_id)) return table->columns;
+  if (const auto* view = catalog.find_object<ViewSchema>(relation_id)) return view->columns;
+  return {};
 }
 
 std::vector<const ViewSchema*> list_dependent_views(const Catalog& catalog, ObjectId relation_id) {

@@ -11,6 +11,9 @@ namespace quorate {
 
 Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement);
 
+// Returns the columns of a user's table or view, and none for any other relation.
+std::span<const ColumnSchema> get_stored_columns(const Catalog& catalog, ObjectId relation_id);
+
 // Returns the result columns of plan as those of a relation. names renames the first of them.
 Result<std::vector<ColumnSchema>> make_result_columns(const Plan& plan,
                                                       std::span<const std::string> names);

@@ -1,6 +1,7 @@
 #include "sql/parser/convert_ddl.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <array>
@@ -113,17 +114,36 @@ Result<ast::DdlStatement> convert_create_index(const IndexStmt& statement) {
   return ast::DdlStatement{std::move(result), "CREATE INDEX"};
 }
 
+Result<std::vector<std::pair<std::string, std::uint16_t>>> convert_view_options(
+    const List* options) {
+  std::vector<std::pair<std::string, std::uint16_t>> column_counts;
+  for (const DefElem* option : get_elements<DefElem>(options)) {
+    TRY(reject_unsupported(
+        {{copy_string(option->defnamespace) != "visible_columns", "a view option"}}));
+    std::uint32_t count = 0;
+    if (option->arg == nullptr || get_tag(option->arg) != T_Integer ||
+        !absl::SimpleAtoi(convert_value_to_text(option->arg), &count) ||
+        !std::in_range<std::uint16_t>(count)) {
+      return make_error(ErrorCode::kInvalidParameterValue,
+                        "visible_columns.{} requires a column count", option->defname);
+    }
+    column_counts.emplace_back(option->defname, count);
+  }
+  return column_counts;
+}
+
 Result<ast::DdlStatement> convert_create_view(const ViewStmt& statement, std::string_view text) {
-  TRY(reject_unsupported({{statement.withCheckOption != NO_CHECK_OPTION, "WITH CHECK OPTION"},
-                          {statement.options != nullptr, "a view option"}}));
+  TRY(reject_unsupported({{statement.withCheckOption != NO_CHECK_OPTION, "WITH CHECK OPTION"}}));
   const SplitText split = split_at_as_keyword(text);
   TRY(reject_unsupported({{split.has_recursive_keyword, "CREATE RECURSIVE VIEW"}}));
-  return ast::DdlStatement{ast::CreateView{.name = TRY(convert_new_name(*statement.view)),
-                                           .replaces = statement.replace,
-                                           .column_names = convert_strings(statement.aliases),
-                                           .query = TRY(convert_query(statement.query)),
-                                           .query_sql = std::string(split.remainder)},
-                           "CREATE VIEW"};
+  return ast::DdlStatement{
+      ast::CreateView{.name = TRY(convert_new_name(*statement.view)),
+                      .replaces = statement.replace,
+                      .column_names = convert_strings(statement.aliases),
+                      .query = TRY(convert_query(statement.query)),
+                      .query_sql = std::string(split.remainder),
+                      .visible_column_counts = TRY(convert_view_options(statement.options))},
+      "CREATE VIEW"};
 }
 
 Result<ast::DdlStatement> convert_create_sequence(const CreateSeqStmt& statement) {

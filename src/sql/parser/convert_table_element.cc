@@ -45,6 +45,11 @@ Result<void> convert_sequence_option(const DefElem& option, ast::SequenceOptions
     options.is_cyclic = TRY(convert_boolean_option(option));
   } else if (name == "owned_by") {
     options.owner = TRY(convert_sequence_owner(option));
+  } else if (name == "sequence_name") {
+    const std::vector<std::string> parts = convert_strings(&cast_node<List>(option.arg));
+    TRY(reject_unsupported({{parts.size() > 2 || (parts.size() == 2 && parts[0] != kUserNamespace),
+                             "a sequence outside the schema public"}}));
+    options.name = parts.back();
   } else if (name != "cache") {  // Sessions size their cached ranges themselves.
     return make_unsupported_error(fmt::format("sequence option {}", name), option.location);
   }

@@ -19,6 +19,8 @@ enum class ObjectKind : std::uint8_t { kTable, kIndex, kView, kSequence };
 // An option that was not given is absent. The inner value is absent for NO MINVALUE, NO MAXVALUE
 // and RESTART without a value.
 struct SequenceOptions {
+  // SEQUENCE NAME, which only an identity column accepts. Empty for a generated name.
+  std::string name;
   std::optional<TypeName> type;
   std::optional<std::int64_t> increment;
   std::optional<std::int64_t> start;
@@ -115,6 +117,8 @@ struct CreateView {
   std::vector<std::string> column_names;
   QueryPointer query;
   std::string query_sql;
+  // The options visible_columns.<relation>: query sees only that many of the relation's columns.
+  std::vector<std::pair<std::string, std::uint16_t>> visible_column_counts;
 };
 
 struct CreateSequence {

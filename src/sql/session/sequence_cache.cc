@@ -94,6 +94,20 @@ Result<void> SequenceCache::set_value(const SequenceSchema& sequence, std::int64
   return {};
 }
 
+Result<SequencePosition> SequenceCache::read_position(Transaction& transaction,
+                                                      const SequenceSchema& sequence) {
+  Counter counter = TRY(read_counter(transaction, sequence));
+  // A value can be reserved on one writer and stored through another, and a snapshot can include
+  // only the second commit. The newer counter is unrelated after a setval or a RESTART.
+  const std::unique_ptr<Transaction> newer = TRY(runner_.begin({.is_strong = true}));
+  const Counter newer_counter = TRY(read_counter(*newer, sequence));
+  if (newer_counter.is_called && newer_counter.generation == counter.generation) {
+    counter = newer_counter;
+  }
+  return SequencePosition{std::clamp(counter.last_value, sequence.minimum, sequence.maximum),
+                          counter.is_called};
+}
+
 Result<std::int64_t> SequenceCache::get_current_value(const SequenceSchema& sequence) const {
   const auto entry = states_.find(sequence.id);
   if (entry != states_.end() && entry->second.current_value) return *entry->second.current_value;

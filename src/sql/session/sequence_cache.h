@@ -13,6 +13,12 @@
 
 namespace quorate {
 
+// The arguments of the setval call that reproduces the state of a sequence.
+struct SequencePosition {
+  std::int64_t last_value = 0;
+  bool is_called = false;
+};
+
 // One session's view of the sequences. The session reserves ranges of values in independent
 // transactions. A range starts as one value and doubles while ranges are used up quickly, so a
 // rarely used sequence has no gaps, and busy sessions insert into different leaves.
@@ -26,6 +32,9 @@ class SequenceCache {
 
   // Also discards the cached ranges of all sessions, from their next transactions on.
   Result<void> set_value(const SequenceSchema& sequence, std::int64_t value, bool is_called);
+
+  // Returns a position beyond every value that a row in the snapshot of transaction can hold.
+  Result<SequencePosition> read_position(Transaction& transaction, const SequenceSchema& sequence);
 
   // currval and lastval.
   [[nodiscard]] Result<std::int64_t> get_current_value(const SequenceSchema& sequence) const;

@@ -6,6 +6,7 @@
 
 #include "runtime/fiber.h"
 #include "sql/catalog/object_names.h"
+#include "sql/session/restore_script.h"
 #include "sql/session/session_context.h"
 #include "sql/system/privileges.h"
 
@@ -212,6 +213,7 @@ void add_session_objects(SystemObjects& objects) {
                      .columns = {{.name = "name", .type = {kText}},
                                  {.name = "setting", .type = {kText}, .id = 1}},
                      .generate_rows = list_settings});
+  add_restore_script_table(objects);
 }
 
 }  // namespace quorate

@@ -45,11 +45,15 @@ std::string format_index_definition(IndexReference index, bool is_qualified) {
   for (const IndexColumn& column : index.index->columns) {
     columns.push_back(format_index_column(*index.table, column));
   }
-  return fmt::format(
-      "CREATE {}INDEX {} ON {}{} USING btree ({}){}{}", index.index->is_unique() ? "UNIQUE " : "",
-      quote_identifier(index.index->name), is_qualified ? fmt::format("{}.", kUserNamespace) : "",
-      quote_identifier(index.table->name), fmt::join(columns, ", "),
-      index.index->predicate_sql.empty() ? "" : " WHERE ", index.index->predicate_sql);
+  std::string clauses;
+  if (index.index->is_sharded != index.table->is_sharded_by_default(*index.index)) {
+    clauses = fmt::format(" WITH (shard_by_writer='{}')", index.index->is_sharded ? "on" : "off");
+  }
+  if (!index.index->predicate_sql.empty()) clauses += " WHERE " + index.index->predicate_sql;
+  return fmt::format("CREATE {}INDEX {} ON {}{} USING btree ({}){}",
+                     index.index->is_unique() ? "UNIQUE " : "", quote_identifier(index.index->name),
+                     is_qualified ? fmt::format("{}.", kUserNamespace) : "",
+                     quote_identifier(index.table->name), fmt::join(columns, ", "), clauses);
 }
 
 std::string format_constraint_definition(const ConstraintEntry& constraint) {

@@ -69,8 +69,7 @@ Result<void> check_privilege(const StatementContext& context, Grant grant) {
           : std::visit([](const auto& schema) { return schema.name; }, *object->second);
   return make_error(ErrorCode::kInsufficientPrivilege,
                     R"(permission denied for relation {}: role "{}" lacks the {} privilege)", name,
-                    context.user_name,
-                    kPrivilegeNames.at(static_cast<std::size_t>(grant.privilege)));
+                    context.user_name, get_privilege_name(grant.privilege));
 }
 
 Result<void> check_plan_privileges(const StatementContext& context, const Plan& plan) {
@@ -101,6 +100,10 @@ Result<void> check_sequence_usage(const StatementContext& context, const Sequenc
     if (has_privilege(*context.catalog, context.role_id, grant)) return {};
   }
   return check_privilege(context, {sequence.id, Privilege::kUsage});
+}
+
+std::string_view get_privilege_name(Privilege privilege) {
+  return kPrivilegeNames.at(static_cast<std::size_t>(privilege));
 }
 
 Result<Privilege> resolve_privilege(std::string_view name) {

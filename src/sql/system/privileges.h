@@ -29,6 +29,8 @@ Result<void> check_ddl_privileges(const StatementContext& context,
 // For nextval.
 Result<void> check_sequence_usage(const StatementContext& context, const SequenceSchema& sequence);
 
+[[nodiscard]] std::string_view get_privilege_name(Privilege privilege);
+
 // Takes a name in lower case. Fails with kFeatureNotSupported or kSyntaxError.
 Result<Privilege> resolve_privilege(std::string_view name);
 

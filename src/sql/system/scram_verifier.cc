@@ -63,4 +63,10 @@ std::optional<ScramVerifier> parse_scram_verifier(std::string_view text) {
   return verifier;
 }
 
+std::string format_scram_verifier(const ScramVerifier& verifier) {
+  return fmt::format("SCRAM-SHA-256${}:{}${}:{}", verifier.iteration_count,
+                     absl::Base64Escape(verifier.salt), absl::Base64Escape(verifier.stored_key),
+                     absl::Base64Escape(verifier.server_key));
+}
+
 }  // namespace quorate

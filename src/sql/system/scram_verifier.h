@@ -28,4 +28,7 @@ struct ScramVerifier {
 // psql's \password sends a password.
 [[nodiscard]] std::optional<ScramVerifier> parse_scram_verifier(std::string_view text);
 
+// The inverse of parse_scram_verifier.
+[[nodiscard]] std::string format_scram_verifier(const ScramVerifier& verifier);
+
 }  // namespace quorate

@@ -1,0 +1,79 @@
+#include "cli/backup/backup.h"
+
+#include "cli/backup/backup_file.h"
+#include "cli/backup/backup_session.h"
+#include "cli/backup/progress.h"
+#include "cli/bench/interrupt.h"
+
+namespace quorate {
+namespace {
+
+// A step is restored by one transaction.
+constexpr std::size_t kStepBytes = std::size_t{1} << 20U;
+// The largest row that COPY FROM accepts.
+constexpr std::size_t kMaxRowBytes = std::size_t{256} << 20U;
+
+class BackupJob {
+ public:
+  BackupJob(bench::Connection connection, BackupWriter writer)
+      : connection_(std::move(connection)), writer_(std::move(writer)) {}
+
+  Result<void> run() {
+    TRY(connection_.execute("BEGIN READ ONLY"));
+    for (const bench::Row& row : TRY(connection_.execute("TABLE quorate_restore_script"))) {
+      BackupStep step{.stage = row.at(0), .table_name = row.at(1), .statement = row.at(2)};
+      TRY(step.statement.empty() ? copy_table(step) : writer_.append_step(step));
+    }
+    TRY(writer_.finish());
+    progress_.print_line(fmt::format("backup complete: {} tables, {} rows, {} bytes", table_count_,
+                                     row_count_, writer_.get_size()));
+    return {};
+  }
+
+ private:
+  Result<void> copy_table(BackupStep& step) {
+    ++table_count_;
+    TRY(connection_.copy_to(fmt::format("COPY {} TO STDOUT", step.table_name),
+                            [&](std::string_view row) { return append_row(row, step); }));
+    return flush_rows(step);
+  }
+
+  Result<void> append_row(std::string_view row, BackupStep& step) {
+    if (row.size() > kMaxRowBytes) {
+      return make_error(ErrorCode::kProgramLimitExceeded,
+                        "a row of {} has {} bytes as text, but at most {} can be restored",
+                        step.table_name, row.size(), kMaxRowBytes);
+    }
+    if (step.rows.size() + row.size() > kStepBytes) TRY(flush_rows(step));
+    step.rows += row;
+    ++step.row_count;
+    return {};
+  }
+
+  Result<void> flush_rows(BackupStep& step) {
+    TRY(bench::check_for_interrupt());
+    if (step.row_count == 0) return {};
+    TRY(writer_.append_step(step));
+    row_count_ += std::exchange(step.row_count, 0);
+    step.rows.clear();
+    progress_.print_line_if_due(fmt::format("{} rows and {} MiB written, now reading {}",
+                                            row_count_, writer_.get_size() >> 20U,
+                                            step.table_name));
+    return {};
+  }
+
+  bench::Connection connection_;
+  BackupWriter writer_;
+  ProgressPrinter progress_;
+  std::size_t table_count_ = 0;
+  std::uint64_t row_count_ = 0;
+};
+
+}  // namespace
+
+Result<void> create_backup(const std::string& dsn, const std::filesystem::path& output_file) {
+  BackupWriter writer = TRY(BackupWriter::create(output_file));
+  return BackupJob(TRY(open_backup_session(dsn)), std::move(writer)).run();
+}
+
+}  // namespace quorate

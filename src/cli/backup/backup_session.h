@@ -1,0 +1,26 @@
+#pragma once
+
+#include <chrono>
+#include <string>
+
+#include "cli/bench/connection.h"
+
+namespace quorate {
+
+// How long a writer may be silent, except during a schema change.
+inline constexpr auto kBackupResponseTimeout = std::chrono::minutes(5);
+
+// Opens a connection that sees every acknowledged commit, and whose text output is exact whatever
+// settings dsn or the environment ask for.
+inline Result<bench::Connection> open_backup_session(const std::string& dsn) {
+  constexpr auto kConnectTimeout = std::chrono::seconds(10);
+  bench::Connection connection = TRY(bench::Connection::open(dsn, kConnectTimeout));
+  connection.set_timeout(kBackupResponseTimeout);
+  TRY(connection.execute(
+      "SET quorate.read_consistency = strong; SET TimeZone = 'UTC'; SET extra_float_digits = 1;"
+      "SET default_transaction_isolation = 'repeatable read'; SET statement_timeout = 0;"
+      "SET idle_in_transaction_session_timeout = 0; SET idle_session_timeout = 0"));
+  return connection;
+}
+
+}  // namespace quorate

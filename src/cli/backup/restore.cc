@@ -1,0 +1,144 @@
+#include "cli/backup/restore.h"
+
+#include <atomic>
+#include <mutex>
+
+#include "cli/backup/backup_session.h"
+#include "cli/bench/parallel.h"
+
+namespace quorate {
+namespace {
+
+// An index build or a validation sends nothing until it has finished.
+constexpr auto kStatementTimeout = std::chrono::hours(24);
+constexpr int kMaxAttemptCount = 100;
+
+Result<void> attempt_step(bench::Connection& connection, const BackupStep& step) {
+  if (!step.statement.empty()) {
+    connection.set_timeout(kStatementTimeout);
+    TRY(connection.execute(step.statement));
+    return {};
+  }
+  connection.set_timeout(kBackupResponseTimeout);
+  // The header line keeps U+FEFF in the first value from being skipped as a byte order mark.
+  return connection.copy_from(fmt::format("COPY {} FROM STDIN (HEADER)", step.table_name),
+                              "header\n" + step.rows);
+}
+
+Result<void> execute_step(bench::Connection& connection, const BackupStep& step) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    Result<void> result = attempt_step(connection, step);
+    if (result || result.error()->code != ErrorCode::kSerializationFailure ||
+        attempt_count == kMaxAttemptCount) {
+      return result;
+    }
+  }
+}
+
+// Classes 08 and 57 report the state of the cluster, and not a fault of the statement.
+bool is_rejection(const Error& error) {
+  const std::string sqlstate = get_sqlstate(error->code);
+  return !sqlstate.starts_with("08") && !sqlstate.starts_with("57");
+}
+
+// Omits the password verifier of CREATE ROLE.
+std::string describe_step(const BackupStep& step) {
+  constexpr std::size_t kMaxBytes = 200;
+  if (step.statement.empty()) return "COPY " + step.table_name;
+  return step.statement.substr(0, std::min(kMaxBytes, step.statement.find(" PASSWORD ")));
+}
+
+class RestoreJob {
+ public:
+  RestoreJob(const BackupReader& reader, ProgressPrinter& progress)
+      : reader_(reader), progress_(progress) {}
+
+  Result<void> connect(const std::vector<std::string>& dsns) {
+    for (const std::string& dsn : dsns) {
+      connections_.push_back(TRY(open_backup_session(dsn)));
+    }
+    const bench::Rows steps =
+        TRY(connections_.front().execute("SELECT 1 FROM quorate_restore_script LIMIT 1"));
+    if (steps.empty()) return {};
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                      "the target database is not empty: it has tables, views, sequences or roles");
+  }
+
+  Result<void> run_stage(const RestoreStage& stage) {
+    finished_step_count_ = 0;
+    std::atomic<std::size_t> next_task_index = 0;
+    TRY(bench::run_in_parallel(static_cast<int>(connections_.size()), [&](int connection_index) {
+      Result<void> result;
+      for (std::size_t index = 0; result && (index = next_task_index++) < stage.tasks.size();) {
+        result = run_task(connections_[connection_index], stage, stage.tasks[index]);
+      }
+      if (!result) is_aborted_ = true;
+      return result;
+    }));
+    progress_.print_line(fmt::format("{}: done", stage.name));
+    return {};
+  }
+
+  [[nodiscard]] std::size_t get_rejection_count() const { return rejection_count_; }
+
+ private:
+  Result<void> run_task(bench::Connection& connection, const RestoreStage& stage,
+                        const RestoreTask& task) {
+    for (BackupPosition position : task) {
+      if (is_aborted_) break;
+      // The file may have been overwritten since it was checked.
+      const std::optional<BackupStep> step = TRY(reader_.read_step(position));
+      if (!step) return make_error(ErrorCode::kDataCorrupted, "the backup file has changed");
+      TRY(record_outcome(stage, *step, execute_step(connection, *step)));
+    }
+    return {};
+  }
+
+  Result<void> record_outcome(const RestoreStage& stage, const BackupStep& step,
+                              const Result<void>& outcome) {
+    const std::scoped_lock lock(mutex_);
+    if (!outcome) {
+      const std::string message = fmt::format("{} failed with {}", describe_step(step),
+                                              bench::describe_error(outcome.error()));
+      if (step.statement.empty() || !is_rejection(outcome.error())) {
+        return make_error(outcome.error()->code,
+                          "{}; the database is incomplete, restore into a new one", message);
+      }
+      ++rejection_count_;
+      progress_.print_line(message);
+    }
+    progress_.print_line_if_due(
+        fmt::format("{}: {} of {} steps", stage.name, ++finished_step_count_, stage.step_count));
+    return {};
+  }
+
+  const BackupReader& reader_;
+  std::vector<bench::Connection> connections_;
+  std::atomic<bool> is_aborted_ = false;
+
+  // Guards the members below while a stage runs.
+  std::mutex mutex_;
+  ProgressPrinter& progress_;
+  std::size_t finished_step_count_ = 0;
+  std::size_t rejection_count_ = 0;
+};
+
+}  // namespace
+
+Result<void> restore_backup(const BackupReader& reader, const RestorePlan& plan,
+                            const std::vector<std::string>& dsns, ProgressPrinter& progress) {
+  RestoreJob job(reader, progress);
+  TRY(job.connect(dsns));
+  for (const RestoreStage& stage : plan.stages) {
+    TRY(job.run_stage(stage));
+  }
+  if (job.get_rejection_count() > 0) {
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                      "all {} rows were restored, but {} of the statements failed", plan.row_count,
+                      job.get_rejection_count());
+  }
+  progress.print_line(fmt::format("restore complete: {} rows", plan.row_count));
+  return {};
+}
+
+}  // namespace quorate

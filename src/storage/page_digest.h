@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "page/page_id.h"
+#include "protocol/snapshot.h"
+#include "runtime/disk.h"
+
+namespace quorate {
+
+class PageDatabase;
+
+// Summarizes a set of pages by their ids, versions and contents. The digest of a union is the sum
+// of the digests of its parts, so replicas need not divide a segment in the same way.
+struct PageDigest {
+  std::uint64_t page_count = 0;
+  std::uint64_t hash = 0;
+
+  void add(const PageDigest& other) {
+    page_count += other.page_count;
+    hash += other.hash;
+  }
+
+  auto operator<=>(const PageDigest&) const = default;
+};
+
+struct DigestRequest {
+  // Closed, and not older than the snapshot of some open transaction.
+  Snapshot snapshot;
+  PageId first_page = PageId::kNone;
+};
+
+struct DigestReply {
+  // Of the pages from first_page up to next_page.
+  PageDigest digest;
+  // Absent at the end of the segment. Equals first_page until the snapshot has been checkpointed.
+  std::optional<PageId> next_page;
+};
+
+// Digests the next few pages of a segment, as they are stored on disk.
+void compute_page_digest(PageDatabase& database, const DigestRequest& request,
+                         Completion<DigestReply> completion);
+
+}  // namespace quorate

@@ -1,0 +1,133 @@
+#include <csignal>
+#include <future>
+
+#include "base/codec.h"
+#include "page/redo.h"
+#include "protocol/placement.h"
+#include "runtime/asio_event_loop.h"
+#include "runtime/rocksdb_store.h"
+#include "storage/page_database.h"
+#include "tests/cluster/cluster_fixture.h"
+#include "tests/support/wait.h"
+
+namespace quorate {
+namespace {
+
+using testing::HasSubstr;
+
+// Stores a well-formed page that no other replica has, in the directory of a stopped node.
+Result<void> add_stray_page(const std::filesystem::path& data_directory) {
+  constexpr std::size_t kCacheBytes = std::size_t{8} << 20U;
+  const std::string image = encode_page_image(Page());
+  const CopiedPage page{
+      .page = PageId{static_cast<std::uint64_t>(get_last_page(0)) - 1},
+      .history = encode(PageRevision{.version = 1, .is_image = true, .redo = image})};
+  AsioEventLoop loop;
+  const std::unique_ptr<KeyValueStore> store =
+      create_rocksdb_store(loop, data_directory / "pages", kCacheBytes);
+  PageDatabase database(loop, *store, [] {}, [] {});
+  database.open();
+  loop.run_until([&] { return database.is_open(); });
+  std::optional<Result<void>> outcome;
+  database.import_pages({page}, [&](const Result<void>& result) { outcome = result; });
+  loop.run_until([&] { return outcome.has_value(); });
+  return *outcome;
+}
+
+class RollingRestartTest : public ClusterTest {
+ protected:
+  static constexpr auto kTimeout = std::chrono::seconds(60);
+
+  // Sends SIGTERM and waits until the process has exited.
+  Result<void> stop_node(const std::string& name) {
+    TRY(cluster_.signal_node(name, SIGTERM));
+    return retry_until_success(kTimeout, [&]() -> Result<void> {
+      if (!TRY(cluster_.get_node(name)).pid) return {};
+      return make_error(ErrorCode::kInternalError, "{} is still running", name);
+    });
+  }
+
+  Result<void> restart_node(const std::string& name) {
+    TRY(stop_node(name));
+    TRY(cluster_.start());
+    return retry_until_success(kTimeout, [&]() -> Result<void> {
+      if (TRY(cluster_.get_node(name)).state == "up") return {};
+      return make_error(ErrorCode::kInternalError, "{} is not up", name);
+    });
+  }
+
+  testing::AssertionResult run_verify() {
+    return run_to_success(
+        {QUORATE_EXECUTABLE, "cluster", "verify", "--data-dir", cluster_.get_directory()});
+  }
+};
+
+TEST_F(RollingRestartTest, LosesNothingAndLeavesIdenticalReplicas) {
+  ASSERT_TRUE(run_bench({"load", "--scale", "1", "--with", "random-index"}));
+  // Runs follow each other, so that the load outlasts the restarts on a machine of any speed.
+  std::atomic<bool> is_finished = false;
+  std::future<void> load = std::async(std::launch::async, [&] {
+    while (!is_finished) {
+      const testing::AssertionResult run =
+          run_bench({"run", "--clients", "24", "--warmup", "0", "--seconds", "20", "--rate", "2000",
+                     "--interactive-percent", "20"});
+      EXPECT_TRUE(run);
+      EXPECT_THAT(run.message(), testing::Not(testing::ContainsRegex("\"unresolved\":[1-9]")));
+    }
+  });
+  EXPECT_TRUE(connect_to(0).wait_for_result("SELECT count(*) > 100 FROM scan_events", "t"));
+
+  const std::vector<LocalCluster::Node> nodes = cluster_.get_status().value();
+  for (const LocalCluster::Node& node : nodes) {
+    EXPECT_TRUE(is_success(restart_node(node.name)));
+  }
+  EXPECT_TRUE(run_verify());
+  is_finished = true;
+  load.get();
+
+  EXPECT_TRUE(run_bench({"check"}));
+  const testing::AssertionResult verification = run_verify();
+  EXPECT_TRUE(verification);
+  EXPECT_THAT(verification.message(), testing::Not(HasSubstr(": 0 pages")));
+}
+
+TEST_F(RollingRestartTest, StoppingWriterAcknowledgesItsCommitInFlight) {
+  SqlClient committing = connect_to(0);
+  SqlClient idle = connect_to(0);
+  committing.execute_checked("CREATE TABLE parcels (id integer PRIMARY KEY)");
+  committing.execute_checked("BEGIN; INSERT INTO parcels VALUES (1)");
+  ASSERT_TRUE(is_success(cluster_.inject_fault({"stall-disk", "storage"})));
+  std::future<std::string> commit =
+      std::async(std::launch::async, [&] { return committing.execute("COMMIT"); });
+  ASSERT_EQ(commit.wait_for(std::chrono::milliseconds(300)), std::future_status::timeout);
+
+  ASSERT_TRUE(is_success(cluster_.signal_node("writer-1", SIGTERM)));
+  EXPECT_TRUE(idle.wait_for_result("SELECT 1", "ERROR 08006"));
+  EXPECT_FALSE(bench::Connection::open(cluster_.get_dsn(0), kTimeout));
+  ASSERT_TRUE(is_success(cluster_.inject_fault({"heal", "storage"})));
+
+  EXPECT_EQ(commit.get(), "");
+  EXPECT_TRUE(connect_to(1).wait_for_result("TABLE parcels", "1"));
+  ASSERT_TRUE(is_success(cluster_.kill_node("writer-1")));
+  ASSERT_TRUE(is_success(cluster_.start()));
+}
+
+TEST_F(RollingRestartTest, VerifyNamesAReplicaThatDiffers) {
+  connect_to(0).execute_checked("CREATE TABLE parcels (id integer PRIMARY KEY)");
+  ASSERT_TRUE(run_verify());
+  ASSERT_TRUE(is_success(stop_node("storage-2")));
+  const testing::AssertionResult incomplete = run_verify();
+  EXPECT_FALSE(incomplete);
+  EXPECT_THAT(incomplete.message(), HasSubstr("storage-2: "));
+
+  ASSERT_TRUE(is_success(add_stray_page(cluster_.get_node("storage-2")->data_directory)));
+  ASSERT_TRUE(is_success(cluster_.start()));
+
+  const testing::AssertionResult verification = run_verify();
+  EXPECT_FALSE(verification);
+  EXPECT_THAT(verification.message(), HasSubstr(" on storage-2\n"));
+  EXPECT_THAT(verification.message(), HasSubstr("the replicas of 1 of 16 segments differ"));
+}
+
+}  // namespace
+}  // namespace quorate
