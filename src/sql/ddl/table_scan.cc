@@ -57,6 +57,23 @@ Result<NextKey> validate_foreign_key(StatementContext& context, const TableSchem
   return scan_table(context, table, foreign_key.column_indexes, mode, visit, extent);
 }
 
+// Concurrent writers have already added some entries of an incomplete index.
+Result<void> add_missing_entry(StatementContext& context, const TableSchema& table,
+                               const IndexSchema& index, StoredRow entry) {
+  const bool may_be_in_other_shard = index.is_sharded && !index.is_readable;
+  if (may_be_in_other_shard && TRY(find_index_entry(context, index, entry.key))) return {};
+  if (TRY(insert_index_entry(context, index, entry.key, entry.value)) ||
+      TRY(find_index_entry(context, index, entry.key)) == entry.value) {
+    return {};
+  }
+  const auto report_row = [&](std::string_view, std::vector<Value>& row) {
+    return report_duplicate(context, table, index, row);
+  };
+  TRY(scan_table(context, table, index.get_column_indexes(), ReadMode::kSnapshot, report_row,
+                 {.first_key = std::string(TRY(get_row_key(table, index, entry)))}));
+  return {};
+}
+
 // Passes the entries to consume in key order. Unlike a sort, this never holds the event loop.
 template <typename Mapped, typename Consume>
 Result<void> drain_entries(absl::btree_map<std::string, Mapped>& entries, Consume consume) {
@@ -98,15 +115,13 @@ Result<NextKey> fill_index(StatementContext& context, const TableSchema& table,
     const std::optional<std::string_view> value =
         TRY(encoder.encode_entry(context, row, row_key, key));
     if (!value) return {};
-    std::optional<std::string_view> existing;
-    if (!index.is_readable) existing = TRY(find_index_entry(context, index, key));
-    if (existing ? existing == value : entries.emplace(key, *value).second) return {};
+    if (entries.emplace(key, *value).second) return {};
     return report_duplicate(context, table, index, row);
   };
   NextKey next_key = TRY(scan_table(context, table, index.get_column_indexes(),
                                     ReadMode::kExclusive, collect_entry, extent));
   TRY(drain_entries(entries, [&](const std::string& entry_key, const std::string& value) {
-    return insert_index_entry(context, index, entry_key, value);
+    return add_missing_entry(context, table, index, {entry_key, value});
   }));
   return next_key;
 }
