@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -39,8 +40,8 @@ class PageSource {
   // May suspend the calling fiber.
   virtual Result<PageHandle> read_page(PageId id) = 0;
 
-  // A hint that read_page(id) follows soon. Does not suspend.
-  virtual void prefetch_page(PageId id) = 0;
+  // A hint that these pages will be read soon. Does not suspend.
+  virtual void prefetch_pages(std::span<const PageId> ids) = 0;
 
   // handle is the latest result of read_page for its page. The editor is valid until the next call
   // on this source.

@@ -1,5 +1,7 @@
 #include "btree/search.h"
 
+#include <vector>
+
 #include "base/codec.h"
 #include "base/probe.h"
 #include "btree/key_range.h"
@@ -103,6 +105,19 @@ Result<EntryPosition> find_position(PageSource& source, TreeId tree, std::string
                                     std::uint8_t level) {
   return level == 0 ? find_leaf_position(source, tree, {.key = key})
                     : descend(source, tree, {.key = key}, level, nullptr);
+}
+
+Result<void> prefetch_leaves(PageSource& source, TreeId tree,
+                             std::span<const std::string_view> keys) {
+  std::vector<PageId> leaves;
+  leaves.reserve(keys.size());
+  for (const std::string_view key : keys) {
+    const auto [parent, index] = TRY(find_position(source, tree, key, 1));
+    if (parent.image->is_leaf()) return {};
+    leaves.push_back(TRY(get_child(*parent.image, choose_child(*parent.image, index, {key}))));
+  }
+  source.prefetch_pages(leaves);
+  return {};
 }
 
 Result<PageHandle> find_leaf_below(PageSource& source, TreeId tree,

@@ -35,6 +35,10 @@ Result<PageId> get_child(const Page& page, std::size_t index);
 Result<EntryPosition> find_position(PageSource& source, TreeId tree, std::string_view key,
                                     std::uint8_t level = 0);
 
+// Prefetches the leaves that searches for keys will end at.
+Result<void> prefetch_leaves(PageSource& source, TreeId tree,
+                             std::span<const std::string_view> keys);
+
 // Returns the leaf whose key range contains the keys just below end, or the rightmost leaf if end
 // is absent. Sets low_key to the start of that range.
 Result<PageHandle> find_leaf_below(PageSource& source, TreeId tree,

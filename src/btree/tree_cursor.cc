@@ -55,10 +55,12 @@ Result<void> TreeCursor::read_ahead() {
       remaining_.end ? find_child_index(*parent, *remaining_.end) : parent->get_entry_count() - 1;
   const std::size_t count =
       std::min({last_index - first_index + 1, 2 * leaf_count_, kMaxReadAheadCount});
+  absl::InlinedVector<PageId, kMaxReadAheadCount> leaves;
   for (std::size_t offset = 0; offset < count; ++offset) {
-    source_.prefetch_page(
+    leaves.push_back(
         TRY(get_child(*parent, is_forward ? first_index + offset : last_index - offset)));
   }
+  source_.prefetch_pages(leaves);
   read_ahead_leaf_count_ = leaf_count_ + count / 2;
   return {};
 }

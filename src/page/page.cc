@@ -1,7 +1,6 @@
 #include "page/page.h"
 
 #include <algorithm>
-#include <bit>
 #include <boost/endian/conversion.hpp>
 #include <string>
 
@@ -9,11 +8,20 @@ namespace quorate {
 namespace {
 
 constexpr std::size_t kPrefixBytes = sizeof(std::uint64_t);
-// The steps of a binary search whose cache misses overlap.
-constexpr int kStepsPerPrefetch = 3;
+// The number of parts into which each step of a search divides the remaining entries.
+constexpr std::size_t kSearchFanout = 8;
 
 // Returns the first bytes of key, padded with zeros, as a number. Of two keys whose numbers differ,
-// the lower key has the lower number. Requires kPrefixBytes readable bytes at key.data().
+// the lower key has the lower number.
+std::uint64_t get_key_prefix(std::string_view key) {
+  std::uint64_t prefix = 0;
+  for (std::size_t index = 0; index < kPrefixBytes; ++index) {
+    prefix = prefix << 8U | (index < key.size() ? static_cast<std::uint8_t>(key[index]) : 0U);
+  }
+  return prefix;
+}
+
+// Like get_key_prefix, in one load. Requires kPrefixBytes readable bytes at key.data().
 std::uint64_t load_key_prefix(std::string_view key) {
   std::uint64_t word = 0;
   std::memcpy(&word, key.data(), kPrefixBytes);
@@ -45,30 +53,35 @@ bool Page::is_key_below(std::size_t index, std::string_view key, std::uint64_t k
   return entry_key < key;
 }
 
-void Page::prefetch_keys(std::size_t first_index, std::size_t stride) const {
-  const std::size_t end_index =
-      std::min<std::size_t>(entry_count_, first_index + ((stride << kStepsPerPrefetch) - stride));
-  for (std::size_t index = first_index; index < end_index; index += stride) {
+void Page::prefetch_search_keys() const {
+  const std::size_t stride = std::max<std::size_t>(entry_count_ / kSearchFanout, 1);
+  for (std::size_t index = stride - 1; index < entry_count_; index += stride) {
     __builtin_prefetch(data_.data() + get_cell_offset(index));
   }
 }
 
-// Most leaves are not in the processor's cache. With steps that are powers of two, the keys that
-// the next steps can compare are evenly spaced, and are loaded together (journal/page-search.md).
+// Unlike those of a binary search, the comparisons of one step are independent, so their cache
+// misses overlap and no branch depends on them (journal/page-search.md).
 std::size_t Page::find_lower_bound(std::string_view key) const {
-  std::array<char, kPrefixBytes> padded_key{};
-  const std::uint64_t key_prefix =
-      load_key_prefix({padded_key.data(), key.copy(padded_key.data(), kPrefixBytes)});
-  std::size_t low = 0;
-  for (std::size_t step = std::bit_floor(entry_count_); step > 0;) {
-    const std::size_t last_step = std::max<std::size_t>(step >> (kStepsPerPrefetch - 1), 1);
-    prefetch_keys(low + last_step - 1, last_step);
-    for (; step >= last_step; step /= 2) {
-      if (low + step > entry_count_) continue;
-      low += is_key_below(low + step - 1, key, key_prefix) ? step : 0;
+  const std::uint64_t key_prefix = get_key_prefix(key);
+  const auto count_keys_below = [&](std::size_t first_index, std::size_t stride,
+                                    std::size_t key_count) {
+    std::size_t below_count = 0;
+    for (std::size_t number = 0; number < key_count; ++number) {
+      below_count += is_key_below(first_index + number * stride, key, key_prefix) ? 1 : 0;
     }
+    return below_count;
+  };
+  // The result is in [low, low + count].
+  std::size_t low = 0;
+  std::size_t count = entry_count_;
+  while (count >= 2 * kSearchFanout) {
+    const std::size_t stride = count / kSearchFanout;
+    const std::size_t part = count_keys_below(low + stride - 1, stride, kSearchFanout - 1);
+    low += part * stride;
+    count = part == kSearchFanout - 1 ? count - part * stride : stride - 1;
   }
-  return low;
+  return low + count_keys_below(low, 1, count);
 }
 
 void Page::format(std::uint8_t level, PageId right_sibling, std::string_view high_key) {

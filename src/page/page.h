@@ -64,6 +64,10 @@ class Page : public boost::intrusive_ref_counter<Page, boost::thread_unsafe_coun
   // Starts loading the whole page, so that its cache misses overlap.
   void prefetch() const { prefetch_memory(this, sizeof(Page)); }
 
+  // Start loading what a search reads first. The second one waits for the result of the first.
+  void prefetch_header() const { prefetch_memory(this, kPrefetchedHeaderBytes); }
+  void prefetch_search_keys() const;
+
   // Returns the index of the first entry whose key is not less than key.
   [[nodiscard]] std::size_t find_lower_bound(std::string_view key) const;
 
@@ -87,15 +91,14 @@ class Page : public boost::intrusive_ref_counter<Page, boost::thread_unsafe_coun
   static constexpr std::size_t kOffsetBytes = 2;
   static constexpr std::size_t kCellHeaderBytes = kEntryOverhead - kOffsetBytes;
 
+  // Covers the offsets of 116 entries.
+  static constexpr std::size_t kPrefetchedHeaderBytes = 256;
   // Lets is_key_below load a whole word at any key.
   static constexpr std::size_t kPaddingBytes = 8;
 
-  // key_prefix is the first word of key, as from load_key_prefix.
+  // key_prefix is the first word of key, as from get_key_prefix.
   [[nodiscard]] bool is_key_below(std::size_t index, std::string_view key,
                                   std::uint64_t key_prefix) const;
-
-  // Starts loading the key at first_index and the next few at multiples of stride from it.
-  void prefetch_keys(std::size_t first_index, std::size_t stride) const;
 
   [[nodiscard]] std::size_t load_uint16(std::size_t offset) const {
     std::uint16_t number = 0;

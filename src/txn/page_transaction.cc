@@ -97,6 +97,11 @@ std::unique_ptr<Cursor> PageTransaction::scan(TreeId tree, KeyRange range, ScanD
   return std::make_unique<RangeCursor>(*this, tree, std::move(range), direction, mode);
 }
 
+Result<void> PageTransaction::prefetch_keys(TreeId tree, std::span<const std::string_view> keys) {
+  TRY(begin_operation(tree));
+  return prefetch_leaves(*this, tree, keys);
+}
+
 Result<bool> PageTransaction::insert(TreeId tree, std::string_view key, std::string_view value) {
   TRY(begin_operation(tree));
   last_leaf_.reset();
@@ -216,8 +221,11 @@ Result<PageHandle> PageTransaction::read_page(PageId id) {
   return spilled;
 }
 
-void PageTransaction::prefetch_page(PageId id) {
-  if (buffer_.find_access(id) == nullptr) view_.prefetch_page(id);
+void PageTransaction::prefetch_pages(std::span<const PageId> ids) {
+  absl::InlinedVector<PageId, 64> unbuffered_ids;
+  std::ranges::copy_if(ids, std::back_inserter(unbuffered_ids),
+                       [&](PageId id) { return buffer_.find_access(id) == nullptr; });
+  view_.prefetch_pages(unbuffered_ids);
 }
 
 void PageTransaction::lock_page(TreeId tree, const PageHandle& page) {

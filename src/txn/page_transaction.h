@@ -22,6 +22,7 @@ class PageTransaction final : public Transaction, private PageSource {
                                               ReadMode mode) override;
   std::unique_ptr<Cursor> scan(TreeId tree, KeyRange range, ScanDirection direction,
                                ReadMode mode) override;
+  Result<void> prefetch_keys(TreeId tree, std::span<const std::string_view> keys) override;
   Result<bool> insert(TreeId tree, std::string_view key, std::string_view value) override;
   Result<void> put(TreeId tree, std::string_view key, std::string_view value) override;
   Result<bool> erase(TreeId tree, std::string_view key) override;
@@ -57,7 +58,7 @@ class PageTransaction final : public Transaction, private PageSource {
   class RangeCursor;
 
   Result<PageHandle> read_page(PageId id) override;
-  void prefetch_page(PageId id) override;
+  void prefetch_pages(std::span<const PageId> ids) override;
   PageEditor edit_page(PageHandle handle) override;
   PageHandle allocate_page() override;
   void report_split(Separator separator) override;

@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kMaxOldPageCount = 128;
 
 PageHandle make_handle(PageId id, const CommittedPage& page) {
+  page.image->prefetch_header();
   return {.id = id, .version = page.version, .image = page.image, .is_committed = true};
 }
 
@@ -91,12 +92,19 @@ Result<PageHandle> ReadView::find_page_version(PageId page) {
   return make_handle(page, old);
 }
 
-void ReadView::prefetch_page(PageId page) {
-  if (writer_.get_cache().find_newest(page) != nullptr || !writer_.get_applier().is_consistent()) {
-    return;
+// Each loop depends on the loads of the one before, and its own cache misses overlap.
+void ReadView::prefetch_pages(std::span<const PageId> pages) {
+  absl::InlinedVector<const Page*, 64> images;
+  for (const PageId page : pages) {
+    if (const CommittedPage* const cached = writer_.get_cache().find_newest(page)) {
+      images.push_back(cached->image.get());
+    } else if (writer_.get_applier().is_consistent()) {
+      PROBE("txn.prefetched_page");
+      writer_.get_page_fetcher().load(page, writer_.get_applier().get_snapshot());
+    }
   }
-  PROBE("txn.prefetched_page");
-  writer_.get_page_fetcher().load(page, writer_.get_applier().get_snapshot());
+  std::ranges::for_each(images, &Page::prefetch_header);
+  std::ranges::for_each(images, &Page::prefetch_search_keys);
 }
 
 Result<PageHandle> ReadView::read_newest_page(PageId page) {

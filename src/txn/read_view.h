@@ -28,8 +28,8 @@ class ReadView {
   // Fails with kSerializationFailure if the execution must be restarted.
   Result<PageHandle> read_page(PageId page);
 
-  // Starts loading a page that is not cached.
-  void prefetch_page(PageId page);
+  // Starts loading pages from storage, or from the page cache into the processor's.
+  void prefetch_pages(std::span<const PageId> pages);
 
   // Returns the newest committed version, whatever the snapshot.
   Result<PageHandle> read_newest_page(PageId page);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string_view>
 
 #include "base/result.h"
@@ -18,7 +19,7 @@ class Cursor {
  public:
   virtual ~Cursor() = default;
 
-  // Moves to the first or next entry. Returns false at the end of the range.
+  // Moves to the first or next entry. Returns false at the end of the range, and from then on.
   virtual Result<bool> advance() = 0;
 
   // Valid until the next advance, even across writes.
@@ -54,6 +55,9 @@ class Transaction {
 
   virtual std::unique_ptr<Cursor> scan(TreeId tree, KeyRange range, ScanDirection direction,
                                        ReadMode mode) = 0;
+
+  // A hint that keys will be accessed soon, so that the waits for their pages overlap.
+  virtual Result<void> prefetch_keys(TreeId tree, std::span<const std::string_view> keys) = 0;
 
   // Writes fail with kProgramLimitExceeded above kMaxKeyBytes, kMaxEntryBytes or the transaction
   // size limit. Replacing a value by one of equal size logs only the bytes that differ.

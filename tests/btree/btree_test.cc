@@ -24,7 +24,9 @@ class MemoryPageSource final : public PageSource {
     return PageHandle{.id = id, .image = page, .is_committed = true};
   }
 
-  void prefetch_page(PageId id) override { prefetched.insert(id); }
+  void prefetch_pages(std::span<const PageId> ids) override {
+    prefetched.insert(ids.begin(), ids.end());
+  }
 
   PageEditor edit_page(PageHandle handle) override {
     handle.image.reset();

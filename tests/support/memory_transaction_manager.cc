@@ -87,6 +87,10 @@ class MemoryTransaction final : public Transaction {
                                           mode);
   }
 
+  Result<void> prefetch_keys(TreeId /*tree*/, std::span<const std::string_view> /*keys*/) override {
+    return {};
+  }
+
   Result<bool> insert(TreeId tree, std::string_view key, std::string_view value) override {
     if (find_value({tree, std::string(key)})) return false;
     TRY(put(tree, key, value));

@@ -6,6 +6,7 @@
 #include "sql/table/index_key.h"
 #include "sql/table/index_shards.h"
 #include "sql/table/row_format.h"
+#include "sql/table/row_prefetcher.h"
 #include "types/key_encoding.h"
 
 namespace quorate {
@@ -88,6 +89,9 @@ void TableReader::open(StatementContext& context, const IndexRange& range, ScanD
   if (key_range.end && key_range.begin >= *key_range.end) return;
   cursor_ =
       scan_index(*context.transaction, *index_, std::move(key_range), direction, get_index_mode());
+  if (!index_->is_clustered() && !index_selection_) {
+    cursor_ = add_row_prefetcher(*context.transaction, *table_, *index_, std::move(cursor_));
+  }
 }
 
 Result<bool> TableReader::read_row(std::span<Value> row) {
