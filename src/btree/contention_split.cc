@@ -16,8 +16,9 @@ std::vector<std::size_t> find_changed_positions(const Page& base, const Page& ch
     if (match > changed_index) positions.push_back(2 * index);
     const bool is_present =
         match < changed.get_entry_count() && changed.get_key(match) == base.get_key(index);
-    if (!is_present || changed.get_value(match) != base.get_value(index))
+    if (!is_present || changed.get_value(match) != base.get_value(index)) {
       positions.push_back(2 * index + 1);
+    }
     changed_index = match + (is_present ? 1 : 0);
   }
   if (changed_index < changed.get_entry_count()) positions.push_back(2 * base.get_entry_count());

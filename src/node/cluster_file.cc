@@ -60,8 +60,9 @@ class TableReader {
 
   Result<const toml::array*> read_tables(std::string_view key) {
     const toml::node* value = TRY(find_value(key));
-    if (!value->is_array_of_tables())
+    if (!value->is_array_of_tables()) {
       return make_value_error(key, fmt::format("[[{}]] tables", key));
+    }
     return value->as_array();
   }
 

@@ -61,8 +61,9 @@ class DeferredCall {
 
   // See EventLoop::defer_until_idle.
   void request_when_idle() {
-    if (!std::exchange(is_requested_when_idle_, true))
+    if (!std::exchange(is_requested_when_idle_, true)) {
       loop_.defer_until_idle([this] { run(is_requested_when_idle_); });
+    }
   }
 
  private:

@@ -311,9 +311,10 @@ class AcceptLoop : public std::enable_shared_from_this<AcceptLoop> {
     error_code error;
     for (int count = 0; count < kMaxAcceptsPerIteration && acceptor_.is_open() && !error; ++count) {
       Socket socket = acceptor_.accept(error);
-      if (!error)
+      if (!error) {
         handler_(
             std::make_unique<TcpStream>(std::move(socket), tls_, TlsRole::server, scheduling_));
+      }
     }
     if (!acceptor_.is_open()) return;
     if (!error || error == asio::error::would_block) {

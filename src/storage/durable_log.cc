@@ -83,8 +83,9 @@ void DurableLog::append_in_memory(LogEntry entry) {
   // A writer applies only chosen entries, its own included.
   const LogIndex chosen_index = entry.header.dependencies[slot_];
   log_.append(std::move(entry));
-  if (chosen_index > log_.get_chosen().index)
+  if (chosen_index > log_.get_chosen().index) {
     log_.mark_chosen(log_.get_header(chosen_index).position);
+  }
 }
 
 void DurableLog::skip_through(const EntryHeader& header) {

@@ -85,8 +85,9 @@ void PageCopier::handle(NodeId sender, const CopyPagesRequest& request) {
                          CopyPagesReply reply{.nonce = request.nonce, .checkpointed = checkpointed};
                          if (!pages->empty()) reply.next_page = get_next_page(pages->back().page);
                          for (CopiedPage& page : *pages) {
-                           if (has_changed_since(page.history, request.since))
+                           if (has_changed_since(page.history, request.since)) {
                              reply.pages.push_back(std::move(page));
+                           }
                          }
                          context_.send(sender, std::move(reply));
                        });

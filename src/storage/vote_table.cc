@@ -187,8 +187,9 @@ std::optional<TurnNotice> VoteTable::build_notice(PageId page, Slot claimant) co
       notice.redo_base_version = vote.base_version;
       notice.redo.clear();
     }
-    if (vote.is_hidden || notice.redo.size() > kMaxAnnouncedRedoBytes)
+    if (vote.is_hidden || notice.redo.size() > kMaxAnnouncedRedoBytes) {
       notice.redo_base_version.reset();
+    }
     if (notice.redo_base_version) notice.redo += vote.redo;
     notice.version = vote.base_version + 1;
     notice.author = vote.slot;

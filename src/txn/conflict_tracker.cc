@@ -21,8 +21,9 @@ void ConflictTracker::record_conflict(const PageAccess& loser) {
 
   const CommittedPage* const winner = writer_.get_cache().find_version(loser.page);
   const std::uint64_t now = writer_.get_context().get_tick_count();
-  if (winner == nullptr || !winner->image || std::exchange(conflicts.sample_tick, now) == now)
+  if (winner == nullptr || !winner->image || std::exchange(conflicts.sample_tick, now) == now) {
     return;
+  }
   const Page& image = *winner->image;
   if (winner->version > loser.base_version) conflicts.rival = winner->origin.slot;
   if (image.get_entry_count() == 0) return;

@@ -15,14 +15,16 @@ void MaintenanceQueue::add_separator(Separator separator) {
 }
 
 void MaintenanceQueue::add_contention_split(TreeKey split) {
-  if (contention_splits_.size() < kMaxContentionSplitCount)
+  if (contention_splits_.size() < kMaxContentionSplitCount) {
     contention_splits_.insert(std::move(split));
+  }
   split_waiters_.notify_all();
 }
 
 void MaintenanceQueue::add_underfull_leaf(PageId page, TreeKey leaf, MonotonicTime now) {
-  if (underfull_leaves_.size() < kMaxUnderfullLeafCount)
+  if (underfull_leaves_.size() < kMaxUnderfullLeafCount) {
     underfull_leaves_[page] = {std::move(leaf), now};
+  }
 }
 
 std::vector<Separator> MaintenanceQueue::take_separators(std::size_t max_count) {

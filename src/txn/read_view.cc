@@ -59,8 +59,9 @@ std::optional<PageHandle> ReadView::find_undecided(PageId page) {
 
 Result<PageHandle> ReadView::read_page(PageId page) {
   Result<PageHandle> handle = find_page_version(page);
-  if (may_speculate_ && handle && handle->image->is_leaf())
+  if (may_speculate_ && handle && handle->image->is_leaf()) {
     leaf_reads_.push_back({page, handle->version});
+  }
   return handle;
 }
 

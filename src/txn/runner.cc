@@ -35,8 +35,9 @@ Failure make_unknown_outcome_error(std::string_view cause) {
 Runner::Contender Runner::take_contender() {
   Contender previous = std::exchange(contender_, {});
   const MonotonicTime deadline = std::exchange(retry_deadline_, MonotonicTime::min());
-  if (deadline != MonotonicTime::min() && writer_.get_context().get_time() < deadline)
+  if (deadline != MonotonicTime::min() && writer_.get_context().get_time() < deadline) {
     return previous;
+  }
   return {.priority = services_.scheduler.make_priority()};
 }
 

@@ -86,8 +86,9 @@ std::vector<LogEntry> LogAppender::handle(NodeId sender, const LogStatusReport& 
   std::vector<LogEntry> entries;
   for (PendingEntry& pending : pending_) {
     if (pending.position.epoch != chosen.epoch || pending.position > chosen) break;
-    if (!std::exchange(pending.is_chosen, true))
+    if (!std::exchange(pending.is_chosen, true)) {
       entries.push_back(std::move(pending.request.entry));
+    }
   }
   return entries;
 }

@@ -65,8 +65,9 @@ void LogApplier::apply_ready_entries() {
 
 void LogApplier::require_snapshot(const Snapshot& snapshot) {
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    if (snapshot[slot] > applied_indexes_[slot])
+    if (snapshot[slot] > applied_indexes_[slot]) {
       fetcher_.require({.slot = slot, .index = snapshot[slot]});
+    }
   }
 }
 

@@ -86,8 +86,9 @@ void VoteRound::enqueue_records(Ballot& ballot) {
     AttemptRecords part{
         .sequence = attempt.sequence, .priority = attempt.priority, .is_hidden = attempt.is_hidden};
     for (const PageAccess& access : attempt.pages) {
-      if (placement.stores_page(nodes.front(), access.page))
+      if (placement.stores_page(nodes.front(), access.page)) {
         part.records.push_back(access.to_record());
+      }
     }
     if (part.records.empty()) continue;
     encode_to(outboxes_[index].attempts, part);

@@ -296,8 +296,9 @@ void Writer::handle_progress() {
 bool Writer::is_acknowledged_by_all(EntryId entry) const {
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     const EntryHeader& header = applier_.get_applied(slot);
-    if (header.kind != EntryKind::kCloseMarker && !header.dependencies.includes(entry))
+    if (header.kind != EntryKind::kCloseMarker && !header.dependencies.includes(entry)) {
       return false;
+    }
   }
   return applier_.is_consistent();
 }

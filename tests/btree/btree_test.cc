@@ -216,8 +216,9 @@ std::optional<std::string> find_split(std::string_view base, std::string_view lo
   const auto make_page = [](std::string_view rows) {
     Page page;
     for (std::size_t index = 0; index < rows.size(); ++index) {
-      if (rows[index] != ' ')
+      if (rows[index] != ' ') {
         page.insert_entry(page.get_entry_count(), std::to_string(index), rows.substr(index, 1));
+      }
     }
     return page;
   };

@@ -33,8 +33,9 @@ TEST_F(OverloadTest, SaturatedWritersDoNotFenceEachOtherRepeatedly) {
       run_quorate({"cluster", "status", "--json", "--data-dir", cluster_.get_directory()}).value());
   for (const nlohmann::json& node : status.at("nodes")) {
     // A stall of the machine may cause one false suspicion, which ends an epoch and opens another.
-    if (node.at("role") == "writer")
+    if (node.at("role") == "writer") {
       EXPECT_LE(node.at("metrics").at("epoch"), 3) << node.at("name");
+    }
   }
   EXPECT_TRUE(run_bench({"check"}));
 }

@@ -68,8 +68,9 @@ class RocksDbStoreTest : public testing::Test {
 
   [[nodiscard]] std::filesystem::path find_file(std::string_view name_part) const {
     for (const auto& entry : std::filesystem::directory_iterator(path_)) {
-      if (entry.path().filename().native().find(name_part) != std::string::npos)
+      if (entry.path().filename().native().find(name_part) != std::string::npos) {
         return entry.path();
+      }
     }
     return {};
   }

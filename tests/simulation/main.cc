@@ -114,8 +114,9 @@ class SeedRunner {
       return;
     }
     ++failure_count_;
-    if (output.empty() && WIFSIGNALED(status))
+    if (output.empty() && WIFSIGNALED(status)) {
       output = fmt::format("{}\n", strsignal(WTERMSIG(status)));
+    }
     fmt::print("seed {} failed: {}", child.seed, output);
     std::fflush(stdout);
   }

@@ -74,8 +74,9 @@ class CastTest : public DifferentialTest {
                          source == kBpchar || source == kName;
     const TypeId text_type = is_text && !get_boundary_texts(target.id).empty() ? target.id : source;
     std::vector<Literal> literals = {{{source}}};
-    if (text_type == kUnknown || !can_cast(source, target.id, CastContext::kExplicit))
+    if (text_type == kUnknown || !can_cast(source, target.id, CastContext::kExplicit)) {
       return literals;
+    }
     while (literals.size() < 30) {
       literals.push_back({{source}, samples_.generate_text(text_type)});
     }

@@ -109,8 +109,9 @@ class FunctionTest : public DifferentialTest {
 
   std::vector<TypeId> choose_types(const Overload& overload) {
     std::vector<TypeId> types = overload.parameter_types;
-    if (overload.is_variadic)
+    if (overload.is_variadic) {
       types.resize(types.size() + samples_.generate_index(4), TypeId{types.back()});
+    }
     const TypeId element_type = samples_.choose_element(std::array{kInt4, kText});
     for (TypeId& type : types) {
       if (type == kAnyArray || type == kAnyCompatibleArray) {
@@ -130,8 +131,9 @@ class FunctionTest : public DifferentialTest {
     for (const TypeId type : types) {
       Texts texts;
       if (type == kText || type == kName) texts = get_vocabulary(name, arguments.size(), overload);
-      if (type == kInt4 && (name == "repeat" || name.ends_with("pad")))
+      if (type == kInt4 && (name == "repeat" || name.ends_with("pad"))) {
         texts = {"-1", "0", "1", "5", "12"};
+      }
       // PostgreSQL 15 overflows silently on larger fields.
       if (name == "make_interval") texts = {"-70", "0", "1", "13", "100000"};
       Literal& argument = arguments.emplace_back(Literal{.type = {type}});

@@ -38,8 +38,9 @@ Result<RestorePlan> plan_restore(const BackupReader& reader, std::size_t connect
     const BackupPosition position = next_position;
     const std::optional<BackupStep> step = TRY(reader.read_step(next_position));
     if (!step) break;
-    if (stages.empty() || stages.back().name != step->stage)
+    if (stages.empty() || stages.back().name != step->stage) {
       stages.push_back({.name = step->stage});
+    }
     StageSteps& stage = stages.back();
     (step->statement.empty() ? stage.row_steps : stage.statements_by_table[step->table_name])
         .push_back(position);

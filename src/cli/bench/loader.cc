@@ -50,8 +50,9 @@ Result<Ledger> load_database(const std::vector<std::string>& dsns, const LoadOpt
   TRY(run_in_parallel(kRegionCount, [&](int region) -> Result<void> {
     Connection connection = TRY(Connection::open(dsns[region % dsns.size()], kStatementTimeout));
     for (const TableData& table : workload.tables) {
-      if (region == 0 || table.is_regional)
+      if (region == 0 || table.is_regional) {
         TRY(load_table(connection, table, region, options.scale));
+      }
     }
     return {};
   }));

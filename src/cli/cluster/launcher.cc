@@ -166,8 +166,9 @@ class Launcher {
       add_delay("--cache-lag-ms", options_.cache_lag);
       if (options_.cache_mb) add_option("--cache-mb", std::to_string(*options_.cache_mb));
     }
-    if (slow_nodes_[get_node_index(node.id)])
+    if (slow_nodes_[get_node_index(node.id)]) {
       add_delay("--send-delay-ms", options_.slow_storage_delay);
+    }
     return arguments;
   }
 

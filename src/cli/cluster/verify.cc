@@ -60,8 +60,9 @@ Result<bool> advance_scans(const ClusterConfig& config, const Snapshot& snapshot
   for (std::size_t index = 0; index < scans.size(); ++index) {
     auto& [node, progress] = scans[index];
     const Result<NodeReport>& report = reports[index];
-    if (!report)
+    if (!report) {
       return make_error(report.error()->code, "{}: {}", node.name, report.error()->message);
+    }
     if (!report->digest) continue;
     has_advanced = has_advanced || report->digest->next_page != progress.next_page;
     progress.digest.add(report->digest->digest);

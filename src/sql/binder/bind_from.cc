@@ -158,8 +158,9 @@ class FromBinder {
     if (const auto* table = std::get_if<const TableSchema*>(&relation)) {
       return bind_table(**table, alias);
     }
-    if (const auto* view = std::get_if<const ViewSchema*>(&relation))
+    if (const auto* view = std::get_if<const ViewSchema*>(&relation)) {
       return bind_view(**view, alias);
+    }
     if (const auto* table = std::get_if<const VirtualTable*>(&relation)) {
       const Slot first_slot = state_.allocate_slots((*table)->columns.size());
       return make_single_table(make_node(plan::VirtualScan{*table, first_slot}),

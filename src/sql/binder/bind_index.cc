@@ -9,8 +9,9 @@ namespace quorate::binder {
 namespace {
 
 void shift_slots(Expression& expression, Slot offset) {
-  if (auto* reference = std::get_if<plan::SlotReference>(&expression.node))
+  if (auto* reference = std::get_if<plan::SlotReference>(&expression.node)) {
     reference->slot += offset;
+  }
   for (Expression& operand : expression.operands) {
     shift_slots(operand, offset);
   }

@@ -21,8 +21,9 @@ std::vector<std::string> list_common_names(const std::vector<ScopeColumn>& left,
                                            const std::vector<ScopeColumn>& right) {
   std::vector<std::string> names;
   for (const ScopeColumn& column : left) {
-    if (std::ranges::count(right, column.name, &ScopeColumn::name) != 0)
+    if (std::ranges::count(right, column.name, &ScopeColumn::name) != 0) {
       names.push_back(column.name);
+    }
   }
   return names;
 }

@@ -123,8 +123,9 @@ class SelectBinder {
     const auto* reference = std::get_if<ast::ColumnReference>(&key.node);
     if (reference == nullptr || !reference->table.empty()) return std::nullopt;
     // GROUP BY alone prefers an input column to an output column.
-    if (clause_name == "GROUP BY" && has_local_column(scope_, reference->column))
+    if (clause_name == "GROUP BY" && has_local_column(scope_, reference->column)) {
       return std::nullopt;
+    }
     std::optional<std::size_t> match;
     for (std::size_t index = 0; index < output_count_; ++index) {
       if (targets_[index].name != reference->column) continue;

@@ -139,8 +139,9 @@ class TableAlteration {
     }));
     TRY(editor_.put_object(table_));
     for (const SequenceSchema* sequence : list_owned_sequences(editor_.get_catalog(), table_.id)) {
-      if (column.identity == IdentityKind::kNone || sequence->owner_column_id != column.id)
+      if (column.identity == IdentityKind::kNone || sequence->owner_column_id != column.id) {
         continue;
+      }
       TRY(update_sequence(editor_, *sequence, {.type = action.type}));
     }
     return revalidate_constraints(column_index);

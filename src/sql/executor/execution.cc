@@ -85,8 +85,9 @@ class Execution::State {
         std::chrono::steady_clock::now() - start_time;
     std::vector<std::string> lines =
         format_plan(*plan_, frame_.statistics.get(), frame_.context->evaluation);
-    if (frame_.statistics)
+    if (frame_.statistics) {
       lines.push_back(fmt::format("Execution Time: {:.3f} ms", elapsed.count()));
+    }
     for (const std::string& line : lines) {
       TRY(buffered_rows_.append_row(std::array{Value::from_string(line)}));
     }

@@ -220,8 +220,9 @@ class FunctionScanOperator final : public Operator {
         std::ranges::fill(row, Value());
       }
     }
-    if (scan_.ordinality_slot)
+    if (scan_.ordinality_slot) {
       frame.slots[*scan_.ordinality_slot] = Value::from_integer(++row_count_);
+    }
     return has_row;
   }
 

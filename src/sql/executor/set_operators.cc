@@ -74,8 +74,9 @@ class SetOperator final : public Operator {
   // Returns whether the row in the slots is in the result.
   Result<bool> consume_left_row() {
     // EXCEPT without ALL treats a returned row as if it were in the right input.
-    if (!operation_.is_intersect && !operation_.is_all)
+    if (!operation_.is_intersect && !operation_.is_all) {
       return std::exchange(*TRY(insert_row()), 1) == 0;
+    }
     const std::optional<std::size_t> index =
         keys_.find_key(get_frame().load_slots(columns_.slots, key_));
     const bool is_matched = index && counts_[*index] > 0;

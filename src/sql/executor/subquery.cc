@@ -68,8 +68,9 @@ Result<Truth> Subquery::compare_row(const plan::SubqueryReference& reference, Ro
   TruthFold fold(true);
   for (std::size_t index = 0; index < row.size(); ++index) {
     const plan::Predicate& predicate = reference.predicates[index];
-    if (fold.add_value(TRY(evaluate_predicate(frame_, predicate, operands[index], row[index]))))
+    if (fold.add_value(TRY(evaluate_predicate(frame_, predicate, operands[index], row[index])))) {
       break;
+    }
   }
   return fold.get_result();
 }
@@ -112,8 +113,9 @@ Result<Truth> Subquery::search_hashed_rows(const plan::SubqueryReference& refere
 }
 
 Result<void> Subquery::store_rows(const plan::SubqueryReference& reference) {
-  if (auto types = find_hash_types(reference))
+  if (auto types = find_hash_types(reference)) {
     hashed_rows_.emplace(frame_.memory, std::move(*types));
+  }
   TRY(reader_.open());
   while (TRY(reader_.advance())) {
     const Row row = reader_.get_row();

@@ -168,8 +168,9 @@ class WindowOperator final : public Operator {
         arguments.size() > 1 ? TRY(evaluate_at(current_, arguments[1])) : Value::from_integer(1);
     if (distance.is_null()) return Value();
     const std::int64_t index = current_ + direction * distance.get_integer();
-    if (index >= partition_.begin && index < partition_.end)
+    if (index >= partition_.begin && index < partition_.end) {
       return evaluate_at(index, arguments[0]);
+    }
     return arguments.size() > 2 ? evaluate_at(current_, arguments[2]) : Value();
   }
 

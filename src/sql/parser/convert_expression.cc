@@ -403,8 +403,9 @@ Result<ast::WindowDefinition> convert_window(const WindowDef& window, int depth)
   const auto has_option = [&](unsigned option) {
     return (static_cast<unsigned>(window.frameOptions) & option) != 0;
   };
-  if (has_option(FRAMEOPTION_GROUPS))
+  if (has_option(FRAMEOPTION_GROUPS)) {
     return make_unsupported_error("a GROUPS frame", window.location);
+  }
   if (has_option(FRAMEOPTION_EXCLUSION)) {
     return make_unsupported_error("frame exclusion", window.location);
   }

@@ -109,8 +109,9 @@ Result<void> convert_select_core(const SelectStmt& node, ast::Select& select, in
   // Plain DISTINCT is a list of one null element.
   select.is_distinct =
       node.distinctClause != nullptr && get_elements(node.distinctClause)[0] == nullptr;
-  if (!select.is_distinct)
+  if (!select.is_distinct) {
     select.distinct_on = TRY(convert_expressions(node.distinctClause, depth));
+  }
   select.items = TRY(convert_select_items(node.targetList, depth));
   select.from = TRY(convert_from_clause(node.fromClause, depth));
   select.where = TRY(convert_optional_expression(node.whereClause, depth));

@@ -84,8 +84,9 @@ Result<std::vector<Constraint>> merge_timing_clauses(const List* nodes) {
   for (const Constraint* node : get_elements<Constraint>(nodes)) {
     const bool is_deferrable = node->contype == CONSTR_ATTR_DEFERRABLE;
     const bool is_deferred = node->contype == CONSTR_ATTR_DEFERRED;
-    if (node->contype == CONSTR_ATTR_NOT_DEFERRABLE || node->contype == CONSTR_ATTR_IMMEDIATE)
+    if (node->contype == CONSTR_ATTR_NOT_DEFERRABLE || node->contype == CONSTR_ATTR_IMMEDIATE) {
       continue;
+    }
     if (!is_deferrable && !is_deferred) {
       constraints.push_back(*node);
       continue;
@@ -159,8 +160,9 @@ Result<ast::KeyColumn> convert_key_column(const IndexElem& element) {
   // A column in parentheses is still a column.
   const auto* reference =
       column.expression ? std::get_if<ast::ColumnReference>(&column.expression->node) : nullptr;
-  if (reference != nullptr && reference->table.empty())
+  if (reference != nullptr && reference->table.empty()) {
     return ast::KeyColumn{.name = reference->column, .direction = column.direction};
+  }
   return column;
 }
 

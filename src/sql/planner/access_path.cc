@@ -32,8 +32,9 @@ std::optional<IndexCondition> match_key(const TableScan& scan, const Expression&
     return type.id == compared_type || have_same_key_encoding(type.id, compared_type);
   };
   if (const auto* reference = operand.get_if<plan::SlotReference>()) {
-    if (reference->slot < scan.first_slot || reference->slot >= scan.get_key_slot())
+    if (reference->slot < scan.first_slot || reference->slot >= scan.get_key_slot()) {
       return std::nullopt;
+    }
     const auto index = static_cast<std::uint16_t>(reference->slot - scan.first_slot);
     if (!has_encoding(scan.table->columns[index].type)) return std::nullopt;
     return IndexCondition{.column_index = index};

@@ -265,8 +265,9 @@ class NodeOptimizer {
     const Node& input = node_.inputs[0];
     const auto* filter = input.get_if<plan::Filter>();
     const auto* scan = (filter != nullptr ? input.inputs[0] : input).get_if<plan::TableScan>();
-    if (scan == nullptr || aggregation.calls.empty() || has_volatile_expression(input))
+    if (scan == nullptr || aggregation.calls.empty() || has_volatile_expression(input)) {
       return false;
+    }
     Node rows = make_node(plan::Append{});
     for (const plan::AggregateCall& call : aggregation.calls) {
       std::optional<Node> row = plan_extreme(

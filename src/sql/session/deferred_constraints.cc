@@ -8,8 +8,9 @@ namespace quorate {
 
 bool ConstraintModes::is_deferred(const ForeignKey& foreign_key) const {
   if (foreign_key.timing == ConstraintTiming::kNotDeferrable) return false;
-  if (const auto entry = is_deferred_.find(foreign_key.id); entry != is_deferred_.end())
+  if (const auto entry = is_deferred_.find(foreign_key.id); entry != is_deferred_.end()) {
     return entry->second;
+  }
   return are_all_deferred_.value_or(foreign_key.timing == ConstraintTiming::kInitiallyDeferred);
 }
 

@@ -6,8 +6,9 @@ namespace quorate {
 
 Result<std::shared_ptr<PreparedStatement>> PreparedStatement::create(
     std::shared_ptr<ParsedStatement> statement, SessionContext& context) {
-  if (!statement->has_plan())
+  if (!statement->has_plan()) {
     return std::make_shared<PreparedStatement>(std::move(statement), nullptr);
+  }
   std::shared_ptr<CachedPlan> plan = TRY(statement->get_plan(context, context.get_catalog()));
   std::shared_ptr<PreparedStatement> prepared = plan->prepared_statement.lock();
   if (!prepared) {

@@ -113,8 +113,9 @@ Result<bool> perform_action(SessionContext& context, const ForeignKeyEvent& even
 
 Result<void> check_key(SessionContext& context, const ForeignKeyEvent& event) {
   const ForeignKey& foreign_key = *event.constraint.foreign_key;
-  if (TRY(has_parent_row(context, foreign_key, event.key, get_parent_read_mode(foreign_key))))
+  if (TRY(has_parent_row(context, foreign_key, event.key, get_parent_read_mode(foreign_key)))) {
     return {};
+  }
   return check_no_children(context, event);
 }
 
@@ -162,8 +163,9 @@ Result<void> run_deferred_checks(SessionContext& context, bool is_commit) {
   for (const DeferredCheck& check : context.deferred_checks) {
     const std::optional<ForeignKeyReference> constraint = find_constraint(*context.catalog, check);
     if (!constraint ||
-        (!is_commit && context.constraint_modes.is_deferred(*constraint->foreign_key)))
+        (!is_commit && context.constraint_modes.is_deferred(*constraint->foreign_key))) {
       continue;
+    }
     TRY(check_key(context, {.kind = check.kind, .constraint = *constraint, .key = check.key}));
   }
   return {};

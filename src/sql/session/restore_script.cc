@@ -258,8 +258,9 @@ class ScriptBuilder {
     add_relation_comments<ViewSchema>("VIEW");
     add_relation_comments<SequenceSchema>("SEQUENCE");
     for (const auto [table, index] : list_indexes(context_)) {
-      if (index->is_readable)
+      if (index->is_readable) {
         add_comment("INDEX", format_relation_name(index->name), index->comment);
+      }
     }
   }
 

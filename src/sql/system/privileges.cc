@@ -108,8 +108,9 @@ std::string_view get_privilege_name(Privilege privilege) {
 
 Result<Privilege> resolve_privilege(std::string_view name) {
   const auto* entry = std::ranges::find(kPrivilegeNames, name);
-  if (entry != kPrivilegeNames.end())
+  if (entry != kPrivilegeNames.end()) {
     return static_cast<Privilege>(entry - kPrivilegeNames.begin());
+  }
   if (name == "references" || name == "trigger") {
     return make_error(ErrorCode::kFeatureNotSupported,
                       "the {} privilege is not supported: only superusers change the schema", name);

@@ -91,8 +91,9 @@ void add_pg_class(SystemObjects& objects) {
 }
 
 char get_identity_code(const ColumnEntry& entry) {
-  if (!is_stored_table(entry.relation) || entry.column->identity == IdentityKind::kNone)
+  if (!is_stored_table(entry.relation) || entry.column->identity == IdentityKind::kNone) {
     return '\0';
+  }
   return entry.column->identity == IdentityKind::kAlways ? 'a' : 'd';
 }
 

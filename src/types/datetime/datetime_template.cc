@@ -178,8 +178,9 @@ std::optional<std::string> format_word(const Token& token, const Moment& moment)
     return match_case(moment.time / kMicrosecondsPerHour % 24 >= 12 ? "pm" : "am", token.text);
   }
   if (!moment.date) return std::nullopt;
-  if (pattern == "ad" || pattern == "bc")
+  if (pattern == "ad" || pattern == "bc") {
     return match_case(moment.year > 0 ? "ad" : "bc", token.text);
+  }
   if (pattern == "tz") return match_case(moment.zone_abbreviation, token.text);
   if (pattern == "tzm") return fmt::format("{:02}", std::abs(moment.offset) / 60 % 60);
   if (pattern == "tzh" || (pattern == "of" && !token.is_unpadded)) {

@@ -66,8 +66,9 @@ Result<std::int64_t> parse_integer(TypeId type, std::string_view text) {
 Result<std::int64_t> parse_object_name(TypeId type, std::string_view text,
                                        const EvaluationContext& context) {
   if (text == "-") return 0;
-  if (!text.empty() && std::ranges::all_of(text, is_digit))
+  if (!text.empty() && std::ranges::all_of(text, is_digit)) {
     return parse_integer(TypeId::kOid, text);
+  }
   if (type == TypeId::kRegtype) return parse_type_name(text);
   if (context.object_names == nullptr) return make_syntax_error(type, text);
   return TRY(context.object_names->resolve_oid(type, text));

@@ -20,8 +20,9 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Random random, FaultProf
     });
   }
   weights_ = random.draw_swarm_weights(kinds_);
-  if (profile == FaultProfile::kAll)
+  if (profile == FaultProfile::kAll) {
     interruption_probability_ = random.draw_one_of({0.0, 0.1, 0.4});
+  }
   cluster.add_filter([this](const Envelope& envelope) {
     check_triggers(envelope);
     return true;

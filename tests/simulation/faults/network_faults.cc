@@ -125,8 +125,9 @@ void block_message_type(FaultContext& context, NodeId target) {
   const std::size_t type_index = context.random.draw_index(std::variant_size_v<Message>);
   const Duration duration = context.draw_duration();
   if (is_restart_message(type_index) &&
-      !context.reserve_outage(context.cluster.get_storage_nodes(), duration))
+      !context.reserve_outage(context.cluster.get_storage_nodes(), duration)) {
     return;
+  }
   std::vector<NodeId> nodes = context.draw_storage_nodes(target, kReplicaCount);
   if (context.random.draw_bool(0.3)) nodes = {context.draw_writer(target)};
   context.cluster.get_scheduler().print_trace("{} is blocked for {:.3f} s",

@@ -108,8 +108,9 @@ TEST_F(DelayedMarkerTest, ReplacedEntryDoesNotReturnWhenTheWalLosesItsReplacemen
   crash({holder});
   for (const auto& [name, contents] : files_with_marker) {
     const auto old_file = files_before_marker.find(name);
-    if (old_file == files_before_marker.end() || old_file->second != contents)
+    if (old_file == files_before_marker.end() || old_file->second != contents) {
       files.at(name).front() ^= 1;
+    }
   }
   restart({holder});
   wait_until_ready({holder});

@@ -98,8 +98,9 @@ TEST_F(EarlySpillTest, SearchThroughAnUndecidedLeafLinksNoSpilledPageIntoTheTree
         bool has_load = false;
         for_each_attempt(envelope.get_if<VoteRequest>()->attempts,
                          [&](const AttemptRecords& attempt) {
-                           if (!load_sequence && attempt.priority != 0)
+                           if (!load_sequence && attempt.priority != 0) {
                              load_sequence = attempt.sequence;
+                           }
                            has_load = has_load || attempt.sequence == load_sequence;
                          });
         return !has_load;

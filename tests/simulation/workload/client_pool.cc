@@ -51,8 +51,9 @@ void ClientPool::connect_clients() {
     if (client.is_connected()) continue;
     const Slot slot = get_slot(client.random.draw_element(cluster_.get_writers()));
     WriterProcess* writer = cluster_.find_writer(get_rival_writer_id(slot));
-    if (writer == nullptr || client.random.draw_bool())
+    if (writer == nullptr || client.random.draw_bool()) {
       writer = cluster_.find_writer(get_writer_id(slot));
+    }
     if (writer == nullptr || !writer->engine.is_available()) continue;
     writer->clients.spawn(
         [this, &client, writer, connection = client.connection] { run_session(client, *writer); });

@@ -106,8 +106,9 @@ class HistoryChecker {
   [[nodiscard]] Result<void> check_reads_include(ExecutionId id, const Frontier& frontier,
                                                  std::string_view promise) const {
     for (const Read& read : history_.executions[id].reads) {
-      if (frontier.empty() || *order_.find_rank(read.version) >= frontier[read.register_id])
+      if (frontier.empty() || *order_.find_rank(read.version) >= frontier[read.register_id]) {
         continue;
+      }
       const VersionId missed = order_.get_versions(read.register_id)[frontier[read.register_id]];
       return report(id,
                     fmt::format("{} violated: the read of register {} missed version {}\n  from {}",
@@ -128,8 +129,9 @@ class HistoryChecker {
     }
     TRY(check_reads_include(id, past, "atomic and causal visibility"));
     for (const VersionId version : execution.writes) {
-      if (const auto rank = order_.find_rank(version))
+      if (const auto rank = order_.find_rank(version)) {
         past[history_.versions[version].register_id] = *rank;
+      }
     }
     return {};
   }
@@ -176,8 +178,9 @@ class HistoryChecker {
     Session& session = sessions_[transaction.client];
     TRY(check_reads_include(id, session.observed, "read-your-writes or monotonic reads"));
     TRY(check_reads_include(id, session.written_under_old_schema, "the schema barrier"));
-    if (transaction.outcome != Outcome::kUnknown)
+    if (transaction.outcome != Outcome::kUnknown) {
       merge_frontier(session.observed, causal_pasts_[id]);
+    }
     if (transaction.outcome == Outcome::kCommitted && writes_register(id, dataset_.schema)) {
       return check_schema_barrier(id, session.written_under_old_schema);
     }

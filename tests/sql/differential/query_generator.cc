@@ -72,8 +72,9 @@ std::vector<std::string> QueryGenerator::generate_setup() {
 }
 
 std::string QueryGenerator::generate_value(const Columns& columns, int depth) {
-  if (depth <= 0 || is_chosen(65))
+  if (depth <= 0 || is_chosen(65)) {
     return is_chosen(90) ? choose_string(columns) : generate_constant();
+  }
   const std::string left = generate_value(columns, depth - 1);
   const std::string right = generate_value(columns, depth - 1);
   switch (choose_number(0, 4)) {
