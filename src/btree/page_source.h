@@ -60,10 +60,10 @@ class PageSource {
   // Reports that an erase has left the leaf that covers key worth merging.
   virtual void report_underfull_leaf(TreeId tree, PageId leaf, std::string_view key) = 0;
 
-  // Returns the highest separator below key among those passed to report_split for the level, if
-  // any. Without it, a transaction that splits n pages would follow O(n^2) right links.
-  [[nodiscard]] virtual const Separator* find_own_split(TreeId tree, std::uint8_t level,
-                                                        std::string_view key) const = 0;
+  // Returns the highest separator below key among those reported for the level, if any. Without it,
+  // every search of a transaction would follow the same n right links again.
+  [[nodiscard]] virtual const Separator* find_shortcut(TreeId tree, std::uint8_t level,
+                                                       std::string_view key) const = 0;
 
   // Returns the leaf at which the last search of tree ended, or PageId::kNone.
   [[nodiscard]] PageId get_leaf_hint(TreeId tree) const {

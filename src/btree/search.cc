@@ -31,7 +31,7 @@ struct Link {
 
 Link choose_right_link(PageSource& source, TreeId tree, const PageHandle& page, Target target) {
   const Page& image = *page.image;
-  const Separator* const split = source.find_own_split(tree, image.get_level(), target.key);
+  const Separator* const split = source.find_shortcut(tree, image.get_level(), target.key);
   if (split != nullptr && split->key >= image.get_high_key()) return {split->key, split->page};
   if (page.is_committed) {
     PROBE("btree.followed_committed_right_link");

@@ -63,13 +63,14 @@ class PageTransaction final : public Transaction, private PageSource {
   PageHandle allocate_page() override;
   void report_split(Separator separator) override;
   void report_missing_separator(Separator separator) override {
+    buffer_.add_shortcut(separator);
     // An undecided leaf can lead to spilled pages, which are committed but not part of the tree.
     if (view_.get_predecessors().empty()) maintenance_.add_separator(std::move(separator));
   }
   void report_underfull_leaf(TreeId tree, PageId leaf, std::string_view key) override;
-  [[nodiscard]] const Separator* find_own_split(TreeId tree, std::uint8_t level,
-                                                std::string_view key) const override {
-    return buffer_.find_split(tree, level, key);
+  [[nodiscard]] const Separator* find_shortcut(TreeId tree, std::uint8_t level,
+                                               std::string_view key) const override {
+    return buffer_.find_shortcut(tree, level, key);
   }
 
   Result<void> begin_operation(TreeId tree);

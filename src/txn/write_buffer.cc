@@ -51,15 +51,15 @@ PageEditor WriteBuffer::edit_page(PageId page) {
 }
 
 void WriteBuffer::add_split(Separator separator) {
-  sorted_splits_.insert(separator);
+  shortcuts_.insert(separator);
   splits_.push_back(std::move(separator));
 }
 
-const Separator* WriteBuffer::find_split(TreeId tree, std::uint8_t level,
-                                         std::string_view key) const {
-  if (sorted_splits_.empty()) return nullptr;
-  auto split = sorted_splits_.lower_bound({.tree = tree, .level = level, .key = std::string(key)});
-  if (split == sorted_splits_.begin()) return nullptr;
+const Separator* WriteBuffer::find_shortcut(TreeId tree, std::uint8_t level,
+                                            std::string_view key) const {
+  if (shortcuts_.empty()) return nullptr;
+  auto split = shortcuts_.lower_bound({.tree = tree, .level = level, .key = std::string(key)});
+  if (split == shortcuts_.begin()) return nullptr;
   --split;
   return split->tree == tree && split->level == level ? &*split : nullptr;
 }
@@ -89,7 +89,7 @@ void WriteBuffer::roll_back_to(SavepointId savepoint) {
     }
   }
   for (; splits_.size() > target.split_count; splits_.pop_back()) {
-    sorted_splits_.erase(splits_.back());
+    shortcuts_.erase(splits_.back());
   }
   altered_trees_.resize(target.altered_tree_count);
 }

@@ -29,9 +29,11 @@ class WriteBuffer {
   // Requires a preceding lock_page with no savepoint in between.
   PageEditor edit_page(PageId page);
 
+  // A split is also a shortcut, until it is rolled back.
   void add_split(Separator separator);
-  [[nodiscard]] const Separator* find_split(TreeId tree, std::uint8_t level,
-                                            std::string_view key) const;
+  void add_shortcut(Separator separator) { shortcuts_.insert(std::move(separator)); }
+  [[nodiscard]] const Separator* find_shortcut(TreeId tree, std::uint8_t level,
+                                               std::string_view key) const;
   [[nodiscard]] const std::vector<Separator>& get_splits() const { return splits_; }
 
   void mark_schema_change(TreeId tree) { altered_trees_.push_back(tree); }
@@ -76,7 +78,7 @@ class WriteBuffer {
   // Ordered, so that attempts are reproducible.
   absl::btree_map<PageId, BufferedPage> pages_;
   std::vector<Separator> splits_;
-  absl::btree_set<Separator> sorted_splits_;
+  absl::btree_set<Separator> shortcuts_;
   std::vector<TreeId> altered_trees_;
   std::vector<UndoRecord> undo_log_;
   std::vector<Savepoint> savepoints_;

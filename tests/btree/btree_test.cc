@@ -49,8 +49,8 @@ class MemoryPageSource final : public PageSource {
     }
   }
 
-  [[nodiscard]] const Separator* find_own_split(TreeId /*tree*/, std::uint8_t /*level*/,
-                                                std::string_view /*key*/) const override {
+  [[nodiscard]] const Separator* find_shortcut(TreeId /*tree*/, std::uint8_t /*level*/,
+                                               std::string_view /*key*/) const override {
     return nullptr;
   }
 
