@@ -31,10 +31,12 @@ inline Probe probe_at_site{Site::get_name()};
 
 }  // namespace quorate
 
-#define PROBE(name)                                                 \
-  do {                                                              \
-    struct Site {                                                   \
-      static constexpr std::string_view get_name() { return name; } \
-    };                                                              \
-    ::quorate::probe_at_site<Site>.increment();                     \
+#define PROBE(name)                                  \
+  do {                                               \
+    struct Site {                                    \
+      static constexpr std::string_view get_name() { \
+        return name;                                 \
+      }                                              \
+    };                                               \
+    ::quorate::probe_at_site<Site>.increment();      \
   } while (false)

@@ -19,7 +19,9 @@ class ReplayTest : public SessionFixture {
     return session_.execute_query("COMMIT");
   }
 
-  Transcript get_balance() { return peer_.select_rows("SELECT balance FROM accounts WHERE id = 1"); }
+  Transcript get_balance() {
+    return peer_.select_rows("SELECT balance FROM accounts WHERE id = 1");
+  }
 };
 
 TEST_F(ReplayTest, CommitsIfNoResultChanges) {
@@ -51,7 +53,8 @@ TEST_F(ReplayTest, FailsIfARowCountChanges) {
 
 TEST_F(ReplayTest, FailsIfAStatementNowFails) {
   session_.run_statements("INSERT INTO accounts VALUES (3, 0)");
-  EXPECT_THAT(commit_after_peer("INSERT INTO accounts VALUES (3, 1)"), has_responses("ERROR 40001"));
+  EXPECT_THAT(commit_after_peer("INSERT INTO accounts VALUES (3, 1)"),
+              has_responses("ERROR 40001"));
   EXPECT_THAT(get_balance(), has_responses("100"));
 }
 
