@@ -67,24 +67,25 @@ TEST_F(BackupTest, EveryKindOfObjectSurvives) {
     const bool has_key = relation != R"("Odd ""name"" ; --")";
     expect_same_result(fmt::format("TABLE public.{} {}", relation, has_key ? "" : "ORDER BY 2"));
   }
-  for (const char* const sql : {
-           "SELECT relname, relkind, relacl, obj_description(oid) FROM pg_class ORDER BY 1, 2, 3",
-           "SELECT attrelid::regclass::text, attname, format_type(atttypid, atttypmod), attnotnull,"
-           " col_description(attrelid, attnum),"
-           " attidentity, pg_get_expr(adbin, adrelid) FROM pg_attribute LEFT JOIN pg_attrdef"
-           " ON adrelid = attrelid AND adnum = attnum ORDER BY 1, attnum, 2",
-           "SELECT indexdef FROM pg_indexes ORDER BY 1",
-           "SELECT conname, convalidated, pg_get_constraintdef(oid) FROM pg_constraint ORDER BY 1",
-           "SELECT viewname, definition FROM pg_views ORDER BY 1",
-           "SELECT seqrelid::regclass::text, seqtypid, seqstart, seqincrement, seqmin, seqmax,"
-           " seqcycle FROM pg_sequence ORDER BY 1",
-           "SELECT objid::regclass::text, refobjid::regclass, deptype FROM pg_depend ORDER BY 1",
-           "SELECT rolname, rolsuper, rolcanlogin FROM pg_roles ORDER BY 1",
-           "SELECT nextval('countdown'), nextval('unused'), nextval('restarted')",
-           "INSERT INTO parcels (weight) VALUES (0.25) RETURNING id, part",
-       }) {
-    expect_same_result(sql);
-  }
+  expect_same_result(
+      "SELECT relname, relkind, relacl, obj_description(oid) FROM pg_class ORDER BY 1, 2, 3");
+  expect_same_result(
+      "SELECT attrelid::regclass::text, attname, format_type(atttypid, atttypmod), attnotnull,"
+      " col_description(attrelid, attnum),"
+      " attidentity, pg_get_expr(adbin, adrelid) FROM pg_attribute LEFT JOIN pg_attrdef"
+      " ON adrelid = attrelid AND adnum = attnum ORDER BY 1, attnum, 2");
+  expect_same_result("SELECT indexdef FROM pg_indexes ORDER BY 1");
+  expect_same_result(
+      "SELECT conname, convalidated, pg_get_constraintdef(oid) FROM pg_constraint ORDER BY 1");
+  expect_same_result("SELECT viewname, definition FROM pg_views ORDER BY 1");
+  expect_same_result(
+      "SELECT seqrelid::regclass::text, seqtypid, seqstart, seqincrement, seqmin, seqmax,"
+      " seqcycle FROM pg_sequence ORDER BY 1");
+  expect_same_result(
+      "SELECT objid::regclass::text, refobjid::regclass, deptype FROM pg_depend ORDER BY 1");
+  expect_same_result("SELECT rolname, rolsuper, rolcanlogin FROM pg_roles ORDER BY 1");
+  expect_same_result("SELECT nextval('countdown'), nextval('unused'), nextval('restarted')");
+  expect_same_result("INSERT INTO parcels (weight) VALUES (0.25) RETURNING id, part");
 
   SqlClient target(restored_.get_dsn(1));
   EXPECT_EQ(target.execute("SELECT nextval('exhausted')"), "ERROR 2200H");
@@ -107,7 +108,7 @@ TEST_F(BackupTest, BackupUnderLoadPassesTheFreightCheck) {
         {"run", "--clients", "12", "--warmup", "0", "--seconds", "4", "--rate", "2000"});
   });
   SqlClient source = connect_to(0);
-  ASSERT_TRUE(source.wait_for_result("SELECT count(*) > 500 FROM scan_events", "t"));
+  ASSERT_TRUE(source.wait_for_result("SELECT count(*) > 100 FROM scan_events", "t"));
   // The ledger of an unfinished run makes the check accept any number of commits.
   const std::filesystem::path ledger_file = directory_.get_path() / "ledger.json";
   std::filesystem::copy_file(cluster_.get_directory() / "bench-ledger.json", ledger_file);

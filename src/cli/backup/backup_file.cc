@@ -21,6 +21,10 @@ constexpr std::size_t kFrameHeaderBytes = 2 * sizeof(std::uint32_t);
 // Bounds what a damaged size makes a reader allocate. A row of COPY has at most 256 MiB.
 constexpr std::size_t kMaxPayloadBytes = std::size_t{300} << 20U;
 
+std::uint32_t load_word(std::string_view bytes, std::size_t offset) {
+  return load_big_endian<std::uint32_t>(&bytes[offset]);
+}
+
 std::filesystem::path get_partial_path(std::filesystem::path path) {
   return path += ".partial";
 }
@@ -86,8 +90,8 @@ Result<BackupReader> BackupReader::open(const std::filesystem::path& path) {
   if (!kMagic.starts_with(TRY(reader.read_bytes(0, std::min(size, kMagic.size()))))) {
     return make_error(ErrorCode::kDataCorrupted, "{} is not a Quorate backup", path.native());
   }
-  const auto version = load_big_endian<std::uint32_t>(
-      TRY(reader.read_bytes(kMagic.size(), sizeof(kFormatVersion))).data());
+  const std::uint32_t version =
+      load_word(TRY(reader.read_bytes(0, kFileHeaderBytes)), kMagic.size());
   if (version != kFormatVersion) {
     return make_error(ErrorCode::kFeatureNotSupported,
                       "backup {} has format version {}, expected {}", path.native(), version,
@@ -102,8 +106,8 @@ BackupPosition BackupReader::get_first_position() {
 
 Result<std::optional<BackupStep>> BackupReader::read_step(BackupPosition& position) const {
   const std::string header = TRY(read_bytes(position.offset, kFrameHeaderBytes));
-  const auto payload_size = load_big_endian<std::uint32_t>(header.data());
-  const auto checksum = load_big_endian<std::uint32_t>(&header[sizeof(payload_size)]);
+  const std::uint32_t payload_size = load_word(header, 0);
+  const std::uint32_t checksum = load_word(header, sizeof(payload_size));
   if (payload_size > kMaxPayloadBytes) return make_damage_error("invalid size", position.offset);
   const std::string payload = TRY(read_bytes(position.offset + kFrameHeaderBytes, payload_size));
   if (compute_checksum(payload, position.previous_checksum) != checksum) {
