@@ -28,6 +28,8 @@ using TlsRole = asio::ssl::stream_base::handshake_type;
 constexpr int kMaxAcceptsPerIteration = 64;
 // A larger write is not worth copying for the send thread.
 constexpr std::size_t kMaxOffloadedBytes = 16384;
+// How long a closed stream waits for its peer to accept the last offloaded write.
+constexpr int kLingerTimeoutMilliseconds = 60'000;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 
 // The outcome of an asynchronous operation. Shared with its handlers, which can outlive the fiber.
@@ -72,18 +74,19 @@ Result<tcp::endpoint> resolve_address(asio::io_context& io_context, const Socket
 }
 
 // Best effort: a socket that refuses an option has been reset, and fails at its next use.
+void set_socket_option(Socket& socket, int level, int name, int value) {
+  setsockopt(socket.native_handle(), level, name, &value, sizeof value);
+}
+
 void configure_socket(Socket& socket) {
-  const auto set_option = [&](int level, int name, int value) {
-    setsockopt(socket.native_handle(), level, name, &value, sizeof value);
-  };
-  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   // Releases the connection of a vanished client after about two minutes.
-  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 60);
-  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 10);
-  set_option(IPPROTO_TCP, TCP_KEEPCNT, 6);
+  set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 60);
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 6);
   // Lets a listener bind a port that an outgoing connection happens to use.
-  set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+  set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   error_code ignored;
   socket.non_blocking(true, ignored);
 }
@@ -91,10 +94,10 @@ void configure_socket(Socket& socket) {
 // What the streams of a listener for clients share.
 struct ClientScheduling {
   explicit ClientScheduling(AsioEventLoop& event_loop)
-      : loop(event_loop), send_thread(event_loop) {}
+      : loop(event_loop), send_thread(std::make_shared<SendThread>(event_loop)) {}
 
   AsioEventLoop& loop;
-  SendThread send_thread;
+  std::shared_ptr<SendThread> send_thread;
 };
 
 class TcpStream final : public Stream {
@@ -130,7 +133,7 @@ class TcpStream final : public Stream {
   }
 
   Result<void> write(std::string_view data) override {
-    state_->output.waiter.wait_until([&] { return !state_->is_offloading; });
+    wait_for_offloaded_write();
     if (state_->is_closed) return make_connection_error(asio::error::connection_aborted);
     if (scheduling_ && scheduling_->loop.is_saturated() && !state_->tls &&
         data.size() <= kMaxOffloadedBytes) {
@@ -153,12 +156,14 @@ class TcpStream final : public Stream {
   void close() override {
     state_->is_closed = true;
     error_code ignored;
-    // The send thread may be using the descriptor.
-    if (state_->is_offloading) {
-      state_->socket.cancel(ignored);
-    } else {
+    if (!state_->is_offloading) {
       state_->socket.close(ignored);
+      return;
     }
+    // send_remainder closes the descriptor, which the send thread may be using.
+    set_socket_option(state_->socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kLingerTimeoutMilliseconds);
+    state_->socket.cancel(ignored);
+    state_->output.waiter.notify();
   }
 
   void close_input() override {
@@ -170,7 +175,7 @@ class TcpStream final : public Stream {
 
   Result<void> start_tls(Duration timeout) override {
     CHECK(supports_tls() && !state_->tls);
-    state_->output.waiter.wait_until([&] { return !state_->is_offloading; });
+    wait_for_offloaded_write();
     state_->tls.emplace(state_->socket, *tls_context_);
     return convert_outcome(await(state_->input, timeout, [&](auto handler) {
       state_->tls->async_handshake(tls_role_, std::move(handler));
@@ -188,31 +193,40 @@ class TcpStream final : public Stream {
     bool is_closed = false;
     // A write has returned but is not finished.
     bool is_offloading = false;
-
-    void finish_offloading() {
-      is_offloading = false;
-      error_code ignored;
-      if (is_closed) socket.close(ignored);
-      output.waiter.notify();
-    }
+    // The part of that write that did not fit into the socket buffer.
+    std::string remainder;
   };
+
+  void wait_for_offloaded_write() {
+    state_->output.waiter.wait_until([&] { return !state_->is_offloading || state_->is_closed; });
+  }
 
   // A failure shows at the next use of the socket.
   void offload_write(std::string_view data) {
     state_->is_offloading = true;
-    scheduling_->send_thread.send(
-        state_->socket.native_handle(), std::string(data), [state = state_](std::string remainder) {
-          if (remainder.empty() || state->is_closed) {
-            state->finish_offloading();
-            return;
-          }
-          auto buffer = std::make_unique<std::string>(std::move(remainder));
-          const asio::const_buffer source = asio::buffer(*buffer);
-          asio::async_write(state->socket, source,
-                            [state, buffer = std::move(buffer)](error_code error, std::size_t) {
-                              state->is_closed |= error.failed();
-                              state->finish_offloading();
-                            });
+    scheduling_->send_thread->send(state_->socket.native_handle(), std::string(data),
+                                   [state = state_](std::string remainder) {
+                                     state->remainder = std::move(remainder);
+                                     send_remainder(state);
+                                   });
+  }
+
+  // Finishes an offloaded write. Its caller was told that it succeeded, so it continues after the
+  // cancellation that a read timeout or close causes.
+  static void send_remainder(const std::shared_ptr<State>& state) {
+    if (state->remainder.empty()) {
+      state->is_offloading = false;
+      error_code ignored;
+      if (state->is_closed) state->socket.close(ignored);
+      state->output.waiter.notify();
+      return;
+    }
+    state->socket.async_write_some(
+        asio::buffer(state->remainder), [state](error_code error, std::size_t byte_count) {
+          const bool has_failed = error && error != asio::error::operation_aborted;
+          state->is_closed |= has_failed;
+          state->remainder.erase(0, has_failed ? std::string::npos : byte_count);
+          send_remainder(state);
         });
   }
 

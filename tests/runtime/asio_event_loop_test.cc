@@ -38,6 +38,42 @@ TEST_F(AsioEventLoopTest, IterationRunsPostedThenDeferredThenOutputTasks) {
                                             "output", "next iteration"));
 }
 
+TEST_F(AsioEventLoopTest, RequestsRunInOrderAfterPostedTasks) {
+  loop_.post_request(record_event("first request"));
+  loop_.post_request(record_event("second request"));
+  loop_.post(record_event("posted"));
+  ASSERT_TRUE(run_with_timeout(loop_, [&] { return events_.size() == 3; }));
+  EXPECT_THAT(events_, testing::ElementsAre("posted", "first request", "second request"));
+  EXPECT_FALSE(loop_.is_saturated());
+}
+
+TEST_F(AsioEventLoopTest, InputPrecedesRequestsThatExceedTheBudget) {
+  loop_.post_request([&] {
+    loop_.post_from_any_thread([&] {
+      EXPECT_TRUE(loop_.is_saturated());
+      events_.emplace_back("input");
+    });
+    std::this_thread::sleep_for(1ms);
+  });
+  loop_.post_request(record_event("request"));
+  ASSERT_TRUE(run_with_timeout(loop_, [&] { return events_.size() == 2; }));
+  EXPECT_THAT(events_, testing::ElementsAre("input", "request"));
+}
+
+TEST_F(AsioEventLoopTest, IdleTaskRunsAfterQueuedRequests) {
+  loop_.post_request(record_event("request"));
+  loop_.defer_until_idle(record_event("idle"));
+  ASSERT_TRUE(run_with_timeout(loop_, [&] { return events_.size() == 2; }));
+  EXPECT_THAT(events_, testing::ElementsAre("request", "idle"));
+}
+
+TEST_F(AsioEventLoopTest, IdleTaskRunsWhileLoopStaysSaturated) {
+  saturate_loop(loop_);
+  loop_.defer_until_idle(record_event("idle"));
+  ASSERT_TRUE(run_with_timeout(loop_, [&] { return events_.size() == 1; }));
+  EXPECT_TRUE(loop_.is_saturated());
+}
+
 TEST_F(AsioEventLoopTest, TimersNeverFireEarly) {
   int fired_count = 0;
   loop_.schedule(Duration::max(), [] { ADD_FAILURE() << "the deadline overflowed"; });

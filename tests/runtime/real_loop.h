@@ -19,6 +19,11 @@ namespace quorate {
   return !*is_timed_out;
 }
 
+// Keeps a request queued for the remaining lifetime of loop.
+inline void saturate_loop(AsioEventLoop& loop) {
+  loop.post_request([&loop] { saturate_loop(loop); });
+}
+
 // Calls start with a completion, and runs loop until that has been called.
 template <typename T>
 Result<T> await_completion(AsioEventLoop& loop, absl::FunctionRef<void(Completion<T>)> start) {
