@@ -15,12 +15,12 @@ CORE_COUNT := $(shell nproc)
 # A compiler process needs up to 1 GiB.
 JOBS ?= $(shell awk -v cores=$(CORE_COUNT) '/^MemAvailable/ { jobs = int($$2 / 2^20); \
 	print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
-# Many tests run a whole cluster.
-TEST_JOBS ?= $(shell echo $$(( $(CORE_COUNT) < 8 ? 2 : $(CORE_COUNT) / 4 )))
+# A test that runs a whole cluster counts as several jobs (its PROCESSORS property).
+TEST_JOBS ?= $(CORE_COUNT)
 
 BUILD := cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 RUN_TESTS := ctest --test-dir $(BUILD_DIRECTORY) --parallel $(TEST_JOBS) --output-on-failure \
-	--no-tests=error --timeout 900
+	--no-tests=error --timeout 900 --output-log $(BUILD_DIRECTORY)/ctest.log
 
 .PHONY: all configure test test-threads demo lint install package clean
 .NOTPARALLEL:

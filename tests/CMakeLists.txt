@@ -49,8 +49,9 @@ add_layer_test(node)
 add_layer_test(cli postgres_server quorate_local_cluster)
 
 # Registers tests that each run a whole cluster under load, and so need several cores.
+# Further arguments go to gtest_discover_tests.
 function(discover_cluster_tests target label)
-  gtest_discover_tests(${target} DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES
+  gtest_discover_tests(${target} DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES ${ARGN}
                        PROPERTIES LABELS ${label} PROCESSORS 4 TIMEOUT 600)
 endfunction()
 
