@@ -41,6 +41,7 @@ trace hashes.
 | Liveness | The lowest turn notice started a turn, so one lagging replica made a loser use its 100 retries in 115 ms | 1 of 1,000 seeds, without faults |
 | Liveness | A loser that queued during another local transaction's turn was granted at once, with the same result | 2 of about 9,000 seeds, without faults |
 | Liveness | Page copy chose a random peer per request, and waited 500 ms for each one that was down | 1 of 4,000 seeds |
+| Liveness | Restarted replicas waited for an attempt that waited for their votes. A longer vote timeout for busy replicas stretched that from 1 s to 4 s | 1 of the 200 quick seeds |
 | Wrong error | An aborted spill failed with `57P03` although a quorum was available | 1 of 5,000 seeds, without faults |
 
 ## Mistakes in the simulator

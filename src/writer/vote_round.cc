@@ -41,6 +41,7 @@ void VoteRound::start_epoch(Epoch epoch) {
   flush();
   epoch_ = epoch;
   first_sequence_ = 0;
+  fence_ = 0;
   first_unsent_sequence_ = 0;
 }
 
@@ -187,7 +188,9 @@ void VoteRound::tick(bool is_quorum_answering) {
         ballot.attempt->sequence >= first_unsent_sequence_) {
       continue;
     }
-    if (now >= ballot.timeout_tick + (is_quorum_answering ? kBusyTimeoutTicks : 0)) {
+    // Restarted replicas answer, but do not vote until the attempts below their fence are decided.
+    const bool may_be_busy = is_quorum_answering && ballot.attempt->sequence >= fence_;
+    if (now >= ballot.timeout_tick + (may_be_busy ? kBusyTimeoutTicks : 0)) {
       PROBE("commit.vote_timeout");
       ballot.attempt->abort_reason = {.cause = AbortCause::kNoQuorum};
     } else if (now >= ballot.resend_tick) {

@@ -41,6 +41,9 @@ class VoteRound {
     return first_sequence_ + ballots_.size();
   }
 
+  // Returns the fence for a restarted replica (V6).
+  AttemptSequence create_fence() { return fence_ = get_next_sequence(); }
+
   void tick(bool is_quorum_answering);
   void handle(NodeId sender, const VoteReply& reply);
 
@@ -89,6 +92,8 @@ class VoteRound {
   AttemptSequence first_sequence_ = 0;
   // The attempts from here on have not been encoded yet.
   AttemptSequence first_unsent_sequence_ = 0;
+  // The latest result of create_fence in this epoch.
+  AttemptSequence fence_ = 0;
   // Indexed like Placement::get_node_classes.
   std::vector<Outbox> outboxes_;
   // The mean time from submission to a quorum.

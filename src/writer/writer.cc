@@ -76,7 +76,7 @@ void Writer::handle_message(NodeId sender, std::string_view encoded) {
                         [&](FenceRequest& request) {
                           if (phase_ != Phase::kOpen) return;
                           context_.send(sender, FenceReply{request.replica, slot_, get_epoch(),
-                                                           votes_.get_next_sequence()});
+                                                           votes_.create_fence()});
                         },
                         [](auto& /*message_for_storage*/) {}},
              *message);
