@@ -17,6 +17,11 @@ ORDER_COLUMNS = """(id bigint PRIMARY KEY, customer_id integer NOT NULL, quantit
     price numeric(10, 2) NOT NULL, note text NOT NULL)"""
 
 
+def fill_caches(server: Server, scan_sql: str) -> None:
+    for port_index in range(len(server.ports)):
+        server.run_client(["psql", "-Xc", scan_sql], port_index=port_index)
+
+
 @cache
 def create_order_tables(server: Server) -> None:
     server.execute_sql(
@@ -29,9 +34,7 @@ def create_order_tables(server: Server) -> None:
                    md5(n::text)
             FROM generate_series(1::bigint, {ORDER_COUNT}) n""",
         "CREATE INDEX ON orders (customer_id)", "VACUUM ANALYZE")
-    # Fills the cache of each writer.
-    for port_index in range(len(server.ports)):
-        server.run_client(["psql", "-Xc", "SELECT max(note) FROM orders"], port_index=port_index)
+    fill_caches(server, "SELECT max(note) FROM orders")
 
 
 @cache
@@ -43,6 +46,7 @@ def create_pgbench_tables(server: Server) -> None:
 def create_sysbench_tables(server: Server) -> None:
     run_sysbench(server, "oltp_common", "prepare")
     server.execute_sql("VACUUM ANALYZE sbtest1")
+    fill_caches(server, "SELECT max(c) FROM sbtest1")
 
 
 def create_batch_table(server: Server, row_count: int) -> None:
@@ -141,10 +145,15 @@ def list_pgbench_cases() -> list[Case]:
 def list_sysbench_cases() -> list[Case]:
     event_counts = {"point_select": 20_000, "read_only": 1000, "read_write": 400,
                     "write_only": 600, "update_index": 1500, "insert": 1500}
+    clients = {script: make_sysbench_client(f"oltp_{script}", count)
+               for script, count in event_counts.items()}
+    # The same reads on six writers instead of one.
+    for script in ("point_select", "read_only"):
+        clients[f"{script} x6"] = make_sysbench_client(f"oltp_{script}", event_counts[script] // 2,
+                                                       thread_count=2, process_count=6)
     # sysbench's values are not reproducible, so only the number of rows can be compared.
-    return [Case(f"oltp_{script}", make_sysbench_client(f"oltp_{script}", count),
-                 "SELECT count(*) FROM sbtest1", create_sysbench_tables)
-            for script, count in event_counts.items()]
+    return [Case(f"sb {name}", client, "SELECT count(*) FROM sbtest1", create_sysbench_tables)
+            for name, client in clients.items()]
 
 
 def list_cases() -> list[Case]:

@@ -29,6 +29,14 @@ def find_number(pattern: str, output: bytes) -> float:
     return float(match[1])
 
 
+def run_processes(measure_seconds: Callable[[int], float], process_count: int,
+                  operation_count: int) -> Run:
+    """Runs concurrent processes of operation_count operations, each with its own port index."""
+    with ThreadPoolExecutor(process_count) as pool:
+        return Run(max(pool.map(measure_seconds, range(process_count))),
+                   operation_count * process_count)
+
+
 def make_psql_client(sql: str, repetition_count: int = 1, standard_input: bytes = b"") -> Client:
     """The time is psql's own, which excludes connecting and printing."""
     timing_pattern = re.compile(rb"Time: ([0-9.]+) ms.*\n")
@@ -47,8 +55,7 @@ def make_pgbench_client(script: str, transaction_count: int, *, protocol: str = 
                         options: str = "") -> Client:
     """script is a text, or the name of a built-in script. Both counts are per process.
 
-    The processes are spread over the ports of the server. A retry repeats the same random values,
-    so both servers end with the same data.
+    A retry repeats the same random values, so both servers end with the same data.
     """
     arguments = [
         POSTGRESQL_PROGRAMS / "pgbench", "--no-vacuum", "--random-seed=1", "--max-tries=10000",
@@ -63,9 +70,7 @@ def make_pgbench_client(script: str, transaction_count: int, *, protocol: str = 
                 raise RuntimeError(f"expected {transaction_count} transactions: {output!r}")
             return transaction_count / find_number(r"tps = ([0-9.]+)", output)
 
-        with ThreadPoolExecutor(process_count) as pool:
-            return Run(max(pool.map(measure_seconds, range(process_count))),
-                       transaction_count * process_count)
+        return run_processes(measure_seconds, process_count, transaction_count)
 
     return run_pgbench
 
@@ -79,17 +84,23 @@ def make_pgbench_initializer(scale: int) -> Client:
     return initialize_tables
 
 
-def run_sysbench(server: Server, script: str, *arguments: str) -> bytes:
+def run_sysbench(server: Server, script: str, *arguments: str, port_index: int = 0) -> bytes:
     return server.run_client([
         "sysbench", script, "--db-driver=pgsql", "--pgsql-host=127.0.0.1",
-        f"--pgsql-port={server.ports[0]}", f"--pgsql-user={DATABASE}", f"--pgsql-db={DATABASE}",
-        f"--table-size={SYSBENCH_ROW_COUNT}", *arguments])
+        f"--pgsql-port={server.get_port(port_index)}", f"--pgsql-user={DATABASE}",
+        f"--pgsql-db={DATABASE}", f"--table-size={SYSBENCH_ROW_COUNT}", *arguments])
 
 
-def make_sysbench_client(script: str, event_count: int, thread_count: int = 8) -> Client:
+def make_sysbench_client(script: str, event_count: int, thread_count: int = 8,
+                         process_count: int = 1) -> Client:
+    """event_count and thread_count are per process."""
+
     def run_events(server: Server) -> Run:
-        output = run_sysbench(server, script, f"--events={event_count}", "--time=0",
-                              f"--threads={thread_count}", "run")
-        return Run(find_number(r"total time: +([0-9.]+)s", output), event_count)
+        def measure_seconds(port_index: int) -> float:
+            output = run_sysbench(server, script, f"--events={event_count}", "--time=0",
+                                  f"--threads={thread_count}", "run", port_index=port_index)
+            return find_number(r"total time: +([0-9.]+)s", output)
+
+        return run_processes(measure_seconds, process_count, event_count)
 
     return run_events

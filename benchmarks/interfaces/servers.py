@@ -52,11 +52,13 @@ class Server:
     password: str
     process_ids: list[int]
 
+    def get_port(self, port_index: int) -> int:
+        return self.ports[port_index % len(self.ports)]
+
     def run_client(self, command: Sequence[object], standard_input: bytes = b"",
                    port_index: int = 0, options: str = "") -> bytes:
-        port = self.ports[port_index % len(self.ports)]
         environment = os.environ | {
-            "PGHOST": "127.0.0.1", "PGPORT": str(port), "PGUSER": DATABASE,
+            "PGHOST": "127.0.0.1", "PGPORT": str(self.get_port(port_index)), "PGUSER": DATABASE,
             "PGDATABASE": DATABASE, "PGPASSWORD": self.password, "PGSSLMODE": "disable",
             "PGOPTIONS": options}
         return run_process(command, environment, standard_input)
