@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <memory>
 #include <vector>
 
 #include "base/check.h"
@@ -151,6 +152,17 @@ Result<Value> read_stored(Type type, std::string_view& row) {
   Value value = read_value(type, reader);
   TRY(finish_value(type, reader, row));
   return value;
+}
+
+Result<void> decode_stored(Type type, std::string_view encoding, Value& value) {
+  ByteReader reader(encoding);
+  // A Value that is built in place is not copied while its stores are still pending.
+  std::destroy_at(&value);
+  new (&value) Value(read_value(type, reader));
+  if (reader.has_failed()) [[unlikely]] {
+    return make_malformed_error(type);
+  }
+  return {};
 }
 
 Result<void> skip_stored(Type type, std::string_view& row) {

@@ -25,4 +25,7 @@ void append_stored(Type type, const Value& value, std::string& row);
 Result<Value> read_stored(Type type, std::string_view& row);
 Result<void> skip_stored(Type type, std::string_view& row);
 
+// Like read_stored, for scans: the caller has delimited the encoding, and value is reused.
+Result<void> decode_stored(Type type, std::string_view encoding, Value& value);
+
 }  // namespace quorate

@@ -8,19 +8,20 @@
 namespace quorate {
 namespace {
 
-[[gnu::noinline]] Result<Value> decode_overflow_field(StatementContext& context,
-                                                      const TableSchema& table, Type type,
-                                                      std::string_view reference) {
-  const std::string bytes = TRY(read_overflow_value(context, table, reference));
-  std::string_view encoding = bytes;
-  return read_stored(type, encoding);
+[[gnu::noinline]] Result<void> decode_overflow_field(StatementContext& context,
+                                                     const TableSchema& table, Type type,
+                                                     std::string_view reference, Value& value) {
+  return decode_stored(type, TRY(read_overflow_value(context, table, reference)), value);
 }
 
-Result<Value> decode_field(StatementContext& context, const TableSchema& table, Type type,
-                           std::string_view payload, bool is_overflow) {
-  if (payload.empty()) return Value();
-  return is_overflow ? decode_overflow_field(context, table, type, payload)
-                     : read_stored(type, payload);
+Result<void> decode_field(StatementContext& context, const TableSchema& table, Type type,
+                          std::string_view payload, bool is_overflow, Value& value) {
+  if (payload.empty()) {
+    value = Value();
+    return {};
+  }
+  return is_overflow ? decode_overflow_field(context, table, type, payload, value)
+                     : decode_stored(type, payload, value);
 }
 
 }  // namespace
@@ -55,8 +56,8 @@ Result<void> RowDecoder::decode_row(StatementContext& context, StoredRow stored_
       field = TRY(read_field(fields));
     }
     if (field_count <= column.id) field = get_initial_field(column);
-    row[column_index] =
-        TRY(decode_field(context, *table_, column.type, field.payload, field.is_overflow));
+    TRY(decode_field(context, *table_, column.type, field.payload, field.is_overflow,
+                     row[column_index]));
   }
   return {};
 }
