@@ -1,6 +1,7 @@
 #include "page/page.h"
 
 #include <algorithm>
+#include <bit>
 #include <boost/endian/conversion.hpp>
 #include <string>
 
@@ -8,8 +9,8 @@ namespace quorate {
 namespace {
 
 constexpr std::size_t kPrefixBytes = sizeof(std::uint64_t);
-// The number of parts into which each step of a search divides the remaining entries.
-constexpr std::size_t kSearchFanout = 8;
+// The steps of a binary search whose cache misses overlap.
+constexpr unsigned kStepsPerPrefetch = 3;
 
 // Returns the first bytes of key, padded with zeros, as a number. Of two keys whose numbers differ,
 // the lower key has the lower number.
@@ -53,35 +54,27 @@ bool Page::is_key_below(std::size_t index, std::string_view key, std::uint64_t k
   return entry_key < key;
 }
 
-void Page::prefetch_search_keys() const {
-  const std::size_t stride = std::max<std::size_t>(entry_count_ / kSearchFanout, 1);
-  for (std::size_t index = stride - 1; index < entry_count_; index += stride) {
-    __builtin_prefetch(data_.data() + get_cell_offset(index));
+std::size_t Page::prefetch_pivots(std::size_t low, std::size_t first_step) const {
+  const std::size_t last_step = std::max<std::size_t>(first_step >> (kStepsPerPrefetch - 1), 1);
+  const std::size_t end = std::min<std::size_t>(entry_count_ + 1, low + 2 * first_step);
+  for (std::size_t count = low + last_step; count < end; count += last_step) {
+    __builtin_prefetch(data_.data() + get_cell_offset(count - 1));
   }
+  return last_step;
 }
 
-// Unlike those of a binary search, the comparisons of one step are independent, so their cache
-// misses overlap and no branch depends on them (journal/page-search.md).
+// Most leaves are not in the processor's cache. With steps that are powers of two, the keys that
+// the next steps can compare are evenly spaced, and are loaded together (journal/page-search.md).
 std::size_t Page::find_lower_bound(std::string_view key) const {
   const std::uint64_t key_prefix = get_key_prefix(key);
-  const auto count_keys_below = [&](std::size_t first_index, std::size_t stride,
-                                    std::size_t key_count) {
-    std::size_t below_count = 0;
-    for (std::size_t number = 0; number < key_count; ++number) {
-      below_count += is_key_below(first_index + number * stride, key, key_prefix) ? 1 : 0;
-    }
-    return below_count;
-  };
-  // The result is in [low, low + count].
   std::size_t low = 0;
-  std::size_t count = entry_count_;
-  while (count >= 2 * kSearchFanout) {
-    const std::size_t stride = count / kSearchFanout;
-    const std::size_t part = count_keys_below(low + stride - 1, stride, kSearchFanout - 1);
-    low += part * stride;
-    count = part == kSearchFanout - 1 ? count - part * stride : stride - 1;
+  for (std::size_t step = std::bit_floor(entry_count_); step > 0;) {
+    for (const std::size_t last_step = prefetch_pivots(low, step); step >= last_step; step /= 2) {
+      if (low + step > entry_count_) continue;
+      low += is_key_below(low + step - 1, key, key_prefix) ? step : 0;
+    }
   }
-  return low + count_keys_below(low, 1, count);
+  return low;
 }
 
 void Page::format(std::uint8_t level, PageId right_sibling, std::string_view high_key) {

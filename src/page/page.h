@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <cstdint>
@@ -66,7 +67,7 @@ class Page : public boost::intrusive_ref_counter<Page, boost::thread_unsafe_coun
 
   // Start loading what a search reads first. The second one waits for the result of the first.
   void prefetch_header() const { prefetch_memory(this, kPrefetchedHeaderBytes); }
-  void prefetch_search_keys() const;
+  void prefetch_search_keys() const { prefetch_pivots(0, std::bit_floor(entry_count_)); }
 
   // Returns the index of the first entry whose key is not less than key.
   [[nodiscard]] std::size_t find_lower_bound(std::string_view key) const;
@@ -99,6 +100,11 @@ class Page : public boost::intrusive_ref_counter<Page, boost::thread_unsafe_coun
   // key_prefix is the first word of key, as from get_key_prefix.
   [[nodiscard]] bool is_key_below(std::size_t index, std::string_view key,
                                   std::uint64_t key_prefix) const;
+
+  // Starts loading the keys that a search from low can compare in first_step and the next few
+  // steps. Returns the last of those steps.
+  // NOLINTNEXTLINE(modernize-use-nodiscard): called for its effect.
+  std::size_t prefetch_pivots(std::size_t low, std::size_t first_step) const;
 
   [[nodiscard]] std::size_t load_uint16(std::size_t offset) const {
     std::uint16_t number = 0;
