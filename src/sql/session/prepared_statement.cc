@@ -6,14 +6,12 @@ namespace quorate {
 
 Result<std::shared_ptr<PreparedStatement>> PreparedStatement::create(
     std::shared_ptr<ParsedStatement> statement, SessionContext& context) {
-  if (!statement->has_plan()) {
-    return std::make_shared<PreparedStatement>(std::move(statement), nullptr);
-  }
-  std::shared_ptr<CachedPlan> plan = TRY(statement->get_plan(context, context.get_catalog()));
-  std::shared_ptr<PreparedStatement> prepared = plan->prepared_statement.lock();
-  if (!prepared) {
-    prepared = std::make_shared<PreparedStatement>(std::move(statement), plan);
-    plan->prepared_statement = prepared;
+  std::shared_ptr<CachedPlan> plan;
+  if (statement->has_plan()) plan = TRY(statement->get_plan(context, context.get_catalog()));
+  std::shared_ptr<PreparedStatement> prepared = statement->latest_preparation.lock();
+  if (!prepared || prepared->plan_ != plan) {
+    prepared = std::make_shared<PreparedStatement>(statement, std::move(plan));
+    statement->latest_preparation = prepared;
   }
   return prepared;
 }
@@ -62,10 +60,13 @@ Result<void> PreparedStatementSet::add_statement(std::string_view name,
                                                  std::shared_ptr<PreparedStatement> statement) {
   if (name.empty()) {
     unnamed_ = std::move(statement);
-  } else if (!get_unshared_map().emplace(name, std::move(statement)).second) {
+    return {};
+  }
+  if (!get_unshared_map().emplace(name, std::move(statement)).second) {
     return make_error(ErrorCode::kDuplicatePreparedStatement,
                       R"(prepared statement "{}" already exists)", name);
   }
+  share_equal_map();
   return {};
 }
 
@@ -80,6 +81,18 @@ void PreparedStatementSet::remove_statement(std::string_view name) {
 PreparedStatementSet::Map& PreparedStatementSet::get_unshared_map() {
   if (named_.use_count() > 1) named_ = std::make_shared<Map>(*named_);
   return *named_;
+}
+
+// The connections of a pool prepare the same statements. One map for all of them stays in the
+// processor's cache.
+void PreparedStatementSet::share_equal_map() {
+  if (named_->size() >= shared_->statement_maps_by_size.size()) return;
+  std::weak_ptr<Map>& latest = shared_->statement_maps_by_size[named_->size()];
+  if (std::shared_ptr<Map> map = latest.lock(); map && *map == *named_) {
+    named_ = std::move(map);
+  } else {
+    latest = named_;
+  }
 }
 
 }  // namespace quorate

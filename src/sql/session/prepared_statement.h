@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 #include <string>
 #include <string_view>
@@ -41,6 +39,8 @@ class PreparedStatement {
 // The prepared statements of a session. A copy is cheap, and serves to undo an execution.
 class PreparedStatementSet {
  public:
+  explicit PreparedStatementSet(SharedState& shared) : shared_(&shared) {}
+
   // The empty name is the unnamed statement. Returns nullptr if there is no such statement.
   [[nodiscard]] const std::shared_ptr<PreparedStatement>* find_statement(
       std::string_view name) const;
@@ -56,10 +56,12 @@ class PreparedStatementSet {
   void remove_named_statements() { named_ = std::make_shared<Map>(); }
 
  private:
-  using Map = absl::flat_hash_map<std::string, std::shared_ptr<PreparedStatement>>;
+  using Map = PreparedStatementMap;
 
   Map& get_unshared_map();
+  void share_equal_map();
 
+  SharedState* shared_;
   std::shared_ptr<PreparedStatement> unnamed_;
   std::shared_ptr<Map> named_ = std::make_shared<Map>();
 };

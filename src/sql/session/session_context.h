@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -16,6 +19,8 @@
 
 namespace quorate {
 
+using PreparedStatementMap = absl::flat_hash_map<std::string, std::shared_ptr<PreparedStatement>>;
+
 // What the sessions of one writer share.
 struct SharedState {
   EventLoop& loop;
@@ -26,6 +31,8 @@ struct SharedState {
   OutcomeLog outcomes{loop, transaction_manager};
   // Of the last session. The connections of a pool then keep one copy in the processor's cache.
   std::shared_ptr<const SettingValues> initial_settings{};
+  // For each size, the named statements of the last session that reached it.
+  std::array<std::weak_ptr<PreparedStatementMap>, 128> statement_maps_by_size{};
   // The number of blocks of unique ids that sessions have taken.
   std::uint64_t id_block_count = 0;
 };

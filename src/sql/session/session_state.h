@@ -22,7 +22,7 @@ struct SessionState {
   }
 
   SessionContext context;
-  PreparedStatementSet statements;
+  PreparedStatementSet statements{context.shared};
   PortalSet portals;
   TransactionController transactions{context, portals};
   StatementExecutor executor{context, transactions, statements, portals};

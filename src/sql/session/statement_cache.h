@@ -29,15 +29,11 @@ enum class StatementEffect : std::uint8_t {
   kInteractive,
 };
 
-class PreparedStatement;
-
 // A plan with the catalog that it points into, and its executions that are not in use.
 struct CachedPlan {
   std::shared_ptr<const Catalog> catalog;
   std::shared_ptr<const Plan> plan;
   std::vector<std::unique_ptr<Execution>> idle_executions;
-  // The statement that was prepared with this plan, while a session has it.
-  std::weak_ptr<PreparedStatement> prepared_statement;
 };
 
 // Borrows an execution of a plan, and closes it on destruction.
@@ -54,6 +50,8 @@ class ExecutionLease {
   std::shared_ptr<CachedPlan> plan_;
   std::unique_ptr<Execution> execution_;
 };
+
+class PreparedStatement;
 
 // One statement and its most recent plan. Sessions share it.
 class ParsedStatement {
@@ -84,6 +82,9 @@ class ParsedStatement {
   Result<std::shared_ptr<CachedPlan>> create_plan(StatementContext& context,
                                                   const std::shared_ptr<const Catalog>& catalog,
                                                   std::span<const Type> parameter_types) const;
+
+  // For PreparedStatement::create.
+  std::weak_ptr<PreparedStatement> latest_preparation;
 
  private:
   std::shared_ptr<const std::string> source_;

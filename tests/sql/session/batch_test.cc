@@ -160,6 +160,22 @@ TEST_F(BatchTest, PreparedStatementFollowsSchemaChangesOfAnotherWriter) {
   EXPECT_THAT(session_.execute_query("EXECUTE everything"), has_responses("ERROR 0A000"));
 }
 
+TEST_F(BatchTest, SessionsThatPrepareTheSameStatementsStayIndependent) {
+  TestSession other(database_);
+  const ParseRequest parse{.statement_name = "s", .sql = "SELECT count(*) FROM counters"};
+  const std::vector<Request> execute = {BindRequest{.statement_name = "s"}, ExecuteRequest{}};
+  session_.execute_batch({parse});
+  other.execute_batch({parse});
+
+  other.run_statements("BEGIN; TRUNCATE counters");
+  EXPECT_THAT(other.execute_batch(execute), has_responses("BindComplete", "0", "SELECT 1"));
+  EXPECT_THAT(session_.execute_batch(execute), has_responses("BindComplete", "3", "SELECT 1"));
+
+  other.run_statements("ROLLBACK; DEALLOCATE s");
+  EXPECT_THAT(other.execute_batch(execute), has_responses("ERROR 26000"));
+  EXPECT_THAT(session_.execute_batch(execute), has_responses("BindComplete", "3", "SELECT 1"));
+}
+
 TEST_F(BatchTest, BindChecksItsParameters) {
   session_.execute_batch({ParseRequest{.sql = "SELECT total FROM counters WHERE id = $1"}});
   EXPECT_THAT(session_.execute_batch({BindRequest{}}), has_responses("ERROR 08P01"));
