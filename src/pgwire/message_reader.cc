@@ -10,7 +10,7 @@ namespace quorate::pgwire {
 namespace {
 
 constexpr std::size_t kLengthBytes = 4;
-constexpr std::size_t kInitialBufferBytes = 1024;
+constexpr std::size_t kInitialBufferBytes = 4096;
 // A buffer that a read fills doubles up to this size, so that bulk input takes few system calls.
 constexpr std::size_t kBulkBufferBytes = std::size_t{128} * 1024;
 // An idle connection keeps a buffer of at most this size.
