@@ -59,6 +59,8 @@ class DeferredCall {
     if (!std::exchange(is_requested_, true)) loop_.defer([this] { run(is_requested_); });
   }
 
+  void request(bool is_urgent) { is_urgent ? request() : request_when_idle(); }
+
   // See EventLoop::defer_until_idle.
   void request_when_idle() {
     if (!std::exchange(is_requested_when_idle_, true)) {

@@ -1,6 +1,7 @@
 #include "runtime/asio_event_loop.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
@@ -8,11 +9,13 @@
 #include <boost/asio/steady_timer.hpp>
 #include <ctime>
 #include <deque>
+#include <optional>
 #include <random>
 #include <tuple>
 #include <vector>
 
 #include "runtime/fiber.h"
+#include "runtime/send_thread.h"
 
 namespace quorate {
 namespace {
@@ -23,6 +26,7 @@ constexpr std::size_t kFiberStackBytes = std::size_t{8} << 20U;
 
 // See journal/commit-path.md.
 constexpr Duration kRequestBudget = std::chrono::microseconds(150);
+constexpr Duration kSaturationHoldTime = std::chrono::milliseconds(2);
 constexpr Duration kMaxIdleTaskDelay = std::chrono::milliseconds(1);
 
 struct Timer {
@@ -106,6 +110,9 @@ class AsioEventLoop::State {
   std::deque<Task> output_tasks;
   std::deque<Task> request_tasks;
   bool is_saturated = false;
+  bool was_recently_saturated = false;
+  // By PeerKind, so that frames to nodes do not wait behind replies to clients.
+  std::array<std::optional<SendThread>, 2> send_threads;
 
  private:
   void run_requests() {
@@ -118,6 +125,8 @@ class AsioEventLoop::State {
       if (read_boot_clock() >= deadline) break;
     }
     is_saturated = !request_tasks.empty();
+    if (is_saturated) saturation_end_ = deadline + kSaturationHoldTime;
+    was_recently_saturated = deadline < saturation_end_;
   }
 
   [[nodiscard]] bool is_idle() const {
@@ -151,6 +160,7 @@ class AsioEventLoop::State {
   asio::executor_work_guard<asio::io_context::executor_type> work_guard_{io_context.get_executor()};
   std::vector<Task> idle_tasks_;
   MonotonicTime idle_task_deadline_;
+  MonotonicTime saturation_end_;
   // A heap whose front expires first.
   std::vector<Timer> timers_;
   std::uint64_t next_timer_sequence_ = 0;
@@ -190,8 +200,10 @@ void AsioEventLoop::post_request(Task task) {
   state_->request_tasks.push_back(std::move(task));
 }
 
-bool AsioEventLoop::is_saturated() const {
-  return state_->is_saturated;
+SendThread* AsioEventLoop::find_send_thread(PeerKind peer_kind) {
+  if (!state_->was_recently_saturated) return nullptr;
+  std::optional<SendThread>& thread = state_->send_threads.at(static_cast<std::size_t>(peer_kind));
+  return thread ? &*thread : &thread.emplace(*this);
 }
 
 void AsioEventLoop::schedule(Duration delay, Task task) {

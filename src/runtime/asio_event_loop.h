@@ -13,6 +13,10 @@ class io_context;  // NOLINT(readability-identifier-naming)
 
 namespace quorate {
 
+class SendThread;
+
+enum class PeerKind : std::uint8_t { kNode, kClient };
+
 // The production event loop. An iteration collects all ready input, then runs posted tasks, due
 // timers, deferred tasks and output tasks, in this order of priority, until none is left.
 //
@@ -40,8 +44,9 @@ class AsioEventLoop final : public EventLoop {
   // Queues the start of a client request behind all other work.
   void post_request(Task task);
 
-  // Returns whether requests had to wait for a later iteration.
-  [[nodiscard]] bool is_saturated() const;
+  // Returns the thread that should make the send calls to such peers, or nullptr unless requests
+  // have just had to wait for a later iteration.
+  SendThread* find_send_thread(PeerKind peer_kind);
 
   // Like post, but thread-safe.
   void post_from_any_thread(Task task);

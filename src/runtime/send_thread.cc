@@ -5,7 +5,7 @@
 namespace quorate {
 
 void SendThread::send(int descriptor, std::string data, SendCompletion completion) {
-  if (batch_.empty()) loop_.defer_output([self = shared_from_this()] { self->submit_batch(); });
+  if (batch_.empty()) loop_.defer_output([this] { submit_batch(); });
   batch_.push_back({descriptor, std::move(data), std::move(completion)});
 }
 

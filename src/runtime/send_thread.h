@@ -1,6 +1,5 @@
 #pragma once
 
-#include <memory>
 #include <string>
 #include <vector>
 
@@ -10,7 +9,7 @@ namespace quorate {
 
 // Makes send system calls for a busy event loop. On loopback such a call also runs the receiver's
 // TCP stack and wakes its thread, and costs about as much as executing a short transaction.
-class SendThread : public std::enable_shared_from_this<SendThread> {
+class SendThread {
  public:
   // Receives the bytes that the socket did not take, on the loop.
   using SendCompletion = absl::AnyInvocable<void(std::string remainder)>;

@@ -27,7 +27,7 @@ using TlsRole = asio::ssl::stream_base::handshake_type;
 
 constexpr int kMaxAcceptsPerIteration = 64;
 // A larger write is not worth copying for the send thread.
-constexpr std::size_t kMaxOffloadedBytes = 16384;
+constexpr std::size_t kMaxOffloadedBytes = 65536;
 // How long a closed stream waits for its peer to accept the last offloaded write.
 constexpr int kLingerTimeoutMilliseconds = 60'000;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
@@ -91,22 +91,13 @@ void configure_socket(Socket& socket) {
   socket.non_blocking(true, ignored);
 }
 
-// What the streams of a listener for clients share.
-struct ClientScheduling {
-  explicit ClientScheduling(AsioEventLoop& event_loop)
-      : loop(event_loop), send_thread(std::make_shared<SendThread>(event_loop)) {}
-
-  AsioEventLoop& loop;
-  std::shared_ptr<SendThread> send_thread;
-};
-
 class TcpStream final : public Stream {
  public:
-  // scheduling is null for a stream between nodes.
-  TcpStream(Socket socket, TlsContext tls_context, TlsRole tls_role,
-            std::shared_ptr<ClientScheduling> scheduling)
-      : state_(std::make_shared<State>(std::move(socket))),
-        scheduling_(std::move(scheduling)),
+  TcpStream(AsioEventLoop& loop, Socket socket, TlsContext tls_context, TlsRole tls_role,
+            PeerKind peer_kind)
+      : loop_(loop),
+        state_(std::make_shared<State>(std::move(socket))),
+        peer_kind_(peer_kind),
         tls_context_(std::move(tls_context)),
         tls_role_(tls_role) {
     configure_socket(state_->socket);
@@ -135,9 +126,9 @@ class TcpStream final : public Stream {
   Result<void> write(std::string_view data) override {
     wait_for_offloaded_write();
     if (state_->is_closed) return make_connection_error(asio::error::connection_aborted);
-    if (scheduling_ && scheduling_->loop.is_saturated() && !state_->tls &&
-        data.size() <= kMaxOffloadedBytes) {
-      offload_write(data);
+    SendThread* const send_thread = loop_.find_send_thread(peer_kind_);
+    if (send_thread != nullptr && !state_->tls && data.size() <= kMaxOffloadedBytes) {
+      offload_write(*send_thread, data);
       return {};
     }
     asio::const_buffer source(data.data(), data.size());
@@ -202,13 +193,13 @@ class TcpStream final : public Stream {
   }
 
   // A failure shows at the next use of the socket.
-  void offload_write(std::string_view data) {
+  void offload_write(SendThread& send_thread, std::string_view data) {
     state_->is_offloading = true;
-    scheduling_->send_thread->send(state_->socket.native_handle(), std::string(data),
-                                   [state = state_](std::string remainder) {
-                                     state->remainder = std::move(remainder);
-                                     send_remainder(state);
-                                   });
+    send_thread.send(state_->socket.native_handle(), std::string(data),
+                     [state = state_](std::string remainder) {
+                       state->remainder = std::move(remainder);
+                       send_remainder(state);
+                     });
   }
 
   // Finishes an offloaded write. Its caller was told that it succeeded, so it continues after the
@@ -252,7 +243,7 @@ class TcpStream final : public Stream {
   const Operation& await(Operation& operation, std::optional<Duration> timeout, auto initiate) {
     operation.is_complete = operation.is_timed_out = false;
     AsioEventLoop* const request_loop =
-        scheduling_ && &operation == &state_->input ? &scheduling_->loop : nullptr;
+        peer_kind_ == PeerKind::kClient && &operation == &state_->input ? &loop_ : nullptr;
     initiate([state = state_, &operation, request_loop](error_code error,
                                                         std::size_t byte_count = 0) mutable {
       operation.is_complete = true;
@@ -292,8 +283,9 @@ class TcpStream final : public Stream {
     return {};
   }
 
+  AsioEventLoop& loop_;
   std::shared_ptr<State> state_;
-  std::shared_ptr<ClientScheduling> scheduling_;
+  PeerKind peer_kind_;
   TlsContext tls_context_;
   TlsRole tls_role_;
 };
@@ -301,12 +293,12 @@ class TcpStream final : public Stream {
 // One period during which a listener is open. Pending handlers keep it alive.
 class AcceptLoop : public std::enable_shared_from_this<AcceptLoop> {
  public:
-  AcceptLoop(AsioEventLoop& loop, Acceptor acceptor, TlsContext tls,
-             std::shared_ptr<ClientScheduling> scheduling, Listener::AcceptHandler handler)
+  AcceptLoop(AsioEventLoop& loop, Acceptor acceptor, TlsContext tls, PeerKind peer_kind,
+             Listener::AcceptHandler handler)
       : loop_(loop),
         acceptor_(std::move(acceptor)),
         tls_(std::move(tls)),
-        scheduling_(std::move(scheduling)),
+        peer_kind_(peer_kind),
         handler_(std::move(handler)) {}
 
   void wait_for_connections() {
@@ -326,8 +318,8 @@ class AcceptLoop : public std::enable_shared_from_this<AcceptLoop> {
     for (int count = 0; count < kMaxAcceptsPerIteration && acceptor_.is_open() && !error; ++count) {
       Socket socket = acceptor_.accept(error);
       if (!error) {
-        handler_(
-            std::make_unique<TcpStream>(std::move(socket), tls_, TlsRole::server, scheduling_));
+        handler_(std::make_unique<TcpStream>(loop_, std::move(socket), tls_, TlsRole::server,
+                                             peer_kind_));
       }
     }
     if (!acceptor_.is_open()) return;
@@ -343,18 +335,14 @@ class AcceptLoop : public std::enable_shared_from_this<AcceptLoop> {
   AsioEventLoop& loop_;
   Acceptor acceptor_;
   TlsContext tls_;
-  std::shared_ptr<ClientScheduling> scheduling_;
+  PeerKind peer_kind_;
   Listener::AcceptHandler handler_;
 };
 
 class AsioListener final : public TcpListener {
  public:
   AsioListener(AsioEventLoop& loop, SocketAddress address, TlsContext tls, PeerKind peer_kind)
-      : loop_(loop),
-        address_(std::move(address)),
-        tls_(std::move(tls)),
-        scheduling_(peer_kind == PeerKind::kClient ? std::make_shared<ClientScheduling>(loop)
-                                                   : nullptr) {}
+      : loop_(loop), address_(std::move(address)), tls_(std::move(tls)), peer_kind_(peer_kind) {}
 
   ~AsioListener() override { close(); }
 
@@ -368,7 +356,7 @@ class AsioListener final : public TcpListener {
       }
       Acceptor acceptor(loop_.get_io_context(), *endpoint_, /*reuse_addr=*/true);
       acceptor.non_blocking(true);
-      accept_loop_ = std::make_shared<AcceptLoop>(loop_, std::move(acceptor), tls_, scheduling_,
+      accept_loop_ = std::make_shared<AcceptLoop>(loop_, std::move(acceptor), tls_, peer_kind_,
                                                   std::move(handler));
     } catch (const boost::system::system_error& error) {
       return make_error(ErrorCode::kConnectionFailure, "cannot listen on {}: {}",
@@ -388,7 +376,7 @@ class AsioListener final : public TcpListener {
   AsioEventLoop& loop_;
   SocketAddress address_;
   TlsContext tls_;
-  std::shared_ptr<ClientScheduling> scheduling_;
+  PeerKind peer_kind_;
   std::optional<tcp::endpoint> endpoint_;
   std::shared_ptr<AcceptLoop> accept_loop_;
 };
@@ -402,8 +390,8 @@ Result<std::unique_ptr<Stream>> connect_tcp(AsioEventLoop& loop, const SocketAdd
   error_code error;
   socket.open(endpoint.protocol(), error);
   if (error) return make_connection_error(error);
-  auto stream =
-      std::make_unique<TcpStream>(std::move(socket), std::move(tls), TlsRole::client, nullptr);
+  auto stream = std::make_unique<TcpStream>(loop, std::move(socket), std::move(tls),
+                                            TlsRole::client, PeerKind::kNode);
   TRY(stream->connect(endpoint, timeout));
   return stream;
 }

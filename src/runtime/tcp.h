@@ -22,12 +22,7 @@ class TcpListener : public Listener {
   [[nodiscard]] virtual bool is_open() const = 0;
 };
 
-enum class PeerKind : std::uint8_t {
-  kNode,
-  // Input waits behind that of nodes, and a saturated loop leaves output to another thread.
-  kClient,
-};
-
+// Input from clients waits behind input from nodes.
 std::unique_ptr<TcpListener> create_tcp_listener(AsioEventLoop& loop, SocketAddress address,
                                                  TlsContext tls,
                                                  PeerKind peer_kind = PeerKind::kNode);

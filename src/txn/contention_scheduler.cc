@@ -16,6 +16,7 @@ constexpr std::uint64_t kRenewalTicks = 2;
 ContentionScheduler::ContentionScheduler(Writer& writer)
     : writer_(writer),
       run_queues_(writer.get_context().get_loop(), [this] { run_queues(); }),
+      send_claims_(writer.get_context().get_loop(), [this] { send_claims(); }),
       last_claim_id_(writer.get_context().get_loop().generate_random() >> 32U) {}
 
 Priority ContentionScheduler::make_priority() {
@@ -62,6 +63,7 @@ void ContentionScheduler::remove(Ticket& ticket) {
     queue.priorities.erase(ticket.priority_);
     queue.exclusive_priorities.erase(ticket.priority_);
     if (was_granted) {
+      has_ended_contended_turn_ |= ticket.has_rivals_;
       --queue.granted_count;
       queue.holder.reset();
     }
@@ -156,6 +158,7 @@ void ContentionScheduler::grant(Ticket& ticket) {
   for (const PageId page : ticket.pages_) {
     PageQueue& queue = queues_.at(page);
     ++queue.granted_count;
+    ticket.has_rivals_ |= writer_.get_context().get_tick_count() < queue.rivalry_end_tick;
     if (ticket.kind_ == TurnKind::kExclusive) queue.holder = ticket.priority_;
   }
   ticket.waiters_.notify_all();
@@ -187,7 +190,8 @@ void ContentionScheduler::run_queues() {
     }
     if (can_grant(*ticket)) grant(*ticket);
   }
-  send_claims();
+  if (!changed_claims_.empty())
+    send_claims_.request(std::exchange(has_ended_contended_turn_, false));
 }
 
 void ContentionScheduler::send_claims() {

@@ -31,6 +31,8 @@ class ContentionScheduler {
     [[nodiscard]] bool is_waiting() const { return state_ == State::kWaiting; }
     // Notified when is_waiting becomes false, because the turn has come or the wait timed out.
     [[nodiscard]] WaitList& get_waiters() { return waiters_; }
+    // Returns whether other writers are probably waiting for this turn to end.
+    [[nodiscard]] bool has_rivals() const { return has_rivals_; }
     [[nodiscard]] bool has_timed_out() const { return state_ == State::kTimedOut; }
 
    private:
@@ -45,6 +47,7 @@ class ContentionScheduler {
     std::vector<PageId> pages_;
     Duration turn_duration_{};
     State state_ = State::kWaiting;
+    bool has_rivals_ = false;
     // The end of the wait, and then of the turn.
     MonotonicTime deadline_;
     WaitList waiters_;
@@ -109,6 +112,8 @@ class ContentionScheduler {
 
   Writer& writer_;
   DeferredCall run_queues_;
+  DeferredCall send_claims_;
+  bool has_ended_contended_turn_ = false;
   std::uint64_t last_priority_time_ = 0;
   std::uint64_t last_claim_id_;
   absl::btree_map<Priority, Ticket*> tickets_;

@@ -155,7 +155,7 @@ Result<Runner::Outcome> Runner::try_commit(std::unique_ptr<PageTransaction> tran
       return outcome;
     }
 
-    attempt.is_urgent = ticket != nullptr;
+    attempt.is_urgent = ticket && ticket->has_rivals();
     writer_.submit(outcome.attempt);
     ticket.reset();
     fiber_.wait_until(attempt.on_settled, [&] { return attempt.is_settled(); });

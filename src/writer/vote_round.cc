@@ -27,7 +27,7 @@ bool has_writes(const Attempt& attempt) {
 }  // namespace
 
 VoteRound::VoteRound(NodeContext& context, Slot slot, LogApplier& applier,
-                     UndecidedPages& undecided, Task on_change)
+                     UndecidedPages& undecided, ChangeHandler on_change)
     : context_(context),
       slot_(slot),
       applier_(applier),
@@ -68,12 +68,8 @@ void VoteRound::submit(const AttemptRef& attempt) {
   }
   undecided_.add(attempt);
   ballot.has_quorum = ballot.replica_sets.empty();
-  if (ballot.has_quorum) on_change_();
-  if (attempt->is_urgent) {
-    flush_.request();
-  } else {
-    flush_.request_when_idle();
-  }
+  if (ballot.has_quorum) on_change_(false);
+  flush_.request(attempt->is_urgent);
 }
 
 void VoteRound::enqueue_records(Ballot& ballot) {
@@ -149,7 +145,7 @@ void VoteRound::record_acceptance(Ballot& ballot, NodeId sender) {
   if (!ballot.has_quorum) return;
   round_trip_ +=
       std::min(context_.get_time() - ballot.submit_time - round_trip_, kTickInterval) / 16;
-  on_change_();
+  on_change_(ballot.attempt->is_urgent);
 }
 
 void VoteRound::record_rejection(Ballot& ballot, NodeId sender, const Rejection& rejection) {
@@ -224,7 +220,7 @@ void VoteRound::abort_if(absl::FunctionRef<std::optional<AbortReason>(const Atte
     has_aborted = true;
   }
   drop_finished_ballots();
-  if (has_aborted) on_change_();
+  if (has_aborted) on_change_(true);
 }
 
 void VoteRound::release_votes(Ballot& ballot, AttemptState final_state) {

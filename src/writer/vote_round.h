@@ -14,9 +14,11 @@ namespace quorate {
 // replies, and aborts the losers together with everything built on them.
 class VoteRound {
  public:
-  // on_change is called when attempts may have won or have been aborted.
+  // on_change is called when attempts may have won or have been aborted. Its argument says whether
+  // anyone is waiting for that beyond their own clients.
+  using ChangeHandler = absl::AnyInvocable<void(bool is_urgent)>;
   VoteRound(NodeContext& context, Slot slot, LogApplier& applier, UndecidedPages& undecided,
-            Task on_change);
+            ChangeHandler on_change);
 
   // Requires that no attempt is voting.
   void start_epoch(Epoch epoch);
@@ -83,7 +85,7 @@ class VoteRound {
   Slot slot_;
   LogApplier& applier_;
   UndecidedPages& undecided_;
-  Task on_change_;
+  ChangeHandler on_change_;
   DeferredCall flush_;
 
   Epoch epoch_ = 0;

@@ -34,7 +34,8 @@ Writer::Writer(const Topology& topology, Slot slot, std::size_t cache_bytes, Eve
       applier_(context_, ranking_, *this),
       sync_(context_, ranking_, applier_, [this] { handle_sync_completion(); }),
       speculations_(context_, cache_, undecided_),
-      votes_(context_, slot, applier_, undecided_, [this] { append_winners_.request(); }),
+      votes_(context_, slot, applier_, undecided_,
+             [this](bool is_urgent) { handle_vote_change(is_urgent); }),
       appender_(context_, slot),
       election_(context_, slot, EntryKind::kOpenMarker,
                 [this](const EntryHeader& marker) { handle_election(marker); }),
@@ -177,13 +178,17 @@ void Writer::check_speculative_attempts() {
     PROBE("speculation.stale_read");
     return AbortReason{.cause = AbortCause::kPredecessorAborted};
   });
-  append_winners_.request();
+  handle_vote_change(true);
 }
 
 // --- Appending ---
 
-void Writer::append_winners() {
+void Writer::handle_vote_change(bool is_urgent) {
   observer_.handle_page_changes();
+  append_winners_.request(is_urgent);
+}
+
+void Writer::append_winners() {
   while (phase_ == Phase::kOpen && applier_.is_consistent() &&
          appender_.get_pending_count() < kMaxPendingEntryCount) {
     std::vector<AttemptRef> winners = votes_.take_winners(kEntryBytes);
@@ -193,6 +198,8 @@ void Writer::append_winners() {
                       .low_water_mark = votes_.get_low_water_mark(),
                       .next_page_number = next_page_number_},
                      std::move(winners));
+    // They can share the entry's frame.
+    votes_.flush();
   }
 }
 
@@ -290,7 +297,7 @@ void Writer::skip_entries(Slot slot, const EntryHeader& header) {
 
 void Writer::handle_progress() {
   sync_.complete_rounds();
-  append_winners_.request();
+  handle_vote_change(false);
 }
 
 bool Writer::is_acknowledged_by_all(EntryId entry) const {

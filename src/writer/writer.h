@@ -113,6 +113,7 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
   void apply_foreign_attempts(EntryId origin, std::string_view encoded_attempts);
   void apply_schema_change(const std::vector<TreeId>& trees);
 
+  void handle_vote_change(bool is_urgent);
   void append_winners();
 
   Slot slot_;
