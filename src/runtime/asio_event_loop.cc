@@ -200,6 +200,10 @@ void AsioEventLoop::post_request(Task task) {
   state_->request_tasks.push_back(std::move(task));
 }
 
+bool AsioEventLoop::is_saturated() const {
+  return state_->is_saturated;
+}
+
 SendThread* AsioEventLoop::find_send_thread(PeerKind peer_kind) {
   if (!state_->was_recently_saturated) return nullptr;
   std::optional<SendThread>& thread = state_->send_threads.at(static_cast<std::size_t>(peer_kind));

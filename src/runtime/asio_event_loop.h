@@ -44,8 +44,11 @@ class AsioEventLoop final : public EventLoop {
   // Queues the start of a client request behind all other work.
   void post_request(Task task);
 
-  // Returns the thread that should make the send calls to such peers, or nullptr unless requests
-  // have just had to wait for a later iteration.
+  // Returns whether requests had to wait for a later iteration.
+  [[nodiscard]] bool is_saturated() const;
+
+  // Returns the thread that should make the send calls to such peers, or nullptr unless the loop is
+  // saturated or has just been.
   SendThread* find_send_thread(PeerKind peer_kind);
 
   // Like post, but thread-safe.
