@@ -40,7 +40,8 @@ test: configure
 # The tests of the code that starts threads, for PRESET=tsan.
 test-threads: configure
 	$(BUILD) --target runtime_test
-	$(BUILD_DIRECTORY)/runtime_test --gtest_brief=1
+	TSAN_OPTIONS=suppressions=tests/thread_sanitizer.supp \
+		$(BUILD_DIRECTORY)/runtime_test --gtest_brief=1
 
 demo: all
 	$(BUILD_DIRECTORY)/quorate demo

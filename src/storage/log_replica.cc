@@ -132,7 +132,7 @@ void LogReplica::handle(NodeId sender, AppendRequest request) {
   if (buffered_appends_.size() == kMaxBufferedAppendCount) {
     buffered_appends_.erase(buffered_appends_.begin());
   }
-  buffered_appends_.try_emplace(position, std::move(request));
+  buffered_appends_.insert({position, std::move(request)});
   if (!restart_.is_active()) return;
   log_.raise_promise(position.epoch);
   append_buffered_entries();
