@@ -1,5 +1,6 @@
 #include "protocol/log_fetcher.h"
 
+#include "base/experiment.h"
 #include "base/probe.h"
 
 namespace quorate {
@@ -90,7 +91,11 @@ void LogFetcher::handle(FetchReply reply) {
       consumer_.receive_entry(slot, std::move(entry));
     }
   }
-  if (consumer_.get_received(slot).index > initial_index) {
+  const bool is_writer =
+      std::ranges::count(context_.get_placement().get_writer_nodes(), context_.get_self()) > 0;
+  if (is_writer && is_experiment("only-pull") && !is_behind(slot)) return;
+  if (consumer_.get_received(slot).index > initial_index ||
+      (is_writer && is_experiment("always-subscribe"))) {
     PROBE("fetcher.received_entries");
     send_request(slot);
   }

@@ -28,12 +28,17 @@ struct LogEntryRecord {
 };
 
 // The order of the alternatives is part of the storage format.
-using WalRecord = std::variant<LogStateRecord, LogEntryRecord>;
+struct VoteRecord {
+  Slot slot = 0;
+  std::string_view attempts;
+};
+using WalRecord = std::variant<LogStateRecord, LogEntryRecord, VoteRecord>;
 
 // What the WAL holds of one log.
 struct ReplayedLog {
   void apply(LogStateRecord record);
   void apply(LogEntryRecord record);
+  void apply(VoteRecord /*record*/) {}
 
   // Returns false if a damaged frame took an entry with it. That leaves a gap, or brings back the
   // entry that the lost one replaced.
