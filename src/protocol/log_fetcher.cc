@@ -1,6 +1,5 @@
 #include "protocol/log_fetcher.h"
 
-#include "base/experiment.h"
 #include "base/probe.h"
 
 namespace quorate {
@@ -91,11 +90,7 @@ void LogFetcher::handle(FetchReply reply) {
       consumer_.receive_entry(slot, std::move(entry));
     }
   }
-  const bool is_writer =
-      std::ranges::count(context_.get_placement().get_writer_nodes(), context_.get_self()) > 0;
-  if (is_writer && is_experiment("only-pull") && !is_behind(slot)) return;
-  if (consumer_.get_received(slot).index > initial_index ||
-      (is_writer && is_experiment("always-subscribe"))) {
+  if (consumer_.get_received(slot).index > initial_index) {
     PROBE("fetcher.received_entries");
     send_request(slot);
   }

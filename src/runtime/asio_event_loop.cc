@@ -14,7 +14,6 @@
 #include <tuple>
 #include <vector>
 
-#include "base/experiment.h"
 #include "runtime/fiber.h"
 #include "runtime/send_thread.h"
 
@@ -95,13 +94,11 @@ class AsioEventLoop::State {
   }
 
   void add_idle_task(Task task) {
-    if ((!is_saturated && request_tasks.empty()) || is_experiment("no-batch-delay")) {
+    if (!is_saturated && request_tasks.empty()) {
       deferred_tasks.push_back(std::move(task));
       return;
     }
-    if (idle_tasks_.empty())
-      idle_task_deadline_ =
-          read_boot_clock() + kMaxIdleTaskDelay * (is_experiment("batch-2ms") ? 2 : 1);
+    if (idle_tasks_.empty()) idle_task_deadline_ = read_boot_clock() + kMaxIdleTaskDelay;
     idle_tasks_.push_back(std::move(task));
   }
 
@@ -125,7 +122,7 @@ class AsioEventLoop::State {
     while (run_first_task(request_tasks)) {
       while (run_first_task(posted_tasks)) {
       }
-      if (read_boot_clock() >= deadline && !is_experiment("no-request-budget")) break;
+      if (read_boot_clock() >= deadline) break;
     }
     is_saturated = !request_tasks.empty();
     if (is_saturated) saturation_end_ = deadline + kSaturationHoldTime;
@@ -208,7 +205,7 @@ bool AsioEventLoop::is_saturated() const {
 }
 
 SendThread* AsioEventLoop::find_send_thread(PeerKind peer_kind) {
-  if (!state_->was_recently_saturated || is_experiment("no-send-threads")) return nullptr;
+  if (!state_->was_recently_saturated) return nullptr;
   std::optional<SendThread>& thread = state_->send_threads.at(static_cast<std::size_t>(peer_kind));
   return thread ? &*thread : &thread.emplace(*this);
 }

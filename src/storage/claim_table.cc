@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/experiment.h"
 #include "base/probe.h"
 
 namespace quorate {
@@ -22,9 +21,7 @@ std::optional<Slot> ClaimTable::find_older_claimant(PageId page, Slot slot,
   const auto claimants = pages_.find(page);
   if (claimants == pages_.end() || claimants->second.empty()) return std::nullopt;
   const Claimant& oldest = claimants->second.front();
-  if (is_experiment("no-claim-rejection") || oldest.slot == slot ||
-      oldest.claim.priority > priority)
-    return std::nullopt;
+  if (oldest.slot == slot || oldest.claim.priority > priority) return std::nullopt;
   return oldest.slot;
 }
 

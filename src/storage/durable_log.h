@@ -28,17 +28,12 @@ struct LogEntryRecord {
 };
 
 // The order of the alternatives is part of the storage format.
-struct VoteRecord {
-  Slot slot = 0;
-  std::string_view attempts;
-};
-using WalRecord = std::variant<LogStateRecord, LogEntryRecord, VoteRecord>;
+using WalRecord = std::variant<LogStateRecord, LogEntryRecord>;
 
 // What the WAL holds of one log.
 struct ReplayedLog {
   void apply(LogStateRecord record);
   void apply(LogEntryRecord record);
-  void apply(VoteRecord /*record*/) {}
 
   // Returns false if a damaged frame took an entry with it. That leaves a gap, or brings back the
   // entry that the lost one replaced.

@@ -28,7 +28,6 @@ class LogStore {
   // Returns whether messages that add to the logs may be handled.
   [[nodiscard]] bool has_room() const;
 
-  WriteAheadLog& get_wal() { return wal_; }
   [[nodiscard]] const WriteAheadLog& get_wal() const { return wal_; }
   [[nodiscard]] std::size_t get_bytes() const;
   [[nodiscard]] bool is_active() const;

@@ -97,13 +97,7 @@ void SegmentReplica::handle(NodeId /*sender*/, const FenceReply& reply) {
 void SegmentReplica::handle(NodeId sender, const VoteRequest& request) {
   if (pages_.is_full() || votes_.get_held_bytes() > kMaxHeldBytes) return;
   VoteReply reply = votes_.receive(request, applied_.at(request.slot), is_fence_passed_);
-  if (!is_fence_passed_) return;
-  if (vote_wal == nullptr) {
-    context_.send(sender, std::move(reply));
-  } else if (!vote_wal->is_backlogged()) {
-    vote_wal->append(WalRecord(VoteRecord{request.slot, request.attempts}));
-    vote_wal->run_when_durable([this, sender, reply] { context_.send(sender, reply); });
-  }
+  if (is_fence_passed_) context_.send(sender, std::move(reply));
 }
 
 void SegmentReplica::handle(NodeId /*sender*/, const AbortNotice& notice) {

@@ -3,7 +3,6 @@
 #include <deque>
 
 #include "protocol/log_fetcher.h"
-#include "storage/durable_log.h"
 #include "storage/page_copier.h"
 #include "storage/vote_table.h"
 #include "storage/voting_fence.h"
@@ -27,9 +26,6 @@ class SegmentReplica final : private LogConsumer {
   [[nodiscard]] const PageStore& get_pages() const { return pages_; }
   [[nodiscard]] Snapshot get_applied() const { return get_indexes(applied_); }
   [[nodiscard]] std::size_t get_held_bytes() const { return votes_.get_held_bytes(); }
-
-  // If set, a vote is sent only once its records are durable.
-  WriteAheadLog* vote_wal = nullptr;
 
   void tick();
   void handle_disconnect(NodeId peer) { ranking_.record_disconnect(peer); }

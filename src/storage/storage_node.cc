@@ -1,7 +1,5 @@
 #include "storage/storage_node.h"
 
-#include "base/experiment.h"
-
 namespace quorate {
 namespace {
 
@@ -36,7 +34,6 @@ StorageNode::StorageNode(const Topology& topology, NodeId self, StorageOptions o
           loop, store,
           [this] {
             if (!segments_) segments_.emplace(context_, options_, database_, progress_);
-            if (is_experiment("durable-votes")) segments_->vote_wal = &logs_.get_wal();
           },
           [this] {
             if (segments_) segments_->handle_database_damage();

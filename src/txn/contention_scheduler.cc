@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/experiment.h"
 #include "base/probe.h"
 
 namespace quorate {
@@ -98,8 +97,7 @@ bool ContentionScheduler::is_blocked(const PageQueue& queue, Priority priority,
   if (queue.holder) return *queue.holder != priority;
   if (queue.granted_count > 0) return false;
   if (!queue.priorities.empty() && *queue.priorities.begin() < priority) return true;
-  return avoids_rivals && !is_experiment("no-rivalry") &&
-         writer_.get_context().get_tick_count() < queue.rivalry_end_tick;
+  return avoids_rivals && writer_.get_context().get_tick_count() < queue.rivalry_end_tick;
 }
 
 void ContentionScheduler::handle(NodeId sender, const TurnNotice& notice) {

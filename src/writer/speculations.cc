@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/experiment.h"
 #include "base/probe.h"
 #include "page/redo.h"
 
@@ -20,7 +19,6 @@ std::optional<PageVersion> Speculations::find_version(PageId page) const {
 }
 
 void Speculations::start(const TurnNotice& notice) {
-  if (is_experiment("no-speculation")) return;
   const CommittedPage* const base = cache_.find_newest(notice.page);
   if (base == nullptr || !base->image->is_leaf() || notice.redo_base_version != base->version ||
       !undecided_.find_accesses(notice.page).empty()) {
