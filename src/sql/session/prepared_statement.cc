@@ -8,10 +8,11 @@ Result<std::shared_ptr<PreparedStatement>> PreparedStatement::create(
     std::shared_ptr<ParsedStatement> statement, SessionContext& context) {
   std::shared_ptr<CachedPlan> plan;
   if (statement->has_plan()) plan = TRY(statement->get_plan(context, context.get_catalog()));
-  std::shared_ptr<PreparedStatement> prepared = statement->latest_preparation.lock();
+  std::weak_ptr<PreparedStatement>& latest = statement->latest_preparation;
+  std::shared_ptr<PreparedStatement> prepared = latest.lock();
   if (!prepared || prepared->plan_ != plan) {
-    prepared = std::make_shared<PreparedStatement>(statement, std::move(plan));
-    statement->latest_preparation = prepared;
+    prepared = std::make_shared<PreparedStatement>(std::move(statement), std::move(plan));
+    latest = prepared;
   }
   return prepared;
 }
