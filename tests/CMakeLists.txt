@@ -61,4 +61,5 @@ add_subdirectory(promises)
 add_subdirectory(simulation)
 
 add_test(NAME model COMMAND ${PROJECT_SOURCE_DIR}/model/check)
-set_tests_properties(model PROPERTIES LABELS "model;external" PROCESSORS 8 TIMEOUT 1200)
+# COST starts the longest test first.
+set_tests_properties(model PROPERTIES LABELS "model;external" PROCESSORS 8 TIMEOUT 1200 COST 1000)
