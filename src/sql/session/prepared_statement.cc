@@ -5,6 +5,7 @@
 namespace quorate {
 
 Result<std::shared_ptr<PreparedStatement>> PreparedStatement::create(
+    // NOLINTNEXTLINE(performance-unnecessary-value-param): the check misses moves into make_shared.
     std::shared_ptr<ParsedStatement> statement, SessionContext& context) {
   std::shared_ptr<CachedPlan> plan;
   if (statement->has_plan()) plan = TRY(statement->get_plan(context, context.get_catalog()));
