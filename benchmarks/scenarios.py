@@ -11,7 +11,6 @@ import re
 import signal
 import subprocess
 import tempfile
-import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -24,6 +23,12 @@ RATE = "--rate 40000"
 COUNTER = "--mix hot --rate 2000"
 REPLAY = "--mode interactive --set quorate.on_conflict=replay"
 HOT_CLASSES = ("hub_transfer", "inspect")
+INTERACTIVE = "--mix regional --mode interactive --rate 20000"
+# Lets contended leaves split.
+INTERACTIVE_WARMUP_SECONDS = 15
+# The events occur at the start of these seconds of a run, which count from 1.
+KILL_SECOND = 3
+RESTART_SECOND = 7
 
 
 @dataclass
@@ -60,27 +65,49 @@ class Cluster:
                 counters.update({row.split("|")[0]: int(row.split("|")[1]) for row in rows.split()})
         return counters
 
-    def measure(self, label: str, arguments: str, warmup_seconds: int = 2) -> None:
+    def measure(self, label: str, arguments: str, warmup_seconds: int = 2) -> float:
+        """Prints the results of one run, and returns its commits per second."""
         initial_counters = self.read_counters()
         output = self.run_command(
             f"bench run --no-idempotency-keys --seconds {self.options.seconds} "
             f"--warmup {warmup_seconds} {arguments}"
         )
         counters = self.read_counters() - initial_counters
-        print(label, *describe_run(json.loads(output.splitlines()[-1]), counters), flush=True)
+        run = json.loads(output.splitlines()[-1])
+        print(label, *describe_run(run, counters), flush=True)
+        return float(run["commits_per_second"])
 
     def measure_failure(self, label: str, *names: str) -> None:
-        """Kills nodes under load, restarts them 4 s later, and prints each second's p99."""
-        command = f"bench run --data-dir {self.directory} {RATE} --seconds 12 --warmup 4".split()
-        with subprocess.Popen([self.options.quorate, *command], stdout=subprocess.PIPE) as load:
-            time.sleep(6)
-            self.kill(*names)
-            time.sleep(4)
-            self.run_command("cluster start")
-            output = load.communicate()[0].decode()
-        latencies = re.findall(r"^ *\d+ s .* p99 +([\d.]+) ms", output, re.MULTILINE)
-        failed_count = json.loads(output.splitlines()[-1])["failed"]
-        print(label, "p99/s", *(round(float(ms)) for ms in latencies), f"failed={failed_count}")
+        """Kills nodes under load, restarts them, and prints each second's p99."""
+        command = f"bench run --data-dir {self.directory} {RATE} --seconds 12 --warmup 3".split()
+        latencies = []
+        with subprocess.Popen(
+            [self.options.quorate, *command], stdout=subprocess.PIPE, text=True
+        ) as load:
+            for line in load.stdout or ():
+                if progress := re.match(r" *(\d+) s .* p99 +([\d.]+) ms", line):
+                    latencies.append(round(float(progress[2])))
+                    if int(progress[1]) == KILL_SECOND - 1:
+                        self.kill(*names)
+                    elif int(progress[1]) == RESTART_SECOND - 1:
+                        self.run_command("cluster start")
+        if load.returncode != 0:
+            raise subprocess.CalledProcessError(load.returncode, load.args)
+        run = json.loads(line)
+        print(label, f"kill_second={KILL_SECOND} restart_second={RESTART_SECOND} p99/s", *latencies,
+              f"{run['commits_per_second']:.0f}/s failed={run['failed']}", flush=True)
+
+    def print_memory(self) -> None:
+        """Prints the largest current and peak resident set of a writer and of a storage node."""
+        nodes = self.list_nodes()
+        for role in ("writer", "storage"):
+            statuses = "".join(Path(f"/proc/{node['pid']}/status").read_text()
+                               for node in nodes if node["role"] == role)
+            current_mib, peak_mib = (
+                max(map(int, re.findall(rf"{field}:\s+(\d+)", statuses))) // 1024
+                for field in ("VmRSS", "VmHWM")
+            )
+            print(f"memory {role} rss={current_mib}MiB peak={peak_mib}MiB", flush=True)
 
 
 def describe_run(run: dict[str, Any], counters: Counter[str]) -> Iterator[str]:
@@ -98,7 +125,7 @@ def describe_run(run: dict[str, Any], counters: Counter[str]) -> Iterator[str]:
         yield f"failed={run['failed']}"
     if run["mix"] == "hot":
         commits = run["writer_commits"]
-        yield f"min_share={min(commits) * len(commits) / sum(commits):.0%}"
+        yield f"max={run['max_ms']:.0f} min_share={min(commits) * len(commits) / sum(commits):.0%}"
 
 
 @contextmanager
@@ -112,6 +139,7 @@ def create_cluster(
             cluster.run_command(f"bench load --scale {options.scale} {features}")
             yield cluster
             cluster.run_command("bench check")
+            print("check passed", flush=True)
         finally:
             cluster.run_command("cluster stop")
 
@@ -121,10 +149,12 @@ def measure_contention(options: argparse.Namespace) -> None:
         cluster.measure("counter", COUNTER)
         cluster.measure("counter-closed", "--mix hot")
         cluster.measure("counter-replay", f"{COUNTER} {REPLAY}")
+        cluster.measure("counter-interactive", "--mix hot --clients 60 --mode interactive")
         cluster.measure("counter-mixed", "--mix hot --clients 60 --interactive-percent 10")
         cluster.measure("freight", RATE, 4)
         cluster.measure("freight-closed", "")
         cluster.measure("bulk", "--rate 10000 --bulk-update-interval 2")
+        cluster.measure("interactive", INTERACTIVE, INTERACTIVE_WARMUP_SECONDS)
         cluster.measure("single", "--routing single", 4)
         cluster.measure("random", "--routing random", 4)
 
@@ -146,7 +176,7 @@ def measure_schemas(options: argparse.Namespace) -> None:
     features = "--with serial-keys,random-index,status-index,upserts,tracking"
     with create_cluster(options, ZONES, features) as cluster:
         cluster.measure("harsh", "--weight track=10 --region-skew 0.5", 4)
-        cluster.measure("harsh-interactive", "--mix regional --mode interactive --rate 20000", 20)
+        cluster.measure("harsh-interactive", INTERACTIVE, INTERACTIVE_WARMUP_SECONDS)
 
 
 def measure_failures(options: argparse.Namespace) -> None:
@@ -158,9 +188,12 @@ def measure_failures(options: argparse.Namespace) -> None:
 
 def measure_load(options: argparse.Namespace) -> None:
     with create_cluster(options, "") as cluster:
-        cluster.measure("closed", "", 4)
-        for rate in (10, 40, 70, 100, 120, 140, 280):
+        peak_rate = cluster.measure("closed", "", 4)
+        for rate in (10, 40, 80, 100, 120):
             cluster.measure(f"rate-{rate}k", f"--rate {rate}000")
+        cluster.print_memory()
+        cluster.measure("overload", f"--rate {2 * peak_rate:.0f}")
+        cluster.print_memory()
 
 
 GROUPS: dict[str, Callable[[argparse.Namespace], None]] = {
@@ -176,7 +209,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("groups", nargs="+", choices=GROUPS)
     parser.add_argument("--quorate", default="build/release/quorate", help="the binary to measure")
-    parser.add_argument("--seconds", type=int, default=10, help="the measured interval of a run")
+    parser.add_argument("--seconds", type=int, default=5, help="the measured interval of a run")
     parser.add_argument("--scale", type=int, default=50)
     parser.add_argument("--base-port", type=int, default=7000)
     options = parser.parse_args()
