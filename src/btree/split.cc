@@ -106,10 +106,8 @@ void split_for_insertion(PageSource& source, TreeId tree, PageHandle page, std::
 
 Result<void> split_at_key(PageSource& source, TreeId tree, std::string_view key) {
   auto [leaf, index] = TRY(find_position(source, tree, key));
-  if (index == 0 || index == leaf.image->get_entry_count()) return {};
-  // The new high key fits, because the entry that has it leaves.
-  SplitPoint point{index, std::string(leaf.image->get_key(index))};
-  split_page(source, tree, std::move(leaf), std::move(point));
+  if (index == 0 || count_bytes_below(*leaf.image, index) + key.size() > Page::kCapacity) return {};
+  split_page(source, tree, std::move(leaf), {index, std::string(key)});
   return {};
 }
 

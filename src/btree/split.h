@@ -10,8 +10,8 @@ namespace quorate {
 // root keeps its id and gains a level. One split may not make enough room for a large entry.
 void split_for_insertion(PageSource& source, TreeId tree, PageHandle page, std::string_view key);
 
-// Splits the leaf that covers key before its first entry that is not less than key, if it has
-// entries on both sides.
+// Makes key the lower bound of a new leaf, which may be empty. Does nothing if the leaf that covers
+// key has no entry below it, so a repeated call has no effect.
 Result<void> split_at_key(PageSource& source, TreeId tree, std::string_view key);
 
 }  // namespace quorate

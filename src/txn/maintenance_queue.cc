@@ -1,10 +1,13 @@
 #include "txn/maintenance_queue.h"
 
+#include <algorithm>
+
 namespace quorate {
 namespace {
 
 constexpr std::size_t kMaxSeparatorCount = 1'000'000;
-constexpr std::size_t kMaxContentionSplitCount = 4096;
+constexpr std::size_t kMaxContendedLeafCount = 4096;
+constexpr std::size_t kMaxSplitsPerLeaf = 128;
 constexpr std::size_t kMaxUnderfullLeafCount = 250'000;
 
 }  // namespace
@@ -14,10 +17,10 @@ void MaintenanceQueue::add_separator(Separator separator) {
   separator_waiter_.notify();
 }
 
-void MaintenanceQueue::add_contention_split(TreeKey split) {
-  if (contention_splits_.size() < kMaxContentionSplitCount) {
-    contention_splits_.insert(std::move(split));
-  }
+void MaintenanceQueue::add_contention_split(PageId leaf, TreeKey split) {
+  if (contention_splits_.size() >= kMaxContendedLeafCount) return;
+  absl::btree_set<TreeKey>& splits = contention_splits_[leaf];
+  if (splits.size() < kMaxSplitsPerLeaf) splits.insert(std::move(split));
   split_waiters_.notify_all();
 }
 
@@ -42,13 +45,25 @@ std::vector<Separator> MaintenanceQueue::take_separators(std::size_t max_count) 
   return batch;
 }
 
-TreeKey MaintenanceQueue::take_contention_split() {
+void MaintenanceQueue::process_contention_splits(
+    absl::FunctionRef<void(std::span<const TreeKey>)> apply) {
+  const auto find_idle_leaf = [&] {
+    return std::ranges::find_if(contention_splits_, [&](const auto& entry) {
+      return !splitting_leaves_.contains(entry.first);
+    });
+  };
   const auto waiter = std::make_shared<Waiter>();
-  while (contention_splits_.empty()) {
+  while (find_idle_leaf() == contention_splits_.end()) {
     split_waiters_.add(waiter);
     waiter->wait();
   }
-  return std::move(contention_splits_.extract(contention_splits_.begin()).value());
+  const auto entry = find_idle_leaf();
+  const PageId leaf = entry->first;
+  const std::vector<TreeKey> splits(entry->second.rbegin(), entry->second.rend());
+  contention_splits_.erase(entry);
+  splitting_leaves_.insert(leaf);
+  apply(splits);
+  splitting_leaves_.erase(leaf);
 }
 
 std::vector<TreeKey> MaintenanceQueue::take_underfull_leaves(

@@ -62,6 +62,9 @@ Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
   if (outcome.kind == Outcome::Kind::kCommitted) return {};
   PROBE("txn.interactive_loss");
   ++contender.loss_count;
+  if (const std::vector<PageId> pages = outcome.get_lost_pages(); !pages.empty()) {
+    services_.conflicts.record_interactive_loss(*outcome.attempt, pages);
+  }
   Failure error = make_loss_error(outcome);
   if (delays_conflict_error_) {
     TRY(wait_for_turn(contender, outcome, kInteractiveWaitTimeout));
@@ -124,7 +127,13 @@ Result<void> Runner::run_with_retries(const TransactionOptions& options, TurnKin
       }
       PROBE("txn.re_executed");
       if (outcome.get_cause() == AbortCause::kPageConflict) ++contender.loss_count;
+      if (outcome.get_cause() == AbortCause::kPredecessorAborted) {
+        services_.conflicts.record_cascade(*outcome.attempt);
+      }
       if (outcome.get_cause() == AbortCause::kWriterRecovered) TRY(fiber_.synchronize());
+    }
+    if (const PageAccess* const access = outcome.find_lost_access()) {
+      services_.conflicts.record_conflict(*access);
     }
     TRY(wait_for_turn(contender, outcome, kOneShotWaitTimeout));
   }
@@ -204,14 +213,10 @@ Result<void> Runner::wait_for_schema_change(const Attempt& attempt) {
 // --- Losing ---
 
 Result<void> Runner::wait_for_turn(Contender& contender, const Outcome& outcome, Duration timeout) {
+  const std::vector<PageId> lost_pages = outcome.get_lost_pages();
+  if (lost_pages.empty()) return {};
   std::vector<PageId>& pages = contender.pages;
-  if (outcome.kind == Outcome::Kind::kBlocked) {
-    std::ranges::copy(outcome.blocked_pages, std::back_inserter(pages));
-  } else if (outcome.get_cause() == AbortCause::kPageConflict) {
-    pages.push_back(outcome.get_reason().page);
-  } else {
-    return {};
-  }
+  std::ranges::copy(lost_pages, std::back_inserter(pages));
   // A transaction that keeps losing may do so on a different page each time.
   if (contender.loss_count > 1 ||
       (contender.loss_count == 1 && outcome.attempt->pages.size() > kLargePageCount)) {
@@ -222,9 +227,9 @@ Result<void> Runner::wait_for_turn(Contender& contender, const Outcome& outcome,
   std::ranges::sort(pages);
   pages.erase(std::ranges::unique(pages).begin(), pages.end());
 
-  // The sooner a conflict is analysed, the fewer unrelated changes the page has.
+  // A winner on another writer is often applied only during the wait.
   const PageAccess* const access = outcome.find_lost_access();
-  const bool is_recorded = access == nullptr || services_.conflicts.try_record_conflict(*access);
+  const bool needs_sample = access != nullptr && !services_.conflicts.is_winner_applied(*access);
   contender.ticket = services_.scheduler.enqueue(
       {.priority = contender.priority,
        .kind = contender.kind,
@@ -233,7 +238,7 @@ Result<void> Runner::wait_for_turn(Contender& contender, const Outcome& outcome,
        .turn_duration = std::min(2 * contender.duration + kTurnSlack, kMaxTurnDuration)});
   TRY(fiber_.wait_interruptibly(contender.ticket->get_waiters(),
                                 [&] { return !contender.ticket->is_waiting(); }));
-  if (!is_recorded) services_.conflicts.record_conflict(*access);
+  if (needs_sample) services_.conflicts.sample_winner(*access);
   return {};
 }
 
@@ -267,6 +272,12 @@ Failure Runner::make_loss_error(const Outcome& outcome) const {
                                              ? services_.describe_tree(access->tree)
                                              : "a page",
                                          rival.empty() ? "an unknown writer" : rival));
+}
+
+std::vector<PageId> Runner::Outcome::get_lost_pages() const {
+  if (kind == Kind::kBlocked) return blocked_pages;
+  if (get_cause() == AbortCause::kPageConflict) return {get_reason().page};
+  return {};
 }
 
 const PageAccess* Runner::Outcome::find_lost_access() const {

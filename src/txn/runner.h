@@ -71,6 +71,8 @@ class Runner final : public TransactionRunner {
     AttemptRef attempt;
     std::vector<PageId> blocked_pages;
 
+    // Returns blocked_pages, or the page of a conflict. Empty after any other abort.
+    [[nodiscard]] std::vector<PageId> get_lost_pages() const;
     // Returns the access to the page that was lost or blocked, or nullptr.
     [[nodiscard]] const PageAccess* find_lost_access() const;
 

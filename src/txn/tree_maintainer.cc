@@ -68,11 +68,12 @@ void TreeMaintainer::post_separators() {
 void TreeMaintainer::split_contended_leaves() {
   Runner runner(services_);
   while (true) {
-    const TreeKey split = services_.maintenance.take_contention_split();
-    run_batch<TreeKey>(runner, {&split, 1},
-                       [](PageTransaction&, PageSource& source, const TreeKey& item) {
-                         return split_at_key(source, item.tree, item.key);
-                       });
+    // In descending order, every split finds the lower entries still on its leaf.
+    services_.maintenance.process_contention_splits([&](std::span<const TreeKey> splits) {
+      run_batch(runner, splits, [](PageTransaction&, PageSource& source, const TreeKey& split) {
+        return split_at_key(source, split.tree, split.key);
+      });
+    });
   }
 }
 

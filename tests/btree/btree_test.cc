@@ -211,17 +211,17 @@ TEST(BtreeTest, MergesFreeThePagesOfErasedRowsAtEveryLevel) {
 }
 
 // Each character is the value of the row whose key is its index. A space is an absent row.
+Page make_page(std::string_view rows) {
+  Page page;
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    if (rows[index] == ' ') continue;
+    page.insert_entry(page.get_entry_count(), std::to_string(index), rows.substr(index, 1));
+  }
+  return page;
+}
+
 std::optional<std::string> find_split(std::string_view base, std::string_view loser,
                                       std::string_view winner) {
-  const auto make_page = [](std::string_view rows) {
-    Page page;
-    for (std::size_t index = 0; index < rows.size(); ++index) {
-      if (rows[index] != ' ') {
-        page.insert_entry(page.get_entry_count(), std::to_string(index), rows.substr(index, 1));
-      }
-    }
-    return page;
-  };
   return find_contention_split(make_page(base), make_page(loser), make_page(winner));
 }
 
@@ -236,6 +236,17 @@ TEST(ContentionSplitTest, LeavesTrueConflictsAndRowsWrittenTogether) {
   EXPECT_EQ(find_split("aaaaa", "aabaa", "bacaa"), std::nullopt);
   EXPECT_EQ(find_split("aaa  ", "aaab ", "aaa b"), std::nullopt);
   EXPECT_EQ(find_split("aaaaa", "bbaaa", "aaaab"), std::nullopt);
+}
+
+TEST(ContentionSplitTest, TreatsAMovedIndexEntryAsOneRow) {
+  EXPECT_EQ(find_split("a aaa", " aaaa", "a aab"), "3");
+  EXPECT_EQ(find_changed_key(make_page("aa a"), make_page(" aaa")), "2");
+}
+
+TEST(ContentionSplitTest, FindsNoChangedKeyForAnAppendOrSeveralRows) {
+  EXPECT_EQ(find_changed_key(make_page("aaa"), make_page("aba")), "1");
+  EXPECT_EQ(find_changed_key(make_page("aaa"), make_page("aaab")), std::nullopt);
+  EXPECT_EQ(find_changed_key(make_page("aaa"), make_page("bab")), std::nullopt);
 }
 
 TEST(BtreeTest, SameSizeUpdateLogsOnlyTheChangedBytes) {

@@ -12,6 +12,9 @@ namespace quorate {
 namespace {
 
 constexpr std::int64_t kMaxRangeSize = 8192;
+// A closed connection wastes its range, so a sequence must have room for this many ranges of the
+// size that get_shared_range_size returns.
+constexpr std::int64_t kMinSharedRangeCount = std::int64_t{1} << 23U;
 // Bounds the memory that lets a re-execution repeat values. New values would be as unique.
 constexpr std::size_t kMaxRepeatedValues = std::size_t{1} << 20U;
 // A range that is used up within this time is followed by one of twice the size.
@@ -45,6 +48,19 @@ Result<std::int64_t> get_next_value(const SequenceSchema& sequence, const Counte
                     R"(nextval: reached {} value of sequence "{}" ({}))",
                     is_ascending ? "maximum" : "minimum", sequence.name,
                     is_ascending ? sequence.maximum : sequence.minimum);
+}
+
+// Each new range starts on the last leaf of an index on the values, which all connections share.
+// So a connection takes as many values as the others reserved since previous_value, its last one.
+std::int64_t get_shared_range_size(const SequenceSchema& sequence, std::int64_t previous_value,
+                                   std::int64_t next_value) {
+  const absl::int128 foreign_count =
+      (absl::int128(next_value) - previous_value) / sequence.increment - 1;
+  const absl::int128 value_count = (absl::int128(sequence.maximum) - sequence.minimum) /
+                                   (sequence.increment > 0 ? absl::int128(sequence.increment)
+                                                           : -absl::int128(sequence.increment));
+  return static_cast<std::int64_t>(std::clamp<absl::int128>(
+      std::min(foreign_count, value_count / kMinSharedRangeCount), 1, kMaxRangeSize));
 }
 
 auto get_range_parameters(const SequenceSchema& sequence) {
@@ -179,6 +195,10 @@ Result<void> SequenceCache::reserve_range(State& state) {
     Counter counter = TRY(read_counter(transaction, sequence));
     range.generation = counter.generation;
     range.next_value = TRY(get_next_value(sequence, counter));
+    if (is_busy && state.range.size > 0 && range.generation == state.range.generation) {
+      range.size = std::max(
+          range.size, get_shared_range_size(sequence, state.range.next_value, range.next_value));
+    }
     const absl::int128 limit = sequence.increment > 0 ? sequence.maximum : sequence.minimum;
     const absl::int128 step_count =
         std::min<absl::int128>(range.size - 1, (limit - range.next_value) / sequence.increment);

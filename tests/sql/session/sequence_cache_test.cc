@@ -31,6 +31,14 @@ TEST_F(SequenceCacheTest, BusySessionReservesFewRangesWithoutGaps) {
   EXPECT_EQ(writer_.one_shot_count - initial_count, 10);
 }
 
+TEST_F(SequenceCacheTest, RangeGrowsToWhatOtherSessionsReservedMeanwhile) {
+  EXPECT_THAT(generate_values(session_, 1), has_responses("1"));
+  generate_values(peer_, 127);
+  const std::uint64_t initial_count = writer_.one_shot_count;
+  EXPECT_EQ(generate_values(session_, 127).back(), "255");
+  EXPECT_EQ(writer_.one_shot_count - initial_count, 1);
+}
+
 TEST_F(SequenceCacheTest, RarelyUsedSequenceIsConsecutiveAcrossSessions) {
   for (int value = 1; value <= 6; ++value) {
     EXPECT_THAT(generate_values(value % 2 == 0 ? session_ : peer_, 1),

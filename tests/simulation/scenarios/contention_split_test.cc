@@ -1,0 +1,91 @@
+// Interactive transactions on different rows of one leaf stop conflicting once it has been split.
+
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace quorate::simulation {
+namespace {
+
+class ContentionSplitScenario : public Scenario {
+ protected:
+  static constexpr std::size_t kClientCount = 24;
+  using ClientWrite = std::function<Result<void>(Transaction&, std::size_t client)>;
+
+  static TreeId get_tree() { return get_initial_tree(0, 20); }
+
+  static NodeId get_writer(std::size_t client) { return client % 2 == 0 ? kWriterA : kWriterB; }
+
+  // Starts one interactive transaction per client at once, and then retries the losers one at a
+  // time. Returns the number of losers.
+  std::size_t run_round(const ClientWrite& write) {
+    const auto plan_write = [&](std::size_t client) {
+      return make_interactive({.body = [write, client](RecordingTransaction& recording) {
+        return write(recording.get_transaction(), client);
+      }});
+    };
+    std::vector<const TransactionRecord*> transactions;
+    for (std::size_t client = 0; client < kClientCount; ++client) {
+      transactions.push_back(&start(get_writer(client), plan_write(client)));
+    }
+    std::vector<std::size_t> losers;
+    for (std::size_t client = 0; client < kClientCount; ++client) {
+      if (wait_for_outcome(*transactions[client]) != Outcome::kCommitted) losers.push_back(client);
+    }
+    for (const std::size_t client : losers) {
+      run_for(10ms);
+      commit(get_writer(client), plan_write(client));
+    }
+    run_for(100ms);
+    return losers.size();
+  }
+
+  void insert_client_rows() {
+    commit(kWriterA, {.body = [](RecordingTransaction& recording) -> Result<void> {
+             for (std::size_t client = 0; client < kClientCount; ++client) {
+               TRY(recording.get_transaction().put(get_tree(), fmt::format("{:02}", client), "0"));
+             }
+             return {};
+           }});
+    run_for(100ms);
+  }
+};
+
+TEST_F(ContentionSplitScenario, UpdatesOfDifferentRowsStopConflicting) {
+  insert_client_rows();
+  std::size_t round = 0;
+  const ClientWrite update = [&](Transaction& transaction, std::size_t client) {
+    return transaction.put(get_tree(), fmt::format("{:02}", client), std::to_string(round + 1));
+  };
+  EXPECT_GE(run_round(update), kClientCount - 2);
+  for (round = 1; round < 10; ++round) {
+    run_round(update);
+  }
+  EXPECT_EQ(run_round(update), 0);
+}
+
+TEST_F(ContentionSplitScenario, AscendingInsertionsOfDifferentClientsStopConflicting) {
+  std::size_t round = 0;
+  const ClientWrite insert = [&](Transaction& transaction, std::size_t client) {
+    return transaction.put(get_tree(), fmt::format("{:02}-{:03}", client, round), "value");
+  };
+  EXPECT_GE(run_round(insert), kClientCount - 2);
+  for (round = 1; round < 10; ++round) {
+    run_round(insert);
+  }
+  EXPECT_EQ(run_round(insert), 0);
+}
+
+TEST_F(ContentionSplitScenario, RowsWrittenTogetherStayOnOneLeaf) {
+  insert_client_rows();
+  std::size_t round = 0;
+  const ClientWrite transfer = [&](Transaction& transaction, std::size_t client) -> Result<void> {
+    const std::string value = std::to_string(round + 1);
+    TRY(transaction.put(get_tree(), fmt::format("{:02}", client), value));
+    return transaction.put(get_tree(), fmt::format("{:02}", (client + 1) % kClientCount), value);
+  };
+  for (; round < 6; ++round) {
+    EXPECT_GE(run_round(transfer), kClientCount - 2);
+  }
+}
+
+}  // namespace
+}  // namespace quorate::simulation
