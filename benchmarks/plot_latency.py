@@ -25,7 +25,7 @@ def draw_text(x: float, y: float, text: str, anchor: str = "middle", color: str 
 
 def draw_plot(series: dict[str, list[Point]]) -> Iterator[str]:
     rates, latencies_ms = zip(*(point for points in series.values() for point in points))
-    max_rate = math.ceil(max(rates) / RATE_TICK) * RATE_TICK
+    max_rate: int = math.ceil(max(rates) / RATE_TICK) * RATE_TICK
     min_exponent = math.floor(math.log10(min(latencies_ms)))
     max_exponent = math.floor(math.log10(max(latencies_ms))) + 1
 
@@ -33,7 +33,7 @@ def draw_plot(series: dict[str, list[Point]]) -> Iterator[str]:
         return round(LEFT + (RIGHT - LEFT) * rate / max_rate)
 
     def get_y(latency_ms: float) -> int:
-        fraction: float = (math.log10(latency_ms) - min_exponent) / (max_exponent - min_exponent)
+        fraction = (math.log10(latency_ms) - min_exponent) / (max_exponent - min_exponent)
         return round(BOTTOM - (BOTTOM - TOP) * fraction)
 
     yield '<svg xmlns="http://www.w3.org/2000/svg" width="640" height="340" font-size="13">'
