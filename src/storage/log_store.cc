@@ -7,6 +7,10 @@
 namespace quorate {
 
 Result<void> LogStore::open() {
+  // Otherwise the entries retained for one node that is down would block every append.
+  CHECK(options_.max_log_bytes > options_.log_retention_bytes,
+        "max_log_bytes {} must exceed log_retention_bytes {}", options_.max_log_bytes,
+        options_.log_retention_bytes);
   std::array<ReplayedLog, kSlotCount> logs;
   bool is_disk_empty = true;
   TRY(wal_.replay([&](std::string_view records) -> Result<void> {
