@@ -31,6 +31,11 @@ void LogAppender::start_epoch(const EntryHeader& marker) {
                            marker.position.index);
 }
 
+bool LogAppender::is_overdue() const {
+  return !pending_.empty() &&
+         context_.get_tick_count() - pending_.front().append_tick >= kOverdueTicks;
+}
+
 void LogAppender::append(EntryHeader header, std::vector<AttemptRef> attempts) {
   const LogPosition previous = last_header_.position;
   header.position = {.epoch = previous.epoch, .index = previous.index + 1};

@@ -23,6 +23,9 @@ class LogAppender {
   [[nodiscard]] std::size_t get_pending_count() const { return pending_.size(); }
   [[nodiscard]] const EntryHeader& get_last_header() const { return last_header_; }
 
+  // Returns whether the oldest pending entry has waited so long that its clients were answered.
+  [[nodiscard]] bool is_overdue() const;
+
   // Sets the position and the altered trees of header, and appends the entry.
   void append(EntryHeader header, std::vector<AttemptRef> attempts);
 

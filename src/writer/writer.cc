@@ -106,6 +106,10 @@ void Writer::tick() {
   check_speculative_attempts();
   votes_.tick(sync_.has_quorum());
   appender_.tick();
+  // Votes need no disk, so attempts still win, and would wait for as long as the log has no quorum.
+  if (appender_.get_pending_count() == kMaxPendingEntryCount && appender_.is_overdue()) {
+    votes_.abort_if([](const Attempt&) { return AbortReason{.cause = AbortCause::kNoQuorum}; });
+  }
   // Replicas release the votes of lost abort notices, and pass fences, by the low-water mark.
   if (votes_.get_low_water_mark() > appender_.get_last_header().low_water_mark &&
       appender_.get_pending_count() == 0) {

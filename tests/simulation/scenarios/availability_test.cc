@@ -132,6 +132,26 @@ TEST_F(AvailabilityTest, SlowDisksEndNoEpoch) {
   EXPECT_EQ(get_epoch(kWriterA), epoch);
 }
 
+// Votes need no disk, so more attempts win than the entries in flight can hold.
+TEST_F(AvailabilityTest, EveryCommitGetsAnAnswerWhileThreeDisksHang) {
+  commit(kWriterA, plan_increment({kX}));
+  for (const NodeId node : select_storage({0, 1, 2})) {
+    get_device_conditions(node).is_hung = true;
+  }
+  std::vector<const TransactionRecord*> transactions;
+  for (int count = 0; count < 20; ++count) {
+    transactions.push_back(&start(kWriterA, plan_increment({kX})));
+    run_for(5ms);
+  }
+  run_for(6s);
+
+  for (const TransactionRecord* transaction : transactions) {
+    EXPECT_TRUE(transaction->has_ended());
+  }
+  EXPECT_EQ(transactions.front()->error_code, ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(transactions.back()->error_code, ErrorCode::kUnavailable);
+}
+
 TEST_F(AvailabilityTest, ReplicaThatCannotAppendDoesNotCloseALogRepeatedly) {
   const Epoch epoch = get_epoch(kWriterA);
   drop<AppendRequest>(kAnyNode, select_storage({0}));
