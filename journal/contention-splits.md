@@ -49,6 +49,8 @@ a p99 near or above 1 s in one variant, once before and once after the change.
 - **Analysing an interactive loss only when it happens.** A winner on another writer is often not
   applied yet, so the last two rows of a leaf were never separated. The scripted test stayed at one
   or two losers of 24 per round. With a second look after the wait, it reaches none by round six.
+- **A longer memory.** Keeping a leaf's first conflict for 30 s instead of 5 s gave 3.6% retries
+  against 3.5% (3,000/s, 300 clients, seconds 41 to 50, median latency 18 ms). It was not kept.
 
 ## Limits
 
