@@ -168,9 +168,15 @@ class TcpStream final : public Stream {
     CHECK(supports_tls() && !state_->tls);
     wait_for_offloaded_write();
     state_->tls.emplace(state_->socket, *tls_context_);
-    return convert_outcome(await(state_->input, timeout, [&](auto handler) {
-      state_->tls->async_handshake(tls_role_, std::move(handler));
-    }));
+    // async_handshake would run the public-key operations in I/O handlers, outside the loop's
+    // request budget, where a burst of connections delays heartbeats for seconds. Only a read can
+    // block here, because the handshake's output fits into an empty socket buffer.
+    const MonotonicTime deadline = loop_.get_time() + timeout;
+    for (error_code error; state_->tls->handshake(tls_role_, error);) {
+      if (error != asio::error::would_block) return make_connection_error(error);
+      TRY(wait_for_input(deadline - loop_.get_time()));
+    }
+    return {};
   }
 
  private:
@@ -187,6 +193,12 @@ class TcpStream final : public Stream {
     // The part of that write that did not fit into the socket buffer.
     std::string remainder;
   };
+
+  Result<void> wait_for_input(Duration timeout) {
+    return convert_outcome(await(state_->input, timeout, [&](auto handler) {
+      state_->socket.async_wait(Socket::wait_read, std::move(handler));
+    }));
+  }
 
   void wait_for_offloaded_write() {
     state_->output.waiter.wait_until([&] { return !state_->is_offloading || state_->is_closed; });

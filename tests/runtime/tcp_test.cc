@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <array>
+#include <thread>
 
 #include "runtime/certificates.h"
 #include "runtime/fiber.h"
@@ -142,6 +143,41 @@ TEST_P(TcpTest, DamagedAndOversizedFramesAreRejected) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Tls, TcpTest, testing::Bool());
+
+class TlsHandshakeTest : public TcpTest {
+ protected:
+  // Replaces the streams with a SQL client's connection that has not started TLS.
+  void SetUp() override {
+    TcpTest::SetUp();
+    server_.reset();
+    listener_ = create_tcp_listener(loop_, ports_.get_address(1), tls_, PeerKind::kClient);
+    ASSERT_TRUE(is_success(open_listener()));
+    loop_.run_on_fiber([&] { client_ = connect().value(); });
+    ASSERT_TRUE(run_with_timeout(loop_, [&] { return server_ != nullptr; }));
+  }
+};
+
+TEST_P(TlsHandshakeTest, ClientHandshakeWaitsBehindQueuedRequests) {
+  // Each request exceeds the budget of one loop iteration.
+  int queued_request_count = 50;
+  for (int index = 0; index < queued_request_count; ++index) {
+    loop_.post_request([&] {
+      std::this_thread::sleep_for(1ms);
+      --queued_request_count;
+    });
+  }
+  run_concurrently([&] { EXPECT_TRUE(is_success(server_->start_tls(60s))); },
+                   [&] {
+                     EXPECT_TRUE(is_success(client_->start_tls(60s)));
+                     EXPECT_EQ(queued_request_count, 0);
+                   });
+}
+
+TEST_P(TlsHandshakeTest, HandshakeWithSilentPeerTimesOut) {
+  loop_.run_on_fiber([&] { EXPECT_EQ(get_result_sqlstate(server_->start_tls(2ms)), "08006"); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Tls, TlsHandshakeTest, testing::Values(true));
 
 TEST(SocketAddressTest, ParsesWhatItFormats) {
   for (const char* text : {"127.0.0.1:1", "db-1.example.test:65535", "[::1]:5432"}) {
