@@ -1,0 +1,111 @@
+# Power loss and throughput on separate machines
+
+SIGKILL keeps the page cache, so no test on one machine shows that the right writes are synced. Nor
+does one show what the commit path costs with TLS on a network.
+
+## Machines
+
+Virtual machines on shared AMD EPYC hosts, with 4 GiB a core and ext4 on a loop device. A power loss
+kills the processes without closing their connections and drops every unsynced write. It does not
+tear a 4 KiB block, it keeps `O_DIRECT` writes, and any `fsync` saves all directory changes. These
+tests therefore cannot detect a missing directory sync, or `O_DIRECT` without `O_DSYNC`.
+
+The network is tunnelled, and the tunnel uses each machine's own cores. Zones were meant to be 1 ms
+apart, but the measured round trip was 1.6 to 2.9 ms between any two machines, clients included. The
+hosts took up to one core from a machine (steal time), and speeds differ between machines and runs.
+
+| Cluster | Storage nodes | Writers | Client machines | Segments | `bench load --scale` |
+|---|---|---|---|---|---|
+| Small | 6 of 2 cores | 3 of 2 cores | 1 of 4 cores | 16 | 5, with `tracking` |
+| Large | 12 of 4 cores | 6 of 8 cores | 3 of 8 cores | 200 | 50 |
+
+Both were set up with `quorate cluster init` and `create-volume`, with TLS between nodes and
+`sslmode=verify-full` for clients.
+
+## Power loss
+
+A client machine that was never faulted ran `promise_check record` and `quorate bench run` together,
+then `quorate bench check`. The small cluster (d473c6b) had 60 freight clients at 3,000/s, the large
+one (0ccfdfb with the handshake fix below) 600 in a closed loop. Nodes restarted after independent
+random delays of up to 0.2 to 8 s. Starting them was the only step after a fault.
+
+| Run | Faults | Acknowledged writes: history, freight | Violations |
+|---|---|---|---|
+| A, 105 s | 8 power losses of all nodes. 2 came during checkpoints, and 3 during the previous restart | 8,236 and 155,989 | 0 |
+| B, 100 s | 3 rounds that lose all writers and wipe one zone and one more replica | 11,855 and 204,944 | 0 |
+| C, 190 s | 14 power losses of random nodes and 17 zone partitions, 5 of them one-way | 29,748 and 532,186 | 0 |
+| Large, 80 s | 2 power losses of all nodes, the first at 34,000 commits/s. In the second, 5 of 12 disks were wiped | 9,492 and 1,504,962 | 0 |
+| Control, 40 s | 2 power losses of all nodes of the small cluster, built without `O_DSYNC` and `O_DIRECT` | 33,103 freight, of which 16 were left | 8,725 of durability, among others |
+
+- **Checkpoints.** An inotify watch sent SIGSTOP to each storage node when it wrote `batch.tmp` or
+  linked it into RocksDB, and the power loss followed. That stopped six nodes in one round and four
+  in the other.
+- **Run B.** The first round used SIGKILL. In the second, the surviving replicas lost power too. In
+  the third, two of the three survivors had been partitioned for 6 s, so only one disk held the last
+  commits, and its node started 7 s after the others. No write was acknowledged until it was back.
+- **Resuming.** The first write was acknowledged at most 1.3 s after the last storage node had
+  started, and 1.8 s on the large cluster. There, each wiped node took 18 to 51 s to copy about
+  500 MB of pages under load.
+- **Run C.** Writes stopped for more than 0.7 s twice, for 2.2 s (with one write in the middle) and
+  1.1 s. Each time a partition began while a replica of another zone was still down.
+
+The control also shows what happens beyond the limit of three damaged replicas. All six WALs were
+behind their page stores. The storage nodes stayed `recovering` and logged no error, while the
+writers reported `up` and answered reads from inconsistent pages.
+
+## Throughput
+
+The freight mix with `--no-idempotency-keys`, on the large cluster: single runs of 15 s after 8 s of
+warm-up. Each client machine ran a third of the clients, with a ledger of its own whose run counts
+started at a different number. `check` passed on the sum of the ledgers, 15 million commits in the
+end. Latencies are the range over the client machines. CPU is percent of one core, for the
+`quorate` process alone.
+
+| Build | Load | Clients | Commits/s | p50, ms | p99, ms | Writer CPU | Storage CPU | Client CPU |
+|---|---|---|---|---|---|---|---|---|
+| fc6a029 | 20,000/s | 900 | 20,000 | 14–16 | 59–61 | 68–75 | 43–57 | 59–95 |
+| fc6a029 | 40,000/s, first run | 900 | about 36,000 | 2,400–3,200 | 6,500–7,200 | 70–90 | 49–77 | 71–78 |
+| fc6a029 | 40,000/s | 2,700 | 40,300 | 33–35 | 360–408 | 84–98 | 51–66 | 95–123 |
+| fc6a029 | closed loop | 900 | 37,400 | 21–24 | 82–86 | 77–88 | 47–65 | 57–76 |
+| fc6a029 | closed loop | 2,700 | 50,400 | 49–53 | 118–122 | 97–98 | 52–84 | 70–88 |
+| 0ccfdfb | closed loop | 2,700 | 53,200 | 48–49 | 119–122 | | | 66–96 |
+| with the fix | 40,000/s | 900 | 39,200 | 15–17 | 2,000–2,900 | | | 92–116 |
+| with the fix | closed loop | 900 | 47,500 | 16–17 | 64 | | | 63–76 |
+| with the fix | closed loop, two runs | 2,700 | 60,100 and 59,400 | 37–43 | 103–112 | | | 68–92 |
+| with the fix | closed loop | 9,000 | 65,200 | 114–145 | 281–283 | | | |
+
+The fix changes only connection setup, so the higher rates with it probably come from the hosts'
+load. The target of 200,000/s with p99 at most 25 ms is far off on these machines, and no run met
+that p99.
+
+**The writer's event loop thread limits throughput.** At 50,400/s it used 117 µs per commit, while
+storage nodes and clients had idle cores. Seven of a writer's eight cores cannot help it. The
+profile of that thread is flat, with no symbol above 5.1%:
+
+| By binary | Share | By caller, overlapping the left | Share |
+|---|---|---|---|
+| `quorate` | 40% | Executing SQL, B-trees included | 16% |
+| Kernel | 27% | `send` | 16% |
+| OpenSSL | 15% | `recv` | 8% |
+| libc and jemalloc | 15% | Applying log entries | 8% |
+
+The send threads were idle, because `TcpStream::write` offloads only unencrypted writes. Moving
+encryption and socket calls off the loop is the largest item, about 40% of the thread. A run
+without TLS was not made. The tunnel took a further 0.55 cores per writer machine.
+
+**Contended rows set the p99** below saturation. `hub_transfer` and `inspect` are 5% of the mix and
+pass their pages from writer to writer. With 900 clients in a closed loop their median was 45 to
+48 ms, against 16 ms for `scan`.
+
+## A burst of TLS connections ended the writers' epochs
+
+Every run that opened 450 connections per writer made five or six of the six writers lose their
+epochs, four runs out of four. With 150 per writer none did. With 1,500 per writer they also stopped
+listening, and two of the three load generators failed with "Connection refused".
+
+Asio's `async_handshake` does the public-key operations in I/O handlers, which run before the loop's
+request budget applies. One `poll` worked through hundreds of handshakes, and no heartbeat was sent
+for over a second. `TcpStream::start_tls` now performs each step on the connection's fiber, which
+waits in the request queue. After that, two bursts of 450 and one of 1,500 per writer ended no
+epoch. Opening the 9,000 connections took about 20 s, during which the load generators used 4 to 6
+cores each.
