@@ -8,9 +8,8 @@
 namespace quorate::simulation {
 namespace {
 
-// With a cache of one page, an execution can take seconds, and every client can be queued behind
-// it.
-constexpr Duration kClientDrainTimeout = 300s;
+// Counts only the time during which no transaction is executing.
+constexpr Duration kClientDrainTimeout = 5s;
 
 ClusterOptions draw_cluster_options(FaultProfile profile, Random& random) {
   ClusterOptions options = {
@@ -46,8 +45,9 @@ void draw_latencies(SimulatedCluster& cluster, Random& random) {
 }
 
 // Checks progress while up to two storage nodes and all writers but one stay down.
-Result<void> check_progress_of_survivors(Simulation& simulation, NodeSet failed_nodes,
-                                         Random& random) {
+Result<void> check_progress_of_survivors(Simulation& simulation,
+                                         absl::FunctionRef<bool()> is_executing,
+                                         NodeSet failed_nodes, Random& random) {
   SimulatedCluster& cluster = simulation.get_cluster();
   const NodeId survivor = random.draw_element(cluster.get_writers());
   std::vector<NodeId> crashed_nodes;
@@ -60,8 +60,7 @@ Result<void> check_progress_of_survivors(Simulation& simulation, NodeSet failed_
   for (const NodeId node : crashed_nodes) {
     cluster.crash_node(node, CrashKind::kPowerLoss);
   }
-  TRY(simulation.check_progress({&survivor, 1},
-                                {simulation.get_recorder().get_dataset().get_progress_register()}));
+  TRY(simulation.check_recovery({&survivor, 1}, is_executing));
   for (const NodeId node : crashed_nodes) {
     cluster.start_node(node);
   }
@@ -136,14 +135,16 @@ Result<RunSummary> run_seed(std::uint64_t seed, bool prints_trace) {
   FaultInjector injector(cluster, random.fork(), profile);
   cluster.get_scheduler().run_for(duration);
   injector.stop();
+  const auto is_executing = [&] {
+    return clients.is_executing() || simulation.is_fetching_pages();
+  };
 
   if (profile == FaultProfile::kAll && random.draw_bool(0.2)) {
-    TRY(check_progress_of_survivors(simulation, injector.get_lost_nodes(), random));
+    TRY(check_progress_of_survivors(simulation, is_executing, injector.get_lost_nodes(), random));
   }
-  TRY(simulation.check_progress(cluster.get_writers(),
-                                {simulation.get_recorder().get_dataset().get_progress_register()}));
-  if (!cluster.get_scheduler().run_until([&] { return clients.has_finished(); },
-                                         kClientDrainTimeout)) {
+  TRY(simulation.check_recovery(cluster.get_writers(), is_executing));
+  if (!simulation.poll_until([&] { return clients.has_finished(); }, kClientDrainTimeout,
+                             is_executing)) {
     return make_violation("a transaction is still running long after the faults ended");
   }
   TRY(simulation.check_final_state());

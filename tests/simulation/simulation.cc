@@ -12,21 +12,15 @@ namespace quorate::simulation {
 namespace {
 
 constexpr Duration kRecoveryBound = 5s;
-// A seed can copy or fetch a thousand pages one at a time.
-constexpr Duration kConvergenceBound = 120s;
+constexpr Duration kConvergenceBound = 20s;
+// A seed can copy or fetch a thousand pages one at a time, with every client queued behind that.
+constexpr Duration kMaxBusyDuration = 300s;
+// A series of page copies or fetches counts as running for this long after each reply.
+constexpr Duration kTransferInterval = 50ms;
+constexpr Duration kFinalReadTimeout = 120s;
 constexpr Duration kPollInterval = 10ms;
 // The spare WAL files, and a few in use.
 constexpr std::size_t kMaxIdleFileCount = 20;
-
-// Like Scheduler::run_until, for a predicate that is too costly to evaluate after every event.
-bool poll_until(Scheduler& scheduler, absl::FunctionRef<bool()> is_satisfied, Duration timeout) {
-  const Time deadline = scheduler.get_time() + timeout;
-  while (!is_satisfied()) {
-    if (scheduler.get_time() >= deadline) return false;
-    scheduler.run_for(kPollInterval);
-  }
-  return true;
-}
 
 // In an idle cluster, every node has everything in its page store and needs nothing else.
 Result<void> check_idle_state(SimulatedCluster& cluster, NodeId node) {
@@ -77,8 +71,14 @@ TransactionPlan plan_increment(std::vector<RegisterId> written, std::vector<Regi
 
 Simulation::Simulation(const ClusterOptions& options, Dataset dataset)
     : cluster_(options), recorder_(cluster_.get_scheduler(), std::move(dataset)) {
-  CHECK(poll_until(
-            get_scheduler(), [&] { return cluster_.is_healthy(); }, kRecoveryBound),
+  cluster_.add_filter([this](const Envelope& envelope) {
+    const Time end_time = get_scheduler().get_time() + kTransferInterval;
+    if (envelope.get_if<CopyPagesReply>() != nullptr) copy_end_time_ = end_time;
+    const auto* const reply = envelope.get_if<PageReply>();
+    if (reply != nullptr && reply->status == PageReplyStatus::kFound) fetch_end_time_ = end_time;
+    return true;
+  });
+  CHECK(poll_until([&] { return cluster_.is_healthy(); }, kRecoveryBound, [] { return false; }),
         "the new volume does not become healthy");
 }
 
@@ -109,6 +109,41 @@ Result<const TransactionRecord*> Simulation::commit_with_retries(NodeId writer,
                         get_node_index(writer), plan.name, convert_to_seconds(deadline));
 }
 
+bool Simulation::poll_until(absl::FunctionRef<bool()> is_satisfied, Duration timeout,
+                            absl::FunctionRef<bool()> is_busy) {
+  for (Duration busy_timeout = kMaxBusyDuration; !is_satisfied();
+       get_scheduler().run_for(kPollInterval)) {
+    if (timeout <= Duration() || busy_timeout <= Duration()) return false;
+    (is_busy() ? busy_timeout : timeout) -= kPollInterval;
+  }
+  return true;
+}
+
+Result<void> Simulation::check_recovery(std::span<const NodeId> writers,
+                                        absl::FunctionRef<bool()> is_executing) {
+  const Dataset& dataset = recorder_.get_dataset();
+  const Time deadline = get_scheduler().get_time() + kRecoveryBound;
+  TRY(check_progress(writers, {dataset.get_progress_register()}));
+
+  std::vector<const TransactionRecord*> increments(writers.size());
+  const auto retry_increments = [&] {
+    for (std::size_t index = 0; index < writers.size(); ++index) {
+      const TransactionRecord*& increment = increments[index];
+      if (increment == nullptr || increment->error_code) {
+        increment = &start_transaction(writers[index], plan_increment(dataset.counters));
+      }
+    }
+    return std::ranges::all_of(increments, [](const TransactionRecord* increment) {
+      return increment->outcome == Outcome::kCommitted;
+    });
+  };
+  if (poll_until(retry_increments, deadline - get_scheduler().get_time(), is_executing)) {
+    return {};
+  }
+  return make_violation("not every writer has committed to the counters by {:.3f} s",
+                        convert_to_seconds(get_scheduler().get_time()));
+}
+
 Result<void> Simulation::check_progress(std::span<const NodeId> writers,
                                         const std::vector<RegisterId>& registers) {
   const Time deadline = get_scheduler().get_time() + kRecoveryBound;
@@ -130,7 +165,7 @@ Result<void> Simulation::check_final_state() {
   const TransactionRecord* final_read = nullptr;
   for (const NodeId writer : cluster_.get_writers()) {
     final_read =
-        TRY(commit_with_retries(writer, plan, get_scheduler().get_time() + kConvergenceBound));
+        TRY(commit_with_retries(writer, plan, get_scheduler().get_time() + kFinalReadTimeout));
   }
   TRY(check_history(recorder_.get_dataset(), recorder_.get_history(), *final_read->last_execution));
   cluster_.get_observer().check_served_pages();
@@ -138,14 +173,15 @@ Result<void> Simulation::check_final_state() {
 }
 
 Result<void> Simulation::check_convergence() {
-  for (const NodeId node : cluster_.get_storage_nodes()) {
-    Result<void> result;
-    poll_until(
-        get_scheduler(), [&] { return (result = check_idle_state(cluster_, node)).has_value(); },
-        kConvergenceBound);
-    TRY(std::move(result));
-  }
-  return {};
+  Result<void> result;
+  const auto is_every_node_idle = [&] {
+    return std::ranges::all_of(cluster_.get_storage_nodes(), [&](NodeId node) {
+      return (result = check_idle_state(cluster_, node)).has_value();
+    });
+  };
+  poll_until(is_every_node_idle, kConvergenceBound,
+             [&] { return get_scheduler().get_time() < copy_end_time_; });
+  return result;
 }
 
 }  // namespace quorate::simulation

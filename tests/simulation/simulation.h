@@ -34,9 +34,20 @@ class Simulation {
   Result<const TransactionRecord*> commit_with_retries(NodeId writer, const TransactionPlan& plan,
                                                        Time deadline);
 
-  // Checks that each of writers commits an increment of registers within the recovery bound.
-  Result<void> check_progress(std::span<const NodeId> writers,
-                              const std::vector<RegisterId>& registers);
+  // Returns whether a writer has just fetched a page. With a tiny cache, one transaction does so
+  // for seconds, tree maintenance included.
+  bool is_fetching_pages() { return get_scheduler().get_time() < fetch_end_time_; }
+
+  // Runs the cluster until is_satisfied holds, and returns false if timeout elapses first. Up to
+  // five minutes during which is_busy holds do not count, so that timeout limits stalls, not work.
+  bool poll_until(absl::FunctionRef<bool()> is_satisfied, Duration timeout,
+                  absl::FunctionRef<bool()> is_busy);
+
+  // Checks that each of writers commits within the recovery bound: to a page of its own, and to the
+  // hot counters, on which failed writers may hold votes. The second may queue behind transactions
+  // that take seconds, so it is not charged for the time during which is_executing holds.
+  Result<void> check_recovery(std::span<const NodeId> writers,
+                              absl::FunctionRef<bool()> is_executing);
 
   // Checks that the replicas converge, that nothing accumulates, and that the whole history keeps
   // every promise. Requires that all nodes are running, all faults have been repaired, and no long
@@ -44,8 +55,13 @@ class Simulation {
   Result<void> check_final_state();
 
  private:
+  // Checks that each of writers commits an increment of registers within the recovery bound.
+  Result<void> check_progress(std::span<const NodeId> writers,
+                              const std::vector<RegisterId>& registers);
   Result<void> check_convergence();
 
+  Time copy_end_time_{};
+  Time fetch_end_time_{};
   SimulatedCluster cluster_;
   HistoryRecorder recorder_;
 };

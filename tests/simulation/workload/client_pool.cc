@@ -45,6 +45,11 @@ bool ClientPool::has_finished() const {
          std::ranges::none_of(clients_, &Client::is_connected);
 }
 
+bool ClientPool::is_executing() const {
+  return std::ranges::any_of(
+      clients_, [](const Client& client) { return client.is_connected() && client.is_executing; });
+}
+
 void ClientPool::connect_clients() {
   if (cluster_.get_scheduler().get_time() >= end_time_) return;
   for (Client& client : clients_) {
@@ -55,6 +60,7 @@ void ClientPool::connect_clients() {
       writer = cluster_.find_writer(get_writer_id(slot));
     }
     if (writer == nullptr || !writer->engine.is_available()) continue;
+    client.is_executing = false;
     writer->clients.spawn(
         [this, &client, writer, connection = client.connection] { run_session(client, *writer); });
   }
@@ -109,6 +115,12 @@ void ClientPool::run_transaction(Client& client, WriterProcess& writer, Transact
       return body(transaction);
     };
   }
+  plan.body = [body = std::move(plan.body), &client](RecordingTransaction& transaction) {
+    client.is_executing = true;
+    Result<void> result = body(transaction);
+    client.is_executing = false;
+    return result;
+  };
   // The timer does nothing once this transaction has ended.
   const auto running = std::make_shared<TransactionRunner*>(&runner);
   if (client.random.draw_bool(interrupt_probability_)) {

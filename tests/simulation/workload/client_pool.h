@@ -19,12 +19,17 @@ class ClientPool {
   // Returns whether duration has elapsed and every transaction has ended or was cut off by a crash.
   [[nodiscard]] bool has_finished() const;
 
+  // Returns whether a client is inside the body of a transaction, for which others may be queued.
+  [[nodiscard]] bool is_executing() const;
+
  private:
   struct Client {
     std::size_t id = 0;
     Random random;
     // Shared with the client's fiber, so that the count tells whether the fiber exists.
     std::shared_ptr<bool> connection = std::make_shared<bool>();
+    // Meaningful only while connected.
+    bool is_executing = false;
 
     [[nodiscard]] bool is_connected() const { return connection.use_count() > 1; }
   };
