@@ -55,7 +55,6 @@ void PageCopier::tick() {
 
 void PageCopier::request_pages() {
   nonce_ = context_.get_loop().generate_random();
-  is_importing_ = false;
   timeout_tick_ = context_.get_tick_count() + kTicksPerHeartbeat;
   absl::InlinedVector<NodeId, kReplicaCount> sources;
   for (const NodeId node : context_.get_placement().get_segment_replicas(segment_)) {
@@ -64,7 +63,8 @@ void PageCopier::request_pages() {
       sources.push_back(node);
     }
   }
-  if (sources.empty() || !database_.is_open()) {
+  // A new gap restarts the copy during an import. On a hung disk, the imports would accumulate.
+  if (sources.empty() || !database_.is_open() || is_importing_) {
     sweep_slots_ = remaining_slots_;
     next_page_ = get_first_page(segment_);
     return;
@@ -104,9 +104,8 @@ void PageCopier::handle(CopyPagesReply reply) {
   database_.import_pages(
       std::move(reply.pages),
       [this, nonce = nonce_, next_page = reply.next_page](const Result<void>& result) {
-        if (nonce != nonce_) return;
         is_importing_ = false;
-        if (result) advance(next_page);
+        if (result && nonce == nonce_) advance(next_page);
       });
 }
 

@@ -195,9 +195,20 @@ TEST_P(FailedDiskTest, StallsNothingStaysBoundedAndIsReported) {
     const std::int64_t count = TRY(transaction.add_to_register(kX, 1));
     return transaction.put_row(count % transaction.get_dataset().row_count, 1000 + count % 7);
   };
+  // A write to a hung disk keeps its pages in memory.
+  std::size_t hung_import_count = 0;
+  const RuleId counter =
+      add_rule<CopyPagesReply>(kAnyNode, {failed.front()}, [&](const Envelope& envelope) {
+        const bool is_hung = get_device_conditions(failed.front()).is_hung;
+        hung_import_count += is_hung && !envelope.get_if<CopyPagesReply>()->pages.empty() ? 1 : 0;
+        return true;
+      });
 
   // About ten times kLimitBytes.
   EXPECT_LT(measure_max_latency(kWriterA, {.body = write_row}, 10s), 100ms);
+
+  remove_rule(counter);
+  EXPECT_LE(hung_import_count, 2);
 
   for (const NodeId node : get_cluster().get_storage_nodes()) {
     const StorageStatus status = get_storage_status(node);
