@@ -1,6 +1,6 @@
 # How the WAL reaches the disk
 
-A commit waits for two durable WAL writes in sequence, so their latency is a large part of its own.
+A commit waits for a durable WAL write, so its latency is a large part of the commit's.
 
 ## Measurement
 

@@ -1,0 +1,70 @@
+# The commit path
+
+## Roofline
+
+A freight commit changes about three pages with about 200 bytes of redo. The costs below come from
+the hardware figures of the peer baselines (a loopback message: 12 µs of CPU when the receiver is
+running, 33 µs when it must be woken; a synced write: 0.2 to 0.5 ms) and from estimates where marked.
+
+| Per commit | Count | µs of CPU |
+|---|---|---|
+| Client (pgbench), measured | | 40 |
+| Writer's half of the request and the reply | 2 messages | 12 |
+| Execution, estimated: 3 descents, 3 page copies, about 20 cache misses | | 10 |
+| Five other writers apply the entry, estimated | 15 lookups | 3 |
+| Six replicas vote and apply, estimated | 36 lookups | 8 |
+| Messages between nodes: 29 per batch, 20 commits per batch | 1.5 messages | 17 |
+| WAL: 6 nodes, 2,000 writes/s each, 60 µs each, at 120,000/s | 0.1 writes | 6 |
+| Checkpoints and compaction, estimated | | 15 |
+| Total | | 111 |
+
+Bytes (3.4 KB per commit over loopback, 1.2 KB to the WALs) are far from any limit. So 28 cores
+allow about 250,000 commits/s. Two other limits come first:
+
+- **One thread per writer.** It has about 30 µs of the above, so six allow 200,000/s.
+- **The hub page.** Six writers take turns on it, and 5% of transactions wait for a hot page, so the
+  overall p99 is about 0.8 of a cycle of six turns plus queueing. A turn may take about 3 ms.
+
+The measured peak is 110,000 to 118,000/s (see [benchmarks](../docs/benchmarks.md) for current
+figures). The writer thread is saturated at about 50 µs per commit, and its profile is flat: no
+function has more than 5%, and the largest items are cache misses on pages and on per-connection
+state. The gap to the roofline is that thread. Executing on several threads of a writer has not been
+tried.
+
+## What the baseline got wrong
+
+The baseline's p99 was 55 to 59 ms at 80,000/s. A turn crosses three iterations of a writer's event
+loop, and each iteration ran every ready client, for 2 to 3 ms.
+
+## Each mechanism by itself
+
+Commit `9574bcd` has a switch that removes each one. `quorate bench run`, freight, 900 clients in a
+closed loop, scale 20, 3 s after a 3 s warm-up, three rounds on an idle 32-core machine:
+
+| Variant | Commits/s | p99 ms |
+|---|---|---|
+| All mechanisms | 110,429; 114,366; 111,638 | 25.2; 22.4; 24.4 |
+| Without the 150 µs budget for client requests | 110,261; 103,253; 110,339 | 33.5; 34.0; 32.6 |
+| Without the 1 ms batch delay under saturation | 104,610; 104,601; 102,460 | 29.1; 30.1; 27.9 |
+| With a batch delay of 2 ms | 108,208; 94,610; 106,302 | 23.8; 27.8; 23.3 |
+| Without the send threads | 102,926; 100,941; 104,467 | 22.0; 22.7; 22.0 |
+
+The budget costs no throughput and removes 9 ms. The batch delay gains 8% and, unexpectedly, also
+lowers the p99. The send threads gain 9% for about 2 ms. Removing the budget also disables the other
+two in effect, because the loop then never counts as saturated.
+
+## Wrong guesses
+
+- **The request budget with a batch delay for votes only** moved the p99 from 55 to 25 ms but left
+  throughput at 83,000/s. The writer still sent more than one frame per commit: votes, entries and
+  notices each had their own, and every retry after a cross-region conflict counted as urgent. Letting
+  entries and claims wait too, unless a rival is waiting, cut frames by a third.
+- **Huge pages** (`thp:always` for jemalloc) were expected to raise throughput, because the profile is
+  dominated by cache misses. Three runs against the baseline, with unrelated SQL changes in between,
+  gave 82,255 to 83,282/s against 77,216 to 84,415. They halved the system time of a bulk load, from 35
+  to 17 s across the writers, and stayed for that.
+- **A lazy send in the network layer** (leave with the next frame or after 1 ms) was never used: at
+  low load it would delay every cache miss, which waits for commit notices. The event loop knows
+  whether it is saturated, so the delay moved there.
+- **Prefetching the replicas' version tables** was not timed by itself. The lookup fell from 10% to
+  4% of a storage node's profile.
