@@ -61,6 +61,33 @@ trace hashes.
 - A rolled-back disk is silent, so unreachable replicas must count towards the limit of three while
   one exists. With wiped disks only, they need not.
 
+## Review of the relaxed checks
+
+The reviewer wrote neither the product nor the simulator. To see what the relaxations hid, 34,000
+seeds ran with the progress check back on the hot counters, and printed the time of each phase.
+
+| Relaxation | Verdict | Now |
+|---|---|---|
+| The 5 s check used an uncontended page | The old test was wrong, and its replacement too weak. Four seeds waited 5.3 to 6.8 s, all with a cache of one to three pages, and all pass once executions are excluded. But the replacement accepted a 300 s stall on a failed writer's pages, and never wrote them while the other writers were down | The counters are checked again at once, also by the lone survivor. Time in which a transaction executes does not count |
+| Drain timeout 20 s to 300 s | The same. Drains took up to 36 s. Those traced were queues of executions that took seconds each | 5 s without any execution |
+| Convergence timeout 20 s to 120 s | The same. The longest traced, about 50 s, was a steady page copy with `transfer_bytes` 735 | 20 s without a page copy |
+| Tiny size limits only in seeds with faults | The test was wrong. The limits are not configurable, their effect is the documented back-pressure, and 85% of seeds still draw them under every other check | Unchanged. A storage node now checks that `max_log_bytes` exceeds `log_retention_bytes` |
+
+The first version of the new bounds excluded only the clients' executions, and failed three of eight
+slow seeds. In each, a writer was fetching pages throughout, and the oldest claims were those of tree
+maintenance, so page fetches count as execution too. With the owner's lease raised from 1 s to 8 s,
+54 of 200 seeds fail, two of them on the counters after passing on the uncontended page.
+
+The review found two bugs that no seed reports, because seeds check progress and memory only after
+the faults end:
+
+- With three hung disks, votes still succeed. Attempts beyond the eight entries in flight won and
+  then waited without a timeout, so their clients got no answer. They now get `57P03`.
+- A replica with a hung disk restarted its page copy at every skip, and queued a 4 MB import each
+  time. On real processes, during 240 updates of 10 MB, its resident memory went from 836 MB after 40
+  updates to 968 MB and was still rising. With the fix it stays at 851 MB. A replica with a full disk
+  stays at 800 to 850 MB, and a healthy one at about 600 MB.
+
 ## Mutations
 
 | Run | Mutations | Detected | By one of 500 seeds | By a script |
