@@ -1,5 +1,7 @@
 #include "storage/segment_replica.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/probe.h"
@@ -27,6 +29,7 @@ SegmentReplica::SegmentReplica(NodeContext& context, const StorageOptions& optio
       pages_(context, options, database),
       votes_(context, pages_),
       copier_(context, database, progress, options.transfer_bytes),
+      fence_(database.get_checkpoint().logs),
       ranking_(context),
       prober_(context, ranking_, [this](const SyncTargets& targets) { handle_targets(targets); }),
       fetcher_(context, ranking_, *this),
@@ -77,6 +80,11 @@ Checkpoint SegmentReplica::make_checkpoint() const {
 
 void SegmentReplica::handle_targets(const SyncTargets& targets) {
   fence_.record_targets(targets);
+  if (!previous_targets_ && fence_.are_logs_rolled_back()) {
+    spdlog::error(
+        "the commit logs lack entries that this node has checkpointed, so more than three replicas "
+        "were rolled back; restore their disks or a backup");
+  }
   // Commit notices have had a whole round to deliver the previous targets.
   const SyncTargets overdue = std::exchange(previous_targets_, targets).value_or(targets);
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
@@ -180,7 +188,8 @@ void SegmentReplica::serve_waiting_reads() {
 }
 
 void SegmentReplica::serve_read(NodeId requester, const PageRequest& request) {
-  if (!copier_.is_complete() || running_read_count_ == kMaxReadCount) {
+  if (!copier_.is_complete() || running_read_count_ == kMaxReadCount ||
+      fence_.are_logs_rolled_back()) {
     context_.send(requester, PageReply{.nonce = request.nonce});
     return;
   }

@@ -4,12 +4,18 @@
 
 namespace quorate {
 
+bool VotingFence::are_logs_rolled_back() const {
+  return targets_ && !std::ranges::equal(checkpointed_, *targets_, std::ranges::less_equal(),
+                                         &LogProgress::position);
+}
+
 bool VotingFence::covers_start(const AppliedLogs& logs) const {
   return targets_ &&
          std::ranges::equal(logs, *targets_, std::ranges::greater_equal(), &LogProgress::position);
 }
 
 bool VotingFence::is_passed(const AppliedLogs& applied) const {
+  if (are_logs_rolled_back()) return false;
   if (!targets_ || !covers_start(applied)) return false;
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     const LogProgress& log = applied.at(slot);

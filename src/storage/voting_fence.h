@@ -9,6 +9,9 @@ namespace quorate {
 // so every attempt that may have counted one must be decided, and the decision applied here.
 class VotingFence {
  public:
+  // checkpointed is what the node had applied before it started.
+  explicit VotingFence(const AppliedLogs& checkpointed) : checkpointed_(checkpointed) {}
+
   // Only the first targets after the start matter.
   void record_targets(const SyncTargets& targets) {
     if (!targets_) targets_ = targets.positions;
@@ -25,10 +28,15 @@ class VotingFence {
 
   [[nodiscard]] bool is_passed(const AppliedLogs& applied) const;
 
+  // Returns whether a log lacks entries that this node has checkpointed. That takes more than three
+  // lost replicas, and the node's pages then contradict the logs.
+  [[nodiscard]] bool are_logs_rolled_back() const;
+
   // Returns whether logs include everything that was chosen before this process started.
   [[nodiscard]] bool covers_start(const AppliedLogs& logs) const;
 
  private:
+  AppliedLogs checkpointed_;
   std::optional<std::array<LogPosition, kSlotCount>> targets_;
   std::array<FenceReply, kSlotCount> fences_{};
 };
