@@ -190,8 +190,9 @@ void ContentionScheduler::run_queues() {
     }
     if (can_grant(*ticket)) grant(*ticket);
   }
-  if (!changed_claims_.empty())
+  if (!changed_claims_.empty()) {
     send_claims_.request(std::exchange(has_ended_contended_turn_, false));
+  }
 }
 
 void ContentionScheduler::send_claims() {
