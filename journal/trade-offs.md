@@ -71,3 +71,17 @@ restart (see [votes in memory](votes-in-memory.md)).
 With lag, a writer learns a rival's commit one local hop later than the stream would deliver it, and
 that is enough to miss 25 ms. Sending the replicas' acknowledgements straight to the next claimant
 would save an estimated 0.4 ms per turn, and has not been tried.
+
+## A network that forces split votes
+
+With zones 1 ms apart, `quorate cluster fault delay` added 1 ms from three writers to one half of the
+replicas and from the other three to the other half, so that simultaneous attempts split 3-3. The same
+with a zone killed splits them 2-2. One counter at 2,000/s, three 3 s runs on a busy machine:
+
+| Split | Commits/s | p99 ms | Aborted attempts |
+|---|---|---|---|
+| 3-3 | 1,985; 1,992; 1,986 | 27.9; 29.4; 29.3 | 0.3% |
+| 2-2 | 2,022; 1,976; 2,016 | 53.3; 33.0; 34.8 | 0.3% |
+
+The counter equalled the acknowledged commits. Split votes are rare even so, because attempts stop
+being simultaneous once the writers take turns.
