@@ -8,7 +8,7 @@
 namespace quorate {
 
 // Keys are byte strings in memcmp order.
-inline constexpr std::size_t kMaxKeyBytes = 2048;
+inline constexpr std::size_t kMaxKeyBytes = 2000;
 
 // The limit on the key and value of one entry together.
 inline constexpr std::size_t kMaxEntryBytes = 2688;

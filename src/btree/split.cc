@@ -12,6 +12,9 @@ namespace {
 
 static_assert(kMaxKeyBytes + 2 * (kMaxEntryBytes + Page::kEntryOverhead) <= Page::kCapacity,
               "a page without room must hold two entries, so that it can be split");
+static_assert(kMaxKeyBytes + 3 * (kMaxKeyBytes + sizeof(PageId) + Page::kEntryOverhead) <=
+                  Page::kCapacity,
+              "an inner page without room must hold three entries, so that both halves get two");
 
 // The left page keeps the entries below index, and separator becomes its high key.
 struct SplitPoint {
@@ -45,14 +48,20 @@ bool is_ascending_insertion(const Page& page, std::size_t index) {
 // several runs in one tree a leaf of its own.
 SplitPoint choose_split_point(const Page& page, std::string_view key) {
   const std::size_t entry_count = page.get_entry_count();
-  std::size_t index = page.find_lower_bound(key);
-  if (!is_ascending_insertion(page, index)) {
-    index = find_middle_index(page);
-  } else if (index == entry_count && page.is_leaf() &&
-             count_bytes_below(page, index) + key.size() <= Page::kCapacity) {
-    return {index, std::string(key)};
+  const std::size_t key_index = page.find_lower_bound(key);
+  // The number of entries on the left page after the insertion.
+  std::size_t left_count = key_index == entry_count ? entry_count : key_index + 1;
+  if (!is_ascending_insertion(page, key_index)) {
+    const std::size_t middle_index = std::min(find_middle_index(page), entry_count - 1);
+    left_count = middle_index + (key_index <= middle_index ? 1 : 0);
   }
-  index = std::min(index, entry_count - 1);
+  // With inner pages of one child, the height could grow with every insertion.
+  if (!page.is_leaf()) left_count = std::clamp<std::size_t>(left_count, 2, entry_count - 1);
+  if (left_count == key_index &&
+      count_bytes_below(page, key_index) + key.size() <= Page::kCapacity) {
+    return {key_index, std::string(key)};
+  }
+  std::size_t index = left_count < key_index ? left_count : left_count - 1;
   while (count_bytes_below(page, index) + page.get_key(index).size() > Page::kCapacity) {
     --index;
   }

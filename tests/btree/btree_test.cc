@@ -141,6 +141,27 @@ TEST(BtreeTest, InterleavedAscendingRunsFillTheirPages) {
   EXPECT_LT(source.pages.size() * Page::kCapacity, bytes * 11 / 10);
 }
 
+TEST(BtreeTest, HeightIsLogarithmicForLongKeysInAnyOrder) {
+  constexpr int kRowCount = 1024;
+  const std::map<std::string, int (*)(int)> orders = {
+      {"ascending", [](int row) { return row; }},
+      {"descending", [](int row) { return kRowCount - row; }},
+      {"converging", [](int row) { return row % 2 == 0 ? row : 2 * kRowCount - row; }},
+      {"ascending below other keys", [](int row) { return row < 64 ? kRowCount + row : row; }}};
+  for (const std::size_t key_bytes : {std::size_t{1400}, std::size_t{1700}, kMaxKeyBytes}) {
+    for (const auto& [name, get_number] : orders) {
+      MemoryPageSource source;
+      for (int row = 0; row < kRowCount; ++row) {
+        put(source, fmt::format("{:0{}}", get_number(row), key_bytes), "");
+        source.post_splits();
+        if (source.pages.at(kTree)->get_level() > 10) break;
+      }
+      EXPECT_LE(source.pages.at(kTree)->get_level(), 10) << name << ", key_bytes " << key_bytes;
+      EXPECT_EQ(scan(source, {}, ScanDirection::kBackward).size(), kRowCount);
+    }
+  }
+}
+
 TEST(BtreeTest, SearchReportsAnUnpostedSplitUntilItIsPosted) {
   MemoryPageSource source;
   for (int row = 0; source.splits.empty(); ++row) {
