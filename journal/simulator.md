@@ -70,7 +70,7 @@ seeds ran with the progress check back on the hot counters, and printed the time
 |---|---|---|
 | The 5 s check used an uncontended page | The old test was wrong, and its replacement too weak. Four seeds waited 5.3 to 6.8 s, all with a cache of one to three pages, and all pass once executions are excluded. But the replacement accepted a 300 s stall on a failed writer's pages, and never wrote them while the other writers were down | The counters are checked again at once, also by the lone survivor. Time in which a transaction executes does not count |
 | Drain timeout 20 s to 300 s | The same. Drains took up to 36 s. Those traced were queues of executions that took seconds each | 5 s without any execution |
-| Convergence timeout 20 s to 120 s | The same. The longest traced, about 50 s, was a steady page copy with `transfer_bytes` 735 | 20 s without a page copy |
+| Convergence timeout 20 s to 120 s | Both were wrong. One wait of about 50 s was a steady page copy with `transfer_bytes` 735, but another was the B-tree bug below | 20 s without a page copy |
 | Tiny size limits only in seeds with faults | The test was wrong. The limits are not configurable, their effect is the documented back-pressure, and 85% of seeds still draw them under every other check | Unchanged. A storage node now checks that `max_log_bytes` exceeds `log_retention_bytes` |
 
 The first version of the new bounds excluded only the clients' executions, and failed three of eight
@@ -87,6 +87,15 @@ the faults end:
   time. On real processes, during 240 updates of 10 MB, its resident memory went from 836 MB after 40
   updates to 968 MB and was still rising. With the fix it stays at 851 MB. A replica with a full disk
   stays at 800 to 850 MB, and a healthy one at about 600 MB.
+
+The restored convergence bound then failed one seed, in which posting separators took 53 s. The
+first guess was another slow but healthy transaction, and excluding page fetches from that bound made
+the seed pass. The trace, however, showed descents through 25 levels in a tree of at most 256 rows.
+An inner page held only two or three of the longest keys, and a split could leave the page that took
+the insertion full, so in some orders every insertion split every level. On real processes, inserting
+2,000 descending keys of 1,804 bytes failed after 21 s with "tree has been dropped". An inner split
+now leaves two children on each side, which needs a key limit of 2,000 bytes instead of 2,048, and
+the statement takes 0.3 s. The bound stayed as it was. The 120 s timeout would have hidden this bug.
 
 ## Mutations
 
