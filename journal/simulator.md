@@ -114,3 +114,12 @@ evidence about these rules, and a change to them needs a script or the model.
 
 One clause has no mutation: L2's refusal of appends below the promised epoch. L3 does not count such
 a replica, and L5 lets it copy the same entries anyway.
+
+## The run of 100,000 seeds
+
+Three seeds missed the 5 s recovery bound on the uncontended page; `docs/testing.md` lists them. The
+first two pass with `max_log_bytes` at its default. The third does not. In its trace every log copy
+request goes to a node that is down, for two merge timeouts of 2 s; the likely reason is that
+`LogCopier` never forgets a peer's position. Neither the checks nor the seeds were changed.
+
+At the same commit, `promise_check run --rounds 4` passed all 23 scenarios.
