@@ -29,7 +29,7 @@ The measured peak is 110,000 to 118,000/s (see [benchmarks](../docs/benchmarks.m
 figures). The writer thread is saturated at about 50 µs per commit, and its profile is flat: no
 function has more than 5%, and the largest items are cache misses on pages and on per-connection
 state. The gap to the roofline is that thread. Executing on several threads of a writer has not been
-tried.
+tried. The storage nodes' event loops are also fully busy at the peak, so they may be the next limit.
 
 ## What the baseline got wrong
 
