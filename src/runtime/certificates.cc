@@ -97,6 +97,28 @@ Result<void> write_identity(const Identity& identity, const TlsFiles& files) {
   });
 }
 
+template <typename T>
+Result<T*> read_pem_file(const std::filesystem::path& path,
+                         T* (*decode_pem)(BIO*, T**, pem_password_cb*, void*)) {
+  const std::string contents = TRY(read_whole_file(path));
+  const Handle<BIO, BIO_free> buffer(
+      BIO_new_mem_buf(contents.data(), static_cast<int>(contents.size())));
+  T* const object = decode_pem(buffer.get(), nullptr, nullptr, nullptr);
+  if (object != nullptr) return object;
+  ERR_clear_error();
+  return make_error(ErrorCode::kConfigFileError, "cannot decode PEM file {}", path.native());
+}
+
+Result<Identity> read_identity(const TlsFiles& files) {
+  Identity identity;
+  identity.key.reset(TRY(read_pem_file(files.private_key, PEM_read_bio_PrivateKey)));
+  identity.certificate.reset(TRY(read_pem_file(files.certificate, PEM_read_bio_X509)));
+  if (X509_check_private_key(identity.certificate.get(), identity.key.get()) == 1) return identity;
+  ERR_clear_error();
+  return make_error(ErrorCode::kConfigFileError, "{} is not the key of {}",
+                    files.private_key.native(), files.certificate.native());
+}
+
 std::vector<Extension> get_leaf_extensions(const CertificateRequest& request) {
   std::vector<Extension> extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
                                        {NID_key_usage, "critical,digitalSignature"},
@@ -117,6 +139,17 @@ TlsFiles get_tls_files(const std::filesystem::path& directory, const std::string
   return {directory / "ca.crt", directory / (name + ".crt"), directory / (name + ".key")};
 }
 
+Result<void> issue_certificates(const std::filesystem::path& directory,
+                                const std::vector<CertificateRequest>& requests) {
+  const Identity authority = TRY(read_identity(get_tls_files(directory, "ca")));
+  for (const CertificateRequest& request : requests) {
+    const Identity identity =
+        TRY(create_identity(request.name, &authority, get_leaf_extensions(request)));
+    TRY(write_identity(identity, get_tls_files(directory, request.name)));
+  }
+  return {};
+}
+
 Result<void> create_certificates(const std::filesystem::path& directory,
                                  const std::vector<CertificateRequest>& requests) {
   TRY(ensure_directory(directory));
@@ -125,12 +158,7 @@ Result<void> create_certificates(const std::filesystem::path& directory,
                                                   {NID_key_usage, "critical,keyCertSign,cRLSign"},
                                                   {NID_subject_key_identifier, "hash"}}));
   TRY(write_identity(authority, get_tls_files(directory, "ca")));
-  for (const CertificateRequest& request : requests) {
-    const Identity identity =
-        TRY(create_identity(request.name, &authority, get_leaf_extensions(request)));
-    TRY(write_identity(identity, get_tls_files(directory, request.name)));
-  }
-  return {};
+  return issue_certificates(directory, requests);
 }
 
 }  // namespace quorate

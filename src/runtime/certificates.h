@@ -19,7 +19,13 @@ struct CertificateRequest {
 [[nodiscard]] TlsFiles get_tls_files(const std::filesystem::path& directory,
                                      const std::string& name);
 
-// Creates a certificate authority in directory, and a P-256 key and certificate for each request.
+// Writes a P-256 key and a certificate for each request to directory, signed by the certificate
+// authority there (ca.crt and ca.key). Running nodes accept them, because a node link verifies only
+// the issuer. SQL clients may also verify the hosts.
+Result<void> issue_certificates(const std::filesystem::path& directory,
+                                const std::vector<CertificateRequest>& requests);
+
+// Creates a certificate authority in directory, then calls issue_certificates.
 Result<void> create_certificates(const std::filesystem::path& directory,
                                  const std::vector<CertificateRequest>& requests);
 

@@ -63,7 +63,7 @@ void PeerLink::request_frame() {
 Error PeerLink::serve(FramedStream stream, FiberGroup& fibers, MessageReceiver& receiver) {
   if (connection_ != nullptr) {
     PROBE("network.connection_replaced");
-    connection_->close(make_error(ErrorCode::kConnectionFailure, "the peer reconnected").value());
+    disconnect("the peer reconnected");
   }
   const auto connection = std::make_shared<Connection>(std::move(stream));
   connection_ = connection.get();
@@ -73,6 +73,11 @@ Error PeerLink::serve(FramedStream stream, FiberGroup& fibers, MessageReceiver& 
   fibers.spawn([this, connection] { write_frames(*connection); });
   connection->close(read_frames(*connection, receiver).error());
   return *connection->close_cause;
+}
+
+void PeerLink::disconnect(std::string_view cause) {
+  if (connection_ == nullptr) return;
+  connection_->close(make_error(ErrorCode::kConnectionFailure, "{}", cause).value());
 }
 
 Result<void> PeerLink::read_frames(Connection& connection, MessageReceiver& receiver) {
@@ -109,9 +114,7 @@ void PeerLink::tick() {
     connection_->silent_tick_count = 0;
   } else if (++connection_->silent_tick_count >= kMaxSilentTicks) {
     PROBE("network.connection_silent");
-    connection_->close(make_error(ErrorCode::kConnectionFailure, "no data for {} ms",
-                                  (kMaxSilentTicks * kTickInterval).count() / 1000)
-                           .value());
+    disconnect(fmt::format("no data for {} ms", (kMaxSilentTicks * kTickInterval).count() / 1000));
   }
 }
 

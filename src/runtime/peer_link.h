@@ -30,6 +30,11 @@ class PeerLink {
   // or a later call replaces it. Returns the cause.
   Error serve(FramedStream stream, FiberGroup& fibers, MessageReceiver& receiver);
 
+  [[nodiscard]] bool is_connected() const { return connection_ != nullptr; }
+
+  // Makes serve return cause, if there is a connection.
+  void disconnect(std::string_view cause);
+
   // Sends a heartbeat, detects silence, and expires messages that wait for a connection. Call
   // every kTickInterval.
   void tick();

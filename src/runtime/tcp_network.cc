@@ -16,6 +16,8 @@ constexpr std::size_t kFiberStackBytes = std::size_t{8} << 20U;
 constexpr std::size_t kMaxHandshakeCount = 512;
 constexpr Duration kMinReconnectDelay = std::chrono::milliseconds(2);
 constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(50);
+// Exceeds kMaxReconnectDelay, so that both nodes of a pair rarely connect at the same time.
+constexpr Duration kFallbackConnectDelay = std::chrono::milliseconds(150);
 constexpr Duration kRejectionLogInterval = std::chrono::seconds(10);
 constexpr Duration kControlTimeout = std::chrono::seconds(5);
 constexpr std::size_t kMaxControlBytes = std::size_t{16} << 20U;
@@ -25,10 +27,34 @@ constexpr std::size_t kMaxControlBytes = std::size_t{16} << 20U;
 TcpNetwork::TcpNetwork(AsioEventLoop& loop, Credentials credentials,
                        const std::vector<NodeAddress>& nodes)
     : loop_(loop), credentials_(std::move(credentials)), fibers_(loop, kFiberStackBytes) {
+  set_peers(nodes);
+}
+
+void TcpNetwork::set_peers(const std::vector<NodeAddress>& nodes) {
+  for (auto& [id, peer] : peers_) {
+    const auto listed = std::ranges::find(nodes, id, &NodeAddress::id);
+    if (!peer->address || (listed != nodes.end() && listed->address == peer->address)) continue;
+    peer->address.reset();
+    peer->link.disconnect("the node was removed or has another address");
+  }
   for (const NodeAddress& node : nodes) {
     if (node.id == credentials_.local_id) continue;
-    peers_[node.id] = std::make_unique<Peer>(Peer{node, PeerLink(loop, node.id)});
+    Peer& peer = get_or_add_peer(node.id);
+    peer.name = node.name;
+    peer.address = node.address;
+    if (!std::exchange(peer.is_maintained, true)) {
+      fibers_.spawn([this, &peer] { maintain_connection(peer); });
+    }
   }
+}
+
+TcpNetwork::Peer& TcpNetwork::get_or_add_peer(NodeId id) {
+  std::unique_ptr<Peer>& peer = peers_[id];
+  if (peer == nullptr) {
+    peer = std::make_unique<Peer>(
+        Peer{.id = id, .name = fmt::format("node {}", static_cast<int>(id)), .link = {loop_, id}});
+  }
+  return *peer;
 }
 
 Result<void> TcpNetwork::start(const SocketAddress& listen_address,
@@ -45,10 +71,6 @@ Result<void> TcpNetwork::start(const SocketAddress& listen_address,
       spdlog::warn("incoming connection failed: {}", result.error()->message);
     });
   }));
-  for (auto& [id, peer] : peers_) {
-    if (id < credentials_.local_id) continue;
-    fibers_.spawn([this, &target = *peer] { maintain_connection(target); });
-  }
   loop_.schedule(PeerLink::kTickInterval, [this] { tick(); });
   return {};
 }
@@ -75,21 +97,27 @@ void TcpNetwork::send_to_self(std::string_view message) {
 }
 
 void TcpNetwork::maintain_connection(Peer& peer) {
+  const bool is_fallback = peer.id < credentials_.local_id;
   std::string logged_cause;
-  for (Duration delay = kMinReconnectDelay;; delay = std::min(2 * delay, kMaxReconnectDelay)) {
-    Result<FramedStream> stream =
-        connect_to_node(loop_, credentials_, peer.node.id, peer.node.address);
+  for (Duration delay{};; delay = std::clamp(2 * delay, kMinReconnectDelay, kMaxReconnectDelay)) {
+    sleep_fiber(is_fallback ? kFallbackConnectDelay : delay);
+    if (!peer.address) break;
+    if (peer.link.is_connected()) continue;
+    if (is_fallback && loop_.get_time() < peer.disconnect_time + kFallbackConnectDelay) continue;
+    const SocketAddress address = *peer.address;
+    Result<FramedStream> stream = connect_to_node(loop_, credentials_, peer.id, address);
+    if (peer.address != address) continue;
     if (stream) {
-      serve_peer(peer, std::move(*stream));
+      serve_peer(peer, std::move(*stream), credentials_.local_id);
       logged_cause.clear();
-      delay = kMinReconnectDelay;
+      delay = {};
     } else if (stream.error()->message != logged_cause) {
       logged_cause = stream.error()->message;
-      spdlog::info("cannot connect to {} at {}: {}", peer.node.name,
-                   format_socket_address(peer.node.address), logged_cause);
+      spdlog::info("cannot connect to {} at {}: {}", peer.name, format_socket_address(address),
+                   logged_cause);
     }
-    sleep_fiber(delay);
   }
+  peer.is_maintained = false;
 }
 
 Result<void> TcpNetwork::handle_accepted_stream(FramedStream stream) {
@@ -100,20 +128,23 @@ Result<void> TcpNetwork::handle_accepted_stream(FramedStream stream) {
     const std::string_view request = TRY(stream.read_frame(kMaxControlBytes, kControlTimeout));
     return stream.write_frame(control_handler_(request));
   }
-  const auto found = peers_.find(sender);
-  if (found == peers_.end()) {
-    return make_error(ErrorCode::kConfigFileError, "node id {} is not in the cluster file",
+  if (sender == credentials_.local_id) {
+    return make_error(ErrorCode::kConfigFileError, "peer has the local node's id {}",
                       static_cast<int>(sender));
   }
-  serve_peer(*found->second, std::move(stream));
+  serve_peer(get_or_add_peer(sender), std::move(stream), sender);
   return {};
 }
 
-void TcpNetwork::serve_peer(Peer& peer, FramedStream stream) {
-  spdlog::info("connected to {}", peer.node.name);
+void TcpNetwork::serve_peer(Peer& peer, FramedStream stream, NodeId initiator) {
+  // If both nodes have connected, both keep the connection that the lower id opened.
+  if (peer.link.is_connected() && peer.initiator < initiator) return;
+  peer.initiator = initiator;
+  spdlog::info("connected to {}", peer.name);
   const Error cause = peer.link.serve(std::move(stream), fibers_, *receiver_);
-  spdlog::info("disconnected from {}: {}", peer.node.name, cause->message);
-  receiver_->handle_disconnect(peer.node.id);
+  spdlog::info("disconnected from {}: {}", peer.name, cause->message);
+  peer.disconnect_time = loop_.get_time();
+  receiver_->handle_disconnect(peer.id);
 }
 
 void TcpNetwork::tick() {

@@ -19,15 +19,21 @@ struct NodeAddress {
   SocketAddress address;
 };
 
-// A Network with one TCP connection for each pair of nodes, which the node with the lower id opens
-// and reopens. The same port serves control requests.
+// A Network with one TCP connection for each pair of nodes. The node with the lower id opens and
+// reopens it. The other node does so only after a delay, which suffices for a pair of which only
+// one knows the other's address. Any node with valid credentials may connect and be replied to.
+// The same port serves control requests.
 class TcpNetwork final : public Network {
  public:
   // Returns the reply to one request. Runs on a fiber of its own, which it may suspend.
   using ControlHandler = std::function<std::string(std::string_view request)>;
 
-  // nodes may include the local node.
+  // Calls set_peers(nodes).
   TcpNetwork(AsioEventLoop& loop, Credentials credentials, const std::vector<NodeAddress>& nodes);
+
+  // Replaces the set of nodes to which this node opens connections. Closes the connection of a
+  // node that is no longer listed or has another address. nodes may include the local node.
+  void set_peers(const std::vector<NodeAddress>& nodes);
 
   // Listens and starts connecting. Requires a receiver by the time the loop runs.
   Result<void> start(const SocketAddress& listen_address, ControlHandler control_handler);
@@ -37,18 +43,28 @@ class TcpNetwork final : public Network {
 
  private:
   struct Peer {
-    NodeAddress node;
+    NodeId id{};
+    std::string name;
+    // Absent unless the latest set_peers listed the node.
+    std::optional<SocketAddress> address;
+    // Whether a fiber runs maintain_connection.
+    bool is_maintained = false;
+    // The node that opened the latest connection.
+    NodeId initiator{};
+    MonotonicTime disconnect_time;
     PeerLink link;
   };
 
+  Peer& get_or_add_peer(NodeId id);
   void send_to_self(std::string_view message);
   void maintain_connection(Peer& peer);
   Result<void> handle_accepted_stream(FramedStream stream);
-  void serve_peer(Peer& peer, FramedStream stream);
+  void serve_peer(Peer& peer, FramedStream stream, NodeId initiator);
   void tick();
 
   AsioEventLoop& loop_;
   Credentials credentials_;
+  // Entries are never erased, because fibers refer to them.
   absl::flat_hash_map<NodeId, std::unique_ptr<Peer>> peers_;
   MessageReceiver* receiver_ = nullptr;
   ControlHandler control_handler_;

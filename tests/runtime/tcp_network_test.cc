@@ -123,6 +123,58 @@ TEST_F(TcpNetworkTest, NewConnectionReplacesOneThatStillLooksOpen) {
   EXPECT_EQ(Probe::get_counts()["network.connection_replaced"], replaced_count + 1);
 }
 
+TEST_F(TcpNetworkTest, RepliesToNodeWhoseAddressItDoesNotKnow) {
+  for (std::optional<TestNode>* uninformed : {&first_, &second_}) {
+    first_.emplace(create_credentials(kFirst), nodes_, nodes_[0].address);
+    second_.emplace(create_credentials(kSecond), nodes_, nodes_[1].address);
+    (*uninformed)->network.set_peers({});
+    wait_for_connection();
+    second_->network.send(kFirst, "reply");
+    ASSERT_TRUE(run_nodes_until([&] { return !first_->receiver.messages.empty(); }));
+
+    (*uninformed)->network.set_peers(nodes_);
+    wait_for_connection();
+    EXPECT_TRUE(first_->receiver.disconnected_peers.empty());
+  }
+}
+
+TEST_F(TcpNetworkTest, SetPeersChangesAddressAndRemovesPeer) {
+  wait_for_connection();
+  nodes_[1].address = ports_.get_address(3);
+  second_.emplace(create_credentials(kSecond), std::vector<NodeAddress>(), nodes_[1].address);
+  first_->network.set_peers(nodes_);
+  wait_for_connection();
+
+  first_->network.set_peers({});
+  ASSERT_TRUE(run_nodes_until([&] { return !second_->receiver.disconnected_peers.empty(); }));
+  const MonotonicTime end = first_->loop.get_time() + 300ms;
+  ASSERT_TRUE(run_nodes_until([&] {
+    first_->network.send(kSecond, "dropped");
+    return first_->loop.get_time() > end;
+  }));
+  EXPECT_TRUE(second_->receiver.messages.empty());
+
+  first_->network.set_peers(nodes_);
+  wait_for_connection();
+}
+
+TEST_F(TcpNetworkTest, AcceptsCertificateIssuedAfterStart) {
+  const TemporaryDirectory directory;
+  const auto start_node = [&](std::optional<TestNode>& node, const NodeAddress& address) {
+    Credentials credentials = create_credentials(address.id);
+    credentials.tls = load_tls_context(get_tls_files(directory.get_path(), address.name),
+                                       TlsPeerVerification::kRequired)
+                          .value();
+    node.emplace(credentials, nodes_, address.address);
+  };
+  EXPECT_FALSE(issue_certificates(directory.get_path(), {{.name = "first"}}));
+  ASSERT_TRUE(is_success(create_certificates(directory.get_path(), {{.name = "first"}})));
+  start_node(first_, nodes_[0]);
+  ASSERT_TRUE(is_success(issue_certificates(directory.get_path(), {{.name = "second"}})));
+  start_node(second_, nodes_[1]);
+  wait_for_connection();
+}
+
 TEST_F(TcpNetworkTest, PausedPeerGetsBoundedQueueAndIsDisconnected) {
   wait_for_connection();
   const std::uint64_t dropped_count = Probe::get_counts()["network.queue_full"];
