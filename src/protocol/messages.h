@@ -178,6 +178,7 @@ struct CopyLogReply {
   bool is_truncated = false;
   std::vector<LogEntry> entries;
   LogIndex chosen_index = 0;
+  LogPosition last;
 };
 
 // R1. With incarnation 0, only asks.
@@ -249,9 +250,18 @@ struct PageReply {
   std::string_view image;
 };
 
-// The sender's page store holds every record of these entries for its segments (T1).
+// T1
 struct CheckpointReport {
+  // The sender's page store holds every record of these entries for its segments.
   Snapshot checkpointed;
+  // Like checkpointed, but the applied index for each log whose skipped entries the sender is still
+  // copying. Its next checkpoint of that log will include it.
+  Snapshot consumed;
+};
+
+// The sender's logs are full until these entries are checkpointed.
+struct CheckpointRequest {
+  Snapshot entries;
 };
 
 // T2. Asks for the pages of first_page's segment, from first_page on, that changed after `since`.
@@ -277,11 +287,11 @@ struct CopyPagesReply {
 };
 
 // The order of the alternatives is part of the wire format.
-using Message =
-    std::variant<VoteRequest, VoteReply, AbortNotice, CommitNotice, FenceRequest, FenceReply,
-                 ClaimUpdate, TurnNotice, AppendRequest, LogStatusReport, EpochRequest, EpochReply,
-                 Heartbeat, CopyLogRequest, CopyLogReply, RestartRequest, RestartReply, ChosenEntry,
-                 FetchRequest, FetchReply, SyncRequest, SyncReply, PageRequest, PageReply,
-                 CheckpointReport, CopyPagesRequest, CopyPagesReply, RivalAbortNotice>;
+using Message = std::variant<VoteRequest, VoteReply, AbortNotice, CommitNotice, FenceRequest,
+                             FenceReply, ClaimUpdate, TurnNotice, AppendRequest, LogStatusReport,
+                             EpochRequest, EpochReply, Heartbeat, CopyLogRequest, CopyLogReply,
+                             RestartRequest, RestartReply, ChosenEntry, FetchRequest, FetchReply,
+                             SyncRequest, SyncReply, PageRequest, PageReply, CheckpointReport,
+                             CopyPagesRequest, CopyPagesReply, RivalAbortNotice, CheckpointRequest>;
 
 }  // namespace quorate

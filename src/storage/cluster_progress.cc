@@ -7,6 +7,12 @@ namespace {
 
 constexpr std::uint64_t kWriterReportLifetimeTicks = 250;
 
+Snapshot make_unbounded_snapshot() {
+  Snapshot snapshot;
+  snapshot.indexes.fill(std::numeric_limits<LogIndex>::max());
+  return snapshot;
+}
+
 }  // namespace
 
 ClusterProgress::ClusterProgress(const NodeContext& context) : context_(context) {
@@ -21,25 +27,43 @@ void ClusterProgress::handle(NodeId sender, const Heartbeat& heartbeat) {
                       .tick = context_.get_tick_count()};
 }
 
-Snapshot ClusterProgress::get_checkpoint(NodeId node) const {
-  const auto checkpoint = checkpoints_.find(node);
-  return checkpoint == checkpoints_.end() ? Snapshot() : checkpoint->second;
+CheckpointReport ClusterProgress::get_report(NodeId node) const {
+  const auto report = reports_.find(node);
+  return report == reports_.end() ? CheckpointReport() : report->second;
 }
 
-Snapshot ClusterProgress::get_checkpointed_by(std::size_t replica_count) const {
+Snapshot ClusterProgress::get_reported_by(const ReplicaSet& replicas, std::size_t replica_count,
+                                          Snapshot CheckpointReport::* field) const {
+  std::array<Snapshot, kReplicaCount> snapshots;
+  std::ranges::transform(replicas, snapshots.begin(),
+                         [&](NodeId node) { return get_report(node).*field; });
   Snapshot result;
-  result.indexes.fill(std::numeric_limits<LogIndex>::max());
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    std::array<LogIndex, kReplicaCount> indexes{};
+    std::ranges::transform(snapshots, indexes.begin(),
+                           [&](const Snapshot& snapshot) { return snapshot[slot]; });
+    std::ranges::sort(indexes, std::ranges::greater());
+    result[slot] = indexes.at(replica_count - 1);
+  }
+  return result;
+}
+
+Snapshot ClusterProgress::get_droppable_entries() const {
+  Snapshot result = make_unbounded_snapshot();
   for (const ReplicaSet& replicas : replica_sets_) {
-    std::array<Snapshot, kReplicaCount> checkpoints;
-    std::ranges::transform(replicas, checkpoints.begin(),
-                           [&](NodeId node) { return get_checkpoint(node); });
-    for (Slot slot = 0; slot < kSlotCount; ++slot) {
-      std::array<LogIndex, kReplicaCount> indexes{};
-      std::ranges::transform(checkpoints, indexes.begin(),
-                             [&](const Snapshot& checkpoint) { return checkpoint[slot]; });
-      std::ranges::sort(indexes, std::ranges::greater());
-      result[slot] = std::min(result[slot], indexes.at(replica_count - 1));
-    }
+    Snapshot droppable = get_reported_by(replicas, kQuorum, &CheckpointReport::checkpointed);
+    // Dropping these gives no replica a new gap, so it reduces no redundancy. Without this, the
+    // logs would fill up while three replicas copy pages.
+    droppable.unite(get_reported_by(replicas, kReplicaCount, &CheckpointReport::consumed));
+    result.intersect(droppable);
+  }
+  return result;
+}
+
+Snapshot ClusterProgress::get_consumed_entries() const {
+  Snapshot result = make_unbounded_snapshot();
+  for (const ReplicaSet& replicas : replica_sets_) {
+    result.intersect(get_reported_by(replicas, kReplicaCount, &CheckpointReport::consumed));
   }
   return result;
 }

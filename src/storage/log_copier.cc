@@ -16,16 +16,21 @@ void LogCopier::tick() {
 
 void LogCopier::request_copy() {
   if (context_.get_tick_count() < next_request_tick_) return;
-  const CommitLog& entries = log_.get_entries();
-  const ReplicaSet& replicas = context_.get_placement().get_log_replicas(slot_);
-  absl::InlinedVector<NodeId, kReplicaCount> sources;
+  absl::InlinedVector<std::size_t, kReplicaCount> source_indexes;
   for (std::size_t index = 0; index < kReplicaCount; ++index) {
-    if (peer_positions_.at(index) > entries.get_last()) sources.push_back(replicas.at(index));
+    if (peer_positions_.at(index) > log_.get_entries().get_last()) source_indexes.push_back(index);
   }
-  if (sources.empty()) return;
+  if (source_indexes.empty()) return;
+  const std::size_t index =
+      source_indexes[context_.get_loop().generate_random() % source_indexes.size()];
+  peer_positions_.at(index) = {};
+  send_request(context_.get_placement().get_log_replicas(slot_).at(index));
+}
+
+void LogCopier::send_request(NodeId source) {
   next_request_tick_ = context_.get_tick_count() + kRequestTimeoutTicks;
-  context_.send(sources[context_.get_loop().generate_random() % sources.size()],
-                CopyLogRequest{.slot = slot_, .after_index = entries.get_chosen().index});
+  context_.send(
+      source, CopyLogRequest{.slot = slot_, .after_index = log_.get_entries().get_chosen().index});
 }
 
 void LogCopier::handle(NodeId sender, const CopyLogRequest& request) {
@@ -37,10 +42,11 @@ void LogCopier::handle(NodeId sender, const CopyLogRequest& request) {
                              .previous = entries.get_header(previous_index),
                              .is_truncated = previous_index > request.after_index,
                              .entries = entries.read_entries(previous_index, transfer_bytes_, true),
-                             .chosen_index = entries.get_chosen().index});
+                             .chosen_index = entries.get_chosen().index,
+                             .last = entries.get_last()});
 }
 
-void LogCopier::handle(CopyLogReply reply) {
+void LogCopier::handle(NodeId sender, CopyLogReply reply) {
   const CommitLog& entries = log_.get_entries();
   const LogPosition initial_chosen = entries.get_chosen();
   LogPosition previous = reply.previous.position;
@@ -63,10 +69,9 @@ void LogCopier::handle(CopyLogReply reply) {
     if (is_chosen) log_.mark_chosen(position);
     previous = position;
   }
-  if (entries.get_chosen() > initial_chosen) {
-    next_request_tick_ = 0;
-    request_copy();
-  }
+  if (entries.get_chosen() == initial_chosen) return;
+  next_request_tick_ = 0;
+  if (reply.last > entries.get_last()) send_request(sender);
 }
 
 }  // namespace quorate

@@ -22,13 +22,16 @@ class LogCopier {
   void tick();
 
   void handle(NodeId sender, const CopyLogRequest& request);
-  void handle(CopyLogReply reply);
+  void handle(NodeId sender, CopyLogReply reply);
 
  private:
+  void send_request(NodeId source);
+
   NodeContext& context_;
   Slot slot_;
   DurableLog& log_;
   std::size_t transfer_bytes_;
+  // As reported since the last request to each peer, so that one that is down is asked only once.
   std::array<LogPosition, kReplicaCount> peer_positions_{};
   LogPosition position_at_last_tick_;
   std::uint64_t next_request_tick_ = 0;

@@ -7,7 +7,7 @@
 namespace quorate {
 namespace {
 
-constexpr std::size_t kMaxBufferedAppendCount = 256;
+constexpr std::size_t kMaxBufferedAppendBytes = std::size_t{8} << 20U;
 // Replicas start closing an epoch one after another, so that their elections rarely collide.
 constexpr std::uint64_t kClosingStaggerTicks = 2;
 
@@ -27,11 +27,13 @@ LogReplica::LogReplica(NodeContext& context, Slot slot, WriteAheadLog& wal, Repl
                  durable_status_.reset();
                  publish_status(std::nullopt);
                }),
-      closer_(context, slot, EntryKind::kCloseMarker, [this](const EntryHeader& marker) {
-        PROBE("log.closed_epoch");
-        spdlog::info("log {}: closed at epoch {}", slot_, marker.position.epoch);
-        mark_chosen(marker.position);
-      }) {
+      closer_(context, slot, EntryKind::kCloseMarker,
+              [this](const EntryHeader& marker) {
+                PROBE("log.closed_epoch");
+                spdlog::info("log {}: closed at epoch {}", slot_, marker.position.epoch);
+                mark_chosen(marker.position);
+              }),
+      buffered_appends_(kMaxBufferedAppendBytes) {
   CHECK(replica_index_ < kReplicaCount);
 }
 
@@ -129,27 +131,25 @@ void LogReplica::handle(NodeId sender, const EpochRequest& request) {
 
 void LogReplica::handle(NodeId sender, AppendRequest request) {
   const LogPosition position = request.entry.header.position;
-  if (buffered_appends_.size() == kMaxBufferedAppendCount) {
-    buffered_appends_.erase(buffered_appends_.begin());
-  }
-  buffered_appends_.insert({position, std::move(request)});
+  buffered_appends_.insert(std::move(request));
   if (!restart_.is_active()) return;
   log_.raise_promise(position.epoch);
   append_buffered_entries();
-  if (!buffered_appends_.empty()) copier_.request_copy();
+  if (!buffered_appends_.is_empty()) copier_.request_copy();
   publish_status(sender);
 }
 
 void LogReplica::append_buffered_entries() {
   const CommitLog& entries = log_.get_entries();
-  for (; !buffered_appends_.empty(); buffered_appends_.erase(buffered_appends_.begin())) {
-    auto& [position, request] = *buffered_appends_.begin();
-    if (position.epoch < log_.get_promised_epoch() || position <= entries.get_last() ||
-        position.index <= entries.get_chosen().index) {
-      continue;
-    }
-    if (!entries.contains(request.previous)) break;
-    log_.append(std::move(request.entry));
+  while (!buffered_appends_.is_empty()) {
+    const AppendRequest& first = buffered_appends_.get_first();
+    const LogPosition position = first.entry.header.position;
+    const bool is_obsolete = position.epoch < log_.get_promised_epoch() ||
+                             position <= entries.get_last() ||
+                             position.index <= entries.get_chosen().index;
+    if (!is_obsolete && !entries.contains(first.previous)) break;
+    LogEntry entry = buffered_appends_.pop_first().entry;
+    if (!is_obsolete) log_.append(std::move(entry));
   }
   answer_fetches();
 }
@@ -171,8 +171,8 @@ void LogReplica::handle(NodeId sender, const LogStatusReport& report) {
   closer_.handle(sender, report);
 }
 
-void LogReplica::handle(NodeId /*sender*/, CopyLogReply reply) {
-  copier_.handle(std::move(reply));
+void LogReplica::handle(NodeId sender, CopyLogReply reply) {
+  copier_.handle(sender, std::move(reply));
   restart_.check_merge();
   if (restart_.is_active()) {
     append_buffered_entries();

@@ -4,6 +4,7 @@
 
 #include "protocol/chosen_tracker.h"
 #include "protocol/epoch_election.h"
+#include "storage/append_buffer.h"
 #include "storage/log_restart.h"
 #include "storage/owner_lease.h"
 
@@ -72,8 +73,7 @@ class LogReplica {
   // L1: deliberately not durable.
   Grant grant_;
   std::optional<LogStatus> durable_status_;
-  // Appends whose predecessor has not arrived.
-  std::map<LogPosition, AppendRequest> buffered_appends_;
+  AppendBuffer buffered_appends_;
   std::map<NodeId, FetchRequest> open_fetches_;
   LogPosition last_gossiped_position_;
   std::uint64_t abandoned_ticks_ = 0;

@@ -9,8 +9,9 @@ namespace {
 constexpr std::size_t kPeerQuorum = kQuorum - 1;
 constexpr std::size_t kMinNonEmptyCount = kReplicaCount - kQuorum + 1;
 constexpr std::uint64_t kGracePeriodTicks = 50;
-// The peer that reported the merge target may be gone. Starting over keeps what was copied.
-constexpr std::uint64_t kMergeTimeoutTicks = 100;
+// If the log does not grow for this long, the peer that reported the merge target may be gone.
+// Registering again yields a new target, and keeps what was copied.
+constexpr std::uint64_t kMergeTimeoutTicks = 15;
 
 }  // namespace
 
@@ -49,7 +50,8 @@ void LogRestart::tick() {
     PROBE("restart.found_higher_own_incarnation");
     start_exchange(Phase::kQuerying);
   } else if (phase_ == Phase::kMerging && phase_ticks_ > kMergeTimeoutTicks) {
-    start_exchange(Phase::kQuerying);
+    PROBE("restart.merge_timed_out");
+    start_exchange(Phase::kRegistering);
   } else if (phase_ <= Phase::kRegistering && phase_ticks_ % kTicksPerHeartbeat == 0) {
     check_quorum();
     // What a restarting peer reported may be lost again before this restart ends.
@@ -119,7 +121,10 @@ void LogRestart::check_quorum() {
 }
 
 void LogRestart::check_merge() {
-  if (phase_ != Phase::kMerging || log_.get_entries().get_last() < merge_target_) return;
+  if (phase_ != Phase::kMerging) return;
+  const LogPosition last = log_.get_entries().get_last();
+  if (std::exchange(merged_position_, last) != last) phase_ticks_ = 0;
+  if (last < merge_target_) return;
   phase_ = Phase::kSyncing;
   log_.mark_non_empty();
   wal_.run_when_durable([this, nonce = nonce_] {

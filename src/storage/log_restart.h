@@ -50,6 +50,8 @@ class LogRestart {
   std::array<std::optional<RestartReply>, kReplicaCount> restarting_replies_;
   // The highest last position in the registration replies.
   LogPosition merge_target_;
+  // The last position at the previous check_merge.
+  LogPosition merged_position_;
 };
 
 }  // namespace quorate

@@ -52,12 +52,15 @@ std::size_t LogStore::get_bytes() const {
 // of a marker, and truncating any takes checkpoints, for which restarting replicas must become
 // active.
 bool LogStore::has_room() const {
-  if (wal_.is_backlogged()) return false;
+  return !wal_.is_backlogged() && (!is_full() || !is_active());
+}
+
+bool LogStore::is_full() const {
   std::size_t chosen_bytes = 0;
   for (const auto& [slot, replica] : replicas_) {
     chosen_bytes += replica.get_log().get_entries().get_chosen_bytes();
   }
-  return chosen_bytes <= options_.max_log_bytes || !is_active();
+  return chosen_bytes > options_.max_log_bytes;
 }
 
 bool LogStore::is_active() const {
@@ -86,13 +89,23 @@ void LogStore::tick() {
   if (context_.is_heartbeat_tick()) {
     truncate_logs();
     if (!wal_.is_backlogged()) release_wal_files();
+    if (is_full()) request_checkpoints();
   }
+}
+
+void LogStore::request_checkpoints() {
+  PROBE("log.requested_checkpoints");
+  CheckpointRequest request;
+  for (const auto& [slot, replica] : replicas_) {
+    request.entries[slot] = replica.get_log().get_entries().get_chosen().index;
+  }
+  context_.send(context_.get_placement().get_storage_nodes(), request);
 }
 
 void LogStore::truncate_logs() {
   // T1 permits dropping `permitted`. Of that, only what nobody needs is dropped without pressure.
-  const Snapshot permitted = progress_.get_checkpointed_by(kQuorum);
-  Snapshot unneeded = progress_.get_checkpointed_by(kReplicaCount);
+  const Snapshot permitted = progress_.get_droppable_entries();
+  Snapshot unneeded = progress_.get_consumed_entries();
   unneeded.intersect(progress_.get_oldest_snapshot().value_or(unneeded));
   const double retained_share = std::min(1.0, static_cast<double>(options_.log_retention_bytes) /
                                                   static_cast<double>(get_bytes() + 1));

@@ -43,7 +43,9 @@ class LogStore {
     Snapshot last_indexes;
   };
 
+  [[nodiscard]] bool is_full() const;
   void truncate_logs();
+  void request_checkpoints();
   void release_wal_files();
 
   NodeContext& context_;

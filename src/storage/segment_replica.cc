@@ -37,7 +37,7 @@ SegmentReplica::SegmentReplica(NodeContext& context, const StorageOptions& optio
       applied_(database.get_checkpoint().logs) {}
 
 bool SegmentReplica::has_recovered() const {
-  return is_fence_passed_ && copier_.is_complete() &&
+  return is_fence_passed_ && get_checkpointed().includes(missed_entries_) &&
          fence_.covers_start(database_.get_checkpoint().logs);
 }
 
@@ -45,8 +45,8 @@ void SegmentReplica::tick() {
   is_fence_passed_ = is_fence_passed_ || fence_.is_passed(applied_);
   votes_.get_claims().tick();
   copier_.tick();
-  const bool is_urgent = is_fence_passed_ && copier_.is_complete() && !has_recovered();
-  pages_.checkpoint_if_due(get_applied(), make_checkpoint(), is_urgent);
+  const Checkpoint checkpoint = make_checkpoint();
+  pages_.checkpoint_if_due(get_applied(), checkpoint, is_checkpoint_urgent(checkpoint));
 
   std::erase_if(waiting_reads_, [&](const WaitingRead& read) {
     return context_.get_tick_count() - read.arrival_tick > kReadTimeoutTicks;
@@ -59,8 +59,7 @@ void SegmentReplica::tick() {
 
   if (!context_.is_heartbeat_tick()) return;
   prober_.start_round();
-  context_.send(context_.get_placement().get_storage_nodes(),
-                CheckpointReport{get_indexes(database_.get_checkpoint().logs)});
+  context_.send(context_.get_placement().get_storage_nodes(), make_report());
   if (const std::optional<Snapshot> oldest = progress_.get_oldest_snapshot()) {
     database_.set_horizon(*oldest);
   }
@@ -76,6 +75,26 @@ Checkpoint SegmentReplica::make_checkpoint() const {
     checkpoint.closed_snapshot.unite(*oldest);
   }
   return checkpoint;
+}
+
+bool SegmentReplica::is_checkpoint_urgent(const Checkpoint& checkpoint) const {
+  const bool completes_recovery = is_fence_passed_ && copier_.is_complete() && !has_recovered();
+  const bool satisfies_request = !get_checkpointed().includes(requested_checkpoint_) &&
+                                 get_indexes(checkpoint.logs).includes(requested_checkpoint_);
+  return completes_recovery || satisfies_request;
+}
+
+CheckpointReport SegmentReplica::make_report() const {
+  CheckpointReport report{.checkpointed = get_checkpointed(), .consumed = get_checkpointed()};
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (copier_.has_gap(slot)) report.consumed[slot] = applied_.at(slot).position.index;
+  }
+  return report;
+}
+
+void SegmentReplica::add_gaps(const Snapshot& missing) {
+  missed_entries_.unite(missing);
+  copier_.add_gaps(missing);
 }
 
 void SegmentReplica::handle_targets(const SyncTargets& targets) {
@@ -145,7 +164,7 @@ void SegmentReplica::skip_through(Slot slot, const EntryHeader& header) {
   pages_.raise_floor({.slot = slot, .index = header.position.index});
   Snapshot missing;
   missing[slot] = header.position.index;
-  copier_.add_gaps(missing);
+  add_gaps(missing);
   advance(slot, get_progress(header));
 }
 

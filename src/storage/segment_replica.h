@@ -29,7 +29,7 @@ class SegmentReplica final : private LogConsumer {
 
   void tick();
   void handle_disconnect(NodeId peer) { ranking_.record_disconnect(peer); }
-  void handle_database_damage() { copier_.add_gaps(get_applied()); }
+  void handle_database_damage() { add_gaps(get_applied()); }
 
   void handle(NodeId sender, const VoteRequest& request);
   void handle(NodeId sender, const AbortNotice& notice);
@@ -42,6 +42,9 @@ class SegmentReplica final : private LogConsumer {
   }
   void handle(NodeId sender, const SyncReply& reply) { prober_.handle(sender, reply); }
   void handle(NodeId /*sender*/, FetchReply reply) { fetcher_.handle(std::move(reply)); }
+  void handle(NodeId /*sender*/, const CheckpointRequest& request) {
+    requested_checkpoint_.unite(request.entries);
+  }
   void handle(NodeId sender, const CopyPagesRequest& request) { copier_.handle(sender, request); }
   void handle(NodeId /*sender*/, CopyPagesReply reply) { copier_.handle(std::move(reply)); }
 
@@ -64,7 +67,13 @@ class SegmentReplica final : private LogConsumer {
   void advance(Slot slot, const LogProgress& progress);
   void serve_waiting_reads();
   void serve_read(NodeId requester, const PageRequest& request);
+  void add_gaps(const Snapshot& missing);
+  [[nodiscard]] Snapshot get_checkpointed() const {
+    return get_indexes(database_.get_checkpoint().logs);
+  }
   [[nodiscard]] Checkpoint make_checkpoint() const;
+  [[nodiscard]] bool is_checkpoint_urgent(const Checkpoint& checkpoint) const;
+  [[nodiscard]] CheckpointReport make_report() const;
 
   NodeContext& context_;
   PageDatabase& database_;
@@ -79,6 +88,9 @@ class SegmentReplica final : private LogConsumer {
   DeferredCall serve_waiting_reads_;
 
   AppliedLogs applied_;
+  // The entries that this process has skipped, or lost with a damaged page store.
+  Snapshot missed_entries_;
+  Snapshot requested_checkpoint_;
   bool is_fence_passed_ = false;
   std::optional<SyncTargets> previous_targets_;
   std::deque<WaitingRead> waiting_reads_;

@@ -314,6 +314,23 @@ TEST_F(LogTest, TwoNodesThatCloseOneEpochAgreeOnItsEnd) {
   EXPECT_EQ(read_number(kWriterC, kY), 0);
 }
 
+TEST_F(LogTest, RestartingReplicasStopAskingAPeerThatHasGoneDown) {
+  const Nodes restarted = select_storage({1, 2, 4});
+  const Nodes source = select_storage({0});
+  // Only the source has the last entry, and the restarted replicas learn of it.
+  drop<AppendRequest>({kWriterA}, get_other_storage(source));
+  drop<CopyLogReply>(source, kAnyNode);
+  start(kWriterA, plan_increment({kX}));
+  run_for(10ms);
+  restart(restarted);
+  run_for(100ms);
+  crash({kWriterA, get_storage_id(0), get_storage_id(3)});
+  const Time crash_time = get_time();
+
+  wait_until_active(restarted.front());
+  EXPECT_LT(get_time() - crash_time, 2s);
+}
+
 class TruncationTest : public LogTest {
   void adjust_options(ClusterOptions& options) override {
     options.storage.log_retention_bytes = 1;
@@ -374,6 +391,67 @@ TEST_F(TruncationTest, EntryOutlivesTheLossOfTheOnlyThreeCheckpoints) {
 
   wait_until_ready({kWriterB});
   EXPECT_EQ(read_number(kWriterB, kX), 1);
+}
+
+TEST_F(TruncationTest, EntriesAppliedAfterAGapDoNotCountAsCheckpoints) {
+  const Nodes copying = select_storage({4, 5});
+  const RuleId no_pages = drop<CopyPagesReply>(kAnyNode, kAnyNode);
+  crash(copying);
+  commit(kWriterA, plan_increment({kX}));
+  run_for(1s);
+  restart(copying);
+  run_for(1s);
+  for (const NodeId node : select_storage({2, 3})) {
+    get_device_conditions(node).store_latency = 5s;
+  }
+  commit(kWriterA, plan_increment({kX}));
+  run_for(1s);
+  crash(get_cluster().get_all_nodes());
+  wipe(select_storage({0, 1}));
+  remove_rule(no_pages);
+  for (const NodeId node : get_cluster().get_storage_nodes()) {
+    get_device_conditions(node) = {};
+    restart({node});
+  }
+  restart({kWriterB});
+
+  wait_until_ready({kWriterB});
+  EXPECT_EQ(read_number(kWriterB, kX), 2);
+}
+
+// A few entries fill the logs, and no checkpoint is due by time.
+class FullLogTest : public LogTest {
+ protected:
+  void expect_steady_commits() {
+    for (int count = 0; count < 100; ++count) {
+      const Time start_time = get_time();
+      commit(kWriterA, plan_increment({kX}));
+      ASSERT_LT(get_time() - start_time, 1s);
+    }
+  }
+
+ private:
+  void adjust_options(ClusterOptions& options) override {
+    options.storage.log_retention_bytes = 1;
+    options.storage.max_log_bytes = 4096;
+    options.storage.checkpoint_interval = 5s;
+  }
+};
+
+TEST_F(FullLogTest, AppendsDoNotWaitForTheCheckpointInterval) {
+  expect_steady_commits();
+}
+
+TEST_F(FullLogTest, AppendsContinueWhileThreeReplicasCopyPages) {
+  const Nodes wiped = select_storage({0, 3, 1});
+  expect_steady_commits();
+  drop<CopyPagesReply>(kAnyNode, kAnyNode);
+  wipe(wiped);
+  restart(wiped);
+  commit(kWriterA, plan_increment({kX}));
+
+  expect_steady_commits();
+  EXPECT_FALSE(get_cluster().is_ready(wiped.front()));
 }
 
 }  // namespace
