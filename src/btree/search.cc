@@ -1,5 +1,6 @@
 #include "btree/search.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "base/codec.h"
@@ -111,10 +112,17 @@ Result<void> prefetch_leaves(PageSource& source, TreeId tree,
                              std::span<const std::string_view> keys) {
   std::vector<PageId> leaves;
   leaves.reserve(keys.size());
-  for (const std::string_view key : keys) {
-    const auto [parent, index] = TRY(find_position(source, tree, key, 1));
-    if (parent.image->is_leaf()) return {};
-    leaves.push_back(TRY(get_child(*parent.image, choose_child(*parent.image, index, {key}))));
+  for (auto key = keys.begin(); key != keys.end();) {
+    const auto [parent, index] = TRY(find_position(source, tree, *key, 1));
+    const Page& image = *parent.image;
+    if (image.is_leaf()) return {};
+    const std::size_t child_index = choose_child(image, index, {*key});
+    leaves.push_back(TRY(get_child(image, child_index)));
+    const auto is_in_other_leaf = [&](std::string_view next_key) {
+      return child_index + 1 < image.get_entry_count() ? next_key >= image.get_key(child_index + 1)
+                                                       : Target{next_key}.is_right_of(image);
+    };
+    key = std::find_if(key + 1, keys.end(), is_in_other_leaf);
   }
   source.prefetch_pages(leaves);
   return {};

@@ -35,7 +35,7 @@ Result<PageId> get_child(const Page& page, std::size_t index);
 Result<EntryPosition> find_position(PageSource& source, TreeId tree, std::string_view key,
                                     std::uint8_t level = 0);
 
-// Prefetches the leaves that searches for keys will end at.
+// Prefetches the leaves that searches for keys, which are in ascending order, will end at.
 Result<void> prefetch_leaves(PageSource& source, TreeId tree,
                              std::span<const std::string_view> keys);
 

@@ -56,7 +56,7 @@ class Transaction {
   virtual std::unique_ptr<Cursor> scan(TreeId tree, KeyRange range, ScanDirection direction,
                                        ReadMode mode) = 0;
 
-  // A hint that keys will be accessed soon, so that the waits for their pages overlap.
+  // A hint that the sorted keys will be accessed soon, so that the waits for their pages overlap.
   virtual Result<void> prefetch_keys(TreeId tree, std::span<const std::string_view> keys) = 0;
 
   // Writes fail with kProgramLimitExceeded above kMaxKeyBytes, kMaxEntryBytes or the transaction

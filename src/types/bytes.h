@@ -24,6 +24,20 @@ void append_big_endian(T number, std::string& output) {
   output.append(std::bit_cast<std::array<char, sizeof(T)>>(bytes).data(), sizeof(T));
 }
 
+// Returns the first 8 bytes, padded with zeros, as a number. Of two strings whose numbers differ,
+// the one with the lower number is first in memcmp order.
+[[nodiscard]] inline std::uint64_t load_sort_prefix(std::string_view bytes) {
+  std::uint64_t prefix = 0;
+  if (bytes.size() >= sizeof(prefix)) {
+    std::memcpy(&prefix, bytes.data(), sizeof(prefix));
+    return boost::endian::big_to_native(prefix);
+  }
+  for (std::size_t index = 0; index < bytes.size(); ++index) {
+    prefix |= std::uint64_t{static_cast<std::uint8_t>(bytes[index])} << (56 - 8 * index);
+  }
+  return prefix;
+}
+
 // Reads fields from the front of a byte string. Reading beyond the end yields zeros and marks the
 // reader as failed, so that a decoder checks once, after its last field.
 class ByteReader {
@@ -61,5 +75,26 @@ class ByteReader {
   std::string_view remainder_;
   bool has_failed_ = false;
 };
+
+// Appends the size of bytes as a varint, then bytes.
+inline void append_sized(std::string_view bytes, std::string& output) {
+  std::size_t size = bytes.size();
+  for (; size >= 0x80; size >>= 7U) {
+    output += static_cast<char>(size | 0x80U);
+  }
+  output += static_cast<char>(size);
+  output += bytes;
+}
+
+inline std::string_view read_sized(ByteReader& reader) {
+  std::size_t size = 0;
+  for (unsigned shift = 0; shift < 35; shift += 7) {
+    const std::size_t byte = reader.read_big_endian<std::uint8_t>();
+    size |= (byte & 0x7FU) << shift;
+    if (byte < 0x80) return reader.read_bytes(size);
+  }
+  reader.mark_failed();
+  return {};
+}
 
 }  // namespace quorate

@@ -1,8 +1,6 @@
 #include "types/storage_encoding.h"
 
 #include <cstdint>
-#include <limits>
-#include <memory>
 #include <vector>
 
 #include "base/check.h"
@@ -18,8 +16,6 @@
 namespace quorate {
 namespace {
 
-// No SmallDecimal has this coefficient.
-constexpr std::int64_t kNanCoefficient = std::numeric_limits<std::int64_t>::min();
 // Differs from every NumericClass, with which the other numerics start.
 constexpr char kSmallDecimalTag = 0x7F;
 
@@ -28,26 +24,6 @@ std::optional<int> get_fixed_scale(Type type) {
   if (type.id != TypeId::kNumeric || type.typmod == kNoTypmod) return std::nullopt;
   const auto [precision, scale] = decode_numeric_typmod(type.typmod);
   return precision <= kMaxSmallDecimalDigits && scale >= 0 ? std::optional(scale) : std::nullopt;
-}
-
-void append_sized(std::string_view bytes, std::string& row) {
-  std::size_t size = bytes.size();
-  for (; size >= 0x80; size >>= 7U) {
-    row += static_cast<char>(size | 0x80U);
-  }
-  row += static_cast<char>(size);
-  row += bytes;
-}
-
-std::string_view read_sized(ByteReader& reader) {
-  std::size_t size = 0;
-  for (unsigned shift = 0; shift < 35; shift += 7) {
-    const std::size_t byte = reader.read_big_endian<std::uint8_t>();
-    size |= (byte & 0x7FU) << shift;
-    if (byte < 0x80) return reader.read_bytes(size);
-  }
-  reader.mark_failed();
-  return {};
 }
 
 void append_coefficient(const Value& value, int scale, std::string& row) {
@@ -154,14 +130,23 @@ Result<Value> read_stored(Type type, std::string_view& row) {
   return value;
 }
 
-Result<void> decode_stored(Type type, std::string_view encoding, Value& value) {
-  ByteReader reader(encoding);
-  // A Value that is built in place is not copied while its stores are still pending.
-  std::destroy_at(&value);
-  new (&value) Value(read_value(type, reader));
-  if (reader.has_failed()) [[unlikely]] {
-    return make_malformed_error(type);
+StoredValueDecoder::StoredValueDecoder(Type type) : type_(type) {
+  using enum TypeId;
+  if (type.id == kInt4 || type.id == kDate) {
+    format_ = Format::kInt32;
+  } else if (type.id == kInt8 || type.id == kTimestamp || type.id == kTimestampTz) {
+    format_ = Format::kInt64;
+  } else if (const std::optional<int> scale = get_fixed_scale(type)) {
+    format_ = Format::kCoefficient;
+    scale_ = *scale;
+  } else if (!get_fixed_width(type.id) && type.id != kNumeric &&
+             get_representation(type.id) != Representation::kArray) {
+    format_ = Format::kString;
   }
+}
+
+Result<void> StoredValueDecoder::decode_any_value(std::string_view encoding, Value& value) const {
+  value = TRY(read_stored(type_, encoding));
   return {};
 }
 

@@ -1,11 +1,14 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
+#include <limits>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/result.h"
+#include "types/bytes.h"
 #include "types/type.h"
 #include "types/value.h"
 
@@ -14,6 +17,9 @@
 // Type, and must be read with the Type that wrote it.
 
 namespace quorate {
+
+// No SmallDecimal has this coefficient.
+inline constexpr std::int64_t kNanCoefficient = std::numeric_limits<std::int64_t>::min();
 
 // Returns the size that every value of the type has, if there is one. numeric(p, s) with p <= 18
 // takes 8 bytes. Other values are a varint length followed by that many bytes.
@@ -25,7 +31,47 @@ void append_stored(Type type, const Value& value, std::string& row);
 Result<Value> read_stored(Type type, std::string_view& row);
 Result<void> skip_stored(Type type, std::string_view& row);
 
-// Like read_stored, for scans: the caller has delimited the encoding, and value is reused.
-Result<void> decode_stored(Type type, std::string_view encoding, Value& value);
+// Like read_stored, for scans: it examines the type once, and decodes the common types inline.
+class StoredValueDecoder {
+ public:
+  explicit StoredValueDecoder(Type type);
+
+  // encoding is exactly one value. Reuses the allocation of value.
+  Result<void> decode_value(std::string_view encoding, Value& value) const {
+    if (decode_common_value(encoding, value)) [[likely]] {
+      return {};
+    }
+    return decode_any_value(encoding, value);
+  }
+
+ private:
+  enum class Format : std::uint8_t { kInt32, kInt64, kCoefficient, kString, kOther };
+
+  // Returns false for the other formats, for rare values, and for malformed bytes.
+  bool decode_common_value(std::string_view encoding, Value& value) const {
+    ByteReader reader(encoding);
+    if (format_ == Format::kInt32) {
+      value = Value::from_integer(reader.read_big_endian<std::int32_t>());
+    } else if (format_ == Format::kInt64) {
+      value = Value::from_integer(reader.read_big_endian<std::int64_t>());
+    } else if (format_ == Format::kCoefficient) {
+      const auto coefficient = reader.read_big_endian<std::int64_t>();
+      if (coefficient == kNanCoefficient) return false;
+      value = Value::from_small_decimal({.coefficient = coefficient, .scale = scale_});
+    } else if (format_ == Format::kString) {
+      value.assign_string(read_sized(reader));
+    } else {
+      return false;
+    }
+    return !reader.has_failed();
+  }
+
+  Result<void> decode_any_value(std::string_view encoding, Value& value) const;
+
+  Type type_;
+  Format format_ = Format::kOther;
+  // For kCoefficient.
+  std::int32_t scale_ = 0;
+};
 
 }  // namespace quorate

@@ -9,7 +9,9 @@ namespace quorate {
 template <typename Element>
 Value::SharedRange<Element> Value::allocate_range(std::size_t size) {
   void* memory = ::operator new(sizeof(Block) + (size * sizeof(Element)));
-  return {.block = new (memory) Block{.reference_count = 1}, .size = size};
+  return {.block = new (memory)
+              Block{.reference_count = 1, .capacity = static_cast<std::uint32_t>(size)},
+          .size = size};
 }
 
 Value Value::from_string(std::string_view bytes) {
@@ -22,6 +24,20 @@ Value Value::from_string(std::string_view bytes) {
   value.storage_.tail = make_tail(Kind::kInlineString) | bytes.size() << kSizeShift;
   std::ranges::copy(bytes, std::bit_cast<char*>(&value.storage_));
   return value;
+}
+
+void Value::assign_string(std::string_view bytes) {
+  // The lower bound keeps the unused part of an allocation, which get_heap_size omits, small.
+  if (get_kind() != Kind::kSharedString || get_block()->reference_count != 1 ||
+      bytes.size() > get_block()->capacity || bytes.size() < get_block()->capacity / 2) {
+    std::destroy_at(this);
+    // A Value that is built in place is not copied while its stores are still pending.
+    new (this) Value(from_string(bytes));
+    return;
+  }
+  const SharedRange<char> string{.block = get_block(), .size = bytes.size()};
+  std::ranges::copy(bytes, string.get_data());
+  storage_.head = Head{std::bit_cast<std::uint64_t>(string.block), string.size};
 }
 
 Value Value::from_array(std::vector<Value> elements) {

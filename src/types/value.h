@@ -68,6 +68,10 @@ class Value {
   static Value from_string(std::string_view bytes);
   static Value from_array(std::vector<Value> elements);
 
+  // Like assigning from_string(bytes), but reuses an allocation that no other Value shares. bytes
+  // must not point into this value.
+  void assign_string(std::string_view bytes);
+
   [[nodiscard]] bool is_null() const { return get_kind() == Kind::kNull; }
   [[nodiscard]] bool is_small_decimal() const { return get_kind() == Kind::kSmallDecimal; }
 
@@ -115,7 +119,9 @@ class Value {
 
   // The header of an allocation, which the elements follow.
   struct Block {
-    std::size_t reference_count;
+    std::uint32_t reference_count;
+    // In elements.
+    std::uint32_t capacity;
   };
 
   template <typename Element>

@@ -32,6 +32,10 @@ Result<void> Aggregator::add_group() {
 Result<void> Aggregator::add_row(std::size_t group_index) {
   if (call_.filter && TRY(evaluate_condition(frame_, *call_.filter)) != Truth::kTrue) return {};
   const std::size_t argument_count = call_.arguments.size();
+  if (argument_count == 1 && !distinct_rows_ && !sorter_) {
+    const Value* argument = find_stored_value(frame_, call_.arguments[0]);
+    if (argument != nullptr) return accumulate(group_index, Row(argument, 1));
+  }
   for (std::size_t index = 0; index < argument_count; ++index) {
     TRY(evaluate_into(frame_, call_.arguments[index], row_[index]));
   }

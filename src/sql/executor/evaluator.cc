@@ -6,6 +6,7 @@
 
 #include "sql/executor/subquery.h"
 #include "types/comparison.h"
+#include "types/representation.h"
 
 namespace quorate::executor {
 namespace {
@@ -23,7 +24,9 @@ Truth get_truth(const Value& value) {
 
 Truth apply_comparison(plan::Comparison comparison, const Value& left, const Value& right) {
   if (left.is_null() || right.is_null()) return Truth::kNull;
-  const std::weak_ordering order = compare_values(comparison.type, left, right);
+  const std::weak_ordering order = get_representation(comparison.type) == Representation::kInteger
+                                       ? left.get_integer() <=> right.get_integer()
+                                       : compare_values(comparison.type, left, right);
   const unsigned ordering_bit = 1U << (1 + int{std::is_gt(order)} - int{std::is_lt(order)});
   return make_truth((static_cast<unsigned>(comparison.comparison) & ordering_bit) != 0);
 }

@@ -31,6 +31,10 @@ class CountingOperator final : public Operator {
 }  // namespace
 
 std::unique_ptr<Operator> build_operator_tree(Frame& frame, const plan::Node& root) {
+  // EXPLAIN ANALYZE counts the rows between a scan and its filter.
+  if (!frame.statistics) {
+    if (std::unique_ptr<Operator> scan = make_filtering_scan(frame, root)) return scan;
+  }
   OperatorParts parts{.frame = frame};
   for (const plan::Node& input : root.inputs) {
     parts.inputs.push_back(build_operator_tree(frame, input));

@@ -65,6 +65,10 @@ inline OperatorParts make_parts(Frame& frame, std::unique_ptr<Operator> input) {
 // frame and root must outlive the result.
 std::unique_ptr<Operator> build_operator_tree(Frame& frame, const plan::Node& root);
 
+// If root is a Filter on a scan of a clustered index, returns one operator for both, which decodes
+// a column only for the rows that reach its first use. Otherwise returns nullptr.
+std::unique_ptr<Operator> make_filtering_scan(Frame& frame, const plan::Node& root);
+
 // One for each operation.
 std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::ValuesScan& scan);
 std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::TableScan& scan);

@@ -57,12 +57,39 @@ class SearchList {
   std::size_t index_ = 0;
 };
 
+// Decodes more columns of a row, then tests conjuncts.
+struct FilterStage {
+  RowDecoder decoder;
+  std::span<const Expression> conjuncts;
+};
+
+// Assigns each needed column of scan to the first of conjuncts that reads it, or to a last stage.
+std::vector<FilterStage> plan_filter_stages(const plan::TableScan& scan,
+                                            std::span<const Expression> conjuncts) {
+  std::vector<FilterStage> stages;
+  ColumnMask remaining_columns = scan.needed_columns;
+  for (const Expression& conjunct : conjuncts) {
+    ColumnMask columns(remaining_columns.size());
+    for (const Slot slot : get_read_slots(conjunct)) {
+      if (slot < scan.first_slot || slot >= scan.get_key_slot()) continue;
+      ColumnMask::swap(columns[slot - scan.first_slot], remaining_columns[slot - scan.first_slot]);
+    }
+    stages.push_back({RowDecoder(*scan.table, columns), {&conjunct, 1}});
+  }
+  stages.push_back({RowDecoder(*scan.table, remaining_columns), {}});
+  return stages;
+}
+
 class TableScanOperator final : public Operator {
  public:
-  TableScanOperator(OperatorParts parts, const plan::TableScan& scan)
+  TableScanOperator(OperatorParts parts, const plan::TableScan& scan,
+                    std::vector<FilterStage> stages = {})
       : Operator(std::move(parts)),
         scan_(scan),
-        reader_(*scan.table, *scan.index, scan.needed_columns, scan.needs_key || scan.needs_value),
+        stages_(std::move(stages)),
+        reader_(*scan.table, *scan.index,
+                stages_.empty() ? scan.needed_columns : ColumnMask(scan.needed_columns.size()),
+                scan.needs_key || scan.needs_value || !stages_.empty()),
         row_(std::span(get_frame().slots).subspan(scan.first_slot, scan.table->columns.size())),
         prefix_(scan.prefix.size()) {
     for (std::size_t position = prefix_.size(); position-- > 0;) {
@@ -85,11 +112,13 @@ class TableScanOperator final : public Operator {
   }
 
   Result<bool> advance() override {
-    while (!TRY(reader_.read_row(row_))) {
-      if (!store_next_prefix()) return false;
-      TRY(get_frame().check_for_interrupt());
-      open_reader();
-    }
+    do {
+      while (!TRY(reader_.read_row(row_))) {
+        if (!store_next_prefix()) return false;
+        TRY(get_frame().check_for_interrupt());
+        open_reader();
+      }
+    } while (!TRY(run_filter_stages()));
     if (scan_.needs_key) {
       get_frame().slots[scan_.get_key_slot()] = Value::from_string(reader_.get_stored_row().key);
     }
@@ -104,6 +133,14 @@ class TableScanOperator final : public Operator {
   void release_resources() override {
     reader_.close();
     std::ranges::for_each(lists_, &SearchList::clear);
+  }
+
+  Result<bool> run_filter_stages() {
+    for (const FilterStage& stage : stages_) {
+      TRY(stage.decoder.decode_row(*get_frame().context, reader_.get_stored_row(), row_));
+      if (!TRY(evaluate_conjuncts(get_frame(), stage.conjuncts))) return false;
+    }
+    return true;
   }
 
   Result<void> evaluate_bound(const std::optional<plan::SearchBound>& bound,
@@ -126,6 +163,7 @@ class TableScanOperator final : public Operator {
   }
 
   const plan::TableScan& scan_;
+  std::vector<FilterStage> stages_;
   TableReader reader_;
   std::span<Value> row_;
   absl::InlinedVector<Value, 3> prefix_;
@@ -236,6 +274,15 @@ class FunctionScanOperator final : public Operator {
 };
 
 }  // namespace
+
+std::unique_ptr<Operator> make_filtering_scan(Frame& frame, const plan::Node& root) {
+  const auto* filter = root.get_if<plan::Filter>();
+  if (filter == nullptr || !filter->preconditions.empty()) return nullptr;
+  const auto* scan = root.inputs[0].get_if<plan::TableScan>();
+  if (scan == nullptr || !scan->index->is_clustered() || scan->is_point_lookup()) return nullptr;
+  return std::make_unique<TableScanOperator>(OperatorParts{.frame = frame}, *scan,
+                                             plan_filter_stages(*scan, filter->conjuncts));
+}
 
 std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::TableScan& scan) {
   Frame& frame = parts.frame;

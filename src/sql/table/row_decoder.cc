@@ -3,25 +3,15 @@
 #include "sql/table/index_key.h"
 #include "sql/table/overflow.h"
 #include "sql/table/row_format.h"
-#include "types/storage_encoding.h"
 
 namespace quorate {
 namespace {
 
 [[gnu::noinline]] Result<void> decode_overflow_field(StatementContext& context,
-                                                     const TableSchema& table, Type type,
+                                                     const TableSchema& table,
+                                                     const StoredValueDecoder& decoder,
                                                      std::string_view reference, Value& value) {
-  return decode_stored(type, TRY(read_overflow_value(context, table, reference)), value);
-}
-
-Result<void> decode_field(StatementContext& context, const TableSchema& table, Type type,
-                          std::string_view payload, bool is_overflow, Value& value) {
-  if (payload.empty()) {
-    value = Value();
-    return {};
-  }
-  return is_overflow ? decode_overflow_field(context, table, type, payload, value)
-                     : decode_stored(type, payload, value);
+  return decoder.decode_value(TRY(read_overflow_value(context, table, reference)), value);
 }
 
 }  // namespace
@@ -36,28 +26,37 @@ RowDecoder::RowDecoder(const TableSchema& table, const ColumnMask& columns) : ta
   }
   for (std::size_t column_index = 0; column_index < columns.size(); ++column_index) {
     if (columns[column_index] && !is_stored_in_key(table, column_index)) {
-      value_columns_.push_back(column_index);
+      const ColumnSchema& column = table.columns[column_index];
+      value_columns_.push_back(
+          {static_cast<std::uint16_t>(column_index), column.id, StoredValueDecoder(column.type)});
     }
   }
 }
 
-Result<void> RowDecoder::decode_row(StatementContext& context, StoredRow stored_row,
+Result<void> RowDecoder::decode_row(StatementContext& context, const StoredRow& stored_row,
                                     std::span<Value> row) const {
   if (!key_selection_.empty()) {
-    TRY(decode_key_columns(*table_, table_->get_clustered_index(), key_selection_, stored_row.key,
-                           row));
+    std::string_view key = stored_row.key;
+    TRY(decode_key_columns(*table_, table_->get_clustered_index(), key_selection_, key, row));
   }
   std::size_t field_count = 0;
   std::string_view fields = stored_row.value;
-  for (const std::uint16_t column_index : value_columns_) {
-    const ColumnSchema& column = table_->columns[column_index];
+  for (const auto& [column_index, field_index, decoder] : value_columns_) {
     Field field;
-    for (; field_count <= column.id && !fields.empty(); ++field_count) {
+    for (; field_count <= field_index && !fields.empty(); ++field_count) {
       field = TRY(read_field(fields));
     }
-    if (field_count <= column.id) field = get_initial_field(column);
-    TRY(decode_field(context, *table_, column.type, field.payload, field.is_overflow,
-                     row[column_index]));
+    if (field_count <= field_index) [[unlikely]] {
+      field = get_initial_field(table_->columns[column_index]);
+    }
+    Value& value = row[column_index];
+    if (field.payload.empty()) {
+      value = Value();
+    } else if (field.is_overflow) {
+      TRY(decode_overflow_field(context, *table_, decoder, field.payload, value));
+    } else {
+      TRY(decoder.decode_value(field.payload, value));
+    }
   }
   return {};
 }

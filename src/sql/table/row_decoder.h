@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "sql/catalog/schema.h"
 #include "sql/catalog/statement_context.h"
+#include "types/storage_encoding.h"
 #include "types/value.h"
 
 namespace quorate {
@@ -29,15 +30,22 @@ class RowDecoder {
 
   // Sets the selected elements of row, which has one for each column, and leaves the others.
   // Reads the transaction for overflow values, so stored_row must not be the result of a get.
-  Result<void> decode_row(StatementContext& context, StoredRow stored_row,
+  Result<void> decode_row(StatementContext& context, const StoredRow& stored_row,
                           std::span<Value> row) const;
 
  private:
+  struct ValueColumn {
+    std::uint16_t column_index;
+    // ColumnSchema::id.
+    std::size_t field_index;
+    StoredValueDecoder decoder;
+  };
+
   const TableSchema* table_;
   // Which columns of the clustered index are read from the key, up to the last of them.
   std::vector<bool> key_selection_;
   // The columns that are read from the value, in field order.
-  std::vector<std::uint16_t> value_columns_;
+  std::vector<ValueColumn> value_columns_;
 };
 
 }  // namespace quorate

@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "sql/table/index_key.h"
 #include "sql/table/index_shards.h"
+#include "sql/table/row_fetcher.h"
 #include "sql/table/row_format.h"
-#include "sql/table/row_prefetcher.h"
 #include "types/key_encoding.h"
 
 namespace quorate {
@@ -64,10 +65,10 @@ TableReader::TableReader(const TableSchema& table, const IndexSchema& index,
   if (index.is_clustered() || needs_stored_row || !is_covering(table, index, needed_columns)) {
     return;
   }
-  decoder_ = RowDecoder(table, remove_indexed_columns(table, index, needed_columns));
-  index_selection_.emplace();
+  covering_index_ = {
+      .row_key_decoder = {table, remove_indexed_columns(table, index, needed_columns)}};
   for (const IndexColumn& column : index.columns) {
-    index_selection_->push_back(!column.expression && needed_columns[column.column_index]);
+    covering_index_->selection.push_back(!column.expression && needed_columns[column.column_index]);
   }
 }
 
@@ -76,6 +77,8 @@ void TableReader::open(StatementContext& context, const IndexRange& range, ScanD
   close();
   context_ = &context;
   mode_ = std::max(mode, context.minimum_read_mode);
+  // Locking a row means reading its own leaf, even if the index has every needed column.
+  is_index_only_ = covering_index_ && mode_ == ReadMode::kSnapshot;
   if (has_null(range)) return;
   lookup_key_.clear();
   for (std::size_t position = 0; position < range.prefix.size(); ++position) {
@@ -89,19 +92,14 @@ void TableReader::open(StatementContext& context, const IndexRange& range, ScanD
   if (key_range.end && key_range.begin >= *key_range.end) return;
   cursor_ =
       scan_index(*context.transaction, *index_, std::move(key_range), direction, get_index_mode());
-  if (!index_->is_clustered() && !index_selection_) {
-    cursor_ = add_row_prefetcher(*context.transaction, *table_, *index_, std::move(cursor_));
+  if (!index_->is_clustered() && !is_index_only_) {
+    cursor_ = create_row_fetcher(*context.transaction, *table_, *index_, std::move(cursor_), mode_);
   }
 }
 
 Result<bool> TableReader::read_row(std::span<Value> row) {
-  do {
-    if (!TRY(read_index_entry())) return false;
-  } while (!TRY(fetch_row()));
-  if (index_selection_) {
-    TRY(decode_key_columns(*table_, *index_, *index_selection_, index_entry_.key, row));
-  }
-  TRY(decoder_.decode_row(*context_, stored_row_, row));
+  if (!TRY(cursor_ ? advance_cursor() : look_up_row())) return false;
+  TRY(is_index_only_ ? decode_index_entry(row) : decoder_.decode_row(*context_, stored_row_, row));
   return true;
 }
 
@@ -115,38 +113,35 @@ ReadMode TableReader::get_index_mode() const {
   return locks_rows_only ? context_->minimum_read_mode : mode_;
 }
 
-Result<bool> TableReader::read_index_entry() {
-  if (std::exchange(is_lookup_pending_, false)) {
-    const std::optional<std::string_view> value =
-        TRY(context_->transaction->get(index_->tree, lookup_key_, get_index_mode()));
-    if (!value) return false;
-    lookup_value_.assign(*value);
-    index_entry_ = {.key = lookup_key_, .value = lookup_value_};
-    return true;
+Result<bool> TableReader::look_up_row() {
+  if (!std::exchange(is_lookup_pending_, false)) return false;
+  Transaction& transaction = *context_->transaction;
+  std::optional<std::string_view> value =
+      TRY(transaction.get(index_->tree, lookup_key_, get_index_mode()));
+  if (value && !index_->is_clustered() && !is_index_only_) {
+    lookup_key_.assign(*value);
+    value = TRY(transaction.get(table_->get_clustered_index().tree, lookup_key_, mode_));
   }
-  if (!cursor_) return false;
+  if (!value) return false;
+  lookup_value_.assign(*value);
+  stored_row_ = {.key = lookup_key_, .value = lookup_value_};
+  return true;
+}
+
+Result<bool> TableReader::advance_cursor() {
   if (!TRY(cursor_->advance())) {
     cursor_.reset();
     return false;
   }
-  index_entry_ = {.key = cursor_->get_key(), .value = cursor_->get_value()};
+  stored_row_ = {.key = cursor_->get_key(), .value = cursor_->get_value()};
   return true;
 }
 
-Result<bool> TableReader::fetch_row() {
-  if (index_->is_clustered()) {
-    stored_row_ = index_entry_;
-    return true;
-  }
-  stored_row_ = {.key = TRY(get_row_key(*table_, *index_, index_entry_))};
-  // Locking a row means reading its own leaf, even if the index has every needed column.
-  if (index_selection_ && mode_ == ReadMode::kSnapshot) return true;
-  const std::optional<std::string_view> value =
-      TRY(context_->transaction->get(table_->get_clustered_index().tree, stored_row_.key, mode_));
-  if (!value) return false;
-  fetched_value_.assign(*value);
-  stored_row_.value = fetched_value_;
-  return true;
+Result<void> TableReader::decode_index_entry(std::span<Value> row) {
+  CHECK(covering_index_);
+  const StoredRow keyed_row{.key = TRY(get_row_key(*table_, *index_, stored_row_))};
+  TRY(decode_key_columns(*table_, *index_, covering_index_->selection, stored_row_.key, row));
+  return covering_index_->row_key_decoder.decode_row(*context_, keyed_row, row);
 }
 
 }  // namespace quorate

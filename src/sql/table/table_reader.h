@@ -46,33 +46,40 @@ class TableReader {
   Result<bool> read_row(std::span<Value> row);
 
   // Returns the row last read. Valid until the next call on this reader, even across writes.
-  [[nodiscard]] StoredRow get_stored_row() const { return stored_row_; }
+  [[nodiscard]] const StoredRow& get_stored_row() const { return stored_row_; }
 
   // Must be called before the transaction ends. Harmless on a closed reader.
   void close();
 
  private:
+  struct CoveringIndex {
+    // Which of the columns of the index are needed.
+    std::vector<bool> selection;
+    // Reads the other needed columns from the row key.
+    RowDecoder row_key_decoder;
+  };
+
   [[nodiscard]] ReadMode get_index_mode() const;
-  Result<bool> read_index_entry();
-  // Sets stored_row_ from index_entry_. Returns false if the transaction has deleted the row since
-  // the scan was opened.
-  Result<bool> fetch_row();
+  // These two set stored_row_, and return false if there is no row.
+  Result<bool> look_up_row();
+  Result<bool> advance_cursor();
+  // Takes the columns from stored_row_, which is an entry of a covering index.
+  Result<void> decode_index_entry(std::span<Value> row);
 
   const TableSchema* table_;
   const IndexSchema* index_;
-  // Reads the needed columns that are not taken from the key of a secondary index.
   RowDecoder decoder_;
-  // Set if a secondary index has every needed column: which of its columns are needed.
-  std::optional<std::vector<bool>> index_selection_;
+  // Set if a secondary index has every needed column.
+  std::optional<CoveringIndex> covering_index_;
 
   StatementContext* context_ = nullptr;
   ReadMode mode_ = ReadMode::kSnapshot;
+  bool is_index_only_ = false;
   bool is_lookup_pending_ = false;
   std::unique_ptr<Cursor> cursor_;
   std::string lookup_key_;
   std::string lookup_value_;
-  std::string fetched_value_;
-  StoredRow index_entry_;
+
   StoredRow stored_row_;
 };
 

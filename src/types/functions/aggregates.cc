@@ -62,14 +62,24 @@ std::unique_ptr<Accumulator> create_fold() {
   return create_accumulator<Fold<adapt<kCombine>(), kFinish>>();
 }
 
-// Of equal values, such as 1.0 and 1.00, PostgreSQL keeps the later one, except for char(n).
-template <typename Order>
-Value select_extreme(const Value& state, const Value& value, const Call& call) {
-  const TypeId type = call.signature.result_type.id;
-  const std::weak_ordering order = compare_values(type, state, value);
-  if (order == 0) return type == kBpchar ? state : value;
-  return Order()(order < 0, order > 0) ? value : state;
-}
+template <bool kIsMaximum>
+class Extreme final : public StrictAccumulator<Extreme<kIsMaximum>> {
+ public:
+  // Of equal values, such as 1.0 and 1.00, PostgreSQL keeps the later one, except for char(n).
+  Result<void> add_value(const Value& value, const Call& call) {
+    const TypeId type = call.signature.result_type.id;
+    const std::weak_ordering order = compare_values(type, value, extreme_);
+    if (extreme_.is_null() || (order == 0 ? type != kBpchar : (order > 0) == kIsMaximum)) {
+      extreme_ = value;
+    }
+    return {};
+  }
+
+  [[nodiscard]] Result<Value> compute_from_values() const { return extreme_; }
+
+ private:
+  Value extreme_;
+};
 
 Result<Value> divide_numeric_sum(const Value& sum, std::int64_t count) {
   return divide_numerics(sum, make_numeric(count));
@@ -99,6 +109,35 @@ class IntegerSum final : public StrictAccumulator<IntegerSum<kTotal>> {
 
  private:
   __int128 sum_ = 0;
+};
+
+// The values of a column usually have one scale, and then only their coefficients are added.
+template <bool kIsAverage>
+class NumericSum final : public StrictAccumulator<NumericSum<kIsAverage>> {
+ public:
+  Result<void> add_value(const Value& value, const Call& /*call*/) {
+    if (value.is_small_decimal()) {
+      const auto [coefficient, scale] = value.get_small_decimal();
+      if (this->get_value_count() == 1) scale_ = scale;
+      if (scale == scale_) {
+        coefficient_sum_ += coefficient;
+        return {};
+      }
+    }
+    other_sum_ = TRY(add_numerics(other_sum_, value));
+    return {};
+  }
+
+  [[nodiscard]] Result<Value> compute_from_values() const {
+    const Value sum = TRY(add_numerics(other_sum_, make_numeric(coefficient_sum_, scale_)));
+    return kIsAverage ? divide_numeric_sum(sum, this->get_value_count()) : sum;
+  }
+
+ private:
+  std::int32_t scale_ = 0;
+  // Of the values that are a SmallDecimal with scale_.
+  __int128 coefficient_sum_ = 0;
+  Value other_sum_ = Value::from_small_decimal({});
 };
 
 class StringAggregate final : public StrictAccumulator<StringAggregate> {
@@ -173,15 +212,14 @@ void add_sums(Registry& registry) {
   registry.add_aggregate("sum", {kInt2}, kInt8, create_accumulator<IntegerSum<kBigintSum>>);
   registry.add_aggregate("sum", {kInt4}, kInt8, create_accumulator<IntegerSum<kBigintSum>>);
   registry.add_aggregate("sum", {kInt8}, kNumeric, create_accumulator<IntegerSum<kNumericSum>>);
-  registry.add_aggregate("sum", {kNumeric}, kNumeric, create_fold<add_numerics>);
+  registry.add_aggregate("sum", {kNumeric}, kNumeric, create_accumulator<NumericSum<false>>);
   registry.add_aggregate("sum", {kFloat4}, kFloat4, create_fold<add_floats<float>>);
   registry.add_aggregate("sum", {kFloat8}, kFloat8, create_fold<add_floats<double>>);
   registry.add_aggregate("sum", {kInterval}, kInterval, create_fold<add_intervals>);
   for (const TypeId type : {kInt2, kInt4, kInt8}) {
     registry.add_aggregate("avg", {type}, kNumeric, create_accumulator<IntegerSum<kAverage>>);
   }
-  registry.add_aggregate("avg", {kNumeric}, kNumeric,
-                         create_fold<add_numerics, divide_numeric_sum>);
+  registry.add_aggregate("avg", {kNumeric}, kNumeric, create_accumulator<NumericSum<true>>);
   registry.add_aggregate("avg", {kInterval}, kInterval,
                          create_fold<add_intervals, divide_interval_sum>);
 }
@@ -195,8 +233,8 @@ void register_aggregates(Registry& registry) {
   for (const TypeId type :
        {kInt2, kInt4, kInt8, kOid, kXid8, kNumeric, kFloat4, kFloat8, kText, kBpchar, kDate, kTime,
         kTimestamp, kTimestampTz, kInterval, kAnyArray}) {
-    registry.add_aggregate("min", {type}, type, create_fold<select_extreme<std::less<>>>);
-    registry.add_aggregate("max", {type}, type, create_fold<select_extreme<std::greater<>>>);
+    registry.add_aggregate("min", {type}, type, create_accumulator<Extreme<false>>);
+    registry.add_aggregate("max", {type}, type, create_accumulator<Extreme<true>>);
   }
 
   registry.add_aggregate("bool_and", {kBool}, kBool, create_fold<std::logical_and<bool>{}>);

@@ -14,6 +14,13 @@ using enum TypeId;
 constexpr std::size_t kBaseStepLimit = std::size_t{1} << 24U;
 constexpr std::size_t kStepLimitPerByte = 8;
 
+// Skips the positions of text at which a pattern that starts with first_byte cannot match. In
+// UTF-8, the first byte of a character occurs only at the start of one.
+void skip_to_literal(TextScanner& text, char first_byte) {
+  if (first_byte != '_' && first_byte != '\\')
+    text.take_bytes(text.get_remainder().find(first_byte));
+}
+
 // Only the latest % needs backtracking: it can match whatever an earlier one would have.
 Result<bool> match_like(std::string_view text, std::string_view pattern) {
   struct Position {
@@ -41,6 +48,7 @@ Result<bool> match_like(std::string_view text, std::string_view pattern) {
     } else if (current.pattern.take_bytes(1) != current.text.take_bytes(1)) {
       if (!after_wildcard) return false;
       skip_character(after_wildcard->text);
+      skip_to_literal(after_wildcard->text, after_wildcard->pattern.peek_character());
       current = *after_wildcard;
     }
   }
