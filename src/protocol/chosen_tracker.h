@@ -14,6 +14,11 @@ class ChosenTracker {
   // Returns the highest position known to be chosen. Never decreases.
   [[nodiscard]] LogPosition get_chosen() const { return chosen_; }
 
+  // Returns false for an entry of an earlier epoch, which a later one may have replaced.
+  [[nodiscard]] bool is_chosen(LogPosition position) const {
+    return position.epoch == chosen_.epoch && position <= chosen_;
+  }
+
   [[nodiscard]] const std::optional<LogStatus>& get_status(std::size_t replica_index) const {
     return statuses_.get_replies().at(replica_index);
   }

@@ -17,6 +17,14 @@ namespace quorate {
 // Numbers the attempts of one epoch.
 using AttemptSequence = std::uint64_t;
 
+// Identifies an attempt within its slot.
+struct AttemptId {
+  Epoch epoch = 0;
+  AttemptSequence sequence = 0;
+
+  auto operator<=>(const AttemptId&) const = default;
+};
+
 // Orders contending transactions: lower is older, and goes first. Unique across writers.
 using Priority = std::uint64_t;
 

@@ -82,6 +82,9 @@ void LogFetcher::handle(FetchReply reply) {
   const Slot slot = reply.slot;
   logs_.at(slot).is_request_open = false;
   const LogIndex initial_index = consumer_.get_received(slot).index;
+  const LogIndex delivered_index = consumer_.get_delivered_index(slot);
+  const LogIndex last_index =
+      reply.entries.empty() ? 0 : reply.entries.back().header.position.index;
   if (reply.skipped_through && reply.skipped_through->position.index > initial_index) {
     consumer_.skip_through(slot, *reply.skipped_through);
   }
@@ -90,7 +93,9 @@ void LogFetcher::handle(FetchReply reply) {
       consumer_.receive_entry(slot, std::move(entry));
     }
   }
-  if (consumer_.get_received(slot).index > initial_index) {
+  const LogIndex received_index = consumer_.get_received(slot).index;
+  if (received_index > initial_index ||
+      (last_index > delivered_index && last_index <= received_index)) {
     PROBE("fetcher.received_entries");
     send_request(slot);
   }

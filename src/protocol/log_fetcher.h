@@ -15,6 +15,12 @@ class LogConsumer {
   // Returns the position of the last entry received or skipped.
   [[nodiscard]] virtual LogPosition get_received(Slot slot) const = 0;
 
+  // Returns the index of the last entry that the faster path (see LogFetcher) is known to have
+  // brought.
+  [[nodiscard]] virtual LogIndex get_delivered_index(Slot slot) const {
+    return get_received(slot).index;
+  }
+
   // Returns false if the consumer has no state that older entries could change, so that it can
   // start at the end of each log.
   [[nodiscard]] virtual bool needs_history() const = 0;
@@ -28,7 +34,7 @@ class LogConsumer {
 
 // Reads chosen entries from log replicas when they do not arrive by the faster path: the stream at
 // a writer, commit notices at a storage node. It keeps a request open for as long as replies bring
-// entries that the consumer lacks, which amounts to a subscription while that path lags.
+// entries before that path does, which amounts to a subscription while that path lags.
 class LogFetcher {
  public:
   LogFetcher(NodeContext& context, const ReplicaRanking& ranking, LogConsumer& consumer)

@@ -103,6 +103,8 @@ struct TurnNotice {
   PageVersion version = 0;
   // The slot that wrote version, or is about to.
   Slot author = 0;
+  // Set if version is undecided.
+  std::optional<AttemptId> attempt;
   // Another writer has claimed the page or holds a vote on it.
   bool has_rivals = false;
   // If the author's undecided votes lead from this version to `version`, their redo.
@@ -218,6 +220,20 @@ struct FetchReply {
   std::vector<LogEntry> entries;
 };
 
+// Answered once the replica's durable entries decide attempt, whether or not they are chosen.
+struct WatchRequest {
+  Slot slot = 0;
+  AttemptId attempt;
+  // The requester has the entries up to here.
+  LogIndex after_index = 0;
+};
+
+// The requester applies those of the entries that the statuses show to be chosen (L3).
+struct WatchReply {
+  LogStatus status;
+  std::vector<LogEntry> entries;
+};
+
 // S2
 struct SyncRequest {
   Nonce nonce = 0;
@@ -287,11 +303,12 @@ struct CopyPagesReply {
 };
 
 // The order of the alternatives is part of the wire format.
-using Message = std::variant<VoteRequest, VoteReply, AbortNotice, CommitNotice, FenceRequest,
-                             FenceReply, ClaimUpdate, TurnNotice, AppendRequest, LogStatusReport,
-                             EpochRequest, EpochReply, Heartbeat, CopyLogRequest, CopyLogReply,
-                             RestartRequest, RestartReply, ChosenEntry, FetchRequest, FetchReply,
-                             SyncRequest, SyncReply, PageRequest, PageReply, CheckpointReport,
-                             CopyPagesRequest, CopyPagesReply, RivalAbortNotice, CheckpointRequest>;
+using Message =
+    std::variant<VoteRequest, VoteReply, AbortNotice, CommitNotice, FenceRequest, FenceReply,
+                 ClaimUpdate, TurnNotice, AppendRequest, LogStatusReport, EpochRequest, EpochReply,
+                 Heartbeat, CopyLogRequest, CopyLogReply, RestartRequest, RestartReply, ChosenEntry,
+                 FetchRequest, FetchReply, SyncRequest, SyncReply, PageRequest, PageReply,
+                 CheckpointReport, CopyPagesRequest, CopyPagesReply, RivalAbortNotice, WatchRequest,
+                 WatchReply, CheckpointRequest>;
 
 }  // namespace quorate

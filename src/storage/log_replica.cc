@@ -8,6 +8,8 @@ namespace quorate {
 namespace {
 
 constexpr std::size_t kMaxBufferedAppendBytes = std::size_t{8} << 20U;
+// All six replicas answer a watch, so larger entries are left to the stream.
+constexpr std::size_t kMaxWatchedBytes = std::size_t{128} << 10U;
 // Replicas start closing an epoch one after another, so that their elections rarely collide.
 constexpr std::uint64_t kClosingStaggerTicks = 2;
 
@@ -158,6 +160,7 @@ void LogReplica::publish_status(std::optional<NodeId> destination) {
   wal_.run_when_durable([this, destination, status = log_.get_status()] {
     durable_status_ = status;
     if (destination) context_.send(*destination, LogStatusReport{status});
+    answer_watches();
   });
 }
 
@@ -222,6 +225,30 @@ void LogReplica::answer_fetches() {
       reply.skipped_through = entries.get_header(previous_index);
     }
     context_.send(requester, std::move(reply));
+    return true;
+  });
+}
+
+void LogReplica::handle(NodeId sender, const WatchRequest& request) {
+  open_watches_[sender] = request;
+  answer_watches();
+}
+
+void LogReplica::answer_watches() {
+  const CommitLog& entries = log_.get_entries();
+  const std::optional<LogPosition> durable_position = get_durable_position();
+  if (open_watches_.empty() || !durable_position || !entries.contains(*durable_position)) return;
+  const AttemptId first_undecided{durable_position->epoch,
+                                  entries.get_header(durable_position->index).low_water_mark};
+  std::erase_if(open_watches_, [&](const auto& open_watch) {
+    const auto& [requester, request] = open_watch;
+    if (request.attempt >= first_undecided) return false;
+    if (request.after_index >= entries.get_base().position.index &&
+        entries.get_bytes() - entries.get_chosen_bytes() <= kMaxWatchedBytes) {
+      context_.send(requester,
+                    WatchReply{*durable_status_,
+                               entries.read_entries(request.after_index, kMaxWatchedBytes, true)});
+    }
     return true;
   });
 }

@@ -39,6 +39,7 @@ class LogReplica {
   void handle(NodeId sender, const Heartbeat& heartbeat);
   void handle(NodeId sender, const CommitNotice& notice);
   void handle(NodeId sender, const FetchRequest& request);
+  void handle(NodeId sender, const WatchRequest& request);
 
  private:
   struct Grant {
@@ -55,6 +56,7 @@ class LogReplica {
   void publish_status(std::optional<NodeId> destination);
   void mark_chosen(LogPosition position);
   void answer_fetches();
+  void answer_watches();
   void gossip();
   void close_if_abandoned();
 
@@ -75,6 +77,7 @@ class LogReplica {
   std::optional<LogStatus> durable_status_;
   AppendBuffer buffered_appends_;
   std::map<NodeId, FetchRequest> open_fetches_;
+  std::map<NodeId, WatchRequest> open_watches_;
   LogPosition last_gossiped_position_;
   std::uint64_t abandoned_ticks_ = 0;
 };

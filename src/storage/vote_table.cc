@@ -31,8 +31,8 @@ VoteReply VoteTable::receive(const VoteRequest& request, const LogProgress& appl
     CHECK(decoder.read(attempt));
     encoded.remove_suffix(decoder.get_remainder().size());
 
-    const AttemptKey key(request.epoch, attempt.sequence);
-    if (key < AttemptKey(applied.position.epoch, applied.low_water_mark)) {
+    const AttemptId key(request.epoch, attempt.sequence);
+    if (key < AttemptId(applied.position.epoch, applied.low_water_mark)) {
       PROBE("votes.ignored_decided_attempt");
       continue;
     }
@@ -88,7 +88,7 @@ std::optional<Rejection> VoteTable::judge_record(const VoteRequest& request, Pri
   if (const auto votes = votes_.find(record.page); votes != votes_.end()) {
     for (const Vote& vote : votes->second) {
       // A writer orders its own reads and writes of a page (W4).
-      const bool is_own = vote.slot == request.slot && vote.attempt.first == request.epoch;
+      const bool is_own = vote.slot == request.slot && vote.attempt.epoch == request.epoch;
       const bool are_kinds_conflicting =
           vote.kind == record.kind ? vote.kind == RecordKind::kWrite : !is_own;
       if (vote.base_version == record.base_version && are_kinds_conflicting) {
@@ -117,7 +117,7 @@ void VoteTable::release(Slot slot, Epoch epoch, AttemptSequence sequence) {
 }
 
 void VoteTable::release_decided(Slot slot, const LogProgress& applied) {
-  const AttemptKey first_undecided(applied.position.epoch, applied.low_water_mark);
+  const AttemptId first_undecided(applied.position.epoch, applied.low_water_mark);
   HeldAttempts& attempts = attempts_.at(slot);
   for (auto attempt = attempts.begin();
        attempt != attempts.end() && attempt->first < first_undecided;) {
@@ -193,6 +193,7 @@ std::optional<TurnNotice> VoteTable::build_notice(PageId page, Slot claimant) co
     if (notice.redo_base_version) notice.redo += vote.redo;
     notice.version = vote.base_version + 1;
     notice.author = vote.slot;
+    notice.attempt = vote.attempt;
     notice.has_rivals = true;
   }
   return notice;

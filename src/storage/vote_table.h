@@ -40,18 +40,16 @@ class VoteTable {
   [[nodiscard]] std::size_t get_held_bytes() const { return held_bytes_; }
 
  private:
-  using AttemptKey = std::pair<Epoch, AttemptSequence>;
-
   struct HeldAttempt {
     // Shared by the attempts of one request.
     std::shared_ptr<const std::string> buffer;
     std::string_view encoded;
     bool is_accepted = false;
   };
-  using HeldAttempts = absl::btree_map<AttemptKey, HeldAttempt>;
+  using HeldAttempts = absl::btree_map<AttemptId, HeldAttempt>;
 
   struct Vote {
-    AttemptKey attempt;
+    AttemptId attempt;
     PageVersion base_version = 0;
     Slot slot = 0;
     RecordKind kind = RecordKind::kWrite;

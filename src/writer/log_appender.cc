@@ -87,10 +87,9 @@ std::vector<LogEntry> LogAppender::handle(NodeId sender, const LogStatusReport& 
       find_replica_index(context_.get_placement().get_log_replicas(slot_), sender);
   if (!replica_index) return {};
   tracker_.record(*replica_index, report.status);
-  const LogPosition chosen = tracker_.get_chosen();
   std::vector<LogEntry> entries;
   for (PendingEntry& pending : pending_) {
-    if (pending.position.epoch != chosen.epoch || pending.position > chosen) break;
+    if (!tracker_.is_chosen(pending.position)) break;
     if (!std::exchange(pending.is_chosen, true)) {
       entries.push_back(std::move(pending.request.entry));
     }

@@ -47,9 +47,13 @@ class LogApplier final : public LogConsumer {
     // Waiting for their dependencies.
     std::deque<LogEntry> queue;
     std::size_t queued_bytes = 0;
+    LogIndex offered_index = 0;
   };
 
   [[nodiscard]] LogPosition get_received(Slot slot) const override;
+  [[nodiscard]] LogIndex get_delivered_index(Slot slot) const override {
+    return logs_.at(slot).offered_index;
+  }
   [[nodiscard]] bool needs_history() const override { return needs_history_; }
   void receive_entry(Slot slot, LogEntry entry) override;
   void skip_through(Slot slot, const EntryHeader& header) override;

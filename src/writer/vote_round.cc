@@ -216,6 +216,9 @@ void VoteRound::abort_if(absl::FunctionRef<std::optional<AbortReason>(const Atte
     }
     if (!attempt.abort_reason) continue;
     PROBE("commit.aborted_attempt");
+    if (!ballot.has_quorum && ballot.acceptances.count() >= 2 && ballot.rejections.count() >= 2) {
+      PROBE("commit.split_vote");
+    }
     release_votes(ballot, AttemptState::kAborted);
     has_aborted = true;
   }

@@ -32,6 +32,7 @@ Writer::Writer(const Topology& topology, Slot slot, std::size_t cache_bytes, Eve
       cache_(loop, cache_bytes, snapshots_),
       page_fetcher_(context_, ranking_, cache_),
       applier_(context_, ranking_, *this),
+      watcher_(context_, applier_),
       sync_(context_, ranking_, applier_, [this] { handle_sync_completion(); }),
       speculations_(context_, cache_, undecided_),
       votes_(context_, slot, applier_, undecided_,
@@ -68,7 +69,12 @@ void Writer::handle_message(NodeId sender, std::string_view encoded) {
                         [&](FetchReply& reply) { applier_.get_fetcher().handle(std::move(reply)); },
                         [&](SyncReply& reply) { sync_.handle(sender, reply); },
                         [&](PageReply& reply) { page_fetcher_.handle(reply); },
-                        [&](TurnNotice& notice) { observer_.handle(sender, notice); },
+                        [&](TurnNotice& notice) {
+                          if (notice.attempt)
+                            watcher_.watch_attempt(notice.author, *notice.attempt);
+                          observer_.handle(sender, notice);
+                        },
+                        [&](WatchReply& reply) { watcher_.handle(sender, std::move(reply)); },
                         [&](RivalAbortNotice& notice) {
                           speculations_.handle(notice);
                           check_speculative_attempts();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/epoch_election.h"
+#include "writer/commit_watcher.h"
 #include "writer/log_appender.h"
 #include "writer/log_sync.h"
 #include "writer/page_fetcher.h"
@@ -125,6 +126,7 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
   PageCache cache_;
   PageFetcher page_fetcher_;
   LogApplier applier_;
+  CommitWatcher watcher_;
   LogSync sync_;
   UndecidedPages undecided_;
   Speculations speculations_;

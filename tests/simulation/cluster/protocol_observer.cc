@@ -24,6 +24,10 @@ void ProtocolObserver::observe(const Envelope& envelope) {
     for (const LogEntry& entry : copied->entries) {
       check_copy(copied->slot, entry);
     }
+  } else if (const auto* watched = envelope.get_if<WatchReply>()) {
+    for (const LogEntry& entry : watched->entries) {
+      check_copy(watched->status.slot, entry);
+    }
   } else if (const auto* abort = envelope.get_if<AbortNotice>()) {
     for (const AttemptSequence sequence : abort->sequences) {
       record_fate(abort->slot, {abort->epoch, sequence}, /*is_chosen=*/false);
@@ -120,7 +124,7 @@ void ProtocolObserver::record_fate(Slot slot, AttemptId attempt, bool is_chosen)
   const auto [fate, is_new] = logs_.at(slot).is_attempt_chosen.emplace(attempt, is_chosen);
   CHECK(is_new || (!is_chosen && !fate->second),
         "attempt {} of epoch {} of log {} is chosen, and also aborted or chosen again",
-        attempt.second, attempt.first, slot);
+        attempt.sequence, attempt.epoch, slot);
 }
 
 }  // namespace quorate::simulation

@@ -32,8 +32,6 @@ class ProtocolObserver {
   }
 
  private:
-  using AttemptId = std::pair<Epoch, AttemptSequence>;
-
   struct AppendedEntry {
     NodeId appender{};
     LogPosition previous;

@@ -1,5 +1,6 @@
 // Two writers each win half of the running replicas of one page.
 
+#include "base/probe.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace quorate::simulation {
@@ -10,12 +11,24 @@ class SplitVoteTest : public Scenario, public testing::WithParamInterface<std::p
  protected:
   using Pair = std::array<const TransactionRecord*, 2>;
 
+  // Stops the replicas that are on neither side.
+  std::pair<Nodes, Nodes> divide_replicas() {
+    const auto first = get_cluster().get_storage_nodes().begin();
+    crash(Nodes(first + 2 * GetParam(), first + kReplicaCount));
+    return {Nodes(first, first + GetParam()), Nodes(first + GetParam(), first + 2 * GetParam())};
+  }
+
+  void delay_messages(NodeId sender, const Nodes& destinations, Duration delay) {
+    add_rule<Message>({sender}, destinations, [this, delay](const Envelope& envelope) {
+      get_cluster().get_network().inject(envelope.sender, envelope.destination,
+                                         std::string(envelope.encoded), delay);
+      return false;
+    });
+  }
+
   // Starts plan on writers A and B. Each side of the replicas gets one writer's request first.
   Pair start_split_vote(const TransactionPlan& plan) {
-    const auto first = get_cluster().get_storage_nodes().begin();
-    const Nodes side_a(first, first + GetParam());
-    const Nodes side_b(first + GetParam(), first + 2 * GetParam());
-    crash(Nodes(first + 2 * GetParam(), first + kReplicaCount));
+    const auto [side_a, side_b] = divide_replicas();
     EXPECT_EQ(read_number(kWriterA, kX), read_number(kWriterB, kX));
     std::array<std::ptrdiff_t, 2> acceptance_counts{};
     const RuleId counter =
@@ -55,6 +68,29 @@ TEST_P(SplitVoteTest, RetriesCommitBothOnce) {
     EXPECT_EQ(read_number(kWriterC, kX), 2 * round);
     run_for(500ms);
   }
+}
+
+// A steady load would split only its first vote, because the writers then take turns. These bursts
+// are far enough apart for the writers to stop doing so.
+TEST_P(SplitVoteTest, BurstsOf2000WritesPerSecondKeepUpThoughEachSplits) {
+  constexpr std::int64_t kBurstCount = 20;
+  constexpr std::int64_t kBurstSize = 400;
+  const auto [side_a, side_b] = divide_replicas();
+  EXPECT_EQ(read_number(kWriterA, kX), read_number(kWriterB, kX));
+  delay_messages(kWriterA, side_b, 2ms);
+  delay_messages(kWriterB, side_a, 2ms);
+  for (std::int64_t burst = 0; burst < kBurstCount; ++burst) {
+    const std::uint64_t split_count = Probe::get_counts().at("commit.split_vote");
+    std::vector<const TransactionRecord*> transactions;
+    for (std::int64_t index = 0; index < kBurstSize; ++index) {
+      transactions.push_back(&start(index % 2 == 0 ? kWriterA : kWriterB, plan_increment({kX})));
+    }
+    run_for(200ms);
+    ASSERT_EQ(std::ranges::count(transactions, Outcome::kCommitted, &TransactionRecord::outcome),
+              kBurstSize);
+    EXPECT_GE(Probe::get_counts().at("commit.split_vote"), split_count + 2);
+  }
+  EXPECT_EQ(read_number(kWriterC, kX), kBurstCount * kBurstSize);
 }
 
 TEST_P(SplitVoteTest, SurvivorCommitsWhenItsRivalDiesHoldingVotes) {

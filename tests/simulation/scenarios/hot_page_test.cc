@@ -1,0 +1,35 @@
+// Writers take turns on one page.
+
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace quorate::simulation {
+namespace {
+
+using HotPageScenario = Scenario;
+
+TEST_F(HotPageScenario, NextClaimantLearnsACommitFromFourLogReplicas) {
+  EXPECT_EQ(read_number(kWriterA, kX), read_number(kWriterB, kX));
+  run_for(500ms);
+  drop<ChosenEntry>({kWriterA}, {kWriterB});
+  drop<FetchReply>(kAnyNode, {kWriterB});
+  // Gossip would copy the entry to the other replicas.
+  drop<CopyLogReply>(kAnyNode, kAnyNode);
+  const RuleId first_three = hold<AppendRequest>({kWriterA}, select_storage({0, 1, 2}));
+  const RuleId fourth = hold<AppendRequest>({kWriterA}, select_storage({3}));
+  drop<AppendRequest>({kWriterA}, select_storage({4, 5}));
+  start(kWriterA, plan_increment({kX}));
+  run_for(5ms);
+  const TransactionRecord& claimant = start(kWriterB, plan_increment({kX}));
+  wait_for_message<WatchRequest>({kWriterB});
+
+  remove_rule(first_three);
+  run_for(20ms);
+  EXPECT_FALSE(claimant.has_ended());
+
+  remove_rule(fourth);
+  run_for(20ms);
+  EXPECT_EQ(claimant.outcome, Outcome::kCommitted);
+}
+
+}  // namespace
+}  // namespace quorate::simulation
