@@ -47,3 +47,13 @@ replicas, which PostgreSQL does not perform in this comparison.
 Of 70 rewritten forms of one CSV file, 34 gave the same rows.
 29 were rejected with their line, such as another delimiter, empty lines and day-first dates. The
 other 7 changed the content, for example by a space after the delimiter, which CSV treats as data.
+
+## Ambiguous dates
+
+COPY read `02/01/2027` month first, as PostgreSQL does, which silently misreads a day-first file whose
+days are all 12 or less. Rejecting such dates everywhere would break statements that are valid in
+PostgreSQL, so only COPY rejects them, and only while the session has not chosen an order.
+
+"DateStyle was set" is the wrong test for a choice: drivers set it on connect (JDBC 42.5 sends
+`ISO`, and a driver may add `MDY`). So a value without an order keeps the current one, and `MDY`
+counts only from `SET`. `RESET` needed care, because the default and a chosen `MDY` print alike.

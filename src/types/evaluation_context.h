@@ -40,10 +40,20 @@ struct RandomGenerator {
   std::uint64_t generate_bits();
 };
 
+// The order of the fields of a date such as 02/01/27. kDefault reads as kMonthFirst, but says that
+// the session has not chosen it.
+enum class DateOrder : std::uint8_t { kDefault, kMonthFirst, kDayFirst, kYearFirst };
+
 // Everything besides its arguments that a function, cast or conversion depends on. Restoring the
 // timestamps and the generator makes a re-execution compute the same values.
 struct EvaluationContext {
   TimeZone time_zone;
+  DateOrder date_order = DateOrder::kDefault;
+  // Under DateOrder::kDefault, makes it an error if another order reads a date differently.
+  bool rejects_ambiguous_dates = false;
+  // Incremented by each date or time input whose value depends on the clock, time_zone or
+  // date_order.
+  mutable std::uint64_t session_dependent_input_count = 0;
   int extra_float_digits = 1;
   // In the representation of timestamptz.
   std::int64_t transaction_timestamp = 0;

@@ -47,6 +47,30 @@ def test_describe_commands(psql, command, expected_lines):
     assert [line for line in expected_lines if line not in lines] == [], "\n".join(lines)
 
 
+@pytest.mark.parametrize("startup_style, setup, text, expected", [
+    ("ISO", "", "01/13/2027", "2027-01-13"),
+    ("ISO", "", "05/05/2027", "2027-05-05"),
+    ("ISO", "", "2-Jan-27", "2027-01-02"),
+    ("ISO", "SET DateStyle = MDY;", "02/01/2027", "2027-02-01"),
+    ("ISO", "SET DateStyle = DMY; SET DateStyle = ISO;", "02.01.2027", "2027-01-02"),
+    ("ISO, DMY", "", "02/01/2027", "2027-01-02"),
+    ("ISO", "", "02/01/2027", None),
+    ("ISO", "", "05/05/27", None),
+    ("ISO, MDY", "SET DateStyle = ISO;", "02/01/2027", None),
+    ("ISO", "SET DateStyle = MDY; RESET DateStyle;", "02/01/2027", None),
+])
+def test_copy_reads_an_ambiguous_date_only_in_a_chosen_order(
+        environment, psql, startup_style, setup, text, expected):
+    psql("DROP TABLE IF EXISTS dates; CREATE TABLE dates (due date)")
+    environment.update(PGDATESTYLE=startup_style)
+    script = f"{setup}\nCOPY dates FROM STDIN;\n2027-03-04\n{text}\n\\.\nTABLE dates"
+    if expected is None:
+        with pytest.raises(AssertionError, match=r"(?s)ambiguous.*DateStyle.*line 2, column due"):
+            psql(script)
+    else:
+        assert expected in psql(script)
+
+
 def test_roles(psql, run_client, environment):
     psql("CREATE USER clerk; GRANT SELECT, INSERT ON depots TO clerk")
     # With setsid, psql has no terminal and reads the password from standard input.

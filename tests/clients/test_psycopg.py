@@ -100,3 +100,13 @@ def test_wrong_password(dsn):
 def test_every_writer_is_a_primary(dsn, attributes):
     with psycopg.connect(dsn, target_session_attrs=attributes) as connection:
         assert get_depot_names(connection) == ["north"]
+
+
+def test_time_literal_is_read_when_its_statement_is_prepared(dsn):
+    with psycopg.connect(dsn, autocommit=True) as connection:
+        def select_now(prepare):
+            query = "SELECT 'now'::timestamptz"
+            return connection.execute(query, prepare=prepare, binary=True).fetchone()
+
+        assert select_now(prepare=False) < select_now(prepare=False)
+        assert select_now(prepare=True) == select_now(prepare=True)

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <random>
 #include <set>
 
 #include "tests/types/differential_fixture.h"
@@ -318,6 +319,39 @@ TEST_F(FunctionTest, TemplatesParseAsInPostgres) {
                      describe_outcome(evaluate_call(name, CallSyntax::kFunction, arguments)));
     }
   }
+}
+
+std::string generate_regex(std::mt19937_64& random, int depth, std::string_view laziness) {
+  const auto choose = [&](std::initializer_list<std::string_view> choices) {
+    return std::string(*(choices.begin() + (random() % choices.size())));
+  };
+  std::string pattern;
+  for (std::uint64_t atom_count = 1 + (random() % 3); atom_count > 0; --atom_count) {
+    pattern += depth > 0 && random() % 2 == 0
+                   ? choose({"(", "(", "(?:"}) + generate_regex(random, depth - 1, laziness) + ")"
+                   : choose({"a", "b", "a", "b", ".", "[ab]", "c"});
+    if (random() % 5 < 2) pattern += choose({"?", "*", "+", "{1,2}"}).append(laziness);
+    if (atom_count > 1 && random() % 6 == 0) pattern += "|";
+  }
+  return pattern;
+}
+
+TEST_F(FunctionTest, RegexGroupsMatchPostgresOrAreUnsupported) {
+  constexpr int kCallCount = 20'000;
+  std::mt19937_64 random(GTEST_FLAG_GET(random_seed));
+  int compared_count = 0;
+  for (int count = 0; count < kCallCount; ++count) {
+    std::string text(random() % 7, 'a');
+    std::ranges::generate(text, [&] { return "aabbc"[random() % 5]; });
+    const std::vector<Literal> arguments = {
+        {{kText}, text}, {{kText}, generate_regex(random, 2, count % 5 == 0 ? "?" : "")}};
+    Result<std::string> outcome = evaluate_call("regexp_match", CallSyntax::kFunction, arguments);
+    if (!outcome && outcome.error()->code == ErrorCode::kFeatureNotSupported) continue;
+    ++compared_count;
+    expect_outcome(format_call("regexp_match", CallSyntax::kFunction, arguments),
+                   describe_outcome(std::move(outcome)));
+  }
+  EXPECT_GT(compared_count, kCallCount / 2);
 }
 
 TEST_F(FunctionTest, SimilarToMatchesPostgres) {

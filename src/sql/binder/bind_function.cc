@@ -70,6 +70,12 @@ Result<Expression> make_scalar_call(StatementState& state, const std::string& na
     return coerce_expression(state, TRY(make_scalar_call(state, "now", {})), {*type},
                              CastContext::kExplicit);
   }
+  // Any other function would receive the argument as text.
+  if (name == "pg_typeof" && arguments.size() == 1 && arguments[0].type.id == TypeId::kUnknown &&
+      arguments[0].get_if<plan::Constant>() != nullptr) {
+    return make_expression(plan::Constant{Value::from_integer(get_oid(TypeId::kUnknown))},
+                           {TypeId::kRegtype});
+  }
   Result<Function> function = resolve_function(name, get_type_ids(arguments));
   if (function) return make_call(state, name, std::move(*function), std::move(arguments));
 

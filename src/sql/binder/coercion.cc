@@ -64,8 +64,8 @@ void trace_literal(StatementState& state, int position, Type type, const Value& 
   }
 }
 
-// Converts an untyped literal now, so that a malformed one fails even if it is never evaluated.
-// Returns nullopt if the value depends on the time or on settings.
+// Converts an untyped literal now, as PostgreSQL does, so that 'today' in a prepared statement is
+// the day of its preparation. Returns nullopt to leave the conversion to the executor.
 Result<std::optional<Value>> convert_literal(StatementState& state, const Value& literal,
                                              int position, const Cast& cast, Type type) {
   Result<Value> value = cast.apply(literal, state.context.evaluation);
@@ -77,7 +77,7 @@ Result<std::optional<Value>> convert_literal(StatementState& state, const Value&
   const bool depends_on_session =
       !is_object_name && cast.get_volatility() != Volatility::kImmutable && !literal.is_null();
   trace_literal(state, position, type, *value, depends_on_session);
-  if (depends_on_session) return std::nullopt;
+
   return std::move(*value);
 }
 

@@ -126,8 +126,10 @@ Result<CopyPlan> plan_copy(const ast::CopyStatement& statement, StatementContext
 
 Result<std::uint64_t> execute_copy_from(const CopyPlan& plan, StatementContext& context,
                                         ChunkSource& input) {
-  CopyDecoder decoder =
-      TRY(CopyDecoder::create(input, plan.options, plan.layout, context.evaluation));
+  // The author of a file, unlike that of a statement, need not know the server's default order.
+  EvaluationContext input_context = context.evaluation;
+  input_context.rejects_ambiguous_dates = true;
+  CopyDecoder decoder = TRY(CopyDecoder::create(input, plan.options, plan.layout, input_context));
   Execution insert(plan.query);
   std::vector<Value> row(plan.layout.column_types.size());
   std::uint64_t row_count = 0;

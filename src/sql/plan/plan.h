@@ -38,7 +38,8 @@ struct CommonTable {
 }  // namespace plan
 
 // An immutable statement that any number of executions can share. It points into the Catalog that
-// it was planned with, which must outlive it. It does not depend on settings.
+// it was planned with, which must outlive it.  Settings affect only the values of its
+// date and time literals.
 struct Plan {
   // Under EXPLAIN, the explained command.
   QueryCommand command = QueryCommand::kSelect;
@@ -52,6 +53,8 @@ struct Plan {
   bool is_modifying = false;
   // Modifies, locks rows or calls a SystemFunction that writes.
   bool is_writing = false;
+  // Has SKIP LOCKED.
+  bool skips_locked_rows = false;
   std::vector<RelationAccess> accesses;
 
   plan::Query query;

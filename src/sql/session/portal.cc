@@ -19,6 +19,7 @@ Result<std::shared_ptr<Portal>> PortalSet::create_portal(
   }
   auto portal = std::make_shared<Portal>();
   portal->statement = std::move(statement);
+  portal->creation_index = creation_count_++;
   named_.emplace(name, portal);
   return portal;
 }
@@ -56,6 +57,11 @@ Result<void> PortalSet::buffer_running_portals() {
 void PortalSet::close_running_portals() {
   if (unnamed_.rows.is_running()) close_portal("");
   std::erase_if(named_, [](const auto& entry) { return entry.second->rows.is_running(); });
+}
+
+void PortalSet::close_portals_since(std::uint64_t creation_count) {
+  std::erase_if(named_,
+                [&](const auto& entry) { return entry.second->creation_index >= creation_count; });
 }
 
 void PortalSet::end_transaction(bool is_committed) {

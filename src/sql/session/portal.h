@@ -30,6 +30,8 @@ struct Portal {
   absl::InlinedVector<ValueFormat, 16> result_formats;
   // Outlives its transaction, if that commits.
   bool is_holdable = false;
+  // The number of named portals that the session created before this one.
+  std::uint64_t creation_index = 0;
 
   // The remaining fields are set when the portal starts.
   std::optional<CommandTag> tag;
@@ -57,6 +59,11 @@ class PortalSet {
   // Closes the portals that depend on the transaction.
   void close_running_portals();
 
+  [[nodiscard]] std::uint64_t get_creation_count() const { return creation_count_; }
+
+  // Closes the named portals that were created since get_creation_count() returned creation_count.
+  void close_portals_since(std::uint64_t creation_count);
+
   // Closes all portals but the holdable ones of committed transactions.
   void end_transaction(bool is_committed);
 
@@ -70,6 +77,7 @@ class PortalSet {
   bool has_unnamed_ = false;
   Map named_;
   Map held_;
+  std::uint64_t creation_count_ = 0;
 };
 
 }  // namespace quorate

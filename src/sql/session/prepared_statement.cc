@@ -40,7 +40,8 @@ Result<std::shared_ptr<CachedPlan>> PreparedStatement::get_current_plan(SessionC
                           })) {
     return make_error(ErrorCode::kFeatureNotSupported, "cached plan must not change result type");
   }
-  plan_ = plan;
+  // Other sessions can hold this statement only if plan_ is shareable.
+  if (plan->is_shareable || !plan_->is_shareable) plan_ = plan;
   return plan;
 }
 

@@ -123,6 +123,28 @@ Result<std::string> store_time_zone(std::string_view text, SettingValues& values
   return values.time_zone.get_name();
 }
 
+// A text without an order, which several drivers send, keeps the current one.
+Result<std::string> store_date_style(std::string_view text, SettingValues& values) {
+  std::optional<DateOrder> order;
+  for (const std::string& word : split_list(text)) {
+    if (word == "iso") continue;
+    const std::optional<DateOrder> previous_order = order;
+    if (parse_choice(word, {"mdy", "us", "noneuro", "noneuropean"})) {
+      order = DateOrder::kMonthFirst;
+    } else if (parse_choice(word, {"dmy", "euro", "european"})) {
+      order = DateOrder::kDayFirst;
+    } else if (word == "ymd") {
+      order = DateOrder::kYearFirst;
+    } else {
+      return make_unsupported_value_error("ISO with MDY, DMY or YMD");
+    }
+    if (previous_order && previous_order != order) return make_value_error("expected one order");
+  }
+  values.date_order = order.value_or(values.date_order);
+  if (values.date_order == DateOrder::kDayFirst) return "ISO, DMY";
+  return values.date_order == DateOrder::kYearFirst ? "ISO, YMD" : "ISO, MDY";
+}
+
 Result<std::string> store_message_level(std::string_view text, SettingValues& values) {
   std::string level = TRY(parse_choice(text, {"debug5", "debug4", "debug3", "debug2", "debug1",
                                               "debug", "log", "notice", "warning", "error"}));
@@ -177,15 +199,6 @@ Result<std::string> accept_memory_size(std::string_view text, SettingValues& /*v
   return make_error(ErrorCode::kInvalidParameterValue, "expected a size such as 64MB");
 }
 
-Result<std::string> accept_date_style(std::string_view text, SettingValues& /*values*/) {
-  for (const std::string& word : split_list(text)) {
-    if (!parse_choice(word, {"iso", "mdy", "us", "default"})) {
-      return make_unsupported_value_error("ISO, MDY");
-    }
-  }
-  return "ISO, MDY";
-}
-
 Result<std::string> accept_encoding(std::string_view text, SettingValues& /*values*/) {
   std::string name = to_lower(text);
   std::erase_if(name, [](char character) { return !absl::ascii_isalnum(character); });
@@ -218,7 +231,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"check_function_bodies", "on", accept_boolean},
     {"client_encoding", "UTF8", accept_encoding, kReported},
     {"client_min_messages", "notice", store_message_level},
-    {"DateStyle", "ISO, MDY", accept_date_style, kReported},
+    {"DateStyle", "ISO, MDY", store_date_style, kReported},
     {"default_transaction_deferrable", "off", accept_boolean},
     {"default_transaction_isolation", "repeatable read",
      store_isolation<&Values::is_serializable_by_default>},

@@ -10,7 +10,7 @@
 
 #include "base/result.h"
 #include "runtime/event_loop.h"
-#include "types/time_zone.h"
+#include "types/evaluation_context.h"
 
 namespace quorate {
 
@@ -20,6 +20,7 @@ struct SettingValues {
   std::map<std::string, std::string, std::less<>> texts;
 
   TimeZone time_zone;
+  DateOrder date_order = DateOrder::kDefault;
   int extra_float_digits = 0;
   bool shows_notices = false;
   bool shows_warnings = false;

@@ -67,14 +67,6 @@ Result<void> store_value(std::string_view name, std::string_view text, SettingVa
   return {};
 }
 
-Result<std::shared_ptr<const SettingValues>> copy_with_value(const SettingValues& values,
-                                                             std::string_view name,
-                                                             std::string_view text) {
-  auto copy = std::make_shared<SettingValues>(values);
-  TRY(store_value(name, text, *copy));
-  return copy;
-}
-
 // transaction_defaults supplies the modes that values does not set.
 Result<SettingValue> find_value(const SettingValues& values,
                                 const SettingValues& transaction_defaults, std::string_view name) {
@@ -108,6 +100,8 @@ Result<void> Settings::initialize(const SessionOptions& options,
   for (const auto& [name, text] : options.settings) {
     TRY(store_value(is_transaction_mode(name) ? "default_" + name : name, text, *values));
   }
+  // Some drivers send "ISO, MDY" on every connection, so it does not show the user's choice.
+  if (values->date_order == DateOrder::kMonthFirst) values->date_order = DateOrder::kDefault;
   if (!latest_initial_values || latest_initial_values->texts != values->texts) {
     latest_initial_values = std::move(values);
   }
@@ -125,11 +119,21 @@ Result<void> Settings::set_value(std::string_view name, std::optional<std::strin
   const std::string new_text =
       text ? std::string(*text)
            : find_value(*initial_, *committed_, name).value_or(SettingValue{}).value;
-  Snapshot snapshot{TRY(copy_with_value(*state_.current, name, new_text)), state_.persistent};
+  const auto copy_with_value =
+      [&](const SettingValues& values) -> Result<std::shared_ptr<const SettingValues>> {
+    auto copy = std::make_shared<SettingValues>(values);
+    TRY(store_value(name, new_text, *copy));
+    // The text does not distinguish DateOrder::kDefault.
+    if (!text && find_setting_definition(name) == find_setting_definition("DateStyle")) {
+      copy->date_order = initial_->date_order;
+    }
+    return copy;
+  };
+  Snapshot snapshot{TRY(copy_with_value(*state_.current)), state_.persistent};
   if (is_transaction_mode(name)) {
     if (has_snapshot) TRY(check_mode_change(*snapshot.current));
   } else if (!is_local) {
-    snapshot.persistent = TRY(copy_with_value(*state_.persistent, name, new_text));
+    snapshot.persistent = TRY(copy_with_value(*state_.persistent));
   }
   restore_snapshot(snapshot);
   return {};
@@ -149,6 +153,7 @@ void Settings::restore_snapshot(const Snapshot& snapshot) {
   if (state_.current == snapshot.current && state_.persistent == snapshot.persistent) return;
   state_ = snapshot;
   evaluation_.time_zone = state_.current->time_zone;
+  evaluation_.date_order = state_.current->date_order;
   evaluation_.extra_float_digits = state_.current->extra_float_digits;
 }
 

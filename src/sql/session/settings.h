@@ -23,7 +23,7 @@ class Settings {
     std::shared_ptr<const SettingValues> persistent;
   };
 
-  // Keeps the time zone and float format of evaluation up to date.
+  // Keeps the time zone, date order and float format of evaluation up to date.
   explicit Settings(EvaluationContext& evaluation) : evaluation_(evaluation) {}
 
   // Must be the first call. Shares latest_initial_values if they equal the session's own, and

@@ -114,16 +114,17 @@ bool ParsedStatement::has_plan() const {
 
 Result<std::shared_ptr<CachedPlan>> ParsedStatement::get_plan(
     StatementContext& context, const std::shared_ptr<const Catalog>& catalog) {
-  if (!plan_ || plan_->catalog != catalog) {
-    plan_ = TRY(create_plan(context, catalog, declared_types_));
-  }
-  return plan_;
+  if (plan_ && plan_->catalog == catalog) return plan_;
+  std::shared_ptr<CachedPlan> plan = TRY(create_plan(context, catalog, declared_types_));
+  if (plan->is_shareable) plan_ = plan;
+  return plan;
 }
 
 Result<std::shared_ptr<CachedPlan>> ParsedStatement::create_plan(
     StatementContext& context, const std::shared_ptr<const Catalog>& catalog,
     std::span<const Type> parameter_types) const {
   auto cached = std::make_shared<CachedPlan>(CachedPlan{.catalog = catalog});
+  const std::uint64_t input_count = context.evaluation.session_dependent_input_count;
   if (const auto* explain = std::get_if<ast::Explain>(&syntax_->body)) {
     cached->plan = TRY(plan_explain(*explain, context, parameter_types));
   } else {
@@ -132,6 +133,7 @@ Result<std::shared_ptr<CachedPlan>> ParsedStatement::create_plan(
         cursor == nullptr ? std::get<ast::QueryPointer>(syntax_->body) : cursor->query;
     cached->plan = TRY(plan_query(*query, context, parameter_types));
   }
+  cached->is_shareable = context.evaluation.session_dependent_input_count == input_count;
   return cached;
 }
 

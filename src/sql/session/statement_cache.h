@@ -34,6 +34,8 @@ struct CachedPlan {
   std::shared_ptr<const Catalog> catalog;
   std::shared_ptr<const Plan> plan;
   std::vector<std::unique_ptr<Execution>> idle_executions;
+  // False if a literal, such as 'today', has the value that it had for one session at one time.
+  bool is_shareable = true;
 };
 
 // Borrows an execution of a plan, and closes it on destruction.

@@ -130,6 +130,7 @@ Result<CommandTag> StatementExecutor::start_query(
   TRY(check_plan_privileges(context_, plan));
   if (plan.is_writing && plan.explain_mode != ExplainMode::kPlan) {
     if (context_.settings.is_read_only()) TRY(context_.check_writable(get_command_name(plan)));
+    if (plan.skips_locked_rows) TRY(check_rows_are_withheld());
     if (plan.is_modifying) TRY(portals_.buffer_running_portals());
   }
   portal.columns = get_result_columns(cached_plan->plan);
@@ -153,6 +154,7 @@ Result<CommandTag> StatementExecutor::execute_copy(const ast::CopyStatement& sta
   transactions_.get_replay_log().stop_recording();
   const CopyPlan plan = TRY(plan_copy(statement, context_));
   if (plan.query->is_writing) TRY(prepare_write("COPY"));
+  if (plan.query->skips_locked_rows) TRY(check_rows_are_withheld());
   tag.fixed_count = TRY(execute_copy_to(plan, context_, context_.sink.get_copy_channel()));
   TRY(enforce_foreign_keys(context_));
   return tag;
@@ -176,6 +178,18 @@ Result<std::uint64_t> StatementExecutor::execute_copy_in(const ast::CopyStatemen
   const bool is_one_shot = is_standalone_ && TRY(input.buffer_input());
   TRY(is_one_shot ? transactions_.run_one_shot(insert_rows) : insert_rows());
   return row_count;
+}
+
+// No row is ever locked, so SKIP LOCKED keeps two clients from getting the same row only if they
+// get it after their commit.
+Result<void> StatementExecutor::check_rows_are_withheld() const {
+  if (!transactions_.is_interactive()) return {};
+  Failure failure = make_error(ErrorCode::kFeatureNotSupported,
+                               "SKIP LOCKED is not supported in an interactive transaction");
+  failure.value()->hint =
+      "Claim rows in one autocommit statement: UPDATE ... WHERE id IN (SELECT ... FOR UPDATE SKIP "
+      "LOCKED) RETURNING ...";
+  return failure;
 }
 
 // For writes that the replay log does not record.

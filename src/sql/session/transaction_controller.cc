@@ -107,7 +107,8 @@ Result<bool> TransactionController::end_block(const ast::EndTransaction& stateme
     context_.add_warning(ErrorCode::kNoActiveSqlTransaction, "there is no transaction in progress");
   }
   ast::BeginTransaction chained;
-  if (statement.chains) {
+  // As in PostgreSQL, a failure outside any savepoint has already undone the modes.
+  if (statement.chains && (status_ != TransactionStatus::kFailed || !savepoints_.empty())) {
     for (const char* name : {"transaction_isolation", "transaction_read_only"}) {
       chained.modes.push_back({name, TRY(context_.settings.get_setting(name)).value});
     }
@@ -136,7 +137,8 @@ Result<void> TransactionController::execute_savepoint_command(
                            .catalog = context_.get_catalog(),
                            .task_count = post_commit_tasks_.size(),
                            .constraint_modes = context_.constraint_modes,
-                           .deferred_check_count = context_.deferred_checks.size()});
+                           .deferred_check_count = context_.deferred_checks.size(),
+                           .portal_creation_count = portals_.get_creation_count()});
     return {};
   }
   const auto savepoint =
@@ -151,6 +153,7 @@ Result<void> TransactionController::execute_savepoint_command(
     return {};
   }
   portals_.close_running_portals();
+  portals_.close_portals_since(savepoint->portal_creation_count);
   replay_log_.stop_recording();
   context_.transaction->roll_back_to(savepoint->id);
   context_.settings.restore_snapshot(savepoint->settings);

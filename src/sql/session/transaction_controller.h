@@ -64,6 +64,7 @@ class TransactionController {
     std::size_t task_count = 0;
     ConstraintModes constraint_modes;
     std::size_t deferred_check_count = 0;
+    std::uint64_t portal_creation_count = 0;
   };
 
   [[nodiscard]] TransactionOptions get_options() const;

@@ -5,17 +5,32 @@
 #include "sql/table/constraint_violation.h"
 #include "sql/table/index_key.h"
 #include "types/comparison.h"
+#include "types/storage_encoding.h"
 
 namespace quorate {
 namespace {
 
+bool are_equal(Type type, const Value& left, const Value& right) {
+  return std::is_eq(compare_values(type.id, left, right));
+}
+
+// Distinguishes equal values such as 1.0 and 1.00. Requires that left is not NULL.
+bool are_identical(Type type, const Value& left, const Value& right) {
+  if (!are_equal(type, left, right)) return false;
+  std::string left_bytes;
+  std::string right_bytes;
+  append_stored(type, left, left_bytes);
+  append_stored(type, right, right_bytes);
+  return left_bytes == right_bytes;
+}
+
 // Returns whether a change between the rows adds or removes a reference to the key of row.
 bool is_key_affected(const TableSchema& table, std::span<const std::uint16_t> column_indexes,
-                     std::span<const Value> row, std::span<const Value> other_row) {
+                     std::span<const Value> row, std::span<const Value> other_row,
+                     decltype(are_equal) are_same) {
   const auto is_null = [&](std::uint16_t column_index) { return row[column_index].is_null(); };
   const auto differs = [&](std::uint16_t column_index) {
-    return std::is_neq(compare_values(table.columns[column_index].type.id, row[column_index],
-                                      other_row[column_index]));
+    return !are_same(table.columns[column_index].type, row[column_index], other_row[column_index]);
   };
   return std::ranges::none_of(column_indexes, is_null) &&
          (other_row.empty() || std::ranges::any_of(column_indexes, differs));
@@ -72,7 +87,7 @@ Failure make_missing_parent_violation(StatementContext& context, ForeignKeyRefer
 Result<void> record_child_write(StatementContext& context, const TableSchema& table,
                                 std::span<const Value> old_row, std::span<const Value> new_row) {
   for (const ForeignKey& foreign_key : table.foreign_keys) {
-    if (!is_key_affected(table, foreign_key.column_indexes, new_row, old_row)) continue;
+    if (!is_key_affected(table, foreign_key.column_indexes, new_row, old_row, are_equal)) continue;
     std::vector<Value> key = select_values(new_row, foreign_key.column_indexes);
     if (TRY(has_parent_row(context, foreign_key, key, get_parent_read_mode(foreign_key)))) continue;
     // The statement may still insert the parent.
@@ -90,7 +105,7 @@ void record_parent_change(StatementContext& context,
   for (const ForeignKeyReference& constraint : referencing_keys) {
     const auto [parent, index] = get_parent_index(*context.catalog, *constraint.foreign_key);
     const std::vector<std::uint16_t> column_indexes = index->get_column_indexes();
-    if (!is_key_affected(*parent, column_indexes, old_row, new_row)) continue;
+    if (!is_key_affected(*parent, column_indexes, old_row, new_row, are_identical)) continue;
     ForeignKeyEvent event{.kind = ForeignKeyEvent::Kind::kParentDelete,
                           .constraint = constraint,
                           .key = select_values(old_row, column_indexes)};

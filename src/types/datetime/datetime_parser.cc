@@ -61,7 +61,9 @@ class DatetimeParser {
     if (type_ == TypeId::kDate) return date;
     const std::int64_t local = TRY(check_timestamp((__int128{date} * kMicrosecondsPerDay) + time));
     if (type_ == TypeId::kTimestamp) return local;
-    return convert_local_to_utc(local, zone_ ? *zone_ : context_.time_zone);
+    if (zone_) return convert_local_to_utc(local, *zone_);
+    ++context_.session_dependent_input_count;
+    return convert_local_to_utc(local, context_.time_zone);
   }
 
  private:
@@ -241,8 +243,13 @@ class DatetimeParser {
     return set_once(zone_, TRY(std::move(zone)));
   }
 
+  [[nodiscard]] std::int64_t read_clock() const {
+    ++context_.session_dependent_input_count;
+    return context_.transaction_timestamp;
+  }
+
   Result<void> set_now() {
-    const std::int64_t now = context_.transaction_timestamp;
+    const std::int64_t now = read_clock();
     if (type_ == TypeId::kTimestampTz) return set_once(special_timestamp_, now);
     const std::int64_t local = TRY(convert_utc_to_local(now, context_.time_zone));
     TRY(set_relative_date(0));
@@ -251,7 +258,7 @@ class DatetimeParser {
 
   Result<void> set_relative_date(int days_from_today) {
     TRY(require(!has_date()));
-    const auto now = TRY(convert_utc_to_local(context_.transaction_timestamp, context_.time_zone));
+    const auto now = TRY(convert_utc_to_local(read_clock(), context_.time_zone));
     date_ = get_date_of(now) + days_from_today;
     return {};
   }
@@ -282,11 +289,34 @@ class DatetimeParser {
       TRY(require(!is_before_christ_));
       return *date_;
     }
-    // The order is year, month, day if the first number is long, and otherwise month, day, year.
-    auto numbers = date_numbers_;
-    if (is_year_first_ || numbers.front().size() > 2) {
-      std::ranges::rotate(numbers, numbers.begin() + 1);
+    if (is_year_first_ || date_numbers_.front().size() > 2) {
+      return build_ordered_date(DateOrder::kYearFirst);
     }
+    ++context_.session_dependent_input_count;
+    if (month_) {
+      const bool is_year_first =
+          context_.date_order == DateOrder::kYearFirst && date_numbers_.back().size() <= 2;
+      return build_ordered_date(is_year_first ? DateOrder::kYearFirst : DateOrder::kMonthFirst);
+    }
+    Result<std::int64_t> date = build_ordered_date(context_.date_order);
+    if (date && context_.date_order == DateOrder::kDefault && context_.rejects_ambiguous_dates &&
+        (build_ordered_date(DateOrder::kDayFirst).value_or(*date) != *date ||
+         build_ordered_date(DateOrder::kYearFirst).value_or(*date) != *date)) {
+      date = make_error(ErrorCode::kInvalidDatetimeFormat,
+                        "the order of day, month and year is ambiguous in \"{}\"", text_);
+    }
+    if (!date) {
+      date.error()->hint =
+          "Choose the order with SET DateStyle = DMY, MDY or YMD, or write dates as YYYY-MM-DD.";
+    }
+    return date;
+  }
+
+  [[nodiscard]] Result<std::int64_t> build_ordered_date(DateOrder order) const {
+    // Becomes the month unless it has a name, the day, and the year.
+    auto numbers = date_numbers_;
+    if (order == DateOrder::kYearFirst) std::ranges::rotate(numbers, numbers.begin() + 1);
+    if (order == DateOrder::kDayFirst) std::swap(numbers[0], numbers[1]);
     const Result<std::int64_t> date =
         build_date(TRY(build_year(numbers.back())), month_.value_or(parse_field(numbers.front())),
                    parse_field(numbers[numbers.size() - 2]));

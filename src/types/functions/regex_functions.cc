@@ -21,20 +21,17 @@ using std::string_view;
 constexpr std::size_t kMaxCachedPatterns = 32;
 
 struct Regex {
-  Regex(const TranslatedRegex& translation, const RE2::Options& options)
-      : program(translation.pattern, options),
-        has_mixed_greediness(translation.has_lazy_quantifier && translation.has_greedy_quantifier) {
-    if (program.NumberOfCapturingGroups() > 0 &&
-        translation.reversed_pattern != translation.pattern) {
-      reversed_program.emplace(translation.reversed_pattern, options);
+  Regex(TranslatedRegex translated, RE2::Options options)
+      : translation(std::move(translated)), program(translation.pattern, options) {
+    options.set_longest_match(false);
+    for (const std::string& pattern : translation.probe_patterns) {
+      if (!pattern.empty()) probes.push_back(std::make_unique<RE2>(pattern, options));
     }
   }
 
+  TranslatedRegex translation;
   RE2 program;
-  // Set if the order of alternatives can affect a group.
-  std::optional<RE2> reversed_program;
-  // PostgreSQL gives such a pattern one greediness as a whole, which RE2 cannot imitate.
-  bool has_mixed_greediness;
+  std::vector<std::unique_ptr<RE2>> probes;
 };
 
 // The result is valid until the next call.
@@ -43,13 +40,13 @@ Result<const Regex*> compile_pattern(string_view pattern, bool ignores_case) {
   std::pair<std::string, bool> key(pattern, ignores_case);
   if (const auto entry = cache.find(key); entry != cache.end()) return entry->second.get();
 
-  const TranslatedRegex translation = TRY(translate_regex(pattern, ignores_case));
+  TranslatedRegex translation = TRY(translate_regex(pattern, ignores_case));
   RE2::Options options;
   options.set_log_errors(false);
   options.set_dot_nl(true);
   options.set_case_sensitive(!ignores_case);
   options.set_longest_match(!translation.has_lazy_quantifier);
-  auto regex = std::make_unique<Regex>(translation, options);
+  auto regex = std::make_unique<Regex>(std::move(translation), options);
   if (!regex->program.ok()) {
     return make_error(ErrorCode::kInvalidRegularExpression, "invalid regular expression: {}",
                       regex->program.error());
@@ -81,10 +78,10 @@ class Matcher {
   [[nodiscard]] bool has_match() const { return RE2::PartialMatch(text_, regex_->program); }
 
   Result<bool> find_next() {
-    if (regex_->has_mixed_greediness) {
+    if (regex_->translation.has_mixed_greediness) {
       return make_error(ErrorCode::kFeatureNotSupported,
                         "locating a match is not supported for a regular expression that combines "
-                        "a non-greedy quantifier with a greedy one or with |");
+                        "a non-greedy quantifier with a greedy one, a quantified group or |");
     }
     if (search_offset_ > text_.size() ||
         !regex_->program.Match(text_, search_offset_, text_.size(), RE2::UNANCHORED, groups_.data(),
@@ -110,8 +107,8 @@ class Matcher {
   [[nodiscard]] Result<std::optional<string_view>> get_group(std::size_t index) const {
     if (index > 0 && index < groups_.size() && is_group_ambiguous(index)) {
       return make_error(ErrorCode::kFeatureNotSupported,
-                        "group {} of the regular expression can match in several ways with "
-                        "different alternatives, which is not supported",
+                        "reading group {} of the regular expression is not supported: the "
+                        "alternatives and repeated groups can fill it in several ways",
                         index);
     }
     if (index >= groups_.size() || groups_[index].data() == nullptr) return std::nullopt;
@@ -132,16 +129,25 @@ class Matcher {
   Matcher(string_view text, const Regex& regex)
       : text_(text), regex_(&regex), groups_(1 + regex.program.NumberOfCapturingGroups()) {}
 
-  [[nodiscard]] bool is_group_ambiguous(std::size_t index) const {
-    if (!regex_->reversed_program) return false;
-    const RE2& program = *regex_->reversed_program;
-    std::vector<re2::StringPiece> groups(groups_.size());
-    if (!program.Match(text_, get_match_start(), get_match_end(), RE2::ANCHOR_BOTH, groups.data(),
-                       static_cast<int>(groups.size()))) {
-      return true;
+  // Returns the start and size of each capture of probe in the current match, ordered by name.
+  [[nodiscard]] std::vector<std::pair<const char*, std::size_t>> run_probe(const RE2& probe) const {
+    std::vector<std::pair<const char*, std::size_t>> captures;
+    std::vector<re2::StringPiece> groups(1 + probe.NumberOfCapturingGroups());
+    if (!probe.Match(text_, get_match_start(), get_match_end(), RE2::ANCHOR_BOTH, groups.data(),
+                     static_cast<int>(groups.size()))) {
+      return captures;
     }
-    const re2::StringPiece group = groups[program.NamedCapturingGroups().at(std::to_string(index))];
-    return group.data() != groups_[index].data() || group.size() != groups_[index].size();
+    for (const auto& [name, index] : probe.NamedCapturingGroups()) {
+      captures.emplace_back(groups[index].data(), groups[index].size());
+    }
+    return captures;
+  }
+
+  [[nodiscard]] bool is_group_ambiguous(std::size_t index) const {
+    if (regex_->probes.empty()) return false;
+    if (std::ranges::count(regex_->translation.unsupported_groups, index) > 0) return true;
+    const auto captures = run_probe(*regex_->probes[0]);
+    return captures.empty() || captures != run_probe(*regex_->probes[1]);
   }
 
   string_view text_;

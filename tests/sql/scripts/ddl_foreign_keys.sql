@@ -75,3 +75,18 @@ SELECT count(*) FROM plain;
 DROP TABLE cascading, nulling, tree;
 DROP TABLE p CASCADE;
 INSERT INTO plain VALUES (4);
+
+-- A referenced key changes when its representation does, even if it stays equal.
+CREATE TABLE rates (rate numeric PRIMARY KEY, duration interval UNIQUE);
+CREATE TABLE tariffs (rate numeric REFERENCES rates ON UPDATE CASCADE,
+  duration interval REFERENCES rates (duration) ON UPDATE SET NULL, fixed numeric REFERENCES rates);
+INSERT INTO rates VALUES (1.0, '1 day');
+INSERT INTO tariffs VALUES (1.0, '1 day', 1.0);
+UPDATE rates SET rate = 1.00, duration = '24 hours';
+TABLE tariffs;
+CREATE TABLE contracts (rate numeric REFERENCES rates ON UPDATE RESTRICT);
+INSERT INTO contracts VALUES (1);
+UPDATE rates SET rate = 1.00;
+
+-- errors
+UPDATE rates SET rate = 1.000;

@@ -188,3 +188,56 @@ SELECT to_regclass('public.chained')::text, to_regclass('missing'), to_regclass(
 -- unsupported
 SET ROLE postgres;
 SET session_replication_role = replica;
+
+-- A prepared statement keeps the values that its literals had when it was prepared.
+SET timezone = 'Asia/Tokyo';
+PREPARE literals AS SELECT '2024-01-01'::timestamptz, '02/01/2027'::date;
+SET timezone = 'UTC';
+SET datestyle = dmy;
+EXECUTE literals;
+SELECT '2024-01-01'::timestamptz, '02/01/2027'::date;
+SELECT '31.12.2024'::date, '1-2-3'::date, '5 Jan 24'::date, 'Jan 5 24'::date, '2024-02-01'::date;
+SET datestyle = iso;
+SHOW datestyle;
+SET datestyle = ymd;
+SELECT '24.12.31'::date, '5 Jan 24'::date, 'Jan 5 24'::date, '5 Jan 2024'::date, '5-Jan-24'::date;
+
+-- errors
+SELECT '1/2/2024'::date;
+SET datestyle = dmy, mdy;
+
+RESET datestyle;
+
+-- ROLLBACK TO closes the cursors that are newer than the savepoint.
+BEGIN;
+DECLARE older CURSOR FOR SELECT 1;
+SAVEPOINT s;
+DECLARE newer CURSOR WITH HOLD FOR SELECT 2;
+ROLLBACK TO s;
+FETCH older;
+
+-- errors
+FETCH newer;
+
+ROLLBACK;
+
+-- AND CHAIN after a failure starts with the default modes.
+BEGIN READ ONLY;
+
+-- errors
+SELECT 1 / 0;
+
+COMMIT AND CHAIN;
+SHOW transaction_read_only;
+ROLLBACK;
+
+-- SKIP LOCKED needs a one-shot transaction.
+CREATE TABLE jobs AS SELECT generate_series(1, 3) AS id;
+DELETE FROM jobs WHERE id IN (SELECT id FROM jobs ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED) RETURNING id;
+BEGIN;
+
+-- unsupported
+SELECT id FROM jobs FOR UPDATE SKIP LOCKED;
+
+ROLLBACK;
+SELECT pg_typeof('a'), pg_typeof(NULL);
