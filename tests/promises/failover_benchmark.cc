@@ -59,11 +59,11 @@ Result<void> measure_failover(FaultInjector& faults, std::string_view kind,
 Result<void> run_failover_benchmark(const FailoverOptions& options) {
   LocalCluster cluster;
   FaultInjector faults(cluster, 1);
-  TRY(faults.start_cluster(bench::kRegionCount, options.zone_round_trip_ms, kCacheMb));
+  TRY(faults.start_cluster(bench::kDefaultRegionCount, options.zone_round_trip_ms, kCacheMb));
   const std::vector<std::string> dsns = faults.get_writer_dsns();
   bench::Ledger ledger = TRY(bench::load_database(dsns, {.scale = options.scale}));
   const bench::RunOptions run_options = {.client_count = options.client_count,
-                                         .thread_count = bench::kRegionCount,
+                                         .thread_count = bench::kDefaultRegionCount,
                                          .seconds = kRunSeconds,
                                          .rate = options.rate,
                                          .mix = "regional",

@@ -94,8 +94,11 @@ CLI::App& add_target_command(CLI::App& bench, const std::string& name,
 }
 
 void add_load_options(CLI::App& command, LoadOptions& options) {
-  command.add_option("--scale", options.scale, "60,000 shipments per unit")
+  command.add_option("--scale", options.scale, "10,000 shipments per region and unit")
       ->check(CLI::Range(1, 50'000));
+  command.add_option("--regions", options.region_count, "Region count")->check(CLI::Range(1, 64));
+  command.add_option("--connections", options.connection_count, "Connections per region")
+      ->check(CLI::Range(1, 16));
   std::string description = "Features to add, separated by commas:";
   for (const auto& [name, feature] : get_features()) {
     description += fmt::format("\n{}: {}", name, feature.description);

@@ -64,8 +64,8 @@ Result<void> run_steps(const std::filesystem::path& data_directory, const DemoOp
                      .base_port = options.base_port}));
   TRY(check_for_interrupt());
 
-  print_step(
-      fmt::format("Loading {} shipments", options.scale * kShipmentsPerScale * kRegionCount));
+  print_step(fmt::format("Loading {} shipments",
+                         options.scale * kShipmentsPerScale * kDefaultRegionCount));
   Ledger ledger =
       TRY(load_database(TRY(get_running_writer_dsns(data_directory)), {.scale = options.scale}));
 

@@ -97,6 +97,37 @@ Workload define_serial_keys() {
                           {"SELECT shipment_id, 1 FROM invoice_lines"}}}};
 }
 
+// Deletes a client's events in its own region and in one other, except those of its last 1,000
+// requests.
+Workload define_purge() {
+  TransactionClass purge = {.has_idempotency_key = true, .commit_count_name = "purge"};
+  for (const std::string_view region : {":region_id", ":other_region_id"}) {
+    purge.statements.push_back(fmt::format(R"(
+        WITH purged AS (
+          DELETE FROM scan_events
+          WHERE region_id = {0} AND event_id > :initial_request_id
+            AND event_id < CAST(:request_id AS bigint) - 1000
+          RETURNING 1)
+        INSERT INTO purges SELECT :request_id, {1}, {0}, count(*) FROM purged)",
+                                           region, purge.statements.size()));
+  }
+  return {.description = "the class \"purge\", which deletes old events",
+          .schema = {R"(CREATE TABLE purges (
+                      request_id bigint, statement_index integer, region_id integer NOT NULL,
+                      event_count bigint NOT NULL, PRIMARY KEY (request_id, statement_index)))"},
+          .classes = {{"purge", purge}},
+          .commit_counts = {{"purge", "SELECT count(*) / 2 FROM purges"},
+                            {"scan", R"(SELECT count(*) + (SELECT coalesce(sum(event_count), 0)
+                                                       FROM purges) FROM scan_events)"}},
+          .invariants = {{"scan counts equal the remaining and the purged events",
+                          kEachRegion,
+                          {"SELECT sum(scan_count) FROM shipments WHERE region_id = :region_id"},
+                          {"SELECT count(*) FROM scan_events WHERE region_id = :region_id",
+                           "SELECT sum(event_count) FROM purges WHERE region_id = :region_id"}}},
+          .removed_invariants = {"scan counts equal events per shipment",
+                                 "depot totals equal events per depot"}};
+}
+
 }  // namespace
 
 const std::map<std::string, Workload>& get_features() {
@@ -107,6 +138,7 @@ const std::map<std::string, Workload>& get_features() {
       {"status-index", define_status_index()},
       {"upserts", define_upserts()},
       {"serial-keys", define_serial_keys()},
+      {"purge", define_purge()},
   };
   return kFeatures;
 }

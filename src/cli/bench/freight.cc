@@ -1,4 +1,4 @@
-// The freight workload: a parcel network of 6 regions, 900 depots and 24 hubs.
+// The freight workload: a parcel network of 24 hubs and regions of 150 depots.
 
 #include "cli/bench/workload.h"
 
@@ -99,11 +99,12 @@ std::vector<TableData> define_tables() {
        .row_count_per_scale = kShipmentsPerScale,
        .format_row =
            [](std::int64_t index, const Variables& row) {
+             // Ascending accounts keep the load of shipments_by_account sequential at any scale.
+             const std::int64_t account_id = index * kAccountsPerScale / kShipmentsPerScale;
              const std::int64_t route_id = row.amount_cents % kDepotsPerRegion * kHubCount;
              return fmt::format("{}\t{}\t{}\t{}\t{}\t0\t0\t0\t0\t2026-01-01 00:00:00\t{}\n",
-                                row.region_id, index, derive_uniform(row, row.account_count),
-                                route_id + row.hub_id - 1, row.hub_id,
-                                generate_recipient(row.tracking_code));
+                                row.region_id, index, account_id, route_id + row.hub_id - 1,
+                                row.hub_id, generate_recipient(row.tracking_code));
            }},
   };
 }

@@ -15,7 +15,7 @@
 namespace quorate::bench {
 namespace {
 
-constexpr auto kQueryTimeout = std::chrono::minutes(10);
+constexpr auto kQueryTimeout = std::chrono::minutes(30);
 
 // A double is exact here: sums add only integers, and equal decimals convert equally.
 Result<double> parse_number(const std::string& text) {
@@ -89,10 +89,11 @@ Result<void> run_task(int task_index, const std::vector<std::string>& dsns,
   int invariant_index = 0;
   for (const Invariant& invariant : workload.invariants) {
     using enum InvariantScope;
-    if (invariant.scope == kEachRegion && task_index < kRegionCount) {
+    if (invariant.scope == kEachRegion && task_index < ledger.region_count) {
       TRY(checker.check_invariant(invariant, variables, fmt::format("region {}", task_index)));
     } else if ((invariant.scope == kEachWriter && has_own_dsn) ||
-               (invariant.scope == kOnce && invariant_index++ % kRegionCount == task_index)) {
+               (invariant.scope == kOnce &&
+                invariant_index++ % ledger.region_count == task_index)) {
       TRY(checker.check_invariant(invariant, variables, dsn_name));
     }
   }
@@ -104,7 +105,7 @@ Result<void> run_task(int task_index, const std::vector<std::string>& dsns,
 
 Result<CheckReport> check_invariants(const std::vector<std::string>& dsns, const Ledger& ledger) {
   const Workload workload = TRY(build_workload(ledger.features));
-  const int task_count = std::max(kRegionCount, static_cast<int>(dsns.size()));
+  const int task_count = std::max(ledger.region_count, static_cast<int>(dsns.size()));
   std::vector<CheckReport> task_reports(task_count);
   TRY(run_in_parallel(task_count, [&](int task_index) {
     return run_task(task_index, dsns, workload, ledger, task_reports[task_index]);

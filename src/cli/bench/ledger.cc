@@ -7,8 +7,8 @@ namespace quorate::bench {
 
 constexpr int kLedgerFormatVersion = 1;
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Ledger, scale, features, started_run_count, finished_run_count,
-                                   acknowledged_counts, unresolved_counts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Ledger, scale, region_count, features, started_run_count,
+                                   finished_run_count, acknowledged_counts, unresolved_counts)
 
 Result<Ledger> read_ledger(const std::filesystem::path& path) {
   std::ifstream file(path);

@@ -7,12 +7,14 @@
 #include <vector>
 
 #include "base/result.h"
+#include "cli/bench/variables.h"
 
 namespace quorate::bench {
 
 // What the clients know about a loaded database, kept outside it.
 struct Ledger {
   int scale = 0;
+  int region_count = kDefaultRegionCount;
   std::vector<std::string> features;
   // A run that started and did not finish leaves an unknown number of commits.
   int started_run_count = 0;

@@ -51,7 +51,7 @@ class LoadGenerator {
  public:
   explicit LoadGenerator(const RunPlan& plan)
       : plan_(plan),
-        statistics_(get_class_names(plan), plan.dsns.size()),
+        statistics_(get_class_names(plan), plan.region_count, plan.dsns.size()),
         context_{.plan = plan, .statistics = statistics_},
         pending_connections_(std::ssize(plan.clients)),
         running_client_count_(plan.clients.size()),
@@ -93,7 +93,7 @@ class LoadGenerator {
 
   static std::size_t choose_thread_count(const RunPlan& plan) {
     const int requested_count = plan.options.thread_count;
-    const int default_count = std::clamp(get_core_count() / 4, 1, kRegionCount);
+    const int default_count = std::clamp(get_core_count() / 4, 1, plan.region_count);
     return std::min(requested_count > 0 ? requested_count : default_count,
                     plan.options.client_count);
   }

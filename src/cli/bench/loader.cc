@@ -12,29 +12,41 @@ constexpr auto kStatementTimeout = std::chrono::minutes(5);
 constexpr std::int64_t kBatchRowCount = 20'000;
 constexpr int kMaxTries = 100;
 
-// Neighbouring regions can share a page, so their batches can conflict.
+// Neighbouring ranges can share a page, so their batches can conflict. A long load also outlasts a
+// short loss of the quorum.
 Result<void> copy_batch(Connection& connection, const TableData& table, std::string_view batch) {
+  using enum ErrorCode;
+  bool is_in_doubt = false;
   for (int try_count = 1;; ++try_count) {
     TRY(check_for_interrupt());
     auto result = connection.copy_from(fmt::format("COPY {} FROM STDIN", table.table_name), batch);
-    if (result || result.error()->code != ErrorCode::kSerializationFailure ||
-        try_count == kMaxTries) {
-      return result;
-    }
+    if (result) return {};
+    const ErrorCode code = result.error()->code;
+    if (code == kUniqueViolation && is_in_doubt) return {};
+    is_in_doubt |= code == kOutcomeUnknown;
+    const bool is_transient =
+        code == kSerializationFailure || code == kUnavailable || code == kOutcomeUnknown;
+    if (!is_transient || try_count == kMaxTries) return result;
   }
 }
 
-Result<void> load_table(Connection& connection, const TableData& table, int region, int scale) {
-  VariableGenerator generator({.region_id = region, .request_id = region * kRequestIdsPerClient},
-                              scale, region);
-  const std::int64_t row_count = table.row_count + table.row_count_per_scale * scale;
-  std::string batch;
-  for (std::int64_t row_index = 0; row_index < row_count; ++row_index) {
-    batch += table.format_row(row_index, generator.draw_variables());
-    if ((row_index + 1) % kBatchRowCount == 0 || row_index + 1 == row_count) {
-      TRY(copy_batch(connection, table, batch));
-      batch.clear();
+// Loads the range of table that belongs to connection connection_index of region.
+Result<void> load_range(Connection& connection, const TableData& table, int region,
+                        int connection_index, const LoadOptions& options) {
+  const std::int64_t row_count = table.row_count + table.row_count_per_scale * options.scale;
+  const std::int64_t first_row = row_count * connection_index / options.connection_count;
+  const std::int64_t end_row = row_count * (connection_index + 1) / options.connection_count;
+  const std::int64_t request_id = region * kRequestIdsPerClient + first_row;
+  VariableGenerator generator(
+      {.region_count = options.region_count, .region_id = region, .request_id = request_id},
+      options.scale, request_id);
+  for (std::int64_t row_index = first_row; row_index < end_row;) {
+    std::string batch;
+    for (const std::int64_t batch_end = std::min(row_index + kBatchRowCount, end_row);
+         row_index < batch_end; ++row_index) {
+      batch += table.format_row(row_index, generator.draw_variables());
     }
+    TRY(copy_batch(connection, table, batch));
   }
   return {};
 }
@@ -47,16 +59,19 @@ Result<Ledger> load_database(const std::vector<std::string>& dsns, const LoadOpt
   for (const std::string& statement : workload.schema) {
     TRY(schema_connection.execute(statement));
   }
-  TRY(run_in_parallel(kRegionCount, [&](int region) -> Result<void> {
+  const int task_count = options.region_count * options.connection_count;
+  TRY(run_in_parallel(task_count, [&](int task_index) -> Result<void> {
+    const int region = task_index / options.connection_count;
     Connection connection = TRY(Connection::open(dsns[region % dsns.size()], kStatementTimeout));
     for (const TableData& table : workload.tables) {
       if (region == 0 || table.is_regional) {
-        TRY(load_table(connection, table, region, options.scale));
+        TRY(load_range(connection, table, region, task_index % options.connection_count, options));
       }
     }
     return {};
   }));
-  return Ledger{.scale = options.scale, .features = options.features};
+  return Ledger{
+      .scale = options.scale, .region_count = options.region_count, .features = options.features};
 }
 
 }  // namespace quorate::bench

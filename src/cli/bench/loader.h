@@ -11,6 +11,9 @@ namespace quorate::bench {
 struct LoadOptions {
   // 10,000 shipments and 1,000 accounts per region and unit.
   int scale = 50;
+  int region_count = kDefaultRegionCount;
+  // Per region. Each loads a contiguous range of every table.
+  int connection_count = 1;
   std::vector<std::string> features;
 };
 

@@ -59,26 +59,28 @@ Result<std::string> plan_setting(const std::string& setting) {
                      absl::StrReplaceAll(match.str(2), {{"'", "''"}}));
 }
 
-std::int64_t choose_region(int client_index, const RunOptions& options) {
-  std::vector<double> limits = compute_zipf_weights(kRegionCount, options.region_skew);
+std::int64_t choose_region(int client_index, const RunPlan& plan) {
+  const RunOptions& options = plan.options;
+  std::vector<double> limits = compute_zipf_weights(plan.region_count, options.region_skew);
   std::partial_sum(limits.begin(), limits.end(), limits.begin());
   const double position = (client_index + 0.5) / options.client_count * limits.back();
   // The bulk update client is past the end, and wraps around to region 0.
-  return (std::ranges::lower_bound(limits, position) - limits.begin()) % kRegionCount;
+  return (std::ranges::lower_bound(limits, position) - limits.begin()) % plan.region_count;
 }
 
-PlannedClient plan_client(int client_index, const RunOptions& options, std::int64_t run_number,
-                          std::size_t writer_count) {
-  const std::int64_t region = choose_region(client_index, options);
+PlannedClient plan_client(int client_index, const RunPlan& plan, std::int64_t run_number) {
+  const RunOptions& options = plan.options;
+  const std::int64_t region = choose_region(client_index, plan);
   const std::int64_t client_number = run_number * (kMaxClientCount + 1) + client_index;
   const auto seed = static_cast<std::uint64_t>(scramble_bits(client_number)) + options.seed;
   std::uint64_t writer_index = 0;
   if (options.routing == Routing::kRegional) writer_index = region;
   if (options.routing == Routing::kRandom) writer_index = std::mt19937_64(~seed)();
-  return {.constants = {.region_id = region,
+  return {.constants = {.region_count = plan.region_count,
+                        .region_id = region,
                         .depot_id = region * kDepotsPerRegion + client_index % kDepotsPerRegion,
                         .request_id = client_number * kRequestIdsPerClient},
-          .writer_index = writer_index % writer_count,
+          .writer_index = writer_index % plan.dsns.size(),
           .seed = seed};
 }
 
@@ -96,18 +98,18 @@ void add_bulk_update(RunPlan& plan, const Workload& workload, PlannedClient clie
 Result<RunPlan> plan_run(const std::vector<std::string>& dsns, const RunOptions& options,
                          const Ledger& ledger) {
   const Workload workload = TRY(build_workload(ledger.features));
-  RunPlan plan = {.options = options, .dsns = dsns, .scale = ledger.scale};
+  RunPlan plan = {
+      .options = options, .dsns = dsns, .scale = ledger.scale, .region_count = ledger.region_count};
   plan.classes = TRY(plan_mix(workload, options));
   for (const std::string& setting : options.settings) {
     plan.set_statements.push_back(TRY(plan_setting(setting)));
   }
   const int run_number = ledger.started_run_count + 1;
   for (int client_index = 0; client_index < options.client_count; ++client_index) {
-    plan.clients.push_back(plan_client(client_index, options, run_number, dsns.size()));
+    plan.clients.push_back(plan_client(client_index, plan, run_number));
   }
   if (options.bulk_update_interval_seconds > 0) {
-    add_bulk_update(plan, workload,
-                    plan_client(options.client_count, options, run_number, dsns.size()));
+    add_bulk_update(plan, workload, plan_client(options.client_count, plan, run_number));
   }
   return plan;
 }

@@ -37,6 +37,7 @@ struct RunPlan {
   RunOptions options;
   std::vector<std::string> dsns;
   int scale = 0;
+  int region_count = 0;
   // The classes that can occur. The bulk update, if any, is last.
   std::vector<PlannedClass> classes;
   std::vector<std::string> set_statements;

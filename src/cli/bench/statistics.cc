@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "cli/bench/variables.h"
-
 namespace quorate::bench {
 namespace {
 
@@ -34,11 +32,11 @@ void add_error(ErrorStatistics& errors, const std::string& message) {
 }  // namespace
 
 StatisticsCollector::StatisticsCollector(const std::vector<std::string>& class_names,
-                                         std::size_t writer_count) {
+                                         std::size_t region_count, std::size_t writer_count) {
   for (const std::string& name : class_names) {
     statistics_.classes.push_back({.name = name});
   }
-  statistics_.regions.resize(kRegionCount);
+  statistics_.regions.resize(region_count);
   statistics_.writer_commit_counts.resize(writer_count);
 }
 

@@ -78,7 +78,8 @@ struct RunStatistics {
 // Collects the results of all clients. Thread-safe.
 class StatisticsCollector {
  public:
-  StatisticsCollector(const std::vector<std::string>& class_names, std::size_t writer_count);
+  StatisticsCollector(const std::vector<std::string>& class_names, std::size_t region_count,
+                      std::size_t writer_count);
 
   void set_measured_interval(Clock::time_point start_time, Clock::time_point end_time);
 

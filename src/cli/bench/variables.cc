@@ -19,6 +19,7 @@ VariablePointer find_variable(std::string_view name) {
       {"depot_id", &Variables::depot_id},
       {"shipment_count", &Variables::shipment_count},
       {"request_id", &Variables::request_id},
+      {"initial_request_id", &Variables::initial_request_id},
       {"tracking_code", &Variables::tracking_code},
       {"shipment_id", &Variables::shipment_id},
       {"account_id", &Variables::account_id},
@@ -53,6 +54,7 @@ std::string replace_variables(std::string_view sql,
 
 VariableGenerator::VariableGenerator(const Variables& constants, int scale, std::uint64_t seed)
     : variables_(constants), random_(seed) {
+  variables_.initial_request_id = constants.request_id;
   variables_.shipment_count = scale * kShipmentsPerScale;
   variables_.account_count = scale * kAccountsPerScale;
   const std::vector<double> hub_weights = compute_zipf_weights(kHubCount, 1.1);
@@ -60,8 +62,8 @@ VariableGenerator::VariableGenerator(const Variables& constants, int scale, std:
 }
 
 const Variables& VariableGenerator::draw_variables() {
-  variables_.other_region_id =
-      (variables_.region_id + draw_uniform(1, kRegionCount - 1)) % kRegionCount;
+  const std::int64_t region_offset = draw_uniform(1, std::max(variables_.region_count - 1, 1L));
+  variables_.other_region_id = (variables_.region_id + region_offset) % variables_.region_count;
   variables_.tracking_code = scramble_bits(++variables_.request_id);
   variables_.shipment_id = draw_skewed(variables_.shipment_count);
   variables_.account_id = draw_skewed(variables_.account_count);

@@ -8,7 +8,7 @@
 
 namespace quorate::bench {
 
-inline constexpr int kRegionCount = 6;
+inline constexpr int kDefaultRegionCount = 6;
 inline constexpr std::int64_t kDepotsPerRegion = 150;
 inline constexpr std::int64_t kHubCount = 24;
 // Per region and unit of scale.
@@ -18,7 +18,9 @@ inline constexpr std::int64_t kRequestIdsPerClient = 1'000'000'000;
 
 // The values that a statement can refer to, as ":name".
 struct Variables {
+  std::int64_t region_count = 0;
   std::int64_t region_id = 0;
+  // Differs from region_id, unless region_count is 1.
   std::int64_t other_region_id = 0;
   std::int64_t depot_id = 0;
   // Loaded rows per region.
@@ -26,6 +28,8 @@ struct Variables {
   std::int64_t account_count = 0;
   // Unique over all runs and clients, ascending per client, and at least shipment_count.
   std::int64_t request_id = 0;
+  // The request_id before the client's first.
+  std::int64_t initial_request_id = 0;
   // As unique as request_id, but in random order.
   std::int64_t tracking_code = 0;
   // Loaded rows. The one of rank k has a weight of about 1 / (k + 100).
@@ -49,7 +53,7 @@ using VariablePointer = std::int64_t Variables::*;
 // Draws the variables of one client's successive transactions.
 class VariableGenerator {
  public:
-  // Reads region_id, depot_id, request_id and bulk_row_count from constants.
+  // Reads region_count, region_id, depot_id, request_id and bulk_row_count from constants.
   VariableGenerator(const Variables& constants, int scale, std::uint64_t seed);
 
   // The result is valid until the next call.

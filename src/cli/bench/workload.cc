@@ -14,6 +14,10 @@ void add_feature(Workload& workload, const Workload& feature) {
   append_all(workload.schema, feature.schema);
   append_all(workload.tables, feature.tables);
   append_all(workload.invariants, feature.invariants);
+  append_all(workload.removed_invariants, feature.removed_invariants);
+  for (const auto& [name, query] : feature.commit_counts) {
+    workload.commit_counts[name] = query;
+  }
   for (const auto& [name, extension] : feature.classes) {
     const auto [entry, is_new] = workload.classes.emplace(name, extension);
     if (!is_new) append_all(entry->second.statements, extension.statements);
@@ -30,6 +34,10 @@ Result<Workload> build_workload(const std::vector<std::string>& feature_names) {
       return make_error(ErrorCode::kInvalidParameterValue, "unknown feature \"{}\"", name);
     }
     add_feature(workload, feature->second);
+  }
+  for (const std::string& description : workload.removed_invariants) {
+    std::erase_if(workload.invariants,
+                  [&](const Invariant& invariant) { return invariant.description == description; });
   }
   return workload;
 }

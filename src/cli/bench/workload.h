@@ -52,9 +52,11 @@ struct Workload {
   std::vector<TableData> tables;
   // A feature's statements are appended to the class of the same name, if there is one.
   std::map<std::string, TransactionClass> classes;
-  // Queries for the number of transactions stored.
+  // Queries for the number of transactions stored. A feature's replace those of the same name.
   std::map<std::string, std::string> commit_counts;
   std::vector<Invariant> invariants;
+  // The descriptions of other invariants that do not hold with this feature.
+  std::vector<std::string> removed_invariants;
 };
 
 // Maps the names of transaction classes to their relative frequencies.

@@ -83,6 +83,24 @@ TEST_F(LoadGeneratorTest, ReportsWrongAnswers) {
   EXPECT_FALSE(judge_run(statistics));
 }
 
+TEST_F(LoadGeneratorTest, PurgedEventsStayAccountedFor) {
+  ledger_ =
+      load_database(dsns_,
+                    {.scale = 1, .region_count = 2, .connection_count = 3, .features = {"purge"}})
+          .value();
+  // A slow machine needs a longer run before a client has events that are old enough.
+  for (int seconds = 2;
+       server_.connect().execute("SELECT 1 FROM purges WHERE event_count > 0").rows.empty();
+       seconds *= 2) {
+    ASSERT_TRUE(is_success(judge_run(
+        run_clients({.client_count = 2, .seconds = seconds, .weights = {{"purge", 5}}}))));
+  }
+  ASSERT_THAT(find_violations(), IsEmpty());
+
+  execute_sql("DELETE FROM scan_events");
+  EXPECT_THAT(find_violations(), Contains(HasSubstr("the remaining and the purged events")));
+}
+
 TEST_F(LoadGeneratorTest, CheckerDetectsEachAnomaly) {
   load_features(
       {"tracking", "random-index", "timestamp-index", "status-index", "upserts", "serial-keys"});

@@ -17,7 +17,7 @@ Result<RunPlan> plan_for_three_writers(const RunOptions& options, int started_ru
 }
 
 std::vector<int> count_clients_by_region(const RunOptions& options) {
-  std::vector<int> counts(kRegionCount);
+  std::vector<int> counts(kDefaultRegionCount);
   const RunPlan plan = plan_for_three_writers(options).value();
   for (const PlannedClient& client : plan.clients) {
     ++counts[client.constants.region_id];

@@ -12,7 +12,7 @@ Clock::time_point make_time(int second) {
 }
 
 TEST(StatisticsTest, SeparatesWarmupIntervalAndDrain) {
-  StatisticsCollector collector({"scan", "book"}, 1);
+  StatisticsCollector collector({"scan", "book"}, 6, 1);
   collector.set_measured_interval(make_time(10), make_time(20));
   for (const auto& [scheduled, finish] : {std::pair(1, 9), {11, 12}, {12, 13}, {19, 24}}) {
     collector.record_transaction({.outcome = Outcome::kCommitted,
