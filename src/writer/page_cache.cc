@@ -22,7 +22,7 @@ PageCache::PageCache(EventLoop& loop, std::size_t capacity_bytes, const Snapshot
 const CommittedPage* PageCache::find_newest(PageId page) {
   const auto entry = entries_.find(page);
   if (entry == entries_.end() || !entry->second.newest.image) return nullptr;
-  entry->second.is_referenced = true;
+  policy_.record_access(entry->second.usage);
   return &entry->second.newest;
 }
 
@@ -96,7 +96,7 @@ void PageCache::advance(PageId page, Entry& entry, const Record& record, EntryId
 
 void PageCache::set_image(PageId page, Entry& entry, PageRef image) {
   if (!entry.newest.image) {
-    clock_.push_back(page);
+    entry.usage = policy_.admit_page(page);
     evict_.request();
   }
   entry.newest.image = std::move(image);
@@ -122,7 +122,7 @@ void PageCache::finish_load(PageId page, std::optional<CommittedPage> loaded) {
 void PageCache::clear() {
   ++generation_;
   entries_.erase(entries_.begin(), entries_.end());
-  clock_.clear();
+  policy_ = EvictionPolicy(capacity_pages_);
   old_versions_.clear();
   old_version_queue_.clear();
   loads_.clear();
@@ -143,11 +143,12 @@ void PageCache::drop_old_versions() {
 
 void PageCache::evict() {
   drop_old_versions();
-  for (; clock_.size() + old_version_queue_.size() > capacity_pages_; clock_.pop_front()) {
-    const auto entry = entries_.find(clock_.front());
-    if (std::exchange(entry->second.is_referenced, false)) {
-      clock_.push_back(entry->first);
-    } else if (entry->second.pin_count > 0) {
+  const auto get_usage = [this](PageId page) -> EvictionPolicy::Usage& {
+    return entries_.at(page).usage;
+  };
+  while (policy_.get_page_count() + old_version_queue_.size() > capacity_pages_) {
+    const auto entry = entries_.find(policy_.evict_page(get_usage));
+    if (entry->second.pin_count > 0) {
       entry->second.newest.image.reset();
     } else {
       PROBE("cache.evicted_page");

@@ -10,6 +10,7 @@
 
 #include "page/page.h"
 #include "protocol/node_context.h"
+#include "writer/eviction_policy.h"
 #include "writer/snapshot_registry.h"
 
 namespace quorate {
@@ -54,14 +55,14 @@ class PageCache {
   void clear();
 
   [[nodiscard]] std::size_t get_bytes() const {
-    return (clock_.size() + old_version_queue_.size()) * kPageBytes;
+    return (policy_.get_page_count() + old_version_queue_.size()) * kPageBytes;
   }
 
  private:
   struct Entry {
     CommittedPage newest;
     std::uint32_t pin_count = 0;
-    bool is_referenced = false;
+    EvictionPolicy::Usage usage;
   };
 
   struct OldVersion {
@@ -88,8 +89,8 @@ class PageCache {
   std::uint64_t generation_ = 0;
 
   absl::flat_hash_map<PageId, Entry> entries_;
-  // The pages that have an image, in second-chance eviction order.
-  std::deque<PageId> clock_;
+  // Holds the pages that have an image.
+  EvictionPolicy policy_{capacity_pages_};
   // Oldest first, within a page and in the queue.
   absl::flat_hash_map<PageId, absl::InlinedVector<OldVersion, 1>> old_versions_;
   std::deque<PageId> old_version_queue_;

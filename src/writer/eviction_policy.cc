@@ -1,0 +1,45 @@
+#include "writer/eviction_policy.h"
+
+namespace quorate {
+namespace {
+
+// Divisors of the capacity: the length of the probation queue, and of its part in which accesses
+// are ignored.
+constexpr std::size_t kProbationDivisor = 8;
+constexpr std::size_t kMaturityDivisor = 32;
+
+}  // namespace
+
+EvictionPolicy::Usage EvictionPolicy::admit_page(PageId page) {
+  ++admission_count_;
+  (ghosts_.erase(page) > 0 ? main_ : probation_).push_back(page);
+  return {.maturity = admission_count_ + capacity_pages_ / kMaturityDivisor};
+}
+
+PageId EvictionPolicy::evict_page(absl::FunctionRef<Usage&(PageId)> get_usage) {
+  while (true) {
+    const bool is_on_probation =
+        main_.empty() || probation_.size() > capacity_pages_ / kProbationDivisor;
+    std::deque<PageId>& queue = is_on_probation ? probation_ : main_;
+    const PageId page = queue.front();
+    queue.pop_front();
+    Usage& usage = get_usage(page);
+    if (usage.access_count == 0) {
+      if (is_on_probation) add_ghost(page);
+      return page;
+    }
+    --usage.access_count;
+    main_.push_back(page);
+  }
+}
+
+void EvictionPolicy::add_ghost(PageId page) {
+  ghosts_.insert(page);
+  ghost_queue_.push_back(page);
+  if (ghost_queue_.size() > capacity_pages_) {
+    ghosts_.erase(ghost_queue_.front());
+    ghost_queue_.pop_front();
+  }
+}
+
+}  // namespace quorate

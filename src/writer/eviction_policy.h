@@ -1,0 +1,57 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <deque>
+
+#include "page/page_id.h"
+
+namespace quorate {
+
+// Chooses the pages that a cache evicts, such that a scan cannot displace the pages in regular use.
+//
+// This is S3-FIFO (Yang et al., SOSP 2023). A new page enters a small probation queue, and moves to
+// the main queue only if it is used again there or is reloaded soon after its eviction. One scan or
+// transaction accesses a page several times in quick succession, so unlike in the paper, the
+// accesses that closely follow a page's admission do not count.
+class EvictionPolicy {
+ public:
+  // The cache stores this beside each page, so that recording an access needs no further lookup.
+  struct Usage {
+    // The admission count from which accesses are recorded.
+    std::uint64_t maturity = 0;
+    std::uint8_t access_count = 0;
+  };
+
+  explicit EvictionPolicy(std::size_t capacity_pages) : capacity_pages_(capacity_pages) {}
+
+  [[nodiscard]] Usage admit_page(PageId page);
+
+  void record_access(Usage& usage) const {
+    if (usage.access_count < kMaxAccessCount && admission_count_ >= usage.maturity) {
+      ++usage.access_count;
+    }
+  }
+
+  // Removes a page and returns it. Requires get_page_count() > 0.
+  PageId evict_page(absl::FunctionRef<Usage&(PageId)> get_usage);
+
+  [[nodiscard]] std::size_t get_page_count() const { return probation_.size() + main_.size(); }
+
+ private:
+  static constexpr std::uint8_t kMaxAccessCount = 3;
+
+  void add_ghost(PageId page);
+
+  std::size_t capacity_pages_;
+  std::uint64_t admission_count_ = 0;
+  std::deque<PageId> probation_;
+  std::deque<PageId> main_;
+  // The pages last evicted from probation. The queue keeps those that were readmitted since.
+  absl::flat_hash_set<PageId> ghosts_;
+  std::deque<PageId> ghost_queue_;
+};
+
+}  // namespace quorate
