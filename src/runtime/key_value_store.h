@@ -28,6 +28,9 @@ class KeyValueStore {
     virtual ~Batch() = default;
     virtual void put(std::string_view key, std::string_view value) = 0;
     virtual void merge(std::string_view key, std::string_view value) = 0;
+    // Equivalent to merge, but reads the key and stores the merged value, so that later reads need
+    // none of its older values.
+    virtual void merge_eagerly(std::string_view key, std::string_view value) = 0;
   };
 
   virtual ~KeyValueStore() = default;

@@ -1,9 +1,11 @@
 #include "runtime/rocksdb_store.h"
 
+#include <absl/functional/function_ref.h>
 #include <rocksdb/db.h>
 #include <rocksdb/sst_file_writer.h>
 #include <unistd.h>
 
+#include <array>
 #include <mutex>
 #include <shared_mutex>
 #include <thread>
@@ -15,7 +17,7 @@
 namespace quorate {
 namespace {
 
-constexpr std::size_t kReadThreadCount = 4;
+constexpr std::size_t kReadThreadCount = 8;
 // Ingestion bypasses RocksDB's write stalls, so writes wait for compaction above this count.
 constexpr int kMaxLevelZeroFiles = 32;
 
@@ -30,8 +32,14 @@ Result<void> convert_status(const rocksdb::Status& status) {
 // Writes a batch straight to a table file: the keys are sorted, so a memtable would only copy them.
 class TableFileBatch final : public KeyValueStore::Batch {
  public:
-  TableFileBatch(const rocksdb::Options& options, const std::filesystem::path& path)
-      : writer_(rocksdb::EnvOptions(options), options, /*column_family=*/nullptr,
+  // read_merged returns the stored value of a key, merged with a newer value.
+  using ReadMerged =
+      absl::FunctionRef<Result<std::string>(std::string_view key, std::string_view value)>;
+
+  TableFileBatch(const rocksdb::Options& options, const std::filesystem::path& path,
+                 ReadMerged read_merged)
+      : read_merged_(read_merged),
+        writer_(rocksdb::EnvOptions(options), options, /*column_family=*/nullptr,
                 /*invalidate_page_cache=*/false),
         status_(writer_.Open(path)) {}
 
@@ -45,11 +53,21 @@ class TableFileBatch final : public KeyValueStore::Batch {
     if (status_.ok()) status_ = writer_.Merge(key, value);
   }
 
+  void merge_eagerly(std::string_view key, std::string_view value) override {
+    // Whoever reads the key next reports the damage.
+    if (const Result<std::string> merged = read_merged_(key, value)) {
+      put(key, *merged);
+    } else {
+      merge(key, value);
+    }
+  }
+
   [[nodiscard]] bool is_empty() const { return is_empty_; }
 
   Result<void> finish() { return convert_status(status_.ok() ? writer_.Finish() : status_); }
 
  private:
+  ReadMerged read_merged_;
   rocksdb::SstFileWriter writer_;
   rocksdb::Status status_;
   bool is_empty_ = true;
@@ -67,6 +85,7 @@ class RocksDbStore final : public KeyValueStore {
   void open(MergeFunction merge, bool discards_contents, Completion<void> completion) override {
     write_worker_.submit(
         [this, merge = std::move(merge), discards_contents] {
+          merge_ = merge;
           options_ = create_rocksdb_options(merge, cache_bytes_);
           return reopen_database(discards_contents);
         },
@@ -135,7 +154,12 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   Result<void> ingest_batch(absl::AnyInvocable<void(Batch&)>& fill) {
-    TableFileBatch batch(options_, batch_path_);
+    const auto read_merged = [this](std::string_view key, std::string_view value) {
+      return execute_read(key).map([&](const std::string& stored) {
+        return merge_(std::array<std::string_view, 2>{stored, value});
+      });
+    };
+    TableFileBatch batch(options_, batch_path_, read_merged);
     fill(batch);
     if (batch.is_empty()) return {};
     TRY(batch.finish());
@@ -175,7 +199,7 @@ class RocksDbStore final : public KeyValueStore {
     return lock;
   }
 
-  Result<std::string> execute_read(const std::string& key) {
+  Result<std::string> execute_read(std::string_view key) {
     const auto lock = TRY(lock_open_database());
     std::string value;
     const rocksdb::Status status = database_->Get(rocksdb::ReadOptions(), key, &value);
@@ -205,6 +229,7 @@ class RocksDbStore final : public KeyValueStore {
   const std::filesystem::path batch_path_;
   const std::size_t cache_bytes_;
   // Used by the write thread only.
+  MergeFunction merge_;
   rocksdb::Options options_;
   bool needs_reopen_ = true;
   // The write thread replaces database_ under the exclusive lock, and uses it without a lock.

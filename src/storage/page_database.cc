@@ -119,7 +119,11 @@ void PageDatabase::write_checkpoint(std::shared_ptr<const RedoBuffer> redo,
     for (const PageId page : redo->get_sorted_pages()) {
       history.clear();
       redo->append_history(page, history);
-      batch.merge(make_page_key(page), history);
+      if (needs_new_image(history)) {
+        batch.merge_eagerly(make_page_key(page), history);
+      } else {
+        batch.merge(make_page_key(page), history);
+      }
     }
   };
   run_operation<void>(

@@ -9,6 +9,9 @@
 namespace quorate {
 namespace {
 
+// About as many small updates as have the size of an image.
+constexpr PageVersion kVersionsPerImage = 256;
+
 using Revisions = std::span<const PageRevision>;
 
 // Returns one revision per version, in ascending order, preferring images.
@@ -109,6 +112,14 @@ std::string compact_histories(std::span<const std::string_view> histories,
     concatenation += part;
   }
   return concatenation;
+}
+
+bool needs_new_image(std::string_view revisions) {
+  Decoder decoder(revisions);
+  for (PageRevision revision; !decoder.is_at_end() && decoder.read(revision);) {
+    if (revision.version % kVersionsPerImage == 0) return true;
+  }
+  return false;
 }
 
 bool has_changed_since(std::string_view history, const Snapshot& snapshot) {

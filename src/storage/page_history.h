@@ -38,6 +38,11 @@ Result<MaterializedPage> materialize_page(std::string_view history, const Snapsh
 // is among them. Leaves damaged input as it is, for a reader to detect.
 std::string compact_histories(std::span<const std::string_view> histories, const Snapshot& horizon);
 
+// Returns whether revisions, which are new, should be merged with the page's stored history at
+// once. Compaction reaches a page's image less often as the data grows, so without this the history
+// of a busy page would grow with the size of the database.
+bool needs_new_image(std::string_view revisions);
+
 // Returns whether history has a revision outside the closed snapshot, or is damaged.
 bool has_changed_since(std::string_view history, const Snapshot& snapshot);
 

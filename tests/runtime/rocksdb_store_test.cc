@@ -81,6 +81,20 @@ class RocksDbStoreTest : public testing::Test {
   std::unique_ptr<KeyValueStore> store_;
 };
 
+TEST_F(RocksDbStoreTest, EagerMergeKeepsOlderValuesAndAcceptsLaterOnes) {
+  ASSERT_TRUE(is_success(write_entries({{"a", "1"}})));
+  const auto fill = [](KeyValueStore::Batch& batch) {
+    batch.merge_eagerly("a", "2");
+    batch.merge_eagerly("b", "3");
+  };
+  ASSERT_TRUE(is_success(await_completion<void>(
+      loop_, [&](Completion<void> completion) { store_->write(fill, std::move(completion)); })));
+  ASSERT_TRUE(is_success(write_entries({{"a", "4"}})));
+
+  EXPECT_EQ(read_value("a").value(), "124");
+  EXPECT_EQ(read_value("b").value(), "3");
+}
+
 TEST_F(RocksDbStoreTest, MergesOldestFirstAcrossCompactionAndRestart) {
   ASSERT_TRUE(is_success(write_entries({{"key", "replaced"}})));
   ASSERT_TRUE(is_success(write_entries({{"key", "base"}}, /*is_merge=*/false)));

@@ -60,6 +60,11 @@ TEST(PageHistoryTest, GapBeyondTheSnapshotDoesNotFailTheRead) {
   EXPECT_EQ(count_entries(make_revision(1) + make_revision(3), 1).value(), 1);
 }
 
+TEST(PageHistoryTest, OneVersionIn256NeedsANewImage) {
+  EXPECT_FALSE(needs_new_image(make_revision(254) + make_revision(255)));
+  EXPECT_TRUE(needs_new_image(make_revision(257) + make_revision(256) + make_revision(255)));
+}
+
 TEST(PageHistoryTest, DamageIsReportedAndNotCompactedAway) {
   const std::string damaged = make_revision(1) + make_revision(2).substr(0, 5);
   EXPECT_EQ(count_entries(compact(damaged, 2), 2).error()->code, ErrorCode::kDataCorrupted);

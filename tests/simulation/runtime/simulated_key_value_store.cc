@@ -20,10 +20,15 @@ class SimulatedKeyValueStore::RecordingBatch final : public Batch {
   struct Update {
     KeyValue entry;
     bool is_merge = false;
+    bool is_eager = false;
   };
 
   void put(std::string_view key, std::string_view value) override { add(key, value, false); }
   void merge(std::string_view key, std::string_view value) override { add(key, value, true); }
+  void merge_eagerly(std::string_view key, std::string_view value) override {
+    merge(key, value);
+    updates.back().is_eager = true;
+  }
 
   std::vector<Update> updates;
 
@@ -91,7 +96,9 @@ Result<void> SimulatedKeyValueStore::execute_write(absl::AnyInvocable<void(Batch
     if (!update.is_merge) entry.values.clear();
     entry.values.push_back(std::move(update.entry.value));
     entry.has_merge_operand = update.is_merge;
-    if (update.is_merge && random_.draw_bool(kMergeProbability)) merge_random_run(entry.values);
+    if (update.is_eager) entry = {.values = {merge_values(merge_, entry.values)}};
+    if (entry.has_merge_operand && random_.draw_bool(kMergeProbability))
+      merge_random_run(entry.values);
   }
   return {};
 }
