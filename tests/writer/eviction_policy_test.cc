@@ -41,6 +41,10 @@ TEST_F(EvictionPolicyTest, RepeatedScansOfALargeTableKeepTheWorkingSet) {
   read_pages(0, 800);
   read_pages(0, 800);
 
+  // The last pages of the working set mature during this scan, and are then used again.
+  read_pages(10'000, 50);
+  read_pages(0, 800);
+
   read_pages(10'000, 20'000);
   read_pages(10'000, 20'000);
 
