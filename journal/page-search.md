@@ -35,3 +35,6 @@ is searched.
   the position in the leaf, the high key is read only past the last entry, and a copy skips the free
   space. With the first prefetching search, `page`, `btree` and `txn` fell from 15.1% to 14.9% in one
   comparison and from 13.2% to 12.3% in another. These were not measured separately.
+
+The pivot prefetching was later replaced by key heads in the slots: see
+[page versions](page-versions.md).

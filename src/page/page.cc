@@ -1,130 +1,157 @@
 #include "page/page.h"
 
 #include <algorithm>
-#include <bit>
-#include <boost/endian/conversion.hpp>
-#include <string>
+#include <utility>
 
 namespace quorate {
 namespace {
 
-constexpr std::size_t kPrefixBytes = sizeof(std::uint64_t);
-// The steps of a binary search whose cache misses overlap.
-constexpr unsigned kStepsPerPrefetch = 3;
+// Holds any page.
+constexpr std::size_t kHeapBytes = kPageBytes;
+static_assert(kHeapBytes >= sizeof(CellHeap) + Page::kCapacity);
+// For a page that has used up a heap. Even a full one then takes several updates per copy.
+constexpr std::size_t kUpdatedHeapBytes = kHeapBytes + kHeapBytes / 4;
 
-// Returns the first bytes of key, padded with zeros, as a number. Of two keys whose numbers differ,
-// the lower key has the lower number.
-std::uint64_t get_key_prefix(std::string_view key) {
-  std::uint64_t prefix = 0;
-  for (std::size_t index = 0; index < kPrefixBytes; ++index) {
-    prefix = prefix << 8U | (index < key.size() ? static_cast<std::uint8_t>(key[index]) : 0U);
-  }
-  return prefix;
-}
-
-// Like get_key_prefix, in one load. Requires kPrefixBytes readable bytes at key.data().
-std::uint64_t load_key_prefix(std::string_view key) {
-  std::uint64_t word = 0;
-  std::memcpy(&word, key.data(), kPrefixBytes);
-  const std::uint64_t excess_bits = key.size() < kPrefixBytes ? ~0ULL >> (8 * key.size()) : 0;
-  return boost::endian::big_to_native(word) & ~excess_bits;
-}
+// A copy is made to be changed.
+constexpr std::size_t kSpareSlotCount = 4;
 
 }  // namespace
 
-// NOLINTNEXTLINE(*-member-init, *-copy-constructor-init): skips the free space and the count.
+static_assert(sizeof(Page) == 512);
+
+// NOLINTNEXTLINE(*-copy-constructor-init): the reference count is not copied.
 Page::Page(const Page& other)
-    : entry_count_(other.entry_count_),
+    : used_bytes_(other.used_bytes_),
+      high_key_offset_(other.high_key_offset_),
       high_key_bytes_(other.high_key_bytes_),
-      heap_begin_(other.heap_begin_),
-      used_bytes_(other.used_bytes_),
+      newest_index_(other.newest_index_),
       level_(other.level_),
-      right_sibling_(other.right_sibling_) {
-  std::memcpy(data_.data(), other.data_.data(), entry_count_ * kOffsetBytes);
-  std::memcpy(data_.data() + heap_begin_, other.data_.data() + heap_begin_,
-              kCapacity - heap_begin_);
+      prefix_bytes_(other.prefix_bytes_),
+      right_sibling_(other.right_sibling_),
+      heap_(other.heap_),
+      prefix_(other.prefix_) {
+  heap_->mark_shared();
+  slots_.reserve(other.slots_.size() + kSpareSlotCount);
+  slots_.assign(other.slots_.begin(), other.slots_.end());
 }
 
-bool Page::is_key_below(std::size_t index, std::string_view key, std::uint64_t key_prefix) const {
-  const std::string_view entry_key = get_key(index);
-  const std::uint64_t entry_prefix = load_key_prefix(entry_key);
-  if (entry_prefix != key_prefix) [[likely]] {
-    return entry_prefix < key_prefix;
-  }
-  return entry_key < key;
+std::size_t Page::get_memory_bytes() const {
+  const std::size_t slot_count = slots_.capacity() > kInlineSlotCount ? slots_.capacity() : 0;
+  return sizeof(Page) + heap_->get_allocation_bytes() + slot_count * sizeof(EntrySlot);
 }
 
-std::size_t Page::prefetch_pivots(std::size_t low, std::size_t first_step) const {
-  const std::size_t last_step = std::max<std::size_t>(first_step >> (kStepsPerPrefetch - 1), 1);
-  const std::size_t end = std::min<std::size_t>(entry_count_ + 1, low + 2 * first_step);
-  for (std::size_t count = low + last_step; count < end; count += last_step) {
-    __builtin_prefetch(data_.data() + get_cell_offset(count - 1));
-  }
-  return last_step;
+std::uint16_t Page::get_key_head(std::string_view key) const {
+  const auto get_byte = [&](std::size_t index) -> unsigned {
+    return index < key.size() ? static_cast<std::uint8_t>(key[index]) : 0;
+  };
+  return get_byte(prefix_bytes_) << 8U | get_byte(prefix_bytes_ + 1U);
 }
 
-// Most leaves are not in the processor's cache. With steps that are powers of two, the keys that
-// the next steps can compare are evenly spaced, and are loaded together (journal/page-search.md).
 std::size_t Page::find_lower_bound(std::string_view key) const {
-  const std::uint64_t key_prefix = get_key_prefix(key);
+  prefetch_search_keys();
+  if (const int order = key.substr(0, prefix_bytes_).compare(get_prefix()); order != 0) {
+    return order < 0 ? 0 : slots_.size();
+  }
+  const std::uint16_t head = get_key_head(key);
   std::size_t low = 0;
-  for (std::size_t step = std::bit_floor(entry_count_); step > 0;) {
-    for (const std::size_t last_step = prefetch_pivots(low, step); step >= last_step; step /= 2) {
-      if (low + step > entry_count_) continue;
-      low += is_key_below(low + step - 1, key, key_prefix) ? step : 0;
-    }
+  // The step is a conditional move, because its direction is unpredictable.
+  for (std::size_t count = slots_.size(); count > 0; count /= 2) {
+    const EntrySlot slot = slots_[low + count / 2];
+    const bool is_below = slot.head != head ? slot.head < head : read_cell(slot.offset).key < key;
+    low += is_below ? count - count / 2 : 0;
   }
   return low;
 }
 
+void Page::set_prefix(std::string_view first_key, std::string_view second_key) {
+  first_key = first_key.substr(0, kMaxPrefixBytes);
+  prefix_bytes_ = std::ranges::mismatch(first_key, second_key).in1 - first_key.begin();
+  for (std::size_t index = 0; index < prefix_bytes_; ++index) {
+    prefix_[index] = first_key[index];
+  }
+  for (EntrySlot& slot : slots_) {
+    slot.head = get_key_head(read_cell(slot.offset).key);
+  }
+}
+
+std::uint16_t Page::append_cell(Cell cell) {
+  const CellHeader header{.key_bytes = static_cast<std::uint16_t>(cell.key.size()),
+                          .value_bytes = static_cast<std::uint16_t>(cell.value.size())};
+  const std::uint16_t offset =
+      heap_->allocate(sizeof(header) + cell.key.size() + cell.value.size());
+  char* const address = heap_->get_address(offset);
+  std::memcpy(address, &header, sizeof(header));
+  std::ranges::copy(cell.value, std::ranges::copy(cell.key, address + sizeof(header)).out);
+  return offset;
+}
+
+void Page::replace_heap(std::size_t allocation_bytes, std::string_view high_key) {
+  prefetch();
+  const boost::intrusive_ptr<CellHeap> heap = CellHeap::create(allocation_bytes);
+  const auto append = [&](const char* source, std::size_t byte_count) {
+    const std::uint16_t offset = heap->allocate(byte_count);
+    std::copy_n(source, byte_count, heap->get_address(offset));
+    return offset;
+  };
+  high_key_offset_ = append(high_key.data(), high_key.size());
+  high_key_bytes_ = high_key.size();
+  used_bytes_ = high_key.size();
+  for (EntrySlot& slot : slots_) {
+    const Cell cell = read_cell(slot.offset);
+    const std::size_t entry_bytes = cell.key.size() + cell.value.size();
+    slot.offset = append(heap_->get_address(slot.offset), sizeof(CellHeader) + entry_bytes);
+    used_bytes_ += kEntryOverhead + entry_bytes;
+  }
+  heap_ = heap;
+}
+
 void Page::format(std::uint8_t level, PageId right_sibling, std::string_view high_key) {
   level_ = level;
-  right_sibling_ = right_sibling;
-  entry_count_ = 0;
-  high_key_bytes_ = static_cast<std::uint16_t>(high_key.size());
-  used_bytes_ = high_key_bytes_;
-  heap_begin_ = kCapacity - high_key_bytes_;
-  std::ranges::copy(high_key, data_.data() + heap_begin_);
+  truncate(0, right_sibling, high_key);
 }
 
 void Page::insert_entry(std::size_t index, std::string_view key, std::string_view value) {
-  const std::size_t cell_bytes = kCellHeaderBytes + key.size() + value.size();
-  if ((entry_count_ + 1U) * kOffsetBytes + cell_bytes > heap_begin_) {
-    // Reclaims the cells of erased entries.
-    truncate(entry_count_, right_sibling_, std::string(get_high_key()));
+  if (heap_->get_free_bytes() < sizeof(CellHeader) + key.size() + value.size()) {
+    replace_heap(kUpdatedHeapBytes, get_high_key());
   }
-  heap_begin_ -= cell_bytes;
-  store_uint16(heap_begin_, key.size());
-  store_uint16(heap_begin_ + 2U, value.size());
-  char* const key_end = std::ranges::copy(key, data_.data() + heap_begin_ + kCellHeaderBytes).out;
-  std::ranges::copy(value, key_end);
-
-  char* const offset = data_.data() + index * kOffsetBytes;
-  std::memmove(offset + kOffsetBytes, offset, (entry_count_ - index) * kOffsetBytes);
-  store_uint16(index * kOffsetBytes, heap_begin_);
-  ++entry_count_;
-  used_bytes_ += kOffsetBytes + cell_bytes;
+  if (slots_.empty()) {
+    set_prefix(key, key);
+  } else if (!key.starts_with(get_prefix())) {
+    set_prefix(get_prefix(), key);
+  }
+  slots_.insert(slots_.nth(index),
+                EntrySlot{.offset = append_cell({key, value}), .head = get_key_head(key)});
+  used_bytes_ += kEntryOverhead + key.size() + value.size();
+  newest_index_ = index;
 }
 
 void Page::erase_entry(std::size_t index) {
   used_bytes_ -= get_entry_bytes(index);
-  --entry_count_;
-  char* const offset = data_.data() + index * kOffsetBytes;
-  std::memmove(offset, offset + kOffsetBytes, (entry_count_ - index) * kOffsetBytes);
+  slots_.erase(slots_.nth(index));
+  if (newest_index_ != kNoIndex && index <= newest_index_) {
+    newest_index_ = index == newest_index_ ? kNoIndex : newest_index_ - 1;
+  }
 }
 
 void Page::patch_value(std::size_t index, std::size_t offset, std::string_view bytes) {
-  const std::size_t value_offset =
-      get_cell_offset(index) + kCellHeaderBytes + get_key(index).size();
-  std::ranges::copy(bytes, data_.data() + value_offset + offset);
+  EntrySlot& slot = slots_[index];
+  if (heap_->is_shared(slot.offset)) {
+    if (heap_->get_free_bytes() >= get_entry_bytes(index)) {
+      slot.offset = append_cell(read_cell(slot.offset));
+    } else {
+      replace_heap(kUpdatedHeapBytes, get_high_key());
+    }
+  }
+  const std::size_t value_offset = slot.offset + sizeof(CellHeader) + get_key(index).size();
+  std::ranges::copy(bytes, heap_->get_address(value_offset + offset));
 }
 
 void Page::truncate(std::size_t entry_count, PageId right_sibling, std::string_view high_key) {
-  const Page original = *this;
-  format(level_, right_sibling, high_key);
-  for (std::size_t index = 0; index < entry_count; ++index) {
-    insert_entry(index, original.get_key(index), original.get_value(index));
-  }
+  right_sibling_ = right_sibling;
+  slots_.resize(entry_count);
+  replace_heap(kHeapBytes, high_key);
+  newest_index_ = entry_count == 0 ? kNoIndex : entry_count - 1;
+  if (entry_count > 0) set_prefix(get_key(0), get_key(entry_count - 1));
 }
 
 PageRef create_empty_page() {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <array>
-#include <bit>
+#include <boost/container/small_vector.hpp>
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <cstdint>
@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/prefetch.h"
+#include "page/cell_heap.h"
 #include "page/page_id.h"
 
 namespace quorate {
@@ -20,7 +21,8 @@ inline constexpr std::size_t kPageBytes = 8192;
 // whether an entry fits depends only on the logical contents, so every node reaches the same
 // result.
 //
-// The reference count is not atomic: a page belongs to one thread.
+// A copy has its own slots and shares the cells (journal/page-versions.md). The reference counts
+// are not atomic: a page and its copies belong to one thread.
 class Page : public boost::intrusive_ref_counter<Page, boost::thread_unsafe_counter> {
  public:
   // The bytes available to entries and the high key. Part of the storage format.
@@ -28,7 +30,7 @@ class Page : public boost::intrusive_ref_counter<Page, boost::thread_unsafe_coun
   static constexpr std::size_t kEntryOverhead = 6;
 
   // Constructs an empty leaf.
-  Page() {}  // NOLINT(*-member-init, modernize-use-equals-default): data_ needs no initialization.
+  Page() = default;
 
   Page(const Page& other);
   Page& operator=(const Page&) = delete;
@@ -41,20 +43,18 @@ class Page : public boost::intrusive_ref_counter<Page, boost::thread_unsafe_coun
   // PageId::kNone on the rightmost page of a level, which has no high key.
   [[nodiscard]] PageId get_right_sibling() const { return right_sibling_; }
   [[nodiscard]] std::string_view get_high_key() const {
-    return {data_.data() + kCapacity - high_key_bytes_, high_key_bytes_};
+    return {heap_->get_address(high_key_offset_), high_key_bytes_};
   }
 
-  [[nodiscard]] std::size_t get_entry_count() const { return entry_count_; }
+  [[nodiscard]] std::size_t get_entry_count() const { return slots_.size(); }
   [[nodiscard]] std::size_t get_free_bytes() const { return kCapacity - used_bytes_; }
 
   [[nodiscard]] std::string_view get_key(std::size_t index) const {
-    const std::size_t offset = get_cell_offset(index);
-    return {data_.data() + offset + kCellHeaderBytes, load_uint16(offset)};
+    return read_cell(slots_[index].offset).key;
   }
 
   [[nodiscard]] std::string_view get_value(std::size_t index) const {
-    const std::string_view key = get_key(index);
-    return {key.data() + key.size(), load_uint16(get_cell_offset(index) + 2)};
+    return read_cell(slots_[index].offset).value;
   }
 
   // Returns the share of kCapacity that an entry takes.
@@ -62,23 +62,26 @@ class Page : public boost::intrusive_ref_counter<Page, boost::thread_unsafe_coun
     return kEntryOverhead + get_key(index).size() + get_value(index).size();
   }
 
+  // Returns the memory that this version keeps allocated, shared cells included.
+  [[nodiscard]] std::size_t get_memory_bytes() const;
+
   // Starts loading the whole page, so that its cache misses overlap.
-  void prefetch() const { prefetch_memory(this, sizeof(Page)); }
+  void prefetch() const { prefetch_memory(heap_.get(), heap_->get_end_offset()); }
 
   // Start loading what a search reads first. The second one waits for the result of the first.
   void prefetch_header() const { prefetch_memory(this, kPrefetchedHeaderBytes); }
-  void prefetch_search_keys() const { prefetch_pivots(0, std::bit_floor(entry_count_)); }
+  void prefetch_search_keys() const {
+    prefetch_memory(slots_.data(), slots_.size() * sizeof(EntrySlot));
+  }
 
   // Returns the index of the first entry whose key is not less than key.
   [[nodiscard]] std::size_t find_lower_bound(std::string_view key) const;
 
   // Returns whether the entry is likely the most recent insertion. A hint for choosing splits.
-  [[nodiscard]] bool is_newest_entry(std::size_t index) const {
-    return get_cell_offset(index) == heap_begin_;
-  }
+  [[nodiscard]] bool is_newest_entry(std::size_t index) const { return index == newest_index_; }
 
   // The mutators require valid indexes, enough free bytes, and arguments that do not point into
-  // this page. Call them through apply_redo.
+  // this page. They invalidate its keys and values. Call them through apply_redo.
 
   void format(std::uint8_t level, PageId right_sibling, std::string_view high_key);
   void insert_entry(std::size_t index, std::string_view key, std::string_view value);
@@ -89,48 +92,64 @@ class Page : public boost::intrusive_ref_counter<Page, boost::thread_unsafe_coun
   void truncate(std::size_t entry_count, PageId right_sibling, std::string_view high_key);
 
  private:
-  static constexpr std::size_t kOffsetBytes = 2;
-  static constexpr std::size_t kCellHeaderBytes = kEntryOverhead - kOffsetBytes;
+  struct EntrySlot {
+    std::uint16_t offset;
+    // See get_key_head. Most comparisons end here, without a cache miss on the cell.
+    std::uint16_t head;
+  };
 
-  // Covers the offsets of 116 entries.
+  // Followed by the key and the value.
+  struct CellHeader {
+    std::uint16_t key_bytes = 0;
+    std::uint16_t value_bytes = 0;
+  };
+
+  struct Cell {
+    std::string_view key;
+    std::string_view value;
+  };
+
+  // Makes a Page 512 bytes.
+  static constexpr std::size_t kInlineSlotCount = 106;
   static constexpr std::size_t kPrefetchedHeaderBytes = 256;
-  // Lets is_key_below load a whole word at any key.
-  static constexpr std::size_t kPaddingBytes = 8;
+  static constexpr std::size_t kMaxPrefixBytes = 32;
+  static constexpr std::uint16_t kNoIndex = UINT16_MAX;
 
-  // key_prefix is the first word of key, as from get_key_prefix.
-  [[nodiscard]] bool is_key_below(std::size_t index, std::string_view key,
-                                  std::uint64_t key_prefix) const;
-
-  // Starts loading the keys that a search from low can compare in first_step and the next few
-  // steps. Returns the last of those steps.
-  // NOLINTNEXTLINE(modernize-use-nodiscard): called for its effect.
-  std::size_t prefetch_pivots(std::size_t low, std::size_t first_step) const;
-
-  [[nodiscard]] std::size_t load_uint16(std::size_t offset) const {
-    std::uint16_t number = 0;
-    std::memcpy(&number, data_.data() + offset, sizeof(number));
-    return number;
+  [[nodiscard]] Cell read_cell(std::size_t offset) const {
+    const char* const cell = heap_->get_address(offset);
+    CellHeader header;
+    std::memcpy(&header, cell, sizeof(header));
+    const char* const key = cell + sizeof(header);
+    return {{key, header.key_bytes}, {key + header.key_bytes, header.value_bytes}};
   }
 
-  void store_uint16(std::size_t offset, std::size_t number) {
-    const auto narrowed = static_cast<std::uint16_t>(number);
-    std::memcpy(data_.data() + offset, &narrowed, sizeof(narrowed));
-  }
+  [[nodiscard]] std::string_view get_prefix() const { return {prefix_.data(), prefix_bytes_}; }
 
-  [[nodiscard]] std::size_t get_cell_offset(std::size_t index) const {
-    return load_uint16(index * kOffsetBytes);
-  }
+  // Returns the two bytes of key after the prefix, padded with zeros, as a number. Of two keys with
+  // different heads, the lower key has the lower head.
+  [[nodiscard]] std::uint16_t get_key_head(std::string_view key) const;
 
-  std::uint16_t entry_count_ = 0;
-  std::uint16_t high_key_bytes_ = 0;
-  std::uint16_t heap_begin_ = kCapacity;
+  // Sets the prefix to the common one of the two keys, and recomputes the heads.
+  void set_prefix(std::string_view first_key, std::string_view second_key);
+
+  std::uint16_t append_cell(Cell cell);
+
+  // Copies the cells to an unshared heap, in key order, leaving out those of other versions.
+  void replace_heap(std::size_t allocation_bytes, std::string_view high_key);
+
   std::uint16_t used_bytes_ = 0;
+  std::uint16_t high_key_offset_ = 0;
+  std::uint16_t high_key_bytes_ = 0;
+  std::uint16_t newest_index_ = kNoIndex;
   std::uint8_t level_ = 0;
+  std::uint8_t prefix_bytes_ = 0;
   PageId right_sibling_ = PageId::kNone;
-  // Cell offsets in key order, free space, cells (key size, value size, key, value), high key.
-  std::array<char, kCapacity + kPaddingBytes> data_;
+  boost::intrusive_ptr<CellHeap> heap_ = CellHeap::create(sizeof(CellHeap));
+  // Every key starts with the first prefix_bytes_ of this.
+  std::array<char, kMaxPrefixBytes> prefix_{};
+  // In key order.
+  boost::container::small_vector<EntrySlot, kInlineSlotCount> slots_;
 };
-static_assert(sizeof(Page) == kPageBytes);
 
 // A shared page is immutable.
 using PageRef = boost::intrusive_ptr<const Page>;

@@ -2,14 +2,16 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <random>
 #include <set>
 #include <string>
+#include <vector>
 
 namespace quorate {
 namespace {
 
-// Few distinct bytes, including zero, make keys that share their first word or only pad it.
+// Few distinct bytes, including zero, make keys that share their head or only pad it.
 std::string generate_key(std::mt19937& random) {
   constexpr std::string_view kBytes("\0\x01\xFF", 3);
   std::string key(random() % 12, '\0');
@@ -30,6 +32,51 @@ TEST(PageTest, SearchOfACopyAgreesWithAnOrderedSetAtEveryEntryCount) {
     ASSERT_EQ(Page(page).find_lower_bound(key), expected_index);
     if (is_new) page.insert_entry(expected_index, key, "");
     ASSERT_EQ(page.find_lower_bound(key), expected_index);
+  }
+}
+
+struct ModelledPage {
+  PageRef page = create_empty_page();
+  std::map<std::string, std::string> entries;
+};
+
+// Inserts, erases or patches one entry.
+void change_randomly(ModelledPage& version, const std::string& prefix, std::mt19937& random) {
+  Page& page = make_exclusive(version.page);
+  const std::string key = prefix + generate_key(random).substr(0, 4);
+  const std::size_t index = page.find_lower_bound(key);
+  const auto entry = version.entries.find(key);
+  const char byte = static_cast<char>(random());
+  if (entry == version.entries.end()) {
+    const std::string value(1 + random() % 200, byte);
+    if (Page::kEntryOverhead + key.size() + value.size() > page.get_free_bytes()) return;
+    page.insert_entry(index, key, version.entries[key] = value);
+  } else if (random() % 4 == 0) {
+    page.erase_entry(index);
+    version.entries.erase(entry);
+  } else {
+    const std::size_t offset = random() % entry->second.size();
+    page.patch_value(index, offset, {&byte, 1});
+    entry->second[offset] = byte;
+  }
+}
+
+TEST(PageTest, VersionsThatShareCellsDoNotSeeEachOthersChanges) {
+  std::mt19937 random(1);  // NOLINT(*-msc32-c, *-msc51-cpp): reproducible.
+  for (const std::string& prefix : {std::string(), std::string(40, 'p')}) {
+    std::vector<ModelledPage> versions(4);
+    for (int step = 0; step < 5000; ++step) {
+      ModelledPage& changed = versions[random() % versions.size()];
+      if (random() % 4 == 0) changed = versions[random() % versions.size()];
+      change_randomly(changed, prefix, random);
+      for (const auto& [page, entries] : versions) {
+        ASSERT_EQ(page->get_entry_count(), entries.size());
+        for (std::size_t index = 0; const auto& [key, value] : entries) {
+          ASSERT_EQ(page->find_lower_bound(key), index);
+          ASSERT_EQ(page->get_value(index++), value);
+        }
+      }
+    }
   }
 }
 
