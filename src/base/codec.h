@@ -19,6 +19,7 @@
 #include <string>
 #include <string_view>
 #include <type_traits>
+#include <utility>
 #include <variant>
 #include <vector>
 
@@ -34,37 +35,77 @@ inline constexpr bool kIsInstanceOf<Template<Arguments...>, Template> = true;
 template <typename T>
 concept ByteString = std::same_as<T, std::string> || std::same_as<T, std::string_view>;
 
+inline constexpr std::size_t kMaxIntegerBytes = 10;
+
+// Writes consecutive values. It collects small ones in a buffer, because every append to a string
+// checks and updates its size.
+class Encoder {
+ public:
+  // NOLINTNEXTLINE(*-member-init): buffer_ needs no initialization.
+  explicit Encoder(std::string& output) : output_(output) {}
+  Encoder(const Encoder&) = delete;
+  Encoder& operator=(const Encoder&) = delete;
+  ~Encoder() { flush(); }
+
+  template <typename T>
+  void write(const T& value) {
+    if constexpr (std::is_enum_v<T>) {
+      write(static_cast<std::underlying_type_t<T>>(value));
+    } else if constexpr (std::signed_integral<T>) {
+      const auto shifted = static_cast<std::uint64_t>(value) << 1U;
+      write_integer(value < 0 ? ~shifted : shifted);
+    } else if constexpr (std::unsigned_integral<T>) {
+      write_integer(value);
+    } else if constexpr (ByteString<T>) {
+      write_integer(value.size());
+      write_bytes(value);
+    } else if constexpr (kIsInstanceOf<T, std::optional>) {
+      write(value.has_value());
+      if (value) write(*value);
+    } else if constexpr (kIsInstanceOf<T, std::variant>) {
+      write(value.index());
+      std::visit([&](const auto& alternative) { this->write(alternative); }, value);
+    } else if constexpr (requires { value.begin(); }) {
+      if constexpr (!requires { std::tuple_size<T>::value; }) write(value.size());
+      for (const auto& element : value) {
+        write(element);
+      }
+    } else {
+      boost::pfr::for_each_field(value, [&](const auto& field) { this->write(field); });
+    }
+  }
+
+ private:
+  void write_integer(std::uint64_t number) {
+    if (size_ > buffer_.size() - kMaxIntegerBytes) flush();
+    char* end = buffer_.data() + size_;
+    for (; number >= 0x80; number >>= 7U) {
+      *end++ = static_cast<char>(number | 0x80U);
+    }
+    *end++ = static_cast<char>(number);
+    size_ = end - buffer_.data();
+  }
+
+  void write_bytes(std::string_view bytes) {
+    if (bytes.size() <= buffer_.size() - size_) {
+      size_ += bytes.copy(buffer_.data() + size_, bytes.size());
+    } else {
+      flush();
+      output_.append(bytes);
+    }
+  }
+
+  void flush() { output_.append(buffer_.data(), std::exchange(size_, 0)); }
+
+  std::string& output_;
+  std::size_t size_ = 0;
+  std::array<char, 512> buffer_;
+};
+
 // Appends the encoding of value to output.
 template <typename T>
 void encode_to(std::string& output, const T& value) {
-  if constexpr (std::is_enum_v<T>) {
-    encode_to(output, static_cast<std::underlying_type_t<T>>(value));
-  } else if constexpr (std::signed_integral<T>) {
-    const auto shifted = static_cast<std::uint64_t>(value) << 1U;
-    encode_to(output, value < 0 ? ~shifted : shifted);
-  } else if constexpr (std::unsigned_integral<T>) {
-    std::uint64_t remainder = value;
-    for (; remainder >= 0x80; remainder >>= 7U) {
-      output.push_back(static_cast<char>(remainder | 0x80U));
-    }
-    output.push_back(static_cast<char>(remainder));
-  } else if constexpr (ByteString<T>) {
-    encode_to(output, value.size());
-    output.append(value);
-  } else if constexpr (kIsInstanceOf<T, std::optional>) {
-    encode_to(output, value.has_value());
-    if (value) encode_to(output, *value);
-  } else if constexpr (kIsInstanceOf<T, std::variant>) {
-    encode_to(output, value.index());
-    std::visit([&](const auto& alternative) { encode_to(output, alternative); }, value);
-  } else if constexpr (requires { value.begin(); }) {
-    if constexpr (!requires { std::tuple_size<T>::value; }) encode_to(output, value.size());
-    for (const auto& element : value) {
-      encode_to(output, element);
-    }
-  } else {
-    boost::pfr::for_each_field(value, [&](const auto& field) { encode_to(output, field); });
-  }
+  Encoder(output).write(value);
 }
 
 template <typename T>
@@ -121,13 +162,13 @@ class Decoder {
   template <std::integral T>
   bool read_integer(T& value) {
     std::uint64_t number = 0;
-    for (unsigned shift = 0;; shift += 7) {
-      if (input_.empty() || shift >= 64) return false;
-      const auto byte = static_cast<std::uint8_t>(input_.front());
-      input_.remove_prefix(1);
-      number |= static_cast<std::uint64_t>(byte & 0x7FU) << shift;
-      if (byte < 0x80) break;
+    std::size_t size = 0;
+    for (std::uint8_t byte = 0x80; byte >= 0x80; ++size) {
+      if (size == input_.size() || size == kMaxIntegerBytes) return false;
+      byte = static_cast<std::uint8_t>(input_[size]);
+      number |= static_cast<std::uint64_t>(byte & 0x7FU) << (7 * size);
     }
+    input_.remove_prefix(size);
     if constexpr (std::signed_integral<T>) {
       const auto decoded =
           static_cast<std::int64_t>((number & 1U) != 0 ? ~(number >> 1U) : number >> 1U);
