@@ -17,6 +17,9 @@ inline constexpr Duration kTickInterval = std::chrono::milliseconds(20);
 // The interval of heartbeats, sync_logs rounds and idle gossip.
 inline constexpr std::uint64_t kTicksPerHeartbeat = 5;
 
+// A large message gets one more tick per this many bytes before it is resent or times out.
+inline constexpr std::size_t kBytesPerTick = std::size_t{256} << 10U;
+
 // What the state machines of one process share: its identity, its event loop and typed messaging.
 class NodeContext {
  public:

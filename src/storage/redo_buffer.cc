@@ -28,20 +28,22 @@ void RedoBuffer::add(PageId page, const PageRevision& revision) {
                     .previous = state.last_link});
   state.last_link = links_.size() - 1;
   // Logs are applied independently, so the versions of a page can arrive in any order.
-  if (revision.version > state.newest.version) state.newest = {revision.version, revision.origin};
+  if (revision.version > state.version) {
+    state = {revision.version, revision.origin.index, revision.origin.slot, state.last_link};
+  }
   bytes_ += links_.back().size + sizeof(Link);
 }
 
 KnownVersion RedoBuffer::get_newest_version(PageId page) const {
-  const auto state = pages_.find(page);
-  return state == pages_.end() ? KnownVersion() : state->second.newest;
+  const PageState* const state = pages_.find(page);
+  if (state == nullptr) return {};
+  return {.version = state->version, .origin = {state->origin_slot, state->origin_index}};
 }
 
 void RedoBuffer::append_history(PageId page, std::string& history) const {
-  const auto state = pages_.find(page);
-  if (state == pages_.end()) return;
-  for (std::uint32_t index = state->second.last_link; index != kNoLink;
-       index = links_[index].previous) {
+  const PageState* const state = pages_.find(page);
+  if (state == nullptr) return;
+  for (std::uint32_t index = state->last_link; index != kNoLink; index = links_[index].previous) {
     history.append(links_[index].data, links_[index].size);
   }
 }
@@ -49,9 +51,7 @@ void RedoBuffer::append_history(PageId page, std::string& history) const {
 std::vector<PageId> RedoBuffer::get_sorted_pages() const {
   std::vector<PageId> pages;
   pages.reserve(pages_.size());
-  for (const auto& [page, state] : pages_) {
-    pages.push_back(page);
-  }
+  pages_.for_each([&](PageId page, const PageState& /*state*/) { pages.push_back(page); });
   std::ranges::sort(pages);
   return pages;
 }

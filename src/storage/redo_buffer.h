@@ -1,12 +1,11 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <deque>
 #include <limits>
 #include <string>
 #include <vector>
 
+#include "page/page_map.h"
 #include "storage/page_history.h"
 
 namespace quorate {
@@ -20,7 +19,7 @@ struct KnownVersion {
 // The page revisions committed during one checkpoint interval, in memory.
 class RedoBuffer {
  public:
-  explicit RedoBuffer(std::size_t expected_page_count) { pages_.reserve(expected_page_count); }
+  explicit RedoBuffer(std::size_t expected_page_count) : pages_(expected_page_count) {}
 
   void add(PageId page, const PageRevision& revision);
 
@@ -46,12 +45,15 @@ class RedoBuffer {
     std::uint32_t previous = kNoLink;
   };
 
+  // The newest version, flattened so that two pages fit in a cache line.
   struct PageState {
-    KnownVersion newest;
+    PageVersion version = 0;
+    LogIndex origin_index = 0;
+    Slot origin_slot = 0;
     std::uint32_t last_link = kNoLink;
   };
 
-  absl::flat_hash_map<PageId, PageState> pages_;
+  PageMap<PageState> pages_;
   std::deque<Link> links_;
   // No chunk grows beyond its initial capacity, so the links stay valid.
   std::deque<std::string> chunks_;

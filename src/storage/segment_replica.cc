@@ -134,10 +134,10 @@ void SegmentReplica::handle(NodeId /*sender*/, const AbortNotice& notice) {
 void SegmentReplica::handle(NodeId /*sender*/, const CommitNotice& notice) {
   const LogIndex applied_index = applied_.at(notice.slot).position.index;
   if (notice.position.index <= applied_index || pages_.is_full()) return;
-  absl::InlinedVector<std::string_view, 32> attempts;
+  absl::InlinedVector<const AttemptRecords*, 64> attempts;
   for (const AttemptSequence sequence : notice.sequences) {
-    if (const auto attempt = votes_.find_attempt(notice.slot, notice.position.epoch, sequence)) {
-      attempts.push_back(*attempt);
+    if (const auto* attempt = votes_.find_attempt(notice.slot, notice.position.epoch, sequence)) {
+      attempts.push_back(attempt);
     }
   }
   if (notice.previous_index > applied_index || attempts.size() < notice.sequences.size()) {
@@ -145,8 +145,11 @@ void SegmentReplica::handle(NodeId /*sender*/, const CommitNotice& notice) {
     fetcher_.require(notice.slot, notice.position);
     return;
   }
-  for (const std::string_view attempt : attempts) {
-    apply_attempts(notice.slot, notice.position, attempt);
+  for (const AttemptRecords* const attempt : attempts) {
+    votes_.prefetch(*attempt);
+  }
+  for (const AttemptRecords* const attempt : attempts) {
+    apply_attempt(notice.slot, notice.position, *attempt);
   }
   advance(
       notice.slot,
@@ -155,7 +158,9 @@ void SegmentReplica::handle(NodeId /*sender*/, const CommitNotice& notice) {
 
 void SegmentReplica::receive_entry(Slot slot, LogEntry entry) {
   if (pages_.is_full()) return;
-  apply_attempts(slot, entry.header.position, entry.attempts);
+  for_each_attempt(entry.attempts, [&](const AttemptRecords& attempt) {
+    apply_attempt(slot, entry.header.position, attempt);
+  });
   advance(slot, get_progress(entry.header));
 }
 
@@ -168,19 +173,16 @@ void SegmentReplica::skip_through(Slot slot, const EntryHeader& header) {
   advance(slot, get_progress(header));
 }
 
-void SegmentReplica::apply_attempts(Slot slot, LogPosition position,
-                                    std::string_view encoded_attempts) {
-  for_each_attempt(encoded_attempts, [&](const AttemptRecords& attempt) {
-    for (const Record& record : attempt.records) {
-      if (record.kind == RecordKind::kWrite &&
-          context_.get_placement().stores_page(context_.get_self(), record.page)) {
-        pages_.add(record.page, {.version = record.base_version + 1,
-                                 .origin = {.slot = slot, .index = position.index},
-                                 .redo = record.redo});
-      }
+void SegmentReplica::apply_attempt(Slot slot, LogPosition position, const AttemptRecords& attempt) {
+  for (const Record& record : attempt.records) {
+    if (record.kind == RecordKind::kWrite &&
+        context_.get_placement().stores_page(context_.get_self(), record.page)) {
+      pages_.add(record.page, {.version = record.base_version + 1,
+                               .origin = {.slot = slot, .index = position.index},
+                               .redo = record.redo});
     }
-    votes_.release(slot, position.epoch, attempt.sequence);
-  });
+  }
+  votes_.release(slot, position.epoch, attempt.sequence);
 }
 
 void SegmentReplica::advance(Slot slot, const LogProgress& progress) {

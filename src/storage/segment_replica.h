@@ -63,7 +63,7 @@ class SegmentReplica final : private LogConsumer {
   void skip_through(Slot slot, const EntryHeader& header) override;
 
   void handle_targets(const SyncTargets& targets);
-  void apply_attempts(Slot slot, LogPosition position, std::string_view encoded_attempts);
+  void apply_attempt(Slot slot, LogPosition position, const AttemptRecords& attempt);
   void advance(Slot slot, const LogProgress& progress);
   void serve_waiting_reads();
   void serve_read(NodeId requester, const PageRequest& request);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "base/probe.h"
 
 namespace quorate {
@@ -16,48 +17,72 @@ VoteTable::VoteTable(NodeContext& context, const PageStore& pages)
         return build_notice(page, claimant);
       }) {}
 
+std::unique_ptr<VoteTable::HeldAttempt> VoteTable::decode_attempt(Decoder& decoder, Epoch epoch) {
+  auto attempt = std::make_unique<HeldAttempt>();
+  const std::string_view input = decoder.get_remainder();
+  CHECK(decoder.read<AttemptRecords>(*attempt));
+  attempt->epoch = epoch;
+  attempt->encoded = input.substr(0, input.size() - decoder.get_remainder().size());
+  for (Record& record : attempt->records) {
+    record.redo = {attempt->encoded.data() + (record.redo.data() - input.data()),
+                   record.redo.size()};
+  }
+  return attempt;
+}
+
+void VoteTable::prefetch(const AttemptRecords& attempt) const {
+  for (const Record& record : attempt.records) {
+    prefetch_memory(record.redo.data(), 1);
+    pages_.prefetch(record.page);
+    votes_.prefetch(record.page);
+  }
+}
+
 VoteReply VoteTable::receive(const VoteRequest& request, const LogProgress& applied,
                              bool may_vote) {
+  absl::InlinedVector<std::unique_ptr<HeldAttempt>, 64> received;
+  for (Decoder decoder(request.attempts); !decoder.is_at_end();) {
+    prefetch(*received.emplace_back(decode_attempt(decoder, request.epoch)));
+  }
   VoteReply reply{.epoch = request.epoch};
-  const auto buffer = std::make_shared<const std::string>(request.attempts);
-  for_each_attempt(*buffer, [&](const AttemptRecords& attempt) {
-    for (const Record& record : attempt.records) {
-      pages_.prefetch(record.page);
-    }
-  });
-  AttemptRecords attempt;
-  for (Decoder decoder(*buffer); !decoder.is_at_end();) {
-    std::string_view encoded = decoder.get_remainder();
-    CHECK(decoder.read(attempt));
-    encoded.remove_suffix(decoder.get_remainder().size());
-
-    const AttemptId key(request.epoch, attempt.sequence);
+  reply.acceptances.reserve(received.size());
+  HeldAttempts& attempts = attempts_.at(request.slot);
+  for (std::unique_ptr<HeldAttempt>& attempt : received) {
+    const AttemptId key(request.epoch, attempt->sequence);
     if (key < AttemptId(applied.position.epoch, applied.low_water_mark)) {
       PROBE("votes.ignored_decided_attempt");
       continue;
     }
-    auto [entry, is_new] =
-        attempts_.at(request.slot).try_emplace(key, HeldAttempt{buffer, encoded});
-    if (is_new) held_bytes_ += encoded.size();
+    std::unique_ptr<HeldAttempt>& held = attempts.try_emplace(attempts.end(), key)->second;
+    if (!held || !held->is_accepted) {
+      held_bytes_ += attempt->encoded.size() - (held ? held->encoded.size() : 0);
+      held = std::move(attempt);
+    }
     if (!may_vote) continue;
-
-    if (!entry->second.is_accepted) {
-      if (const std::optional<Rejection> rejection = judge(request, attempt)) {
-        reply.rejections.push_back(*rejection);
-        reply.rejections.back().sequence = attempt.sequence;
+    if (!held->is_accepted) {
+      if (const std::optional<Rejection> rejection = judge(request, *held)) {
+        reply.rejections.emplace_back(*rejection).sequence = held->sequence;
         continue;
       }
-      // The votes point into this copy.
-      entry->second = {.buffer = buffer, .encoded = encoded, .is_accepted = true};
-      for (const Record& record : attempt.records) {
-        votes_[record.page].push_back(
-            {key, record.base_version, request.slot, record.kind, attempt.is_hidden, record.redo});
-        claims_.mark_changed(record.page);
-      }
+      add_votes(request.slot, *held);
     }
-    reply.acceptances.push_back(attempt.sequence);
+    reply.acceptances.push_back(held->sequence);
   }
   return reply;
+}
+
+void VoteTable::add_votes(Slot slot, HeldAttempt& attempt) {
+  attempt.is_accepted = true;
+  for (std::uint32_t index = 0; const Record& record : attempt.records) {
+    votes_[record.page].push_back({&attempt, record.base_version, index++, slot, record.kind});
+    claims_.mark_changed(record.page);
+  }
+}
+
+std::span<const VoteTable::Vote> VoteTable::find_votes(PageId page) const {
+  const auto* const votes = votes_.find(page);
+  if (votes == nullptr) return {};
+  return {votes->data(), votes->size()};
 }
 
 std::optional<Rejection> VoteTable::judge(const VoteRequest& request,
@@ -85,16 +110,13 @@ std::optional<Rejection> VoteTable::judge_record(const VoteRequest& request, Pri
     PROBE("votes.rejected_stale_base");
     return reject(RejectionReason::kStaleBase, known.origin);
   }
-  if (const auto votes = votes_.find(record.page); votes != votes_.end()) {
-    for (const Vote& vote : votes->second) {
-      // A writer orders its own reads and writes of a page (W4).
-      const bool is_own = vote.slot == request.slot && vote.attempt.epoch == request.epoch;
-      const bool are_kinds_conflicting =
-          vote.kind == record.kind ? vote.kind == RecordKind::kWrite : !is_own;
-      if (vote.base_version == record.base_version && are_kinds_conflicting) {
-        PROBE("votes.rejected_conflicting_vote");
-        return reject(RejectionReason::kConflictingVote, {.slot = vote.slot});
-      }
+  for (const Vote& vote : find_votes(record.page)) {
+    if (vote.base_version != record.base_version) continue;
+    // A writer orders its own reads and writes of a page (W4).
+    const bool is_own = vote.slot == request.slot && vote.attempt->epoch == request.epoch;
+    if (vote.kind == record.kind ? vote.kind == RecordKind::kWrite : !is_own) {
+      PROBE("votes.rejected_conflicting_vote");
+      return reject(RejectionReason::kConflictingVote, {.slot = vote.slot});
     }
   }
   if (const auto claimant = claims_.find_older_claimant(record.page, request.slot, priority)) {
@@ -104,11 +126,12 @@ std::optional<Rejection> VoteTable::judge_record(const VoteRequest& request, Pri
   return std::nullopt;
 }
 
-std::optional<std::string_view> VoteTable::find_attempt(Slot slot, Epoch epoch,
-                                                        AttemptSequence sequence) const {
+const AttemptRecords* VoteTable::find_attempt(Slot slot, Epoch epoch,
+                                              AttemptSequence sequence) const {
   const auto attempt = attempts_.at(slot).find({epoch, sequence});
-  if (attempt == attempts_.at(slot).end()) return std::nullopt;
-  return attempt->second.encoded;
+  if (attempt == attempts_.at(slot).end()) return nullptr;
+  prefetch_memory(attempt->second.get(), sizeof(HeldAttempt));
+  return attempt->second.get();
 }
 
 void VoteTable::release(Slot slot, Epoch epoch, AttemptSequence sequence) {
@@ -127,27 +150,22 @@ void VoteTable::release_decided(Slot slot, const LogProgress& applied) {
 }
 
 VoteTable::HeldAttempts::iterator VoteTable::release(Slot slot, HeldAttempts::iterator attempt) {
-  held_bytes_ -= attempt->second.encoded.size();
-  if (attempt->second.is_accepted) {
-    for_each_attempt(attempt->second.encoded, [&](const AttemptRecords& decoded) {
-      for (const Record& record : decoded.records) {
-        const auto votes = votes_.find(record.page);
-        votes->second.erase(std::ranges::find_if(votes->second, [&](const Vote& vote) {
-          return vote.slot == slot && vote.attempt == attempt->first;
-        }));
-        if (votes->second.empty()) votes_.erase(votes);
-        claims_.mark_changed(record.page);
-      }
-    });
+  const HeldAttempt& held = *attempt->second;
+  held_bytes_ -= held.encoded.size();
+  if (held.is_accepted) {
+    for (const Record& record : held.records) {
+      auto& votes = *votes_.find(record.page);
+      votes.erase(std::ranges::find(votes, &held, &Vote::attempt));
+      if (votes.empty()) votes_.erase(record.page);
+      claims_.mark_changed(record.page);
+    }
   }
   return attempts_.at(slot).erase(attempt);
 }
 
 bool VoteTable::has_rivals(PageId page, Slot slot) const {
-  const auto votes = votes_.find(page);
   return claims_.is_claimed(page) ||
-         (votes != votes_.end() &&
-          std::ranges::any_of(votes->second, [&](const Vote& vote) { return vote.slot != slot; }));
+         std::ranges::any_of(find_votes(page), [&](const Vote& vote) { return vote.slot != slot; });
 }
 
 void VoteTable::handle(const AbortNotice& notice) {
@@ -156,14 +174,11 @@ void VoteTable::handle(const AbortNotice& notice) {
   for (const AttemptSequence sequence : notice.sequences) {
     const auto attempt = attempts.find({notice.epoch, sequence});
     if (attempt == attempts.end()) continue;
-    if (attempt->second.is_accepted) {
-      for_each_attempt(attempt->second.encoded, [&](const AttemptRecords& decoded) {
-        for (const Record& record : decoded.records) {
-          if (record.kind == RecordKind::kWrite && has_rivals(record.page, notice.slot)) {
-            contended_writes.try_emplace(record.page, record.base_version);
-          }
-        }
-      });
+    for (const Record& record : attempt->second->records) {
+      if (attempt->second->is_accepted && record.kind == RecordKind::kWrite &&
+          has_rivals(record.page, notice.slot)) {
+        contended_writes.try_emplace(record.page, record.base_version);
+      }
     }
     release(notice.slot, attempt);
   }
@@ -176,9 +191,7 @@ void VoteTable::handle(const AbortNotice& notice) {
 std::optional<TurnNotice> VoteTable::build_notice(PageId page, Slot claimant) const {
   const KnownVersion known = pages_.get_newest_version(page);
   TurnNotice notice{.page = page, .version = known.version, .author = known.origin.slot};
-  const auto votes = votes_.find(page);
-  if (votes == votes_.end()) return notice;
-  for (const Vote& vote : votes->second) {
+  for (const Vote& vote : find_votes(page)) {
     if (vote.slot == claimant || vote.base_version < known.version) continue;
     if (vote.kind == RecordKind::kRead) return std::nullopt;
     if (vote.base_version < notice.version) continue;
@@ -187,13 +200,13 @@ std::optional<TurnNotice> VoteTable::build_notice(PageId page, Slot claimant) co
       notice.redo_base_version = vote.base_version;
       notice.redo.clear();
     }
-    if (vote.is_hidden || notice.redo.size() > kMaxAnnouncedRedoBytes) {
+    if (vote.attempt->is_hidden || notice.redo.size() > kMaxAnnouncedRedoBytes) {
       notice.redo_base_version.reset();
     }
-    if (notice.redo_base_version) notice.redo += vote.redo;
+    if (notice.redo_base_version) notice.redo += vote.attempt->records[vote.record_index].redo;
     notice.version = vote.base_version + 1;
     notice.author = vote.slot;
-    notice.attempt = vote.attempt;
+    notice.attempt = {vote.attempt->epoch, vote.attempt->sequence};
     notice.has_rivals = true;
   }
   return notice;

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 
 #include <memory>
 
+#include "page/page_map.h"
 #include "protocol/node_context.h"
 #include "storage/checkpoint.h"
 #include "storage/claim_table.h"
@@ -24,9 +24,12 @@ class VoteTable {
   // request's log.
   VoteReply receive(const VoteRequest& request, const LogProgress& applied, bool may_vote);
 
-  // Returns the encoded AttemptRecords, valid until the attempt is released.
-  [[nodiscard]] std::optional<std::string_view> find_attempt(Slot slot, Epoch epoch,
-                                                             AttemptSequence sequence) const;
+  // Returns nullptr unless the attempt is held. The result is valid until the table changes.
+  [[nodiscard]] const AttemptRecords* find_attempt(Slot slot, Epoch epoch,
+                                                   AttemptSequence sequence) const;
+
+  // Starts loading what voting on the attempt, applying it and releasing it will read.
+  void prefetch(const AttemptRecords& attempt) const;
 
   // Requires that the attempt's records are in the page store.
   void release(Slot slot, Epoch epoch, AttemptSequence sequence);
@@ -40,24 +43,27 @@ class VoteTable {
   [[nodiscard]] std::size_t get_held_bytes() const { return held_bytes_; }
 
  private:
-  struct HeldAttempt {
-    // Shared by the attempts of one request.
-    std::shared_ptr<const std::string> buffer;
-    std::string_view encoded;
+  static constexpr std::size_t kReservedPageCount = 1024;
+
+  struct HeldAttempt : AttemptRecords {
+    Epoch epoch = 0;
     bool is_accepted = false;
+    // The records point into this.
+    std::string encoded;
   };
-  using HeldAttempts = absl::btree_map<AttemptId, HeldAttempt>;
+  using HeldAttempts = absl::btree_map<AttemptId, std::unique_ptr<HeldAttempt>>;
 
   struct Vote {
-    AttemptId attempt;
+    const HeldAttempt* attempt = nullptr;
     PageVersion base_version = 0;
+    std::uint32_t record_index = 0;
     Slot slot = 0;
     RecordKind kind = RecordKind::kWrite;
-    bool is_hidden = false;
-    // Points into the held attempt.
-    std::string_view redo;
   };
 
+  static std::unique_ptr<HeldAttempt> decode_attempt(Decoder& decoder, Epoch epoch);
+  void add_votes(Slot slot, HeldAttempt& attempt);
+  [[nodiscard]] std::span<const Vote> find_votes(PageId page) const;
   [[nodiscard]] std::optional<Rejection> judge(const VoteRequest& request,
                                                const AttemptRecords& attempt) const;
   [[nodiscard]] std::optional<Rejection> judge_record(const VoteRequest& request, Priority priority,
@@ -70,7 +76,7 @@ class VoteTable {
   const PageStore& pages_;
   ClaimTable claims_;
   std::array<HeldAttempts, kSlotCount> attempts_;
-  absl::flat_hash_map<PageId, absl::InlinedVector<Vote, 1>> votes_;
+  PageMap<absl::InlinedVector<Vote, 1>> votes_{kReservedPageCount};
   std::size_t held_bytes_ = 0;
 };
 

@@ -9,8 +9,6 @@ namespace {
 
 constexpr std::uint64_t kResendTicks = 3;
 constexpr std::uint64_t kOverdueTicks = 250;
-// A large entry is resent one tick later per this many bytes.
-constexpr std::size_t kBytesPerTick = std::size_t{256} << 10U;
 
 }  // namespace
 

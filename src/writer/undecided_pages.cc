@@ -19,9 +19,9 @@ const Access* find_last_write(std::span<const Access> accesses, Predicate is_eli
 }  // namespace
 
 std::span<const Access> UndecidedPages::find_accesses(PageId page) const {
-  const auto accesses = pages_.find(page);
-  if (accesses == pages_.end()) return {};
-  return {accesses->second.data(), accesses->second.size()};
+  const auto* const accesses = pages_.find(page);
+  if (accesses == nullptr) return {};
+  return {accesses->data(), accesses->size()};
 }
 
 const Access* UndecidedPages::find_newest_write(PageId page) const {
@@ -43,11 +43,11 @@ void UndecidedPages::add(const AttemptRef& attempt) {
 void UndecidedPages::remove(const Attempt& attempt) {
   ++change_count_;
   for (const PageAccess& access : attempt.pages) {
-    const auto accesses = pages_.find(access.page);
-    if (accesses == pages_.end()) continue;
-    const auto* const own = std::ranges::find(accesses->second, &access, &Access::page);
-    if (own != accesses->second.end()) accesses->second.erase(own);
-    if (accesses->second.empty()) pages_.erase(accesses);
+    auto* const accesses = pages_.find(access.page);
+    if (accesses == nullptr) continue;
+    const auto* const own = std::ranges::find(*accesses, &access, &Access::page);
+    if (own != accesses->end()) accesses->erase(own);
+    if (accesses->empty()) pages_.erase(access.page);
   }
 }
 

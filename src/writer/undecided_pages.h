@@ -1,9 +1,8 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <span>
 
+#include "page/page_map.h"
 #include "writer/attempt.h"
 
 namespace quorate {
@@ -25,6 +24,8 @@ class UndecidedPages {
   // Like find_newest_write, but ignores a hidden attempt.
   [[nodiscard]] const Access* find_readable_write(PageId page) const;
 
+  void prefetch(PageId page) const { pages_.prefetch(page); }
+
   void add(const AttemptRef& attempt);
   // Has no effect on an attempt that is absent.
   void remove(const Attempt& attempt);
@@ -34,7 +35,9 @@ class UndecidedPages {
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
 
  private:
-  absl::flat_hash_map<PageId, absl::InlinedVector<Access, 1>> pages_;
+  static constexpr std::size_t kReservedPageCount = 256;
+
+  PageMap<absl::InlinedVector<Access, 1>> pages_{kReservedPageCount};
   std::uint64_t change_count_ = 0;
 };
 

@@ -11,8 +11,6 @@ constexpr std::uint64_t kResendTicks = 2;
 constexpr std::uint64_t kTimeoutTicks = 50;
 // Added while the storage nodes answer other requests, because then they are probably only busy.
 constexpr std::uint64_t kBusyTimeoutTicks = 150;
-// Large attempts get an extra tick, for resending and for the timeout, per this many bytes.
-constexpr std::size_t kBytesPerTick = std::size_t{256} << 10U;
 constexpr std::size_t kMaxRequestBytes = std::size_t{4} << 20U;
 
 bool is_voting(const AttemptRef& attempt) {
