@@ -1,22 +1,16 @@
 #include "cli/cluster_commands.h"
 
-#include "cli/cluster/cluster_directory.h"
 #include "cli/cluster/fault.h"
 #include "cli/cluster/init.h"
 #include "cli/cluster/launcher.h"
 #include "cli/cluster/status.h"
 #include "cli/cluster/verify.h"
+#include "cli/cluster_location.h"
 #include "cli/command_support.h"
-#include "node/cluster_file.h"
+#include "cli/membership_commands.h"
 
 namespace quorate {
 namespace {
-
-CLI::Option* add_data_directory_option(CLI::App& command, std::filesystem::path& path) {
-  return command.add_option_function<std::string>(
-      "--data-dir", [&path](const std::string& text) { path = text; },
-      "Directory of the local cluster");
-}
 
 void add_segments_option(CLI::App& command, std::optional<std::uint32_t>& segment_count) {
   add_count_option(
@@ -56,18 +50,6 @@ void add_stop_command(CLI::App& cluster) {
   set_action(command, [path] { return stop_cluster(*path); });
 }
 
-// Exactly one member is set.
-struct ClusterLocation {
-  std::filesystem::path data_directory;
-  std::string cluster_file;
-};
-
-void add_location_options(CLI::App& command, ClusterLocation& location) {
-  CLI::App& group = *command.add_option_group("Cluster")->require_option(1);
-  add_data_directory_option(group, location.data_directory);
-  group.add_option("--cluster-file", location.cluster_file, "File of a cluster on many machines");
-}
-
 void add_status_command(CLI::App& cluster) {
   struct Options : ClusterLocation {
     bool prints_json = false;
@@ -79,8 +61,8 @@ void add_status_command(CLI::App& cluster) {
                    "Print JSON, with connection strings and metrics");
   set_action(command, [options]() -> Result<void> {
     const ClusterStatus status =
-        TRY(options->cluster_file.empty() ? get_cluster_status(options->data_directory)
-                                          : get_remote_cluster_status(options->cluster_file));
+        TRY(options->is_local() ? get_cluster_status(options->data_directory)
+                                : get_remote_cluster_status(options->cluster_file));
     fmt::print("{}",
                options->prints_json ? format_status_json(status) : format_status_table(status));
     return {};
@@ -93,9 +75,7 @@ void add_verify_command(CLI::App& cluster) {
       *cluster.add_subcommand("verify", "Check that the replicas of each segment are identical");
   add_location_options(command, *location);
   set_action(command, [location]() -> Result<void> {
-    return verify_replicas(TRY(location->cluster_file.empty()
-                                   ? ClusterDirectory(location->data_directory).load_config()
-                                   : load_cluster_file(location->cluster_file)));
+    return verify_replicas(TRY(location->load_config()));
   });
 }
 
@@ -164,6 +144,9 @@ void add_cluster_creation_options(CLI::App& command, ClusterStartOptions& option
   add_segments_option(command, options.segment_count);
   add_count_option(command, "--cache-mb", options.cache_mb, kMinCacheMb, kMaxCacheMb,
                    "Page cache of each writer in MiB (default: by memory size, at most 2048)");
+  add_count_option(
+      command, "--replace-after-s", options.replace_after_s, 1, kMaxReplaceAfterSeconds,
+      "Seconds of silence after which a storage node's replicas are replaced (default 60)");
   command.add_flag("--tls", options.uses_tls, "Create certificates and encrypt all connections");
 }
 
@@ -176,6 +159,7 @@ void add_cluster_commands(CLI::App& application) {
   add_verify_command(cluster);
   add_fault_command(cluster);
   add_init_command(cluster);
+  add_membership_commands(cluster);
 }
 
 }  // namespace quorate

@@ -130,8 +130,13 @@ Result<void> validate_cluster_config(const ClusterConfig& config) {
   }
   TRY(validate_node_counts(config));
   std::set<std::string_view> names;
+  std::set<NodeId> ids;
   for (const NodeConfig& node : config.nodes) {
     TRY(validate_node_name(node.name));
+    if (!ids.insert(node.id).second) {
+      return make_error(ErrorCode::kConfigFileError, "id {} of {} is used twice",
+                        get_node_index(node.id), node.name);
+    }
     if (!names.insert(node.name).second) {
       return make_error(ErrorCode::kConfigFileError, "node name \"{}\" is used twice", node.name);
     }
@@ -150,15 +155,15 @@ Result<void> check_transport_security(const ClusterConfig& config, const SocketA
 Topology get_topology(const ClusterConfig& config) {
   Topology topology{.segment_count = config.segment_count};
   for (const NodeConfig& node : config.nodes) {
-    (node.role == NodeRole::kWriter ? topology.writers : topology.storage_nodes)
-        .push_back({node.id, node.name, node.zone});
+    NodeInfo& info =
+        topology.nodes.emplace_back(NodeInfo{.id = node.id, .name = node.name, .zone = node.zone});
+    if (node.role == NodeRole::kWriter) info.slot = static_cast<Slot>(node.id);
   }
   return topology;
 }
 
 std::uint32_t compute_fingerprint(const ClusterConfig& config) {
-  return compute_checksum(encode(config.cluster_id) + encode(config.segment_count) +
-                          encode(get_topology(config).storage_nodes));
+  return compute_checksum(encode(config.cluster_id) + encode(config.segment_count));
 }
 
 Result<TlsContext> load_tls_context(const ClusterConfig& config, std::string_view name,

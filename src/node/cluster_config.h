@@ -17,6 +17,8 @@ inline constexpr std::size_t kMaxStorageNodeCount = kMaxNodeCount - kSlotCount;
 inline constexpr std::uint32_t kDefaultSegmentCount = 16;
 inline constexpr std::uint32_t kMinCacheMb = 1;
 inline constexpr std::uint32_t kMaxCacheMb = 1U << 24U;
+inline constexpr std::uint32_t kDefaultReplaceAfterSeconds = 60;
+inline constexpr std::uint32_t kMaxReplaceAfterSeconds = 365 * 24 * 3600;
 // The name of the certificate with which commands connect to nodes.
 inline constexpr std::string_view kControlClientName = "admin";
 
@@ -46,9 +48,11 @@ struct ClusterConfig {
   std::string sql_database;
   std::optional<std::uint32_t> writer_cache_mb;
   std::optional<std::uint32_t> storage_cache_mb;
+  std::optional<std::uint32_t> replace_after_s;
+  std::optional<std::uint32_t> repair_mb_per_s;
   std::optional<std::filesystem::path> tls_directory;
   bool allows_plaintext = false;
-  // Writers in slot order, then storage nodes.
+  // A writer's id is its slot.
   std::vector<NodeConfig> nodes;
 
   bool operator==(const ClusterConfig&) const = default;
@@ -75,7 +79,7 @@ Result<void> check_transport_security(const ClusterConfig& config, const SocketA
 
 [[nodiscard]] Topology get_topology(const ClusterConfig& config);
 
-// Covers what determines the placement of data. Writers and addresses may change.
+// Covers what never changes in a volume.
 [[nodiscard]] std::uint32_t compute_fingerprint(const ClusterConfig& config);
 
 // Returns null if config has no tls_directory.

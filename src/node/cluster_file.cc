@@ -91,8 +91,11 @@ class TableReader {
   std::set<std::string_view> read_keys_;
 };
 
-Result<NodeConfig> read_node(TableReader reader, NodeRole role, std::size_t index) {
-  NodeConfig node{.role = role, .id = get_node_id(role, index)};
+Result<NodeConfig> read_node(TableReader reader, NodeRole role) {
+  const std::uint32_t id =
+      TRY(role == NodeRole::kWriter ? reader.read_integer("id", 0, kSlotCount - 1)
+                                    : reader.read_integer("id", kSlotCount, kMaxNodeCount - 1));
+  NodeConfig node{.role = role, .id = static_cast<NodeId>(id)};
   node.name = TRY(reader.read_string("name"));
   node.zone = TRY(reader.read_zone("zone"));
   node.address = TRY(reader.read_address("address"));
@@ -104,10 +107,18 @@ Result<NodeConfig> read_node(TableReader reader, NodeRole role, std::size_t inde
   return node;
 }
 
-Result<std::optional<std::uint32_t>> read_cache_size(TableReader& reader, std::string_view key) {
-  if (!reader.contains(key)) return std::nullopt;
-  return TRY(reader.read_integer(key, kMinCacheMb, kMaxCacheMb));
-}
+struct OptionalInteger {
+  std::string_view key;
+  std::optional<std::uint32_t> ClusterConfig::* field;
+  std::uint32_t max;
+};
+
+constexpr std::array kOptionalIntegers = {
+    OptionalInteger{"writer_cache_mb", &ClusterConfig::writer_cache_mb, kMaxCacheMb},
+    OptionalInteger{"storage_cache_mb", &ClusterConfig::storage_cache_mb, kMaxCacheMb},
+    OptionalInteger{"replace_after_s", &ClusterConfig::replace_after_s, kMaxReplaceAfterSeconds},
+    OptionalInteger{"repair_mb_per_s", &ClusterConfig::repair_mb_per_s, 100'000},
+};
 
 Result<ClusterConfig> read_cluster(TableReader reader, const std::filesystem::path& directory) {
   TRY(reader.read_integer("format_version", kFormatVersion, kFormatVersion));
@@ -118,8 +129,9 @@ Result<ClusterConfig> read_cluster(TableReader reader, const std::filesystem::pa
   config.sql_user = TRY(reader.read_string("sql_user"));
   config.sql_password = TRY(reader.read_string("sql_password"));
   config.sql_database = TRY(reader.read_string("sql_database"));
-  config.writer_cache_mb = TRY(read_cache_size(reader, "writer_cache_mb"));
-  config.storage_cache_mb = TRY(read_cache_size(reader, "storage_cache_mb"));
+  for (const auto& [key, field, max] : kOptionalIntegers) {
+    if (reader.contains(key)) config.*field = TRY(reader.read_integer(key, 1, max));
+  }
   if (reader.contains("tls_directory")) {
     config.tls_directory = directory / TRY(reader.read_string("tls_directory"));
   }
@@ -128,9 +140,8 @@ Result<ClusterConfig> read_cluster(TableReader reader, const std::filesystem::pa
   }
   for (const NodeRole role : {NodeRole::kWriter, NodeRole::kStorage}) {
     const toml::array* tables = TRY(reader.read_tables(get_role_name(role)));
-    for (std::size_t index = 0; index < tables->size(); ++index) {
-      config.nodes.push_back(
-          TRY(read_node(TableReader(*tables->at(index).as_table()), role, index)));
+    for (const toml::node& table : *tables) {
+      config.nodes.push_back(TRY(read_node(TableReader(*table.as_table()), role)));
     }
   }
   TRY(reader.reject_unknown_keys());
@@ -138,7 +149,8 @@ Result<ClusterConfig> read_cluster(TableReader reader, const std::filesystem::pa
 }
 
 toml::table convert_node(const NodeConfig& node) {
-  toml::table table{{"name", node.name},
+  toml::table table{{"id", static_cast<std::int64_t>(node.id)},
+                    {"name", node.name},
                     {"zone", get_zone_name(node.zone)},
                     {"address", format_socket_address(node.address)}};
   if (node.sql_address) table.insert("sql_address", format_socket_address(*node.sql_address));
@@ -156,8 +168,9 @@ std::string format_cluster_file(const ClusterConfig& config) {
                     {"sql_user", config.sql_user},
                     {"sql_password", config.sql_password},
                     {"sql_database", config.sql_database}};
-  if (config.writer_cache_mb) table.insert("writer_cache_mb", *config.writer_cache_mb);
-  if (config.storage_cache_mb) table.insert("storage_cache_mb", *config.storage_cache_mb);
+  for (const auto& [key, field, max] : kOptionalIntegers) {
+    if (const std::optional<std::uint32_t> value = config.*field) table.insert(key, *value);
+  }
   if (config.tls_directory) table.insert("tls_directory", config.tls_directory->native());
   if (config.allows_plaintext) table.insert("allow_plaintext", true);
   for (const NodeConfig& node : config.nodes) {
@@ -170,9 +183,9 @@ std::string format_cluster_file(const ClusterConfig& config) {
   return text.str();
 }
 
-std::vector<CertificateRequest> get_certificate_requests(const ClusterConfig& config) {
-  std::vector<CertificateRequest> requests = {{.name = std::string(kControlClientName)}};
-  for (const NodeConfig& node : config.nodes) {
+std::vector<CertificateRequest> get_certificate_requests(std::span<const NodeConfig> nodes) {
+  std::vector<CertificateRequest> requests;
+  for (const NodeConfig& node : nodes) {
     requests.push_back({node.name, {node.sql_address.value_or(node.address).host}});
   }
   return requests;
@@ -212,8 +225,25 @@ Result<void> create_cluster_file(const ClusterConfig& config, const std::filesys
   if (is_existing_path(path)) return make_file_error("create", path, EEXIST);
   TRY(ensure_directory(path.parent_path()));
   if (config.tls_directory) {
-    TRY(create_certificates(path.parent_path() / *config.tls_directory,
-                            get_certificate_requests(config)));
+    std::vector<CertificateRequest> requests = get_certificate_requests(config.nodes);
+    requests.push_back({.name = std::string(kControlClientName)});
+    TRY(create_certificates(path.parent_path() / *config.tls_directory, requests));
+  }
+  return replace_file(path, format_cluster_file(config));
+}
+
+Result<void> update_cluster_file(ClusterConfig config, const std::filesystem::path& path,
+                                 std::span<const NodeConfig> uncertified_nodes) {
+  TRY(validate_cluster_config(config));
+  if (config.tls_directory) {
+    if (!uncertified_nodes.empty()) {
+      TRY(issue_certificates(*config.tls_directory, get_certificate_requests(uncertified_nodes)));
+    }
+    // The file is copied to machines that keep it elsewhere.
+    std::error_code error;
+    const std::filesystem::path relative = config.tls_directory->lexically_relative(
+        std::filesystem::absolute(path, error).parent_path());
+    if (!relative.empty() && *relative.begin() != "..") config.tls_directory = relative;
   }
   return replace_file(path, format_cluster_file(config));
 }

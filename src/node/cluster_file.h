@@ -17,4 +17,8 @@ Result<ClusterConfig> load_cluster_file(const std::filesystem::path& path);
 // cluster file atomically. tls_directory is relative to the directory of path.
 Result<void> create_cluster_file(const ClusterConfig& config, const std::filesystem::path& path);
 
+// Replaces the file from which config was loaded, and issues certificates if it uses TLS.
+Result<void> update_cluster_file(ClusterConfig config, const std::filesystem::path& path,
+                                 std::span<const NodeConfig> uncertified_nodes);
+
 }  // namespace quorate

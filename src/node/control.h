@@ -25,6 +25,7 @@ struct NodeReport {
   std::vector<Metric> metrics;
   // The log entries that the node has applied. A writer's snapshot is closed.
   Snapshot applied;
+  Membership membership;
   // The answer to ControlRequest::digest.
   std::optional<DigestReply> digest;
 };
@@ -38,11 +39,19 @@ struct Fault {
   std::uint32_t delay_ms = 0;
 };
 
+struct MembershipChange {
+  enum class Kind { kDrain, kCancelDrain, kRemoveWriter };
+  Kind kind = Kind::kDrain;
+  NodeId node{};
+};
+
 struct ControlRequest {
   // Applied before the report is made.
   std::vector<Fault> faults;
   // For a storage node.
   std::optional<DigestRequest> digest;
+  // For a writer. Committed before the report is made.
+  std::optional<MembershipChange> membership_change;
 };
 
 struct ControlReply {

@@ -25,9 +25,8 @@ Result<void> check_or_record_identity(const std::filesystem::path& path,
   const absl::string_view recorded_identity = absl::StripAsciiWhitespace(contents);
   if (recorded_identity == identity) return {};
   return make_error(ErrorCode::kConfigFileError,
-                    "data directory {} belongs to \"{}\", expected \"{}\"; the fingerprint covers "
-                    "the segment count and the names, zones and order of the storage nodes",
-                    path.native(), std::string(recorded_identity), identity);
+                    "data directory {} belongs to \"{}\", expected \"{}\"", path.native(),
+                    std::string(recorded_identity), identity);
 }
 
 }  // namespace
@@ -36,8 +35,9 @@ Result<DataDirectory> DataDirectory::open(const std::filesystem::path& path,
                                           const ClusterConfig& config, const NodeConfig& node) {
   FileDescriptor lock = TRY(lock_directory(path));
   TRY(check_or_record_identity(
-      path, fmt::format("format_version=1 node={} cluster_id={} fingerprint={:08x}", node.name,
-                        config.cluster_id, compute_fingerprint(config))));
+      path, fmt::format("format_version=1 node={} id={} zone={} cluster_id={} segments={}",
+                        node.name, get_node_index(node.id), get_zone_name(node.zone),
+                        config.cluster_id, config.segment_count)));
   return DataDirectory(path, std::move(lock));
 }
 

@@ -37,6 +37,8 @@ void FaultController::apply_fault(const Fault& fault) {
   if (fault.kind == FaultKind::kStallDisk) disk_injector_.set_condition(DiskCondition::kStalled);
   if (fault.kind == FaultKind::kFillDisk) disk_injector_.set_condition(DiskCondition::kFull);
   for (const NodeId peer : fault.peers) {
+    // A peer that was added after this node started must be healed too.
+    base_delays_.try_emplace(peer);
     LinkFaults& link = network_.get_faults(peer);
     if (fault.kind == FaultKind::kDropOutgoing) link.drops_outgoing = true;
     if (fault.kind == FaultKind::kDropIncoming) link.drops_incoming = true;

@@ -114,6 +114,10 @@ class NodeProcess {
       spdlog::warn("injected fault: {}", describe_fault(fault));
       faults_->apply_fault(fault);
     }
+    if (request->membership_change) {
+      const Result<void> result = service_->change_membership(*request->membership_change);
+      if (!result) return {.error = result.error()->message};
+    }
     ControlReply reply{.report = get_report()};
     if (request->digest) {
       const Result<DigestReply> digest = service_->compute_digest(*request->digest);

@@ -53,6 +53,11 @@ class NodeService {
     return make_error(ErrorCode::kFeatureNotSupported, "the node stores no pages");
   }
 
+  // Suspends the calling fiber until the change is committed.
+  virtual Result<void> change_membership(const MembershipChange& /*change*/) {
+    return make_error(ErrorCode::kFeatureNotSupported, "only a writer changes the membership");
+  }
+
   // Begins a graceful shutdown. The process exits once is_drained, or after a timeout.
   virtual void drain() {}
   [[nodiscard]] virtual bool is_drained() const { return true; }

@@ -13,6 +13,14 @@ constexpr std::uint32_t kDefaultCacheMb = 256;
 constexpr Duration kReadinessPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kDigestCallDuration = std::chrono::seconds(1);
 
+StorageOptions get_storage_options(const NodeEnvironment& environment) {
+  StorageOptions options{.creates_volume = environment.data_directory->is_new_volume()};
+  if (const std::optional<std::uint32_t> rate = environment.config.repair_mb_per_s) {
+    options.copy_bytes_per_second = std::size_t{*rate} << 20U;
+  }
+  return options;
+}
+
 class StorageService final : public NodeService {
  public:
   StorageService(const NodeEnvironment& environment, std::unique_ptr<Disk> disk,
@@ -22,8 +30,7 @@ class StorageService final : public NodeService {
         disk_(std::move(disk)),
         store_(std::move(store)),
         node_(get_topology(environment.config), environment.node.id,
-              {.creates_volume = data_directory_.is_new_volume()}, loop_, environment.network,
-              *disk_, *store_) {}
+              get_storage_options(environment), loop_, environment.network, *disk_, *store_) {}
 
   Result<void> start() override {
     TRY(node_.start());
@@ -38,9 +45,17 @@ class StorageService final : public NodeService {
                                   {"log_bytes", status.log_bytes},
                                   {"held_attempt_bytes", status.held_attempt_bytes},
                                   {"applied_entries", count_entries(status.applied)},
-                                  {"checkpointed_entries", count_entries(status.checkpointed)}},
-                      .applied = status.applied};
+                                  {"checkpointed_entries", count_entries(status.checkpointed)},
+                                  {"incomplete_segments", status.incomplete_segments.size()},
+                                  {"copied_bytes_total", status.copied_bytes}},
+                      .applied = status.applied,
+                      .membership = node_.get_placement().get_membership()};
     if (!status.is_ready) report.detail = "catching up with the other replicas";
+    if (!status.incomplete_segments.empty() && status.copied_bytes > 0) {
+      report.detail = fmt::format("copying {} segments, {} MiB so far",
+                                  status.incomplete_segments.size(), status.copied_bytes >> 20U);
+    }
+    if (report.membership.version == 0) report.detail = "waiting for the membership from a peer";
     if (status.is_disk_stalled) report.detail = "disk is stalled or full";
     return report;
   }

@@ -7,10 +7,12 @@
 namespace quorate {
 namespace {
 
-std::size_t get_cache_bytes(const NodeEnvironment& environment) {
+EngineOptions get_engine_options(const NodeEnvironment& environment) {
+  const ClusterConfig& config = environment.config;
   const std::size_t cache_mb = environment.options.cache_mb.value_or(
-      environment.config.writer_cache_mb.value_or(get_default_writer_cache_mb(1)));
-  return cache_mb << 20U;
+      config.writer_cache_mb.value_or(get_default_writer_cache_mb(1)));
+  const std::chrono::seconds delay(config.replace_after_s.value_or(kDefaultReplaceAfterSeconds));
+  return {.cache_bytes = cache_mb << 20U, .membership = {.replacement_delay = delay}};
 }
 
 pgwire::ServerOptions get_server_options(const ClusterConfig& config,
@@ -25,8 +27,7 @@ class WriterService final : public NodeService {
  public:
   WriterService(const NodeEnvironment& environment, const SocketAddress& address, TlsContext tls)
       : engine_(get_topology(environment.config), static_cast<Slot>(environment.node.id),
-                {.cache_bytes = get_cache_bytes(environment)}, environment.loop,
-                environment.network),
+                get_engine_options(environment), environment.loop, environment.network),
         database_(environment.loop, engine_),
         listener_(
             create_tcp_listener(environment.loop, address, std::move(tls), PeerKind::kClient)),
@@ -45,12 +46,21 @@ class WriterService final : public NodeService {
                                   {"epoch", status.epoch},
                                   {"cache_bytes", status.cache_bytes},
                                   {"applied_entries", count_entries(status.applied)}},
-                      .applied = status.applied};
+                      .applied = status.applied,
+                      .membership = engine_.get_placement().get_membership()};
     if (!report.is_ready) {
       report.detail =
           status.is_available ? "not listening for clients" : "waiting for a storage quorum";
     }
     return report;
+  }
+
+  Result<void> change_membership(const MembershipChange& change) override {
+    using Kind = MembershipChange::Kind;
+    MembershipController& controller = engine_.get_membership_controller();
+    return change.kind == Kind::kRemoveWriter
+               ? controller.remove_writer(change.node)
+               : controller.set_draining(change.node, change.kind == Kind::kDrain);
   }
 
   void drain() override { server_.shut_down(); }

@@ -50,12 +50,8 @@ void EpochElection::tick() {
   }
 }
 
-std::optional<std::size_t> EpochElection::find_index(NodeId node) const {
-  return find_replica_index(context_.get_placement().get_log_replicas(slot_), node);
-}
-
 void EpochElection::handle(NodeId sender, const EpochReply& reply) {
-  const std::optional<std::size_t> replica_index = find_index(sender);
+  const auto replica_index = context_.get_placement().find_log_replica(slot_, sender);
   const bool is_expected = (phase_ == Phase::kPolling && reply.requested_epoch == 0) ||
                            (phase_ == Phase::kRequesting && reply.requested_epoch == epoch_);
   if (!replica_index || !is_expected || reply.candidate != context_.get_process()) return;
@@ -89,12 +85,13 @@ void EpochElection::append_marker() {
       .entry = {.header = {.position = {.epoch = epoch_, .index = previous.position.index + 1},
                            .kind = marker_kind_,
                            .dependencies = previous.dependencies,
-                           .next_page_number = previous.next_page_number}}};
+                           .next_page_number = previous.next_page_number,
+                           .membership_version = context_.get_placement().get_version()}}};
   enter_phase(Phase::kAppending);
 }
 
 void EpochElection::handle(NodeId sender, const LogStatusReport& report) {
-  const std::optional<std::size_t> replica_index = find_index(sender);
+  const auto replica_index = context_.get_placement().find_log_replica(slot_, sender);
   if (!replica_index || phase_ != Phase::kAppending) return;
   tracker_.record(*replica_index, report.status);
   if (tracker_.get_chosen().epoch == epoch_) {

@@ -39,7 +39,6 @@ class EpochElection {
   void enter_phase(Phase phase);
   void send_requests();
   void append_marker();
-  [[nodiscard]] std::optional<std::size_t> find_index(NodeId node) const;
 
   NodeContext& context_;
   Slot slot_;

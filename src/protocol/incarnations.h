@@ -6,11 +6,19 @@
 #include <optional>
 
 #include "base/probe.h"
-#include "protocol/topology.h"
+#include "protocol/membership.h"
 
 namespace quorate {
 
-using Incarnation = std::uint32_t;
+// Orders the processes that have been one replica of a log, across starts and across nodes.
+struct Incarnation {
+  // See Assignment.
+  MembershipVersion assignment_version = 0;
+  // Zero during the handover from the previous node (M3).
+  std::uint32_t start_count = 0;
+
+  auto operator<=>(const Incarnation&) const = default;
+};
 
 // The highest known incarnation of each replica of one log.
 using Incarnations = std::array<Incarnation, kReplicaCount>;

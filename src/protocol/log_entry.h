@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "page/page_id.h"
+#include "protocol/membership.h"
 #include "protocol/snapshot.h"
 
 namespace quorate {
@@ -81,6 +82,8 @@ struct EntryHeader {
   AttemptSequence low_water_mark = 0;
   // No page of this slot with this number or a higher one has been committed.
   std::uint64_t next_page_number = 0;
+  // Its author's at the time (M2).
+  MembershipVersion membership_version = 0;
   // The trees whose definition this entry changes.
   std::vector<TreeId> altered_trees;
 };

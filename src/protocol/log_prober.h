@@ -29,6 +29,12 @@ class LogProber {
 
   void start_round();
 
+  // Call when the membership has changed: a replica and its successor must not both count (M5).
+  void discard_rounds() {
+    rounds_.clear();
+    last_answered_round_ = next_round_ - 1;
+  }
+
   // Rounds are numbered from 1.
   [[nodiscard]] std::uint64_t get_next_round() const { return next_round_; }
   [[nodiscard]] std::uint64_t get_outstanding_count() const {

@@ -183,11 +183,11 @@ struct CopyLogReply {
   LogPosition last;
 };
 
-// R1. With incarnation 0, only asks.
+// R1, M3. With the default incarnation, only asks.
 struct RestartRequest {
   Slot slot = 0;
   Nonce nonce = 0;
-  Incarnation incarnation = 0;
+  Incarnation incarnation;
 };
 
 struct RestartReply {
@@ -266,13 +266,19 @@ struct PageReply {
   std::string_view image;
 };
 
+struct SegmentHolding {
+  SegmentId segment = 0;
+  // The page store holds every record of these entries for the segment.
+  Snapshot held;
+};
+
 // T1
 struct CheckpointReport {
-  // The sender's page store holds every record of these entries for its segments.
+  // The sender will not read these entries again. Its page store holds all their records, except
+  // for incomplete_segments.
   Snapshot checkpointed;
-  // Like checkpointed, but the applied index for each log whose skipped entries the sender is still
-  // copying. Its next checkpoint of that log will include it.
-  Snapshot consumed;
+  // In ascending order.
+  std::vector<SegmentHolding> incomplete_segments;
 };
 
 // The sender's logs are full until these entries are checkpointed.
@@ -295,11 +301,28 @@ struct CopiedPage {
 
 struct CopyPagesReply {
   Nonce nonce = 0;
-  // The sender's checkpoint before it read the pages.
-  Snapshot checkpointed;
+  // What the sender held of the segment before it read the pages.
+  Snapshot held;
+  std::uint64_t scanned_bytes = 0;
   std::vector<CopiedPage> pages;
   // Absent at the end of the segment.
   std::optional<PageId> next_page;
+};
+
+// --- Membership ---
+
+// M1
+struct MembershipNotice {
+  Membership membership;
+};
+
+// Asks to become or remain a member.
+struct MemberStatus {
+  NodeInfo info;
+  // The rest describes a storage node; see StorageStatus.
+  bool is_ready = false;
+  bool is_disk_stalled = false;
+  std::vector<SegmentId> incomplete_segments;
 };
 
 // The order of the alternatives is part of the wire format.
@@ -309,6 +332,13 @@ using Message =
                  Heartbeat, CopyLogRequest, CopyLogReply, RestartRequest, RestartReply, ChosenEntry,
                  FetchRequest, FetchReply, SyncRequest, SyncReply, PageRequest, PageReply,
                  CheckpointReport, CopyPagesRequest, CopyPagesReply, RivalAbortNotice, WatchRequest,
-                 WatchReply, CheckpointRequest>;
+                 WatchReply, CheckpointRequest, MembershipNotice, MemberStatus>;
+
+// What the network carries.
+struct Packet {
+  // The sender's.
+  MembershipId membership;
+  Message message;
+};
 
 }  // namespace quorate

@@ -2,19 +2,42 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/probe.h"
+
 namespace quorate {
 namespace {
 
 constexpr std::size_t kRetainedBufferBytes = std::size_t{4} << 20U;
+constexpr std::uint64_t kErrorIntervalTicks = 500;
 
 }  // namespace
 
-NodeContext::NodeContext(Topology topology, NodeId self, EventLoop& loop, Network& network)
-    : placement_(std::move(topology)),
-      self_(self),
+NodeContext::NodeContext(const Topology& topology, NodeId self, EventLoop& loop, Network& network,
+                         Task on_membership_change)
+    : placement_(Membership{.segment_count = topology.segment_count}),
+      on_membership_change_(std::move(on_membership_change)),
       process_(ProcessId{loop.generate_random() | 1U}),
       loop_(loop),
-      network_(network) {}
+      network_(network) {
+  for (const NodeInfo& node : topology.nodes) {
+    configured_nodes_.push_back(node.id);
+    if (node.id == self) self_ = node;
+  }
+  CHECK(std::ranges::count(configured_nodes_, self) == 1);
+}
+
+void NodeContext::adopt_membership(Membership membership) {
+  if (membership.version <= placement_.get_version()) return;
+  spdlog::info("adopted membership version {}", membership.version);
+  placement_ = Placement(std::move(membership));
+  next_notice_ticks_ = {};
+  on_membership_change_();
+}
+
+bool NodeContext::is_member() const {
+  const Member* const member = placement_.get_membership().find_member(self_.id);
+  return member != nullptr && member->info == self_;
+}
 
 void NodeContext::start_ticking(Task tick) {
   tick();
@@ -27,19 +50,57 @@ void NodeContext::start_ticking(Task tick) {
 void NodeContext::send(std::span<const NodeId> destinations, const Message& message) {
   if (destinations.empty()) return;
   buffer_.clear();
+  encode_to(buffer_, placement_.get_id());
   encode_to(buffer_, message);
   for (const NodeId destination : destinations) {
+    // Otherwise a node that has not heard of the change yet would drop the message.
+    if (next_notice_ticks_.at(get_node_index(destination)) == 0) send_membership(destination);
     network_.send(destination, buffer_);
   }
   if (buffer_.capacity() > kRetainedBufferBytes) std::string().swap(buffer_);
 }
 
-std::optional<Message> decode_message(NodeId sender, std::string_view encoded) {
-  Result<Message> message = decode<Message>(encoded);
-  if (message) return std::move(*message);
-  spdlog::error("invalid message from node {}: {}", get_node_index(sender),
-                message.error()->message);
+void NodeContext::send_status(const MemberStatus& status) {
+  send(placement_.get_writer_nodes(), status);
+  if (!is_member()) send(configured_nodes_, status);
+}
+
+void NodeContext::send_membership(NodeId destination) {
+  next_notice_ticks_.at(get_node_index(destination)) = tick_count_ + kTicksPerHeartbeat;
+  if (placement_.get_version() == 0) return;
+  network_.send(destination,
+                encode(Packet{placement_.get_id(), MembershipNotice{placement_.get_membership()}}));
+}
+
+std::optional<Message> NodeContext::receive(NodeId sender, std::string_view encoded) {
+  if (get_node_index(sender) >= kMaxNodeCount) return std::nullopt;
+  Result<Packet> packet = decode<Packet>(encoded);
+  if (!packet) {
+    spdlog::error("invalid message from node {}: {}", get_node_index(sender),
+                  packet.error()->message);
+  } else if (auto* const notice = std::get_if<MembershipNotice>(&packet->message)) {
+    adopt_membership(std::move(notice->membership));
+  } else if (packet->membership != placement_.get_id()) {
+    handle_other_membership(sender, packet->membership);
+  } else if (placement_.get_version() > 0) {
+    return std::move(packet->message);
+  }
   return std::nullopt;
+}
+
+void NodeContext::handle_other_membership(NodeId sender, MembershipId membership) {
+  PROBE("membership.dropped_message");
+  std::uint64_t& next_tick = next_notice_ticks_.at(get_node_index(sender));
+  if (tick_count_ < next_tick) return;
+  if (membership.version < placement_.get_version()) {
+    send_membership(sender);
+  } else if (membership.version == placement_.get_version()) {
+    next_tick = tick_count_ + kErrorIntervalTicks;
+    spdlog::error(
+        "node {} has another membership at version {}: the volume was created from differing "
+        "cluster files, or create-volume was run for a node that joins an existing volume",
+        get_node_index(sender), membership.version);
+  }
 }
 
 }  // namespace quorate

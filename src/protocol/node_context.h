@@ -20,13 +20,22 @@ inline constexpr std::uint64_t kTicksPerHeartbeat = 5;
 // A large message gets one more tick per this many bytes before it is resent or times out.
 inline constexpr std::size_t kBytesPerTick = std::size_t{256} << 10U;
 
-// What the state machines of one process share: its identity, its event loop and typed messaging.
+// What the state machines of one process share: its identity, its event loop, the membership, and
+// typed messaging with the nodes that have the same membership (M1).
 class NodeContext {
  public:
-  NodeContext(Topology topology, NodeId self, EventLoop& loop, Network& network);
+  // on_membership_change is called after the placement has been replaced.
+  NodeContext(const Topology& topology, NodeId self, EventLoop& loop, Network& network,
+              Task on_membership_change);
 
+  // The result, and whatever refers into it, is valid until the membership changes.
   [[nodiscard]] const Placement& get_placement() const { return placement_; }
-  [[nodiscard]] NodeId get_self() const { return self_; }
+  // Has no effect unless membership is newer than the current one. Requires that it is committed.
+  void adopt_membership(Membership membership);
+
+  [[nodiscard]] NodeId get_self() const { return self_.id; }
+  [[nodiscard]] const NodeInfo& get_info() const { return self_; }
+  [[nodiscard]] bool is_member() const;
   [[nodiscard]] ProcessId get_process() const { return process_; }
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
   [[nodiscard]] MonotonicTime get_time() const { return loop_.get_time(); }
@@ -40,18 +49,29 @@ class NodeContext {
 
   void send(std::span<const NodeId> destinations, const Message& message);
 
+  // Sends status to the writers, one of which manages the membership. A node that is not a member
+  // also sends it to every configured node, which answers with any newer membership.
+  void send_status(const MemberStatus& status);
+
+  // Returns the message, unless it is invalid, belongs to another membership or is a membership.
+  std::optional<Message> receive(NodeId sender, std::string_view encoded);
+
  private:
+  void send_membership(NodeId destination);
+  void handle_other_membership(NodeId sender, MembershipId membership);
+
   Placement placement_;
-  NodeId self_;
+  Task on_membership_change_;
+  NodeInfo self_;
+  std::vector<NodeId> configured_nodes_;
+  // Per node, when the current membership may be sent to it again. Zero if it never was.
+  std::array<std::uint64_t, kMaxNodeCount> next_notice_ticks_{};
   ProcessId process_;
   EventLoop& loop_;
   Network& network_;
   std::uint64_t tick_count_ = 0;
   std::string buffer_;
 };
-
-// Returns the message, or logs why it is invalid.
-std::optional<Message> decode_message(NodeId sender, std::string_view encoded);
 
 // Runs a function at the end of an event loop iteration, once however often it was requested.
 class DeferredCall {

@@ -4,11 +4,12 @@
 #include <map>
 
 #include "base/check.h"
+#include "base/checksum.h"
+#include "base/codec.h"
 
 namespace quorate {
 namespace {
 
-constexpr std::size_t kReplicasPerZone = kReplicaCount / kZoneCount;
 constexpr std::uint64_t kPagesPerExtent = 64;
 constexpr unsigned kSlotShift = 43;
 constexpr std::uint64_t kAllocatedFlag = std::uint64_t{1} << 47U;
@@ -21,41 +22,62 @@ std::optional<std::size_t> find_replica_index(const ReplicaSet& replicas, NodeId
   return replica - replicas.begin();
 }
 
-Placement::Placement(Topology topology) : topology_(std::move(topology)) {
-  CHECK(topology_.segment_count >= 1 && topology_.segment_count <= kMaxSegmentCount);
-  std::ranges::transform(topology_.writers, std::back_inserter(writer_nodes_), &NodeInfo::id);
-  std::array<std::vector<NodeId>, kZoneCount> zones;
-  for (const NodeInfo& node : topology_.storage_nodes) {
-    storage_nodes_.push_back(node.id);
-    zones.at(node.zone).push_back(node.id);
+Placement::Placement(Membership membership)
+    : membership_(std::move(membership)),
+      id_{.version = membership_.version, .checksum = compute_checksum(encode(membership_))} {
+  for (const Member& member : membership_.members) {
+    (member.info.slot ? writer_nodes_ : storage_nodes_).push_back(member.info.id);
   }
 
-  groups_.resize(std::max<std::size_t>(topology_.segment_count, kSlotCount));
-  std::map<NodeId, std::vector<std::size_t>> segments_by_node;
-  for (std::size_t index = 0; index < groups_.size(); ++index) {
-    for (std::size_t replica_index = 0; replica_index < kReplicaCount; ++replica_index) {
-      const std::vector<NodeId>& zone = zones.at(replica_index / kReplicasPerZone);
-      CHECK(zone.size() >= kReplicasPerZone);
-      const NodeId node =
-          zone[(index * kReplicasPerZone + replica_index % kReplicasPerZone) % zone.size()];
-      groups_[index].replicas.at(replica_index) = node;
-      groups_[index].nodes.set(get_node_index(node));
-      if (index < topology_.segment_count) segments_by_node[node].push_back(index);
+  NodeSet holders;
+  for (const ReplicaGroup& group : membership_.groups) {
+    GroupNodes& nodes = groups_.emplace_back();
+    std::ranges::transform(group.replicas, nodes.replicas.begin(), &Assignment::node);
+    for (const NodeId node : nodes.replicas) {
+      nodes.voters.set(get_node_index(node));
     }
+    nodes.holders = nodes.voters;
+    if (group.move) nodes.holders.set(get_node_index(group.move->learner));
+    holders |= nodes.holders;
   }
 
-  std::map<std::vector<std::size_t>, std::vector<NodeId>> nodes_by_segments;
+  std::map<std::vector<SegmentId>, std::vector<NodeId>> nodes_by_segments;
   for (const NodeId node : storage_nodes_) {
-    nodes_by_segments[segments_by_node[node]].push_back(node);
+    if (holders.test(get_node_index(node))) {
+      nodes_by_segments[get_stored_segments(node)].push_back(node);
+    }
   }
   for (auto& [segments, nodes] : nodes_by_segments) {
     node_classes_.push_back(std::move(nodes));
   }
 }
 
+MembershipVersion Placement::get_assignment_version(Slot slot, NodeId node) const {
+  const std::optional<std::size_t> replica_index = find_log_replica(slot, node);
+  return replica_index ? membership_.groups.at(slot).replicas.at(*replica_index).version : 0;
+}
+
+MembershipVersion Placement::get_promotion_version(NodeId node) const {
+  MembershipVersion version = 0;
+  for (const SegmentId segment : get_stored_segments(node)) {
+    for (const Assignment& assignment : membership_.groups.at(segment).replicas) {
+      if (assignment.node == node) version = std::max(version, assignment.version);
+    }
+  }
+  return version;
+}
+
+std::vector<SegmentId> Placement::get_stored_segments(NodeId node) const {
+  std::vector<SegmentId> segments;
+  for (std::size_t index = 0; index < groups_.size() && index < get_segment_count(); ++index) {
+    if (groups_[index].holders.test(get_node_index(node))) segments.push_back(index);
+  }
+  return segments;
+}
+
 PageId Placement::make_page_id(Slot slot, std::uint64_t page_number) const {
   CHECK(page_number >> kSlotShift == 0);
-  const std::uint64_t segment = (page_number / kPagesPerExtent + slot) % topology_.segment_count;
+  const std::uint64_t segment = (page_number / kPagesPerExtent + slot) % get_segment_count();
   return PageId{segment << kSegmentShift | kAllocatedFlag | std::uint64_t{slot} << kSlotShift |
                 page_number};
 }

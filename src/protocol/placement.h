@@ -1,11 +1,12 @@
 #pragma once
 
 #include <bitset>
+#include <limits>
 #include <optional>
 #include <vector>
 
 #include "page/page_id.h"
-#include "protocol/topology.h"
+#include "protocol/membership.h"
 
 namespace quorate {
 
@@ -23,6 +24,8 @@ constexpr std::size_t get_node_index(NodeId node) {
 // allocating slot (4 bits) and that slot's page number (43 bits). A writer therefore allocates
 // pages without a commit.
 inline constexpr unsigned kSegmentShift = 48;
+
+inline constexpr PageId kLastPage{std::numeric_limits<std::uint64_t>::max()};
 
 constexpr SegmentId get_segment(PageId page) {
   return static_cast<SegmentId>(static_cast<std::uint64_t>(page) >> kSegmentShift);
@@ -43,38 +46,57 @@ constexpr PageId get_next_page(PageId page) {
 // Returns the index of node in replicas, if it is one of them.
 std::optional<std::size_t> find_replica_index(const ReplicaSet& replicas, NodeId node);
 
-// Maps segments and logs to storage nodes, two in each zone. A pure function of the topology.
+// One version of the membership, indexed for routing. At version 0, which has no groups, only the
+// queries that take a NodeId or no argument may be used.
 class Placement {
  public:
-  explicit Placement(Topology topology);
+  explicit Placement(Membership membership);
 
-  [[nodiscard]] const Topology& get_topology() const { return topology_; }
+  [[nodiscard]] const Membership& get_membership() const { return membership_; }
+  [[nodiscard]] MembershipId get_id() const { return id_; }
+  [[nodiscard]] MembershipVersion get_version() const { return id_.version; }
+  [[nodiscard]] std::uint32_t get_segment_count() const { return membership_.segment_count; }
   [[nodiscard]] const std::vector<NodeId>& get_storage_nodes() const { return storage_nodes_; }
-  // Indexed by slot.
   [[nodiscard]] const std::vector<NodeId>& get_writer_nodes() const { return writer_nodes_; }
 
   [[nodiscard]] const ReplicaSet& get_log_replicas(Slot slot) const {
-    return get_group(slot).replicas;
+    return groups_.at(slot).replicas;
   }
 
+  [[nodiscard]] std::optional<std::size_t> find_log_replica(Slot slot, NodeId node) const {
+    if (groups_.empty()) return std::nullopt;
+    return find_replica_index(get_log_replicas(slot), node);
+  }
+
+  // Returns the version that made node a replica of the log, or 0 if it is none.
+  [[nodiscard]] MembershipVersion get_assignment_version(Slot slot, NodeId node) const;
+
+  // Returns the latest version that made node a replica of a segment, or 0 if it is none.
+  [[nodiscard]] MembershipVersion get_promotion_version(NodeId node) const;
+
   [[nodiscard]] const ReplicaSet& get_segment_replicas(SegmentId segment) const {
-    return get_group(segment).replicas;
+    return groups_.at(segment).replicas;
   }
 
   [[nodiscard]] const ReplicaSet& get_page_replicas(PageId page) const {
     return get_segment_replicas(get_segment(page));
   }
 
+  // Returns the nodes whose votes on page count.
   [[nodiscard]] const NodeSet& get_page_nodes(PageId page) const {
-    return get_group(get_segment(page)).nodes;
+    return groups_.at(get_segment(page)).voters;
   }
 
+  // Holds for the replicas and the learner.
   [[nodiscard]] bool stores_page(NodeId node, PageId page) const {
-    return get_page_nodes(page).test(get_node_index(node));
+    return groups_.at(get_segment(page)).holders.test(get_node_index(node));
   }
 
-  // Partitions the storage nodes into classes whose members store the same segments, so that one
-  // encoded message serves a class.
+  // Returns, in ascending order, the segments of which node is a replica or the learner.
+  [[nodiscard]] std::vector<SegmentId> get_stored_segments(NodeId node) const;
+
+  // Partitions the nodes that hold any group into classes whose members store the same segments, so
+  // that one encoded message serves a class.
   [[nodiscard]] const std::vector<std::vector<NodeId>>& get_node_classes() const {
     return node_classes_;
   }
@@ -83,18 +105,17 @@ class Placement {
   [[nodiscard]] PageId make_page_id(Slot slot, std::uint64_t page_number) const;
 
  private:
-  struct ReplicaGroup {
+  struct GroupNodes {
     ReplicaSet replicas{};
-    NodeSet nodes;
+    NodeSet voters;
+    NodeSet holders;
   };
 
-  [[nodiscard]] const ReplicaGroup& get_group(std::size_t index) const { return groups_.at(index); }
-
-  Topology topology_;
+  Membership membership_;
+  MembershipId id_;
   std::vector<NodeId> storage_nodes_;
   std::vector<NodeId> writer_nodes_;
-  // Segment i and log i share group i.
-  std::vector<ReplicaGroup> groups_;
+  std::vector<GroupNodes> groups_;
   std::vector<std::vector<NodeId>> node_classes_;
 };
 

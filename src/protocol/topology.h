@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,9 +12,10 @@ namespace quorate {
 
 inline constexpr std::size_t kZoneCount = 3;
 inline constexpr std::size_t kReplicaCount = 6;
+inline constexpr std::size_t kReplicasPerZone = kReplicaCount / kZoneCount;
 inline constexpr std::size_t kQuorum = 4;
 inline constexpr std::size_t kSlotCount = 16;
-inline constexpr std::size_t kMaxSegmentCount = 65536;
+inline constexpr std::size_t kMaxSegmentCount = 4096;
 static_assert(2 * kQuorum > kReplicaCount, "quorums must intersect");
 
 // A writer's identity, and the index of its commit log. Less than kSlotCount.
@@ -28,14 +30,16 @@ struct NodeInfo {
   std::string name;
   // Less than kZoneCount.
   std::uint8_t zone = 0;
+  // Present exactly for writers.
+  std::optional<Slot> slot;
+
+  bool operator==(const NodeInfo&) const = default;
 };
 
-// The nodes of a cluster. Every node must be given the same topology.
+// The cluster as one node is configured. A new volume starts with these nodes as its members. From
+// then on they are only where a starting node asks for the current membership.
 struct Topology {
-  // At least two in each zone.
-  std::vector<NodeInfo> storage_nodes;
-  // Indexed by slot.
-  std::vector<NodeInfo> writers;
+  std::vector<NodeInfo> nodes;
   std::uint32_t segment_count = 1;
 };
 

@@ -42,7 +42,7 @@ Result<void> check_compatibility(const Hello& local, const Hello& remote) {
   }
   if (remote.fingerprint != local.fingerprint) {
     return make_error(ErrorCode::kConfigFileError,
-                      "peer's cluster file has different storage nodes or segments");
+                      "peer's cluster file has another cluster_id or segment count");
   }
   return {};
 }

@@ -31,6 +31,8 @@ class KeyValueStore {
     // Equivalent to merge, but reads the key and stores the merged value, so that later reads need
     // none of its older values.
     virtual void merge_eagerly(std::string_view key, std::string_view value) = 0;
+    // Erases the keys with begin <= key < end that earlier batches wrote.
+    virtual void erase_range(std::string_view begin, std::string_view end) = 0;
   };
 
   virtual ~KeyValueStore() = default;

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 #include <rocksdb/db.h>
+#include <rocksdb/experimental.h>
 #include <rocksdb/sst_file_writer.h>
 #include <unistd.h>
 
@@ -62,6 +63,13 @@ class TableFileBatch final : public KeyValueStore::Batch {
     }
   }
 
+  void erase_range(std::string_view begin, std::string_view end) override {
+    is_empty_ = false;
+    erased_ranges_.emplace_back(begin, end);
+    if (status_.ok()) status_ = writer_.DeleteRange(begin, end);
+  }
+
+  [[nodiscard]] const auto& get_erased_ranges() const { return erased_ranges_; }
   [[nodiscard]] bool is_empty() const { return is_empty_; }
 
   Result<void> finish() { return convert_status(status_.ok() ? writer_.Finish() : status_); }
@@ -71,6 +79,7 @@ class TableFileBatch final : public KeyValueStore::Batch {
   rocksdb::SstFileWriter writer_;
   rocksdb::Status status_;
   bool is_empty_ = true;
+  std::vector<std::pair<std::string, std::string>> erased_ranges_;
 };
 
 class RocksDbStore final : public KeyValueStore {
@@ -172,7 +181,19 @@ class RocksDbStore final : public KeyValueStore {
     options.write_global_seqno = false;
     const rocksdb::Status status = database_->IngestExternalFile({batch_path_}, options);
     needs_reopen_ = !status.ok();
-    return convert_status(status);
+    TRY(convert_status(status));
+    return request_compaction(batch);
+  }
+
+  // A range tombstone is too small to trigger the compaction that would free the space.
+  Result<void> request_compaction(const TableFileBatch& batch) {
+    for (const auto& [begin_key, end_key] : batch.get_erased_ranges()) {
+      const rocksdb::Slice begin(begin_key);
+      const rocksdb::Slice end(end_key);
+      TRY(convert_status(
+          rocksdb::experimental::SuggestCompactRange(database_.get(), &begin, &end)));
+    }
+    return {};
   }
 
   Result<void> wait_for_compaction() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <vector>
 
 #include "protocol/log_entry.h"
 
@@ -10,6 +11,7 @@ namespace quorate {
 struct LogProgress {
   LogPosition position;
   AttemptSequence low_water_mark = 0;
+  MembershipVersion membership_version = 0;
   bool is_closed = true;
 
   bool operator==(const LogProgress&) const = default;
@@ -25,12 +27,35 @@ inline Snapshot get_indexes(const AppliedLogs& logs) {
   return indexes;
 }
 
+// The records that a segment lacks, because the node skipped entries, lost its page store or has
+// only begun to store the segment.
+struct SegmentGap {
+  SegmentId segment = 0;
+  // Per log, the records after `held` and through `missing` may be absent. `missing` is zero for a
+  // log without a gap.
+  Snapshot held;
+  Snapshot missing;
+  // A closed snapshot that the segment holds. Pages that have not changed since need no copying.
+  Snapshot closed_snapshot;
+
+  bool operator==(const SegmentGap&) const = default;
+};
+
 // Stored atomically with the pages.
 struct Checkpoint {
-  // The page store holds every record of these entries that belongs to the node's segments.
+  // Except for gaps, the page store holds every record of these entries for `segments`.
   AppliedLogs logs;
-  // A closed snapshot that `logs` includes. Pages that have not changed since need no copying.
+  // A closed snapshot that `logs` includes.
   Snapshot closed_snapshot;
+  // Both in ascending order.
+  std::vector<SegmentId> segments;
+  std::vector<SegmentGap> gaps;
+
+  [[nodiscard]] bool lists_segment(SegmentId segment) const;
+  [[nodiscard]] bool is_complete(SegmentId segment) const;
+
+  // Returns the entries of which the page store holds every record for segment.
+  [[nodiscard]] Snapshot get_held(SegmentId segment) const;
 
   bool operator==(const Checkpoint&) const = default;
 };

@@ -1,6 +1,7 @@
 #include "storage/cluster_progress.h"
 
 #include <algorithm>
+#include <set>
 
 namespace quorate {
 namespace {
@@ -15,10 +16,15 @@ Snapshot make_unbounded_snapshot() {
 
 }  // namespace
 
-ClusterProgress::ClusterProgress(const NodeContext& context) : context_(context) {
-  const Placement& placement = context.get_placement();
-  for (std::uint32_t segment = 0; segment < placement.get_topology().segment_count; ++segment) {
-    replica_sets_.insert(placement.get_segment_replicas(segment));
+void ClusterProgress::handle_membership_change() {
+  reports_.clear();
+  representative_segments_.clear();
+  const Placement& placement = context_.get_placement();
+  std::set<ReplicaSet> replica_sets;
+  for (std::uint32_t segment = 0; segment < placement.get_segment_count(); ++segment) {
+    if (replica_sets.insert(placement.get_segment_replicas(segment)).second) {
+      representative_segments_.push_back(segment);
+    }
   }
 }
 
@@ -27,45 +33,64 @@ void ClusterProgress::handle(NodeId sender, const Heartbeat& heartbeat) {
                       .tick = context_.get_tick_count()};
 }
 
-CheckpointReport ClusterProgress::get_report(NodeId node) const {
+Snapshot ClusterProgress::get_held(NodeId node, SegmentId segment) const {
   const auto report = reports_.find(node);
-  return report == reports_.end() ? CheckpointReport() : report->second;
-}
-
-Snapshot ClusterProgress::get_reported_by(const ReplicaSet& replicas, std::size_t replica_count,
-                                          Snapshot CheckpointReport::* field) const {
-  std::array<Snapshot, kReplicaCount> snapshots;
-  std::ranges::transform(replicas, snapshots.begin(),
-                         [&](NodeId node) { return get_report(node).*field; });
-  Snapshot result;
-  for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    std::array<LogIndex, kReplicaCount> indexes{};
-    std::ranges::transform(snapshots, indexes.begin(),
-                           [&](const Snapshot& snapshot) { return snapshot[slot]; });
-    std::ranges::sort(indexes, std::ranges::greater());
-    result[slot] = indexes.at(replica_count - 1);
-  }
-  return result;
+  if (report == reports_.end()) return {};
+  const std::vector<SegmentHolding>& exceptions = report->second.incomplete_segments;
+  const auto holding = std::ranges::lower_bound(exceptions, segment, {}, &SegmentHolding::segment);
+  const bool is_incomplete = holding != exceptions.end() && holding->segment == segment;
+  return is_incomplete ? holding->held : report->second.checkpointed;
 }
 
 Snapshot ClusterProgress::get_droppable_entries() const {
-  Snapshot result = make_unbounded_snapshot();
-  for (const ReplicaSet& replicas : replica_sets_) {
-    Snapshot droppable = get_reported_by(replicas, kQuorum, &CheckpointReport::checkpointed);
-    // Dropping these gives no replica a new gap, so it reduces no redundancy. Without this, the
-    // logs would fill up while three replicas copy pages.
-    droppable.unite(get_reported_by(replicas, kReplicaCount, &CheckpointReport::consumed));
-    result.intersect(droppable);
+  // A segment that is complete everywhere is no further behind than its representative.
+  std::set<SegmentId> segments(representative_segments_.begin(), representative_segments_.end());
+  for (const auto& [node, report] : reports_) {
+    for (const SegmentHolding& holding : report.incomplete_segments) {
+      segments.insert(holding.segment);
+    }
   }
-  return result;
+  Snapshot droppable = make_unbounded_snapshot();
+  for (const SegmentId segment : segments) {
+    droppable.intersect(get_droppable_entries(segment));
+  }
+  return droppable;
+}
+
+Snapshot ClusterProgress::get_droppable_entries(SegmentId segment) const {
+  const ReplicaSet& replicas = context_.get_placement().get_segment_replicas(segment);
+  std::array<Snapshot, kReplicaCount> holdings;
+  std::ranges::transform(replicas, holdings.begin(),
+                         [&](NodeId node) { return get_held(node, segment); });
+  Snapshot droppable;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    std::array<LogIndex, kReplicaCount> indexes{};
+    std::ranges::transform(holdings, indexes.begin(),
+                           [&](const Snapshot& held) { return held[slot]; });
+    std::ranges::sort(indexes, std::ranges::greater());
+    droppable[slot] = indexes.at(kQuorum - 1);
+  }
+  // Dropping these gives no replica a new gap, so it reduces no redundancy. Without this, the logs
+  // would fill up while three replicas copy pages.
+  droppable.unite(get_consumed_entries(replicas));
+  return droppable;
 }
 
 Snapshot ClusterProgress::get_consumed_entries() const {
-  Snapshot result = make_unbounded_snapshot();
-  for (const ReplicaSet& replicas : replica_sets_) {
-    result.intersect(get_reported_by(replicas, kReplicaCount, &CheckpointReport::consumed));
+  Snapshot consumed = make_unbounded_snapshot();
+  for (const std::vector<NodeId>& nodes : context_.get_placement().get_node_classes()) {
+    consumed.intersect(get_consumed_entries(nodes));
   }
-  return result;
+  return consumed;
+}
+
+Snapshot ClusterProgress::get_consumed_entries(std::span<const NodeId> nodes) const {
+  Snapshot consumed = make_unbounded_snapshot();
+  for (const NodeId node : nodes) {
+    const auto report = reports_.find(node);
+    consumed.intersect(report == reports_.end() ? Snapshot() : report->second.checkpointed);
+  }
+  return consumed;
 }
 
 std::optional<Snapshot> ClusterProgress::get_oldest_snapshot() const {

@@ -1,26 +1,30 @@
 #pragma once
 
 #include <map>
-#include <set>
+#include <vector>
 
 #include "protocol/node_context.h"
 
 namespace quorate {
 
-// What the other nodes have reported about the history that they still need.
+// What the other nodes have reported about the history that they hold and still need.
 class ClusterProgress {
  public:
-  explicit ClusterProgress(const NodeContext& context);
+  explicit ClusterProgress(const NodeContext& context) : context_(context) {}
+
+  // Forgets the checkpoint reports, which describe the segments of the previous membership (M6).
+  void handle_membership_change();
 
   void handle(NodeId sender, const CheckpointReport& report) { reports_[sender] = report; }
   void handle(NodeId sender, const Heartbeat& heartbeat);
 
-  [[nodiscard]] Snapshot get_checkpoint(NodeId node) const { return get_report(node).checkpointed; }
+  // Returns the entries of which node, which stores segment, has checkpointed every record for it.
+  [[nodiscard]] Snapshot get_held(NodeId node, SegmentId segment) const;
 
   // Returns the entries that T1 permits dropping.
   [[nodiscard]] Snapshot get_droppable_entries() const;
 
-  // Returns the entries that no segment replica needs any more.
+  // Returns the entries that no replica or learner will read any more.
   [[nodiscard]] Snapshot get_consumed_entries() const;
 
   // Returns a closed snapshot that every snapshot of a recently heard writer includes, or nothing
@@ -33,14 +37,12 @@ class ClusterProgress {
     std::uint64_t tick = 0;
   };
 
-  [[nodiscard]] CheckpointReport get_report(NodeId node) const;
-
-  // Returns the entries that `field` includes in the reports of at least replica_count of replicas.
-  [[nodiscard]] Snapshot get_reported_by(const ReplicaSet& replicas, std::size_t replica_count,
-                                         Snapshot CheckpointReport::* field) const;
+  [[nodiscard]] Snapshot get_droppable_entries(SegmentId segment) const;
+  [[nodiscard]] Snapshot get_consumed_entries(std::span<const NodeId> nodes) const;
 
   const NodeContext& context_;
-  std::set<ReplicaSet> replica_sets_;
+  // One segment of each distinct replica set.
+  std::vector<SegmentId> representative_segments_;
   std::map<NodeId, CheckpointReport> reports_;
   std::map<NodeId, WriterReport> writers_;
 };

@@ -30,6 +30,7 @@ bool ReplayedLog::is_contiguous() const {
 DurableLog::DurableLog(Slot slot, WriteAheadLog& wal, ReplayedLog replayed)
     : slot_(slot),
       wal_(wal),
+      assignment_version_(replayed.state.assignment_version),
       is_empty_(replayed.state.is_empty),
       promised_epoch_(replayed.state.promised_epoch),
       incarnations_(replayed.state.incarnations) {
@@ -96,6 +97,7 @@ void DurableLog::skip_through(const EntryHeader& header) {
 
 void DurableLog::write_state() {
   wal_.append(WalRecord(LogStateRecord{.slot = slot_,
+                                       .assignment_version = assignment_version_,
                                        .is_empty = is_empty_,
                                        .promised_epoch = promised_epoch_,
                                        .incarnations = incarnations_,

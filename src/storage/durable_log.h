@@ -12,6 +12,8 @@ namespace quorate {
 // Everything about a log replica except its entries.
 struct LogStateRecord {
   Slot slot = 0;
+  // State from an earlier assignment of this node to the log is void.
+  MembershipVersion assignment_version = 0;
   // The disk was wiped or damaged, and the replica has not recovered since (R4).
   bool is_empty = true;
   Epoch promised_epoch = 0;
@@ -28,7 +30,7 @@ struct LogEntryRecord {
 };
 
 // The order of the alternatives is part of the storage format.
-using WalRecord = std::variant<LogStateRecord, LogEntryRecord>;
+using WalRecord = std::variant<LogStateRecord, LogEntryRecord, Membership>;
 
 // What the WAL holds of one log.
 struct ReplayedLog {
@@ -44,11 +46,18 @@ struct ReplayedLog {
 };
 
 // The state of a log replica that survives a restart. Changes take effect at once and are appended
-// to the WAL; a reply that reports them must wait for WriteAheadLog::run_when_durable.
+// to the WAL; a reply that reports them must wait for run_when_durable.
 class DurableLog {
  public:
   DurableLog(Slot slot, WriteAheadLog& wal, ReplayedLog replayed);
+  DurableLog(const DurableLog&) = delete;
+  DurableLog& operator=(const DurableLog&) = delete;
+  ~DurableLog() { wal_.cancel_tasks(this); }
 
+  // Runs task once the current state is durable, unless this object is destroyed first.
+  void run_when_durable(Task task) { wal_.run_when_durable(this, std::move(task)); }
+
+  [[nodiscard]] MembershipVersion get_assignment_version() const { return assignment_version_; }
   [[nodiscard]] const CommitLog& get_entries() const { return log_; }
   [[nodiscard]] bool is_empty() const { return is_empty_; }
   [[nodiscard]] Epoch get_promised_epoch() const { return promised_epoch_; }
@@ -75,6 +84,7 @@ class DurableLog {
 
   Slot slot_;
   WriteAheadLog& wal_;
+  MembershipVersion assignment_version_;
   bool is_empty_;
   Epoch promised_epoch_;
   Incarnations incarnations_;

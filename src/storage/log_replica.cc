@@ -19,12 +19,14 @@ LogReplica::LogReplica(NodeContext& context, Slot slot, WriteAheadLog& wal, Repl
                        std::size_t transfer_bytes)
     : context_(context),
       slot_(slot),
-      replica_index_(find_index(context.get_self()).value_or(kReplicaCount)),
+      replica_index_(context.get_placement()
+                         .find_log_replica(slot, context.get_self())
+                         .value_or(kReplicaCount)),
       transfer_bytes_(transfer_bytes),
       wal_(wal),
       log_(slot, wal, std::move(replayed)),
       copier_(context, slot, log_, transfer_bytes),
-      restart_(context, slot, replica_index_, wal, log_, copier_,
+      restart_(context, slot, replica_index_, log_, copier_,
                [this] {
                  durable_status_.reset();
                  publish_status(std::nullopt);
@@ -37,10 +39,6 @@ LogReplica::LogReplica(NodeContext& context, Slot slot, WriteAheadLog& wal, Repl
               }),
       buffered_appends_(kMaxBufferedAppendBytes) {
   CHECK(replica_index_ < kReplicaCount);
-}
-
-std::optional<std::size_t> LogReplica::find_index(NodeId node) const {
-  return find_replica_index(context_.get_placement().get_log_replicas(slot_), node);
 }
 
 std::optional<LogPosition> LogReplica::get_durable_position() const {
@@ -121,7 +119,7 @@ void LogReplica::handle(NodeId sender, const EpochRequest& request) {
       lease_.renew(sender, request.candidate, request.epoch, OwnerLease::kCandidateTicks);
     }
   }
-  wal_.run_when_durable([this, sender,
+  log_.run_when_durable([this, sender,
                          reply = EpochReply{.candidate = request.candidate,
                                             .requested_epoch = request.epoch,
                                             .is_granted = is_granted,
@@ -157,7 +155,7 @@ void LogReplica::append_buffered_entries() {
 }
 
 void LogReplica::publish_status(std::optional<NodeId> destination) {
-  wal_.run_when_durable([this, destination, status = log_.get_status()] {
+  log_.run_when_durable([this, destination, status = log_.get_status()] {
     durable_status_ = status;
     if (destination) context_.send(*destination, LogStatusReport{status});
     answer_watches();
@@ -165,7 +163,7 @@ void LogReplica::publish_status(std::optional<NodeId> destination) {
 }
 
 void LogReplica::handle(NodeId sender, const LogStatusReport& report) {
-  const std::optional<std::size_t> sender_index = find_index(sender);
+  const auto sender_index = context_.get_placement().find_log_replica(slot_, sender);
   if (!sender_index) return;
   log_.learn_incarnations(report.status.incarnations);
   copier_.record_peer_position(*sender_index, report.status.last);
@@ -185,13 +183,13 @@ void LogReplica::handle(NodeId sender, CopyLogReply reply) {
 }
 
 void LogReplica::handle(NodeId sender, const RestartRequest& request) {
-  if (const std::optional<std::size_t> sender_index = find_index(sender)) {
+  if (const auto sender_index = context_.get_placement().find_log_replica(slot_, sender)) {
     restart_.handle(*sender_index, request);
   }
 }
 
 void LogReplica::handle(NodeId sender, const RestartReply& reply) {
-  if (const std::optional<std::size_t> sender_index = find_index(sender)) {
+  if (const auto sender_index = context_.get_placement().find_log_replica(slot_, sender)) {
     restart_.handle(*sender_index, reply);
   }
 }

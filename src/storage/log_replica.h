@@ -24,6 +24,8 @@ class LogReplica {
   [[nodiscard]] std::optional<LogPosition> get_durable_position() const;
 
   void tick();
+  // Requires that this replica's own assignment is unchanged.
+  void handle_membership_change() { restart_.handle_membership_change(); }
   void handle_disconnect(NodeId peer) { lease_.handle_disconnect(peer); }
 
   // These can append to the WAL.
@@ -47,7 +49,6 @@ class LogReplica {
     ProcessId grantee = ProcessId::kNone;
   };
 
-  [[nodiscard]] std::optional<std::size_t> find_index(NodeId node) const;
   [[nodiscard]] bool is_closed() const;
   [[nodiscard]] ProcessId get_owner() const;
 

@@ -15,12 +15,12 @@ constexpr std::uint64_t kMergeTimeoutTicks = 15;
 
 }  // namespace
 
-LogRestart::LogRestart(NodeContext& context, Slot slot, std::size_t replica_index,
-                       WriteAheadLog& wal, DurableLog& log, LogCopier& copier, Task on_active)
+LogRestart::LogRestart(NodeContext& context, Slot slot, std::size_t replica_index, DurableLog& log,
+                       LogCopier& copier, Task on_active)
     : context_(context),
       slot_(slot),
       replica_index_(replica_index),
-      wal_(wal),
+
       log_(log),
       copier_(copier),
       on_active_(std::move(on_active)) {
@@ -38,10 +38,11 @@ void LogRestart::start_exchange(Phase phase) {
 }
 
 void LogRestart::send_requests() {
-  context_.send(context_.get_placement().get_log_replicas(slot_),
-                RestartRequest{.slot = slot_,
-                               .nonce = nonce_,
-                               .incarnation = phase_ == Phase::kRegistering ? incarnation_ : 0});
+  context_.send(
+      context_.get_placement().get_log_replicas(slot_),
+      RestartRequest{.slot = slot_,
+                     .nonce = nonce_,
+                     .incarnation = phase_ == Phase::kQuerying ? Incarnation() : incarnation_});
 }
 
 void LogRestart::tick() {
@@ -60,13 +61,17 @@ void LogRestart::tick() {
   }
 }
 
+void LogRestart::handle_membership_change() {
+  if (phase_ <= Phase::kRegistering) start_exchange(phase_);
+}
+
 void LogRestart::handle(std::size_t sender_index, const RestartRequest& request) {
   if (sender_index == replica_index_) return;
   Incarnations registered{};
   registered.at(sender_index) = request.incarnation;
   log_.learn_incarnations(registered);
   const NodeId sender = context_.get_placement().get_log_replicas(slot_).at(sender_index);
-  wal_.run_when_durable(
+  log_.run_when_durable(
       [this, sender,
        reply = RestartReply{.nonce = request.nonce,
                             .is_active = is_active(),
@@ -89,7 +94,10 @@ void LogRestart::handle(std::size_t sender_index, const RestartReply& reply) {
 }
 
 bool LogRestart::has_quorum() const {
-  if (active_replies_.count_if(std::mem_fn(&RestartReply::is_active)) >= kPeerQuorum) return true;
+  const std::size_t active_count = active_replies_.count_if(std::mem_fn(&RestartReply::is_active));
+  // M3: the previous node may be running. With two uninformed peers, it could restart a third.
+  if (phase_ == Phase::kTakingOver) return active_count >= kQuorum;
+  if (active_count >= kPeerQuorum) return true;
   std::size_t peer_count = 0;
   std::size_t non_empty_count = log_.is_empty() ? 0 : 1;
   for (std::size_t index = 0; index < kReplicaCount; ++index) {
@@ -107,17 +115,29 @@ bool LogRestart::has_quorum() const {
 
 void LogRestart::check_quorum() {
   if (!has_quorum()) return;
-  if (phase_ == Phase::kQuerying) {
-    Incarnations incarnations = log_.get_incarnations();
-    incarnation_ = ++incarnations.at(replica_index_);
-    log_.learn_incarnations(incarnations);
-    start_exchange(Phase::kRegistering);
+  if (phase_ < Phase::kRegistering) {
+    take_incarnation();
     return;
   }
   phase_ = Phase::kMerging;
   phase_ticks_ = 0;
   copier_.request_copy();
   check_merge();
+}
+
+void LogRestart::take_incarnation() {
+  Incarnations incarnations = log_.get_incarnations();
+  Incarnation& own = incarnations.at(replica_index_);
+  own = std::max(own, Incarnation{.assignment_version = log_.get_assignment_version()});
+  // Only a replica that has taken over ever raises the start count.
+  const bool has_taken_over = own.start_count > 0 || phase_ == Phase::kTakingOver ||
+                              own.assignment_version == kInitialMembershipVersion;
+  if (!has_taken_over) PROBE("restart.started_takeover");
+  incarnation_ = {.assignment_version = log_.get_assignment_version(),
+                  .start_count = has_taken_over ? own.start_count + 1 : 0};
+  own = incarnation_;
+  log_.learn_incarnations(incarnations);
+  start_exchange(has_taken_over ? Phase::kRegistering : Phase::kTakingOver);
 }
 
 void LogRestart::check_merge() {
@@ -127,7 +147,7 @@ void LogRestart::check_merge() {
   if (last < merge_target_) return;
   phase_ = Phase::kSyncing;
   log_.mark_non_empty();
-  wal_.run_when_durable([this, nonce = nonce_] {
+  log_.run_when_durable([this, nonce = nonce_] {
     if (nonce != nonce_) return;
     phase_ = Phase::kActive;
     on_active_();

@@ -2,37 +2,74 @@
 
 #include <algorithm>
 
+#include "base/overloaded.h"
 #include "base/probe.h"
 
 namespace quorate {
 
-Result<void> LogStore::open() {
+Result<Membership> LogStore::open(const Topology& topology) {
   // Otherwise the entries retained for one node that is down would block every append.
   CHECK(options_.max_log_bytes > options_.log_retention_bytes,
         "max_log_bytes {} must exceed log_retention_bytes {}", options_.max_log_bytes,
         options_.log_retention_bytes);
-  std::array<ReplayedLog, kSlotCount> logs;
+  Membership membership;
   bool is_disk_empty = true;
+  const auto apply =
+      Overloaded{[&](Membership& logged) { membership = std::move(logged); },
+                 [&](auto& record) { replayed_logs_.at(record.slot).apply(std::move(record)); }};
   TRY(wal_.replay([&](std::string_view records) -> Result<void> {
     is_disk_empty = false;
     for (Decoder decoder(records); !decoder.is_at_end();) {
       WalRecord record;
       if (!decoder.read(record)) return make_error(ErrorCode::kDataCorrupted, "invalid WAL record");
-      std::visit([&](auto& fields) { logs.at(fields.slot).apply(std::move(fields)); }, record);
+      std::visit(apply, record);
     }
     return {};
   }));
-  for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    if (!find_replica_index(context_.get_placement().get_log_replicas(slot), context_.get_self())) {
-      continue;
+  if (options_.creates_volume && is_disk_empty) {
+    for (ReplayedLog& log : replayed_logs_) {
+      log.state = {.assignment_version = kInitialMembershipVersion, .is_empty = false};
     }
-    ReplayedLog& log = logs.at(slot);
-    if (options_.creates_volume && is_disk_empty) log.state.is_empty = false;
-    replicas_.try_emplace(slot, context_, slot, wal_, std::move(log), options_.transfer_bytes)
-        .first->second.get_log()
-        .write_state();
+    return create_initial_membership(topology);
   }
-  return {};
+  // Until a membership arrives, nothing would keep the files of these logs from being reused.
+  if (membership.version == 0) replayed_logs_ = {};
+  return membership;
+}
+
+void LogStore::handle_membership_change() {
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    const MembershipVersion version =
+        context_.get_placement().get_assignment_version(slot, context_.get_self());
+    ReplayedLog log = std::exchange(replayed_logs_.at(slot), {});
+    if (LogReplica* const replica = find_replica(slot)) {
+      if (replica->get_log().get_assignment_version() == version) {
+        replica->handle_membership_change();
+        continue;
+      }
+      drop_replica(slot);
+    }
+    if (version == 0) continue;
+    if (log.state.assignment_version != version) log = {.state = {.assignment_version = version}};
+    replicas_.try_emplace(slot, context_, slot, wal_, std::move(log), options_.transfer_bytes);
+  }
+  write_state();
+}
+
+void LogStore::drop_replica(Slot slot) {
+  PROBE("log.dropped_replica");
+  replicas_.erase(slot);
+  for (FileBoundary& boundary : file_boundaries_) {
+    boundary.last_indexes[slot] = 0;
+  }
+}
+
+// Makes every earlier WAL record obsolete, except those of the retained entries.
+void LogStore::write_state() {
+  wal_.append(WalRecord(context_.get_placement().get_membership()));
+  for (auto& [slot, replica] : replicas_) {
+    replica.get_log().write_state();
+  }
 }
 
 LogReplica* LogStore::find_replica(Slot slot) {
@@ -144,10 +181,9 @@ void LogStore::release_wal_files() {
     file_boundaries_.pop_front();
   }
   if (!first_needed_file) return;
-  for (auto& [slot, replica] : replicas_) {
-    replica.get_log().write_state();
-  }
-  wal_.run_when_durable([this, file = *first_needed_file] { wal_.release_files_before(file); });
+  write_state();
+  wal_.run_when_durable(this,
+                        [this, file = *first_needed_file] { wal_.release_files_before(file); });
 }
 
 }  // namespace quorate

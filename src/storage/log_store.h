@@ -19,8 +19,12 @@ class LogStore {
         progress_(progress),
         wal_(context.get_loop(), disk, options.wal_file_bytes) {}
 
-  // Replays the WAL and starts the replicas' restart procedure.
-  Result<void> open();
+  // Replays the WAL, and returns the membership that it holds. That is the initial one for a new
+  // volume, and version 0 for an empty disk.
+  Result<Membership> open(const Topology& topology);
+
+  // Logs the membership, drops the replicas that it takes away, and starts those that it assigns.
+  void handle_membership_change();
 
   // Returns nullptr if this node does not hold the log.
   [[nodiscard]] LogReplica* find_replica(Slot slot);
@@ -44,6 +48,8 @@ class LogStore {
   };
 
   [[nodiscard]] bool is_full() const;
+  void drop_replica(Slot slot);
+  void write_state();
   void truncate_logs();
   void request_checkpoints();
   void release_wal_files();
@@ -52,6 +58,8 @@ class LogStore {
   const StorageOptions& options_;
   const ClusterProgress& progress_;
   WriteAheadLog wal_;
+  // Consumed by the first membership.
+  std::array<ReplayedLog, kSlotCount> replayed_logs_;
   std::map<Slot, LogReplica> replicas_;
   std::deque<FileBoundary> file_boundaries_;
   WriteAheadLog::FileSequence last_seen_file_ = 0;

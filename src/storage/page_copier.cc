@@ -11,117 +11,121 @@ constexpr std::uint64_t kRequestTimeoutTicks = 25;
 // Each reply becomes one file of the page store, so it is larger than a reply with log entries.
 constexpr std::size_t kTransferFactor = 4;
 
-}  // namespace
-
-void PageCopier::add_gaps(const Snapshot& missing) {
-  gaps_.unite(missing);
-  if (!is_complete()) start_segment(0);
-}
-
-PageCopier::SlotSet PageCopier::get_filled_slots(const Snapshot& checkpoint) const {
+// Returns the logs whose part of gap a replica that holds `held` can fill.
+SlotSet get_filled_slots(const SegmentGap& gap, const Snapshot& held) {
   SlotSet slots;
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    slots[slot] = has_gap(slot) && checkpoint[slot] >= gaps_[slot];
+    slots[slot] = gap.missing[slot] > 0 && held[slot] >= gap.missing[slot];
   }
   return slots;
 }
 
-void PageCopier::start_segment(std::uint32_t segment) {
-  const Placement& placement = context_.get_placement();
-  for (segment_ = segment; segment_ < placement.get_topology().segment_count; ++segment_) {
-    if (placement.stores_page(context_.get_self(), get_first_page(segment_))) {
-      remaining_slots_ = get_filled_slots(gaps_);
-      start_sweep();
-      return;
-    }
+}  // namespace
+
+void PageCopier::tick() {
+  if (is_busy_ || !database_.is_open()) return;
+  if (sweep_ && context_.get_tick_count() >= timeout_tick_) {
+    ++source_rank_;
+    request_pages(choose_source(*sweep_));
   }
-  PROBE("pages.finished_copy");
-  spdlog::info("finished copying pages from peers");
-  gaps_ = {};
+  if (!sweep_) start_sweep();
 }
 
 void PageCopier::start_sweep() {
-  sweep_slots_ = remaining_slots_;
-  next_page_ = get_first_page(segment_);
-  request_pages();
-}
-
-void PageCopier::tick() {
-  if (!is_complete() && !is_importing_ && context_.get_tick_count() >= timeout_tick_) {
-    ++source_index_;
-    request_pages();
+  for (const auto& [segment, gap] : inventory_.get_gaps()) {
+    sweep_ = {.gap = gap,
+              .slots = get_filled_slots(gap, gap.missing),
+              .next_page = get_first_page(segment)};
+    request_pages(choose_source(*sweep_));
+    if (sweep_) return;
   }
 }
 
-void PageCopier::request_pages() {
-  nonce_ = context_.get_loop().generate_random();
-  timeout_tick_ = context_.get_tick_count() + kTicksPerHeartbeat;
+std::optional<NodeId> PageCopier::choose_source(const Sweep& sweep) const {
+  const SegmentId segment = sweep.gap.segment;
   absl::InlinedVector<NodeId, kReplicaCount> sources;
-  for (const NodeId node : context_.get_placement().get_segment_replicas(segment_)) {
-    if (node != context_.get_self() &&
-        (get_filled_slots(progress_.get_checkpoint(node)) & sweep_slots_).any()) {
-      sources.push_back(node);
-    }
+  for (const NodeId node : context_.get_placement().get_segment_replicas(segment)) {
+    const SlotSet slots = get_filled_slots(sweep.gap, progress_.get_held(node, segment));
+    if (node != context_.get_self() && (slots & sweep.slots).any()) sources.push_back(node);
   }
-  // A new gap restarts the copy during an import. On a hung disk, the imports would accumulate.
-  if (sources.empty() || !database_.is_open() || is_importing_) {
-    sweep_slots_ = remaining_slots_;
-    next_page_ = get_first_page(segment_);
+  if (sources.empty()) return std::nullopt;
+  return sources[source_rank_ % sources.size()];
+}
+
+void PageCopier::request_pages(std::optional<NodeId> source) {
+  if (!source || sweep_->slots.none()) {
+    abandon_sweep();
     return;
   }
+  sweep_->source = *source;
+  nonce_ = context_.get_loop().generate_random();
   timeout_tick_ = context_.get_tick_count() + kRequestTimeoutTicks;
-  context_.send(sources[source_index_ % sources.size()],
-                CopyPagesRequest{.nonce = nonce_,
-                                 .first_page = next_page_,
-                                 .since = database_.get_checkpoint().closed_snapshot});
+  request_time_ = context_.get_time();
+  context_.send(*source, CopyPagesRequest{.nonce = nonce_,
+                                          .first_page = sweep_->next_page,
+                                          .since = sweep_->gap.closed_snapshot});
 }
 
 void PageCopier::handle(NodeId sender, const CopyPagesRequest& request) {
-  const Snapshot checkpointed = get_indexes(database_.get_checkpoint().logs);
-  database_.scan_pages(request.first_page, get_last_page(get_segment(request.first_page)),
-                       kTransferFactor * transfer_bytes_,
-                       [=, this](Result<std::vector<CopiedPage>> pages) {
-                         if (!pages) return;
-                         CopyPagesReply reply{.nonce = request.nonce, .checkpointed = checkpointed};
-                         if (!pages->empty()) reply.next_page = get_next_page(pages->back().page);
-                         for (CopiedPage& page : *pages) {
-                           if (has_changed_since(page.history, request.since)) {
-                             reply.pages.push_back(std::move(page));
-                           }
-                         }
-                         context_.send(sender, std::move(reply));
-                       });
+  const SegmentId segment = get_segment(request.first_page);
+  if (!inventory_.contains(segment)) return;
+  auto send_reply =
+      [=, this, held = database_.get_checkpoint().get_held(segment),
+       version = context_.get_placement().get_version()](Result<std::vector<CopiedPage>> pages) {
+        // Under a later membership, the segment may have been erased during the scan.
+        if (!pages || version != context_.get_placement().get_version()) return;
+        CopyPagesReply reply{.nonce = request.nonce, .held = held};
+        if (!pages->empty()) reply.next_page = get_next_page(pages->back().page);
+        for (CopiedPage& page : *pages) {
+          reply.scanned_bytes += page.history.size();
+          if (has_changed_since(page.history, request.since))
+            reply.pages.push_back(std::move(page));
+        }
+        context_.send(sender, std::move(reply));
+      };
+  database_.scan_pages(request.first_page, get_last_page(segment),
+                       kTransferFactor * options_.transfer_bytes, send_reply);
 }
 
 void PageCopier::handle(CopyPagesReply reply) {
-  if (is_complete() || is_importing_ || reply.nonce != nonce_) return;
-  sweep_slots_ &= get_filled_slots(reply.checkpointed);
-  if (reply.pages.empty()) {
-    advance(reply.next_page);
-    return;
+  if (!sweep_ || is_busy_ || reply.nonce != nonce_) return;
+  sweep_->slots &= get_filled_slots(sweep_->gap, reply.held);
+  for (const CopiedPage& page : reply.pages) {
+    copied_bytes_ += page.history.size();
   }
-  is_importing_ = true;
-  database_.import_pages(
-      std::move(reply.pages),
-      [this, nonce = nonce_, next_page = reply.next_page](const Result<void>& result) {
-        is_importing_ = false;
-        if (result && nonce == nonce_) advance(next_page);
-      });
+  const MonotonicTime next_request_time = request_time_ + Duration(std::chrono::seconds(1)) *
+                                                              reply.scanned_bytes /
+                                                              options_.copy_bytes_per_second;
+  auto finish = [this, next_request_time, next_page = reply.next_page](const Result<void>& result) {
+    const Duration delay = std::max(Duration(), next_request_time - context_.get_time());
+    context_.get_loop().schedule(delay, [this, next_page, is_written = result.has_value()] {
+      is_busy_ = false;
+      if (is_written && sweep_) advance(next_page);
+    });
+  };
+  is_busy_ = true;
+  if (reply.pages.empty()) {
+    finish({});
+  } else {
+    database_.import_pages(std::move(reply.pages), finish);
+  }
 }
 
 void PageCopier::advance(std::optional<PageId> next_page) {
   if (next_page) {
-    next_page_ = *next_page;
-    request_pages();
+    sweep_->next_page = *next_page;
+    request_pages(sweep_->source);
     return;
   }
-  remaining_slots_ &= ~sweep_slots_;
-  if (remaining_slots_.any()) {
-    PROBE("pages.copied_from_several_peers");
-    start_sweep();
-  } else {
-    start_segment(segment_ + 1);
+  const SegmentId segment = sweep_->gap.segment;
+  inventory_.fill_gap(segment, sweep_->slots);
+  sweep_.reset();
+  if (!inventory_.is_complete(segment)) PROBE("pages.copied_from_several_peers");
+  if (inventory_.get_gaps().empty()) {
+    PROBE("pages.finished_copy");
+    spdlog::info("finished copying pages from peers");
   }
+  start_sweep();
 }
 
 }  // namespace quorate

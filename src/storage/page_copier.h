@@ -1,64 +1,72 @@
 #pragma once
 
-#include <bitset>
+#include <optional>
 
 #include "storage/cluster_progress.h"
 #include "storage/page_database.h"
+#include "storage/segment_inventory.h"
+#include "storage/storage_options.h"
 
 namespace quorate {
 
-// Makes up for entries that this node skipped because the logs had dropped them, or lost with a
-// damaged page store, by copying changed pages from the other replicas of each segment (T2).
+// Fills the gaps of this node's segments by copying changed pages from their replicas (T2), at a
+// limited rate, and serves the peers that do the same.
 class PageCopier {
  public:
-  PageCopier(NodeContext& context, PageDatabase& database, const ClusterProgress& progress,
-             std::size_t transfer_bytes)
+  PageCopier(NodeContext& context, const StorageOptions& options, PageDatabase& database,
+             SegmentInventory& inventory, const ClusterProgress& progress)
       : context_(context),
+        options_(options),
         database_(database),
-        progress_(progress),
-        transfer_bytes_(transfer_bytes) {}
+        inventory_(inventory),
+        progress_(progress) {}
 
-  // Declares that the records of the entries in `missing` may be absent from this node, and
-  // restarts the copy.
-  void add_gaps(const Snapshot& missing);
+  // Call when the gaps have grown.
+  void abandon_sweep() { sweep_.reset(); }
+  void handle_membership_change() {
+    if (sweep_ && !inventory_.contains(sweep_->gap.segment)) abandon_sweep();
+  }
 
-  [[nodiscard]] bool has_gap(Slot slot) const { return gaps_[slot] > 0; }
-  [[nodiscard]] bool is_complete() const { return gaps_ == Snapshot(); }
+  [[nodiscard]] std::uint64_t get_copied_bytes() const { return copied_bytes_; }
 
   void tick();
   void handle(NodeId sender, const CopyPagesRequest& request);
   void handle(CopyPagesReply reply);
 
  private:
-  using SlotSet = std::bitset<kSlotCount>;
+  // One pass over a segment. No single peer need have every log checkpointed far enough, so a gap
+  // can take several.
+  struct Sweep {
+    SegmentGap gap;
+    // The logs whose records every reply so far has held.
+    SlotSet slots;
+    PageId next_page = PageId::kNone;
+    NodeId source{};
+  };
 
-  // Returns the slots whose gap the checkpoint fills.
-  [[nodiscard]] SlotSet get_filled_slots(const Snapshot& checkpoint) const;
-  void start_segment(std::uint32_t segment);
+  // Starts a sweep of the next segment that has a gap and a source.
   void start_sweep();
-  void request_pages();
+  [[nodiscard]] std::optional<NodeId> choose_source(const Sweep& sweep) const;
+  // Abandons the sweep if it has no source.
+  void request_pages(std::optional<NodeId> source);
   void advance(std::optional<PageId> next_page);
 
   NodeContext& context_;
+  const StorageOptions& options_;
   PageDatabase& database_;
+  SegmentInventory& inventory_;
   const ClusterProgress& progress_;
-  std::size_t transfer_bytes_;
 
-  // Zero for a log without a gap.
-  Snapshot gaps_;
-  std::uint32_t segment_ = 0;
-  // No single peer need have every log checkpointed far enough, so a segment can take several
-  // sweeps. These are the slots that remain for segment_, and those that this sweep fills.
-  SlotSet remaining_slots_;
-  SlotSet sweep_slots_;
-  PageId next_page_ = PageId::kNone;
-  // Changes with each request and restart.
+  std::optional<Sweep> sweep_;
+  // Changes with each request.
   Nonce nonce_ = 0;
-  // Changes only after a timeout, so that a peer that is down costs one timeout, not one per
-  // request.
-  std::size_t source_index_ = context_.get_loop().generate_random();
-  bool is_importing_ = false;
+  // Changes only after a timeout, so that a peer that is down is not tried for every segment.
+  std::size_t source_rank_ = context_.get_loop().generate_random();
   std::uint64_t timeout_tick_ = 0;
+  // A reply is being written, or the rate limit is delaying the next request.
+  bool is_busy_ = false;
+  MonotonicTime request_time_;
+  std::uint64_t copied_bytes_ = 0;
 };
 
 }  // namespace quorate

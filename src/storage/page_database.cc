@@ -5,6 +5,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/probe.h"
+#include "protocol/placement.h"
 
 namespace quorate {
 namespace {
@@ -142,6 +143,15 @@ void PageDatabase::import_pages(std::vector<CopiedPage> pages, Completion<void> 
   };
   run_operation(std::move(completion),
                 [&](Completion<void> finish) { store_.write(std::move(fill), std::move(finish)); });
+}
+
+void PageDatabase::erase_segment(SegmentId segment, Completion<void> completion) {
+  auto fill = [segment](KeyValueStore::Batch& batch) {
+    batch.erase_range(make_page_key(get_first_page(segment)),
+                      make_page_key(get_first_page(segment + 1)));
+  };
+  run_operation(std::move(completion),
+                [&](Completion<void> finish) { store_.write(fill, std::move(finish)); });
 }
 
 void PageDatabase::read_history(PageId page, Completion<std::string> completion) {

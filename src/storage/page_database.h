@@ -36,6 +36,8 @@ class PageDatabase {
   // Requires ascending page ids.
   void import_pages(std::vector<CopiedPage> pages, Completion<void> completion);
 
+  void erase_segment(SegmentId segment, Completion<void> completion);
+
   void read_history(PageId page, Completion<std::string> completion);
 
   // Returns the first pages with first_page <= id <= last_page, or none if there are none.

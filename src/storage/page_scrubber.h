@@ -1,7 +1,5 @@
 #pragma once
 
-#include <limits>
-
 #include "protocol/placement.h"
 #include "storage/page_database.h"
 
@@ -17,7 +15,7 @@ class PageScrubber {
   // Has no effect while the previous step is running.
   void start_step() {
     if (std::exchange(is_reading_, true)) return;
-    constexpr PageId kLastPage{std::numeric_limits<std::uint64_t>::max()};
+
     database_.scan_pages(
         next_page_, kLastPage, step_bytes_, [this](const Result<std::vector<CopiedPage>>& pages) {
           is_reading_ = false;

@@ -34,8 +34,8 @@ bool PageStore::is_full() const {
   return active_->get_bytes() > kMaxBufferFactor * options_.checkpoint_bytes;
 }
 
-void PageStore::checkpoint_if_due(const Snapshot& applied, const Checkpoint& checkpoint,
-                                  bool is_urgent) {
+void PageStore::checkpoint_if_due(const Snapshot& applied,
+                                  absl::FunctionRef<Checkpoint()> make_checkpoint, bool is_urgent) {
   const MonotonicTime now = context_.get_time();
   const bool is_retry = write_start_time_.has_value();
   const bool is_due =
@@ -47,6 +47,8 @@ void PageStore::checkpoint_if_due(const Snapshot& applied, const Checkpoint& che
   next_checkpoint_time_ =
       now + interval / 2 + Duration(context_.get_loop().generate_random() % interval.count());
 
+  // A new checkpoint would also cover active_, which a retry does not write.
+  const Checkpoint checkpoint = is_retry ? database_.get_checkpoint() : make_checkpoint();
   if (!is_retry) {
     if (active_->get_page_count() == 0 && checkpoint == database_.get_checkpoint()) return;
     previous_ = std::exchange(active_, std::make_shared<RedoBuffer>(active_->get_page_count()));
@@ -54,17 +56,15 @@ void PageStore::checkpoint_if_due(const Snapshot& applied, const Checkpoint& che
     write_start_time_ = now;
   }
   is_writing_ = true;
-  // `checkpoint` of a retry also covers active_, which is not written yet.
-  database_.write_checkpoint(previous_, is_retry ? database_.get_checkpoint() : checkpoint,
-                             [this](const Result<void>& result) {
-                               is_writing_ = false;
-                               if (result) {
-                                 write_start_time_.reset();
-                               } else {
-                                 PROBE("pages.checkpoint_failed");
-                                 spdlog::warn("checkpoint failed: {}", result.error()->message);
-                               }
-                             });
+  database_.write_checkpoint(previous_, checkpoint, [this](const Result<void>& result) {
+    is_writing_ = false;
+    if (result) {
+      write_start_time_.reset();
+    } else {
+      PROBE("pages.checkpoint_failed");
+      spdlog::warn("checkpoint failed: {}", result.error()->message);
+    }
+  });
 }
 
 void PageStore::read_page(PageId page, const Snapshot& snapshot,

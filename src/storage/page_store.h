@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 
 #include "protocol/node_context.h"
@@ -39,8 +41,9 @@ class PageStore {
   }
 
   // Starts a checkpoint if one is due. Everything added so far is from the entries in `applied`,
-  // and checkpoint describes the database once that is written.
-  void checkpoint_if_due(const Snapshot& applied, const Checkpoint& checkpoint, bool is_urgent);
+  // and make_checkpoint describes the database once that is written.
+  void checkpoint_if_due(const Snapshot& applied, absl::FunctionRef<Checkpoint()> make_checkpoint,
+                         bool is_urgent);
 
   // Requires that every entry of snapshot has been applied.
   void read_page(PageId page, const Snapshot& snapshot, Completion<MaterializedPage> completion);

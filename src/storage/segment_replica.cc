@@ -16,6 +16,7 @@ constexpr std::uint64_t kReadTimeoutTicks = 25;
 LogProgress get_progress(const EntryHeader& header) {
   return {.position = header.position,
           .low_water_mark = header.low_water_mark,
+          .membership_version = header.membership_version,
           .is_closed = header.kind == EntryKind::kCloseMarker};
 }
 
@@ -28,25 +29,77 @@ SegmentReplica::SegmentReplica(NodeContext& context, const StorageOptions& optio
       progress_(progress),
       pages_(context, options, database),
       votes_(context, pages_),
-      copier_(context, database, progress, options.transfer_bytes),
+      inventory_(database.get_checkpoint()),
+      copier_(context, options, database, inventory_, progress),
+      reclaimer_(database, [this](SegmentId segment) { return is_obsolete(segment); }),
       fence_(database.get_checkpoint().logs),
       ranking_(context),
       prober_(context, ranking_, [this](const SyncTargets& targets) { handle_targets(targets); }),
       fetcher_(context, ranking_, *this),
       serve_waiting_reads_(context.get_loop(), [this] { serve_waiting_reads(); }),
-      applied_(database.get_checkpoint().logs) {}
+      applied_(database.get_checkpoint().logs) {
+  handle_membership_change();
+}
+
+void SegmentReplica::handle_membership_change() {
+  const Placement& placement = context_.get_placement();
+  const Snapshot applied = get_applied();
+  if (inventory_.assign_segments(placement.get_stored_segments(context_.get_self()), applied)) {
+    // The node does not know the versions that were committed to the new segments so far.
+    for (Slot slot = 0; slot < kSlotCount; ++slot) {
+      pages_.raise_floor({.slot = slot, .index = applied[slot]});
+    }
+  }
+  copier_.handle_membership_change();
+  fence_.record_promotion(placement.get_promotion_version(context_.get_self()));
+  prober_.discard_rounds();
+}
+
+void SegmentReplica::handle_database_damage() {
+  inventory_.record_loss(get_applied());
+  copier_.abandon_sweep();
+}
+
+bool SegmentReplica::is_replica(SegmentId segment) const {
+  return find_replica_index(context_.get_placement().get_segment_replicas(segment),
+                            context_.get_self())
+      .has_value();
+}
+
+bool SegmentReplica::is_missing_pages() const {
+  return std::ranges::any_of(inventory_.get_gaps(),
+                             [&](const auto& entry) { return is_replica(entry.first); });
+}
+
+// An unfinished checkpoint may list the segment too.
+bool SegmentReplica::is_obsolete(SegmentId segment) const {
+  return !inventory_.contains(segment) && !database_.get_checkpoint().lists_segment(segment) &&
+         !pages_.get_write_start_time();
+}
+
+std::vector<SegmentId> SegmentReplica::get_incomplete_segments() const {
+  std::vector<SegmentId> segments = inventory_.get_segments();
+  std::erase_if(segments, [&](SegmentId segment) {
+    return inventory_.is_complete(segment) && database_.get_checkpoint().is_complete(segment);
+  });
+  return segments;
+}
 
 bool SegmentReplica::has_recovered() const {
-  return is_fence_passed_ && get_checkpointed().includes(missed_entries_) &&
-         fence_.covers_start(database_.get_checkpoint().logs);
+  return fence_.is_covered_by(get_checkpointed()) &&
+         std::ranges::none_of(get_incomplete_segments(),
+                              std::bind_front(&SegmentReplica::is_replica, this));
 }
 
 void SegmentReplica::tick() {
-  is_fence_passed_ = is_fence_passed_ || fence_.is_passed(applied_);
+  if (fence_.request_targets(applied_, prober_.get_next_round()) || context_.is_heartbeat_tick()) {
+    prober_.start_round();
+  }
+  fence_.try_pass(applied_);
   votes_.get_claims().tick();
   copier_.tick();
-  const Checkpoint checkpoint = make_checkpoint();
-  pages_.checkpoint_if_due(get_applied(), checkpoint, is_checkpoint_urgent(checkpoint));
+  pages_.checkpoint_if_due(
+      get_applied(), [&] { return make_checkpoint(); }, is_checkpoint_urgent());
 
   std::erase_if(waiting_reads_, [&](const WaitingRead& read) {
     return context_.get_tick_count() - read.arrival_tick > kReadTimeoutTicks;
@@ -58,43 +111,35 @@ void SegmentReplica::tick() {
   }
 
   if (!context_.is_heartbeat_tick()) return;
-  prober_.start_round();
   context_.send(context_.get_placement().get_storage_nodes(), make_report());
+  reclaimer_.start_step();
   if (const std::optional<Snapshot> oldest = progress_.get_oldest_snapshot()) {
     database_.set_horizon(*oldest);
   }
 }
 
 Checkpoint SegmentReplica::make_checkpoint() const {
-  Checkpoint checkpoint = database_.get_checkpoint();
-  for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    if (!copier_.has_gap(slot)) checkpoint.logs.at(slot) = applied_.at(slot);
-  }
+  Checkpoint checkpoint{.logs = applied_,
+                        .closed_snapshot = database_.get_checkpoint().closed_snapshot};
   const std::optional<Snapshot> oldest = progress_.get_oldest_snapshot();
-  if (oldest && get_indexes(checkpoint.logs).includes(*oldest)) {
-    checkpoint.closed_snapshot.unite(*oldest);
-  }
+  if (oldest && get_applied().includes(*oldest)) checkpoint.closed_snapshot.unite(*oldest);
+  inventory_.describe(checkpoint);
   return checkpoint;
 }
 
-bool SegmentReplica::is_checkpoint_urgent(const Checkpoint& checkpoint) const {
-  const bool completes_recovery = is_fence_passed_ && copier_.is_complete() && !has_recovered();
+bool SegmentReplica::is_checkpoint_urgent() const {
+  const bool completes_recovery = fence_.is_passed() && !is_missing_pages() && !has_recovered();
   const bool satisfies_request = !get_checkpointed().includes(requested_checkpoint_) &&
-                                 get_indexes(checkpoint.logs).includes(requested_checkpoint_);
+                                 get_applied().includes(requested_checkpoint_);
   return completes_recovery || satisfies_request;
 }
 
 CheckpointReport SegmentReplica::make_report() const {
-  CheckpointReport report{.checkpointed = get_checkpointed(), .consumed = get_checkpointed()};
-  for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    if (copier_.has_gap(slot)) report.consumed[slot] = applied_.at(slot).position.index;
+  CheckpointReport report{.checkpointed = get_checkpointed()};
+  for (const SegmentId segment : get_incomplete_segments()) {
+    report.incomplete_segments.push_back({segment, database_.get_checkpoint().get_held(segment)});
   }
   return report;
-}
-
-void SegmentReplica::add_gaps(const Snapshot& missing) {
-  missed_entries_.unite(missing);
-  copier_.add_gaps(missing);
 }
 
 void SegmentReplica::handle_targets(const SyncTargets& targets) {
@@ -112,7 +157,7 @@ void SegmentReplica::handle_targets(const SyncTargets& targets) {
 }
 
 void SegmentReplica::handle(NodeId sender, const Heartbeat& heartbeat) {
-  if (!is_fence_passed_ && fence_.needs_fence(heartbeat.slot, heartbeat.epoch)) {
+  if (fence_.needs_fence(heartbeat.slot, heartbeat.epoch)) {
     context_.send(sender, FenceRequest{.replica = context_.get_process()});
   }
 }
@@ -123,8 +168,8 @@ void SegmentReplica::handle(NodeId /*sender*/, const FenceReply& reply) {
 
 void SegmentReplica::handle(NodeId sender, const VoteRequest& request) {
   if (pages_.is_full() || votes_.get_held_bytes() > kMaxHeldBytes) return;
-  VoteReply reply = votes_.receive(request, applied_.at(request.slot), is_fence_passed_);
-  if (is_fence_passed_) context_.send(sender, std::move(reply));
+  VoteReply reply = votes_.receive(request, applied_.at(request.slot), fence_.is_passed());
+  if (fence_.is_passed()) context_.send(sender, std::move(reply));
 }
 
 void SegmentReplica::handle(NodeId /*sender*/, const AbortNotice& notice) {
@@ -151,9 +196,10 @@ void SegmentReplica::handle(NodeId /*sender*/, const CommitNotice& notice) {
   for (const AttemptRecords* const attempt : attempts) {
     apply_attempt(notice.slot, notice.position, *attempt);
   }
-  advance(
-      notice.slot,
-      {.position = notice.position, .low_water_mark = notice.low_water_mark, .is_closed = false});
+  advance(notice.slot, {.position = notice.position,
+                        .low_water_mark = notice.low_water_mark,
+                        .membership_version = context_.get_placement().get_version(),
+                        .is_closed = false});
 }
 
 void SegmentReplica::receive_entry(Slot slot, LogEntry entry) {
@@ -166,10 +212,11 @@ void SegmentReplica::receive_entry(Slot slot, LogEntry entry) {
 
 void SegmentReplica::skip_through(Slot slot, const EntryHeader& header) {
   PROBE("segments.skipped_truncated_entries");
-  pages_.raise_floor({.slot = slot, .index = header.position.index});
-  Snapshot missing;
-  missing[slot] = header.position.index;
-  add_gaps(missing);
+  const EntryId last_skipped{.slot = slot, .index = header.position.index};
+  pages_.raise_floor(last_skipped);
+  inventory_.record_skip(applied_.at(slot).position.index, last_skipped,
+                         database_.get_checkpoint().closed_snapshot);
+  copier_.abandon_sweep();
   advance(slot, get_progress(header));
 }
 
@@ -209,24 +256,27 @@ void SegmentReplica::serve_waiting_reads() {
 }
 
 void SegmentReplica::serve_read(NodeId requester, const PageRequest& request) {
-  if (!copier_.is_complete() || running_read_count_ == kMaxReadCount ||
+  if (!inventory_.is_complete(get_segment(request.page)) || running_read_count_ == kMaxReadCount ||
       fence_.are_logs_rolled_back()) {
     context_.send(requester, PageReply{.nonce = request.nonce});
     return;
   }
   ++running_read_count_;
-  pages_.read_page(request.page, request.snapshot,
-                   [this, requester, nonce = request.nonce](const Result<MaterializedPage>& page) {
-                     --running_read_count_;
-                     PageReply reply{.nonce = nonce};
-                     if (page) {
-                       reply = {nonce, PageReplyStatus::kFound, page->version, page->origin,
-                                page->image};
-                     } else if (page.error()->code == ErrorCode::kSnapshotTooOld) {
-                       reply.status = PageReplyStatus::kSnapshotTooOld;
-                     }
-                     context_.send(requester, reply);
-                   });
+  auto send_reply =
+      [this, requester, nonce = request.nonce,
+       version = context_.get_placement().get_version()](const Result<MaterializedPage>& page) {
+        --running_read_count_;
+        PageReply reply{.nonce = nonce};
+        if (page) {
+          reply = {nonce, PageReplyStatus::kFound, page->version, page->origin, page->image};
+        } else if (page.error()->code == ErrorCode::kSnapshotTooOld) {
+          reply.status = PageReplyStatus::kSnapshotTooOld;
+        }
+        // Under a later membership, the segment may have been erased during the read.
+        if (version != context_.get_placement().get_version()) reply = {.nonce = nonce};
+        context_.send(requester, reply);
+      };
+  pages_.read_page(request.page, request.snapshot, send_reply);
 }
 
 }  // namespace quorate

@@ -4,6 +4,7 @@
 
 #include "protocol/log_fetcher.h"
 #include "storage/page_copier.h"
+#include "storage/segment_reclaimer.h"
 #include "storage/vote_table.h"
 #include "storage/voting_fence.h"
 
@@ -13,15 +14,20 @@ namespace quorate {
 // serves pages. It follows each log separately; dependencies matter only to readers.
 class SegmentReplica final : private LogConsumer {
  public:
-  // Requires an open database.
+  // Requires an open database and a membership.
   SegmentReplica(NodeContext& context, const StorageOptions& options, PageDatabase& database,
                  const ClusterProgress& progress);
 
-  [[nodiscard]] bool is_voting() const { return is_fence_passed_ && !pages_.is_full(); }
-  [[nodiscard]] bool is_serving_pages() const { return is_voting() && copier_.is_complete(); }
+  [[nodiscard]] bool is_voting() const { return fence_.is_passed() && !pages_.is_full(); }
+  [[nodiscard]] bool is_serving_pages() const { return is_voting() && !is_missing_pages(); }
 
-  // Returns whether the node has recovered durably whatever it held before it started.
+  // Returns whether the node holds durably whatever its replicas held before it started or was
+  // promoted.
   [[nodiscard]] bool has_recovered() const;
+
+  // Returns the stored segments that are not complete both in memory and on disk.
+  [[nodiscard]] std::vector<SegmentId> get_incomplete_segments() const;
+  [[nodiscard]] std::uint64_t get_copied_bytes() const { return copier_.get_copied_bytes(); }
 
   [[nodiscard]] const PageStore& get_pages() const { return pages_; }
   [[nodiscard]] Snapshot get_applied() const { return get_indexes(applied_); }
@@ -29,7 +35,8 @@ class SegmentReplica final : private LogConsumer {
 
   void tick();
   void handle_disconnect(NodeId peer) { ranking_.record_disconnect(peer); }
-  void handle_database_damage() { add_gaps(get_applied()); }
+  void handle_database_damage();
+  void handle_membership_change();
 
   void handle(NodeId sender, const VoteRequest& request);
   void handle(NodeId sender, const AbortNotice& notice);
@@ -67,12 +74,15 @@ class SegmentReplica final : private LogConsumer {
   void advance(Slot slot, const LogProgress& progress);
   void serve_waiting_reads();
   void serve_read(NodeId requester, const PageRequest& request);
-  void add_gaps(const Snapshot& missing);
+  // Returns whether segment's quorums count this node, which may be only its learner.
+  [[nodiscard]] bool is_replica(SegmentId segment) const;
+  [[nodiscard]] bool is_missing_pages() const;
+  [[nodiscard]] bool is_obsolete(SegmentId segment) const;
   [[nodiscard]] Snapshot get_checkpointed() const {
     return get_indexes(database_.get_checkpoint().logs);
   }
   [[nodiscard]] Checkpoint make_checkpoint() const;
-  [[nodiscard]] bool is_checkpoint_urgent(const Checkpoint& checkpoint) const;
+  [[nodiscard]] bool is_checkpoint_urgent() const;
   [[nodiscard]] CheckpointReport make_report() const;
 
   NodeContext& context_;
@@ -80,7 +90,9 @@ class SegmentReplica final : private LogConsumer {
   const ClusterProgress& progress_;
   PageStore pages_;
   VoteTable votes_;
+  SegmentInventory inventory_;
   PageCopier copier_;
+  SegmentReclaimer reclaimer_;
   VotingFence fence_;
   ReplicaRanking ranking_;
   LogProber prober_;
@@ -88,10 +100,8 @@ class SegmentReplica final : private LogConsumer {
   DeferredCall serve_waiting_reads_;
 
   AppliedLogs applied_;
-  // The entries that this process has skipped, or lost with a damaged page store.
-  Snapshot missed_entries_;
+
   Snapshot requested_checkpoint_;
-  bool is_fence_passed_ = false;
   std::optional<SyncTargets> previous_targets_;
   std::deque<WaitingRead> waiting_reads_;
   std::size_t running_read_count_ = 0;

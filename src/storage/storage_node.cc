@@ -25,16 +25,14 @@ Slot get_slot(const T& message) {
 
 StorageNode::StorageNode(const Topology& topology, NodeId self, StorageOptions options,
                          EventLoop& loop, Network& network, Disk& disk, KeyValueStore& store)
-    : options_(options),
+    : topology_(topology),
+      options_(options),
       network_(network),
-      context_(topology, self, loop, network),
+      context_(topology, self, loop, network, [this] { handle_membership_change(); }),
       progress_(context_),
       logs_(context_, options_, disk, progress_),
       database_(
-          loop, store,
-          [this] {
-            if (!segments_) segments_.emplace(context_, options_, database_, progress_);
-          },
+          loop, store, [this] { start_segments(); },
           [this] {
             if (segments_) segments_->handle_database_damage();
           }),
@@ -42,16 +40,34 @@ StorageNode::StorageNode(const Topology& topology, NodeId self, StorageOptions o
 
 Result<void> StorageNode::start() {
   network_.set_receiver(*this);
-  TRY(logs_.open());
+  context_.adopt_membership(TRY(logs_.open(topology_)));
   database_.open();
   context_.start_ticking([this] { tick(); });
   return {};
 }
 
+void StorageNode::handle_membership_change() {
+  progress_.handle_membership_change();
+  logs_.handle_membership_change();
+  if (segments_) segments_->handle_membership_change();
+  start_segments();
+}
+
+void StorageNode::start_segments() {
+  if (segments_ || !database_.is_open() || get_placement().get_version() == 0) return;
+  segments_.emplace(context_, options_, database_, progress_);
+}
+
 void StorageNode::tick() {
   logs_.tick();
   if (segments_) segments_->tick();
-  if (context_.is_heartbeat_tick()) scrubber_.start_step();
+  if (!context_.is_heartbeat_tick()) return;
+  scrubber_.start_step();
+  StorageStatus status = get_status();
+  context_.send_status({.info = context_.get_info(),
+                        .is_ready = status.is_ready,
+                        .is_disk_stalled = status.is_disk_stalled,
+                        .incomplete_segments = std::move(status.incomplete_segments)});
 }
 
 StorageStatus StorageNode::get_status() const {
@@ -66,6 +82,8 @@ StorageStatus StorageNode::get_status() const {
     status.is_disk_stalled |= is_stalled(segments_->get_pages().get_write_start_time());
     status.held_attempt_bytes = segments_->get_held_bytes();
     status.applied = segments_->get_applied();
+    status.incomplete_segments = segments_->get_incomplete_segments();
+    status.copied_bytes = segments_->get_copied_bytes();
   }
   return status;
 }
@@ -76,7 +94,7 @@ void StorageNode::handle_disconnect(NodeId peer) {
 }
 
 void StorageNode::handle_message(NodeId sender, std::string_view encoded) {
-  if (std::optional<Message> message = decode_message(sender, encoded)) {
+  if (std::optional<Message> message = context_.receive(sender, encoded)) {
     std::visit([&](auto& alternative) { dispatch(sender, alternative); }, *message);
   }
 }

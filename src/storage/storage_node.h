@@ -20,6 +20,9 @@ struct StorageStatus {
   std::size_t held_attempt_bytes = 0;
   Snapshot applied;
   Snapshot checkpointed;
+  // The stored segments whose pages are still being copied, and the size of those copied so far.
+  std::vector<SegmentId> incomplete_segments;
+  std::uint64_t copied_bytes = 0;
 };
 
 // One storage process: replicas of commit logs and of segments.
@@ -32,6 +35,7 @@ class StorageNode final : private MessageReceiver {
   Result<void> start();
 
   [[nodiscard]] StorageStatus get_status() const;
+  [[nodiscard]] const Placement& get_placement() const { return context_.get_placement(); }
 
   void compute_digest(const DigestRequest& request, Completion<DigestReply> completion) {
     compute_page_digest(database_, request, std::move(completion));
@@ -40,12 +44,15 @@ class StorageNode final : private MessageReceiver {
  private:
   void handle_message(NodeId sender, std::string_view encoded) override;
   void handle_disconnect(NodeId peer) override;
+  void handle_membership_change();
+  void start_segments();
   void tick();
 
   template <typename T>
   void dispatch(NodeId sender, T& message);
   void dispatch(NodeId sender, SyncRequest& request);
 
+  Topology topology_;
   StorageOptions options_;
   Network& network_;
   NodeContext context_;
@@ -53,7 +60,7 @@ class StorageNode final : private MessageReceiver {
   LogStore logs_;
   PageDatabase database_;
   PageScrubber scrubber_;
-  // Absent until database_ has opened.
+  // Absent until database_ has opened and there is a membership.
   std::optional<SegmentReplica> segments_;
 };
 

@@ -28,6 +28,9 @@ struct StorageOptions {
   // The payload of one reply that carries log entries or copied pages, unless one item is larger.
   std::size_t transfer_bytes = std::size_t{1} << 20U;
 
+  // Limits how fast a node reads pages from its peers, so that repairs leave commits their latency.
+  std::size_t copy_bytes_per_second = std::size_t{64} << 20U;
+
   // How much of the page store is verified every 100 ms.
   std::size_t scrub_bytes = std::size_t{256} << 10U;
 };

@@ -5,20 +5,23 @@
 
 namespace quorate {
 
-// Decides when a storage node that has started may vote (V6). It has forgotten its earlier votes,
-// so every attempt that may have counted one must be decided, and the decision applied here.
+// Decides when a storage node that has started (V6) or been promoted (M4) may vote. It does not
+// know the earlier votes of its replicas, so every attempt that may have counted one must be
+// decided, and the decision applied here.
 class VotingFence {
  public:
   // checkpointed is what the node had applied before it started.
   explicit VotingFence(const AppliedLogs& checkpointed) : checkpointed_(checkpointed) {}
 
-  // Only the first targets after the start matter.
-  void record_targets(const SyncTargets& targets) {
-    if (!targets_) targets_ = targets.positions;
-  }
+  // Closes the fence if version, the latest that promoted this node, is a new one.
+  void record_promotion(MembershipVersion version);
+
+  // Returns whether the fence needs the targets of a round that starts now, as next_round.
+  bool request_targets(const AppliedLogs& applied, std::uint64_t next_round);
+  void record_targets(const SyncTargets& targets);
 
   [[nodiscard]] bool needs_fence(Slot slot, Epoch epoch) const {
-    return fences_.at(slot).epoch < epoch;
+    return !passed_at_ && fences_.at(slot).epoch < epoch;
   }
 
   // Requires a reply to this process.
@@ -26,19 +29,30 @@ class VotingFence {
     if (needs_fence(reply.slot, reply.epoch)) fences_.at(reply.slot) = reply;
   }
 
-  [[nodiscard]] bool is_passed(const AppliedLogs& applied) const;
+  void try_pass(const AppliedLogs& applied);
+  [[nodiscard]] bool is_passed() const { return passed_at_.has_value(); }
+
+  // Returns whether the fence is passed, and entries include what had been applied by then.
+  [[nodiscard]] bool is_covered_by(const Snapshot& entries) const {
+    return passed_at_ && entries.includes(*passed_at_);
+  }
 
   // Returns whether a log lacks entries that this node has checkpointed. That takes more than three
   // lost replicas, and the node's pages then contradict the logs.
-  [[nodiscard]] bool are_logs_rolled_back() const;
-
-  // Returns whether logs include everything that was chosen before this process started.
-  [[nodiscard]] bool covers_start(const AppliedLogs& logs) const;
+  [[nodiscard]] bool are_logs_rolled_back() const { return are_logs_rolled_back_.value_or(false); }
 
  private:
+  [[nodiscard]] bool are_attempts_decided(Slot slot, LogPosition target,
+                                          const LogProgress& log) const;
+
   AppliedLogs checkpointed_;
+  // Decided by the first targets after the start.
+  std::optional<bool> are_logs_rolled_back_;
+  MembershipVersion promotion_version_ = 0;
+  std::optional<std::uint64_t> first_round_;
   std::optional<std::array<LogPosition, kSlotCount>> targets_;
   std::array<FenceReply, kSlotCount> fences_{};
+  std::optional<Snapshot> passed_at_;
 };
 
 }  // namespace quorate

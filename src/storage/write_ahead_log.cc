@@ -119,14 +119,20 @@ void WriteAheadLog::release_files_before(FileSequence sequence) {
   }
 }
 
-void WriteAheadLog::run_when_durable(Task task) {
+void WriteAheadLog::run_when_durable(const void* owner, Task task) {
   if (pending_.frame.size() > sizeof(FrameHeader)) {
-    pending_.tasks.push_back(std::move(task));
+    pending_.tasks.push_back({owner, std::move(task)});
   } else if (writing_) {
-    writing_->tasks.push_back(std::move(task));
+    writing_->tasks.push_back({owner, std::move(task)});
   } else {
     task();
   }
+}
+
+void WriteAheadLog::cancel_tasks(const void* owner) {
+  const auto is_owned = [&](const WaitingTask& waiting) { return waiting.owner == owner; };
+  std::erase_if(pending_.tasks, is_owned);
+  if (writing_) std::erase_if(writing_->tasks, is_owned);
 }
 
 bool WriteAheadLog::is_backlogged() const {
@@ -168,12 +174,12 @@ void WriteAheadLog::finish_write() {
     full_files_.emplace(file_.sequence, std::move(file_.name));
     start_file(file_.sequence + 1);
   }
-  std::vector<Task> tasks = std::move(writing_->tasks);
+  std::vector<WaitingTask> tasks = std::move(writing_->tasks);
   writing_.reset();
   write_start_time_.reset();
   start_write_.request();
-  for (Task& task : tasks) {
-    task();
+  for (WaitingTask& waiting : tasks) {
+    waiting.task();
   }
 }
 

@@ -33,7 +33,9 @@ class WriteAheadLog {
   }
 
   // Runs task once everything appended so far is durable, possibly inside this call.
-  void run_when_durable(Task task);
+  void run_when_durable(const void* owner, Task task);
+  // Requires that no task is running.
+  void cancel_tasks(const void* owner);
 
   // Records appended from now on go to this file or a later one.
   [[nodiscard]] FileSequence get_current_file() const { return file_.sequence; }
@@ -50,11 +52,16 @@ class WriteAheadLog {
   }
 
  private:
+  struct WaitingTask {
+    const void* owner = nullptr;
+    Task task;
+  };
+
   struct Batch {
     Batch();
     // Space for the frame header, then records.
     std::string frame;
-    std::vector<Task> tasks;
+    std::vector<WaitingTask> tasks;
   };
 
   struct File {

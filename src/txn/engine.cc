@@ -6,11 +6,13 @@ Engine::Engine(const Topology& topology, Slot slot, EngineOptions options, Event
                Network& network)
     : writer_(topology, slot, options.cache_bytes, loop, network, *this),
       services_(writer_, options.spill_page_count),
-      maintainer_(services_, options.merge_delay) {}
+      maintainer_(services_, options.merge_delay),
+      membership_controller_(services_, options.membership) {}
 
 void Engine::start() {
   writer_.start();
   maintainer_.start();
+  membership_controller_.start();
 }
 
 EngineStatus Engine::get_status() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "txn/membership_controller.h"
 #include "txn/tree_maintainer.h"
 
 namespace quorate {
@@ -10,6 +11,7 @@ struct EngineOptions {
   Duration merge_delay = std::chrono::seconds(10);
   // A transaction commits the pages that it has allocated whenever it has buffered this many more.
   std::size_t spill_page_count = 2048;
+  MembershipOptions membership;
 };
 
 struct EngineStatus {
@@ -29,6 +31,10 @@ class Engine final : public TransactionManager, private Writer::Observer {
   void start();
 
   [[nodiscard]] EngineStatus get_status() const;
+  [[nodiscard]] const Placement& get_placement() const {
+    return writer_.get_context().get_placement();
+  }
+  [[nodiscard]] MembershipController& get_membership_controller() { return membership_controller_; }
 
   std::unique_ptr<TransactionRunner> create_runner() override;
   [[nodiscard]] bool is_available() const override { return writer_.is_available(); }
@@ -49,12 +55,16 @@ class Engine final : public TransactionManager, private Writer::Observer {
   void handle(NodeId sender, const TurnNotice& notice) override {
     services_.scheduler.handle(sender, notice);
   }
+  void handle(NodeId sender, MemberStatus status) override {
+    membership_controller_.handle(sender, std::move(status));
+  }
   void tick() override;
 
   Writer writer_;
   TransactionServices services_;
-  // Last, so that its fibers are unwound first.
+  // Last, so that their fibers are unwound first.
   TreeMaintainer maintainer_;
+  MembershipController membership_controller_;
 };
 
 }  // namespace quorate

@@ -260,6 +260,8 @@ Failure Runner::make_loss_error(const Outcome& outcome) const {
       return make_conflict_error("the abort of a transaction that this one followed");
     case AbortCause::kSchemaChanged:
       return make_conflict_error("a concurrent schema change");
+    case AbortCause::kMembershipChanged:
+      return make_conflict_error("a change of the cluster's membership");
     case AbortCause::kWriterRecovered:
       return make_conflict_error("a recovery of this writer");
     case AbortCause::kPageConflict:

@@ -51,6 +51,7 @@ enum class AbortCause : std::uint8_t {
   kSchemaChanged,
   // The writer lost its epoch, or fell behind the logs or the replicas' vote floor.
   kWriterRecovered,
+  kMembershipChanged,
   kNoQuorum,
 };
 

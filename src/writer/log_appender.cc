@@ -15,9 +15,21 @@ constexpr std::uint64_t kOverdueTicks = 250;
 LogAppender::LogAppender(NodeContext& context, Slot slot)
     : context_(context),
       slot_(slot),
-      send_queued_notices_(context.get_loop(), [this] { send_queued_notices(); }) {
-  other_writers_ = context.get_placement().get_writer_nodes();
-  other_writers_.erase(other_writers_.begin() + slot);
+      send_queued_notices_(context.get_loop(), [this] { send_queued_notices(); }) {}
+
+void LogAppender::handle_membership_change() {
+  other_writers_ = context_.get_placement().get_writer_nodes();
+  std::erase(other_writers_, context_.get_self());
+  queued_notices_.clear();
+  reset_back_links(last_notice_.position.index);
+  // The replicas have dropped what was in flight.
+  for (PendingEntry& pending : pending_) {
+    if (is_sending_ && !pending.is_chosen) send_entry(pending);
+  }
+}
+
+void LogAppender::reset_back_links(LogIndex index) {
+  notified_indexes_.assign(context_.get_placement().get_node_classes().size(), index);
 }
 
 void LogAppender::start_epoch(const EntryHeader& marker) {
@@ -25,8 +37,7 @@ void LogAppender::start_epoch(const EntryHeader& marker) {
   is_sending_ = true;
   last_header_ = marker;
   last_notice_ = {.slot = slot_, .position = marker.position};
-  notified_indexes_.assign(context_.get_placement().get_node_classes().size(),
-                           marker.position.index);
+  reset_back_links(marker.position.index);
 }
 
 bool LogAppender::is_overdue() const {
@@ -37,6 +48,7 @@ bool LogAppender::is_overdue() const {
 void LogAppender::append(EntryHeader header, std::vector<AttemptRef> attempts) {
   const LogPosition previous = last_header_.position;
   header.position = {.epoch = previous.epoch, .index = previous.index + 1};
+  header.membership_version = context_.get_placement().get_version();
   std::string encoded;
   for (const AttemptRef& attempt : attempts) {
     attempt->log_index = header.position.index;
@@ -81,8 +93,7 @@ void LogAppender::tick() {
 }
 
 std::vector<LogEntry> LogAppender::handle(NodeId sender, const LogStatusReport& report) {
-  const auto replica_index =
-      find_replica_index(context_.get_placement().get_log_replicas(slot_), sender);
+  const auto replica_index = context_.get_placement().find_log_replica(slot_, sender);
   if (!replica_index) return {};
   tracker_.record(*replica_index, report.status);
   std::vector<LogEntry> entries;
@@ -124,8 +135,7 @@ std::vector<AttemptRef> LogAppender::resolve_skipped(const EntryHeader& header) 
       attempt->settle(is_committed ? AttemptState::kCommitted : AttemptState::kUnknown);
       attempts.push_back(std::move(attempt));
     }
-    // The next notices must show a gap, because the replicas were not told about this entry.
-    std::ranges::fill(notified_indexes_, header.position.index);
+    reset_back_links(header.position.index);
   }
   return attempts;
 }
@@ -135,6 +145,8 @@ void LogAppender::queue_commit_notices(const EntryHeader& header,
   last_notice_.position = header.position;
   last_notice_.low_water_mark = header.low_water_mark;
   const Placement& placement = context_.get_placement();
+  // M2: a node holds only the records that an earlier membership routed to it.
+  if (header.membership_version != placement.get_version()) reset_back_links(header.position.index);
   for (std::size_t index = 0; index < notified_indexes_.size(); ++index) {
     const std::vector<NodeId>& nodes = placement.get_node_classes()[index];
     std::vector<AttemptSequence> sequences;

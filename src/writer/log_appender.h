@@ -26,7 +26,7 @@ class LogAppender {
   // Returns whether the oldest pending entry has waited so long that its clients were answered.
   [[nodiscard]] bool is_overdue() const;
 
-  // Sets the position and the altered trees of header, and appends the entry.
+  // Sets the position, membership version and altered trees of header, and appends the entry.
   void append(EntryHeader header, std::vector<AttemptRef> attempts);
 
   // Returns the pending entries that report shows to be chosen, once each.
@@ -41,6 +41,7 @@ class LogAppender {
   // or makes unknowable, and returns them.
   std::vector<AttemptRef> resolve_skipped(const EntryHeader& header);
 
+  void handle_membership_change();
   void tick();
 
  private:
@@ -54,6 +55,8 @@ class LogAppender {
     std::uint64_t resend_tick = 0;
   };
 
+  // Makes the next notices show a gap to every node that has not applied the entry at index.
+  void reset_back_links(LogIndex index);
   void send_entry(PendingEntry& pending);
   void queue_commit_notices(const EntryHeader& header, const std::vector<AttemptRef>& attempts);
   void queue_commit_notice(std::size_t class_index, std::vector<AttemptSequence> sequences);

@@ -30,6 +30,11 @@ void LogSync::start_requested_round() {
   }
 }
 
+void LogSync::handle_membership_change() {
+  prober_.discard_rounds();
+  request_round();
+}
+
 void LogSync::tick() {
   if (context_.is_heartbeat_tick()) prober_.start_round();
 }

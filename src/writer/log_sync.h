@@ -29,6 +29,7 @@ class LogSync {
   // Call when entries have been applied.
   void complete_rounds();
 
+  void handle_membership_change();
   void tick();
   void handle(NodeId sender, const SyncReply& reply) { prober_.handle(sender, reply); }
 

@@ -31,8 +31,7 @@ VoteRound::VoteRound(NodeContext& context, Slot slot, LogApplier& applier,
       applier_(applier),
       undecided_(undecided),
       on_change_(std::move(on_change)),
-      flush_(context.get_loop(), [this] { flush(); }),
-      outboxes_(context.get_placement().get_node_classes().size()) {}
+      flush_(context.get_loop(), [this] { flush(); }) {}
 
 void VoteRound::start_epoch(Epoch epoch) {
   CHECK(ballots_.empty());
@@ -43,6 +42,25 @@ void VoteRound::start_epoch(Epoch epoch) {
   first_unsent_sequence_ = 0;
 }
 
+void VoteRound::handle_membership_change() {
+  outboxes_.assign(context_.get_placement().get_node_classes().size(), {});
+  for (Ballot& ballot : ballots_) {
+    if (ballot.attempt) assign_replica_sets(ballot);
+  }
+  abort_if([](const Attempt&) { return AbortReason{.cause = AbortCause::kMembershipChanged}; });
+}
+
+void VoteRound::assign_replica_sets(Ballot& ballot) const {
+  ballot.replica_sets.clear();
+  for (const PageAccess& access : ballot.attempt->pages) {
+    const NodeSet& nodes = context_.get_placement().get_page_nodes(access.page);
+    if (std::ranges::none_of(ballot.replica_sets,
+                             [&](const NodeSet* set) { return *set == nodes; })) {
+      ballot.replica_sets.push_back(&nodes);
+    }
+  }
+}
+
 void VoteRound::submit(const AttemptRef& attempt) {
   attempt->sequence = get_next_sequence();
   Ballot& ballot = ballots_.emplace_back();
@@ -50,12 +68,8 @@ void VoteRound::submit(const AttemptRef& attempt) {
   ballot.submit_time = context_.get_time();
   ballot.timeout_tick =
       context_.get_tick_count() + kTimeoutTicks + 4 * attempt->get_redo_bytes() / kBytesPerTick;
+  assign_replica_sets(ballot);
   for (const PageAccess& access : attempt->pages) {
-    const NodeSet& nodes = context_.get_placement().get_page_nodes(access.page);
-    if (std::ranges::none_of(ballot.replica_sets,
-                             [&](const NodeSet* set) { return *set == nodes; })) {
-      ballot.replica_sets.push_back(&nodes);
-    }
     if (access.kind != RecordKind::kWrite) continue;
     // Readers before the previous write are ordered through that write, which is a predecessor.
     const auto earlier = undecided_.find_accesses(access.page);
@@ -226,11 +240,11 @@ void VoteRound::abort_if(absl::FunctionRef<std::optional<AbortReason>(const Atte
 
 void VoteRound::release_votes(Ballot& ballot, AttemptState final_state) {
   const AttemptRef attempt = std::move(ballot.attempt);
-  const auto& node_classes = context_.get_placement().get_node_classes();
+  const Placement& placement = context_.get_placement();
   for (std::size_t index = 0; index < outboxes_.size(); ++index) {
-    const std::size_t node_index = get_node_index(node_classes[index].front());
-    if (std::ranges::any_of(ballot.replica_sets,
-                            [&](const NodeSet* set) { return set->test(node_index); })) {
+    if (std::ranges::any_of(attempt->pages, [&](const PageAccess& access) {
+          return placement.stores_page(placement.get_node_classes()[index].front(), access.page);
+        })) {
       outboxes_[index].aborts.push_back(attempt->sequence);
     }
   }

@@ -46,6 +46,9 @@ class VoteRound {
   // Returns the fence for a restarted replica (V6).
   AttemptSequence create_fence() { return fence_ = get_next_sequence(); }
 
+  // Aborts every voting attempt, because its records went to the previous replicas (M2).
+  void handle_membership_change();
+
   void tick(bool is_quorum_answering);
   void handle(NodeId sender, const VoteReply& reply);
 
@@ -73,6 +76,7 @@ class VoteRound {
   };
 
   Ballot* find_ballot(AttemptSequence sequence);
+  void assign_replica_sets(Ballot& ballot) const;
   void enqueue_records(Ballot& ballot);
   void send_outbox(std::size_t class_index);
   void record_acceptance(Ballot& ballot, NodeId sender);

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
+#include "base/overloaded.h"
 #include "base/probe.h"
 
 namespace quorate {
@@ -15,10 +16,11 @@ constexpr Duration kMaxSnapshotAge = std::chrono::minutes(30);
 constexpr std::size_t kMaxPendingEntryCount = 8;
 constexpr std::size_t kEntryBytes = std::size_t{4} << 20U;
 
-template <typename... Handlers>
-struct Overloaded : Handlers... {
-  using Handlers::operator()...;
-};
+NodeId find_writer(const Topology& topology, Slot slot) {
+  const auto node = std::ranges::find(topology.nodes, slot, &NodeInfo::slot);
+  CHECK(node != topology.nodes.end());
+  return node->id;
+}
 
 }  // namespace
 
@@ -27,7 +29,8 @@ Writer::Writer(const Topology& topology, Slot slot, std::size_t cache_bytes, Eve
     : slot_(slot),
       network_(network),
       observer_(observer),
-      context_(topology, topology.writers.at(slot).id, loop, network),
+      context_(topology, find_writer(topology, slot), loop, network,
+               [this] { handle_membership_change(); }),
       ranking_(context_),
       cache_(loop, cache_bytes, snapshots_),
       page_fetcher_(context_, ranking_, cache_),
@@ -49,8 +52,10 @@ void Writer::start() {
 }
 
 std::string Writer::get_writer_name(std::optional<Slot> slot) const {
-  const std::vector<NodeInfo>& writers = context_.get_placement().get_topology().writers;
-  return slot && *slot < writers.size() ? writers[*slot].name : std::string();
+  for (const Member& member : context_.get_placement().get_membership().members) {
+    if (slot && member.info.slot == slot) return member.info.name;
+  }
+  return {};
 }
 
 bool Writer::is_available() const {
@@ -59,7 +64,7 @@ bool Writer::is_available() const {
 }
 
 void Writer::handle_message(NodeId sender, std::string_view encoded) {
-  std::optional<Message> message = decode_message(sender, encoded);
+  std::optional<Message> message = context_.receive(sender, encoded);
   if (!message) return;
   std::visit(Overloaded{[&](VoteReply& reply) { votes_.handle(sender, reply); },
                         [&](LogStatusReport& report) { handle_status(sender, report); },
@@ -79,6 +84,7 @@ void Writer::handle_message(NodeId sender, std::string_view encoded) {
                           speculations_.handle(notice);
                           check_speculative_attempts();
                         },
+                        [&](MemberStatus& status) { observer_.handle(sender, std::move(status)); },
                         [&](EpochReply& reply) { election_.handle(sender, reply); },
                         [&](FenceRequest& request) {
                           if (phase_ != Phase::kOpen) return;
@@ -87,6 +93,16 @@ void Writer::handle_message(NodeId sender, std::string_view encoded) {
                         },
                         [](auto& /*message_for_storage*/) {}},
              *message);
+}
+
+void Writer::handle_membership_change() {
+  sync_.handle_membership_change();
+  appender_.handle_membership_change();
+  votes_.handle_membership_change();
+  speculations_.abort_all();
+  // A promoted replica waits for an entry of this version (M4).
+  needs_entry_ = true;
+  append_winners_.request();
 }
 
 void Writer::handle_status(NodeId sender, const LogStatusReport& report) {
@@ -98,6 +114,9 @@ void Writer::handle_status(NodeId sender, const LogStatusReport& report) {
 }
 
 void Writer::tick() {
+  if (context_.is_heartbeat_tick() && !context_.is_member()) {
+    context_.send_status({.info = context_.get_info()});
+  }
   sync_.tick();
   // A writer that cannot hear a quorum lets its epoch be closed, which releases its votes.
   if (sync_.has_quorum()) {

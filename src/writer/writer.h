@@ -22,6 +22,7 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
     // Entries were applied or attempts aborted.
     virtual void handle_page_changes() = 0;
     virtual void handle(NodeId sender, const TurnNotice& notice) = 0;
+    virtual void handle(NodeId sender, MemberStatus status) = 0;
     virtual void tick() = 0;
   };
 
@@ -96,6 +97,7 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
 
   void handle_message(NodeId sender, std::string_view encoded) override;
   void handle_disconnect(NodeId peer) override { ranking_.record_disconnect(peer); }
+  void handle_membership_change();
   void handle_status(NodeId sender, const LogStatusReport& report);
   void tick();
   void send_heartbeat();

@@ -22,10 +22,9 @@ TEST(ClusterFileTest, DefinesTopologyAndConnectionString) {
   const ClusterConfig config = get_example_cluster();
   const Topology topology = get_topology(config);
   EXPECT_EQ(topology.segment_count, 4U);
-  ASSERT_EQ(topology.storage_nodes.size(), 6U);
-  EXPECT_EQ(topology.storage_nodes[5].id, NodeId{kSlotCount + 5});
-  EXPECT_EQ(topology.storage_nodes[5].zone, 2);
-  EXPECT_EQ(topology.writers.at(1).id, NodeId{1});
+  ASSERT_EQ(topology.nodes.size(), 8U);
+  EXPECT_EQ(topology.nodes[1], (NodeInfo{.id = NodeId{1}, .name = "w1", .zone = 1, .slot = 1}));
+  EXPECT_EQ(topology.nodes[7], (NodeInfo{.id = NodeId{kSlotCount + 5}, .name = "s5", .zone = 2}));
   EXPECT_EQ(format_dsn(config, get_nodes(config, NodeRole::kWriter)),
             R"(host=localhost,localhost port=6000,6001 user=quorate password='it\'s a password' )"
             "dbname=freight");
@@ -46,11 +45,11 @@ TEST(ClusterFileTest, ErrorsNameLocationAndCause) {
   for (const auto& [original, replacement, expected_message] : std::initializer_list<Case>{
            {"segments = 4", "segments = ", "c.toml:4:12: "},
            {"segments = 4", "segments = 0",
-            "c.toml:4:12: invalid value of segments: expected an integer from 1 to 65536"},
+            "c.toml:4:12: invalid value of segments: expected an integer from 1 to 4096"},
            {"segments = 4", "segments = '4'", "c.toml:4:12: invalid value of segments"},
            {"segments = 4", "segments = 4\nsegmnets = 5", "c.toml:5:1: unknown key \"segmnets\""},
            {"format_version = 1", "format_version = 2", "format_version: expected 1"},
-           {"name = \"w1\"\n", "", "c.toml:13:1: missing key \"name\""},
+           {"name = \"w1\"\n", "", "c.toml:14:1: missing key \"name\""},
            {"zone = \"c\"", "zone = \"d\"", R"(expected "a", "b" or "c")"},
            {"zone = \"c\"", "zone = \"a\"", "found 0 storage nodes in zone c, expected at least 2"},
            {":7000", "", "c.toml:11:11: invalid address \"127.0.0.1\""},
@@ -58,6 +57,8 @@ TEST(ClusterFileTest, ErrorsNameLocationAndCause) {
            {"\"s1\"", "\"s0\"", "node name \"s0\" is used twice"},
            {"\"s1\"", "\"../s1\"", "invalid node name"},
            {"\"s1\"", "\"ca\"", "is reserved"},
+           {"id = 17", "id = 16", "id 16 of s1 is used twice"},
+           {"id = 17", "id = 3", "invalid value of id: expected an integer from 16 to 255"},
            {"a secret of 25 characters", "short", "secret has 5 characters"},
            {"localhost", "db.example.test", "requires TLS"}}) {
     EXPECT_THAT(get_error_after_edit(original, replacement), HasSubstr(expected_message));

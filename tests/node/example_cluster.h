@@ -25,6 +25,7 @@ sql_database = "freight"
     text += fmt::format(
         "[[{0}]]\nname = \"{0:.1}{1}\"\nzone = \"{2}\"\naddress = \"127.0.0.1:700{3}\"\n",
         is_writer ? "writer" : "storage", number, get_zone_name(number % 3), index);
+    text += fmt::format("id = {}\n", is_writer ? number : kSlotCount + number);
     if (is_writer) text += fmt::format("sql_address = \"localhost:600{}\"\n", index);
   }
   return text;

@@ -6,8 +6,7 @@ namespace quorate {
 namespace {
 
 constexpr LogPosition kEntry{.epoch = 2, .index = 9};
-constexpr LogStatus kHolder{
-    .incarnations = {1, 1, 1, 1, 1, 1}, .promised_epoch = 2, .last = kEntry};
+constexpr LogStatus kHolder{.promised_epoch = 2, .last = kEntry};
 
 ChosenTracker make_tracker_with_three_holders() {
   ChosenTracker tracker;
@@ -42,7 +41,7 @@ TEST(ChosenTrackerTest, HolderThatPromisedALaterEpochDoesNotCount) {
 TEST(ChosenTrackerTest, HolderThatHasRestartedSinceDoesNotCount) {
   ChosenTracker tracker = make_tracker_with_three_holders();
   LogStatus informed = kHolder;
-  informed.incarnations[0] = 2;
+  informed.incarnations[0].start_count = 1;
 
   tracker.record(3, informed);
   tracker.record(0, kHolder);

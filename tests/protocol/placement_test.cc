@@ -8,17 +8,17 @@
 namespace quorate {
 namespace {
 
-Topology make_topology(std::uint16_t node_count, std::uint32_t segment_count) {
+Membership make_membership(std::uint16_t node_count, std::uint32_t segment_count) {
   Topology topology{.segment_count = segment_count};
   for (std::uint16_t index = 0; index < node_count; ++index) {
-    topology.storage_nodes.push_back(
+    topology.nodes.push_back(
         {.id = NodeId{index}, .zone = static_cast<std::uint8_t>(index % kZoneCount)});
   }
-  return topology;
+  return create_initial_membership(topology);
 }
 
 TEST(PlacementTest, SegmentsHaveTwoReplicasPerZoneAndAreBalanced) {
-  const Placement placement(make_topology(15, 200));
+  const Placement placement(make_membership(15, 200));
   std::map<NodeId, int> segment_counts;
   for (SegmentId segment = 0; segment < 200; ++segment) {
     std::array<std::set<NodeId>, kZoneCount> zones;
@@ -36,12 +36,12 @@ TEST(PlacementTest, SegmentsHaveTwoReplicasPerZoneAndAreBalanced) {
 }
 
 TEST(PlacementTest, NodesWithTheSameSegmentsShareAClass) {
-  EXPECT_EQ(Placement(make_topology(6, 16)).get_node_classes().size(), 1);
-  EXPECT_EQ(Placement(make_topology(12, 16)).get_node_classes().size(), 2);
+  EXPECT_EQ(Placement(make_membership(6, 16)).get_node_classes().size(), 1);
+  EXPECT_EQ(Placement(make_membership(12, 16)).get_node_classes().size(), 2);
 }
 
 TEST(PlacementTest, AllocatedPageIdsAreDistinctAndCoverEverySegment) {
-  const Placement placement(make_topology(6, 5));
+  const Placement placement(make_membership(6, 5));
   std::set<PageId> pages;
   std::set<SegmentId> segments;
   for (Slot slot = 0; slot < kSlotCount; ++slot) {

@@ -31,6 +31,12 @@ ClusterOptions draw_cluster_options(FaultProfile profile, Random& random) {
   options.engine = {.cache_bytes = random.draw_size(1, 1000) * kPageBytes,
                     .merge_delay = random.draw_duration(1ms, 1s),
                     .spill_page_count = random.draw_size(2, 200)};
+  options.changes_membership = profile == FaultProfile::kAll && random.draw_bool(0.35);
+  if (options.changes_membership) {
+    options.storage_node_count = random.draw_between(kReplicaCount, 12);
+    options.engine.membership = {.replacement_delay = random.draw_duration(300ms, 3s),
+                                 .change_interval = random.draw_duration(10ms, 300ms)};
+  }
   return options;
 }
 
@@ -139,6 +145,11 @@ Result<RunSummary> run_seed(std::uint64_t seed, bool prints_trace) {
     return clients.is_executing() || simulation.is_fetching_pages();
   };
 
+  if (options.changes_membership) {
+    // Until a promoted replica has recovered, its group cannot afford two more failures.
+    TRY(simulation.check_recovery(cluster.get_writers(), is_executing));
+    TRY(simulation.check_membership_settles());
+  }
   if (profile == FaultProfile::kAll && random.draw_bool(0.2)) {
     TRY(check_progress_of_survivors(simulation, is_executing, injector.get_lost_nodes(), random));
   }

@@ -4,6 +4,8 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <numeric>
+
 #include "tests/simulation/workload/history_checker.h"
 #include "tests/simulation/workload/programs.h"
 #include "tests/simulation/workload/version_order.h"
@@ -17,6 +19,8 @@ constexpr Duration kConvergenceBound = 20s;
 constexpr Duration kMaxBusyDuration = 300s;
 // A series of page copies or fetches counts as running for this long after each reply.
 constexpr Duration kTransferInterval = 50ms;
+// Moves count as progressing for this long after each membership change.
+constexpr Duration kMoveInterval = 2s;
 constexpr Duration kFinalReadTimeout = 120s;
 constexpr Duration kPollInterval = 10ms;
 // The spare WAL files, and a few in use.
@@ -42,6 +46,44 @@ Result<void> check_idle_state(SimulatedCluster& cluster, NodeId node) {
         find_replica_index(cluster.get_placement().get_log_replicas(slot), node)) {
       return make_violation("node {} has {} of the {} entries of log {}", get_node_index(node),
                             index, chosen[slot], slot);
+    }
+  }
+  return {};
+}
+
+Result<void> check_balance(const Membership& membership) {
+  std::array<std::vector<std::size_t>, kZoneCount> group_counts;
+  for (const auto& [info, is_draining] : membership.members) {
+    if (info.slot) continue;
+    const std::size_t count = membership.count_groups(info.id);
+    if (is_draining && count > 0) {
+      return make_violation("draining node {} holds {} groups", get_node_index(info.id), count);
+    }
+    if (!is_draining) group_counts.at(info.zone).push_back(count);
+  }
+  for (const std::vector<std::size_t>& counts : group_counts) {
+    const std::size_t total = std::reduce(counts.begin(), counts.end());
+    if (total != kReplicasPerZone * membership.groups.size() ||
+        std::ranges::max(counts) > std::ranges::min(counts) + 1) {
+      return make_violation("the nodes of a zone hold {} groups", fmt::join(counts, ", "));
+    }
+  }
+  return {};
+}
+
+Result<void> check_settled_member(SimulatedCluster& cluster, NodeId node) {
+  const Placement& placement = cluster.get_placement();
+  if (placement.get_membership().find_member(node) == nullptr || !cluster.is_ready(node) ||
+      cluster.find_storage(node)->storage_node.get_placement().get_id() != placement.get_id()) {
+    return make_violation("node {} is not a ready member at version {}", get_node_index(node),
+                          placement.get_version());
+  }
+  for (const auto& [key, entry] : cluster.get_device(node).image.store_entries) {
+    // A page's key is a prefix byte and its big-endian id.
+    if (key.size() != 1 + sizeof(PageId)) continue;
+    const SegmentId segment = static_cast<std::uint8_t>(key[2]);
+    if (!placement.stores_page(node, get_first_page(segment))) {
+      return make_violation("node {} keeps pages of segment {}", get_node_index(node), segment);
     }
   }
   return {};
@@ -74,6 +116,9 @@ Simulation::Simulation(const ClusterOptions& options, Dataset dataset)
   cluster_.add_filter([this](const Envelope& envelope) {
     const Time end_time = get_scheduler().get_time() + kTransferInterval;
     if (envelope.get_if<CopyPagesReply>() != nullptr) copy_end_time_ = end_time;
+    const MembershipVersion version = cluster_.get_placement().get_version();
+    if (std::exchange(membership_version_, version) != version)
+      move_end_time_ = get_scheduler().get_time() + kMoveInterval;
     const auto* const reply = envelope.get_if<PageReply>();
     if (reply != nullptr && reply->status == PageReplyStatus::kFound) fetch_end_time_ = end_time;
     return true;
@@ -155,6 +200,7 @@ Result<void> Simulation::check_progress(std::span<const NodeId> writers,
 
 Result<void> Simulation::check_final_state() {
   TRY(check_progress(cluster_.get_writers(), recorder_.get_dataset().counters));
+  TRY(check_membership_settles());
   TRY(check_convergence());
   const auto read_all = [](RecordingTransaction& transaction) -> Result<void> {
     TRY(transaction.read_register(transaction.get_dataset().get_progress_register()));
@@ -170,6 +216,19 @@ Result<void> Simulation::check_final_state() {
   TRY(check_history(recorder_.get_dataset(), recorder_.get_history(), *final_read->last_execution));
   cluster_.get_observer().check_served_pages();
   return {};
+}
+
+Result<void> Simulation::check_membership_settles() {
+  Result<void> result;
+  const auto is_settled = [&] {
+    result = check_balance(cluster_.get_placement().get_membership());
+    return result && std::ranges::all_of(cluster_.get_storage_nodes(), [&](NodeId node) {
+             return (result = check_settled_member(cluster_, node)).has_value();
+           });
+  };
+  poll_until(is_settled, kConvergenceBound,
+             [&] { return get_scheduler().get_time() < std::max(copy_end_time_, move_end_time_); });
+  return result;
 }
 
 Result<void> Simulation::check_convergence() {

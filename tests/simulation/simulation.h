@@ -49,6 +49,10 @@ class Simulation {
   Result<void> check_recovery(std::span<const NodeId> writers,
                               absl::FunctionRef<bool()> is_executing);
 
+  // Checks that every node becomes a ready member, that the replicas are spread evenly over the
+  // nodes that are not draining, and that no other node keeps their pages.
+  Result<void> check_membership_settles();
+
   // Checks that the replicas converge, that nothing accumulates, and that the whole history keeps
   // every promise. Requires that all nodes are running, all faults have been repaired, and no long
   // transaction is running.
@@ -61,6 +65,8 @@ class Simulation {
   Result<void> check_convergence();
 
   Time copy_end_time_{};
+  Time move_end_time_{};
+  MembershipVersion membership_version_ = kInitialMembershipVersion;
   Time fetch_end_time_{};
   SimulatedCluster cluster_;
   HistoryRecorder recorder_;

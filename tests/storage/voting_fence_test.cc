@@ -5,28 +5,59 @@
 namespace quorate {
 namespace {
 
-constexpr LogProgress kOpenLog{
-    .position = {.epoch = 2, .index = 9}, .low_water_mark = 5, .is_closed = false};
+constexpr LogProgress kOpenLog{.position = {.epoch = 2, .index = 9},
+                               .low_water_mark = 5,
+                               .membership_version = 1,
+                               .is_closed = false};
+
+bool try_pass(VotingFence& fence, const AppliedLogs& applied) {
+  fence.try_pass(applied);
+  return fence.is_passed();
+}
+
+VotingFence make_fence(const AppliedLogs& checkpointed, LogPosition target) {
+  VotingFence fence(checkpointed);
+  fence.request_targets(checkpointed, /*next_round=*/1);
+  fence.record_targets({.round = 1, .positions = {target}});
+  return fence;
+}
 
 TEST(VotingFenceTest, OpenLogNeedsItsLowWaterMarkAtTheFence) {
-  VotingFence fence(AppliedLogs{});
-  fence.record_targets({.positions = {kOpenLog.position}});
-  ASSERT_FALSE(fence.is_passed({kOpenLog}));
+  VotingFence fence = make_fence({}, kOpenLog.position);
+  ASSERT_FALSE(try_pass(fence, {kOpenLog}));
 
   fence.record_fence({.epoch = 2, .next_sequence = 6});
-  ASSERT_FALSE(fence.is_passed({kOpenLog}));
+  ASSERT_FALSE(try_pass(fence, {kOpenLog}));
 
   LogProgress later = kOpenLog;
   later.low_water_mark = 6;
-  EXPECT_TRUE(fence.is_passed({later}));
+  EXPECT_TRUE(try_pass(fence, {later}));
 }
 
 TEST(VotingFenceTest, NodeWhoseCheckpointIsAheadOfTheLogsNeverVotes) {
-  VotingFence fence(AppliedLogs{kOpenLog});
-  fence.record_targets({.positions = {LogPosition{.epoch = 2, .index = 8}}});
+  VotingFence fence = make_fence({kOpenLog}, {.epoch = 2, .index = 8});
 
   EXPECT_TRUE(fence.are_logs_rolled_back());
-  EXPECT_FALSE(fence.is_passed({LogProgress{.position = {.epoch = 3, .index = 20}}}));
+  EXPECT_FALSE(try_pass(fence, {LogProgress{.position = {.epoch = 3, .index = 20}}}));
+}
+
+TEST(VotingFenceTest, PromotionNeedsALaterRoundAndAnEntryOfItsVersionInEachOpenLog) {
+  VotingFence fence = make_fence({}, kOpenLog.position);
+  fence.record_fence({.epoch = 2, .next_sequence = 5});
+  ASSERT_TRUE(try_pass(fence, {kOpenLog}));
+
+  fence.record_promotion(4);
+  EXPECT_FALSE(fence.request_targets({kOpenLog}, /*next_round=*/2));
+  const LogProgress closed_log{.position = {.epoch = 1, .index = 1}, .membership_version = 4};
+  EXPECT_TRUE(fence.request_targets({kOpenLog, closed_log}, /*next_round=*/3));
+
+  LogProgress stamped_log = kOpenLog;
+  stamped_log.membership_version = 4;
+  fence.record_targets({.round = 2, .positions = {kOpenLog.position}});
+  EXPECT_FALSE(try_pass(fence, {stamped_log, closed_log}));
+  fence.record_targets({.round = 3, .positions = {kOpenLog.position}});
+  EXPECT_FALSE(try_pass(fence, {kOpenLog, closed_log}));
+  EXPECT_TRUE(try_pass(fence, {stamped_log, closed_log}));
 }
 
 }  // namespace

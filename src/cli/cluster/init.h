@@ -29,6 +29,16 @@ struct ClusterInitOptions {
 // kMaxPortCount. Metrics, which are not authenticated, are served on loopback.
 Result<ClusterConfig> plan_cluster(const ClusterInitOptions& options);
 
+// Returns the node that has index among those of its role, without ports.
+[[nodiscard]] NodeConfig make_node_config(NodeRole role, std::size_t index,
+                                          const std::string& host);
+
+// Returns the port below the lowest one of config.
+[[nodiscard]] std::uint32_t get_base_port(const ClusterConfig& config);
+
+// Gives node the lowest ports on its host that config does not use.
+Result<void> assign_free_ports(const ClusterConfig& config, NodeConfig& node);
+
 // Creates the cluster file and the certificates, and returns the path of the former.
 Result<std::filesystem::path> initialize_cluster(const ClusterInitOptions& options);
 

@@ -53,6 +53,7 @@ Result<void> create_cluster(const ClusterDirectory& directory, const ClusterStar
                         .segment_count = options.segment_count}));
   if (!options.uses_tls) config.tls_directory.reset();
   config.writer_cache_mb = options.cache_mb.value_or(get_default_writer_cache_mb(writer_count));
+  config.replace_after_s = options.replace_after_s;
   TRY(check_ports_are_free(config));
   for (const NodeConfig& node : get_nodes(config, NodeRole::kStorage)) {
     TRY(DataDirectory::create_volume(directory.get_data_directory(node)));
@@ -71,7 +72,9 @@ Result<void> check_fixed_options(const ClusterConfig& config, const ClusterStart
   TRY(check("--writers", options.writer_count, get_nodes(config, NodeRole::kWriter).size()));
   TRY(check("--storage-nodes", options.storage_node_count,
             get_nodes(config, NodeRole::kStorage).size()));
-  TRY(check("--base-port", options.base_port, config.nodes.front().sql_address->port - 1));
+  TRY(check("--base-port", options.base_port, get_base_port(config)));
+  TRY(check("--replace-after-s", options.replace_after_s,
+            config.replace_after_s.value_or(kDefaultReplaceAfterSeconds)));
   TRY(check("--segments", options.segment_count, config.segment_count));
   if (options.uses_tls && !config.tls_directory) {
     return make_error(ErrorCode::kInvalidParameterValue,
@@ -97,13 +100,13 @@ Result<ClusterConfig> load_or_create_cluster(const ClusterDirectory& directory,
   return config;
 }
 
-// One execution of `cluster start`.
+// Starts those of some nodes that are down, and waits for them.
 class Launcher {
  public:
   Launcher(const ClusterDirectory& directory, const ClusterConfig& config,
-           const ClusterStartOptions& options)
+           const ClusterStartOptions& options, std::vector<NodeConfig> nodes)
       : directory_(directory),
-        config_(config),
+        nodes_(std::move(nodes)),
         options_(options),
         slow_nodes_(select_slow_nodes(get_topology(config))) {}
 
@@ -117,7 +120,8 @@ class Launcher {
       const auto pending = std::ranges::find_if(status.nodes, [&](const NodeStatus& node) {
         const bool is_required =
             node.node.role == NodeRole::kWriter || elapsed_time < kStorageGracePeriod || !node.pid;
-        return is_required && node.state != NodeState::kUp;
+        return is_required && std::ranges::count(nodes_, node.node) > 0 &&
+               node.state != NodeState::kUp;
       });
       if (pending == status.nodes.end()) return {};
       if (elapsed_time > kStartTimeout) {
@@ -131,7 +135,7 @@ class Launcher {
 
  private:
   Result<void> launch_missing_nodes() {
-    for (const NodeConfig& node : config_.nodes) {
+    for (const NodeConfig& node : nodes_) {
       if (directory_.find_process(node)) continue;
       if (!launched_nodes_.insert(node.id).second) return make_exit_error(node);
       TRY(start_daemon(get_arguments(node), directory_.get_lock_file(node),
@@ -173,7 +177,7 @@ class Launcher {
   }
 
   const ClusterDirectory& directory_;
-  const ClusterConfig& config_;
+  std::vector<NodeConfig> nodes_;
   const ClusterStartOptions& options_;
   const NodeSet slow_nodes_;
   std::set<NodeId> launched_nodes_;
@@ -205,22 +209,29 @@ bool terminate_nodes(const ClusterDirectory& directory, const std::vector<NodeCo
 Result<std::string> start_cluster(const ClusterStartOptions& options) {
   const ClusterDirectory directory(options.data_directory);
   const ClusterConfig config = TRY(load_or_create_cluster(directory, options));
-  TRY(Launcher(directory, config, options).run());
+  TRY(Launcher(directory, config, options, config.nodes).run());
   return format_dsn(config, get_nodes(config, NodeRole::kWriter));
 }
 
-Result<void> stop_cluster(const std::filesystem::path& data_directory) {
+Result<void> start_local_node(const std::filesystem::path& data_directory, const NodeConfig& node) {
   const ClusterDirectory directory(data_directory);
-  const ClusterConfig config = TRY(directory.load_config());
-  for (const NodeRole role : {NodeRole::kWriter, NodeRole::kStorage}) {
-    const std::vector<NodeConfig> nodes = get_nodes(config, role);
-    if (!terminate_nodes(directory, nodes, SIGTERM) &&
-        !terminate_nodes(directory, nodes, SIGKILL)) {
-      return make_error(ErrorCode::kInternalError, "a {} process is still running after SIGKILL",
-                        get_role_name(role));
-    }
+  return Launcher(directory, TRY(directory.load_config()), {}, {node}).run();
+}
+
+Result<void> stop_local_nodes(const std::filesystem::path& data_directory,
+                              const std::vector<NodeConfig>& nodes) {
+  const ClusterDirectory directory(data_directory);
+  if (terminate_nodes(directory, nodes, SIGTERM) || terminate_nodes(directory, nodes, SIGKILL)) {
+    return {};
   }
-  return {};
+  return make_error(ErrorCode::kInternalError, "a {} process is still running after SIGKILL",
+                    get_role_name(nodes.front().role));
+}
+
+Result<void> stop_cluster(const std::filesystem::path& data_directory) {
+  const ClusterConfig config = TRY(ClusterDirectory(data_directory).load_config());
+  TRY(stop_local_nodes(data_directory, get_nodes(config, NodeRole::kWriter)));
+  return stop_local_nodes(data_directory, get_nodes(config, NodeRole::kStorage));
 }
 
 }  // namespace quorate

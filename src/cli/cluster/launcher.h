@@ -20,6 +20,7 @@ struct ClusterStartOptions {
   std::optional<std::uint32_t> storage_node_count;
   std::optional<std::uint32_t> base_port;
   std::optional<std::uint32_t> segment_count;
+  std::optional<std::uint32_t> replace_after_s;
   bool uses_tls = false;
 
   // These apply to the processes that this call starts. The cache size given at creation is the
@@ -33,6 +34,13 @@ struct ClusterStartOptions {
 // Creates the cluster if necessary, starts the nodes that are down as copies of the current
 // executable, waits until all writers accept commits, and returns a multi-host connection string.
 Result<std::string> start_cluster(const ClusterStartOptions& options);
+
+// Starts one node of an existing cluster, and waits until it is up.
+Result<void> start_local_node(const std::filesystem::path& data_directory, const NodeConfig& node);
+
+// Waits until the nodes have exited.
+Result<void> stop_local_nodes(const std::filesystem::path& data_directory,
+                              const std::vector<NodeConfig>& nodes);
 
 // Stops the writers, then the storage nodes, and waits until they have exited.
 Result<void> stop_cluster(const std::filesystem::path& data_directory);

@@ -7,13 +7,13 @@ namespace quorate {
 namespace {
 
 std::set<ReplicaSet> get_replica_sets(const Topology& topology) {
-  const Placement placement(topology);
+  const Placement placement(create_initial_membership(topology));
   std::set<ReplicaSet> replica_sets;
   for (std::uint32_t segment = 0; segment < topology.segment_count; ++segment) {
     replica_sets.insert(placement.get_segment_replicas(static_cast<SegmentId>(segment)));
   }
-  for (std::size_t slot = 0; slot < topology.writers.size(); ++slot) {
-    replica_sets.insert(placement.get_log_replicas(static_cast<Slot>(slot)));
+  for (const NodeInfo& node : topology.nodes) {
+    if (node.slot) replica_sets.insert(placement.get_log_replicas(*node.slot));
   }
   return replica_sets;
 }

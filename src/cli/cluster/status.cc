@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "cli/cluster/cluster_directory.h"
@@ -31,30 +32,38 @@ NodeStatus create_node_status(const ClusterConfig& config, const NodeConfig& nod
   return status;
 }
 
-Result<ClusterStatus> query_nodes(const ClusterConfig& config) {
-  std::vector<ControlCall> calls;
-  calls.reserve(config.nodes.size());
-  for (const NodeConfig& node : config.nodes) {
-    calls.push_back({.node = node});
-  }
-  const std::vector<Result<NodeReport>> reports = TRY(call_nodes(config, calls, kStatusTimeout));
-  ClusterStatus status;
+void count_segments(ClusterStatus& status) {
   NodeSet ready_nodes;
-  for (std::size_t index = 0; index < reports.size(); ++index) {
-    status.nodes.push_back(create_node_status(config, config.nodes[index], reports[index]));
-    ready_nodes[get_node_index(config.nodes[index].id)] =
-        status.nodes.back().state == NodeState::kUp;
+  for (const NodeStatus& entry : status.nodes) {
+    ready_nodes[get_node_index(entry.node.id)] = entry.state == NodeState::kUp;
   }
-  const Placement placement(get_topology(config));
-  for (std::uint32_t segment = 0; segment < config.segment_count; ++segment) {
-    const NodeSet& replicas =
-        placement.get_page_nodes(get_first_page(static_cast<SegmentId>(segment)));
+  const Placement placement(status.membership);
+  for (std::uint32_t segment = 0; segment < placement.get_segment_count(); ++segment) {
+    const NodeSet replicas = placement.get_version() == 0
+                                 ? NodeSet()
+                                 : placement.get_page_nodes(get_first_page(segment));
     ++status.segment_counts.at((replicas & ready_nodes).count());
   }
-  return status;
 }
 
-Json convert_node_status(const NodeStatus& status) {
+// Returns the number of replicas that are moving between each pair of nodes.
+std::map<std::pair<std::string, std::string>, std::size_t> count_moves(
+    const Membership& membership) {
+  std::map<std::pair<std::string, std::string>, std::size_t> counts;
+  for (const auto& [replicas, move] : membership.groups) {
+    if (!move) continue;
+    ++counts[{membership.find_member(replicas.at(move->replica_index).node)->info.name,
+              membership.find_member(move->learner)->info.name}];
+  }
+  return counts;
+}
+
+bool is_draining(const Membership& membership, NodeId node) {
+  const Member* const member = membership.find_member(node);
+  return member != nullptr && member->is_draining;
+}
+
+Json convert_node_status(const NodeStatus& status, const Membership& membership) {
   Json json = {
       {"name", status.node.name},
       {"role", get_role_name(status.node.role)},
@@ -67,6 +76,10 @@ Json convert_node_status(const NodeStatus& status) {
   if (status.node.metrics_address) {
     json["metrics_address"] = format_socket_address(*status.node.metrics_address);
   }
+  if (status.node.role == NodeRole::kStorage) {
+    json["replicas"] = membership.count_groups(status.node.id);
+    json["draining"] = is_draining(membership, status.node.id);
+  }
   json["detail"] = status.detail;
   json["metrics"] = Json::object();
   for (const auto& [name, value] : status.metrics) {
@@ -76,6 +89,30 @@ Json convert_node_status(const NodeStatus& status) {
 }
 
 }  // namespace
+
+Result<ClusterStatus> query_nodes(const ClusterConfig& config) {
+  std::vector<ControlCall> calls;
+  calls.reserve(config.nodes.size());
+  for (const NodeConfig& node : config.nodes) {
+    calls.push_back({.node = node});
+  }
+  const std::vector<Result<NodeReport>> reports = TRY(call_nodes(config, calls, kStatusTimeout));
+  ClusterStatus status{.membership = {.segment_count = config.segment_count}};
+  for (std::size_t index = 0; index < reports.size(); ++index) {
+    const Result<NodeReport>& report = reports[index];
+    status.nodes.push_back(create_node_status(config, config.nodes[index], report));
+    if (report && report->membership.version > status.membership.version) {
+      status.membership = report->membership;
+    }
+  }
+  count_segments(status);
+  return status;
+}
+
+Result<Membership> get_membership(const ClusterStatus& status) {
+  if (status.membership.version > 0) return status.membership;
+  return make_error(ErrorCode::kUnavailable, "no node that knows the membership is running");
+}
 
 Result<ClusterStatus> get_cluster_status(const std::filesystem::path& data_directory) {
   const ClusterDirectory directory(data_directory);
@@ -102,9 +139,15 @@ Result<std::vector<std::string>> get_running_writer_dsns(const ClusterStatus& st
 }
 
 std::string format_status_json(const ClusterStatus& status) {
-  Json json = {{"nodes", Json::array()}, {"segments_by_replicas_up", status.segment_counts}};
+  Json json = {{"nodes", Json::array()},
+               {"segments_by_replicas_up", status.segment_counts},
+               {"membership_version", status.membership.version},
+               {"moves", Json::array()}};
+  for (const auto& [nodes, count] : count_moves(status.membership)) {
+    json["moves"].push_back({{"from", nodes.first}, {"to", nodes.second}, {"replicas", count}});
+  }
   for (const NodeStatus& node : status.nodes) {
-    json["nodes"].push_back(convert_node_status(node));
+    json["nodes"].push_back(convert_node_status(node, status.membership));
   }
   return json.dump(/*indent=*/2, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) +
          "\n";
@@ -113,16 +156,21 @@ std::string format_status_json(const ClusterStatus& status) {
 std::string format_status_table(const ClusterStatus& status) {
   std::string text;
   const auto add_row = [&](const auto&... cells) {
-    text += fmt::format("{:<12} {:<8} {:<5} {:<8} {:<11} {:<22} {}", cells...);
+    text += fmt::format("{:<12} {:<8} {:<5} {:<8} {:<11} {:<22} {:<9} {}", cells...);
     absl::StripTrailingAsciiWhitespace(&text);
     text += '\n';
   };
-  add_row("NAME", "ROLE", "ZONE", "PID", "STATE", "ADDRESS", "DETAIL");
+  add_row("NAME", "ROLE", "ZONE", "PID", "STATE", "ADDRESS", "REPLICAS", "DETAIL");
   for (const NodeStatus& entry : status.nodes) {
     const NodeConfig& node = entry.node;
+    const std::string replicas = node.role == NodeRole::kWriter
+                                     ? "-"
+                                     : std::to_string(status.membership.count_groups(node.id));
+    const bool shows_drain = entry.detail.empty() && is_draining(status.membership, node.id);
     add_row(node.name, get_role_name(node.role), get_zone_name(node.zone),
             entry.pid ? std::to_string(*entry.pid) : "-", get_state_name(entry.state),
-            format_socket_address(node.sql_address.value_or(node.address)), entry.detail);
+            format_socket_address(node.sql_address.value_or(node.address)), replicas,
+            shows_drain ? "draining" : entry.detail);
   }
   text += '\n';
   for (std::size_t up_count = 0; up_count <= kReplicaCount; ++up_count) {
@@ -130,6 +178,9 @@ std::string format_status_table(const ClusterStatus& status) {
     text +=
         fmt::format("{} segments with {} of {} replicas up{}\n", status.segment_counts.at(up_count),
                     up_count, kReplicaCount, up_count < kQuorum ? ": no write quorum" : "");
+  }
+  for (const auto& [nodes, count] : count_moves(status.membership)) {
+    text += fmt::format("{} replicas moving from {} to {}\n", count, nodes.first, nodes.second);
   }
   return text;
 }

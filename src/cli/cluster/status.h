@@ -28,13 +28,19 @@ struct NodeStatus {
 
 struct ClusterStatus {
   std::vector<NodeStatus> nodes;
+  // The newest that a node has reported, or version 0.
+  Membership membership;
   // Element n is the number of segments that have n replicas on nodes that are up.
   std::array<std::uint32_t, kReplicaCount + 1> segment_counts{};
 };
 
-// Both return within two seconds.
+// These return within two seconds.
+Result<ClusterStatus> query_nodes(const ClusterConfig& config);
 Result<ClusterStatus> get_cluster_status(const std::filesystem::path& data_directory);
 Result<ClusterStatus> get_remote_cluster_status(const std::filesystem::path& cluster_file);
+
+// Fails if no node has reported a membership.
+Result<Membership> get_membership(const ClusterStatus& status);
 
 // Returns the connection strings of the writers that are up, and fails if there is none.
 Result<std::vector<std::string>> get_running_writer_dsns(const ClusterStatus& status);

@@ -6,7 +6,7 @@
 #include <map>
 
 #include "cli/bench/connection.h"
-#include "node/control.h"
+#include "cli/cluster/status.h"
 #include "protocol/placement.h"
 
 namespace quorate {
@@ -78,8 +78,12 @@ Result<std::map<PageDigest, std::vector<std::string>>> scan_segment(const Cluste
                                                                     SegmentId segment) {
   std::vector<ReplicaScan> scans;
   for (const NodeConfig& node : config.nodes) {
-    if (!placement.stores_page(node.id, get_first_page(segment))) continue;
+    if (!find_replica_index(placement.get_segment_replicas(segment), node.id)) continue;
     scans.push_back({node, {.next_page = get_first_page(segment)}});
+  }
+  if (scans.size() < kReplicaCount) {
+    return make_error(ErrorCode::kConfigFileError, "the cluster file lacks a replica of segment {}",
+                      segment);
   }
   const auto is_unfinished = [](const ReplicaScan& scan) {
     return scan.progress.next_page.has_value();
@@ -103,7 +107,7 @@ Result<std::map<PageDigest, std::vector<std::string>>> scan_segment(const Cluste
 
 Result<void> verify_replicas(const ClusterConfig& config) {
   const PinnedSnapshot pinned = TRY(pin_snapshot_on_any_writer(config));
-  const Placement placement(get_topology(config));
+  const Placement placement(TRY(get_membership(TRY(query_nodes(config)))));
   std::uint32_t different_count = 0;
   for (std::uint32_t segment = 0; segment < config.segment_count; ++segment) {
     const auto names_by_digest =

@@ -45,7 +45,7 @@ TEST(PlanClusterTest, StaysWithinThePortRange) {
 TEST(SelectSlowNodesTest, EverySegmentHasASlowReplica) {
   for (std::size_t node_count = 6; node_count <= 40; ++node_count) {
     const Topology topology = get_topology(plan_local_cluster(6, node_count).value());
-    const Placement placement(topology);
+    const Placement placement(create_initial_membership(topology));
     const NodeSet slow_nodes = select_slow_nodes(topology);
     for (SegmentId segment = 0; segment < 200; ++segment) {
       const std::size_t slow_count =

@@ -10,18 +10,18 @@ static_assert(kMaxStorageNodeCount + 2 * kMaxWriterCount <= kNodeIdLimit);
 NodeInfo create_node_info(NodeId id) {
   return {.id = id,
           .name = fmt::format("node{}", get_node_index(id)),
-          .zone = static_cast<std::uint8_t>(get_node_index(id) % kZoneCount)};
+          .zone = static_cast<std::uint8_t>(get_node_index(id) % kZoneCount),
+          .slot = is_storage_node(id) ? std::nullopt : std::optional(get_slot(id))};
 }
 
 Topology create_topology(const ClusterOptions& options) {
-  CHECK(options.storage_node_count <= kMaxStorageNodeCount &&
-        options.writer_count <= kMaxWriterCount);
+  CHECK(options.writer_count <= kMaxWriterCount);
   Topology topology{.segment_count = options.segment_count};
   for (std::size_t index = 0; index < options.storage_node_count; ++index) {
-    topology.storage_nodes.push_back(create_node_info(get_storage_id(index)));
+    topology.nodes.push_back(create_node_info(get_storage_id(index)));
   }
   for (std::size_t slot = 0; slot < options.writer_count; ++slot) {
-    topology.writers.push_back(create_node_info(get_writer_id(static_cast<Slot>(slot))));
+    topology.nodes.push_back(create_node_info(get_writer_id(static_cast<Slot>(slot))));
   }
   return topology;
 }
@@ -31,20 +31,42 @@ Topology create_topology(const ClusterOptions& options) {
 SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
     : options_(options),
       random_(options.seed),
-      placement_(create_topology(options)),
-      all_nodes_(placement_.get_storage_nodes()),
+      topology_(create_topology(options)),
+      placement_(create_initial_membership(topology_)),
+      storage_nodes_(placement_.get_storage_nodes()),
+      writers_(placement_.get_writer_nodes()),
+      all_nodes_(storage_nodes_),
       scheduler_(options.prints_trace),
       network_(scheduler_, random_.fork()),
-      devices_(options.storage_node_count) {
+      devices_(kMaxStorageNodeCount) {
   network_.set_filter(std::bind_front(&SimulatedCluster::filter_message, this));
-  for (const NodeId node : get_storage_nodes()) {
+  for (const NodeId node : storage_nodes_) {
     start_storage_node(node, /*creates_volume=*/true);
   }
-  for (const NodeInfo& writer : placement_.get_topology().writers) {
-    writers_.push_back(writer.id);
-    all_nodes_.insert(all_nodes_.end(), {writer.id, get_rival_writer_id(get_slot(writer.id))});
-    start_node(writer.id);
+  for (const NodeId writer : writers_) {
+    all_nodes_.insert(all_nodes_.end(), {writer, get_rival_writer_id(get_slot(writer))});
+    start_node(writer);
   }
+}
+
+NodeId SimulatedCluster::add_storage_node() {
+  const NodeId node = get_storage_id(storage_nodes_.size());
+  CHECK(is_storage_node(node));
+  topology_.nodes.push_back(create_node_info(node));
+  storage_nodes_.push_back(node);
+  all_nodes_.push_back(node);
+  start_node(node);
+  return node;
+}
+
+void SimulatedCluster::set_draining(NodeId writer, NodeId node, bool is_draining) {
+  WriterProcess* const process = find_writer(writer);
+  if (process == nullptr) return;
+  process->clients.spawn([this, process, node, is_draining] {
+    const Result<void> result =
+        process->engine.get_membership_controller().set_draining(node, is_draining);
+    if (!result) scheduler_.print_trace("set_draining fails: {}", result.error()->message);
+  });
 }
 
 void SimulatedCluster::start_node(NodeId node) {
@@ -54,9 +76,8 @@ void SimulatedCluster::start_node(NodeId node) {
     start_storage_node(node, /*creates_volume=*/false);
     return;
   }
-  auto process =
-      std::make_unique<WriterProcess>(scheduler_, network_, node, random_.fork(),
-                                      placement_.get_topology(), options_.engine, get_slot(node));
+  auto process = std::make_unique<WriterProcess>(scheduler_, network_, node, random_.fork(),
+                                                 topology_, options_.engine, get_slot(node));
   process->engine.start();
   processes_.at(get_node_index(node)) = std::move(process);
 }
@@ -64,9 +85,8 @@ void SimulatedCluster::start_node(NodeId node) {
 void SimulatedCluster::start_storage_node(NodeId node, bool creates_volume) {
   StorageOptions options = options_.storage;
   options.creates_volume = creates_volume;
-  auto process =
-      std::make_unique<StorageProcess>(scheduler_, network_, node, random_.fork(),
-                                       placement_.get_topology(), options, get_device(node));
+  auto process = std::make_unique<StorageProcess>(scheduler_, network_, node, random_.fork(),
+                                                  topology_, options, get_device(node));
   const Result<void> result = process->storage_node.start();
   CHECK(result, "node {} does not start: {}", get_node_index(node), result.error()->message);
   processes_.at(get_node_index(node)) = std::move(process);
@@ -98,14 +118,40 @@ bool SimulatedCluster::is_healthy() {
          std::ranges::all_of(get_storage_nodes(), is_node_ready);
 }
 
-bool SimulatedCluster::filter_message(NodeId sender, NodeId destination, std::string_view encoded) {
-  const Result<Message> message = decode<Message>(encoded);
-  CHECK(message, "node {} sent an invalid message", get_node_index(sender));
-  if (scheduler_.prints_trace()) {
-    scheduler_.print_trace("{} -> {} {}", get_node_index(sender), get_node_index(destination),
-                           describe_message(*message));
+void SimulatedCluster::record_membership(const Membership& membership) {
+  const auto [known, is_new] = memberships_.try_emplace(membership.version, membership);
+  CHECK(known->second == membership, "two memberships have version {}", membership.version);
+  if (membership.version <= placement_.get_version()) return;
+  for (const ReplicaGroup& group : membership.groups) {
+    for (const auto& [node, version] : group.replicas) {
+      if (version > placement_.get_version()) pending_promotions_[node] = membership.version;
+    }
   }
-  const Envelope envelope{sender, destination, *message, encoded};
+  placement_ = Placement(membership);
+}
+
+bool SimulatedCluster::has_completed_promotion(NodeId node) {
+  const auto promotion = pending_promotions_.find(node);
+  if (promotion == pending_promotions_.end()) return true;
+  if (!is_ready(node) ||
+      find_storage(node)->storage_node.get_placement().get_version() < promotion->second) {
+    return false;
+  }
+  pending_promotions_.erase(promotion);
+  return true;
+}
+
+bool SimulatedCluster::filter_message(NodeId sender, NodeId destination, std::string_view encoded) {
+  const Result<Packet> packet = decode<Packet>(encoded);
+  CHECK(packet, "node {} sent an invalid message", get_node_index(sender));
+  if (scheduler_.prints_trace()) {
+    scheduler_.print_trace("{} -> {} v{} {}", get_node_index(sender), get_node_index(destination),
+                           packet->membership.version, describe_message(packet->message));
+  }
+  if (const auto* const notice = std::get_if<MembershipNotice>(&packet->message)) {
+    record_membership(notice->membership);
+  }
+  const Envelope envelope{sender, destination, packet->message, encoded};
   observer_.observe(envelope);
   bool is_delivered = true;
   for (const auto& [id, filter] : filters_) {

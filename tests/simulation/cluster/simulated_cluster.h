@@ -17,6 +17,8 @@ struct ClusterOptions {
   std::uint32_t segment_count = 1;
   StorageOptions storage;
   EngineOptions engine;
+  // Whether replicas may move during the run.
+  bool changes_membership = false;
   bool prints_trace = false;
 };
 
@@ -69,10 +71,10 @@ class SimulatedCluster {
   explicit SimulatedCluster(const ClusterOptions& options);
 
   [[nodiscard]] const ClusterOptions& get_options() const { return options_; }
+  // Returns the newest membership that a node has announced.
   [[nodiscard]] const Placement& get_placement() const { return placement_; }
-  [[nodiscard]] const std::vector<NodeId>& get_storage_nodes() const {
-    return placement_.get_storage_nodes();
-  }
+
+  [[nodiscard]] const std::vector<NodeId>& get_storage_nodes() const { return storage_nodes_; }
   [[nodiscard]] const std::vector<NodeId>& get_writers() const { return writers_; }
   // Returns the storage nodes, the writers and their possible rivals.
   [[nodiscard]] const std::vector<NodeId>& get_all_nodes() const { return all_nodes_; }
@@ -91,6 +93,12 @@ class SimulatedCluster {
     return dynamic_cast<WriterProcess*>(find_process(node));
   }
 
+  // Starts a storage node that joins the volume. Nodes that start from now on are configured with
+  // it.
+  NodeId add_storage_node();
+  // Asks a writer, if it is running, to commit the change in the background.
+  void set_draining(NodeId writer, NodeId node, bool is_draining);
+
   // Has no effect if the node is running.
   void start_node(NodeId node);
   // Has no effect if the node is down.
@@ -101,16 +109,24 @@ class SimulatedCluster {
 
   // Returns whether node is running and, as a writer, available or, as a storage node, recovered.
   bool is_ready(NodeId node);
+  // Returns whether a storage node has recovered since its latest promotion, if it had any.
+  bool has_completed_promotion(NodeId node);
   // Returns whether every node of the topology is ready.
   bool is_healthy();
 
  private:
   void start_storage_node(NodeId node, bool creates_volume);
+  void record_membership(const Membership& membership);
   bool filter_message(NodeId sender, NodeId destination, std::string_view encoded);
 
   ClusterOptions options_;
   Random random_;
+  Topology topology_;
   Placement placement_;
+  std::map<MembershipVersion, Membership> memberships_;
+  // Per node, the latest version that assigned it a replica, until the node has recovered.
+  std::map<NodeId, MembershipVersion> pending_promotions_;
+  std::vector<NodeId> storage_nodes_;
   std::vector<NodeId> writers_;
   std::vector<NodeId> all_nodes_;
   Scheduler scheduler_;

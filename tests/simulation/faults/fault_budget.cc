@@ -41,6 +41,7 @@ NodeSet FaultBudget::get_lost_nodes() {
     if (cluster_.is_ready(node) && cluster_.get_device(node).image.corrupt_keys.empty()) {
       lost_.reset(get_node_index(node));
     }
+    if (!cluster_.has_completed_promotion(node)) lost_.set(get_node_index(node));
   }
   silently_lost_ &= lost_;
   return lost_;
@@ -48,17 +49,24 @@ NodeSet FaultBudget::get_lost_nodes() {
 
 bool FaultBudget::is_within_limit(const NodeSet& lost, const NodeSet& silently_lost,
                                   const NodeSet& new_outages) const {
-  // Segments share the replica sets of logs.
-  for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    const ReplicaSet& replicas = cluster_.get_placement().get_log_replicas(slot);
+  const auto count_failed = [&](std::span<const NodeId> nodes) -> std::size_t {
     const bool has_silent_loss = std::ranges::any_of(
-        replicas, [&](NodeId node) { return silently_lost.test(get_node_index(node)); });
-    const std::size_t failed_count = std::ranges::count_if(replicas, [&](NodeId node) {
+        nodes, [&](NodeId node) { return silently_lost.test(get_node_index(node)); });
+    return std::ranges::count_if(nodes, [&](NodeId node) {
       const std::size_t index = get_node_index(node);
       return lost.test(index) ||
              (has_silent_loss && (new_outages.test(index) || outage_counts_.at(index) > 0));
     });
-    if (failed_count > kMaxFailedReplicas) return false;
+  };
+  // Any nodes may come to share a group, and the next promotion counts as one more failure.
+  if (cluster_.get_options().changes_membership) {
+    return count_failed(cluster_.get_storage_nodes()) < kMaxFailedReplicas;
+  }
+  // Segments share the replica sets of logs.
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (count_failed(cluster_.get_placement().get_log_replicas(slot)) > kMaxFailedReplicas) {
+      return false;
+    }
   }
   return true;
 }

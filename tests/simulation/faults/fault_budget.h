@@ -30,7 +30,7 @@ class FaultBudget {
   // The node counts as lost until it has recovered. Requires that it is down or has corrupt keys.
   bool record_loss(NodeId node, DataLoss loss);
 
-  // Returns the nodes that have not recovered from a loss.
+  // Returns the nodes that have not recovered from a loss or a promotion.
   NodeSet get_lost_nodes();
 
  private:

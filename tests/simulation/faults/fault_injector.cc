@@ -19,6 +19,9 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Random random, FaultProf
       return kind.is_slowness || profile == FaultProfile::kAll;
     });
   }
+  if (cluster.get_options().changes_membership) {
+    std::ranges::copy(get_membership_faults(), std::back_inserter(kinds_));
+  }
   weights_ = random.draw_swarm_weights(kinds_);
   if (profile == FaultProfile::kAll) {
     interruption_probability_ = random.draw_one_of({0.0, 0.1, 0.4});

@@ -21,6 +21,7 @@ struct FaultKind {
 std::span<const FaultKind> get_process_faults();
 std::span<const FaultKind> get_network_faults();
 std::span<const FaultKind> get_device_faults();
+std::span<const FaultKind> get_membership_faults();
 
 // Crashes node and restarts it after downtime.
 void restart_node(FaultContext& context, NodeId node, Duration downtime);

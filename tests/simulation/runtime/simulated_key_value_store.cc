@@ -30,7 +30,12 @@ class SimulatedKeyValueStore::RecordingBatch final : public Batch {
     updates.back().is_eager = true;
   }
 
+  void erase_range(std::string_view begin, std::string_view end) override {
+    erased_ranges.emplace_back(begin, end);
+  }
+
   std::vector<Update> updates;
+  std::vector<std::pair<std::string, std::string>> erased_ranges;
 
  private:
   void add(std::string_view key, std::string_view value, bool is_merge) {
@@ -91,6 +96,13 @@ Result<void> SimulatedKeyValueStore::execute_write(absl::AnyInvocable<void(Batch
   RecordingBatch batch;
   fill(batch);
   if (device_.conditions.is_full) return make_error(ErrorCode::kDiskFull, "no space left");
+  for (const auto& [begin, end] : batch.erased_ranges) {
+    DeviceImage& image = device_.image;
+    image.store_entries.erase(image.store_entries.lower_bound(begin),
+                              image.store_entries.lower_bound(end));
+    image.corrupt_keys.erase(image.corrupt_keys.lower_bound(begin),
+                             image.corrupt_keys.lower_bound(end));
+  }
   for (RecordingBatch::Update& update : batch.updates) {
     DeviceImage::StoreEntry& entry = device_.image.store_entries[update.entry.key];
     if (!update.is_merge) entry.values.clear();

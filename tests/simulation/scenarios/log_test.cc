@@ -172,9 +172,10 @@ TEST_F(LogTest, ReplicaThatLearnsOfAHigherOwnIncarnationRegistersAgain) {
   // Two restarts register incarnations 2 and 3 with the witness only.
   const Nodes others = select_storage({2, 3, 4, 5});
   const RuleId silent_witness = drop(witness, others);
-  const RuleId no_registration = add_rule<RestartRequest>(
-      replica, others,
-      [](const Envelope& envelope) { return envelope.get_if<RestartRequest>()->incarnation == 0; });
+  const RuleId no_registration =
+      add_rule<RestartRequest>(replica, others, [](const Envelope& envelope) {
+        return envelope.get_if<RestartRequest>()->incarnation == Incarnation();
+      });
   for (int count = 0; count < 2; ++count) {
     restart(replica);
     run_for(50ms);
@@ -183,9 +184,10 @@ TEST_F(LogTest, ReplicaThatLearnsOfAHigherOwnIncarnationRegistersAgain) {
   const RuleId hidden_witness = drop(witness, replica);
   restart_empty(replica);
 
-  const auto wait_for_incarnation = [&](Incarnation incarnation) {
+  const auto wait_for_incarnation = [&](std::uint32_t start_count) {
     wait_for_message<LogStatusReport>(replica, [=](const LogStatusReport& report) {
-      return report.status.slot == 0 && report.status.incarnations.front() == incarnation;
+      return report.status.slot == 0 &&
+             report.status.incarnations.front().start_count == start_count;
     });
   };
   wait_for_incarnation(2);

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "protocol/topology.h"
+
+namespace quorate {
+
+// Counts the changes of a volume's membership. A node is at version 0 until it has learned one.
+using MembershipVersion = std::uint32_t;
+inline constexpr MembershipVersion kInitialMembershipVersion = 1;
+
+struct Member {
+  NodeInfo info;
+  // The storage node gives up its replicas and gets no new ones.
+  bool is_draining = false;
+
+  bool operator==(const Member&) const = default;
+};
+
+// One node's tenure of one replica of a group.
+struct Assignment {
+  NodeId node{};
+  // The version that made the assignment.
+  MembershipVersion version = 0;
+
+  bool operator==(const Assignment&) const = default;
+};
+
+// The learner stores the group's segment and counts in no quorum, until it is promoted to replace
+// the replica at replica_index.
+struct ReplicaMove {
+  std::uint8_t replica_index = 0;
+  NodeId learner{};
+
+  bool operator==(const ReplicaMove&) const = default;
+};
+
+// Group i holds segment i and log i, where those exist. Replicas 2z and 2z + 1 are in zone z.
+struct ReplicaGroup {
+  std::array<Assignment, kReplicaCount> replicas{};
+  std::optional<ReplicaMove> move;
+
+  bool operator==(const ReplicaGroup&) const = default;
+};
+
+// The nodes of a volume, and which of them hold each segment and log.
+struct Membership {
+  MembershipVersion version = 0;
+  std::uint32_t segment_count = 1;
+  std::vector<Member> members;
+  // Empty at version 0.
+  std::vector<ReplicaGroup> groups;
+
+  // These return nullptr if node is not a member.
+  [[nodiscard]] const Member* find_member(NodeId node) const;
+  [[nodiscard]] Member* find_member(NodeId node);
+
+  // Returns the number of groups of which node is a replica or the learner.
+  [[nodiscard]] std::size_t count_groups(NodeId node) const;
+
+  bool operator==(const Membership&) const = default;
+};
+
+// The checksum tells apart the initial memberships of nodes that were configured differently.
+struct MembershipId {
+  MembershipVersion version = 0;
+  std::uint32_t checksum = 0;
+
+  bool operator==(const MembershipId&) const = default;
+};
+
+// Spreads the groups evenly over the storage nodes. Requires at least two in each zone.
+[[nodiscard]] Membership create_initial_membership(const Topology& topology);
+
+}  // namespace quorate

@@ -1,0 +1,155 @@
+#include "protocol/membership_planner.h"
+
+#include <algorithm>
+#include <functional>
+#include <span>
+
+#include "base/probe.h"
+
+namespace quorate {
+namespace {
+
+using State = NodeHealth::State;
+
+class Planner {
+ public:
+  Planner(Membership& membership, const std::map<NodeId, NodeHealth>& health)
+      : membership_(membership), health_(health) {}
+
+  // Starts and cancels moves so that these groups are spread evenly.
+  void plan_moves(std::span<ReplicaGroup> groups) {
+    loads_.clear();
+    for (const ReplicaGroup& group : groups) {
+      for (const Assignment& replica : group.replicas) {
+        ++loads_[replica.node];
+      }
+      if (group.move) shift_load(get_source(group, *group.move), group.move->learner);
+    }
+    for (ReplicaGroup& group : groups) {
+      cancel_needless_move(group);
+    }
+    for (ReplicaGroup& group : groups) {
+      start_move(group, [&](NodeId source, NodeId /*target*/) { return is_leaving(source); });
+    }
+    for (ReplicaGroup& group : groups) {
+      if (count_ready_replicas(group) < kReplicaCount) continue;
+      start_move(group, std::bind_front(&Planner::is_overloaded, this));
+    }
+  }
+
+  // Promotes one learner, wherever it can be, because a promoted node briefly stops voting (M4).
+  void promote_learner() {
+    std::optional<NodeId> promoted;
+    for (std::size_t index = 0; index < membership_.groups.size(); ++index) {
+      ReplicaGroup& group = membership_.groups[index];
+      const std::optional<ReplicaMove> move = group.move;
+      if (!move || (promoted && promoted != move->learner) || !can_promote(index, *move)) continue;
+      PROBE("membership.promoted_learner");
+      promoted = move->learner;
+      group.replicas.at(move->replica_index) = {move->learner, membership_.version + 1};
+      group.move.reset();
+    }
+  }
+
+ private:
+  static NodeId get_source(const ReplicaGroup& group, ReplicaMove move) {
+    return group.replicas.at(move.replica_index).node;
+  }
+
+  [[nodiscard]] State get_state(NodeId node) const {
+    const auto health = health_.find(node);
+    return health == health_.end() ? State::kUnready : health->second.state;
+  }
+
+  [[nodiscard]] bool is_leaving(NodeId node) const {
+    return get_state(node) == State::kFailed || membership_.find_member(node)->is_draining;
+  }
+
+  bool is_overloaded(NodeId node, NodeId other) { return loads_[node] > loads_[other] + 1; }
+
+  void shift_load(NodeId source, NodeId target) {
+    --loads_[source];
+    ++loads_[target];
+  }
+
+  [[nodiscard]] std::size_t count_ready_replicas(const ReplicaGroup& group) const {
+    return std::ranges::count_if(group.replicas, [&](const Assignment& replica) {
+      return get_state(replica.node) == State::kReady;
+    });
+  }
+
+  void cancel_needless_move(ReplicaGroup& group) {
+    if (!group.move) return;
+    const NodeId source = get_source(group, *group.move);
+    const NodeId learner = group.move->learner;
+    const bool is_source_back =
+        get_state(source) == State::kReady && !is_leaving(source) && is_overloaded(learner, source);
+    if (!is_leaving(learner) && !is_source_back && !is_blocking_repair(group, source)) return;
+    PROBE("membership.cancelled_move");
+    shift_load(learner, source);
+    group.move.reset();
+  }
+
+  // A group has one move at a time, and that of a working replica waits for the failed ones.
+  bool is_blocking_repair(const ReplicaGroup& group, NodeId source) {
+    return get_state(source) != State::kFailed &&
+           std::ranges::any_of(group.replicas, [&](const Assignment& replica) {
+             return get_state(replica.node) == State::kFailed;
+           });
+  }
+
+  // Returns the least loaded node of the zone that could join group.
+  std::optional<NodeId> find_target(const ReplicaGroup& group, std::size_t zone) {
+    std::optional<NodeId> target;
+    for (const auto& [info, is_draining] : membership_.members) {
+      const bool is_eligible = !info.slot && info.zone == zone && !is_draining &&
+                               get_state(info.id) == State::kReady &&
+                               std::ranges::count(group.replicas, info.id, &Assignment::node) == 0;
+      if (is_eligible && (!target || loads_[info.id] < loads_[*target])) target = info.id;
+    }
+    return target;
+  }
+
+  template <typename Predicate>
+  void start_move(ReplicaGroup& group, Predicate should_move) {
+    for (std::uint8_t index = 0; index < std::uint8_t{kReplicaCount} && !group.move; ++index) {
+      const NodeId source = group.replicas.at(index).node;
+      const std::optional<NodeId> target = find_target(group, index / kReplicasPerZone);
+      if (!target || !should_move(source, *target) || is_blocking_repair(group, source)) continue;
+      group.move = {.replica_index = index, .learner = *target};
+      shift_load(source, *target);
+    }
+  }
+
+  // The new log replica needs four active peers (M3), and counts as failed until it has them. A
+  // replica that has not failed is therefore replaced only while its five peers are ready.
+  [[nodiscard]] bool can_promote(std::size_t group_index, ReplicaMove move) const {
+    const ReplicaGroup& group = membership_.groups[group_index];
+    const State source_state = get_state(get_source(group, move));
+    const std::size_t ready_peer_count =
+        count_ready_replicas(group) - (source_state == State::kReady ? 1 : 0);
+    return ready_peer_count >= (source_state == State::kFailed ? kQuorum : kReplicaCount - 1) &&
+           get_state(move.learner) == State::kReady &&
+           !std::ranges::binary_search(health_.at(move.learner).incomplete_segments, group_index);
+  }
+
+  Membership& membership_;
+  const std::map<NodeId, NodeHealth>& health_;
+  // The number of replicas per node once the moves have ended.
+  std::map<NodeId, int> loads_;
+};
+
+}  // namespace
+
+Membership plan_replica_moves(Membership membership, const std::map<NodeId, NodeHealth>& health) {
+  Planner planner(membership, health);
+  const std::vector<ReplicaGroup> initial_groups = membership.groups;
+  // The groups that have a log cost more than the others, so they are balanced by themselves.
+  planner.plan_moves(std::span(membership.groups).first(kSlotCount));
+  planner.plan_moves(std::span(membership.groups).subspan(kSlotCount));
+  // A learner's health says nothing about a move that starts in this step.
+  if (membership.groups == initial_groups) planner.promote_learner();
+  return membership;
+}
+
+}  // namespace quorate

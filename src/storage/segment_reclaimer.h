@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include "base/probe.h"
+#include "protocol/placement.h"
+#include "storage/page_database.h"
+
+namespace quorate {
+
+// Erases the pages of the segments that this node no longer stores (M6). It looks at one segment
+// after another, for ever, so a crash leaves nothing behind.
+class SegmentReclaimer {
+ public:
+  SegmentReclaimer(PageDatabase& database, absl::AnyInvocable<bool(SegmentId)> is_obsolete)
+      : database_(database), is_obsolete_(std::move(is_obsolete)) {}
+
+  // Has no effect while the previous step is running.
+  void start_step() {
+    if (std::exchange(is_running_, true)) return;
+    database_.scan_pages(next_page_, kLastPage, 1,
+                         [this](const Result<std::vector<CopiedPage>>& pages) {
+                           is_running_ = false;
+                           next_page_ = PageId::kNone;
+                           if (pages && !pages->empty()) visit(get_segment(pages->front().page));
+                         });
+  }
+
+ private:
+  void visit(SegmentId segment) {
+    next_page_ = get_first_page(segment + 1);
+    if (!is_obsolete_(segment)) return;
+    PROBE("pages.erased_segment");
+    is_running_ = true;
+    database_.erase_segment(segment, [this](const Result<void>&) { is_running_ = false; });
+  }
+
+  PageDatabase& database_;
+  absl::AnyInvocable<bool(SegmentId)> is_obsolete_;
+  PageId next_page_ = PageId::kNone;
+  bool is_running_ = false;
+};
+
+}  // namespace quorate
