@@ -162,6 +162,8 @@ void add_transaction_options(CLI::App& command, BenchArguments& arguments) {
       ->check(CLI::PositiveNumber);
   command.add_option("--timeout-ms", options.timeout_ms, "Leave a writer that is silent this long")
       ->check(CLI::PositiveNumber);
+  command.add_flag("--standby-connections", options.opens_standby_connections,
+                   "Give each client an idle connection to the writer that it would fail over to");
   command.add_option("--max-tries", options.max_tries, "Attempts per transaction on 40001")
       ->check(CLI::PositiveNumber);
   command.add_flag_callback(

@@ -55,38 +55,50 @@ LoadClient::LoadClient(RunContext& context, const PlannedClient& client, FiberWa
   class_distribution_ = {weights.begin(), weights.end()};
 }
 
+Result<void> LoadClient::open_connections() {
+  TRY(connect_to_any_writer());
+  if (!context_.plan.options.opens_standby_connections) return {};
+  standby_connection_ = TRY(connect_to_writer(get_next_writer_index()));
+  waiter_.forget_socket();
+  return {};
+}
+
 Result<void> LoadClient::connect_to_any_writer() {
   for (std::size_t try_count = 1;; ++try_count) {
-    Result<void> result = connect_to_writer();
-    if (result) return result;
+    Result<Connection> connection = connect_to_writer(writer_index_);
+    if (connection) {
+      connection_ = std::move(*connection);
+      return {};
+    }
     switch_writer();
-    if (try_count == context_.plan.dsns.size()) return result;
+    if (try_count == context_.plan.dsns.size()) return Failure(connection.error());
   }
 }
 
-Result<void> LoadClient::connect_to_writer() {
+Result<Connection> LoadClient::connect_to_writer(std::size_t writer_index) {
   const RunPlan& plan = context_.plan;
   const bool is_starting = context_.end_time.load() == Clock::time_point::max();
-  connection_ = TRY(Connection::open(
-      plan.dsns[writer_index_], is_starting ? kLongTimeout : milliseconds(plan.options.timeout_ms),
+  Connection connection = TRY(Connection::open(
+      plan.dsns[writer_index], is_starting ? kLongTimeout : milliseconds(plan.options.timeout_ms),
       waiter_));
   for (const std::string& statement : plan.set_statements) {
-    TRY(connection_->execute(statement));
+    TRY(connection.execute(statement));
   }
-  TRY(connection_->enqueue_prepare("begin", "BEGIN"));
-  TRY(connection_->enqueue_prepare("commit", "COMMIT"));
+  TRY(connection.enqueue_prepare("begin", "BEGIN"));
+  TRY(connection.enqueue_prepare("commit", "COMMIT"));
   for (const PlannedClass& transaction : plan.classes) {
     for (const PlannedStatement& statement : transaction.statements) {
-      TRY(connection_->enqueue_prepare(statement.name, statement.sql.sql));
+      TRY(connection.enqueue_prepare(statement.name, statement.sql.sql));
     }
   }
-  return connection_->run_pipeline([](const PGresult& /*result*/) {});
+  TRY(connection.run_pipeline([](const PGresult& /*result*/) {}));
+  return connection;
 }
 
 void LoadClient::switch_writer() {
-  connection_.reset();
+  connection_ = std::exchange(standby_connection_, std::nullopt);
   waiter_.forget_socket();
-  writer_index_ = (writer_index_ + 1) % context_.plan.dsns.size();
+  writer_index_ = get_next_writer_index();
 }
 
 void LoadClient::run_transaction(std::size_t class_index, Clock::time_point scheduled_time) {

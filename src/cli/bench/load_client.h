@@ -25,8 +25,8 @@ class LoadClient {
  public:
   LoadClient(RunContext& context, const PlannedClient& client, FiberWaiter& waiter);
 
-  // Connects to the first writer that accepts, starting with this client's.
-  Result<void> connect_to_any_writer();
+  // Opens the connections that the client starts the run with.
+  Result<void> open_connections();
 
   std::size_t draw_class_index() { return class_distribution_(random_); }
 
@@ -34,7 +34,12 @@ class LoadClient {
   void run_transaction(std::size_t class_index, Clock::time_point scheduled_time);
 
  private:
-  Result<void> connect_to_writer();
+  // Connects to the first writer that accepts, starting with this client's.
+  Result<void> connect_to_any_writer();
+  Result<Connection> connect_to_writer(std::size_t writer_index);
+  [[nodiscard]] std::size_t get_next_writer_index() const {
+    return (writer_index_ + 1) % context_.plan.dsns.size();
+  }
   void switch_writer();
   Outcome retry_until_decided(const PlannedClass& transaction, TransactionResult& result);
   Result<void> execute_interactive(const PlannedClass& transaction, const Variables& variables);
@@ -50,6 +55,10 @@ class LoadClient {
   std::size_t region_;
   std::size_t writer_index_;
   std::optional<Connection> connection_;
+  // To the next writer. libpq 15 computes for milliseconds per connection, under a process-wide
+  // lock, so without it a failover measures the client (journal/failover.md). Off by default,
+  // because it doubles the connection count.
+  std::optional<Connection> standby_connection_;
   // Whether the current attempt has sent everything that a commit needs.
   bool is_commit_sent_ = false;
 };

@@ -136,7 +136,7 @@ class LoadGenerator {
 
   void run_client(std::size_t client_index, ArrivalSchedule* schedule, FiberWaiter& waiter) {
     LoadClient client(context_, plan_.clients[client_index], waiter);
-    connection_results_[client_index] = client.connect_to_any_writer();
+    connection_results_[client_index] = client.open_connections();
     pending_connections_.count_down();
     poll_until(waiter, [&] { return context_.end_time.load() != Clock::time_point::max(); });
     const bool is_bulk_client = std::cmp_equal(client_index, plan_.options.client_count);
@@ -180,7 +180,7 @@ class LoadGenerator {
   std::atomic<std::int64_t> unsent_count_ = 0;
 };
 
-// Each client holds two descriptors, and the usual soft limit is 1024.
+// Each client holds up to three descriptors, and the usual soft limit is 1024.
 void raise_descriptor_limit() {
   rlimit limit = {};
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;

@@ -34,6 +34,7 @@ struct RunOptions {
   double bulk_update_interval_seconds = 0;
   std::int64_t bulk_row_count = 100'000;
   int timeout_ms = 5'000;
+  bool opens_standby_connections = false;
   int max_tries = 100;
   bool adds_idempotency_keys = true;
   std::uint64_t seed = 1;
