@@ -4,14 +4,10 @@
 #include "base/probe.h"
 #include "btree/merge.h"
 #include "btree/search.h"
+#include "txn/internal_trees.h"
 
 namespace quorate {
 namespace {
-
-// Above the ids of get_system_tree. The list maps a serial number to a root. The progress has a
-// tree of its own, so that freeing pages never conflicts with a transaction that drops a tree.
-constexpr TreeId kListTree{(std::uint64_t{1} << 32U) + 1};
-constexpr TreeId kProgressTree{(std::uint64_t{1} << 32U) + 2};
 
 // A tree is freed from the root down, and each level from left to right.
 struct Progress {
@@ -36,22 +32,23 @@ struct ListEntry {
 
 Result<void> record_dropped_tree(Transaction& transaction, TreeId tree) {
   ListEntry entry{.tree = tree};
-  const auto last = transaction.scan(kListTree, {}, ScanDirection::kBackward, ReadMode::kSnapshot);
+  const auto last =
+      transaction.scan(kDroppedTreeListTree, {}, ScanDirection::kBackward, ReadMode::kSnapshot);
   if (TRY(last->advance())) entry.number = TRY(decode<ListEntry>(last->get_value())).number + 1;
-  return transaction.put(kListTree, make_list_key(entry.number), encode(entry));
+  return transaction.put(kDroppedTreeListTree, make_list_key(entry.number), encode(entry));
 }
 
 Result<bool> free_dropped_pages(PageTransaction& transaction, std::size_t max_page_count) {
-  const auto stored = TRY(transaction.get(kProgressTree, "", ReadMode::kSnapshot));
+  const auto stored = TRY(transaction.get(kDroppedTreeProgressTree, "", ReadMode::kSnapshot));
   Progress progress = stored ? TRY(decode<Progress>(*stored)) : Progress();
   if (progress.next_page == PageId::kNone) {
-    const auto entry =
-        TRY(transaction.get(kListTree, make_list_key(progress.tree_count), ReadMode::kSnapshot));
+    const auto entry = TRY(transaction.get(kDroppedTreeListTree, make_list_key(progress.tree_count),
+                                           ReadMode::kSnapshot));
     if (!entry) return false;
     progress = {.tree_count = progress.tree_count + 1,
                 .next_page = TRY(decode<ListEntry>(*entry)).tree};
   }
-  TRY(transaction.restructure(kProgressTree, [&](PageSource& source) -> Result<void> {
+  TRY(transaction.restructure(kDroppedTreeProgressTree, [&](PageSource& source) -> Result<void> {
     for (std::size_t count = 0; count < max_page_count && progress.next_page != PageId::kNone;
          ++count) {
       PROBE("txn.freed_dropped_page");
@@ -66,7 +63,7 @@ Result<bool> free_dropped_pages(PageTransaction& transaction, std::size_t max_pa
     }
     return {};
   }));
-  TRY(transaction.put(kProgressTree, "", encode(progress)));
+  TRY(transaction.put(kDroppedTreeProgressTree, "", encode(progress)));
   return true;
 }
 

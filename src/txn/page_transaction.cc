@@ -15,6 +15,10 @@ constexpr std::size_t kMaxPageCount = 262'144;
 constexpr std::size_t kMaxRedoBytes = std::size_t{96} << 20U;
 constexpr std::size_t kPagesPerSpillAttempt = 256;
 
+Failure make_spill_error() {
+  return make_error(ErrorCode::kUnavailable, "could not store the pages of a large transaction");
+}
+
 }  // namespace
 
 class PageTransaction::RangeCursor final : public Cursor {
@@ -43,23 +47,25 @@ class PageTransaction::RangeCursor final : public Cursor {
 };
 
 PageTransaction::PageTransaction(Writer& writer, ClientFiber& fiber, MaintenanceQueue& maintenance,
-                                 Visibility visibility, bool is_serializable,
-                                 std::size_t spill_page_count)
+                                 Visibility visibility, bool is_serializable, SpillRegistry& spills)
     : writer_(writer),
       fiber_(fiber),
       maintenance_(maintenance),
+      spills_(spills),
       is_serializable_(is_serializable),
       start_time_(writer.get_context().get_time()),
       recovery_count_(writer.get_recovery_count()),
       cache_generation_(writer.get_cache().get_generation()),
       schema_version_(writer.get_schema().get_version()),
       view_(writer, fiber, visibility),
-      spill_page_count_(spill_page_count),
-      next_spill_page_count_(spill_page_count) {
+      next_spill_page_count_(spills.get_spill_page_count()) {
   fiber.start_time_slice();
 }
 
 PageTransaction::~PageTransaction() {
+  for (const auto& [generation, witness] : spill_witnesses_) {
+    spills_.release_witness(witness);
+  }
   if (writer_.get_cache().get_generation() != cache_generation_) return;
   for (const PageId page : pinned_pages_) {
     writer_.get_cache().unpin(page);
@@ -179,33 +185,62 @@ Result<void> PageTransaction::finish_write() {
 // commits, so that is invisible, and a bulk load needs neither much memory nor a huge log entry.
 Result<void> PageTransaction::spill_private_pages() {
   // A rollback makes the pages allocated since the last savepoint unreachable, but restores others.
+  const std::uint64_t generation = buffer_.get_savepoint_generation();
+  const auto witness = spill_witnesses_.find(generation);
   std::vector<PageAccess> pages = buffer_.take_pages([&](PageId page) {
     const auto allocation = private_pages_.find(page);
-    return allocation != private_pages_.end() &&
-           allocation->second == buffer_.get_savepoint_generation();
+    return allocation != private_pages_.end() && allocation->second == generation &&
+           (witness == spill_witnesses_.end() || witness->second != page);
   });
-  next_spill_page_count_ = buffer_.get_page_count() + spill_page_count_;
-  for (auto page = pages.begin(); page != pages.end();) {
-    PROBE("txn.spilled_pages");
-    const auto attempt = std::make_shared<Attempt>();
-    for (; page != pages.end() && attempt->pages.size() < kPagesPerSpillAttempt; ++page) {
-      attempt->pages.push_back(std::move(*page));
-    }
-    if (writer_.get_recovery_count() == recovery_count_) {
-      writer_.submit(attempt);
-      fiber_.wait_until(attempt->on_settled, [&] { return attempt->is_settled(); });
-    }
-    if (attempt->state != AttemptState::kCommitted) {
-      has_lost_pages_ = true;
-      if (attempt->abort_reason && attempt->abort_reason->cause != AbortCause::kNoQuorum) {
-        return view_.request_restart();
-      }
-      return make_error(ErrorCode::kUnavailable,
-                        "could not store the pages of a large transaction");
-    }
-  }
   is_long_ = true;
+  Result<void> result = register_spill(pages);
+  next_spill_page_count_ = buffer_.get_page_count() + spills_.get_spill_page_count();
+  for (std::span rest = pages; result && !rest.empty();) {
+    const std::span batch = rest.first(std::min(rest.size(), kPagesPerSpillAttempt));
+    rest = rest.subspan(batch.size());
+    result = commit_spill(batch);
+  }
+  has_lost_pages_ |= !result;
+  return result;
+}
+
+Result<void> PageTransaction::register_spill(const std::vector<PageAccess>& pages) {
+  std::vector<PageId> new_pages;
+  for (const PageAccess& access : pages) {
+    if (access.base_version == 0) new_pages.push_back(access.page);
+  }
+  if (new_pages.empty()) return {};
+  TreeId& witness = spill_witnesses_[buffer_.get_savepoint_generation()];
+  if (witness == PageId::kNone) {
+    PageHandle root = allocate_page();
+    witness = root.id;
+    edit_page(std::move(root)).apply(FormatPage());
+    TRY(store_entry(*this, witness, "", "", OnExistingKey::kReplace));
+  }
+  if (!spills_.register_pages(witness, new_pages)) return make_spill_error();
   return {};
+}
+
+Result<void> PageTransaction::commit_spill(std::span<PageAccess> pages) {
+  PROBE("txn.spilled_pages");
+  if (writer_.get_recovery_count() != recovery_count_) return view_.request_restart();
+  const auto attempt = std::make_shared<Attempt>();
+  std::ranges::move(pages, std::back_inserter(attempt->pages));
+  writer_.submit(attempt);
+  fiber_.wait_until(attempt->on_settled, [&] { return attempt->is_settled(); });
+  if (attempt->state == AttemptState::kCommitted) return {};
+  if (attempt->abort_reason && attempt->abort_reason->cause != AbortCause::kNoQuorum) {
+    return view_.request_restart();
+  }
+  return make_spill_error();
+}
+
+Result<PageHandle> PageTransaction::read_spilled_page(PageId id) {
+  PageHandle page = TRY(view_.read_newest_page(id));
+  // Once the epoch has ended, any writer may free the page.
+  if (writer_.get_recovery_count() != recovery_count_) return view_.request_restart();
+  page.is_committed = false;
+  return page;
 }
 
 // --- PageSource ---
@@ -215,10 +250,7 @@ Result<PageHandle> PageTransaction::read_page(PageId id) {
   if (access != nullptr && access->kind == RecordKind::kWrite) {
     return PageHandle{.id = id, .version = access->base_version, .image = access->image};
   }
-  if (!private_pages_.contains(id)) return view_.read_page(id);
-  PageHandle spilled = TRY(view_.read_newest_page(id));
-  spilled.is_committed = false;
-  return spilled;
+  return private_pages_.contains(id) ? read_spilled_page(id) : view_.read_page(id);
 }
 
 void PageTransaction::prefetch_pages(std::span<const PageId> ids) {

@@ -2,8 +2,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
+
 #include "txn/maintenance_queue.h"
 #include "txn/read_view.h"
+#include "txn/spill_registry.h"
 #include "txn/write_buffer.h"
 
 namespace quorate {
@@ -13,7 +16,7 @@ class PageTransaction final : public Transaction, private PageSource {
  public:
   // Requires an available writer.
   PageTransaction(Writer& writer, ClientFiber& fiber, MaintenanceQueue& maintenance,
-                  Visibility visibility, bool is_serializable, std::size_t spill_page_count);
+                  Visibility visibility, bool is_serializable, SpillRegistry& spills);
   PageTransaction(const PageTransaction&) = delete;
   PageTransaction& operator=(const PageTransaction&) = delete;
   ~PageTransaction() override;
@@ -40,6 +43,8 @@ class PageTransaction final : public Transaction, private PageSource {
 
   // Keeps other transactions from reading this one's pages while it is undecided.
   void hide_until_committed() { is_hidden_ = true; }
+
+  void disable_spilling() { next_spill_page_count_ = std::numeric_limits<std::size_t>::max(); }
 
   [[nodiscard]] const ReadView& get_view() const { return view_; }
   [[nodiscard]] const std::vector<Separator>& get_splits() const { return buffer_.get_splits(); }
@@ -76,6 +81,9 @@ class PageTransaction final : public Transaction, private PageSource {
   Result<void> begin_operation(TreeId tree);
   Result<void> finish_write();
   Result<void> spill_private_pages();
+  Result<void> register_spill(const std::vector<PageAccess>& pages);
+  Result<void> commit_spill(std::span<PageAccess> pages);
+  Result<PageHandle> read_spilled_page(PageId id);
   void observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode mode);
   Result<void> observe_key(TreeId tree, std::string_view key);
   void lock_page(TreeId tree, const PageHandle& page);
@@ -85,6 +93,7 @@ class PageTransaction final : public Transaction, private PageSource {
   Writer& writer_;
   ClientFiber& fiber_;
   MaintenanceQueue& maintenance_;
+  SpillRegistry& spills_;
   bool is_serializable_;
   MonotonicTime start_time_;
   std::uint64_t recovery_count_;
@@ -103,7 +112,8 @@ class PageTransaction final : public Transaction, private PageSource {
   // Splits in trees whose root this transaction has written, to be added to their parents by
   // itself.
   std::vector<Separator> unposted_splits_;
-  std::size_t spill_page_count_;
+  // By savepoint generation, because a rollback undoes whole generations. See SpillRegistry.
+  std::map<std::uint64_t, TreeId> spill_witnesses_;
   std::size_t next_spill_page_count_;
   bool is_long_ = false;
   bool is_hidden_ = false;

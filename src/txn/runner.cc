@@ -51,7 +51,7 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
   contender_.kind = TurnKind::kExclusive;
   return std::make_unique<PageTransaction>(writer_, fiber_, services_.maintenance,
                                            Visibility::kCommitted, options.is_serializable,
-                                           services_.spill_page_count);
+                                           services_.spills);
 }
 
 Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
@@ -96,7 +96,7 @@ Result<void> Runner::run_with_retries(const TransactionOptions& options, TurnKin
     auto transaction = std::make_unique<PageTransaction>(
         writer_, fiber_, services_.maintenance,
         contender.kind == TurnKind::kShared ? Visibility::kUndecidedLeaves : Visibility::kCommitted,
-        options.is_serializable, services_.spill_page_count);
+        options.is_serializable, services_.spills);
     Result<void> result = body(*transaction);
     const bool needs_restart = transaction->get_view().needs_restart();
     if (transaction->is_long() || (needs_restart && ++restart_count == kMaxRestartCount)) {

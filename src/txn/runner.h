@@ -13,12 +13,12 @@ namespace quorate {
 struct TransactionServices {
   TransactionServices(Writer& page_writer, std::size_t pages_per_spill)
       : writer(page_writer),
-        spill_page_count(pages_per_spill),
+        spills(*this, pages_per_spill),
         scheduler(page_writer),
         conflicts(page_writer, maintenance) {}
 
   Writer& writer;
-  std::size_t spill_page_count;
+  SpillRegistry spills;
   ContentionScheduler scheduler;
   MaintenanceQueue maintenance;
   ConflictTracker conflicts;
@@ -41,9 +41,12 @@ class Runner final : public TransactionRunner {
     fiber_.set_interrupt(std::move(error));
   }
 
-  // Like run_one_shot, but body sees committed pages only.
+  // Like run_one_shot, but body sees committed pages only, and never spills.
   Result<void> run_maintenance(const TransactionOptions& options, PageBody body) {
-    return run_with_retries(options, TurnKind::kExclusive, body);
+    return run_with_retries(options, TurnKind::kExclusive, [&](PageTransaction& transaction) {
+      transaction.disable_spilling();
+      return body(transaction);
+    });
   }
 
  private:

@@ -46,7 +46,16 @@ TreeMaintainer::TreeMaintainer(TransactionServices& services, Duration merge_del
 void TreeMaintainer::start() {
   fibers_.spawn([this] { post_separators(); });
   fibers_.spawn([this] { merge_underfull_leaves(); });
-  fibers_.spawn([this] { free_dropped_trees(); });
+  fibers_.spawn([this] {
+    free_unreachable_pages([](PageTransaction& transaction) {
+      return free_dropped_pages(transaction, kFreedPagesPerTransaction);
+    });
+  });
+  fibers_.spawn([this] {
+    free_unreachable_pages([this](PageTransaction& transaction) {
+      return services_.spills.reclaim_pages(transaction);
+    });
+  });
   for (int count = 0; count < kSplitFiberCount; ++count) {
     fibers_.spawn([this] { split_contended_leaves(); });
   }
@@ -100,17 +109,21 @@ void TreeMaintainer::merge_underfull_leaves() {
   }
 }
 
-void TreeMaintainer::free_dropped_trees() {
+void TreeMaintainer::free_unreachable_pages(
+    absl::FunctionRef<Result<bool>(PageTransaction&)> free_pages) {
   Runner runner(services_);
   while (true) {
     bool has_freed = false;
     // A conflict means that another writer is doing this work.
     const Result<void> result = runner.run_maintenance(
         {.max_retries = 0}, [&](PageTransaction& transaction) -> Result<void> {
-          has_freed = TRY(free_dropped_pages(transaction, kFreedPagesPerTransaction));
+          has_freed = TRY(free_pages(transaction));
           return {};
         });
-    sleep_fiber(result && has_freed ? kFreeingPause : kPollInterval);
+    // Writers that polled in step would split the vote every time.
+    const Duration jitter(services_.writer.get_context().get_loop().generate_random() %
+                          kPollInterval.count());
+    sleep_fiber(result && has_freed ? kFreeingPause : kPollInterval / 2 + jitter);
   }
 }
 

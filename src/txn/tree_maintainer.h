@@ -5,7 +5,7 @@
 namespace quorate {
 
 // Background transactions that change the shape of trees but not their contents: parent updates
-// after splits, splits of contended leaves, merges, and the freeing of dropped trees.
+// after splits, splits of contended leaves, merges, and the freeing of unreachable pages.
 class TreeMaintainer {
  public:
   // A leaf is merged once it has had no delete for merge_delay.
@@ -17,7 +17,9 @@ class TreeMaintainer {
   [[noreturn]] void post_separators();
   [[noreturn]] void split_contended_leaves();
   [[noreturn]] void merge_underfull_leaves();
-  [[noreturn]] void free_dropped_trees();
+  // Runs free_pages in one transaction after another. It returns whether it found any.
+  [[noreturn]] void free_unreachable_pages(
+      absl::FunctionRef<Result<bool>(PageTransaction&)> free_pages);
 
   TransactionServices& services_;
   Duration merge_delay_;

@@ -215,7 +215,26 @@ Result<void> Simulation::check_final_state() {
   }
   TRY(check_history(recorder_.get_dataset(), recorder_.get_history(), *final_read->last_execution));
   cluster_.get_observer().check_served_pages();
-  return {};
+  return check_pages_are_freed(recorder_.get_history().executions[*final_read->last_execution]);
+}
+
+Result<void> Simulation::check_pages_are_freed(const Execution& final_read) {
+  std::vector<TreeId> trees;
+  for (const Read& read : final_read.reads) {
+    const Content& content = recorder_.get_history().versions[read.version].content;
+    if (content.row_tree) trees.push_back(*content.row_tree);
+  }
+  const ProtocolObserver& observer = cluster_.get_observer();
+  // Each pass must free something.
+  for (std::size_t previous_count = SIZE_MAX;;) {
+    const std::vector<PageId> leaked = observer.get_pages().find_leaked_pages(trees);
+    if (leaked.empty()) return {};
+    if (std::exchange(previous_count, leaked.size()) == leaked.size()) {
+      return make_violation("{} unreachable pages are never freed, including {:x}", leaked.size(),
+                            static_cast<std::uint64_t>(leaked.front()));
+    }
+    poll_until([] { return false; }, kRecoveryBound, [&] { return is_fetching_pages(); });
+  }
 }
 
 Result<void> Simulation::check_membership_settles() {

@@ -63,6 +63,7 @@ class Simulation {
   Result<void> check_progress(std::span<const NodeId> writers,
                               const std::vector<RegisterId>& registers);
   Result<void> check_convergence();
+  Result<void> check_pages_are_freed(const Execution& final_read);
 
   Time copy_end_time_{};
   Time move_end_time_{};

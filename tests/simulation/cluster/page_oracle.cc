@@ -1,10 +1,26 @@
 #include "tests/simulation/cluster/page_oracle.h"
 
 #include "base/checksum.h"
+#include "btree/search.h"
 #include "page/redo.h"
 #include "protocol/placement.h"
 
 namespace quorate::simulation {
+namespace {
+
+// Initial trees have low numbers within their segment, and allocated pages have a high bit set.
+bool is_initial_tree(PageId page) {
+  return static_cast<std::uint64_t>(page) -
+             static_cast<std::uint64_t>(get_first_page(get_segment(page))) <
+         (1ULL << 40U);
+}
+
+// The witness of a committed spill stays, and is no larger than a tombstone.
+bool is_spill_witness(const Page& page) {
+  return page.is_leaf() && page.get_entry_count() == 1 && page.get_key(0).empty();
+}
+
+}  // namespace
 
 void PageOracle::record_commit(Slot slot, const EntryHeader& header, const Record& record) {
   const Commit commit = {{slot, header.position.index}, &header.dependencies, record.redo};
@@ -43,6 +59,34 @@ void PageOracle::check_replies() const {
   for (const auto& [id, history] : pages_) {
     check_page(id, history);
   }
+}
+
+std::vector<PageId> PageOracle::find_leaked_pages(std::vector<TreeId> created_trees) const {
+  std::vector<PageId> reachable = std::move(created_trees);
+  std::map<PageId, Page> unvisited;
+  for (const auto& [id, history] : pages_) {
+    Page page;
+    for (const auto& [version, commit] : history.commits) {
+      CHECK(apply_redo(page, commit.redo));
+    }
+    if (history.commits.empty() || is_freed(page) || is_spill_witness(page)) continue;
+    unvisited.emplace(id, page);
+    if (is_initial_tree(id)) reachable.push_back(id);
+  }
+  while (!reachable.empty()) {
+    const auto visited = unvisited.extract(reachable.back());
+    reachable.pop_back();
+    if (!visited) continue;
+    const Page& page = visited.mapped();
+    reachable.push_back(page.get_right_sibling());
+    for (std::size_t index = 0; !page.is_leaf() && index < page.get_entry_count(); ++index) {
+      reachable.push_back(get_child(page, index).value());
+    }
+  }
+  std::vector<PageId> leaked;
+  std::ranges::transform(unvisited, std::back_inserter(leaked),
+                         [](const auto& entry) { return entry.first; });
+  return leaked;
 }
 
 void PageOracle::check_page(PageId id, const PageHistory& history) {

@@ -20,6 +20,10 @@ class PageOracle {
 
   void check_replies() const;
 
+  // Returns the allocated pages that are neither freed nor reachable from an initial tree or from
+  // one of created_trees.
+  [[nodiscard]] std::vector<PageId> find_leaked_pages(std::vector<TreeId> created_trees) const;
+
  private:
   struct Commit {
     EntryId origin;

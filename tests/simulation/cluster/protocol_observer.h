@@ -18,6 +18,7 @@ class ProtocolObserver {
 
   // Checks every page that a replica has served. Requires that all of them are known to be chosen.
   void check_served_pages() const { pages_.check_replies(); }
+  [[nodiscard]] const PageOracle& get_pages() const { return pages_; }
 
   // Returns the entries that some node has treated as chosen.
   [[nodiscard]] Snapshot get_chosen_snapshot() const;

@@ -1,6 +1,7 @@
 // A transaction that allocates thousands of pages commits them ahead of itself.
 
 #include "tests/simulation/scenarios/scenario.h"
+#include "txn/internal_trees.h"
 
 namespace quorate::simulation {
 namespace {
@@ -11,24 +12,28 @@ class LargeTransactionTest : public Scenario {
   static constexpr std::size_t kRowCount = 8000;
   static constexpr std::size_t kRowBytes = 2500;
 
+  static Result<TreeId> fill_new_tree(Transaction& transaction) {
+    const TreeId tree = TRY(transaction.create_tree());
+    for (std::size_t row = 0; row < kRowCount; ++row) {
+      TRY(transaction.insert(tree, fmt::format("{:08}", row),
+                             fmt::format("{:{}}", row, kRowBytes)));
+    }
+    return tree;
+  }
+
   static TransactionPlan plan_bulk_load() {
     return {.body = [](RecordingTransaction& recording) -> Result<void> {
-      Transaction& transaction = recording.get_transaction();
-      const TreeId tree = TRY(transaction.create_tree());
-      for (std::size_t row = 0; row < kRowCount; ++row) {
-        TRY(transaction.insert(tree, fmt::format("{:08}", row),
-                               fmt::format("{:{}}", row, kRowBytes)));
-      }
-      return recording.write_register(kX, {.row_tree = tree});
+      const TreeId tree = TRY(fill_new_tree(recording.get_transaction()));
+      return recording.write_register(kZ, {.row_tree = tree});
     }};
   }
 
-  // Returns the number of intact rows in the tree that kX names.
+  // Returns the number of intact rows in the tree that kZ names.
   std::size_t count_rows(NodeId writer) {
     std::size_t row_count = 0;
     const auto scan = [&](RecordingTransaction& recording) -> Result<void> {
       row_count = 0;
-      const std::optional<TreeId> tree = TRY(recording.read_register(kX))->row_tree;
+      const std::optional<TreeId> tree = TRY(recording.read_register(kZ))->row_tree;
       if (!tree) return {};
       const auto cursor =
           recording.get_transaction().scan(*tree, {}, ScanDirection::kForward, ReadMode::kSnapshot);
@@ -43,8 +48,9 @@ class LargeTransactionTest : public Scenario {
   }
 
   void wait_for_early_commit() {
-    wait_for_message<ChosenEntry>(
-        {kWriterA}, [](const ChosenEntry& chosen) { return !chosen.entry.attempts.empty(); });
+    wait_for_message<ChosenEntry>({kWriterA}, [](const ChosenEntry& chosen) {
+      return chosen.entry.attempts.size() > kRowBytes * 100;
+    });
   }
 };
 
@@ -65,6 +71,67 @@ TEST_F(LargeTransactionTest, PagesOfACrashedTransactionAreNeitherVisibleNorReuse
 
   commit(kWriterA, plan_bulk_load());
   EXPECT_EQ(count_rows(kWriterB), kRowCount);
+}
+
+// In the following tests, the final checks fail unless every unreachable page is freed.
+
+TEST_F(LargeTransactionTest, PagesOfAFailedTransactionAreFreed) {
+  const auto load_and_fail = [](RecordingTransaction& transaction) -> Result<void> {
+    TRY(plan_bulk_load().body(transaction));
+    return make_error(ErrorCode::kQueryCanceled, "canceled");
+  };
+  EXPECT_EQ(run(kWriterA, {.body = load_and_fail}), Outcome::kFailed);
+}
+
+TEST_F(LargeTransactionTest, RollbackToASavepointFreesOnlyTheLaterPages) {
+  const auto load_twice = [](RecordingTransaction& recording) -> Result<void> {
+    TRY(plan_bulk_load().body(recording));
+    Transaction& transaction = recording.get_transaction();
+    const SavepointId savepoint = transaction.create_savepoint();
+    TRY(fill_new_tree(transaction));
+    transaction.roll_back_to(savepoint);
+    return {};
+  };
+  commit(kWriterA, {.body = load_twice});
+  run_for(3s);
+  EXPECT_EQ(count_rows(kWriterB), kRowCount);
+}
+
+TEST_F(LargeTransactionTest, PagesOfAnUndecidedTransactionAreNotFreed) {
+  std::optional<RuleId> held_reports;
+  const auto load_and_hold_reports = [&](RecordingTransaction& transaction) -> Result<void> {
+    TRY(plan_bulk_load().body(transaction));
+    sleep_fiber(2s);
+    held_reports = hold<LogStatusReport>(kAnyNode, kAnyNode);
+    return {};
+  };
+  const TransactionRecord& load = start(kWriterA, {.body = load_and_hold_reports});
+  wait_until([&] { return held_reports.has_value(); });
+  run_for(700ms);
+  remove_rule(held_reports.value());
+
+  EXPECT_EQ(wait_for_outcome(load), Outcome::kCommitted);
+  run_for(3s);
+  EXPECT_EQ(count_rows(kWriterB), kRowCount);
+}
+
+TEST_F(LargeTransactionTest, TransactionThatOutlivesItsEpochDoesNotReadItsFreedPages) {
+  Result<std::optional<std::string_view>> late_read;
+  const auto load_and_read_later = [&](RecordingTransaction& recording) -> Result<void> {
+    const TreeId tree = TRY(fill_new_tree(recording.get_transaction()));
+    set_paused(kWriterA, true);
+    sleep_fiber(5s);
+    late_read = recording.get_transaction().get(tree, "00000000", ReadMode::kSnapshot);
+    TRY(late_read);
+    return {};
+  };
+  const TransactionRecord& load = start(kWriterA, make_interactive({.body = load_and_read_later}));
+  run_for(4s);
+  set_paused(kWriterA, false);
+
+  wait_for_outcome(load);
+  ASSERT_FALSE(late_read);
+  EXPECT_EQ(late_read.error()->code, ErrorCode::kSerializationFailure);
 }
 
 class EarlySpillTest : public Scenario {
@@ -91,18 +158,20 @@ class EarlySpillTest : public Scenario {
 TEST_F(EarlySpillTest, SearchThroughAnUndecidedLeafLinksNoSpilledPageIntoTheTree) {
   commit(kWriterA, plan_put_rows(0, 6));
   run_for(100ms);
-  // Spills have priority 0, and the first attempt with another is the load itself.
+  // Spills have priority 0. The first attempt that neither spills nor registers a spill is the load
+  // itself.
   std::optional<AttemptSequence> load_sequence;
   const RuleId no_votes =
       add_rule<VoteRequest>({kWriterA}, kAnyNode, [&](const Envelope& envelope) {
         bool has_load = false;
-        for_each_attempt(envelope.get_if<VoteRequest>()->attempts,
-                         [&](const AttemptRecords& attempt) {
-                           if (!load_sequence && attempt.priority != 0) {
-                             load_sequence = attempt.sequence;
-                           }
-                           has_load = has_load || attempt.sequence == load_sequence;
-                         });
+        for_each_attempt(
+            envelope.get_if<VoteRequest>()->attempts, [&](const AttemptRecords& attempt) {
+              if (!load_sequence && attempt.priority != 0 &&
+                  std::ranges::count(attempt.records, kSpilledPageTree, &Record::page) == 0) {
+                load_sequence = attempt.sequence;
+              }
+              has_load = has_load || attempt.sequence == load_sequence;
+            });
         return !has_load;
       });
   start(kWriterA, plan_put_rows(6, 40));

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "page/page_id.h"
+
+namespace quorate {
+
+// The trees that this layer keeps for itself. Their ids are above those of get_system_tree.
+
+// Maps a serial number to the root of a dropped tree.
+inline constexpr TreeId kDroppedTreeListTree{(std::uint64_t{1} << 32U) + 1};
+// Separate, so that freeing pages never conflicts with a transaction that drops a tree.
+inline constexpr TreeId kDroppedTreeProgressTree{(std::uint64_t{1} << 32U) + 2};
+// See SpillRegistry.
+inline constexpr TreeId kSpilledPageTree{(std::uint64_t{1} << 32U) + 3};
+
+}  // namespace quorate

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <vector>
+
+#include "txn/transaction_manager.h"
+
+namespace quorate {
+
+class PageTransaction;
+struct TransactionServices;
+
+// The volume's list of the pages that large transactions have committed ahead of themselves, so
+// that those of a transaction that never commits can be freed.
+//
+// Each listed page has a *witness*: a tree that the transaction writes and does not spill. The
+// witness is therefore non-empty if and only if the transaction, and the part of it that allocated
+// the page, has committed.
+class SpillRegistry {
+ public:
+  // A transaction spills its new pages whenever it has buffered spill_page_count more.
+  SpillRegistry(TransactionServices& services, std::size_t spill_page_count)
+      : services_(services), spill_page_count_(spill_page_count) {}
+
+  [[nodiscard]] std::size_t get_spill_page_count() const { return spill_page_count_; }
+
+  // Lists pages, in a transaction of its own. Precedes their first spill.
+  Result<void> register_pages(TreeId witness, const std::vector<PageId>& pages);
+
+  // Declares that the transaction of witness has been submitted or will never be.
+  void release_witness(TreeId witness) { open_witnesses_.erase(witness); }
+
+  // Removes some pages of an ended transaction of any writer from the list, and frees them unless
+  // it committed. Returns false if there are none.
+  Result<bool> reclaim_pages(PageTransaction& transaction);
+
+ private:
+  struct Entry {
+    TreeId witness = PageId::kNone;
+    WriterTenure tenure;
+    std::vector<PageId> pages;
+  };
+
+  [[nodiscard]] WriterTenure get_tenure() const;
+  [[nodiscard]] bool has_ended(const Entry& entry) const;
+  Result<std::optional<Entry>> find_ended_entry(Transaction& transaction) const;
+
+  TransactionServices& services_;
+  std::size_t spill_page_count_;
+  absl::flat_hash_set<TreeId> open_witnesses_;
+};
+
+}  // namespace quorate
