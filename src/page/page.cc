@@ -12,6 +12,8 @@ static_assert(kHeapBytes >= sizeof(CellHeap) + Page::kCapacity);
 // For a page that has used up a heap. Even a full one then takes several updates per copy.
 constexpr std::size_t kUpdatedHeapBytes = kHeapBytes + kHeapBytes / 4;
 
+constexpr std::size_t kPrefetchedCellBytes = 256;
+
 // A copy is made to be changed.
 constexpr std::size_t kSpareSlotCount = 4;
 
@@ -40,6 +42,12 @@ std::size_t Page::get_memory_bytes() const {
   return sizeof(Page) + heap_->get_allocation_bytes() + slot_count * sizeof(EntrySlot);
 }
 
+void Page::prefetch_entry(std::size_t index) const {
+  __builtin_prefetch(heap_.get());
+  if (index >= slots_.size()) return;
+  prefetch_memory(heap_->get_address(slots_[index].offset), kPrefetchedCellBytes);
+}
+
 std::uint16_t Page::get_key_head(std::string_view key) const {
   const auto get_byte = [&](std::size_t index) -> unsigned {
     return index < key.size() ? static_cast<std::uint8_t>(key[index]) : 0;
@@ -57,7 +65,12 @@ std::size_t Page::find_lower_bound(std::string_view key) const {
   // The step is a conditional move, because its direction is unpredictable.
   for (std::size_t count = slots_.size(); count > 0; count /= 2) {
     const EntrySlot slot = slots_[low + count / 2];
-    const bool is_below = slot.head != head ? slot.head < head : read_cell(slot.offset).key < key;
+    bool is_below = slot.head < head;
+    if (slot.head == head) {
+      // The caller will probably read or change this entry.
+      prefetch_entry(low + count / 2);
+      is_below = read_cell(slot.offset).key < key;
+    }
     low += is_below ? count - count / 2 : 0;
   }
   return low;

@@ -74,6 +74,9 @@ class Page : public boost::intrusive_ref_counter<Page, boost::thread_unsafe_coun
     prefetch_memory(slots_.data(), slots_.size() * sizeof(EntrySlot));
   }
 
+  // Starts loading what a change at index, which may be out of range, reads.
+  void prefetch_entry(std::size_t index) const;
+
   // Returns the index of the first entry whose key is not less than key.
   [[nodiscard]] std::size_t find_lower_bound(std::string_view key) const;
 

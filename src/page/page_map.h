@@ -77,8 +77,8 @@ class PageMap {
   }
 
   void clear() {
+    if (std::exchange(size_, 0) == 0) return;
     buckets_.clear();
-    size_ = 0;
     rehash(min_bucket_count_);
   }
 

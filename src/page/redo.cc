@@ -61,6 +61,15 @@ Result<void> apply_redo(Page& page, std::string_view redo) {
   return {};
 }
 
+void prefetch_redo_target(const Page& page, std::string_view redo) {
+  PageOperation operation;
+  if (!Decoder(redo).read(operation)) return;
+  const auto prefetch = [&](const auto& fields) {
+    if constexpr (requires { fields.index; }) page.prefetch_entry(fields.index);
+  };
+  std::visit(prefetch, operation);
+}
+
 std::string encode_page_image(const Page& page) {
   std::string redo;
   redo.reserve(kPageBytes - page.get_free_bytes());

@@ -48,6 +48,9 @@ using PageOperation = std::variant<FormatPage, InsertEntry, EraseEntry, PatchVal
 // the page partly changed, if redo is malformed or does not fit the page.
 Result<void> apply_redo(Page& page, std::string_view redo);
 
+// Starts loading what the first operation of redo will read. Waits for the header of page.
+void prefetch_redo_target(const Page& page, std::string_view redo);
+
 // Returns redo that turns any page into a copy of page.
 std::string encode_page_image(const Page& page);
 

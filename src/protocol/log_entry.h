@@ -64,6 +64,22 @@ void for_each_attempt(std::string_view encoded_attempts, Visitor visit) {
   }
 }
 
+// Calls visit with the records of the attempts, in spans that suit prefetching.
+template <typename Visitor>
+void for_each_record_batch(std::string_view encoded_attempts, Visitor visit) {
+  constexpr std::size_t kBatchSize = 64;
+  absl::InlinedVector<Record, kBatchSize> batch;
+  for_each_attempt(encoded_attempts, [&](const AttemptRecords& attempt) {
+    for (const Record& record : attempt.records) {
+      batch.push_back(record);
+      if (batch.size() < kBatchSize) continue;
+      visit(batch);
+      batch.clear();
+    }
+  });
+  visit(batch);
+}
+
 enum class EntryKind : std::uint8_t {
   // The only entry of an epoch in which a storage node ended its predecessor.
   kCloseMarker,

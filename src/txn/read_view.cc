@@ -66,6 +66,7 @@ Result<PageHandle> ReadView::read_page(PageId page) {
 }
 
 Result<PageHandle> ReadView::find_page_version(PageId page) {
+  writer_.get_cache().prefetch(page);
   if (visibility_ != Visibility::kCommitted) TRY(check_for_changes());
   if (visibility_ != Visibility::kCommitted) {
     if (std::optional<PageHandle> handle = find_undecided(page)) return std::move(*handle);

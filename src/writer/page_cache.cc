@@ -14,16 +14,13 @@ constexpr std::size_t kOldVersionShare = 4;
 PageCache::PageCache(EventLoop& loop, std::size_t capacity_bytes, const SnapshotRegistry& snapshots)
     : capacity_pages_(std::max<std::size_t>(capacity_bytes / kPageBytes, 1)),
       snapshots_(snapshots),
-      evict_(loop, [this] { evict(); }) {
-  // Growing the table later would stall every connection.
-  entries_.reserve(capacity_pages_);
-}
+      evict_(loop, [this] { evict(); }) {}
 
 const CommittedPage* PageCache::find_newest(PageId page) {
-  const auto entry = entries_.find(page);
-  if (entry == entries_.end() || !entry->second.newest.image) return nullptr;
-  policy_.record_access(entry->second.usage);
-  return &entry->second.newest;
+  Entry* const entry = entries_.find(page);
+  if (entry == nullptr || !entry->newest.image) return nullptr;
+  policy_.record_access(entry->usage);
+  return &entry->newest;
 }
 
 const CommittedPage* PageCache::find_at(PageId page, const Snapshot& snapshot) {
@@ -38,38 +35,55 @@ const CommittedPage* PageCache::find_at(PageId page, const Snapshot& snapshot) {
 }
 
 const CommittedPage* PageCache::find_version(PageId page) const {
-  const auto entry = entries_.find(page);
-  return entry == entries_.end() ? nullptr : &entry->second.newest;
+  const Entry* const entry = entries_.find(page);
+  return entry == nullptr ? nullptr : &entry->newest;
 }
 
 bool PageCache::pin(PageId page) {
-  const auto entry = entries_.find(page);
-  if (entry == entries_.end()) return false;
-  ++entry->second.pin_count;
+  Entry* const entry = entries_.find(page);
+  if (entry == nullptr) return false;
+  ++entry->pin_count;
   return true;
 }
 
 bool PageCache::is_pinned(PageId page) const {
-  const auto entry = entries_.find(page);
-  return entry != entries_.end() && entry->second.pin_count > 0;
+  const Entry* const entry = entries_.find(page);
+  return entry != nullptr && entry->pin_count > 0;
 }
 
 void PageCache::unpin(PageId page) {
-  const auto entry = entries_.find(page);
-  if (--entry->second.pin_count == 0 && !entry->second.newest.image) entries_.erase(entry);
+  Entry& entry = *entries_.find(page);
+  if (--entry.pin_count == 0 && !entry.newest.image) entries_.erase(page);
+}
+
+// Each loop depends on the loads of the one before, and its own cache misses overlap.
+void PageCache::prefetch(std::span<const Record> records) const {
+  for (const Record& record : records) {
+    prefetch(record.page);
+  }
+  absl::InlinedVector<std::pair<const Page*, std::string_view>, 64> changes;
+  for (const Record& record : records) {
+    const CommittedPage* const cached = find_version(record.page);
+    if (cached == nullptr || !cached->image) continue;
+    cached->image->prefetch_header();
+    changes.emplace_back(cached->image.get(), record.redo);
+  }
+  for (const auto& [page, redo] : changes) {
+    prefetch_redo_target(*page, redo);
+  }
 }
 
 void PageCache::apply(const Record& record, EntryId origin, PageRef image) {
   if (const auto load = loads_.find(record.page); load != loads_.end()) {
     load->second.push_back({record.base_version, origin, std::string(record.redo)});
   }
-  auto entry = entries_.find(record.page);
-  if (entry == entries_.end()) {
+  Entry* entry = entries_.find(record.page);
+  if (entry == nullptr) {
     if (!image) return;
-    entry =
-        entries_.try_emplace(record.page, Entry{.newest = {.version = record.base_version}}).first;
+    entry = &entries_[record.page];
+    entry->newest.version = record.base_version;
   }
-  advance(record.page, entry->second, record, origin, std::move(image));
+  advance(record.page, *entry, record, origin, std::move(image));
 }
 
 void PageCache::advance(PageId page, Entry& entry, const Record& record, EntryId origin,
@@ -92,14 +106,21 @@ void PageCache::advance(PageId page, Entry& entry, const Record& record, EntryId
   } else if (newest.image && !record.redo.empty()) {
     CHECK(apply_redo(make_exclusive(newest.image), record.redo));
   }
+  update_bytes(entry);
 }
 
 void PageCache::set_image(PageId page, Entry& entry, PageRef image) {
-  if (!entry.newest.image) {
-    entry.usage = policy_.admit_page(page);
-    evict_.request();
-  }
+  if (!entry.newest.image) entry.usage = policy_.admit_page(page);
   entry.newest.image = std::move(image);
+}
+
+// Counting at least kPageBytes keeps the page count within capacity_pages_.
+void PageCache::update_bytes(Entry& entry) {
+  const PageRef& image = entry.newest.image;
+  image_bytes_ -= entry.bytes;
+  entry.bytes = image ? std::max(image->get_memory_bytes(), kPageBytes) : 0;
+  image_bytes_ += entry.bytes;
+  if (is_overfull()) evict_.request();
 }
 
 void PageCache::finish_load(PageId page, std::optional<CommittedPage> loaded) {
@@ -117,11 +138,13 @@ void PageCache::finish_load(PageId page, std::optional<CommittedPage> loaded) {
     entry.newest.version = record.base_version + 1;
     entry.newest.origin = record.origin;
   }
+  update_bytes(entry);
 }
 
 void PageCache::clear() {
   ++generation_;
-  entries_.erase(entries_.begin(), entries_.end());
+  entries_.clear();
+  image_bytes_ = 0;
   policy_ = EvictionPolicy(capacity_pages_);
   old_versions_.clear();
   old_version_queue_.clear();
@@ -144,16 +167,17 @@ void PageCache::drop_old_versions() {
 void PageCache::evict() {
   drop_old_versions();
   const auto get_usage = [this](PageId page) -> EvictionPolicy::Usage& {
-    return entries_.at(page).usage;
+    return entries_.find(page)->usage;
   };
-  while (policy_.get_page_count() + old_version_queue_.size() > capacity_pages_) {
-    const auto entry = entries_.find(policy_.evict_page(get_usage));
-    if (entry->second.pin_count > 0) {
-      entry->second.newest.image.reset();
-    } else {
-      PROBE("cache.evicted_page");
-      entries_.erase(entry);
-    }
+  // The last page stays, even if it is larger than the capacity.
+  while (is_overfull() && policy_.get_page_count() > 1) {
+    const PageId page = policy_.evict_page(get_usage);
+    Entry& entry = *entries_.find(page);
+    entry.newest.image.reset();
+    image_bytes_ -= std::exchange(entry.bytes, 0);
+    if (entry.pin_count > 0) continue;
+    PROBE("cache.evicted_page");
+    entries_.erase(page);
   }
 }
 

@@ -5,10 +5,12 @@
 
 #include <deque>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "page/page.h"
+#include "page/page_map.h"
 #include "protocol/node_context.h"
 #include "writer/eviction_policy.h"
 #include "writer/snapshot_registry.h"
@@ -42,6 +44,10 @@ class PageCache {
   [[nodiscard]] bool is_pinned(PageId page) const;
   [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
 
+  // Start loading what a lookup of page, or applying the records, will read.
+  void prefetch(PageId page) const { entries_.prefetch(page); }
+  void prefetch(std::span<const Record> records) const;
+
   // Applies a committed write record. A non-null image is its result, and is cached even if the
   // page was not.
   void apply(const Record& record, EntryId origin, PageRef image);
@@ -55,13 +61,15 @@ class PageCache {
   void clear();
 
   [[nodiscard]] std::size_t get_bytes() const {
-    return (policy_.get_page_count() + old_version_queue_.size()) * kPageBytes;
+    return image_bytes_ + old_version_queue_.size() * kPageBytes;
   }
 
  private:
   struct Entry {
     CommittedPage newest;
     std::uint32_t pin_count = 0;
+    // Its share of image_bytes_.
+    std::uint32_t bytes = 0;
     EvictionPolicy::Usage usage;
   };
 
@@ -79,6 +87,8 @@ class PageCache {
 
   void set_image(PageId page, Entry& entry, PageRef image);
   void advance(PageId page, Entry& entry, const Record& record, EntryId origin, PageRef image);
+  [[nodiscard]] bool is_overfull() const { return get_bytes() > capacity_pages_ * kPageBytes; }
+  void update_bytes(Entry& entry);
   void evict();
   void drop_old_versions();
 
@@ -88,7 +98,9 @@ class PageCache {
   DeferredCall evict_;
   std::uint64_t generation_ = 0;
 
-  absl::flat_hash_map<PageId, Entry> entries_;
+  // Reserved, because growing it would stall every connection.
+  PageMap<Entry> entries_{capacity_pages_};
+  std::size_t image_bytes_ = 0;
   // Holds the pages that have an image.
   EvictionPolicy policy_{capacity_pages_};
   // Oldest first, within a page and in the queue.

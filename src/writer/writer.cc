@@ -253,6 +253,14 @@ void Writer::apply_entry(Slot slot, LogEntry& entry) {
 
 void Writer::apply_own_attempts(EntryId origin, const std::vector<AttemptRef>& attempts) {
   for (const AttemptRef& attempt : attempts) {
+    for (const PageAccess& access : attempt->pages) {
+      undecided_.prefetch(access.page);
+      cache_.prefetch(access.page);
+      __builtin_prefetch(access.base_image.get());
+      __builtin_prefetch(access.image.get());
+    }
+  }
+  for (const AttemptRef& attempt : attempts) {
     PROBE("commit.committed_attempt");
     undecided_.remove(*attempt);
     for (PageAccess& access : attempt->pages) {
@@ -270,8 +278,9 @@ void Writer::apply_own_attempts(EntryId origin, const std::vector<AttemptRef>& a
 void Writer::apply_foreign_attempts(EntryId origin, std::string_view encoded_attempts) {
   bool has_conflict = false;
   bool has_lost_entry = false;
-  for_each_attempt(encoded_attempts, [&](const AttemptRecords& attempt) {
-    for (const Record& record : attempt.records) {
+  for_each_record_batch(encoded_attempts, [&](std::span<const Record> records) {
+    cache_.prefetch(records);
+    for (const Record& record : records) {
       cache_.apply(record, origin, nullptr);
       if (speculations_.absorb(record)) continue;
       for (const auto& [own, access] : undecided_.find_accesses(record.page)) {

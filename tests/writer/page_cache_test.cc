@@ -51,7 +51,8 @@ TEST_F(PageCacheTest, SupersededVersionIsKeptOnlyWhileASnapshotReadsIt) {
     commit(3);
     loop_.run_until_idle();
     EXPECT_EQ(cache_.find_at(kPage, snapshot)->image->get_entry_count(), 1);
-    EXPECT_EQ(cache_.get_bytes(), 2 * kPageBytes);
+    EXPECT_EQ(cache_.get_bytes(),
+              cache_.find_newest(kPage)->image->get_memory_bytes() + kPageBytes);
   }
   commit(4);
   loop_.run_until_idle();
