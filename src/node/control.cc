@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::size_t kFiberStackBytes = std::size_t{1} << 20U;
 
-Result<NodeReport> call_node(AsioEventLoop& loop, const Credentials& credentials,
+Result<NodeReport> call_node(EpollEventLoop& loop, const Credentials& credentials,
                              const ControlCall& call) {
   const NodeAddress node{call.node.id, call.node.name, call.node.address};
   const std::string encoded_reply =
@@ -29,7 +29,7 @@ Result<std::vector<Result<NodeReport>>> call_nodes(const ClusterConfig& config,
       calls.size(), make_error(ErrorCode::kConnectionFailure, "not responding"));
   std::size_t pending_count = calls.size();
   bool is_timed_out = false;
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   FiberGroup fibers(loop, kFiberStackBytes);
   for (std::size_t index = 0; index < calls.size(); ++index) {
     fibers.spawn([&, index] {

@@ -1,11 +1,9 @@
 #include "node/node_process.h"
 
-#include <absl/strings/numbers.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -14,6 +12,7 @@
 #include "base/codec.h"
 #include "node/cluster_file.h"
 #include "node/metrics_server.h"
+#include "runtime/machine.h"
 #include "runtime/tcp.h"
 #include "runtime/tcp_network.h"
 
@@ -44,12 +43,12 @@ std::vector<NodeAddress> get_node_addresses(const ClusterConfig& config) {
   return addresses;
 }
 
-std::uint64_t get_memory_bytes() {
-  const std::uint64_t physical_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  const Result<std::string> container_limit = read_whole_file("/sys/fs/cgroup/memory.max");
-  std::uint64_t limit_bytes = 0;
-  if (!container_limit || !absl::SimpleAtoi(*container_limit, &limit_bytes)) return physical_bytes;
-  return std::min(physical_bytes, limit_bytes);
+// Nodes with the same host share its cores.
+std::size_t get_default_core_count(const ClusterConfig& config, const NodeConfig& node) {
+  const std::size_t node_count = std::ranges::count_if(config.nodes, [&](const NodeConfig& other) {
+    return other.address.host == node.address.host;
+  });
+  return std::max<std::size_t>(get_core_count() / node_count, 1);
 }
 
 class NodeProcess {
@@ -58,6 +57,7 @@ class NodeProcess {
       : options_(std::move(options)),
         config_(std::move(config)),
         node_(std::move(node)),
+        loop_(options_.core_count.value_or(get_default_core_count(config_, node_))),
         network_(loop_, std::move(credentials), get_node_addresses(config_)) {}
 
   Result<void> start() {
@@ -146,7 +146,7 @@ class NodeProcess {
   const NodeOptions options_;
   const ClusterConfig config_;
   const NodeConfig node_;
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
   std::optional<DataDirectory> data_directory_;
   TcpNetwork network_;
   std::optional<FaultController> faults_;

@@ -8,7 +8,7 @@
 #include "node/data_directory.h"
 #include "node/fault_controller.h"
 #include "protocol/snapshot.h"
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
 
 namespace quorate {
 
@@ -22,6 +22,8 @@ struct NodeOptions {
   std::optional<SocketAddress> listen_address;
   std::optional<SocketAddress> sql_listen_address;
   std::optional<std::uint32_t> cache_mb;
+  // Sizes the threads for socket I/O and TLS.
+  std::optional<std::uint32_t> core_count;
   bool enables_faults = false;
   // Require enables_faults.
   SimulatedDelays delays;
@@ -32,7 +34,7 @@ struct NodeEnvironment {
   const NodeOptions& options;
   const ClusterConfig& config;
   const NodeConfig& node;
-  AsioEventLoop& loop;
+  EpollEventLoop& loop;
   Network& network;
   // Null without options.data_directory.
   DataDirectory* data_directory;

@@ -39,7 +39,7 @@ Result<WritableFile> open_writable_file(const std::filesystem::path& path) {
 
 class FileDisk final : public Disk {
  public:
-  FileDisk(AsioEventLoop& loop, std::filesystem::path directory)
+  FileDisk(EpollEventLoop& loop, std::filesystem::path directory)
       : directory_(std::move(directory)), worker_(loop, 1, "disk") {}
 
   Result<std::vector<std::string>> list_files() override {
@@ -101,7 +101,8 @@ class FileDisk final : public Disk {
 
 }  // namespace
 
-Result<std::unique_ptr<Disk>> open_file_disk(AsioEventLoop& loop, std::filesystem::path directory) {
+Result<std::unique_ptr<Disk>> open_file_disk(EpollEventLoop& loop,
+                                             std::filesystem::path directory) {
   TRY(ensure_directory(directory));
   return std::make_unique<FileDisk>(loop, std::move(directory));
 }

@@ -3,12 +3,12 @@
 #include <filesystem>
 #include <memory>
 
-#include "runtime/asio_event_loop.h"
 #include "runtime/disk.h"
+#include "runtime/epoll_event_loop.h"
 
 namespace quorate {
 
 // Returns a Disk that stores its files in directory, which is created if necessary.
-Result<std::unique_ptr<Disk>> open_file_disk(AsioEventLoop& loop, std::filesystem::path directory);
+Result<std::unique_ptr<Disk>> open_file_disk(EpollEventLoop& loop, std::filesystem::path directory);
 
 }  // namespace quorate

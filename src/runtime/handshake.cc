@@ -64,7 +64,7 @@ Result<void> start_tls_if_configured(Stream& stream) {
 
 }  // namespace
 
-Result<FramedStream> connect_to_node(AsioEventLoop& loop, const Credentials& credentials,
+Result<FramedStream> connect_to_node(EpollEventLoop& loop, const Credentials& credentials,
                                      NodeId peer, const SocketAddress& address) {
   FramedStream stream(TRY(connect_tcp(loop, address, credentials.tls, kConnectTimeout)));
   TRY(start_tls_if_configured(stream.get_stream()));

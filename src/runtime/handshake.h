@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
 #include "runtime/framed_stream.h"
 #include "runtime/network.h"
 #include "runtime/socket_address.h"
@@ -32,7 +32,7 @@ struct Credentials {
 };
 
 // Suspends the calling fiber. Fails unless the node at address is peer.
-Result<FramedStream> connect_to_node(AsioEventLoop& loop, const Credentials& credentials,
+Result<FramedStream> connect_to_node(EpollEventLoop& loop, const Credentials& credentials,
                                      NodeId peer, const SocketAddress& address);
 
 // Runs the acceptor's side on the calling fiber, and returns the initiator's identity.

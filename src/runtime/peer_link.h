@@ -2,7 +2,7 @@
 
 #include <string_view>
 
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
 #include "runtime/fiber.h"
 #include "runtime/framed_stream.h"
 #include "runtime/network.h"
@@ -22,7 +22,7 @@ class PeerLink {
   // A message is dropped if this many bytes are already queued.
   static constexpr std::size_t kMaxQueuedBytes = std::size_t{64} << 20U;
 
-  PeerLink(AsioEventLoop& loop, NodeId peer) : loop_(loop), peer_(peer) {}
+  PeerLink(EpollEventLoop& loop, NodeId peer) : loop_(loop), peer_(peer) {}
 
   void send(std::string_view message);
 
@@ -46,7 +46,7 @@ class PeerLink {
   Result<void> read_frames(Connection& connection, MessageReceiver& receiver);
   void write_frames(Connection& connection);
 
-  AsioEventLoop& loop_;
+  EpollEventLoop& loop_;
   NodeId peer_;
   FrameBuilder queue_;
   Connection* connection_ = nullptr;

@@ -84,7 +84,7 @@ class TableFileBatch final : public KeyValueStore::Batch {
 
 class RocksDbStore final : public KeyValueStore {
  public:
-  RocksDbStore(AsioEventLoop& loop, std::filesystem::path directory, std::size_t cache_bytes)
+  RocksDbStore(EpollEventLoop& loop, std::filesystem::path directory, std::size_t cache_bytes)
       : directory_(std::move(directory)),
         batch_path_(directory_ / "batch.tmp"),
         cache_bytes_(cache_bytes),
@@ -262,7 +262,7 @@ class RocksDbStore final : public KeyValueStore {
 
 }  // namespace
 
-std::unique_ptr<KeyValueStore> create_rocksdb_store(AsioEventLoop& loop,
+std::unique_ptr<KeyValueStore> create_rocksdb_store(EpollEventLoop& loop,
                                                     std::filesystem::path directory,
                                                     std::size_t cache_bytes) {
   return std::make_unique<RocksDbStore>(loop, std::move(directory), cache_bytes);

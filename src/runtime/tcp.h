@@ -2,19 +2,17 @@
 
 #include <memory>
 
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
 #include "runtime/socket_address.h"
 #include "runtime/stream.h"
 #include "runtime/tls_context.h"
 
-// TCP implementations of Stream and Listener. One fiber may read a stream while another writes
-// it, except that a read that times out also fails the pending write. Streams start in plaintext
-// and support TLS if tls is not null.
+// Opens the TCP connections whose streams runtime/tcp_stream.h describes.
 
 namespace quorate {
 
 // Suspends the calling fiber.
-Result<std::unique_ptr<Stream>> connect_tcp(AsioEventLoop& loop, const SocketAddress& address,
+Result<std::unique_ptr<Stream>> connect_tcp(EpollEventLoop& loop, const SocketAddress& address,
                                             TlsContext tls, Duration timeout);
 
 class TcpListener : public Listener {
@@ -23,7 +21,7 @@ class TcpListener : public Listener {
 };
 
 // Input from clients waits behind input from nodes.
-std::unique_ptr<TcpListener> create_tcp_listener(AsioEventLoop& loop, SocketAddress address,
+std::unique_ptr<TcpListener> create_tcp_listener(EpollEventLoop& loop, SocketAddress address,
                                                  TlsContext tls,
                                                  PeerKind peer_kind = PeerKind::kNode);
 

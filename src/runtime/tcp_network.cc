@@ -24,7 +24,7 @@ constexpr std::size_t kMaxControlBytes = std::size_t{16} << 20U;
 
 }  // namespace
 
-TcpNetwork::TcpNetwork(AsioEventLoop& loop, Credentials credentials,
+TcpNetwork::TcpNetwork(EpollEventLoop& loop, Credentials credentials,
                        const std::vector<NodeAddress>& nodes)
     : loop_(loop), credentials_(std::move(credentials)), fibers_(loop, kFiberStackBytes) {
   set_peers(nodes);
@@ -154,7 +154,7 @@ void TcpNetwork::tick() {
   loop_.schedule(PeerLink::kTickInterval, [this] { tick(); });
 }
 
-Result<std::string> send_control_request(AsioEventLoop& loop, const Credentials& credentials,
+Result<std::string> send_control_request(EpollEventLoop& loop, const Credentials& credentials,
                                          const NodeAddress& node, std::string_view request) {
   FramedStream stream = TRY(connect_to_node(loop, credentials, node.id, node.address));
   TRY(stream.write_frame(request));

@@ -29,7 +29,7 @@ class TcpNetwork final : public Network {
   using ControlHandler = std::function<std::string(std::string_view request)>;
 
   // Calls set_peers(nodes).
-  TcpNetwork(AsioEventLoop& loop, Credentials credentials, const std::vector<NodeAddress>& nodes);
+  TcpNetwork(EpollEventLoop& loop, Credentials credentials, const std::vector<NodeAddress>& nodes);
 
   // Replaces the set of nodes to which this node opens connections. Closes the connection of a
   // node that is no longer listed or has another address. nodes may include the local node.
@@ -62,7 +62,7 @@ class TcpNetwork final : public Network {
   void serve_peer(Peer& peer, FramedStream stream, NodeId initiator);
   void tick();
 
-  AsioEventLoop& loop_;
+  EpollEventLoop& loop_;
   Credentials credentials_;
   // Entries are never erased, because fibers refer to them.
   absl::flat_hash_map<NodeId, std::unique_ptr<Peer>> peers_;
@@ -78,7 +78,7 @@ class TcpNetwork final : public Network {
 
 // Sends request to the control handler of node, and returns the reply. Suspends the calling fiber.
 // Requires credentials.local_id == kControlClientId.
-Result<std::string> send_control_request(AsioEventLoop& loop, const Credentials& credentials,
+Result<std::string> send_control_request(EpollEventLoop& loop, const Credentials& credentials,
                                          const NodeAddress& node, std::string_view request);
 
 }  // namespace quorate

@@ -29,6 +29,8 @@ Result<TlsContext> load_tls_context(const TlsFiles& files, TlsPeerVerification v
   SSL_CTX_set_min_proto_version(handle, TLS1_2_VERSION);
   SSL_CTX_set_options(handle, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
+  // Record buffers then come from the allocator's cache, and idle connections hold none.
+  SSL_CTX_set_mode(handle, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_num_tickets(handle, 0);
   TRY(load_pem_file(files.certificate, [&](auto pem) { context->use_certificate_chain(pem); }));
   TRY(load_pem_file(files.private_key,

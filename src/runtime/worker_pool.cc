@@ -4,7 +4,7 @@
 
 namespace quorate {
 
-WorkerPool::WorkerPool(AsioEventLoop& loop, std::size_t thread_count,
+WorkerPool::WorkerPool(EpollEventLoop& loop, std::size_t thread_count,
                        const std::string& thread_name)
     : loop_(loop) {
   for (std::size_t index = 0; index < thread_count; ++index) {

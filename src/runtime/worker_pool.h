@@ -3,11 +3,13 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
 
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
+#include "runtime/fiber.h"
 
 namespace quorate {
 
@@ -15,7 +17,7 @@ namespace quorate {
 class WorkerPool {
  public:
   // thread_name has at most 15 characters.
-  WorkerPool(AsioEventLoop& loop, std::size_t thread_count, const std::string& thread_name);
+  WorkerPool(EpollEventLoop& loop, std::size_t thread_count, const std::string& thread_name);
 
   // Waits for running jobs and discards the others.
   ~WorkerPool();
@@ -30,12 +32,29 @@ class WorkerPool {
     });
   }
 
+  // Calls job on a worker thread, and suspends the calling fiber until it has the result. job must
+  // own its arguments, because the fiber can be unwound meanwhile.
+  template <typename Job>
+  auto call(Job job) {
+    struct Outcome {
+      Waiter waiter;
+      std::optional<std::invoke_result_t<Job>> result;
+    };
+    const auto outcome = std::make_shared<Outcome>();
+    submit(std::move(job), [outcome](auto result) {
+      outcome->result = std::move(result);
+      outcome->waiter.notify();
+    });
+    outcome->waiter.wait_until([&] { return outcome->result.has_value(); });
+    return std::move(*outcome->result);
+  }
+
  private:
   void enqueue(Task job);
   // Returns null once stop has been requested.
   Task wait_for_job();
 
-  AsioEventLoop& loop_;
+  EpollEventLoop& loop_;
   std::mutex mutex_;
   std::condition_variable state_changed_;
   // Guarded by mutex_.

@@ -4,7 +4,7 @@
 #include "base/codec.h"
 #include "page/redo.h"
 #include "protocol/placement.h"
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
 #include "runtime/rocksdb_store.h"
 #include "storage/page_database.h"
 #include "tests/cluster/cluster_fixture.h"
@@ -22,7 +22,7 @@ Result<void> add_stray_page(const std::filesystem::path& data_directory) {
   const CopiedPage page{
       .page = PageId{static_cast<std::uint64_t>(get_last_page(0)) - 1},
       .history = encode(PageRevision{.version = 1, .is_image = true, .redo = image})};
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   const std::unique_ptr<KeyValueStore> store =
       create_rocksdb_store(loop, data_directory / "pages", kCacheBytes);
   PageDatabase database(loop, *store, [] {}, [] {});

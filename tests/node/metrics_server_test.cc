@@ -37,7 +37,7 @@ class MetricsServerTest : public testing::Test {
   }
 
   PortRange ports_;
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
   NodeReport report_{.detail = "no quorum", .metrics = {{"connections", 3}}};
   MetricsServer server_{loop_, create_tcp_listener(loop_, ports_.get_address(1), nullptr),
                         [this] { return report_; }};

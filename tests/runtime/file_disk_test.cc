@@ -43,7 +43,7 @@ class FileDiskTest : public testing::Test {
   void SetUp() override { open_disk(); }
 
   TemporaryDirectory directory_;
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
   DiskFaultInjector injector_{loop_};
   std::unique_ptr<Disk> disk_;
   std::vector<std::string> outcomes_;

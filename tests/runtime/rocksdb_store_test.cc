@@ -77,7 +77,7 @@ class RocksDbStoreTest : public testing::Test {
 
   TemporaryDirectory directory_;
   std::filesystem::path path_ = directory_.get_path() / "pages";
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
   std::unique_ptr<KeyValueStore> store_;
 };
 

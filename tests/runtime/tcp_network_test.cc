@@ -33,7 +33,7 @@ struct TestNode {
     CHECK(network.start(address, [](auto request) { return "re: " + std::string(request); }));
   }
 
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   RecordingReceiver receiver;
   TcpNetwork network;
 };

@@ -1,72 +1,16 @@
 #include "runtime/tcp.h"
 
-#include <gmock/gmock.h>
-
-#include <array>
 #include <thread>
 
-#include "runtime/certificates.h"
-#include "runtime/fiber.h"
 #include "runtime/framed_stream.h"
-#include "tests/runtime/real_loop.h"
-#include "tests/support/port_range.h"
-#include "tests/support/result_assertions.h"
-#include "tests/support/temporary_directory.h"
+#include "tests/runtime/tcp_fixture.h"
 
 namespace quorate {
 namespace {
 
 using namespace std::chrono_literals;
 
-// The parameter selects TLS.
-class TcpTest : public testing::TestWithParam<bool> {
- protected:
-  void SetUp() override {
-    if (GetParam()) {
-      ASSERT_TRUE(is_success(create_certificates(directory_.get_path(), {{.name = "node"}})));
-      tls_ = load_tls_context(get_tls_files(directory_.get_path(), "node"),
-                              TlsPeerVerification::kRequired)
-                 .value();
-    }
-    listener_ = create_tcp_listener(loop_, ports_.get_address(1), tls_);
-    ASSERT_TRUE(is_success(open_listener()));
-    loop_.run_on_fiber([&] { client_ = connect().value(); });
-    ASSERT_TRUE(run_with_timeout(loop_, [&] { return server_ != nullptr; }));
-    if (GetParam()) {
-      run_concurrently([&] { ASSERT_TRUE(is_success(client_->start_tls(60s))); },
-                       [&] { ASSERT_TRUE(is_success(server_->start_tls(60s))); });
-    }
-  }
-
-  Result<void> open_listener() {
-    return listener_->open([&](std::unique_ptr<Stream> stream) { server_ = std::move(stream); });
-  }
-
-  Result<std::unique_ptr<Stream>> connect() {
-    return connect_tcp(loop_, ports_.get_address(1), tls_, 60s);
-  }
-
-  void run_concurrently(Task first, Task second) {
-    FiberGroup fibers(loop_, std::size_t{1} << 20U);
-    int finished_count = 0;
-    for (Task* task : {&first, &second}) {
-      fibers.spawn([&, task] {
-        (*task)();
-        ++finished_count;
-      });
-    }
-    ASSERT_TRUE(run_with_timeout(loop_, [&] { return finished_count == 2; }));
-  }
-
-  TemporaryDirectory directory_;
-  PortRange ports_;
-  AsioEventLoop loop_;
-  TlsContext tls_;
-  std::unique_ptr<Listener> listener_;
-  std::unique_ptr<Stream> client_;
-  std::unique_ptr<Stream> server_;
-  std::array<char, 16> buffer_{};
-};
+using TcpTest = TcpFixture;
 
 TEST_P(TcpTest, ReadTimeoutLeavesStreamUsable) {
   loop_.run_on_fiber([&] {
@@ -108,6 +52,15 @@ TEST_P(TcpTest, ListenerRefusesWhileClosedAndReopens) {
   });
 }
 
+TEST_P(TcpTest, ConnectsByName) {
+  loop_.run_on_fiber([&] {
+    const SocketAddress address{"localhost", ports_.get_address(2).port};
+    listener_ = create_tcp_listener(loop_, address, nullptr);
+    ASSERT_TRUE(is_success(open_listener()));
+    EXPECT_TRUE(is_success(connect_tcp(loop_, address, nullptr, 60s)));
+  });
+}
+
 TEST_P(TcpTest, FramesOfAnySizeArriveIntact) {
   FramedStream sender(std::move(client_));
   FramedStream receiver(std::move(server_));
@@ -142,18 +95,14 @@ TEST_P(TcpTest, DamagedAndOversizedFramesAreRejected) {
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(Tls, TcpTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(TlsAndThreads, TcpTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
 
-class TlsHandshakeTest : public TcpTest {
+class TlsHandshakeTest : public TcpFixture {
  protected:
-  // Replaces the streams with a SQL client's connection that has not started TLS.
   void SetUp() override {
-    TcpTest::SetUp();
-    server_.reset();
-    listener_ = create_tcp_listener(loop_, ports_.get_address(1), tls_, PeerKind::kClient);
-    ASSERT_TRUE(is_success(open_listener()));
-    loop_.run_on_fiber([&] { client_ = connect().value(); });
-    ASSERT_TRUE(run_with_timeout(loop_, [&] { return server_ != nullptr; }));
+    TcpFixture::SetUp();
+    reconnect();
   }
 };
 
@@ -177,7 +126,34 @@ TEST_P(TlsHandshakeTest, HandshakeWithSilentPeerTimesOut) {
   loop_.run_on_fiber([&] { EXPECT_EQ(get_result_sqlstate(server_->start_tls(2ms)), "08006"); });
 }
 
-INSTANTIATE_TEST_SUITE_P(Tls, TlsHandshakeTest, testing::Values(true));
+TEST_P(TlsHandshakeTest, PlaintextBeforeAndDataAfterHandshakeArrive) {
+  const auto exchange = [&](Stream& stream, std::string_view sent, std::string_view expected) {
+    ASSERT_TRUE(is_success(stream.write(sent)));
+    EXPECT_EQ(std::string_view(buffer_.data(), stream.read(buffer_, 60s).value()), expected);
+  };
+  run_concurrently(
+      [&] {
+        ASSERT_EQ(server_->read(buffer_, 60s).value(), 7U);
+        ASSERT_TRUE(is_success(server_->write("S")));
+        ASSERT_TRUE(is_success(server_->start_tls(60s)));
+        exchange(*server_, "from server", "from client");
+      },
+      [&] {
+        exchange(*client_, "request", "S");
+        ASSERT_TRUE(is_success(client_->start_tls(60s)));
+        exchange(*client_, "from client", "from server");
+      });
+}
+
+TEST_P(TlsHandshakeTest, PlaintextInsteadOfHandshakeFails) {
+  loop_.run_on_fiber([&] {
+    ASSERT_TRUE(is_success(client_->write("this is not a TLS record")));
+    EXPECT_THAT(server_->start_tls(60s).error()->message, testing::StartsWith("TLS: "));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Threads, TlsHandshakeTest,
+                         testing::Combine(testing::Values(true), testing::Bool()));
 
 TEST(SocketAddressTest, ParsesWhatItFormats) {
   for (const char* text : {"127.0.0.1:1", "db-1.example.test:65535", "[::1]:5432"}) {

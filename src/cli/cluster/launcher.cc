@@ -29,7 +29,7 @@ constexpr Duration kStopTimeout = std::chrono::seconds(10);
 
 // Detects a conflict before the ports are recorded in the cluster file.
 Result<void> check_ports_are_free(const ClusterConfig& config) {
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   for (const NodeConfig& node : config.nodes) {
     for (const auto& address :
          {std::optional(node.address), node.sql_address, node.metrics_address}) {

@@ -127,7 +127,7 @@ TEST_F(ClusterCommandsTest, TlsClusterServesVerifyingClientsAndKeepsSecrets) {
 }
 
 TEST_F(ClusterCommandsTest, PortInUseIsReportedAndStartCanBeRepeated) {
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   const auto listener = create_tcp_listener(loop, cluster_.get_ports().get_address(3), nullptr);
   ASSERT_TRUE(is_success(listener->open([](auto) {})));
   EXPECT_THAT(get_error_message(start_cluster()), HasSubstr("choose another --base-port"));

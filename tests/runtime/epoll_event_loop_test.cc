@@ -1,4 +1,4 @@
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
 
 #include <gmock/gmock.h>
 
@@ -13,17 +13,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
-class AsioEventLoopTest : public testing::Test {
+class EpollEventLoopTest : public testing::Test {
  protected:
   Task record_event(std::string event) {
     return [this, event = std::move(event)] { events_.push_back(event); };
   }
 
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
   std::vector<std::string> events_;
 };
 
-TEST_F(AsioEventLoopTest, IterationRunsPostedThenDeferredThenOutputTasks) {
+TEST_F(EpollEventLoopTest, IterationRunsPostedThenDeferredThenOutputTasks) {
   loop_.post([&] {
     loop_.schedule(0us, record_event("next iteration"));
     loop_.defer_output(record_event("output"));
@@ -38,7 +38,7 @@ TEST_F(AsioEventLoopTest, IterationRunsPostedThenDeferredThenOutputTasks) {
                                             "output", "next iteration"));
 }
 
-TEST_F(AsioEventLoopTest, RequestsRunInOrderAfterPostedTasks) {
+TEST_F(EpollEventLoopTest, RequestsRunInOrderAfterPostedTasks) {
   loop_.post_request(record_event("first request"));
   loop_.post_request(record_event("second request"));
   loop_.post(record_event("posted"));
@@ -47,7 +47,7 @@ TEST_F(AsioEventLoopTest, RequestsRunInOrderAfterPostedTasks) {
   EXPECT_FALSE(loop_.is_saturated());
 }
 
-TEST_F(AsioEventLoopTest, InputPrecedesRequestsThatExceedTheBudget) {
+TEST_F(EpollEventLoopTest, InputPrecedesRequestsThatExceedTheBudget) {
   loop_.post_request([&] {
     loop_.post_from_any_thread([&] {
       EXPECT_TRUE(loop_.is_saturated());
@@ -60,21 +60,21 @@ TEST_F(AsioEventLoopTest, InputPrecedesRequestsThatExceedTheBudget) {
   EXPECT_THAT(events_, testing::ElementsAre("input", "request"));
 }
 
-TEST_F(AsioEventLoopTest, IdleTaskRunsAfterQueuedRequests) {
+TEST_F(EpollEventLoopTest, IdleTaskRunsAfterQueuedRequests) {
   loop_.post_request(record_event("request"));
   loop_.defer_until_idle(record_event("idle"));
   ASSERT_TRUE(run_with_timeout(loop_, [&] { return events_.size() == 2; }));
   EXPECT_THAT(events_, testing::ElementsAre("request", "idle"));
 }
 
-TEST_F(AsioEventLoopTest, IdleTaskRunsWhileLoopStaysSaturated) {
+TEST_F(EpollEventLoopTest, IdleTaskRunsWhileLoopStaysSaturated) {
   saturate_loop(loop_);
   loop_.defer_until_idle(record_event("idle"));
   ASSERT_TRUE(run_with_timeout(loop_, [&] { return events_.size() == 1; }));
   EXPECT_TRUE(loop_.is_saturated());
 }
 
-TEST_F(AsioEventLoopTest, TimersNeverFireEarly) {
+TEST_F(EpollEventLoopTest, TimersNeverFireEarly) {
   int fired_count = 0;
   loop_.schedule(Duration::max(), [] { ADD_FAILURE() << "the deadline overflowed"; });
   for (const Duration delay : {5000us, 100us, 2000us, 0us}) {
@@ -86,7 +86,7 @@ TEST_F(AsioEventLoopTest, TimersNeverFireEarly) {
   EXPECT_TRUE(run_with_timeout(loop_, [&] { return fired_count == 4; }));
 }
 
-TEST_F(AsioEventLoopTest, InputPrecedesZeroDelayTimer) {
+TEST_F(EpollEventLoopTest, InputPrecedesZeroDelayTimer) {
   loop_.post([&] {
     loop_.schedule(0us, record_event("timer"));
     loop_.post_from_any_thread(record_event("input"));
@@ -95,13 +95,13 @@ TEST_F(AsioEventLoopTest, InputPrecedesZeroDelayTimer) {
   EXPECT_THAT(events_, testing::ElementsAre("input", "timer"));
 }
 
-TEST_F(AsioEventLoopTest, SignalPostsTask) {
+TEST_F(EpollEventLoopTest, SignalPostsTask) {
   loop_.handle_signals({SIGUSR1}, record_event("signal"));
   raise(SIGUSR1);
   EXPECT_TRUE(run_with_timeout(loop_, [&] { return events_.size() == 1; }));
 }
 
-TEST_F(AsioEventLoopTest, WorkerPoolCompletesEveryJobOnTheLoopThread) {
+TEST_F(EpollEventLoopTest, WorkerPoolCompletesEveryJobOnTheLoopThread) {
   constexpr int kJobCount = 10'000;
   WorkerPool pool(loop_, 4, "test");
   int completed_count = 0;

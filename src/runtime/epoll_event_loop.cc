@@ -1,12 +1,10 @@
-#include "runtime/asio_event_loop.h"
+#include "runtime/epoll_event_loop.h"
+
+#include <sys/signalfd.h>
+#include <sys/timerfd.h>
 
 #include <algorithm>
-#include <array>
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/signal_set.hpp>
-#include <boost/asio/steady_timer.hpp>
+#include <csignal>
 #include <ctime>
 #include <deque>
 #include <optional>
@@ -15,18 +13,15 @@
 #include <vector>
 
 #include "runtime/fiber.h"
-#include "runtime/send_thread.h"
+#include "runtime/io_scheduler.h"
 
 namespace quorate {
 namespace {
-
-namespace asio = boost::asio;
 
 constexpr std::size_t kFiberStackBytes = std::size_t{8} << 20U;
 
 // See journal/commit-path.md.
 constexpr Duration kRequestBudget = std::chrono::microseconds(150);
-constexpr Duration kSaturationHoldTime = std::chrono::milliseconds(2);
 constexpr Duration kMaxIdleTaskDelay = std::chrono::milliseconds(1);
 
 struct Timer {
@@ -63,8 +58,12 @@ bool run_first_task(std::deque<Task>& queue) {
 
 }  // namespace
 
-class AsioEventLoop::State {
+class EpollEventLoop::State {
  public:
+  State(EpollEventLoop& loop, std::size_t core_count) : io_scheduler(loop, core_count) {
+    poller.add(alarm_.get_number(), EPOLLIN, nullptr);
+  }
+
   void add_timer(MonotonicTime deadline, Task task) {
     timers_.push_back({deadline, next_timer_sequence_++, std::move(task)});
     std::ranges::push_heap(timers_, kExpiresLater);
@@ -72,13 +71,7 @@ class AsioEventLoop::State {
 
   void run_iteration() {
     const std::uint64_t sequence_limit = next_timer_sequence_;
-    if (is_idle()) {
-      arm_alarm();
-      io_context.run_one();
-    }
-    // Read first, so that all input that precedes a timeout is handled before that timeout.
-    const MonotonicTime now = read_boot_clock();
-    io_context.poll();
+    const MonotonicTime now = collect_input();
     const auto run_ready_tasks = [&] {
       while (run_first_task(posted_tasks) || run_first_timer(now, sequence_limit) ||
              run_first_task(deferred_tasks) || run_first_task(output_tasks)) {
@@ -102,8 +95,21 @@ class AsioEventLoop::State {
     idle_tasks_.push_back(std::move(task));
   }
 
-  // Other threads only post, so sockets need no locks.
-  asio::io_context io_context{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO};
+  void watch_signals(const sigset_t& signals, Task task) {
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    signal_descriptor_ = FileDescriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+    signal_watch_.emplace(
+        poller, signal_descriptor_.get_number(), EPOLLIN,
+        [this, signals, task = std::move(task)]() mutable {
+          signalfd_siginfo signal{};
+          if (read(signal_descriptor_.get_number(), &signal, sizeof signal) < 0 || !task) return;
+          // A second signal has its default action.
+          pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+          posted_tasks.push_back(std::exchange(task, nullptr));
+        });
+  }
+
+  Poller poller;
   std::mt19937_64 random = create_random_generator();
   std::deque<Task> posted_tasks;
   std::deque<Task> deferred_tasks;
@@ -111,10 +117,27 @@ class AsioEventLoop::State {
   std::deque<Task> request_tasks;
   bool is_saturated = false;
   bool was_recently_saturated = false;
-  // By PeerKind, so that frames to nodes do not wait behind replies to clients.
-  std::array<std::optional<SendThread>, 2> send_threads;
+  // Declared after what its threads use.
+  IoScheduler io_scheduler;
 
  private:
+  // Returns a time such that all input that preceded it has been handled. Timers are compared with
+  // it, so that a timeout does not overtake the reply that it waits for.
+  MonotonicTime collect_input() {
+    MonotonicTime now = read_boot_clock();
+    std::chrono::nanoseconds wait_time{};
+    if (is_idle(now)) {
+      arm_alarm(now);
+      wait_time = poller.wait();
+      now = read_boot_clock();
+      if (has_due_timer(now)) poller.poll();
+    } else {
+      poller.poll();
+    }
+    io_scheduler.record_iteration(now, wait_time);
+    return now;
+  }
+
   void run_requests() {
     while (run_first_task(posted_tasks)) {
     }
@@ -125,21 +148,19 @@ class AsioEventLoop::State {
       if (read_boot_clock() >= deadline) break;
     }
     is_saturated = !request_tasks.empty();
-    if (is_saturated) saturation_end_ = deadline + kSaturationHoldTime;
-    was_recently_saturated = deadline < saturation_end_;
   }
 
-  [[nodiscard]] bool is_idle() const {
+  [[nodiscard]] bool is_idle(MonotonicTime now) const {
     return posted_tasks.empty() && deferred_tasks.empty() && output_tasks.empty() &&
-           request_tasks.empty() && idle_tasks_.empty() &&
-           (timers_.empty() || timers_.front().deadline > read_boot_clock());
+           request_tasks.empty() && idle_tasks_.empty() && !has_due_timer(now);
+  }
+
+  [[nodiscard]] bool has_due_timer(MonotonicTime now) const {
+    return !timers_.empty() && timers_.front().deadline <= now;
   }
 
   bool run_first_timer(MonotonicTime now, std::uint64_t sequence_limit) {
-    if (timers_.empty() || timers_.front().deadline > now ||
-        timers_.front().sequence >= sequence_limit) {
-      return false;
-    }
+    if (!has_due_timer(now) || timers_.front().sequence >= sequence_limit) return false;
     std::ranges::pop_heap(timers_, kExpiresLater);
     Task task = std::move(timers_.back().task);
     timers_.pop_back();
@@ -148,102 +169,95 @@ class AsioEventLoop::State {
   }
 
   // Arming costs a system call, so it happens only before blocking, and only for an earlier time.
-  void arm_alarm() {
-    if (timers_.empty() || timers_.front().deadline >= alarm_deadline_) return;
+  void arm_alarm(MonotonicTime now) {
+    if (timers_.empty()) return;
+    if (alarm_deadline_ > now && alarm_deadline_ <= timers_.front().deadline) return;
     alarm_deadline_ = timers_.front().deadline;
-    alarm_.expires_after(alarm_deadline_ - read_boot_clock());
-    alarm_.async_wait([this](boost::system::error_code error) {
-      if (!error) alarm_deadline_ = MonotonicTime::max();
-    });
+    const std::int64_t microseconds = alarm_deadline_.time_since_epoch().count();
+    const itimerspec setting{.it_value = {.tv_sec = microseconds / 1'000'000,
+                                          .tv_nsec = microseconds % 1'000'000 * 1000}};
+    timerfd_settime(alarm_.get_number(), TFD_TIMER_ABSTIME, &setting, nullptr);
   }
 
-  asio::executor_work_guard<asio::io_context::executor_type> work_guard_{io_context.get_executor()};
   std::vector<Task> idle_tasks_;
   MonotonicTime idle_task_deadline_;
-  MonotonicTime saturation_end_;
   // A heap whose front expires first.
   std::vector<Timer> timers_;
   std::uint64_t next_timer_sequence_ = 0;
-  asio::steady_timer alarm_{io_context};
-  MonotonicTime alarm_deadline_ = MonotonicTime::max();
+  FileDescriptor alarm_{timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)};
+  MonotonicTime alarm_deadline_;
+  FileDescriptor signal_descriptor_;
+  std::optional<DescriptorWatch> signal_watch_;
 };
 
-AsioEventLoop::AsioEventLoop() : state_(std::make_unique<State>()) {}
+EpollEventLoop::EpollEventLoop(std::size_t core_count)
+    : state_(std::make_unique<State>(*this, core_count)) {}
 
-AsioEventLoop::~AsioEventLoop() = default;
+EpollEventLoop::~EpollEventLoop() = default;
 
-MonotonicTime AsioEventLoop::get_time() const {
+MonotonicTime EpollEventLoop::get_time() const {
   return read_boot_clock();
 }
 
-WallTime AsioEventLoop::get_wall_time() const {
+WallTime EpollEventLoop::get_wall_time() const {
   return std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
 }
 
-std::uint64_t AsioEventLoop::generate_random() {
+std::uint64_t EpollEventLoop::generate_random() {
   return state_->random();
 }
 
-void AsioEventLoop::post(Task task) {
+void EpollEventLoop::post(Task task) {
   state_->posted_tasks.push_back(std::move(task));
 }
 
-void AsioEventLoop::defer(Task task) {
+void EpollEventLoop::defer(Task task) {
   state_->deferred_tasks.push_back(std::move(task));
 }
 
-void AsioEventLoop::defer_until_idle(Task task) {
+void EpollEventLoop::defer_until_idle(Task task) {
   state_->add_idle_task(std::move(task));
 }
 
-void AsioEventLoop::post_request(Task task) {
+void EpollEventLoop::post_request(Task task) {
   state_->request_tasks.push_back(std::move(task));
 }
 
-bool AsioEventLoop::is_saturated() const {
+bool EpollEventLoop::is_saturated() const {
   return state_->is_saturated;
 }
 
-SendThread* AsioEventLoop::find_send_thread(PeerKind peer_kind) {
-  if (!state_->was_recently_saturated) return nullptr;
-  std::optional<SendThread>& thread = state_->send_threads.at(static_cast<std::size_t>(peer_kind));
-  return thread ? &*thread : &thread.emplace(*this);
-}
-
-void AsioEventLoop::schedule(Duration delay, Task task) {
+void EpollEventLoop::schedule(Duration delay, Task task) {
   const MonotonicTime now = get_time();
   state_->add_timer(now + std::clamp(delay, Duration::zero(), MonotonicTime::max() - now),
                     std::move(task));
 }
 
-void AsioEventLoop::defer_output(Task task) {
+void EpollEventLoop::defer_output(Task task) {
   state_->output_tasks.push_back(std::move(task));
 }
 
-void AsioEventLoop::post_from_any_thread(Task task) {
-  asio::post(state_->io_context,
-             [this, task = std::move(task)]() mutable { post(std::move(task)); });
+void EpollEventLoop::post_from_any_thread(Task task) {
+  state_->poller.post(std::move(task));
+  state_->poller.wake_up();
 }
 
-void AsioEventLoop::handle_signals(std::initializer_list<int> signals, Task task) {
-  auto signal_set = std::make_shared<asio::signal_set>(state_->io_context);
+void EpollEventLoop::handle_signals(std::initializer_list<int> signals, Task task) {
+  sigset_t signal_set;
+  sigemptyset(&signal_set);
   for (const int signal_number : signals) {
-    signal_set->add(signal_number);
+    sigaddset(&signal_set, signal_number);
   }
-  // The handler owns signal_set, so a second signal has its default action.
-  signal_set->async_wait(
-      [this, signal_set, task = std::move(task)](boost::system::error_code error, int) mutable {
-        if (!error) post(std::move(task));
-      });
+  state_->watch_signals(signal_set, std::move(task));
 }
 
-void AsioEventLoop::run_until(absl::FunctionRef<bool()> is_finished) {
+void EpollEventLoop::run_until(absl::FunctionRef<bool()> is_finished) {
   while (!is_finished()) {
     state_->run_iteration();
   }
 }
 
-void AsioEventLoop::run_on_fiber(Task body) {
+void EpollEventLoop::run_on_fiber(Task body) {
   bool has_returned = false;
   FiberGroup fibers(*this, kFiberStackBytes);
   fibers.spawn([&] {
@@ -253,8 +267,12 @@ void AsioEventLoop::run_on_fiber(Task body) {
   run_until([&] { return has_returned; });
 }
 
-asio::io_context& AsioEventLoop::get_io_context() {
-  return state_->io_context;
+Poller& EpollEventLoop::get_poller() {
+  return state_->poller;
+}
+
+IoScheduler& EpollEventLoop::get_io_scheduler() {
+  return state_->io_scheduler;
 }
 
 }  // namespace quorate

@@ -7,13 +7,10 @@
 
 #include "runtime/event_loop.h"
 
-namespace boost::asio {
-class io_context;  // NOLINT(readability-identifier-naming)
-}  // namespace boost::asio
-
 namespace quorate {
 
-class SendThread;
+class IoScheduler;
+class Poller;
 
 enum class PeerKind : std::uint8_t { kNode, kClient };
 
@@ -22,13 +19,11 @@ enum class PeerKind : std::uint8_t { kNode, kClient };
 //
 // Client requests come last and get a time budget per iteration, so that under any load a message
 // from another node waits only that long.
-//
-// Asio completion handlers only post or wake: they never start the next operation. That bounds
-// the input phase, however busy the sockets are.
-class AsioEventLoop final : public EventLoop {
+class EpollEventLoop final : public EventLoop {
  public:
-  AsioEventLoop();
-  ~AsioEventLoop() override;
+  // core_count sizes the threads for socket I/O and TLS. With 1, the loop does all socket I/O.
+  explicit EpollEventLoop(std::size_t core_count = 1);
+  ~EpollEventLoop() override;
 
   [[nodiscard]] MonotonicTime get_time() const override;
   [[nodiscard]] WallTime get_wall_time() const override;
@@ -47,14 +42,11 @@ class AsioEventLoop final : public EventLoop {
   // Returns whether requests had to wait for a later iteration.
   [[nodiscard]] bool is_saturated() const;
 
-  // Returns the thread that should make the send calls to such peers, or nullptr unless the loop is
-  // saturated or has just been.
-  SendThread* find_send_thread(PeerKind peer_kind);
-
   // Like post, but thread-safe.
   void post_from_any_thread(Task task);
 
-  // Posts task when the process first receives one of signals.
+  // Posts task when the process first receives one of signals. Call at most once, and before the
+  // process starts other threads, which inherit the signal mask.
   void handle_signals(std::initializer_list<int> signals, Task task);
 
   // Runs iterations until is_finished returns true at the end of one.
@@ -63,7 +55,8 @@ class AsioEventLoop final : public EventLoop {
   // Runs body on a new fiber, and the loop until body returns.
   void run_on_fiber(Task body);
 
-  [[nodiscard]] boost::asio::io_context& get_io_context();
+  [[nodiscard]] Poller& get_poller();
+  [[nodiscard]] IoScheduler& get_io_scheduler();
 
  private:
   class State;

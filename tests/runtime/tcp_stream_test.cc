@@ -1,49 +1,38 @@
-// Tests the send thread through the client streams of a saturated loop, its only user.
+// Tests buffering, flow control and the choice of threads through the streams that use them.
 
-#include <gmock/gmock.h>
+#include "runtime/tcp_stream.h"
 
-#include <array>
-
-#include "runtime/fiber.h"
-#include "runtime/tcp.h"
-#include "tests/runtime/real_loop.h"
-#include "tests/support/port_range.h"
-#include "tests/support/result_assertions.h"
+#include "tests/runtime/tcp_fixture.h"
 
 namespace quorate {
 namespace {
 
 using namespace std::chrono_literals;
 
-class SendThreadTest : public testing::Test {
- protected:
-  void SetUp() override {
-    listener_ = create_tcp_listener(loop_, ports_.get_address(1), nullptr, PeerKind::kClient);
-    ASSERT_TRUE(is_success(
-        listener_->open([&](std::unique_ptr<Stream> stream) { server_ = std::move(stream); })));
-    loop_.run_on_fiber(
-        [&] { client_ = connect_tcp(loop_, ports_.get_address(1), nullptr, 60s).value(); });
-    saturate_loop(loop_);
-    ASSERT_TRUE(
-        run_with_timeout(loop_, [&] { return server_ != nullptr && loop_.is_saturated(); }));
-  }
+constexpr std::size_t kChunkBytes = 16'001;
 
+class TcpStreamTest : public TcpFixture {
+ protected:
   void TearDown() override {
     if (server_ != nullptr) server_->close();
     ASSERT_TRUE(run_with_timeout(loop_, [&] { return !is_writing_; }));
   }
 
-  // Writes until a write fails, and returns once the socket buffers are full.
-  void fill_socket_buffers() {
+  // Writes until a write fails.
+  void start_writing() {
     is_writing_ = true;
     fibers_.spawn([&] {
       for (int index = 0;; ++index) {
-        const std::string chunk(16'001, static_cast<char>(index));
-        if (!server_->write(chunk)) break;
+        const std::string chunk(kChunkBytes, static_cast<char>(index));
         written_ += chunk;
+        if (!server_->write(chunk)) break;
       }
       is_writing_ = false;
     });
+  }
+
+  void fill_socket_buffers() {
+    start_writing();
     std::size_t previous_size = 0;
     do {
       previous_size = written_.size();
@@ -65,22 +54,16 @@ class SendThreadTest : public testing::Test {
     return received;
   }
 
-  PortRange ports_;
-  AsioEventLoop loop_;
-  std::unique_ptr<Listener> listener_;
-  std::unique_ptr<Stream> client_;
-  std::unique_ptr<Stream> server_;
-  std::array<char, 65536> buffer_{};
-  // The data of the writes that succeeded.
+  // The data of all writes, including one that is waiting or has failed.
   std::string written_;
   bool is_writing_ = false;
   FiberGroup fibers_{loop_, std::size_t{1} << 20U};
 };
 
-TEST_F(SendThreadTest, OffloadedAndDirectWritesStayInOrderUpToClose) {
+TEST_P(TcpStreamTest, WritesStayInOrderUpToClose) {
   loop_.run_on_fiber([&] {
     char content = 'a';
-    for (const std::size_t size : {1, 100, 17'000, 3, 17'000, 5, 7}) {
+    for (const std::size_t size : {1, 100, 170'000, 3, 17'000, 5, 7}) {
       const std::string chunk(size, content++);
       ASSERT_TRUE(is_success(server_->write(chunk)));
       written_ += chunk;
@@ -90,7 +73,7 @@ TEST_F(SendThreadTest, OffloadedAndDirectWritesStayInOrderUpToClose) {
   EXPECT_TRUE(receive_bytes() == written_);
 }
 
-TEST_F(SendThreadTest, PartialSendSurvivesReadTimeout) {
+TEST_P(TcpStreamTest, PartialSendSurvivesReadTimeout) {
   fill_socket_buffers();
   loop_.run_on_fiber([&] { EXPECT_EQ(server_->read(buffer_, 1ms).value(), 0U); });
 
@@ -101,16 +84,18 @@ TEST_F(SendThreadTest, PartialSendSurvivesReadTimeout) {
   EXPECT_TRUE(written_.starts_with(received));
 }
 
-TEST_F(SendThreadTest, CloseFailsWaitingWriteButDeliversPartialSend) {
+TEST_P(TcpStreamTest, CloseFailsWaitingWriteButDeliversPartialSend) {
   fill_socket_buffers();
 
   server_->close();
 
   ASSERT_TRUE(run_with_timeout(loop_, [&] { return !is_writing_; }));
-  EXPECT_TRUE(receive_bytes() == written_);
+  const std::string received = receive_bytes();
+  EXPECT_GE(received.size(), written_.size() - kChunkBytes);
+  EXPECT_TRUE(written_.starts_with(received));
 }
 
-TEST_F(SendThreadTest, ResetByPeerFailsWaitingWrite) {
+TEST_P(TcpStreamTest, ResetByPeerFailsWaitingWrite) {
   fill_socket_buffers();
 
   client_->close();
@@ -118,14 +103,28 @@ TEST_F(SendThreadTest, ResetByPeerFailsWaitingWrite) {
   EXPECT_TRUE(run_with_timeout(loop_, [&] { return !is_writing_; }));
 }
 
-TEST_F(SendThreadTest, ListenerAndStreamMayBeDestroyedWithSendQueued) {
+TEST_P(TcpStreamTest, ListenerAndStreamMayBeDestroyedWithSendQueued) {
   loop_.run_on_fiber([&] {
     ASSERT_TRUE(is_success(server_->write("last")));
     server_.reset();
     listener_.reset();
   });
-  EXPECT_THAT(receive_bytes(), testing::AnyOf("", "last"));
+  EXPECT_EQ(receive_bytes(), "last");
 }
+
+TEST_P(TcpStreamTest, DataStaysInOrderWhileSocketsChangeThreads) {
+  start_writing();
+  std::string received;
+  for (int round = 0; round < 6; ++round) {
+    set_busy(round % 2 == 1);
+    received += receive_bytes(6'000'000);
+  }
+  EXPECT_GE(received.size(), 36'000'000U);
+  EXPECT_TRUE(written_.starts_with(received));
+}
+
+INSTANTIATE_TEST_SUITE_P(TlsAndThreads, TcpStreamTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
 
 }  // namespace
 }  // namespace quorate
