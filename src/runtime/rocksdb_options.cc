@@ -87,8 +87,11 @@ rocksdb::Options create_rocksdb_options(KeyValueStore::MergeFunction merge,
   options.compaction_style = rocksdb::kCompactionStyleUniversal;
   options.level0_file_num_compaction_trigger = 8;
   options.compaction_options_universal.size_ratio = 20;
-  options.compaction_options_universal.max_size_amplification_percent = 100;
-  options.target_file_size_base = 256 * kMebibyte;
+  // The oldest run is rewritten one key range at a time, which needs no room for a second copy.
+  options.compaction_options_universal.incremental = true;
+  options.compaction_options_universal.max_size_amplification_percent = 50;
+  options.max_compaction_bytes = 1024 * kMebibyte;
+  options.target_file_size_base = 64 * kMebibyte;
   options.compaction_readahead_size = 2 * kMebibyte;
   // Small compactions proceed beside a long one.
   options.max_background_compactions = 2;
