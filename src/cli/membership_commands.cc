@@ -4,7 +4,6 @@
 #include "cli/cluster/membership.h"
 #include "cli/cluster_location.h"
 #include "cli/command_support.h"
-#include "node/cluster_file.h"
 
 namespace quorate {
 namespace {
@@ -84,11 +83,13 @@ void add_remove_node_command(CLI::App& cluster) {
     const NodeConfig node = TRY(find_node(config, options->name));
     ClusterConfig remainder = config;
     std::erase(remainder.nodes, node);
-    TRY(validate_cluster_config(remainder));
+    if (const Result<void> result = validate_cluster_config(remainder); !result) {
+      return make_error(result.error()->code, "without {}: {}", node.name, result.error()->message);
+    }
     if (node.role == NodeRole::kStorage) TRY(drain_node(config, node));
     if (options->is_local()) TRY(stop_local_nodes(options->data_directory, {node}));
     if (node.role == NodeRole::kWriter) TRY(remove_writer(config, node));
-    TRY(update_cluster_file(remainder, options->get_cluster_file(), {}));
+    TRY(publish_nodes(remainder, options->get_cluster_file(), {}));
     fmt::print("removed {}\n", node.name);
     return {};
   });

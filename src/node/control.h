@@ -50,6 +50,8 @@ struct ControlRequest {
   std::vector<Fault> faults;
   // For a storage node.
   std::optional<DigestRequest> digest;
+  // Unless empty, replaces the addresses from the node's cluster file until it restarts.
+  std::vector<NodeConfig> nodes;
   // For a writer. Committed before the report is made.
   std::optional<MembershipChange> membership_change;
 };

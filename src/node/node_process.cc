@@ -34,10 +34,10 @@ void configure_process(const std::string& name) {
   }
 }
 
-std::vector<NodeAddress> get_node_addresses(const ClusterConfig& config) {
+std::vector<NodeAddress> get_node_addresses(const std::vector<NodeConfig>& nodes) {
   std::vector<NodeAddress> addresses;
-  addresses.reserve(config.nodes.size());
-  for (const NodeConfig& node : config.nodes) {
+  addresses.reserve(nodes.size());
+  for (const NodeConfig& node : nodes) {
     addresses.push_back({node.id, node.name, node.address});
   }
   return addresses;
@@ -58,7 +58,7 @@ class NodeProcess {
         config_(std::move(config)),
         node_(std::move(node)),
         loop_(options_.core_count.value_or(get_default_core_count(config_, node_))),
-        network_(loop_, std::move(credentials), get_node_addresses(config_)) {}
+        network_(loop_, std::move(credentials), get_node_addresses(config_.nodes)) {}
 
   Result<void> start() {
     loop_.handle_signals({SIGTERM, SIGINT}, [this] { begin_shutdown(); });
@@ -114,6 +114,7 @@ class NodeProcess {
       spdlog::warn("injected fault: {}", describe_fault(fault));
       faults_->apply_fault(fault);
     }
+    if (!request->nodes.empty()) network_.set_peers(get_node_addresses(request->nodes));
     if (request->membership_change) {
       const Result<void> result = service_->change_membership(*request->membership_change);
       if (!result) return {.error = result.error()->message};

@@ -26,7 +26,8 @@ struct NodeHealth {
 // group on working nodes that are evenly loaded and not draining. Promotions are assigned to the
 // next version. A node that is absent from health is unready.
 //
-// No safety rule depends on this policy. It keeps the number of failed replicas low.
+// A promoted replica counts as failed until it has recovered, so this policy is what keeps moves
+// within the limit of three failed replicas (M7).
 [[nodiscard]] Membership plan_replica_moves(Membership membership,
                                             const std::map<NodeId, NodeHealth>& health);
 

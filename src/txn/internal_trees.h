@@ -12,5 +12,7 @@ inline constexpr TreeId kDroppedTreeListTree{(std::uint64_t{1} << 32U) + 1};
 inline constexpr TreeId kDroppedTreeProgressTree{(std::uint64_t{1} << 32U) + 2};
 // See SpillRegistry.
 inline constexpr TreeId kSpilledPageTree{(std::uint64_t{1} << 32U) + 3};
+// One encoded membership, in numbered chunks.
+inline constexpr TreeId kMembershipTree{(std::uint64_t{1} << 32U) + 4};
 
 }  // namespace quorate

@@ -1,12 +1,11 @@
 #include "txn/membership_tree.h"
 
 #include "base/codec.h"
+#include "txn/internal_trees.h"
 
 namespace quorate {
 namespace {
 
-// Above the ids of get_system_tree. Holds one encoded StoredMembership, in numbered chunks.
-constexpr TreeId kMembershipTree{(std::uint64_t{1} << 32U) + 16};
 constexpr std::size_t kChunkBytes = 1000;
 constexpr std::uint32_t kFormatVersion = 1;
 

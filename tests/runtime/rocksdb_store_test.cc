@@ -110,6 +110,19 @@ TEST_F(RocksDbStoreTest, MergesOldestFirstAcrossCompactionAndRestart) {
   EXPECT_EQ(read_value("absent").value(), "");
 }
 
+TEST_F(RocksDbStoreTest, ErasedRangeStaysErasedAndAcceptsNewValues) {
+  ASSERT_TRUE(is_success(write_entries({{"a", "1"}, {"b", "2"}, {"c", "3"}, {"d", "4"}})));
+  ASSERT_TRUE(is_success(await_completion<void>(loop_, [&](Completion<void> completion) {
+    store_->write([](KeyValueStore::Batch& batch) { batch.erase_range("b", "d"); },
+                  std::move(completion));
+  })));
+  ASSERT_TRUE(is_success(write_entries({{"c", "5"}})));
+  restart_store();
+
+  EXPECT_EQ(scan_keys("", "z", 100).value(), "acd");
+  EXPECT_EQ(read_value("c").value(), "5");
+}
+
 TEST_F(RocksDbStoreTest, ScanRespectsRangeAndByteLimit) {
   ASSERT_TRUE(is_success(write_entries({{"a", "1"}, {"b", "2"}, {"c", "3"}, {"d", "4"}})));
   EXPECT_EQ(scan_keys("b", "d", 100).value(), "bc");

@@ -44,7 +44,8 @@ class PortAllocator {
     for (NodeConfig& node : nodes) {
       node.metrics_address.reset();
       if (const Result<SocketAddress> address = allocate_address(node.address.host)) {
-        node.metrics_address = {"127.0.0.1", address->port};
+        node.metrics_address = {is_loopback(address->host) ? address->host : "127.0.0.1",
+                                address->port};
       }
     }
     return {};

@@ -13,6 +13,7 @@ namespace quorate {
 namespace {
 
 constexpr Duration kCommitTimeout = std::chrono::seconds(15);
+constexpr Duration kPublishTimeout = std::chrono::seconds(1);
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 
 // Tries the writers that are up, one after another.
@@ -59,6 +60,19 @@ std::uint8_t find_smallest_zone(const std::vector<NodeConfig>& nodes) {
 
 }  // namespace
 
+Result<void> publish_nodes(const ClusterConfig& config, const std::filesystem::path& cluster_file,
+                           std::span<const NodeConfig> uncertified_nodes) {
+  TRY(update_cluster_file(config, cluster_file, uncertified_nodes));
+  std::vector<ControlCall> calls;
+  calls.reserve(config.nodes.size());
+  for (const NodeConfig& node : config.nodes) {
+    calls.push_back({.node = node, .request = {.nodes = config.nodes}});
+  }
+  // A node that misses this still accepts the connections of those that have the new file.
+  TRY(call_nodes(config, calls, kPublishTimeout));
+  return {};
+}
+
 Result<NodeConfig> add_node(const std::filesystem::path& cluster_file, const NewNode& request) {
   ClusterConfig config = TRY(load_cluster_file(cluster_file));
   const Membership membership = TRY(get_membership(TRY(query_nodes(config))));
@@ -67,7 +81,7 @@ Result<NodeConfig> add_node(const std::filesystem::path& cluster_file, const New
   node.zone = request.zone.value_or(find_smallest_zone(get_nodes(config, request.role)));
   TRY(assign_free_ports(config, node));
   config.nodes.push_back(node);
-  TRY(update_cluster_file(config, cluster_file, {&node, 1}));
+  TRY(publish_nodes(config, cluster_file, {&node, 1}));
   return node;
 }
 
@@ -110,7 +124,7 @@ Result<void> move_node(const std::filesystem::path& cluster_file, const std::str
   node.address.host = host;
   TRY(assign_free_ports(config, node));
   *position = node;
-  return update_cluster_file(config, cluster_file, {&node, 1});
+  return publish_nodes(config, cluster_file, {&node, 1});
 }
 
 }  // namespace quorate

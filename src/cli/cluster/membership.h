@@ -17,6 +17,10 @@ struct NewNode {
   std::optional<std::uint8_t> zone;
 };
 
+// Rewrites the cluster file, issues certificates, and gives the running nodes the new addresses.
+Result<void> publish_nodes(const ClusterConfig& config, const std::filesystem::path& cluster_file,
+                           std::span<const NodeConfig> uncertified_nodes);
+
 // Adds a node to the cluster file and issues its certificate. It joins once it is started.
 Result<NodeConfig> add_node(const std::filesystem::path& cluster_file, const NewNode& request);
 
