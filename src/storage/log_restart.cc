@@ -66,7 +66,8 @@ void LogRestart::handle_membership_change() {
 }
 
 void LogRestart::handle(std::size_t sender_index, const RestartRequest& request) {
-  if (sender_index == replica_index_) return;
+  // M3: before the takeover, this replica and two peers need not intersect the old node's quorums.
+  if (sender_index == replica_index_ || !has_taken_over()) return;
   Incarnations registered{};
   registered.at(sender_index) = request.incarnation;
   log_.learn_incarnations(registered);
@@ -125,19 +126,24 @@ void LogRestart::check_quorum() {
   check_merge();
 }
 
+// Only a replica that has taken over ever raises the start count.
+bool LogRestart::has_taken_over() const {
+  const MembershipVersion version = log_.get_assignment_version();
+  return version == kInitialMembershipVersion ||
+         log_.get_incarnations().at(replica_index_) > Incarnation{.assignment_version = version};
+}
+
 void LogRestart::take_incarnation() {
+  const bool needs_takeover = phase_ == Phase::kQuerying && !has_taken_over();
+  if (needs_takeover) PROBE("restart.started_takeover");
   Incarnations incarnations = log_.get_incarnations();
   Incarnation& own = incarnations.at(replica_index_);
-  own = std::max(own, Incarnation{.assignment_version = log_.get_assignment_version()});
-  // Only a replica that has taken over ever raises the start count.
-  const bool has_taken_over = own.start_count > 0 || phase_ == Phase::kTakingOver ||
-                              own.assignment_version == kInitialMembershipVersion;
-  if (!has_taken_over) PROBE("restart.started_takeover");
-  incarnation_ = {.assignment_version = log_.get_assignment_version(),
-                  .start_count = has_taken_over ? own.start_count + 1 : 0};
-  own = incarnation_;
+  const MembershipVersion version = log_.get_assignment_version();
+  if (own.assignment_version != version) own = {.assignment_version = version};
+  if (!needs_takeover) ++own.start_count;
+  incarnation_ = own;
   log_.learn_incarnations(incarnations);
-  start_exchange(has_taken_over ? Phase::kRegistering : Phase::kTakingOver);
+  start_exchange(needs_takeover ? Phase::kTakingOver : Phase::kRegistering);
 }
 
 void LogRestart::check_merge() {

@@ -38,6 +38,7 @@ class LogRestart {
   [[nodiscard]] bool is_superseded() const {
     return log_.get_incarnations().at(replica_index_) > incarnation_;
   }
+  [[nodiscard]] bool has_taken_over() const;
   [[nodiscard]] bool has_quorum() const;
   void start_exchange(Phase phase);
   void send_requests();
