@@ -101,6 +101,15 @@ class Placement {
     return node_classes_;
   }
 
+  // Returns the indexes of the classes that store page.
+  [[nodiscard]] const std::vector<std::size_t>& get_page_classes(PageId page) const {
+    return groups_.at(get_segment(page)).class_indexes;
+  }
+  // Returns the indexes of the classes that include a replica of the log, or its learner.
+  [[nodiscard]] const std::vector<std::size_t>& get_log_classes(Slot slot) const {
+    return groups_.at(slot).class_indexes;
+  }
+
   // Stripes consecutive page numbers over the segments.
   [[nodiscard]] PageId make_page_id(Slot slot, std::uint64_t page_number) const;
 
@@ -109,6 +118,7 @@ class Placement {
     ReplicaSet replicas{};
     NodeSet voters;
     NodeSet holders;
+    std::vector<std::size_t> class_indexes;
   };
 
   Membership membership_;

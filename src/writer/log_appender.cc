@@ -1,8 +1,11 @@
 #include "writer/log_appender.h"
 
+#include <absl/container/btree_map.h>
+
 #include <algorithm>
 
 #include "base/probe.h"
+#include "writer/routing.h"
 
 namespace quorate {
 namespace {
@@ -147,20 +150,17 @@ void LogAppender::queue_commit_notices(const EntryHeader& header,
   const Placement& placement = context_.get_placement();
   // M2: a node holds only the records that an earlier membership routed to it.
   if (header.membership_version != placement.get_version()) reset_back_links(header.position.index);
-  for (std::size_t index = 0; index < notified_indexes_.size(); ++index) {
-    const std::vector<NodeId>& nodes = placement.get_node_classes()[index];
-    std::vector<AttemptSequence> sequences;
-    for (const AttemptRef& attempt : attempts) {
-      if (std::ranges::any_of(attempt->pages, [&](const PageAccess& access) {
-            return placement.stores_page(nodes.front(), access.page);
-          })) {
-        sequences.push_back(attempt->sequence);
-      }
+  absl::btree_map<std::size_t, std::vector<AttemptSequence>> sequences_by_class;
+  for (const std::size_t index : placement.get_log_classes(slot_)) {
+    sequences_by_class.try_emplace(index);
+  }
+  for (const AttemptRef& attempt : attempts) {
+    for (const std::size_t index : find_node_classes(placement, *attempt)) {
+      sequences_by_class[index].push_back(attempt->sequence);
     }
-    if (!sequences.empty() ||
-        std::ranges::find_first_of(nodes, placement.get_log_replicas(slot_)) != nodes.end()) {
-      queue_commit_notice(index, std::move(sequences));
-    }
+  }
+  for (auto& [index, sequences] : sequences_by_class) {
+    queue_commit_notice(index, std::move(sequences));
   }
 }
 

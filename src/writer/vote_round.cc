@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "writer/routing.h"
 
 namespace quorate {
 namespace {
@@ -90,7 +91,7 @@ void VoteRound::enqueue_records(Ballot& ballot) {
                        attempt.get_redo_bytes() / kBytesPerTick +
                        (context_.get_time() - ballot.submit_time) / kTickInterval;
   const Placement& placement = context_.get_placement();
-  for (std::size_t index = 0; index < outboxes_.size(); ++index) {
+  for (const std::size_t index : find_node_classes(placement, attempt)) {
     const std::vector<NodeId>& nodes = placement.get_node_classes()[index];
     AttemptRecords part{
         .sequence = attempt.sequence, .priority = attempt.priority, .is_hidden = attempt.is_hidden};
@@ -99,7 +100,7 @@ void VoteRound::enqueue_records(Ballot& ballot) {
         part.records.push_back(access.to_record());
       }
     }
-    if (part.records.empty()) continue;
+
     encode_to(outboxes_[index].attempts, part);
     if (outboxes_[index].attempts.size() > kMaxRequestBytes) send_outbox(index);
   }
@@ -240,13 +241,8 @@ void VoteRound::abort_if(absl::FunctionRef<std::optional<AbortReason>(const Atte
 
 void VoteRound::release_votes(Ballot& ballot, AttemptState final_state) {
   const AttemptRef attempt = std::move(ballot.attempt);
-  const Placement& placement = context_.get_placement();
-  for (std::size_t index = 0; index < outboxes_.size(); ++index) {
-    if (std::ranges::any_of(attempt->pages, [&](const PageAccess& access) {
-          return placement.stores_page(placement.get_node_classes()[index].front(), access.page);
-        })) {
-      outboxes_[index].aborts.push_back(attempt->sequence);
-    }
+  for (const std::size_t index : find_node_classes(context_.get_placement(), *attempt)) {
+    outboxes_[index].aborts.push_back(attempt->sequence);
   }
   flush_.request();
   undecided_.remove(*attempt);
