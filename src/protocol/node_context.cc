@@ -9,8 +9,14 @@ namespace {
 
 constexpr std::size_t kRetainedBufferBytes = std::size_t{4} << 20U;
 constexpr std::uint64_t kErrorIntervalTicks = 500;
+constexpr Duration kMinReportedStall = std::chrono::milliseconds(50);
 
 }  // namespace
+
+void report_stall(std::string_view subject, Duration duration) {
+  if (duration < kMinReportedStall) return;
+  spdlog::warn("{} stalled for {} ms", subject, duration / std::chrono::milliseconds(1));
+}
 
 NodeContext::NodeContext(const Topology& topology, NodeId self, EventLoop& loop, Network& network,
                          Task on_membership_change)
@@ -41,7 +47,9 @@ bool NodeContext::is_member() const {
 
 void NodeContext::start_ticking(Task tick) {
   tick();
-  loop_.schedule(kTickInterval, [this, tick = std::move(tick)]() mutable {
+  const MonotonicTime due_time = get_time() + kTickInterval;
+  loop_.schedule(kTickInterval, [this, due_time, tick = std::move(tick)]() mutable {
+    report_stall("the event loop", get_time() - due_time);
     ++tick_count_;
     start_ticking(std::move(tick));
   });

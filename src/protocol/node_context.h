@@ -20,6 +20,9 @@ inline constexpr std::uint64_t kTicksPerHeartbeat = 5;
 // A large message gets one more tick per this many bytes before it is resent or times out.
 inline constexpr std::size_t kBytesPerTick = std::size_t{256} << 10U;
 
+// Logs a warning if duration is long enough to explain a latency spike.
+void report_stall(std::string_view subject, Duration duration);
+
 // What the state machines of one process share: its identity, its event loop, the membership, and
 // typed messaging with the nodes that have the same membership (M1).
 class NodeContext {

@@ -168,7 +168,8 @@ void WriteAheadLog::write_frame() {
 }
 
 void WriteAheadLog::finish_write() {
-  CHECK(writing_);
+  CHECK(writing_ && write_start_time_);
+  report_stall("a WAL write", loop_.get_time() - *write_start_time_);
   file_.size += writing_->frame.size();
   if (file_.size >= file_bytes_) {
     full_files_.emplace(file_.sequence, std::move(file_.name));
