@@ -11,6 +11,7 @@ import re
 import signal
 import subprocess
 import tempfile
+import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -96,6 +97,24 @@ class Cluster:
         run = json.loads(line)
         print(label, f"kill_second={KILL_SECOND} restart_second={RESTART_SECOND} p99/s", *latencies,
               f"{run['commits_per_second']:.0f}/s failed={run['failed']}", flush=True)
+
+    def measure_reconnection(self, label: str, arguments: str) -> None:
+        """Kills a writer, and prints the longest time that one of its clients went unserved."""
+        command = f"bench run --data-dir {self.directory} --seconds 12 {arguments}".split()
+        start_time = time.monotonic()
+        with subprocess.Popen(
+            [self.options.quorate, *command, "--warmup", "0"], stdout=subprocess.PIPE, text=True
+        ) as load:
+            for line in load.stdout or ():
+                if re.match(rf" *{KILL_SECOND - 1} s ", line):
+                    opening_seconds = time.monotonic() - start_time - (KILL_SECOND - 1)
+                    self.kill("writer-1")
+        if load.returncode != 0:
+            raise subprocess.CalledProcessError(load.returncode, load.args)
+        self.run_command("cluster start")
+        run = json.loads(line)
+        print(label, f"opening={opening_seconds:.1f}s failovers={run['failovers']}",
+              f"max={run['max_ms']:.0f} failed={run['failed']}", flush=True)
 
     def print_memory(self) -> None:
         """Prints the largest current and peak resident set of a writer and of a storage node."""
@@ -186,6 +205,11 @@ def measure_failures(options: argparse.Namespace) -> None:
         cluster.measure_failure("kill-zone", "storage-3", "storage-6", "writer-3", "writer-6")
 
 
+def measure_connections(options: argparse.Namespace) -> None:
+    with create_cluster(options, "--tls") as cluster:
+        cluster.measure_reconnection("reconnect-1500-of-9000", f"--clients 9000 {RATE}")
+
+
 def measure_load(options: argparse.Namespace) -> None:
     with create_cluster(options, "") as cluster:
         peak_rate = cluster.measure("closed", "", 4)
@@ -201,6 +225,7 @@ GROUPS: dict[str, Callable[[argparse.Namespace], None]] = {
     "degraded": measure_degraded,
     "schemas": measure_schemas,
     "failures": measure_failures,
+    "connections": measure_connections,
     "load": measure_load,
 }
 

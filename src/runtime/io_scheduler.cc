@@ -144,7 +144,7 @@ WorkerPool& IoScheduler::get_worker_pool(JobKind kind) {
   std::optional<WorkerPool>& pool = worker_pools_.at(static_cast<std::size_t>(kind));
   if (pool) return *pool;
   const std::size_t thread_count =
-      kind == JobKind::kClientHandshake ? std::clamp<std::size_t>(core_count_ / 2, 1, 8) : 1;
+      kind == JobKind::kClientHandshake ? std::clamp<std::size_t>(core_count_ * 3 / 4, 2, 8) : 1;
   return pool.emplace(loop_, thread_count,
                       kind == JobKind::kNameResolution ? "resolver" : "handshake");
 }

@@ -9,6 +9,7 @@
 #include "cli/bench/report.h"
 #include "cli/bench/workload.h"
 #include "cli/command_support.h"
+#include "runtime/machine.h"
 
 namespace quorate::bench {
 namespace {
@@ -175,7 +176,7 @@ void add_demo_command(CLI::App& application, const std::shared_ptr<BenchArgument
   CLI::App& demo = *application.add_subcommand(
       "demo", "Run the freight workload on a temporary cluster, kill a writer and check the data");
   DemoOptions& options = arguments->demo;
-  options = choose_demo_options(get_core_count());
+  options = choose_demo_options(static_cast<int>(get_core_count()));
   demo.option_defaults()->always_capture_default();
   demo.add_option("--seconds", options.seconds, "Length of the run")->check(CLI::Range(2, 3600));
   demo.add_option("--scale", options.scale, "60,000 shipments per unit")

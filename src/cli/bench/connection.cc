@@ -59,16 +59,17 @@ Result<Connection> Connection::open(const std::string& dsn, Clock::duration time
 }
 
 Result<void> Connection::complete_handshake() {
-  deadline_ = Clock::now() + timeout_;
   TRY(require_success(PQstatus(handle_.get()) != CONNECTION_BAD));
   PQsetNoticeProcessor(handle_.get(), [](void* /*context*/, const char* /*message*/) {}, nullptr);
-  for (auto status = PGRES_POLLING_WRITING; status != PGRES_POLLING_OK;
-       status = PQconnectPoll(handle_.get())) {
+  for (auto status = PGRES_POLLING_WRITING; status != PGRES_POLLING_OK;) {
     TRY(require_success(status != PGRES_POLLING_FAILED));
     // Each step can replace the socket, to try another address.
     waiter_->forget_socket();
+    deadline_ = Clock::now() + timeout_;
     TRY(wait_for(status == PGRES_POLLING_READING ? SocketEvent::kReadable
                                                  : SocketEvent::kWritable));
+    // TLS and SCRAM take several milliseconds of CPU time.
+    waiter_->run_computation([&] { status = PQconnectPoll(handle_.get()); });
   }
   return require_success(PQsetnonblocking(handle_.get(), 1) == 0);
 }

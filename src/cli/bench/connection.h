@@ -27,7 +27,7 @@ class Connection {
  public:
   using ResultHandler = std::function<void(PGresult&)>;
 
-  // timeout limits connecting and, until set_timeout, each later call.
+  // timeout limits each wait while connecting and, until set_timeout, each later call.
   static Result<Connection> open(const std::string& dsn, Clock::duration timeout,
                                  SocketWaiter& waiter = get_blocking_waiter());
 

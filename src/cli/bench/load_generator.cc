@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "cli/bench/load_client.h"
+#include "runtime/machine.h"
 
 namespace quorate::bench {
 namespace {
@@ -93,7 +94,8 @@ class LoadGenerator {
 
   static std::size_t choose_thread_count(const RunPlan& plan) {
     const int requested_count = plan.options.thread_count;
-    const int default_count = std::clamp(get_core_count() / 4, 1, plan.region_count);
+    const int default_count =
+        std::clamp(static_cast<int>(get_core_count()) / 4, 1, plan.region_count);
     return std::min(requested_count > 0 ? requested_count : default_count,
                     plan.options.client_count);
   }
@@ -189,11 +191,6 @@ void raise_descriptor_limit() {
 }
 
 }  // namespace
-
-int get_core_count() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
 
 Result<RunStatistics> run_workload(const RunPlan& plan, Ledger& ledger,
                                    ProgressHandler handle_progress) {

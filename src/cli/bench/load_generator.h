@@ -13,9 +13,6 @@ namespace quorate::bench {
 // Returns false to end the run early.
 using ProgressHandler = absl::FunctionRef<bool(int second, const Summary& summary)>;
 
-// Returns the number of cores that this process may use.
-int get_core_count();
-
 // Connects all clients, runs plan, waits for the outcome of every transaction and adds the commits
 // to ledger. Fails only if a client cannot connect at the start.
 Result<RunStatistics> run_workload(const RunPlan& plan, Ledger& ledger,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <chrono>
 #include <cstdint>
 
@@ -19,6 +21,9 @@ class SocketWaiter {
 
   // Declares that later waits concern a new socket, which can have the number of a closed one.
   virtual void forget_socket() {}
+
+  // Calls compute, possibly on another thread, and returns when it has returned.
+  virtual void run_computation(absl::FunctionRef<void()> compute) { compute(); }
 };
 
 // Returns a stateless waiter that blocks the calling thread.
