@@ -10,6 +10,9 @@
 namespace quorate {
 namespace {
 
+// With this many searches in a leaf, loading all of it is faster than their separate cache misses.
+constexpr std::size_t kMinKeysPerDenseLeaf = 4;
+
 // The point that a descent looks for: `key` itself, or the gap just below it.
 struct Target {
   std::string_view key;
@@ -125,6 +128,10 @@ Result<void> prefetch_leaves(PageSource& source, TreeId tree,
     key = std::find_if(key + 1, keys.end(), is_in_other_leaf);
   }
   source.prefetch_pages(leaves);
+  if (keys.size() < kMinKeysPerDenseLeaf * leaves.size()) return {};
+  for (const PageId leaf : leaves) {
+    touch_memory(TRY(source.read_page(leaf)).image.get(), sizeof(Page));
+  }
   return {};
 }
 

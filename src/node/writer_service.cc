@@ -1,5 +1,8 @@
+#include <cstdlib>
+
 #include "node/node_process.h"
 #include "pgwire/server.h"
+#include "runtime/disk_temporary_storage.h"
 #include "runtime/tcp.h"
 #include "sql/session/database.h"
 #include "txn/engine.h"
@@ -15,6 +18,12 @@ EngineOptions get_engine_options(const NodeEnvironment& environment) {
   return {.cache_bytes = cache_mb << 20U, .membership = {.replacement_delay = delay}};
 }
 
+// The default is not /tmp, because that is often in memory.
+std::filesystem::path get_temporary_directory() {
+  const char* const directory = secure_getenv("TMPDIR");
+  return directory != nullptr && *directory != '\0' ? directory : "/var/tmp";
+}
+
 pgwire::ServerOptions get_server_options(const ClusterConfig& config,
                                          const SocketAddress& address) {
   return {.user = config.sql_user,
@@ -28,7 +37,9 @@ class WriterService final : public NodeService {
   WriterService(const NodeEnvironment& environment, const SocketAddress& address, TlsContext tls)
       : engine_(get_topology(environment.config), static_cast<Slot>(environment.node.id),
                 get_engine_options(environment), environment.loop, environment.network),
-        database_(environment.loop, engine_),
+        temporary_storage_(
+            create_disk_temporary_storage(environment.loop, get_temporary_directory())),
+        database_(environment.loop, engine_, temporary_storage_.get()),
         listener_(
             create_tcp_listener(environment.loop, address, std::move(tls), PeerKind::kClient)),
         server_(environment.loop, *listener_, engine_, database_,
@@ -68,6 +79,7 @@ class WriterService final : public NodeService {
 
  private:
   Engine engine_;
+  std::unique_ptr<TemporaryStorage> temporary_storage_;
   Database database_;
   std::unique_ptr<TcpListener> listener_;
   pgwire::Server server_;

@@ -4,6 +4,8 @@
 #include <memory>
 #include <new>
 
+#include "types/bytes.h"
+
 namespace quorate {
 
 template <typename Element>
@@ -59,6 +61,43 @@ std::size_t Value::get_heap_size() const {
     size += sizeof(Value) + element.get_heap_size();
   }
   return size;
+}
+
+// The kind, then the bytes of a string, the elements of an array, or the used part of the head.
+void Value::serialize(std::string& output) const {
+  const Kind kind = get_kind();
+  output += static_cast<char>(kind);
+  if (kind == Kind::kInlineString || kind == Kind::kSharedString) {
+    append_sized(get_string(), output);
+  } else if (kind == Kind::kSharedArray) {
+    append_big_endian(static_cast<std::uint32_t>(get_array().size()), output);
+    for (const Value& element : get_array()) {
+      element.serialize(output);
+    }
+  } else {
+    output.append(std::bit_cast<const char*>(&storage_), get_head_size(kind));
+  }
+}
+
+void Value::deserialize(std::string_view& input) {
+  ByteReader reader(input);
+  const auto kind = static_cast<Kind>(reader.read_big_endian<std::uint8_t>());
+  if (kind == Kind::kInlineString || kind == Kind::kSharedString) {
+    assign_string(read_sized(reader));
+  } else if (kind == Kind::kSharedArray) {
+    std::vector<Value> elements(reader.read_big_endian<std::uint32_t>());
+    input = reader.get_remainder();
+    for (Value& element : elements) {
+      element.deserialize(input);
+    }
+    *this = from_array(std::move(elements));
+    return;
+  } else {
+    std::array<char, sizeof(Head)> head{};
+    std::ranges::copy(reader.read_bytes(get_head_size(kind)), head.begin());
+    *this = Value(kind, head);
+  }
+  input = reader.get_remainder();
 }
 
 void Value::release_block() noexcept {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <cstring>
 #include <span>
+#include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -93,6 +94,11 @@ class Value {
   // Returns the bytes held outside this object, for memory accounting.
   [[nodiscard]] std::size_t get_heap_size() const;
 
+  // A form for temporary files, which needs no type and is valid within this process only.
+  void serialize(std::string& output) const;
+  // Replaces this value by one that it consumes from the front of input.
+  void deserialize(std::string_view& input);
+
  private:
   enum class Kind : std::uint8_t {
     kNull,
@@ -153,6 +159,11 @@ class Value {
 
   static constexpr std::uint64_t make_tail(Kind kind) {
     return static_cast<std::uint64_t>(kind) << kKindShift;
+  }
+  // Returns how many bytes of the head a kind other than a string or array uses.
+  static constexpr std::size_t get_head_size(Kind kind) {
+    if (kind == Kind::kNull) return 0;
+    return kind == Kind::kInteger || kind == Kind::kFloat ? sizeof(std::uint64_t) : sizeof(Head);
   }
   [[nodiscard]] Kind get_kind() const { return static_cast<Kind>(storage_.tail >> kKindShift); }
   [[nodiscard]] bool is_shared() const { return get_kind() >= Kind::kSharedString; }

@@ -156,7 +156,8 @@ Result<BoundQuery> make_set_operation(StatementState& state, const ast::SetOpera
         plan::SetOperation{syntax.set_operator == ast::SetOperator::kIntersect, syntax.is_all,
                            list_slot_columns(result)};
   } else if (!syntax.is_all) {
-    result.root = make_node(plan::Distinct{list_slot_columns(result)}, std::move(result.root));
+    result.root =
+        make_node(plan::Distinct{.keys = list_slot_columns(result)}, std::move(result.root));
   }
   return result;
 }

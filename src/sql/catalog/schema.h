@@ -73,7 +73,8 @@ struct IndexSchema {
   IndexKind kind = IndexKind::kRowId;
   TreeId tree = TreeId::kNone;
   std::vector<IndexColumn> columns;
-  // False during an online build: writes maintain the index, but plans must not use it.
+  // An online build starts with both false, and sets them in this order (sql/ddl/index_build.h).
+  bool is_maintained = true;
   bool is_readable = true;
   // Each writer inserts into a key range of its own (see sql/table/index_shards.h). Never unique.
   bool is_sharded = false;

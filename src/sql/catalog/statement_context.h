@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sql/catalog/catalog.h"
+#include "sql/spill/memory_account.h"
 #include "txn/transaction.h"
 #include "types/evaluation_context.h"
 #include "types/value.h"
@@ -27,6 +28,8 @@ struct ForeignKeyEvent {
   std::vector<Value> new_key;
 };
 
+enum class MemoryUse : std::uint8_t { kQuery, kSchemaChange };
+
 // Everything that a running statement can reach. One object serves a whole session, and its
 // transaction and catalog can differ between statements.
 class StatementContext {
@@ -35,6 +38,8 @@ class StatementContext {
 
   // For hidden row ids and overflow values.
   virtual UniqueId generate_unique_id() = 0;
+
+  [[nodiscard]] virtual MemoryLimits get_memory_limits(MemoryUse use) const = 0;
 
   Transaction* transaction = nullptr;
   // The catalog that the statement was planned with.

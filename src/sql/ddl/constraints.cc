@@ -6,6 +6,7 @@
 
 #include "sql/binder/column_name.h"
 #include "sql/ddl/drop.h"
+#include "sql/ddl/index_build.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_scan.h"
 #include "types/comparison.h"
@@ -93,8 +94,9 @@ Result<void> add_definition(CatalogEditor& editor, TableSchema table,
   if (existing_rows == ExistingRows::kInTransaction) {
     TRY(fill_index(editor.get_context(), table, index));
   } else if (existing_rows == ExistingRows::kOnline) {
+    index.is_maintained = false;
     index.is_readable = false;
-    add_task(editor, PostCommitTask::Kind::kBuildConstraint, {table.id, index.id});
+    add_task(editor, PostCommitTask::Kind::kBuildIndex, {table.id, index.id});
   }
   table.indexes.push_back(std::move(index));
   return editor.put_object(std::move(table));

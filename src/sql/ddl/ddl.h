@@ -21,7 +21,8 @@ struct ConstraintId {
 // Work that starts when a schema change has committed, and so when every writer has applied it.
 struct PostCommitTask {
   enum class Kind : std::uint8_t {
-    // Checks or indexes the existing rows, and drops the constraint if that fails.
+    // These two index or check the existing rows, and drop the new object if that fails.
+    kBuildIndex,
     kBuildConstraint,
     // Like kBuildConstraint, but a failure leaves the constraint as it is.
     kValidateConstraint,

@@ -9,15 +9,18 @@
 #include "sql/ddl/catalog_editor.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/drop.h"
+#include "sql/ddl/index_build.h"
 #include "sql/ddl/table_scan.h"
 
 namespace quorate {
 namespace {
 
-// A backfill step conflicts with writes to its rows and index leaves, so steps start small and grow
-// only while they meet none. The maximum keeps a step's redo small and its snapshot recent.
-constexpr std::size_t kMinStepRows = 256;
-constexpr std::size_t kMaxStepRows = 16384;
+// A repair conflicts with writes to its rows and index leaves, so steps start small and grow only
+// while they meet none.
+constexpr std::size_t kMinRepairsPerStep = 32;
+constexpr std::size_t kMaxRepairsPerStep = 4096;
+// Keeps the snapshot of a step recent.
+constexpr std::size_t kValidatedRowsPerStep = 16384;
 
 // Runs transactions on one index or constraint, each with the definition at its own snapshot.
 class ConstraintTask {
@@ -26,25 +29,37 @@ class ConstraintTask {
                  StatementContext& context)
       : constraint_(constraint), runner_(runner), catalogs_(catalogs), context_(context) {}
 
-  // Indexes or checks the existing rows, then marks the constraint as complete.
-  Result<void> complete() {
+  Result<void> build_index() {
+    OnlineIndexBuild build(context_);
+    TRY(run_step([&](CatalogEditor&, TableSchema& table) {
+      return build.load_entries(table, *table.find_index(constraint_.id));
+    }));
+    TRY(run_step([&](CatalogEditor& editor, TableSchema& table) {
+      std::ranges::find(table.indexes, constraint_.id, &IndexSchema::id)->is_maintained = true;
+      return editor.put_object(table);
+    }));
+    TRY(repair_index(build));
+    return mark_complete();
+  }
+
+  // Checks the existing rows.
+  Result<void> validate_constraint() {
+    TreeId scanned_tree = TreeId::kNone;
     for (NextKey first_key = ""; first_key;) {
       NextKey next_key;
-      std::size_t execution_count = 0;
+      TreeId tree = TreeId::kNone;
       TRY(run_step([&](CatalogEditor&, TableSchema& table) -> Result<void> {
-        if (++execution_count > 1) backfill_step_rows_ = kMinStepRows;
-        next_key = TRY(process_rows(table, *first_key));
+        // A rewrite changes the keys of the rows.
+        tree = table.get_clustered_index().tree;
+        next_key =
+            TRY(validate_rows(context_, table, constraint_.id, ReadMode::kSnapshot,
+                              {tree == scanned_tree ? *first_key : "", kValidatedRowsPerStep}));
         return {};
       }));
-      if (execution_count == 1) {
-        backfill_step_rows_ = std::min(2 * backfill_step_rows_, kMaxStepRows);
-      }
       first_key = std::move(next_key);
+      scanned_tree = tree;
     }
-    return run_step([&](CatalogEditor& editor, TableSchema& table) {
-      *find_completion_flag(table, constraint_.id) = true;
-      return editor.put_object(table);
-    });
+    return mark_complete();
   }
 
   Result<void> drop() {
@@ -63,22 +78,34 @@ class ConstraintTask {
   }
 
  private:
-  Result<NextKey> process_rows(const TableSchema& table, std::string first_key) {
-    // A rewrite changes the keys of the rows.
-    const TreeId tree = table.get_clustered_index().tree;
-    if (tree != scanned_tree_) first_key.clear();
-    const IndexSchema* index = table.find_index(constraint_.id);
-    NextKey next_key =
-        TRY(index != nullptr ? fill_index(context_, table, *index, {first_key, backfill_step_rows_})
-                             : validate_rows(context_, table, constraint_.id, ReadMode::kSnapshot,
-                                             {first_key, kMaxStepRows}));
-    last_tree_ = tree;
-    return next_key;
+  Result<void> repair_index(OnlineIndexBuild& build) {
+    std::size_t max_repair_count = kMinRepairsPerStep;
+    for (std::optional position = OnlineIndexBuild::Position(); position;) {
+      std::optional<OnlineIndexBuild::Position> next_position;
+      std::size_t execution_count = 0;
+      TRY(run_step([&](CatalogEditor&, TableSchema& table) -> Result<void> {
+        if (++execution_count > 1) max_repair_count = kMinRepairsPerStep;
+        next_position = TRY(build.repair_entries(table, *table.find_index(constraint_.id),
+                                                 *position, max_repair_count));
+        return {};
+      }));
+      if (execution_count == 1)
+        max_repair_count = std::min(2 * max_repair_count, kMaxRepairsPerStep);
+      position = std::move(next_position);
+    }
+    return {};
+  }
+
+  Result<void> mark_complete() {
+    return run_step([&](CatalogEditor& editor, TableSchema& table) {
+      *find_completion_flag(table, constraint_.id) = true;
+      return editor.put_object(table);
+    });
   }
 
   // Commits step, which gets a copy of the table.
   Result<void> run_step(absl::FunctionRef<Result<void>(CatalogEditor&, TableSchema&)> step) {
-    TRY(runner_.run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
+    return runner_.run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
       const std::shared_ptr<const Catalog> catalog = TRY(catalogs_.get_catalog(transaction));
       const absl::Cleanup restore_context = [this, old_catalog = context_.catalog] {
         context_.transaction = nullptr;
@@ -94,19 +121,13 @@ class ConstraintTask {
                           constraint_.id);
       }
       return step(*TRY(CatalogEditor::create(context_, catalog)), table);
-    }));
-    scanned_tree_ = last_tree_;
-    return {};
+    });
   }
 
   ConstraintId constraint_;
   TransactionRunner& runner_;
   CatalogCache& catalogs_;
   StatementContext& context_;
-  std::size_t backfill_step_rows_ = kMinStepRows;
-  // The clustered index of the last committed step, and of the last executed one.
-  TreeId scanned_tree_ = TreeId::kNone;
-  TreeId last_tree_ = TreeId::kNone;
 };
 
 void log_failure(std::string_view action, const Result<void>& result) {
@@ -119,13 +140,16 @@ Result<void> run_post_commit_task(const PostCommitTask& task, TransactionRunner&
                                   CatalogCache& catalogs, StatementContext& context) {
   ConstraintTask constraint(task.constraint, runner, catalogs, context);
   switch (task.kind) {
+    case PostCommitTask::Kind::kBuildIndex:
     case PostCommitTask::Kind::kBuildConstraint: {
-      Result<void> result = constraint.complete();
+      Result<void> result = task.kind == PostCommitTask::Kind::kBuildIndex
+                                ? constraint.build_index()
+                                : constraint.validate_constraint();
       if (!result) log_failure("drop an incomplete index or constraint", constraint.drop());
       return result;
     }
     case PostCommitTask::Kind::kValidateConstraint:
-      return constraint.complete();
+      return constraint.validate_constraint();
     case PostCommitTask::Kind::kPropagateForeignKey:
       log_failure("mark a foreign key as propagated", constraint.mark_propagated());
       break;

@@ -6,11 +6,11 @@
 
 namespace quorate {
 
-// Runs task as a series of short transactions of runner, which must have none open. The database
+// Runs task as a series of transactions of runner, which must have none open. The database
 // is correct after each of them, so the writer may die at any point. context is used for these
 // transactions and then restored.
 //
-// Only kBuildConstraint and kValidateConstraint can fail. The other kinds are optimizations.
+// kPropagateForeignKey and kEraseSequenceCounter are optimizations, and cannot fail.
 Result<void> run_post_commit_task(const PostCommitTask& task, TransactionRunner& runner,
                                   CatalogCache& catalogs, StatementContext& context);
 

@@ -1,28 +1,17 @@
 #include "sql/ddl/table_scan.h"
 
-#include <absl/container/btree_map.h>
-
 #include <algorithm>
 #include <numeric>
 
+#include "sql/ddl/index_build.h"
 #include "sql/ddl/stored_expression.h"
+#include "sql/spill/record_sorter.h"
 #include "sql/table/foreign_key.h"
 #include "sql/table/index_key.h"
-#include "sql/table/index_shards.h"
 #include "sql/table/table_writer.h"
 
 namespace quorate {
 namespace {
-
-Result<void> report_duplicate(StatementContext& context, const TableSchema& table,
-                              const IndexSchema& index, std::span<const Value> row) {
-  const std::string key = TRY(IndexEncoder(table, index).describe_key(context, row));
-  return Failure(Error({.code = ErrorCode::kUniqueViolation,
-                        .message = fmt::format(R"(could not create unique index "{}")", index.name),
-                        .detail = fmt::format("Key {} is duplicated.", key),
-                        .table_name = table.name,
-                        .constraint_name = index.name}));
-}
 
 Result<NextKey> validate_check(StatementContext& context, const TableSchema& table,
                                const CheckConstraint& check, ReadMode mode,
@@ -57,29 +46,23 @@ Result<NextKey> validate_foreign_key(StatementContext& context, const TableSchem
   return scan_table(context, table, foreign_key.column_indexes, mode, visit, extent);
 }
 
-// Concurrent writers have already added some entries of an incomplete index.
-Result<void> add_missing_entry(StatementContext& context, const TableSchema& table,
-                               const IndexSchema& index, StoredRow entry) {
-  const bool may_be_in_other_shard = index.is_sharded && !index.is_readable;
-  if (may_be_in_other_shard && TRY(find_index_entry(context, index, entry.key))) return {};
-  if (TRY(insert_index_entry(context, index, entry.key, entry.value)) ||
-      TRY(find_index_entry(context, index, entry.key)) == entry.value) {
-    return {};
+// Inserts the rows of sorter, whose keys are those of the clustered index of table.
+Result<void> insert_sorted_rows(StatementContext& context, const TableSchema& table,
+                                RecordSorter& sorter, TableWriter& writer) {
+  TRY(sorter.sort_records(*context.transaction));
+  std::vector<Value> row(table.columns.size());
+  std::string previous_key;
+  while (TRY(sorter.advance())) {
+    auto [key, payload] = sorter.get_record();
+    for (Value& value : row) {
+      value.deserialize(payload);
+    }
+    if (key == previous_key)
+      return report_duplicate(context, table, table.get_clustered_index(), row);
+    previous_key = key;
+    TRY(writer.insert_row(context, row));
   }
-  const auto report_row = [&](std::string_view, std::vector<Value>& row) {
-    return report_duplicate(context, table, index, row);
-  };
-  TRY(scan_table(context, table, index.get_column_indexes(), ReadMode::kSnapshot, report_row,
-                 {.first_key = std::string(TRY(get_row_key(table, index, entry)))}));
-  return {};
-}
-
-// Passes the entries to consume in key order. Unlike a sort, this never holds the event loop.
-template <typename Mapped, typename Consume>
-Result<void> drain_entries(absl::btree_map<std::string, Mapped>& entries, Consume consume) {
-  for (auto entry = entries.begin(); entry != entries.end(); entry = entries.erase(entry)) {
-    TRY(consume(entry->first, entry->second));
-  }
+  sorter.clear();
   return {};
 }
 
@@ -88,11 +71,7 @@ Result<void> drain_entries(absl::btree_map<std::string, Mapped>& entries, Consum
 Result<NextKey> scan_table(StatementContext& context, const TableSchema& table,
                            std::span<const std::uint16_t> column_indexes, ReadMode mode,
                            RowVisitor visit, const ScanExtent& extent) {
-  ColumnMask columns(table.columns.size());
-  for (const std::uint16_t column_index : column_indexes) {
-    columns[column_index] = true;
-  }
-  const RowDecoder decoder(table, columns);
+  const RowDecoder decoder(table, make_column_mask(table, column_indexes));
   const std::unique_ptr<Cursor> cursor = context.transaction->scan(
       table.get_clustered_index().tree, {.begin = extent.first_key}, ScanDirection::kForward, mode);
   std::vector<Value> row;
@@ -103,27 +82,6 @@ Result<NextKey> scan_table(StatementContext& context, const TableSchema& table,
     TRY(visit(cursor->get_key(), row));
   }
   return std::nullopt;
-}
-
-Result<NextKey> fill_index(StatementContext& context, const TableSchema& table,
-                           const IndexSchema& index, const ScanExtent& extent) {
-  absl::btree_map<std::string, std::string> entries;
-  std::string key;
-  IndexEncoder encoder(table, index);
-  const auto collect_entry = [&](std::string_view row_key,
-                                 std::vector<Value>& row) -> Result<void> {
-    const std::optional<std::string_view> value =
-        TRY(encoder.encode_entry(context, row, row_key, key));
-    if (!value) return {};
-    if (entries.emplace(key, *value).second) return {};
-    return report_duplicate(context, table, index, row);
-  };
-  NextKey next_key = TRY(scan_table(context, table, index.get_column_indexes(),
-                                    ReadMode::kExclusive, collect_entry, extent));
-  TRY(drain_entries(entries, [&](const std::string& entry_key, const std::string& value) {
-    return add_missing_entry(context, table, index, {entry_key, value});
-  }));
-  return next_key;
 }
 
 Result<NextKey> validate_rows(StatementContext& context, const TableSchema& table,
@@ -154,6 +112,8 @@ Result<void> replace_trees(Transaction& transaction, TableSchema& table) {
   TRY(drop_trees(transaction, table));
   for (IndexSchema& index : table.indexes) {
     index.tree = TRY(transaction.create_tree());
+    // An online build cannot load a tree that it did not create.
+    index.is_maintained = true;
   }
   table.overflow_tree = TRY(transaction.create_tree());
   for (ColumnSchema& column : table.columns) {
@@ -181,22 +141,26 @@ Result<void> rewrite_table(StatementContext& context, const TableSchema& old_tab
   const IndexSchema& clustered_index = bare_table.get_clustered_index();
   TableWriter writer(*context.catalog, bare_table);
 
-  absl::btree_map<std::string, std::vector<Value>> rows;
+  const MemoryLimits limits = context.get_memory_limits(MemoryUse::kSchemaChange);
+  MemoryAccount memory(limits);
+  RecordSorter sorter(memory);
   std::string key;
+  std::string payload;
   const auto collect_row = [&](std::string_view, std::vector<Value>& row) -> Result<void> {
     TRY(convert_row(row));
     if (clustered_index.columns.empty()) return writer.insert_row(context, row);
     TRY(check_not_null(context, bare_table, row));
     encode_key_columns(bare_table, clustered_index, row, key);
-    if (rows.emplace(key, row).second) return {};
-    return report_duplicate(context, bare_table, clustered_index, row);
+    payload.clear();
+    for (const Value& value : row) {
+      value.serialize(payload);
+    }
+    return sorter.add_record(*context.transaction, {key, payload});
   };
   std::vector<std::uint16_t> all_columns(old_table.columns.size());
   std::iota(all_columns.begin(), all_columns.end(), 0);
   TRY(scan_table(context, old_table, all_columns, ReadMode::kExclusive, collect_row));
-  TRY(drain_entries(rows, [&](const std::string&, const std::vector<Value>& row) {
-    return writer.insert_row(context, row);
-  }));
+  TRY(insert_sorted_rows(context, bare_table, sorter, writer));
 
   for (const IndexSchema& index : std::span(new_table.indexes).subspan(1)) {
     TRY(fill_index(context, new_table, index));

@@ -35,11 +35,6 @@ Result<NextKey> scan_table(StatementContext& context, const TableSchema& table,
                            std::span<const std::uint16_t> column_indexes, ReadMode mode,
                            RowVisitor visit, const ScanExtent& extent = {});
 
-// Adds the entries that a secondary index lacks. Always reads exclusively: a concurrent delete
-// finds no entry to erase, so only the row's own leaf can make the two conflict.
-Result<NextKey> fill_index(StatementContext& context, const TableSchema& table,
-                           const IndexSchema& index, const ScanExtent& extent = {});
-
 // Fails if a row violates the CHECK constraint or foreign key constraint_id.
 Result<NextKey> validate_rows(StatementContext& context, const TableSchema& table,
                               ObjectId constraint_id, ReadMode mode, const ScanExtent& extent = {});

@@ -10,12 +10,12 @@ namespace {
 // Holds the groups that are being computed.
 class GroupStates {
  public:
-  GroupStates(Frame& frame, const plan::Aggregation& aggregation)
+  GroupStates(Frame& frame, MemoryAccount& memory, const plan::Aggregation& aggregation)
       : frame_(frame),
         aggregation_(aggregation),
-        dependent_values_(frame.memory, aggregation.dependent_slots.size()) {
+        dependent_values_(memory, aggregation.dependent_slots.size()) {
     for (const plan::AggregateCall& call : aggregation.calls) {
-      aggregators_.push_back(std::make_unique<Aggregator>(frame, call));
+      aggregators_.push_back(std::make_unique<Aggregator>(frame, memory, call));
     }
   }
 
@@ -65,7 +65,7 @@ class GroupStates {
 class PlainAggregation final : public Operator {
  public:
   PlainAggregation(OperatorParts parts, const plan::Aggregation& aggregation)
-      : Operator(std::move(parts)), groups_(get_frame(), aggregation) {}
+      : Operator(std::move(parts)), groups_(get_frame(), get_frame().memory, aggregation) {}
 
   Result<void> open() override {
     is_finished_ = false;
@@ -91,52 +91,6 @@ class PlainAggregation final : public Operator {
   bool is_finished_ = false;
 };
 
-class HashAggregation final : public Operator {
- public:
-  HashAggregation(OperatorParts parts, const plan::Aggregation& aggregation)
-      : Operator(std::move(parts)),
-        columns_(aggregation.keys),
-        keys_(get_frame().memory, columns_.types),
-        groups_(get_frame(), aggregation) {}
-
-  Result<void> open() override {
-    release_resources();
-    return get_input().open();
-  }
-
-  Result<bool> advance() override {
-    if (next_group_ == 0) TRY(read_input());
-    if (next_group_ == keys_.get_key_count()) return false;
-    TRY(get_frame().check_for_interrupt());
-    get_frame().store_slots(columns_.slots, keys_.get_key(next_group_));
-    TRY(groups_.store_results(next_group_++));
-    return true;
-  }
-
- private:
-  void release_resources() override {
-    keys_.clear();
-    groups_.clear();
-    next_group_ = 0;
-  }
-
-  Result<void> read_input() {
-    std::vector<Value> key;
-    while (TRY(get_input().advance())) {
-      const KeyTable::Insertion group =
-          TRY(keys_.insert_key(get_frame().load_slots(columns_.slots, key)));
-      if (group.is_new) TRY(groups_.add_group());
-      TRY(groups_.add_row(group.index));
-    }
-    return groups_.finish_input();
-  }
-
-  ColumnList columns_;
-  KeyTable keys_;
-  GroupStates groups_;
-  std::size_t next_group_ = 0;
-};
-
 // Holds one group at a time. The end of a group shows only in the first row of the next, which
 // stays in the slots, apart from those that the output overwrites.
 class StreamingAggregation final : public Operator {
@@ -145,7 +99,7 @@ class StreamingAggregation final : public Operator {
       : Operator(std::move(parts)),
         columns_(aggregation.keys),
         overwritten_slots_(columns_.slots),
-        groups_(get_frame(), aggregation) {
+        groups_(get_frame(), get_frame().memory, aggregation) {
     std::ranges::copy(aggregation.dependent_slots, std::back_inserter(overwritten_slots_));
   }
 
@@ -189,6 +143,117 @@ class StreamingAggregation final : public Operator {
   std::vector<Value> next_row_;
   bool is_started_ = false;
   bool has_next_row_ = false;
+};
+
+// Returns rows that were added to it, in the order of their keys.
+class SortedRowSource final : public Operator {
+ public:
+  SortedRowSource(Frame& frame, const plan::Aggregation& aggregation)
+      : Operator({.frame = frame}), slots_(aggregation.input_slots), sorter_(frame) {}
+
+  // Adds the row that is in the slots.
+  Result<void> add_row(const ColumnList& keys) {
+    sorter_.add_keys(keys);
+    sorter_.add_slots(slots_);
+    return sorter_.finish_row();
+  }
+
+  Result<void> open() override { return sorter_.sort_rows(); }
+
+  Result<bool> advance() override {
+    if (!TRY(sorter_.advance())) return false;
+    sorter_.store_slots(slots_);
+    return true;
+  }
+
+ private:
+  std::span<const Slot> slots_;
+  Sorter sorter_;
+};
+
+// Once its memory is full, the rows of further groups are sorted and then aggregated as a stream.
+class HashAggregation final : public Operator {
+ public:
+  HashAggregation(OperatorParts parts, const plan::Aggregation& aggregation)
+      : Operator(std::move(parts)),
+        aggregation_(aggregation),
+        columns_(aggregation.keys),
+        memory_(get_frame().memory.create_child()),
+        keys_(memory_, columns_.types),
+        groups_(get_frame(), memory_, aggregation) {}
+
+  Result<void> open() override {
+    release_resources();
+    return get_input().open();
+  }
+
+  Result<bool> advance() override {
+    if (!std::exchange(is_input_read_, true)) TRY(read_input());
+    if (next_group_ < keys_.get_key_count()) {
+      TRY(get_frame().check_for_interrupt());
+      get_frame().store_slots(columns_.slots, keys_.get_key(next_group_));
+      TRY(groups_.store_results(next_group_++));
+      return true;
+    }
+    if (overflow_rows_) TRY(open_overflow_groups());
+    return overflow_groups_ ? overflow_groups_->advance() : false;
+  }
+
+ private:
+  void release_resources() override {
+    clear_groups();
+    is_input_read_ = false;
+    overflow_rows_.reset();
+    overflow_groups_.reset();
+  }
+
+  void clear_groups() {
+    keys_.clear();
+    groups_.clear();
+    next_group_ = 0;
+  }
+
+  Result<void> read_input() {
+    std::vector<Value> key;
+    while (TRY(get_input().advance())) {
+      get_frame().load_slots(columns_.slots, key);
+      TRY(overflow_rows_ ? add_row_to_full_table(key) : add_row(key));
+    }
+    return groups_.finish_input();
+  }
+
+  Result<void> add_row(Row key) {
+    const KeyTable::Insertion group = TRY(keys_.insert_key(key));
+    if (group.is_new) {
+      TRY(groups_.add_group());
+      if (memory_.is_full()) {
+        overflow_rows_ = std::make_unique<SortedRowSource>(get_frame(), aggregation_);
+      }
+    }
+    return groups_.add_row(group.index);
+  }
+
+  Result<void> add_row_to_full_table(Row key) {
+    const std::optional<std::size_t> group_index = keys_.find_key(key);
+    return group_index ? groups_.add_row(*group_index) : overflow_rows_->add_row(columns_);
+  }
+
+  Result<void> open_overflow_groups() {
+    clear_groups();
+    overflow_groups_ = std::make_unique<StreamingAggregation>(
+        make_parts(get_frame(), std::move(overflow_rows_)), aggregation_);
+    return overflow_groups_->open();
+  }
+
+  const plan::Aggregation& aggregation_;
+  ColumnList columns_;
+  MemoryAccount memory_;
+  KeyTable keys_;
+  GroupStates groups_;
+  bool is_input_read_ = false;
+  std::size_t next_group_ = 0;
+  std::unique_ptr<SortedRowSource> overflow_rows_;
+  std::unique_ptr<Operator> overflow_groups_;
 };
 
 }  // namespace

@@ -10,62 +10,94 @@ constexpr std::size_t kAccumulatorBytes = 64;
 
 }  // namespace
 
-Aggregator::Aggregator(Frame& frame, const plan::AggregateCall& call)
+Aggregator::Aggregator(Frame& frame, MemoryAccount& group_memory, const plan::AggregateCall& call)
     : frame_(frame),
       call_(call),
       collects_input_(call.collects_input()),
-      reservation_(frame.memory),
-      row_(call.arguments.size() + 1) {
+      memory_(group_memory.create_child()),
+      row_(call.arguments.size() + 1 + call.sort_values.size()) {
   if (call.is_distinct) {
-    std::vector<TypeId> types = call.aggregate.argument_types;
-    types.push_back(TypeId::kInt8);
-    distinct_rows_.emplace(frame.memory, std::move(types));
+    key_types_ = call.aggregate.argument_types;
+    key_types_.push_back(TypeId::kInt8);
+    distinct_keys_.emplace(frame.memory, key_types_);
   }
-  if (!call.sort_values.empty()) sorter_.emplace(frame.memory, row_.size());
+  if (!call.sort_values.empty()) ordered_rows_.emplace(frame);
 }
 
 Result<void> Aggregator::add_group() {
   accumulators_.push_back(call_.aggregate.create_accumulator());
-  return reservation_.add_bytes(kAccumulatorBytes);
+  return memory_.add_bytes(kAccumulatorBytes);
 }
 
 Result<void> Aggregator::add_row(std::size_t group_index) {
   if (call_.filter && TRY(evaluate_condition(frame_, *call_.filter)) != Truth::kTrue) return {};
   const std::size_t argument_count = call_.arguments.size();
-  if (argument_count == 1 && !distinct_rows_ && !sorter_) {
+  if (argument_count <= 1 && !distinct_keys_ && !ordered_rows_) {
+    if (argument_count == 0) return accumulate(group_index, {});
     const Value* argument = find_stored_value(frame_, call_.arguments[0]);
     if (argument != nullptr) return accumulate(group_index, Row(argument, 1));
   }
-  for (std::size_t index = 0; index < argument_count; ++index) {
-    TRY(evaluate_into(frame_, call_.arguments[index], row_[index]));
+  auto target = row_.begin();
+  for (const Expression& argument : call_.arguments) {
+    TRY(evaluate_into(frame_, argument, *target++));
   }
-  if (distinct_rows_ || sorter_) {
-    row_.back() = Value::from_integer(static_cast<std::int64_t>(group_index));
+  *target++ = Value::from_integer(static_cast<std::int64_t>(group_index));
+  for (const Expression& sort_value : call_.sort_values) {
+    TRY(evaluate_into(frame_, sort_value, *target++));
   }
-  if (distinct_rows_ && !TRY(distinct_rows_->insert_key(row_)).is_new) return {};
-  if (!sorter_) return accumulate(group_index, Row(row_).first(argument_count));
-  for (std::size_t index = 0; index < call_.sort_values.size(); ++index) {
-    const Expression& key = call_.sort_values[index];
-    sorter_->add_key(key.type.id, TRY(evaluate_expression(frame_, key)), call_.sort_orders[index]);
+  return distinct_keys_ ? add_row_if_distinct(*distinct_keys_) : add_distinct_row();
+}
+
+Result<void> Aggregator::add_row_if_distinct(KeyTable& distinct_keys) {
+  const Row key = Row(row_).first(key_types_.size());
+  if (!overflow_rows_ && distinct_keys.is_full()) overflow_rows_.emplace(frame_);
+  if (!overflow_rows_) {
+    return TRY(distinct_keys.insert_key(key)).is_new ? add_distinct_row() : Result<void>();
   }
-  return sorter_->add_row(row_);
+  if (distinct_keys.find_key(key)) return {};
+  overflow_rows_->add_keys(key_types_, key);
+  overflow_rows_->add_values(row_);
+  return overflow_rows_->finish_row();
+}
+
+Result<void> Aggregator::add_distinct_row() {
+  if (!ordered_rows_) return accumulate_row();
+  const Row sort_values = Row(row_).last(call_.sort_values.size());
+  for (std::size_t index = 0; index < sort_values.size(); ++index) {
+    ordered_rows_->add_key(call_.sort_values[index].type.id, sort_values[index],
+                           call_.sort_orders[index]);
+  }
+  ordered_rows_->add_values(Row(row_).first(call_.arguments.size() + 1));
+  return ordered_rows_->finish_row();
+}
+
+Result<void> Aggregator::accumulate_row() {
+  const std::size_t argument_count = call_.arguments.size();
+  return accumulate(row_[argument_count].get_integer(), Row(row_).first(argument_count));
 }
 
 Result<void> Aggregator::accumulate(std::size_t group_index, Row arguments) {
-  if (collects_input_) TRY(reservation_.add_bytes(get_memory_size(arguments)));
+  if (collects_input_) TRY(memory_.add_bytes(get_memory_size(arguments)));
   return accumulators_[group_index]->add_row(
       {arguments, call_.aggregate, frame_.context->evaluation});
 }
 
 Result<void> Aggregator::finish_input() {
-  if (!sorter_) return {};
-  TRY(sorter_->sort_rows(*frame_.context->transaction));
-  for (std::size_t position = 0; position < sorter_->get_row_count(); ++position) {
-    TRY(frame_.check_for_interrupt());
-    const Row row = sorter_->get_row(position);
-    TRY(accumulate(row.back().get_integer(), row.first(row.size() - 1)));
+  if (overflow_rows_) {
+    TRY(overflow_rows_->sort_rows());
+    while (TRY(overflow_rows_->advance_to_next_key())) {
+      overflow_rows_->load_values(row_);
+      TRY(add_distinct_row());
+    }
+    overflow_rows_.reset();
   }
-  sorter_->clear();
+  if (!ordered_rows_) return {};
+  TRY(ordered_rows_->sort_rows());
+  while (TRY(ordered_rows_->advance())) {
+    ordered_rows_->load_values(std::span(row_).first(call_.arguments.size() + 1));
+    TRY(accumulate_row());
+  }
+  ordered_rows_->clear();
   return {};
 }
 
@@ -76,9 +108,10 @@ Result<void> Aggregator::store_result(std::size_t group_index) const {
 
 void Aggregator::clear() {
   clear_and_trim(accumulators_);
-  reservation_.release_all();
-  if (distinct_rows_) distinct_rows_->clear();
-  if (sorter_) sorter_->clear();
+  memory_.release_all();
+  if (distinct_keys_) distinct_keys_->clear();
+  overflow_rows_.reset();
+  if (ordered_rows_) ordered_rows_->clear();
 }
 
 }  // namespace quorate::executor

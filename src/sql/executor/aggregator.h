@@ -12,7 +12,8 @@ namespace quorate::executor {
 // Computes one aggregate call for any number of groups, applying its FILTER, DISTINCT and ORDER BY.
 class Aggregator {
  public:
-  Aggregator(Frame& frame, const plan::AggregateCall& call);
+  // The states of the groups count for group_memory.
+  Aggregator(Frame& frame, MemoryAccount& group_memory, const plan::AggregateCall& call);
 
   // Groups are numbered from 0.
   Result<void> add_group();
@@ -20,7 +21,7 @@ class Aggregator {
   // Adds the row that is in the slots.
   Result<void> add_row(std::size_t group_index);
 
-  // For a call with ORDER BY, this must come between the last add_row and store_result.
+  // For a call with DISTINCT or ORDER BY, this must come between the last add_row and store_result.
   Result<void> finish_input();
 
   // Writes the slot of the call.
@@ -30,17 +31,26 @@ class Aggregator {
   void clear();
 
  private:
+  // These three take the row from row_.
+  Result<void> add_row_if_distinct(KeyTable& distinct_keys);
+  Result<void> add_distinct_row();
+  Result<void> accumulate_row();
+
   Result<void> accumulate(std::size_t group_index, Row arguments);
 
   Frame& frame_;
   const plan::AggregateCall& call_;
   bool collects_input_;
   std::vector<std::unique_ptr<Accumulator>> accumulators_;
-  MemoryReservation reservation_;
-  // The arguments, then the group index. The next two hold rows of this form.
+  MemoryAccount memory_;
+  // The arguments, the group index, then the values of ORDER BY.
   std::vector<Value> row_;
-  std::optional<KeyTable> distinct_rows_;
-  std::optional<Sorter> sorter_;
+  // Of the arguments and the group index, which are the key for DISTINCT.
+  std::vector<TypeId> key_types_;
+  std::optional<KeyTable> distinct_keys_;
+  // Once distinct_keys_ is full, the rows whose keys it lacks.
+  std::optional<Sorter> overflow_rows_;
+  std::optional<Sorter> ordered_rows_;
 };
 
 }  // namespace quorate::executor

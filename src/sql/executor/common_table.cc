@@ -43,7 +43,7 @@ class CommonTableScanOperator final : public Operator {
     CommonTable& table = get_frame().get_common_table(scan_.index);
     if (!scan_.reads_working_table) return table.read_row(index);
     if (index == table.working_table->get_row_count()) return std::nullopt;
-    return table.working_table->get_row(index);
+    return table.working_table->read_row(index);
   }
 
   const plan::CommonTableScan& scan_;
@@ -57,8 +57,8 @@ class RecursiveUnionOperator final : public Operator {
         operation_(operation),
         columns_(operation.columns),
         distinct_rows_(get_frame().memory, columns_.types),
-        working_table_(std::make_unique<RowBuffer>(get_frame().memory, columns_.slots.size())),
-        new_rows_(std::make_unique<RowBuffer>(get_frame().memory, columns_.slots.size())) {}
+        working_table_(std::make_unique<RowStore>(get_frame().memory, columns_.slots.size())),
+        new_rows_(std::make_unique<RowStore>(get_frame().memory, columns_.slots.size())) {}
 
   Result<void> open() override {
     release_resources();
@@ -100,8 +100,8 @@ class RecursiveUnionOperator final : public Operator {
   const plan::RecursiveUnion& operation_;
   ColumnList columns_;
   KeyTable distinct_rows_;
-  std::unique_ptr<RowBuffer> working_table_;
-  std::unique_ptr<RowBuffer> new_rows_;
+  std::unique_ptr<RowStore> working_table_;
+  std::unique_ptr<RowStore> new_rows_;
   std::vector<Value> row_;
   std::size_t input_index_ = 0;
 };
@@ -116,7 +116,7 @@ Result<std::optional<Row>> CommonTable::read_row(std::size_t index) {
     if (!TRY(advance_reader())) return std::nullopt;
     TRY(rows_.append_row(reader_.get_row()));
   }
-  return rows_.get_row(index);
+  return rows_.read_row(index);
 }
 
 Result<void> CommonTable::finish() {

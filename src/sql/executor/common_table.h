@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "sql/executor/query_reader.h"
+#include "sql/spill/row_store.h"
 
 namespace quorate::executor {
 
@@ -22,14 +23,14 @@ class CommonTable {
   void close();
 
   // For a recursive query, the rows of the previous iteration.
-  const RowBuffer* working_table = nullptr;
+  RowStore* working_table = nullptr;
 
  private:
   Result<bool> advance_reader();
 
   QueryReader reader_;
   bool is_open_ = false;
-  RowBuffer rows_;
+  RowStore rows_;
 };
 
 }  // namespace quorate::executor

@@ -10,15 +10,16 @@ namespace quorate {
 
 class Execution::State {
  public:
-  State(std::shared_ptr<const Plan> plan, std::size_t memory_limit_bytes)
+  explicit State(std::shared_ptr<const Plan> plan)
       : plan_(std::move(plan)),
         is_buffered_(plan_->is_modifying || plan_->explain_mode != ExplainMode::kNone),
-        frame_(*plan_, memory_limit_bytes),
+        frame_(*plan_),
         buffered_rows_(frame_.memory, plan_->columns.size()) {}
 
   Result<void> open(StatementContext& context, std::span<const Value> parameters) {
     CHECK(frame_.context == nullptr && parameters.size() == plan_->parameter_types.size());
     frame_.context = &context;
+    frame_.memory_limits = context.get_memory_limits(MemoryUse::kQuery);
     frame_.parameters.assign(parameters.begin(), parameters.end());
     row_count_ = 0;
     next_buffered_row_ = 0;
@@ -31,7 +32,7 @@ class Execution::State {
   Result<bool> advance() {
     if (is_buffered_) {
       if (next_buffered_row_ == buffered_rows_.get_row_count()) return false;
-      row_ = buffered_rows_.get_row(next_buffered_row_++);
+      row_ = TRY(buffered_rows_.read_row(next_buffered_row_++));
       return true;
     }
     executor::QueryReader& reader = get_reader();
@@ -98,14 +99,14 @@ class Execution::State {
   bool is_buffered_;
   executor::Frame frame_;
   std::optional<executor::QueryReader> reader_;
-  executor::RowBuffer buffered_rows_;
+  RowStore buffered_rows_;
   std::size_t next_buffered_row_ = 0;
   std::span<const Value> row_;
   std::uint64_t row_count_ = 0;
 };
 
-Execution::Execution(std::shared_ptr<const Plan> plan, std::size_t memory_limit_bytes)
-    : state_(std::make_unique<State>(std::move(plan), memory_limit_bytes)) {}
+Execution::Execution(std::shared_ptr<const Plan> plan)
+    : state_(std::make_unique<State>(std::move(plan))) {}
 
 Execution::~Execution() = default;
 

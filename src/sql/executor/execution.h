@@ -10,15 +10,11 @@
 
 namespace quorate {
 
-// The limit on what the sorts, hash tables and buffers of one execution hold together.
-inline constexpr std::size_t kMaxExecutionMemoryBytes = std::size_t{512} << 20U;
-
 // Runs one plan, any number of times. Keep it between runs: it reuses its buffers. Used by one
 // fiber at a time, and it can stay open while the transaction runs other statements.
 class Execution {
  public:
-  explicit Execution(std::shared_ptr<const Plan> plan,
-                     std::size_t memory_limit_bytes = kMaxExecutionMemoryBytes);
+  explicit Execution(std::shared_ptr<const Plan> plan);
   Execution(const Execution&) = delete;
   Execution& operator=(const Execution&) = delete;
   ~Execution();

@@ -7,9 +7,9 @@
 
 namespace quorate::executor {
 
-Frame::Frame(const Plan& executed_plan, std::size_t memory_limit_bytes)
+Frame::Frame(const Plan& executed_plan)
     : plan(executed_plan),
-      memory{.limit_bytes = memory_limit_bytes},
+
       slots(plan.slot_count),
       cached_values(plan.cached_value_count),
       subqueries_(plan.subqueries.size()),

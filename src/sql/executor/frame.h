@@ -22,7 +22,7 @@ class WriteQueue;
 // The state that the operators and expressions of one execution share.
 class Frame {
  public:
-  Frame(const Plan& executed_plan, std::size_t memory_limit_bytes);
+  explicit Frame(const Plan& executed_plan);
   Frame(const Frame&) = delete;
   Frame& operator=(const Frame&) = delete;
   ~Frame();
@@ -61,7 +61,8 @@ class Frame {
 
   const Plan& plan;
   StatementContext* context = nullptr;
-  MemoryBudget memory;
+  MemoryLimits memory_limits;
+  MemoryAccount memory{memory_limits};
   std::vector<Value> slots;
   std::vector<Value> parameters;
   // See plan::Construct::kLet.

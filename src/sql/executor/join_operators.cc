@@ -1,6 +1,7 @@
 #include <limits>
 
 #include "sql/executor/evaluator.h"
+#include "sql/executor/merge_join.h"
 #include "sql/executor/operator.h"
 
 namespace quorate::executor {
@@ -9,8 +10,8 @@ namespace {
 using plan::JoinKind;
 
 // The logic of each JoinKind. Candidates provides the right rows that can match a left row:
-// find_candidates starts a sequence, load_candidate moves to its next row, and mark_match reports
-// that this row matched.
+// advance_left moves to the next left row and starts a sequence, load_candidate moves to its next
+// row, and mark_match reports that this row matched.
 template <typename Candidates>
 class JoinOperator : public Operator {
  public:
@@ -22,17 +23,15 @@ class JoinOperator : public Operator {
   Result<bool> advance() override {
     while (true) {
       if (!is_scanning_right_) {
-        if (!TRY(get_input().advance())) return false;
-        TRY(get_candidates().find_candidates());
+        if (!TRY(get_candidates().advance_left())) return false;
         has_match_ = false;
       }
       const bool is_match = TRY(load_next_match());
-      is_scanning_right_ =
-          is_match && join_.kind != JoinKind::kSemi && join_.kind != JoinKind::kAnti;
+      is_scanning_right_ = is_match && !join_.stops_at_first_match();
       if (is_match) {
         has_match_ = true;
         if (join_.kind != JoinKind::kAnti) return true;
-      } else if (!has_match_ && join_.kind != JoinKind::kInner && join_.kind != JoinKind::kSemi) {
+      } else if (!has_match_ && join_.keeps_unmatched_left_rows()) {
         get_frame().set_null(join_.right_slots);
         return true;
       }
@@ -66,22 +65,31 @@ class NestedLoopJoin final : public JoinOperator<NestedLoopJoin> {
   NestedLoopJoin(OperatorParts parts, const plan::Join& join)
       : JoinOperator(std::move(parts), join) {}
 
-  Result<void> find_candidates() { return get_input(1).open(); }
+  Result<bool> advance_left() {
+    if (!TRY(get_input().advance())) return false;
+    TRY(get_input(1).open());
+    return true;
+  }
+
   Result<bool> load_candidate() { return get_input(1).advance(); }
   static void mark_match() {}
 };
 
+// Hands its work to a MergeJoin if the right input does not fit in memory. A join without keys
+// reads the right rows in sequence, and so continues with rows that have spilled.
 class HashJoin final : public JoinOperator<HashJoin> {
  public:
   HashJoin(OperatorParts parts, const plan::Join& join)
       : JoinOperator(std::move(parts), join),
-        keys_(get_frame().memory, list_key_types(join)),
-        rows_(get_frame().memory, join.right_slots.size()),
-        reservation_(get_frame().memory),
+        memory_(get_frame().memory.create_child()),
+        keys_(memory_, list_key_types(join)),
+        rows_(memory_, join.right_slots.size()),
         key_(join.keys.size()) {}
 
   Result<void> open() override {
-    if (!join_.is_right_invariant || join_.kind == JoinKind::kFull) release_resources();
+    if (!join_.is_right_invariant || join_.kind == JoinKind::kFull || merge_join_) {
+      release_resources();
+    }
     is_left_exhausted_ = false;
     return JoinOperator::open();
   }
@@ -89,27 +97,36 @@ class HashJoin final : public JoinOperator<HashJoin> {
   Result<bool> advance() override {
     if (!is_left_exhausted_) {
       if (TRY(JoinOperator::advance())) return true;
-      if (join_.kind != JoinKind::kFull) return false;
       is_left_exhausted_ = true;
-      TRY(build_table());
       next_row_ = 0;
+      if (join_.kind == JoinKind::kFull) TRY(build_table());
+      if (merge_join_) TRY(merge_join_->join_rows());
     }
-    return load_unmatched_row();
+    if (merge_join_) return merge_join_->advance();
+    return join_.kind == JoinKind::kFull ? load_unmatched_row() : false;
   }
 
-  Result<void> find_candidates() {
-    TRY(build_table());
-    TRY(evaluate_key(&plan::JoinKey::left));
-    const std::optional<std::size_t> key_index = keys_.find_key(key_);
-    next_row_ = key_index ? chains_[*key_index].first_row : kNoRow;
-    return {};
+  // Passes all rows to merge_join_, if there is one.
+  Result<bool> advance_left() {
+    while (TRY(get_input().advance())) {
+      TRY(build_table());
+      TRY(evaluate_key(&plan::JoinKey::left));
+      if (merge_join_) {
+        TRY(merge_join_->add_left_row(key_));
+        continue;
+      }
+      const std::optional<std::size_t> key_index = keys_.find_key(key_);
+      next_row_ = key_index ? chains_[*key_index].first_row : kNoRow;
+      return true;
+    }
+    return false;
   }
 
   Result<bool> load_candidate() {
     if (next_row_ == kNoRow) return false;
     current_row_ = std::exchange(next_row_, links_[next_row_].next_row);
     if (next_row_ != kNoRow) TRY(get_frame().check_for_interrupt());
-    get_frame().store_slots(join_.right_slots, rows_.get_row(current_row_));
+    get_frame().store_slots(join_.right_slots, TRY(rows_.read_row(current_row_)));
     return true;
   }
 
@@ -129,22 +146,18 @@ class HashJoin final : public JoinOperator<HashJoin> {
     bool is_matched = false;
   };
 
-  static std::vector<TypeId> list_key_types(const plan::Join& join) {
-    std::vector<TypeId> types;
-    types.reserve(join.keys.size());
-    for (const plan::JoinKey& key : join.keys) {
-      types.push_back(key.type);
-    }
-    return types;
-  }
-
   void release_resources() override {
     is_built_ = false;
+    merge_join_.reset();
+    clear_table();
+  }
+
+  void clear_table() {
     keys_.clear();
     rows_.clear();
     clear_and_trim(chains_);
     clear_and_trim(links_);
-    reservation_.release_all();
+    memory_.release_all();
   }
 
   Result<void> evaluate_key(Expression plan::JoinKey::* side) {
@@ -161,8 +174,33 @@ class HashJoin final : public JoinOperator<HashJoin> {
     std::vector<Value> row;
     while (TRY(get_input(1).advance())) {
       TRY(evaluate_key(&plan::JoinKey::right));
-      TRY(add_row(get_frame().load_slots(join_.right_slots, row)));
+      if (has_null(key_) && join_.kind != JoinKind::kFull) continue;
+      get_frame().load_slots(join_.right_slots, row);
+      if (!merge_join_) {
+        TRY(add_row(row));
+        if (memory_.is_full() && !key_.empty()) TRY(start_merge_join());
+      } else {
+        TRY(has_null(key_) ? merge_join_->add_unmatchable_right_row(row)
+                           : merge_join_->add_right_row(key_, row));
+      }
     }
+    return {};
+  }
+
+  Result<void> start_merge_join() {
+    merge_join_ = std::make_unique<MergeJoin>(get_frame(), join_);
+    for (std::size_t key_index = 0; key_index < chains_.size(); ++key_index) {
+      for (std::uint32_t row_index = chains_[key_index].first_row; row_index != kNoRow;
+           row_index = links_[row_index].next_row) {
+        TRY(merge_join_->add_right_row(keys_.get_key(key_index), TRY(rows_.read_row(row_index))));
+        links_[row_index].is_matched = true;
+      }
+    }
+    for (std::size_t row_index = 0; row_index < links_.size(); ++row_index) {
+      if (links_[row_index].is_matched) continue;
+      TRY(merge_join_->add_unmatchable_right_row(TRY(rows_.read_row(row_index))));
+    }
+    clear_table();
     return {};
   }
 
@@ -176,11 +214,9 @@ class HashJoin final : public JoinOperator<HashJoin> {
       } else {
         links_[std::exchange(chains_[key.index].last_row, row_index)].next_row = row_index;
       }
-    } else if (join_.kind != JoinKind::kFull) {
-      return {};
     }
     links_.emplace_back();
-    TRY(reservation_.add_bytes(sizeof(Chain) + sizeof(Link)));
+    TRY(memory_.add_bytes(sizeof(Chain) + sizeof(Link)));
     return rows_.append_row(row);
   }
 
@@ -191,16 +227,17 @@ class HashJoin final : public JoinOperator<HashJoin> {
     if (next_row_ == links_.size()) return false;
     TRY(get_frame().check_for_interrupt());
     get_frame().set_null(join_.left_slots);
-    get_frame().store_slots(join_.right_slots, rows_.get_row(next_row_++));
+    get_frame().store_slots(join_.right_slots, TRY(rows_.read_row(next_row_++)));
     return true;
   }
 
+  MemoryAccount memory_;
   KeyTable keys_;
-  RowBuffer rows_;
+  RowStore rows_;
   // One for each of keys_, and one for each of rows_.
   std::vector<Chain> chains_;
   std::vector<Link> links_;
-  MemoryReservation reservation_;
+  std::unique_ptr<MergeJoin> merge_join_;
   bool is_built_ = false;
 
   std::vector<Value> key_;

@@ -6,8 +6,8 @@
 
 namespace quorate::executor {
 
-KeyTable::KeyTable(MemoryBudget& budget, std::vector<TypeId> types)
-    : types_(std::move(types)), keys_(budget, types_.size()), reservation_(budget) {}
+KeyTable::KeyTable(MemoryAccount& memory, std::vector<TypeId> types)
+    : types_(std::move(types)), memory_(memory.create_child()), keys_(memory_, types_.size()) {}
 
 bool KeyTable::Equal::operator()(Entry entry, const Probe& probe) const {
   return entry.hash == probe.hash &&
@@ -31,7 +31,7 @@ Result<KeyTable::Insertion> KeyTable::insert_key(Row key) {
   TRY(keys_.append_row(key));
   entries_.insert(Entry{probe.hash, index});
   // The set is between half full and full.
-  TRY(reservation_.add_bytes(2 * sizeof(Entry)));
+  TRY(memory_.add_bytes(2 * sizeof(Entry)));
   return Insertion{index, true};
 }
 
@@ -45,7 +45,7 @@ void KeyTable::clear() {
   if (get_key_count() == 0) return;
   clear_and_trim(entries_);
   keys_.clear();
-  reservation_.release_all();
+  memory_.release_all();
 }
 
 std::vector<TypeId> get_key_types(const TableSchema& table, const IndexSchema& index) {

@@ -7,10 +7,12 @@
 #include <vector>
 
 #include "sql/catalog/schema.h"
-#include "sql/executor/row_buffer.h"
+#include "sql/spill/row_buffer.h"
 #include "types/type.h"
 
 namespace quorate::executor {
+
+using Row = std::span<const Value>;
 
 // Numbers distinct keys from 0, in the order of their first insertion. NULL equals NULL.
 class KeyTable {
@@ -20,13 +22,16 @@ class KeyTable {
     bool is_new;
   };
 
-  KeyTable(MemoryBudget& budget, std::vector<TypeId> types);
+  KeyTable(MemoryAccount& memory, std::vector<TypeId> types);
 
   Result<Insertion> insert_key(Row key);
   [[nodiscard]] std::optional<std::size_t> find_key(Row key) const;
 
   [[nodiscard]] Row get_key(std::size_t index) const { return keys_.get_row(index); }
   [[nodiscard]] std::size_t get_key_count() const { return keys_.get_row_count(); }
+
+  // See MemoryAccount::is_full.
+  [[nodiscard]] bool is_full() const { return memory_.is_full(); }
 
   void clear();
 
@@ -62,8 +67,8 @@ class KeyTable {
   [[nodiscard]] Probe make_probe(Row key) const;
 
   std::vector<TypeId> types_;
+  MemoryAccount memory_;
   RowBuffer keys_;
-  MemoryReservation reservation_;
   absl::flat_hash_set<Entry, Hash, Equal> entries_;
 };
 

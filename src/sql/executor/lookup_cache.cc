@@ -9,8 +9,6 @@ namespace {
 
 // A short statement would not recover the cost of filling the cache.
 constexpr std::size_t kUncachedLookupCount = 64;
-// The caches stop growing once the execution uses this fraction of its memory limit.
-constexpr std::size_t kMemoryLimitDivisor = 64;
 
 class LookupCacheOperator final : public Operator {
  public:
@@ -23,8 +21,8 @@ class LookupCacheOperator final : public Operator {
         key_(scan.prefix.size()) {}
 
   Result<void> open() override {
-    const MemoryBudget& memory = get_frame().memory;
-    const bool is_full = memory.used_bytes > memory.limit_bytes / kMemoryLimitDivisor;
+    const MemoryAccount& memory = get_frame().memory;
+    const bool is_full = memory.get_used_bytes() > memory.get_guaranteed_bytes();
     ++lookup_count_;
     if (lookup_count_ <= kUncachedLookupCount || (is_full && 2 * hit_count_ < lookup_count_)) {
       return search_table();

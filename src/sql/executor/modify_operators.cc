@@ -61,8 +61,8 @@ class ModifyOperator final : public Operator {
 // A unique index of ON CONFLICT, and the keys that the statement has written to it.
 class Arbiter {
  public:
-  Arbiter(MemoryBudget& budget, const TableSchema& table, const IndexSchema& index)
-      : index_(index), encoder_(table, index), written_keys_(budget, get_key_types(table, index)) {}
+  Arbiter(MemoryAccount& memory, const TableSchema& table, const IndexSchema& index)
+      : index_(index), encoder_(table, index), written_keys_(memory, get_key_types(table, index)) {}
 
   [[nodiscard]] const IndexSchema& get_index() const { return index_; }
 

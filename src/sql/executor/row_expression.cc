@@ -13,7 +13,7 @@ Result<RowExpression> RowExpression::create(const ast::Expression& expression,
 
 Result<Value> RowExpression::evaluate(StatementContext& context, std::span<const Value> row) const {
   const Plan empty_plan;
-  executor::Frame frame(empty_plan, 0);
+  executor::Frame frame(empty_plan);
   frame.context = &context;
   frame.slots.assign(row.begin(), row.end());
   return evaluate_expression(frame, expression_);

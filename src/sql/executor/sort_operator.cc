@@ -1,5 +1,8 @@
+#include <limits>
+
 #include "sql/executor/operator.h"
 #include "sql/executor/sorter.h"
+#include "types/comparison.h"
 
 namespace quorate::executor {
 namespace {
@@ -7,44 +10,54 @@ namespace {
 class SortOperator final : public Operator {
  public:
   SortOperator(OperatorParts parts, const plan::Sort& sort)
-      : Operator(std::move(parts)),
-        sort_(sort),
-        sorter_(get_frame().memory, sort.buffered_slots.size()) {}
+      : Operator(std::move(parts)), sort_(sort), sorter_(get_frame()) {}
 
   Result<void> open() override {
-    sorter_.clear();
-    next_position_ = 0;
+    release_resources();
     return get_input().open();
   }
 
   Result<bool> advance() override {
-    if (next_position_ == 0) TRY(read_input());
-    if (next_position_ == sorter_.get_row_count()) return false;
-    TRY(get_frame().check_for_interrupt());
-    get_frame().store_slots(sort_.buffered_slots, sorter_.get_row(next_position_++));
+    if (!std::exchange(is_sorted_, true)) TRY(read_input());
+    if (!TRY(sorter_.advance())) return false;
+    sorter_.store_slots(sort_.buffered_slots);
     return true;
   }
 
-  void limit_rows(std::size_t row_count) override { sorter_.set_row_limit(row_count); }
+  void limit_rows(std::size_t row_count) override {
+    row_limit_ = row_count;
+    sorter_.set_row_limit(row_count);
+  }
 
  private:
-  void release_resources() override { sorter_.clear(); }
+  void release_resources() override {
+    sorter_.clear();
+    is_sorted_ = false;
+    row_limit_ = std::numeric_limits<std::size_t>::max();
+  }
 
   Result<void> read_input() {
-    Frame& frame = get_frame();
-    std::vector<Value> row;
-    while (TRY(get_input().advance())) {
+    const Frame& frame = get_frame();
+    const plan::Column& first_column = sort_.keys[0].column;
+    const Value& first_key = frame.slots[first_column.slot];
+    // The first key of the last row within row_limit_.
+    std::optional<Value> last_key;
+    for (std::size_t row_count = 1; TRY(get_input().advance()); ++row_count) {
+      if (last_key && std::is_neq(compare_values(first_column.type, first_key, *last_key))) break;
+      if (row_count == row_limit_ && sort_.is_first_key_ordered) last_key = first_key;
       for (const plan::SortKey& key : sort_.keys) {
         sorter_.add_key(key.column.type, frame.slots[key.column.slot], key.order);
       }
-      TRY(sorter_.add_row(frame.load_slots(sort_.buffered_slots, row)));
+      sorter_.add_slots(sort_.buffered_slots);
+      TRY(sorter_.finish_row());
     }
-    return sorter_.sort_rows(*frame.context->transaction);
+    return sorter_.sort_rows();
   }
 
   const plan::Sort& sort_;
   Sorter sorter_;
-  std::size_t next_position_ = 0;
+  bool is_sorted_ = false;
+  std::size_t row_limit_ = 0;
 };
 
 }  // namespace

@@ -1,66 +1,60 @@
 #pragma once
 
-#include <array>
-#include <cstdint>
-#include <limits>
+#include <span>
 #include <string>
-#include <vector>
 
-#include "sql/executor/row_buffer.h"
-#include "txn/transaction.h"
+#include "sql/executor/frame.h"
+#include "sql/spill/record_sorter.h"
 #include "types/key_encoding.h"
 
 namespace quorate::executor {
 
-// Sorts rows stably. Keys are converted to their index encoding, so that most comparisons are of
-// two integers, whatever the types.
+// Sorts rows stably, within the memory limit. Keys are converted to their index encoding, so that
+// comparisons do not depend on the types.
+//
+// A row is added by calls of add_key, then of add_values and add_slots, then of finish_row. It is
+// read by calls of load_value and store_slots in the same order.
 class Sorter {
  public:
-  static constexpr std::size_t kNoLimit = std::numeric_limits<std::size_t>::max();
+  explicit Sorter(Frame& frame) : frame_(frame), records_(frame.memory) {}
 
-  Sorter(MemoryBudget& budget, std::size_t width);
+  // Promises that at most row_limit rows will be read. Requires that there are no rows yet.
+  void set_row_limit(std::size_t row_limit) { records_.set_record_limit(row_limit); }
 
-  // Keeps only the first row_limit rows of the result. Requires that there are no rows yet.
-  void set_row_limit(std::size_t row_limit) { row_limit_ = row_limit; }
-
-  // Appends a column to the key of the next row.
-  void add_key(TypeId type, const Value& value, KeyOrder order) {
+  void add_key(TypeId type, const Value& value, KeyOrder order = {}) {
     append_key(type, value, order, key_);
   }
-  Result<void> add_row(Row row);
+  void add_keys(std::span<const TypeId> types, Row values);
+  void add_keys(const ColumnList& columns);
+  void add_values(Row values);
+  void add_slots(std::span<const Slot> slots);
+  Result<void> finish_row();
 
-  // Lets other fibers run meanwhile.
-  Result<void> sort_rows(Transaction& transaction);
+  // Must come between the last finish_row and the first advance.
+  Result<void> sort_rows() { return records_.sort_records(*frame_.context->transaction); }
 
-  [[nodiscard]] std::size_t get_row_count() const { return entries_.size(); }
-  [[nodiscard]] Row get_row(std::size_t position) const {
-    return rows_.get_row(entries_[position].row_index);
-  }
+  // Moves to the first or next row. Returns false at the end.
+  Result<bool> advance();
+  // Skips the rows that have the key of the current one.
+  Result<bool> advance_to_next_key();
+
+  // Equal exactly if the keys of two rows are equal. Valid until the next advance.
+  [[nodiscard]] std::string_view get_encoded_key() const { return record_.key; }
+  Value load_value();
+  void load_values(std::span<Value> values);
+  void store_slots(std::span<const Slot> slots);
 
   void clear();
 
  private:
-  struct Entry {
-    // The first bytes of the key, padded with zeros.
-    std::array<std::uint64_t, 2> prefix;
-    std::uint32_t row_index;
-    std::uint32_t sequence;
-  };
-
-  [[nodiscard]] std::string_view get_key_suffix(const Entry& entry) const;
-  [[nodiscard]] bool is_before(const Entry& left, const Entry& right) const;
-  Result<void> add_entry(Entry entry, std::string_view key_suffix, Row row);
-
-  std::size_t row_limit_ = kNoLimit;
+  Frame& frame_;
+  RecordSorter records_;
+  // Of the row that is being added. While reading, key_ is a copy of the previous key.
   std::string key_;
-  std::uint32_t next_sequence_ = 0;
-  RowBuffer rows_;
-  // For each row, the part of its key that follows the prefix.
-  RowBuffer key_suffixes_;
-  bool has_suffixes_ = false;
-  MemoryReservation reservation_;
-  // Once there are row_limit_ of them, a heap with the last row on top.
-  std::vector<Entry> entries_;
+  std::string payload_;
+  bool is_at_row_ = false;
+  // The payload is the part that has not been read.
+  SortRecord record_;
 };
 
 }  // namespace quorate::executor

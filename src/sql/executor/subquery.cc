@@ -53,10 +53,10 @@ Result<Value> Subquery::compute_value(Kind kind) {
 }
 
 Result<Value> Subquery::compute_array() {
-  MemoryReservation reservation(frame_.memory);
+  MemoryAccount memory = frame_.memory.create_child();
   std::vector<Value> elements;
   while (TRY(reader_.advance())) {
-    TRY(reservation.add_bytes(get_memory_size(reader_.get_row())));
+    TRY(memory.add_bytes(get_memory_size(reader_.get_row())));
     elements.push_back(reader_.get_row()[0]);
   }
   return Value::from_array(std::move(elements));
@@ -91,7 +91,8 @@ Result<Truth> Subquery::compare_with_stored_rows(const plan::SubqueryReference& 
   if (hashed_rows_) return search_hashed_rows(reference, operands, *hashed_rows_);
   TruthFold fold(reference.kind == Kind::kAll);
   for (std::size_t index = 0; index < other_rows_.get_row_count(); ++index) {
-    if (fold.add_value(TRY(compare_row(reference, operands, other_rows_.get_row(index))))) break;
+    const Row row = TRY(other_rows_.read_row(index));
+    if (fold.add_value(TRY(compare_row(reference, operands, row)))) break;
   }
   return fold.get_result();
 }
@@ -101,7 +102,7 @@ Result<Truth> Subquery::search_hashed_rows(const plan::SubqueryReference& refere
                                            const KeyTable& hashed_rows) {
   if (hashed_rows.find_key(operands)) return Truth::kTrue;
   for (std::size_t index = 0; index < other_rows_.get_row_count(); ++index) {
-    const Truth truth = TRY(compare_row(reference, operands, other_rows_.get_row(index)));
+    const Truth truth = TRY(compare_row(reference, operands, TRY(other_rows_.read_row(index))));
     if (truth == Truth::kNull) return truth;
   }
   const std::size_t candidate_count = has_null(operands) ? hashed_rows.get_key_count() : 0;

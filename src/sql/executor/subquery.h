@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "sql/executor/query_reader.h"
+#include "sql/spill/row_store.h"
 
 namespace quorate::executor {
 
@@ -33,7 +34,7 @@ class Subquery {
   bool are_rows_stored_ = false;
   // For `= ANY`, holds the rows without a NULL.
   std::optional<KeyTable> hashed_rows_;
-  RowBuffer other_rows_;
+  RowStore other_rows_;
 };
 
 }  // namespace quorate::executor

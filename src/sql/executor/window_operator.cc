@@ -3,6 +3,7 @@
 #include "sql/executor/aggregator.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/operator.h"
+#include "sql/spill/row_store.h"
 #include "types/comparison.h"
 
 namespace quorate::executor {
@@ -36,7 +37,8 @@ class WindowOperator final : public Operator {
     for (const plan::WindowCall& call : window.calls) {
       WindowFunction& function = functions_.emplace_back(WindowFunction{.call = &call});
       if (call.kind != Kind::kAggregate) continue;
-      function.aggregator = std::make_unique<Aggregator>(get_frame(), call.call);
+      function.aggregator =
+          std::make_unique<Aggregator>(get_frame(), get_frame().memory, call.call);
     }
   }
 
@@ -59,17 +61,17 @@ class WindowOperator final : public Operator {
     TRY(get_frame().check_for_interrupt());
     if (current_ == partition_.end) {
       partition_ =
-          find_run(window_.partition_keys, static_cast<std::int64_t>(rows_.get_row_count()));
+          TRY(find_run(window_.partition_keys, static_cast<std::int64_t>(rows_.get_row_count())));
       dense_rank_ = 0;
     }
     if (current_ == peers_.end) {
-      peers_ = find_run(window_.order_keys, partition_.end);
+      peers_ = TRY(find_run(window_.order_keys, partition_.end));
       ++dense_rank_;
     }
     for (WindowFunction& function : functions_) {
       get_frame().slots[function.call->call.slot] = TRY(compute_function(function));
     }
-    load_row(current_);
+    TRY(load_row(current_));
     return true;
   }
 
@@ -99,25 +101,27 @@ class WindowOperator final : public Operator {
     return bound.kind == plan::FrameBound::Kind::kPreceding ? -offset : offset;
   }
 
-  void load_row(std::int64_t index) {
-    get_frame().store_slots(window_.buffered_slots, rows_.get_row(index));
+  Result<void> load_row(std::int64_t index) {
+    get_frame().store_slots(window_.buffered_slots, TRY(rows_.read_row(index)));
+    return {};
   }
 
   // Returns the rows from the current one that have its keys, up to limit.
-  [[nodiscard]] RowRange find_run(std::span<const plan::Column> keys, std::int64_t limit) const {
-    const auto has_same_key = [&](std::int64_t index, const plan::Column& key) {
-      const std::size_t position =
-          std::ranges::find(window_.buffered_slots, key.slot) - window_.buffered_slots.begin();
-      return std::is_eq(compare_values(key.type, rows_.get_row(current_)[position],
-                                       rows_.get_row(index)[position]));
-    };
+  Result<RowRange> find_run(std::span<const plan::Column> keys, std::int64_t limit) {
+    if (keys.empty()) return RowRange{current_, limit};
+    TRY(load_row(current_));
     std::int64_t end = current_ + 1;
-    while (end < limit &&
-           std::ranges::all_of(
-               keys, [&](const plan::Column& key) { return has_same_key(end, key); })) {
-      ++end;
+    for (; end < limit; ++end) {
+      TRY(get_frame().check_for_interrupt());
+      const Row row = TRY(rows_.read_row(end));
+      const auto is_key_equal = [&](const plan::Column& key) {
+        const std::size_t position =
+            std::ranges::find(window_.buffered_slots, key.slot) - window_.buffered_slots.begin();
+        return std::is_eq(compare_values(key.type, get_frame().slots[key.slot], row[position]));
+      };
+      if (!std::ranges::all_of(keys, is_key_equal)) break;
     }
-    return {current_, end};
+    return RowRange{current_, end};
   }
 
   [[nodiscard]] RowRange get_frame_rows(const WindowFunction& function) const {
@@ -134,7 +138,7 @@ class WindowOperator final : public Operator {
   }
 
   Result<Value> evaluate_at(std::int64_t index, const Expression& expression) {
-    load_row(index);
+    TRY(load_row(index));
     return evaluate_expression(get_frame(), expression);
   }
 
@@ -184,7 +188,7 @@ class WindowOperator final : public Operator {
     }
     for (; aggregated->end < frame_rows.end; ++aggregated->end) {
       TRY(get_frame().check_for_interrupt());
-      load_row(aggregated->end);
+      TRY(load_row(aggregated->end));
       TRY(function.aggregator->add_row(0));
     }
     TRY(function.aggregator->store_result(0));
@@ -193,7 +197,7 @@ class WindowOperator final : public Operator {
 
   const plan::Window& window_;
   std::vector<WindowFunction> functions_;
-  RowBuffer rows_;
+  RowStore rows_;
   std::int64_t current_ = -1;
   RowRange partition_;
   // The rows of partition_ with the same order keys as the current row.

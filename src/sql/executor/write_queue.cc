@@ -53,7 +53,7 @@ Result<void> WriteQueue::apply_write(Kind kind, StoredRow old_row, Row new_row) 
 
 Result<void> WriteQueue::flush() {
   for (std::size_t index = 0; index < deferred_writes_.get_row_count(); ++index) {
-    const Row write = deferred_writes_.get_row(index);
+    const Row write = TRY(deferred_writes_.read_row(index));
     TRY(apply_write(static_cast<Kind>(write[0].get_integer()),
                     {write[1].get_string(), write[2].get_string()}, write.subspan(kHeaderWidth)));
   }

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "sql/executor/frame.h"
+#include "sql/spill/row_store.h"
 #include "sql/table/table_writer.h"
 
 namespace quorate::executor {
@@ -32,7 +33,7 @@ class WriteQueue {
   const plan::Modify& modify_;
   TableWriter writer_;
   // The kind, the old key and the old value, followed by the new row.
-  RowBuffer deferred_writes_;
+  RowStore deferred_writes_;
   std::vector<Value> scratch_row_;
 };
 

@@ -149,6 +149,13 @@ struct Join {
   // The needed outputs of each input.
   std::vector<Slot> left_slots;
   std::vector<Slot> right_slots;
+
+  [[nodiscard]] bool stops_at_first_match() const {
+    return kind == JoinKind::kSemi || kind == JoinKind::kAnti;
+  }
+  [[nodiscard]] bool keeps_unmatched_left_rows() const {
+    return kind != JoinKind::kInner && kind != JoinKind::kSemi;
+  }
 };
 
 struct AggregateCall {
@@ -174,11 +181,16 @@ struct Aggregation {
 
   // Planned. The rows of each group are adjacent in the input.
   bool is_streaming = false;
+  // The outputs of the input that are read, if there are keys and the input is not streamed.
+  std::vector<Slot> input_slots;
 };
 
 // Passes the first row for each value of keys.
 struct Distinct {
   std::vector<Column> keys;
+
+  // Planned.
+  std::vector<Slot> buffered_slots;
 };
 
 struct FrameBound {
@@ -223,6 +235,8 @@ struct Sort {
 
   // Planned.
   std::vector<Slot> buffered_slots;
+  // The input is in the order of the first key, so a limit can end it early.
+  bool is_first_key_ordered = false;
 };
 
 struct Limit {

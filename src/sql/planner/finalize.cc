@@ -57,15 +57,26 @@ class ColumnPruner {
     for (const Expression& conjunct : join.conjuncts) {
       add_read_slots(conjunct, needed_);
     }
-    if (join.kind == plan::JoinKind::kFull) join.left_slots = list_needed_slots(node.inputs[0]);
+
     join.right_slots = list_needed_slots(node.inputs[1]);
     if (!join.is_hashed) return;
+    join.left_slots = list_needed_slots(node.inputs[0]);
     std::vector<Expression> right_keys;
     right_keys.reserve(join.keys.size());
     for (const plan::JoinKey& key : join.keys) {
       right_keys.push_back(key.right);
     }
     join.is_right_invariant = get_outer_slots(node.inputs[1], right_keys).empty();
+  }
+
+  void prune_operation(plan::Aggregation& aggregation, Node& node) {
+    if (aggregation.keys.empty() || aggregation.is_streaming) return;
+    add_read_slots(node, needed_);
+    aggregation.input_slots = list_needed_slots(node.inputs[0]);
+  }
+
+  void prune_operation(plan::Distinct& distinct, Node& node) const {
+    distinct.buffered_slots = list_needed_slots(node.inputs[0]);
   }
 
   void prune_operation(plan::Sort& sort, Node& node) const {

@@ -47,7 +47,7 @@ PlannedNode add_join(const Plan& plan, plan::Join join, PlannedNode left, const 
     extract_keys(join, left_slots, right.written_slots);
   }
   PlannedNode planned_right = optimize_tree(plan, std::move(right.node), std::move(pushed));
-  if (join.kind != JoinKind::kSemi && join.kind != JoinKind::kAnti) {
+  if (!join.stops_at_first_match()) {
     left.row_count =
         left.row_count * planned_right.row_count == 1 ? 1 : std::max(estimate.row_count, 2.0);
   }

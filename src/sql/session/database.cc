@@ -7,8 +7,9 @@
 
 namespace quorate {
 
-Database::Database(EventLoop& loop, TransactionManager& transaction_manager)
-    : state_(std::make_unique<SharedState>(loop, transaction_manager)) {
+Database::Database(EventLoop& loop, TransactionManager& transaction_manager,
+                   TemporaryStorage* temporary_storage)
+    : state_(std::make_unique<SharedState>(loop, transaction_manager, temporary_storage)) {
   add_system_catalog(state_->system_objects);
   add_monitoring_tables(state_->system_objects, transaction_manager);
   add_session_objects(state_->system_objects);

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "runtime/event_loop.h"
+#include "runtime/temporary_storage.h"
 #include "sql/catalog/role.h"
 #include "sql/catalog/system_objects.h"
 #include "txn/transaction_manager.h"
@@ -16,8 +17,10 @@ struct SharedState;
 // The SQL layer of one writer: the state that its sessions share. Not thread-safe.
 class Database {
  public:
-  // loop and transaction_manager must outlive the database, which must outlive its sessions.
-  Database(EventLoop& loop, TransactionManager& transaction_manager);
+  // The arguments must outlive the database, which must outlive its sessions. Without
+  // temporary_storage, statements keep all their data in memory.
+  Database(EventLoop& loop, TransactionManager& transaction_manager,
+           TemporaryStorage* temporary_storage = nullptr);
   Database(const Database&) = delete;
   Database& operator=(const Database&) = delete;
   ~Database();

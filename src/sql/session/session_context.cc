@@ -40,6 +40,15 @@ UniqueId SessionContext::generate_unique_id() {
   return std::bit_cast<UniqueId>(id);
 }
 
+MemoryLimits SessionContext::get_memory_limits(MemoryUse use) const {
+  const SettingValues& values = settings.get_values();
+  const std::size_t threshold_bytes =
+      use == MemoryUse::kQuery ? values.work_memory_bytes : values.maintenance_memory_bytes;
+  return {.spill_threshold_bytes = threshold_bytes,
+          .max_bytes = threshold_bytes + kMaxUnspillableBytes,
+          .temporary_storage = shared.temporary_storage};
+}
+
 void SessionContext::set_catalog(std::shared_ptr<const Catalog> new_catalog) {
   catalog_ = std::move(new_catalog);
   catalog = catalog_.get();

@@ -25,6 +25,7 @@ using PreparedStatementMap = absl::flat_hash_map<std::string, std::shared_ptr<Pr
 struct SharedState {
   EventLoop& loop;
   TransactionManager& transaction_manager;
+  TemporaryStorage* temporary_storage;
   SystemObjects system_objects{};
   CatalogCache catalogs{system_objects};
   StatementCache statements{};
@@ -46,6 +47,7 @@ class SessionContext final : public StatementContext {
   ~SessionContext() override = default;
 
   UniqueId generate_unique_id() override;
+  [[nodiscard]] MemoryLimits get_memory_limits(MemoryUse use) const override;
 
   // Returns the owner of catalog.
   [[nodiscard]] const std::shared_ptr<const Catalog>& get_catalog() const { return catalog_; }

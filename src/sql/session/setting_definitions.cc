@@ -5,7 +5,6 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
-#include <re2/re2.h>
 
 #include <algorithm>
 #include <array>
@@ -72,41 +71,62 @@ Result<std::string> store_integer(std::string_view text, SettingValues& values) 
   return std::to_string(value);
 }
 
-struct TimeUnit {
+struct Unit {
   std::string_view name;
-  int milliseconds;
+  // In milliseconds or kilobytes.
+  double size;
 };
 
-constexpr std::array<TimeUnit, 5> kTimeUnits = {
+// From the largest to the smallest.
+constexpr std::array<Unit, 5> kTimeUnits = {
     {{"d", 86'400'000}, {"h", 3'600'000}, {"min", 60'000}, {"s", 1000}, {"ms", 1}}};
+constexpr std::array<Unit, 5> kMemoryUnits = {
+    {{"TB", 1U << 30U}, {"GB", 1U << 20U}, {"MB", 1024}, {"kB", 1}, {"B", 1.0 / 1024}}};
 
-Result<int> parse_milliseconds(std::string_view text) {
+// Returns the amount in the unit of size 1, which is also that of a number without a unit.
+std::optional<int> parse_amount(std::string_view text, std::span<const Unit> units) {
   const std::string_view number = text.substr(0, text.find_last_of("0123456789.") + 1);
   std::string unit_name(text.substr(number.size()));
   absl::StripAsciiWhitespace(&unit_name);
-  const auto* unit =
-      std::ranges::find(kTimeUnits, unit_name.empty() ? "ms" : unit_name, &TimeUnit::name);
+  const auto unit = unit_name.empty() ? std::ranges::find(units, 1, &Unit::size)
+                                      : std::ranges::find(units, unit_name, &Unit::name);
   double amount = 0;
-  if (unit == kTimeUnits.end() || !absl::SimpleAtod(std::string(number), &amount) || amount < 0 ||
-      amount * unit->milliseconds > kMaxInteger) {
-    return make_value_error("expected 0 to {} ms, with an optional unit: ms, s, min, h or d",
-                            kMaxInteger);
+  if (unit == units.end() || !absl::SimpleAtod(std::string(number), &amount) || amount < 0 ||
+      amount * unit->size > kMaxInteger) {
+    return std::nullopt;
   }
-  return static_cast<int>(std::lround(amount * unit->milliseconds));
+  return static_cast<int>(std::lround(amount * unit->size));
 }
 
-std::string format_milliseconds(int milliseconds) {
-  if (milliseconds == 0) return "0";
-  const TimeUnit& unit = *std::ranges::find_if(
-      kTimeUnits, [&](const TimeUnit& other) { return milliseconds % other.milliseconds == 0; });
-  return fmt::format("{}{}", milliseconds / unit.milliseconds, unit.name);
+std::string format_amount(int amount, std::span<const Unit> units) {
+  if (amount == 0) return "0";
+  const Unit& unit = *std::ranges::find_if(
+      units, [&](const Unit& other) { return std::fmod(amount, other.size) == 0; });
+  return fmt::format("{}{}", std::lround(amount / unit.size), unit.name);
+}
+
+Result<int> parse_milliseconds(std::string_view text) {
+  if (const std::optional<int> milliseconds = parse_amount(text, kTimeUnits)) return *milliseconds;
+  return make_value_error("expected 0 to {} ms, with an optional unit: ms, s, min, h or d",
+                          kMaxInteger);
+}
+
+template <auto Member>
+Result<std::string> store_memory_size(std::string_view text, SettingValues& values) {
+  const std::optional<int> kilobytes = parse_amount(text, kMemoryUnits);
+  if (!kilobytes) {
+    return make_value_error("expected 0 to {} kB, with an optional unit: B, kB, MB, GB or TB",
+                            kMaxInteger);
+  }
+  values.*Member = std::size_t{1024} * *kilobytes;
+  return format_amount(*kilobytes, kMemoryUnits);
 }
 
 template <auto Member>
 Result<std::string> store_timeout(std::string_view text, SettingValues& values) {
   const int milliseconds = TRY(parse_milliseconds(text));
   values.*Member = std::chrono::milliseconds(milliseconds);
-  return format_milliseconds(milliseconds);
+  return format_amount(milliseconds, kTimeUnits);
 }
 
 template <auto Member>
@@ -176,7 +196,7 @@ Result<std::string> accept_boolean(std::string_view text, SettingValues& /*value
 }
 
 Result<std::string> accept_timeout(std::string_view text, SettingValues& /*values*/) {
-  return format_milliseconds(TRY(parse_milliseconds(text)));
+  return format_amount(TRY(parse_milliseconds(text)), kTimeUnits);
 }
 
 Result<std::string> accept_on(std::string_view text, SettingValues& /*values*/) {
@@ -192,11 +212,6 @@ Result<std::string> accept_bytea_output(std::string_view text, SettingValues& /*
 Result<std::string> accept_interval_style(std::string_view text, SettingValues& /*values*/) {
   if (to_lower(text) == "postgres") return "postgres";
   return make_unsupported_value_error("postgres");
-}
-
-Result<std::string> accept_memory_size(std::string_view text, SettingValues& /*values*/) {
-  if (RE2::FullMatch(text, R"(\d+ *(B|kB|MB|GB|TB)?)")) return std::string(text);
-  return make_error(ErrorCode::kInvalidParameterValue, "expected a size such as 64MB");
 }
 
 Result<std::string> accept_encoding(std::string_view text, SettingValues& /*values*/) {
@@ -250,7 +265,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"lc_collate", "C"},
     {"lc_ctype", "C"},
     {"lock_timeout", "0", accept_timeout},
-    {"maintenance_work_mem", "64MB", accept_memory_size},
+    {"maintenance_work_mem", "256MB", store_memory_size<&Values::maintenance_memory_bytes>},
     {"max_identifier_length", "63"},
     {"max_index_keys", "32"},
     {"password_encryption", "scram-sha-256"},
@@ -271,7 +286,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"transaction_deferrable", "", accept_boolean, kTransactionMode},
     {"transaction_isolation", "", store_isolation<&Values::is_serializable>, kTransactionMode},
     {"transaction_read_only", "", store_boolean<&Values::is_read_only>, kTransactionMode},
-    {"work_mem", "4MB", accept_memory_size},
+    {"work_mem", "64MB", store_memory_size<&Values::work_memory_bytes>},
 });
 
 }  // namespace

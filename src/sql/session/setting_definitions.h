@@ -28,6 +28,8 @@ struct SettingValues {
   Duration statement_timeout{};
   Duration idle_in_transaction_timeout{};
   Duration idle_session_timeout{};
+  std::size_t work_memory_bytes = 0;
+  std::size_t maintenance_memory_bytes = 0;
   bool is_strong = false;
   bool replays_on_conflict = false;
   std::uint32_t max_retries = 0;

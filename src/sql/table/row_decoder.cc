@@ -16,6 +16,15 @@ namespace {
 
 }  // namespace
 
+ColumnMask make_column_mask(const TableSchema& table,
+                            std::span<const std::uint16_t> column_indexes) {
+  ColumnMask columns(table.columns.size());
+  for (const std::uint16_t column_index : column_indexes) {
+    columns[column_index] = true;
+  }
+  return columns;
+}
+
 RowDecoder::RowDecoder(const TableSchema& table, const ColumnMask& columns) : table_(&table) {
   for (const IndexColumn& column : table.get_clustered_index().columns) {
     key_selection_.push_back(columns[column.column_index] &&

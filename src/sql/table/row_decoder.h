@@ -16,6 +16,9 @@ namespace quorate {
 // Selects columns by their index in TableSchema::columns. Has one element for each column.
 using ColumnMask = std::vector<bool>;
 
+[[nodiscard]] ColumnMask make_column_mask(const TableSchema& table,
+                                          std::span<const std::uint16_t> column_indexes);
+
 // An entry of a clustered index. The key identifies the row within its table.
 struct StoredRow {
   std::string_view key;

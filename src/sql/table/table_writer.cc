@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/table/foreign_key.h"
+#include "sql/table/incomplete_index.h"
 #include "sql/table/index_key.h"
 #include "sql/table/index_shards.h"
 #include "sql/table/overflow.h"
@@ -76,7 +77,9 @@ TableWriter::TableWriter(const Catalog& catalog, const TableSchema& table,
   }
   updates_row_key_ = is_index_updated(table.get_clustered_index());
   for (const IndexSchema& index : get_secondary_indexes(table)) {
-    if (updates_row_key_ || is_index_updated(index)) updated_indexes_.push_back(&index);
+    if (index.is_maintained && (updates_row_key_ || is_index_updated(index))) {
+      updated_indexes_.push_back(&index);
+    }
   }
   for (const ForeignKey& foreign_key : table.foreign_keys) {
     if (std::ranges::any_of(foreign_key.column_indexes, is_updated)) updates_foreign_keys_ = true;
@@ -234,19 +237,26 @@ Result<void> TableWriter::insert_encoded_row(StatementContext& context,
 
 Result<void> TableWriter::add_to_index(StatementContext& context, const IndexSchema& index,
                                        std::span<const Value> row) {
+  if (!index.is_maintained) return {};
   const std::optional<std::string_view> value =
       TRY(get_encoder(index).encode_entry(context, row, row_key_, index_key_));
-  if (!value || TRY(insert_index_entry(context, index, index_key_, *value))) return {};
+  if (!value ||
+      TRY(index.is_readable ? insert_index_entry(context, index, index_key_, *value)
+                            : replace_index_entry(context, *table_, index, {index_key_, *value}))) {
+    return {};
+  }
   return make_unique_violation(*table_, index, TRY(get_encoder(index).describe_key(context, row)));
 }
 
 Result<void> TableWriter::remove_from_index(StatementContext& context, const IndexSchema& index,
                                             std::string_view row_key) {
+  if (!index.is_maintained) return {};
   const std::optional<std::string_view> value =
       TRY(get_encoder(index).encode_entry(context, old_values_, row_key, old_index_key_));
   if (!value) return {};
   // Until a unique index is complete, its entry may belong to a duplicate of this row.
-  if (!index.is_readable && TRY(find_index_entry(context, index, old_index_key_)) != value) {
+  if (!index.is_readable &&
+      !TRY(has_index_entry(context, *table_, index, old_index_key_, row_key))) {
     return {};
   }
   return erase_index_entry(context, index, old_index_key_);

@@ -29,6 +29,9 @@ class SchemaChangeTest : public SessionFixture {
               peer_.select_rows(fmt::format(fmt::runtime(query), "code + 0", "code + 0")));
   }
 
+  // The number of commits of an online index build that precede these.
+  static constexpr int kLoadCommit = 1;
+  static constexpr int kRepairCommit = 3;
   static constexpr std::string_view kCreateIndex = "CREATE INDEX items_by_code ON items (code)";
   static constexpr std::string_view kCreateUniqueIndex =
       "CREATE UNIQUE INDEX items_by_code ON items (code)";
@@ -82,16 +85,25 @@ TEST_P(OnlineIndexTest, IsCompleteDespiteConcurrentWrites) {
         random() % 97, random() % 89, random() % 83, commit_count));
   };
   session_.run_statements(fmt::format("{} WITH (shard_by_writer = {})", kCreateIndex, GetParam()));
-  EXPECT_GT(commit_count, 6);
+  // At least two repairs, then the commit that makes the index readable.
+  EXPECT_GE(commit_count, kRepairCommit + 3);
   expect_complete_index();
 }
 
 TEST_F(SchemaChangeTest, OnlineIndexSurvivesAConcurrentRewrite) {
-  run_before_commit(
-      [this] { peer_.run_statements("ALTER TABLE items DROP CONSTRAINT items_pkey"); },
-      /*skipped_count=*/2);
-  session_.run_statements(kCreateIndex);
-  expect_complete_index();
+  for (int skipped_count = kLoadCommit; skipped_count <= kRepairCommit; ++skipped_count) {
+    SCOPED_TRACE(skipped_count);
+    run_before_commit(
+        [this] {
+          peer_.run_statements("ALTER TABLE items ADD extra serial; ALTER TABLE items DROP extra");
+          peer_.run_statements("UPDATE items SET code = code + 1");
+        },
+        skipped_count);
+    session_.run_statements(kCreateIndex);
+    EXPECT_FALSE(writer_.before_commit);
+    expect_complete_index();
+    session_.run_statements("DROP INDEX items_by_code");
+  }
 }
 
 TEST_F(SchemaChangeTest, FailedOnlineBuildLeavesNothing) {
@@ -103,12 +115,33 @@ TEST_F(SchemaChangeTest, FailedOnlineBuildLeavesNothing) {
               has_responses("INSERT 0 1"));
 }
 
-TEST_F(SchemaChangeTest, DeletingADuplicateKeepsTheEntryOfTheOtherRow) {
-  session_.run_statements("INSERT INTO items VALUES (2000, 1)");
-  // By then the row with id 1 is indexed, and its duplicate is not.
-  run_before_commit([this] { peer_.run_statements("DELETE FROM items WHERE id = 2000"); },
-                    /*skipped_count=*/2);
+TEST_F(SchemaChangeTest, DuplicateThatIsAddedAfterTheLoadFailsTheBuild) {
+  run_before_commit([this] { peer_.run_statements("INSERT INTO items VALUES (2000, 1)"); },
+                    kLoadCommit);
+  EXPECT_THAT(session_.execute_query(kCreateUniqueIndex), has_responses("ERROR 23505"));
+}
+
+TEST_F(SchemaChangeTest, WritesAllowForStaleAndMissingEntries) {
+  const auto write_before_repair = [this] {
+    // The entries of codes 1 to 100 are stale, and that of code 200 is of the older of two rows.
+    peer_.run_statements(
+        "INSERT INTO items VALUES (3000, 1); UPDATE items SET code = 2 WHERE id = 2;"
+        "DELETE FROM items WHERE id = 2000");
+    for (const int code : {1, 2, 200}) {
+      EXPECT_THAT(peer_.execute_query(fmt::format("INSERT INTO items VALUES (3001, {})", code)),
+                  has_responses("ERROR 23505"));
+    }
+  };
+  run_before_commit(
+      [&] {
+        peer_.run_statements(
+            "UPDATE items SET code = code + 5000 WHERE id <= 100;"
+            "INSERT INTO items VALUES (2000, 200)");
+        run_before_commit(write_before_repair, kRepairCommit - kLoadCommit - 1);
+      },
+      kLoadCommit);
   session_.run_statements(kCreateUniqueIndex);
+  EXPECT_FALSE(writer_.before_commit);
   expect_complete_index();
 }
 

@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::size_t kMemoryLimitBytes = 100'000;
 
-// Runs statements that need no table.
+// Runs statements that need no table, without temporary files.
 class ExecutionTest : public testing::Test, private StatementContext {
  protected:
   ExecutionTest() {
@@ -22,8 +22,7 @@ class ExecutionTest : public testing::Test, private StatementContext {
 
   Execution create_execution(std::string_view sql) {
     const std::array parameter_types{Type{TypeId::kInt4}};
-    return Execution(plan_query(*parse_query(sql).value(), *this, parameter_types).value(),
-                     kMemoryLimitBytes);
+    return Execution(plan_query(*parse_query(sql).value(), *this, parameter_types).value());
   }
 
   // Returns the SQLSTATE of a complete run.
@@ -42,6 +41,9 @@ class ExecutionTest : public testing::Test, private StatementContext {
 
  private:
   UniqueId generate_unique_id() override { return {}; }
+  [[nodiscard]] MemoryLimits get_memory_limits(MemoryUse /*use*/) const override {
+    return {.max_bytes = kMemoryLimitBytes};
+  }
 
   SystemObjects system_objects_;
   Catalog catalog_{system_objects_, {}};

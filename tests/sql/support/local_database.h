@@ -9,6 +9,7 @@
 #include "sql/session/database.h"
 #include "sql/session/session.h"
 #include "tests/support/manual_event_loop.h"
+#include "tests/support/memory_temporary_storage.h"
 #include "tests/support/memory_transaction_manager.h"
 #include "tests/support/postgres_server.h"
 
@@ -31,6 +32,10 @@ class LocalDatabase {
   // Returns the first column of each row. Aborts if sql fails.
   std::vector<std::string> query_column(const std::string& sql);
 
+  // For hooks of the transaction manager.
+  void cancel_statement() { session_->interrupt(Error({.code = ErrorCode::kQueryCanceled})); }
+
+  [[nodiscard]] MemoryTemporaryStorage& get_temporary_storage() { return temporary_storage_; }
   [[nodiscard]] MemoryTransactionManager& get_transaction_manager() { return transaction_manager_; }
 
  private:
@@ -41,7 +46,8 @@ class LocalDatabase {
 
   ManualEventLoop loop_;
   MemoryTransactionManager transaction_manager_;
-  Database database_{loop_, transaction_manager_};
+  MemoryTemporaryStorage temporary_storage_;
+  Database database_{loop_, transaction_manager_, &temporary_storage_};
   std::unique_ptr<Sink> sink_;
   std::unique_ptr<Session> session_;
 };

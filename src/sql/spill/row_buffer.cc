@@ -1,10 +1,8 @@
-#include "sql/executor/row_buffer.h"
+#include "sql/spill/row_buffer.h"
 
-#include <algorithm>
+namespace quorate {
 
-namespace quorate::executor {
-
-Result<void> RowBuffer::append_row(Row row) {
+Result<void> RowBuffer::append_row(std::span<const Value> row) {
   const std::size_t chunk_index = row_count_++ / kChunkRowCount;
   if (chunk_index == chunks_.size()) {
     // Most buffers stay small, so the first chunk grows on demand.
@@ -15,15 +13,7 @@ Result<void> RowBuffer::append_row(Row row) {
     chunk.push_back(value);
   }
   // A row without columns is counted as one byte, so that the row count is bounded too.
-  return reservation_.add_bytes(get_memory_size(row) + 1);
-}
-
-Result<void> RowBuffer::replace_row(std::size_t index, Row row) {
-  reservation_.release_bytes(get_memory_size(get_row(index)));
-  std::ranges::copy(
-      row,
-      std::span(chunks_[index / kChunkRowCount]).subspan(index % kChunkRowCount * width_).begin());
-  return reservation_.add_bytes(get_memory_size(row));
+  return memory_.add_bytes(get_memory_size(row) + 1);
 }
 
 void RowBuffer::clear() {
@@ -31,7 +21,7 @@ void RowBuffer::clear() {
   row_count_ = 0;
   chunks_.resize(1);
   clear_and_trim(chunks_[0]);
-  reservation_.release_all();
+  memory_.release_all();
 }
 
-}  // namespace quorate::executor
+}  // namespace quorate

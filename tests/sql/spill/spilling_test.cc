@@ -1,0 +1,117 @@
+#include <gmock/gmock.h>
+
+#include "tests/sql/support/local_database.h"
+
+namespace quorate {
+namespace {
+
+// Each needs more than 64 kB.
+constexpr auto kQueries = std::to_array<const char*>({
+    "SELECT * FROM items ORDER BY label DESC, price",
+    "SELECT id FROM items ORDER BY category LIMIT 1500 OFFSET 700",
+    "SELECT DISTINCT label, tags FROM items",
+    "SELECT DISTINCT ON (label) label, id FROM items ORDER BY label, id DESC",
+    "SELECT label, count(*), sum(price), array_agg(id) FROM items GROUP BY 1 ORDER BY 1",
+    "SELECT category, count(DISTINCT label), sum(DISTINCT price) FROM items GROUP BY 1",
+    "SELECT category, string_agg(label, ',' ORDER BY price, id) FROM items GROUP BY 1",
+    "SELECT array_agg(DISTINCT label ORDER BY label DESC) FROM items",
+    "SELECT a.id, b.id FROM items a JOIN items b ON a.label = b.label AND a.id <> b.id",
+    "SELECT a.id, b.* FROM items a LEFT JOIN items b ON a.price = b.price + 1 AND b.id > a.id",
+    "SELECT a.id, b.id FROM items a FULL JOIN items b ON a.price = b.price + 9 ORDER BY 1, 2",
+    "SELECT id FROM items a WHERE EXISTS (SELECT FROM items WHERE label = a.label AND id > a.id)",
+    "SELECT id FROM items a WHERE NOT EXISTS (SELECT FROM items WHERE price = a.price * 2)",
+    "SELECT n, id FROM generate_series(0, 3) n LEFT JOIN items ON category % 2 = n",
+    "SELECT n, label FROM generate_series(1, 3) n LEFT JOIN items ON id + n > 3990",
+    "SELECT label FROM items EXCEPT SELECT label FROM items WHERE id % 3 = 0 ORDER BY 1",
+    "SELECT label FROM items EXCEPT ALL SELECT label FROM items WHERE id % 3 = 0 ORDER BY 1",
+    "SELECT label FROM items INTERSECT SELECT label FROM items WHERE id % 3 = 0 ORDER BY 1",
+    "SELECT label FROM items INTERSECT ALL SELECT label FROM items WHERE id > 900 ORDER BY 1",
+    "SELECT lag(label, 900) OVER w, sum(price) OVER w FROM items WINDOW w AS (ORDER BY id)",
+    "WITH c AS MATERIALIZED (TABLE items) SELECT * FROM c UNION ALL SELECT * FROM c",
+    "SELECT n FROM generate_series(3990, 4010) n WHERE n > ALL (SELECT id FROM items)",
+    "BEGIN; UPDATE items SET id = -id, label = label || 'x' RETURNING *",
+});
+
+class SpillingTest : public testing::Test {
+ protected:
+  SpillingTest() {
+    database_.query_column(R"(
+        CREATE TABLE items (id int PRIMARY KEY, category int, label text, price numeric,
+                            tags text[], duration interval, ratio float8);
+        INSERT INTO items
+        SELECT n, n % 5, CASE WHEN n % 101 <> 0 THEN md5((n % 1700)::text) END,
+               CASE WHEN n % 97 <> 0 THEN n * 37 % 2500 END, ARRAY[(n % 2)::text, NULL],
+               n * interval '1 day 1 second', n / 7.0
+        FROM generate_series(1, 4000) n)");
+  }
+
+  PostgresResult execute_with_limit(const std::string& sql, std::string_view limit) {
+    database_.query_column(
+        fmt::format("SET work_mem = '{0}'; SET maintenance_work_mem = '{0}'", limit));
+    storage_.written_bytes = 0;
+    PostgresResult result = database_.execute(sql);
+    EXPECT_EQ(storage_.open_file_count, 0);
+    database_.execute("ROLLBACK");
+    return result;
+  }
+
+  LocalDatabase database_;
+  MemoryTemporaryStorage& storage_ = database_.get_temporary_storage();
+};
+
+TEST_F(SpillingTest, ResultsDoNotDependOnTheMemoryLimit) {
+  for (const char* sql : kQueries) {
+    SCOPED_TRACE(sql);
+    const PostgresResult expected = execute_with_limit(sql, "64MB");
+    ASSERT_FALSE(expected.rows.empty()) << expected.error_message;
+    EXPECT_EQ(storage_.written_bytes, 0);
+    // The smaller limit takes more than one merge pass.
+    for (const std::string_view limit : {"64kB", "1kB"}) {
+      EXPECT_TRUE(execute_with_limit(sql, limit).rows == expected.rows) << limit;
+      EXPECT_GT(storage_.written_bytes, 0) << limit;
+    }
+  }
+}
+
+TEST_F(SpillingTest, FullDiskFailsTheStatementOnly) {
+  for (const char* sql : kQueries) {
+    SCOPED_TRACE(sql);
+    storage_.max_written_bytes = std::numeric_limits<std::size_t>::max();
+    const PostgresResult expected = execute_with_limit(sql, "64kB");
+    const std::size_t needed_bytes = storage_.written_bytes;
+    for (const std::size_t capacity : {std::size_t{0}, needed_bytes / 2, needed_bytes - 1}) {
+      storage_.max_written_bytes = capacity;
+      EXPECT_EQ(execute_with_limit(sql, "64kB").sqlstate, "53100") << capacity;
+    }
+    storage_.max_written_bytes = needed_bytes;
+    EXPECT_TRUE(execute_with_limit(sql, "64kB").rows == expected.rows);
+  }
+}
+
+TEST_F(SpillingTest, CancellationRemovesTheFiles) {
+  database_.get_transaction_manager().on_interrupt_check = [&] {
+    if (storage_.open_file_count > 0) database_.cancel_statement();
+  };
+  for (const char* sql : kQueries) {
+    EXPECT_EQ(execute_with_limit(sql, "64kB").sqlstate, "57014") << sql;
+  }
+}
+
+TEST_F(SpillingTest, SchemaChangesSpillTheirSorts) {
+  const std::vector<std::string> expected =
+      database_.query_column("SELECT id FROM items WHERE label > '' ORDER BY label, id");
+  for (const char* sql :
+       {"CREATE INDEX ON items (label)", "ALTER TABLE items ALTER category TYPE bigint"}) {
+    SCOPED_TRACE(sql);
+    EXPECT_EQ(execute_with_limit(sql, "64kB").error_message, "");
+    EXPECT_GT(storage_.written_bytes, 0);
+    const std::string query = "SELECT id FROM items WHERE label > ''";
+    EXPECT_THAT(database_.query_column("EXPLAIN " + query),
+                testing::ElementsAre(testing::HasSubstr("items_label_idx")));
+    EXPECT_EQ(database_.query_column(query), expected);
+  }
+  EXPECT_EQ(execute_with_limit("CREATE UNIQUE INDEX ON items (price)", "64kB").sqlstate, "23505");
+}
+
+}  // namespace
+}  // namespace quorate
