@@ -17,3 +17,7 @@ add_dependencies(simulation_test quorate_simulator)
 target_compile_definitions(simulation_test PRIVATE SIMULATOR_PATH="$<TARGET_FILE:quorate_simulator>")
 target_link_libraries(simulation_test PRIVATE quorate_simulation GTest::gmock_main)
 gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS simulation)
+
+add_test(NAME Mutations.MatchTheSource
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/mutations/run_mutations.py --dry-run)
+set_tests_properties(Mutations.MatchTheSource PROPERTIES LABELS simulation)

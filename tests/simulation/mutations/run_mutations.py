@@ -74,30 +74,29 @@ class Workspace:
         # A mutant has unused variables and constant conditions.
         self.run_build_step("cmake", "--preset", "release", "-DCMAKE_CXX_FLAGS=-O2 -DNDEBUG -w")
 
-    def find_failures(self) -> list[str]:
-        """Builds the copy, and describes its failing scripted tests and its first failing seed."""
+    def find_failure(self) -> str | None:
+        """Builds the copy, and describes its first failing scripted test or seed."""
         jobs = str(self.job_count)
         self.run_build_step("ninja", "-C", BUILD_DIRECTORY, "-j", jobs, "simulation_test")
         tests = self.run_command(
             "ctest", "--test-dir", f"{BUILD_DIRECTORY}/tests/simulation", "-j", jobs,
-            "--timeout", "120", "--exclude-regex", "QuickSeeds|Determinism")
+            "--timeout", "300", "--stop-on-failure",
+            "--exclude-regex", "QuickSeeds|Determinism|Mutations")
+        if test := re.search(r"^\s+\d+ - (.+)", tests.stdout, re.MULTILINE):
+            return test[1]
         seeds = self.run_command(
             f"{BUILD_DIRECTORY}/quorate_simulator", "--seeds", str(self.seed_count),
             "--jobs", jobs, "--max-failures", "1")
-        failures = []
-        if names := re.findall(r"^\s+\d+ - (\S+)", tests.stdout, re.MULTILINE):
-            failures.append(f"{len(names)} scripted tests failed, including {names[0]}")
-        if seed := re.search(r"^(seed \d+ failed: )(.* failed (?=\S))?(.*)", seeds.stdout, re.M):
-            failures.append(seed[1] + seed[3])
-        return failures
+        seed = re.search(r"^(seed \d+ failed: )(.* failed (?=\S))?(.*)", seeds.stdout, re.M)
+        return seed[1] + seed[3] if seed else None
 
-    def test_mutation(self, mutation: Mutation) -> list[str]:
+    def test_mutation(self, mutation: Mutation) -> str | None:
         path = self.directory / "src" / mutation.file
         source = path.read_text()
         path.write_text(mutation.apply_to(source))
-        failures = self.find_failures()
+        failure = self.find_failure()
         path.write_text(source)
-        return failures
+        return failure
 
 
 def main() -> int:
@@ -105,8 +104,11 @@ def main() -> int:
     parser.add_argument("rules", nargs="*", help="labels such as V2; by default, all")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--seeds", type=int, default=1000, help="the most seeds per mutation")
+    parser.add_argument("--dry-run", action="store_true", help="only check that each one applies")
     arguments = parser.parse_args()
     mutations = load_mutations()
+    if arguments.dry_run:
+        return 0
     if unknown := set(arguments.rules) - {mutation.rule for mutation in mutations}:
         parser.error(f"unknown rules: {sorted(unknown)}")
     if arguments.rules:
@@ -116,13 +118,12 @@ def main() -> int:
     with tempfile.TemporaryDirectory(prefix="quorate-mutations-") as directory:
         workspace = Workspace(Path(directory), arguments.jobs, arguments.seeds)
         workspace.create()
-        if failures := workspace.find_failures():
-            sys.exit(f"the unmutated source fails: {failures}")
+        if failure := workspace.find_failure():
+            sys.exit(f"the unmutated source fails: {failure}")
         for mutation in mutations:
-            failures = workspace.test_mutation(mutation)
-            undetected_count += not failures
-            print(f"{mutation.rule} {mutation.effect}", *(failures or ["NOT DETECTED"]),
-                  sep="\n    ", flush=True)
+            failure = workspace.test_mutation(mutation)
+            undetected_count += not failure
+            print(f"{mutation.rule} {mutation.effect}: {failure or 'NOT DETECTED'}", flush=True)
     print(f"{len(mutations) - undetected_count} of {len(mutations)} mutations detected")
     return 1 if undetected_count else 0
 
