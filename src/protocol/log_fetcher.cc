@@ -29,13 +29,17 @@ void LogFetcher::require(EntryId entry) {
 }
 
 void LogFetcher::poll(Slot slot) {
-  if (!logs_.at(slot).is_request_open) send_request(slot);
+  if (!logs_.at(slot).is_request_open && !is_waiting(slot)) send_request(slot);
 }
 
 bool LogFetcher::is_behind(Slot slot) const {
   const LogPosition received = consumer_.get_received(slot);
   return received < logs_.at(slot).required_position ||
          received.index < logs_.at(slot).required_index;
+}
+
+bool LogFetcher::is_waiting(Slot slot) const {
+  return logs_.at(slot).pacer.is_waiting(consumer_.get_received(slot).index, context_.get_time());
 }
 
 void LogFetcher::start_timer(Slot slot) {
@@ -51,6 +55,11 @@ void LogFetcher::schedule_check(Slot slot, Duration delay, std::optional<LogInde
     LogState& log = logs_.at(slot);
     log.is_timer_set = false;
     const LogIndex received_index = consumer_.get_received(slot).index;
+    if (is_behind(slot) && is_waiting(slot)) {
+      schedule_check(slot, kInitialTimeout,
+                     log.is_request_open ? std::optional(received_index) : std::nullopt);
+      return;
+    }
     const bool has_timed_out = is_behind(slot) && received_index == stalled_index;
     log.timeout_count = has_timed_out ? log.timeout_count + 1 : 0;
     if (!is_behind(slot)) return;
@@ -75,12 +84,20 @@ void LogFetcher::send_request(Slot slot) {
   context_.send(ranking_.choose_replica(context_.get_placement().get_log_replicas(slot), log.rank),
                 FetchRequest{.slot = slot,
                              .after_index = received_index,
-                             .skips_history = !consumer_.needs_history() && received_index == 0});
+                             .skips_history = !consumer_.needs_history() && received_index == 0,
+                             .announced_bytes =
+                                 log.pacer.start_request(received_index, context_.get_time())});
 }
 
 void LogFetcher::handle(FetchReply reply) {
   const Slot slot = reply.slot;
-  logs_.at(slot).is_request_open = false;
+  LogState& log = logs_.at(slot);
+  log.is_request_open = false;
+  log.pacer.record_reply(reply.entries);
+  if (reply.announcement &&
+      log.pacer.record_announcement(*reply.announcement, context_.get_time())) {
+    PROBE("fetcher.postponed_large_fetch");
+  }
   const LogIndex initial_index = consumer_.get_received(slot).index;
   const LogIndex delivered_index = consumer_.get_delivered_index(slot);
   const LogIndex last_index =

@@ -4,6 +4,7 @@
 
 #include "protocol/node_context.h"
 #include "protocol/replica_ranking.h"
+#include "protocol/transfer_pacer.h"
 
 namespace quorate {
 
@@ -59,9 +60,11 @@ class LogFetcher {
     std::uint32_t timeout_count = 0;
     std::size_t rank = 0;
     MonotonicTime last_timeout;
+    TransferPacer pacer;
   };
 
   [[nodiscard]] bool is_behind(Slot slot) const;
+  [[nodiscard]] bool is_waiting(Slot slot) const;
   void start_timer(Slot slot);
   void schedule_check(Slot slot, Duration delay, std::optional<LogIndex> stalled_index);
   void send_request(Slot slot);

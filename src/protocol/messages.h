@@ -165,10 +165,17 @@ struct Heartbeat {
   Snapshot oldest_snapshot;
 };
 
+// Stands in for the entries of an oversized reply. See TransferPacer.
+struct SizeAnnouncement {
+  LogIndex after_index = 0;
+  std::size_t bytes = 0;
+};
+
 // L5
 struct CopyLogRequest {
   Slot slot = 0;
   LogIndex after_index = 0;
+  std::size_t announced_bytes = 0;
 };
 
 // Holds either chosen entries only, or everything to the end of the sender's log.
@@ -181,6 +188,7 @@ struct CopyLogReply {
   std::vector<LogEntry> entries;
   LogIndex chosen_index = 0;
   LogPosition last;
+  std::optional<SizeAnnouncement> announcement;
 };
 
 // R1, M3. With the default incarnation, only asks.
@@ -211,6 +219,7 @@ struct FetchRequest {
   LogIndex after_index = 0;
   // The requester has no state to update, so the header of the last chosen entry suffices.
   bool skips_history = false;
+  std::size_t announced_bytes = 0;
 };
 
 struct FetchReply {
@@ -218,6 +227,7 @@ struct FetchReply {
   // Set if the entries up to and including this one are not sent.
   std::optional<EntryHeader> skipped_through;
   std::vector<LogEntry> entries;
+  std::optional<SizeAnnouncement> announcement;
 };
 
 // Answered once the replica's durable entries decide attempt, whether or not they are chosen.

@@ -18,6 +18,10 @@ void FaultyNetwork::handle_message(NodeId sender, std::string_view message) {
   if (!get_faults(sender).drops_incoming) receiver_->handle_message(sender, message);
 }
 
+void FaultyNetwork::handle_long_transfer(NodeId peer) {
+  if (!get_faults(peer).drops_incoming) receiver_->handle_long_transfer(peer);
+}
+
 void FaultyNetwork::handle_disconnect(NodeId peer) {
   if (!get_faults(peer).drops_incoming) receiver_->handle_disconnect(peer);
 }

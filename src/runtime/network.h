@@ -20,6 +20,10 @@ class MessageReceiver {
 
   // An established connection to peer was closed or reset. A hint for failure detection only.
   virtual void handle_disconnect(NodeId peer) = 0;
+
+  // A frame from peer has been arriving for a while, and delays the messages behind it. Repeated a
+  // few times per second. A hint for failure detection only.
+  virtual void handle_long_transfer(NodeId /*peer*/) {}
 };
 
 // Authenticated, checksummed, best-effort delivery between nodes. Messages can be lost, delayed,

@@ -40,6 +40,7 @@ struct PeerLink::Connection {
   Waiter writer;
   std::optional<Error> close_cause;
   std::uint64_t byte_count_at_last_tick = 0;
+  bool has_frame_since_tick = false;
   int silent_tick_count = 0;
 };
 
@@ -84,6 +85,7 @@ Result<void> PeerLink::read_frames(Connection& connection, MessageReceiver& rece
   while (true) {
     const std::string_view payload =
         TRY(connection.stream.read_frame(kMaxFrameBytes, std::nullopt));
+    connection.has_frame_since_tick = true;
     TRY(deliver_messages(payload, peer_, receiver));
   }
 }
@@ -103,15 +105,17 @@ void PeerLink::write_frames(Connection& connection) {
   }
 }
 
-void PeerLink::tick() {
+void PeerLink::tick(MessageReceiver& receiver) {
   if (connection_ == nullptr) {
     queue_.clear();
     return;
   }
   if (!std::exchange(has_sent_since_tick_, false)) request_frame();
   const std::uint64_t byte_count = connection_->stream.get_received_byte_count();
+  const bool has_frame = std::exchange(connection_->has_frame_since_tick, false);
   if (std::exchange(connection_->byte_count_at_last_tick, byte_count) != byte_count) {
     connection_->silent_tick_count = 0;
+    if (!has_frame) receiver.handle_long_transfer(peer_);
   } else if (++connection_->silent_tick_count >= kMaxSilentTicks) {
     PROBE("network.connection_silent");
     disconnect(fmt::format("no data for {} ms", (kMaxSilentTicks * kTickInterval).count() / 1000));

@@ -35,9 +35,9 @@ class PeerLink {
   // Makes serve return cause, if there is a connection.
   void disconnect(std::string_view cause);
 
-  // Sends a heartbeat, detects silence, and expires messages that wait for a connection. Call
-  // every kTickInterval.
-  void tick();
+  // Sends a heartbeat, detects silence and long transfers, and expires messages that wait for a
+  // connection. Call every kTickInterval.
+  void tick(MessageReceiver& receiver);
 
  private:
   struct Connection;

@@ -149,7 +149,7 @@ void TcpNetwork::serve_peer(Peer& peer, FramedStream stream, NodeId initiator) {
 
 void TcpNetwork::tick() {
   for (auto& [id, peer] : peers_) {
-    peer->link.tick();
+    peer->link.tick(*receiver_);
   }
   loop_.schedule(PeerLink::kTickInterval, [this] { tick(); });
 }

@@ -21,14 +21,23 @@ bool CommitLog::contains(LogPosition position) const {
          get_header(position.index).position == position;
 }
 
+CommitLog::Range CommitLog::find_range(LogIndex after_index, std::size_t byte_limit,
+                                       bool includes_unchosen) const {
+  Range range{.last_index = after_index};
+  const LogIndex end_index = includes_unchosen ? get_last().index : chosen_index_;
+  while (range.last_index < end_index &&
+         (range.bytes < byte_limit || range.last_index > chosen_index_)) {
+    range.bytes += get_entry(++range.last_index).get_bytes();
+  }
+  return range;
+}
+
 std::vector<LogEntry> CommitLog::read_entries(LogIndex after_index, std::size_t byte_limit,
                                               bool includes_unchosen) const {
   std::vector<LogEntry> entries;
-  std::size_t bytes = 0;
-  const LogIndex last_index = includes_unchosen ? get_last().index : chosen_index_;
+  const LogIndex last_index = find_range(after_index, byte_limit, includes_unchosen).last_index;
   for (LogIndex index = after_index + 1; index <= last_index; ++index) {
-    if (bytes >= byte_limit && index <= chosen_index_ + 1) break;
-    bytes += entries.emplace_back(get_entry(index)).get_bytes();
+    entries.push_back(get_entry(index));
   }
   return entries;
 }

@@ -32,6 +32,11 @@ class CommitLog {
   // includes_unchosen, if those are all of them, the rest of the log follows.
   [[nodiscard]] std::vector<LogEntry> read_entries(LogIndex after_index, std::size_t byte_limit,
                                                    bool includes_unchosen) const;
+  // Returns the size of what read_entries would return.
+  [[nodiscard]] std::size_t measure_entries(LogIndex after_index, std::size_t byte_limit,
+                                            bool includes_unchosen) const {
+    return find_range(after_index, byte_limit, includes_unchosen).bytes;
+  }
 
   // Replaces the entries from the index of entry on. Requires that none of them is chosen, and that
   // the log contains the predecessor of entry.
@@ -44,6 +49,13 @@ class CommitLog {
   void truncate_through(const EntryHeader& header);
 
  private:
+  struct Range {
+    LogIndex last_index = 0;
+    std::size_t bytes = 0;
+  };
+
+  [[nodiscard]] Range find_range(LogIndex after_index, std::size_t byte_limit,
+                                 bool includes_unchosen) const;
   [[nodiscard]] const LogEntry& get_entry(LogIndex index) const {
     return entries_.at(index - base_.position.index - 1);
   }

@@ -15,7 +15,10 @@ void LogCopier::tick() {
 }
 
 void LogCopier::request_copy() {
-  if (context_.get_tick_count() < next_request_tick_) return;
+  if (context_.get_tick_count() < next_request_tick_ ||
+      pacer_.is_waiting(log_.get_entries().get_chosen().index, context_.get_time())) {
+    return;
+  }
   absl::InlinedVector<std::size_t, kReplicaCount> source_indexes;
   for (std::size_t index = 0; index < kReplicaCount; ++index) {
     if (peer_positions_.at(index) > log_.get_entries().get_last()) source_indexes.push_back(index);
@@ -29,24 +32,39 @@ void LogCopier::request_copy() {
 
 void LogCopier::send_request(NodeId source) {
   next_request_tick_ = context_.get_tick_count() + kRequestTimeoutTicks;
-  context_.send(
-      source, CopyLogRequest{.slot = slot_, .after_index = log_.get_entries().get_chosen().index});
+  const LogIndex after_index = log_.get_entries().get_chosen().index;
+  context_.send(source, CopyLogRequest{.slot = slot_,
+                                       .after_index = after_index,
+                                       .announced_bytes =
+                                           pacer_.start_request(after_index, context_.get_time())});
 }
 
 void LogCopier::handle(NodeId sender, const CopyLogRequest& request) {
   const CommitLog& entries = log_.get_entries();
   const LogIndex previous_index = std::max(request.after_index, entries.get_base().position.index);
   if (previous_index > entries.get_last().index) return;
-  context_.send(sender,
-                CopyLogReply{.slot = slot_,
-                             .previous = entries.get_header(previous_index),
-                             .is_truncated = previous_index > request.after_index,
-                             .entries = entries.read_entries(previous_index, transfer_bytes_, true),
-                             .chosen_index = entries.get_chosen().index,
-                             .last = entries.get_last()});
+  CopyLogReply reply{.slot = slot_,
+                     .previous = entries.get_header(previous_index),
+                     .is_truncated = previous_index > request.after_index,
+                     .chosen_index = entries.get_chosen().index,
+                     .last = entries.get_last()};
+  const std::size_t bytes = entries.measure_entries(previous_index, transfer_bytes_, true);
+  if (TransferPacer::is_oversized(bytes, transfer_bytes_, request.announced_bytes)) {
+    reply.announcement = {request.after_index, bytes};
+  } else {
+    reply.entries = entries.read_entries(previous_index, transfer_bytes_, true);
+  }
+  context_.send(sender, std::move(reply));
 }
 
 void LogCopier::handle(NodeId sender, CopyLogReply reply) {
+  pacer_.record_reply(reply.entries);
+  if (reply.announcement && pacer_.record_announcement(*reply.announcement, context_.get_time())) {
+    PROBE("log.postponed_large_copy");
+    if (const auto index = context_.get_placement().find_log_replica(slot_, sender)) {
+      record_peer_position(*index, reply.last);
+    }
+  }
   const CommitLog& entries = log_.get_entries();
   const LogPosition initial_chosen = entries.get_chosen();
   LogPosition previous = reply.previous.position;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/node_context.h"
+#include "protocol/transfer_pacer.h"
 #include "storage/durable_log.h"
 
 namespace quorate {
@@ -35,6 +35,7 @@ class LogCopier {
   std::array<LogPosition, kReplicaCount> peer_positions_{};
   LogPosition position_at_last_tick_;
   std::uint64_t next_request_tick_ = 0;
+  TransferPacer pacer_;
 };
 
 }  // namespace quorate

@@ -217,8 +217,13 @@ void LogReplica::answer_fetches() {
     const LogIndex previous_index =
         request.skips_history ? chosen_index
                               : std::max(request.after_index, entries.get_base().position.index);
-    FetchReply reply{.slot = slot_,
-                     .entries = entries.read_entries(previous_index, transfer_bytes_, false)};
+    FetchReply reply{.slot = slot_};
+    const std::size_t bytes = entries.measure_entries(previous_index, transfer_bytes_, false);
+    if (TransferPacer::is_oversized(bytes, transfer_bytes_, request.announced_bytes)) {
+      reply.announcement = {request.after_index, bytes};
+    } else {
+      reply.entries = entries.read_entries(previous_index, transfer_bytes_, false);
+    }
     if (previous_index > request.after_index) {
       reply.skipped_through = entries.get_header(previous_index);
     }

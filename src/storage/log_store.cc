@@ -113,6 +113,12 @@ std::array<std::optional<LogPosition>, kSlotCount> LogStore::get_durable_positio
   return positions;
 }
 
+void LogStore::handle_long_transfer(NodeId peer) {
+  for (auto& [slot, replica] : replicas_) {
+    replica.handle_long_transfer(peer);
+  }
+}
+
 void LogStore::handle_disconnect(NodeId peer) {
   for (auto& [slot, replica] : replicas_) {
     replica.handle_disconnect(peer);

@@ -39,6 +39,7 @@ class LogStore {
 
   void tick();
   void handle_disconnect(NodeId peer);
+  void handle_long_transfer(NodeId peer);
 
  private:
   // The files before `file` hold no entry after last_indexes.

@@ -23,6 +23,11 @@ class OwnerLease {
 
   void tick() { remaining_ticks_ -= remaining_ticks_ > 0 ? 1 : 0; }
 
+  // The owner's heartbeats are queued behind a large message.
+  void handle_long_transfer(NodeId node) {
+    if (node == node_ && remaining_ticks_ > 0) remaining_ticks_ = kWriterTicks;
+  }
+
   void handle_disconnect(NodeId node) {
     if (node == node_) remaining_ticks_ = 0;
   }

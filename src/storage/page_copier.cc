@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::uint64_t kRequestTimeoutTicks = 25;
 // Each reply becomes one file of the page store, so it is larger than a reply with log entries.
-constexpr std::size_t kTransferFactor = 4;
+constexpr std::size_t kTransferFactor = 16;
 
 // Returns the logs whose part of gap a replica that holds `held` can fill.
 SlotSet get_filled_slots(const SegmentGap& gap, const Snapshot& held) {

@@ -44,6 +44,7 @@ class StorageNode final : private MessageReceiver {
  private:
   void handle_message(NodeId sender, std::string_view encoded) override;
   void handle_disconnect(NodeId peer) override;
+  void handle_long_transfer(NodeId peer) override { logs_.handle_long_transfer(peer); }
   void handle_membership_change();
   void start_segments();
   void tick();

@@ -25,8 +25,9 @@ struct StorageOptions {
   Duration checkpoint_interval = std::chrono::seconds(3);
   std::size_t checkpoint_bytes = std::size_t{64} << 20U;
 
-  // The payload of one reply that carries log entries or copied pages, unless one item is larger.
-  std::size_t transfer_bytes = std::size_t{1} << 20U;
+  // The payload of one reply that carries log entries, unless one is larger. A reader has one
+  // request open per log, so this bounds how long a node that catches up can stall a peer.
+  std::size_t transfer_bytes = std::size_t{256} << 10U;
 
   // Limits how fast a node reads pages from its peers, so that repairs leave commits their latency.
   std::size_t copy_bytes_per_second = std::size_t{64} << 20U;

@@ -44,8 +44,7 @@ void LogAppender::start_epoch(const EntryHeader& marker) {
 }
 
 bool LogAppender::is_overdue() const {
-  return !pending_.empty() &&
-         context_.get_tick_count() - pending_.front().append_tick >= kOverdueTicks;
+  return !pending_.empty() && context_.get_tick_count() >= pending_.front().overdue_tick;
 }
 
 void LogAppender::append(EntryHeader header, std::vector<AttemptRef> attempts) {
@@ -63,10 +62,16 @@ void LogAppender::append(EntryHeader header, std::vector<AttemptRef> attempts) {
     encode_to(encoded, logged);
   }
   last_header_ = header;
+  const std::uint64_t now = context_.get_tick_count();
+  // An entry is transferred, and chosen, only after those before it.
+  const std::uint64_t overdue_tick =
+      std::max(now + kOverdueTicks, pending_.empty() ? 0 : pending_.back().overdue_tick) +
+      encoded.size() / kBytesPerTick;
   pending_.push_back({.request = {slot_, previous, {std::move(header), std::move(encoded)}},
                       .position = last_header_.position,
                       .attempts = std::move(attempts),
-                      .append_tick = context_.get_tick_count()});
+                      .append_tick = now,
+                      .overdue_tick = overdue_tick});
   send_queued_notices();
   send_entry(pending_.back());
 }
@@ -82,7 +87,7 @@ void LogAppender::tick() {
   const std::uint64_t now = context_.get_tick_count();
   for (PendingEntry& pending : pending_) {
     if (is_sending_ && !pending.is_chosen && now >= pending.resend_tick) send_entry(pending);
-    if (now - pending.append_tick != kOverdueTicks) continue;
+    if (now != pending.overdue_tick) continue;
     for (const AttemptRef& attempt : pending.attempts) {
       PROBE("commit.outcome_overdue");
       attempt->is_overdue = true;

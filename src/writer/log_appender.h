@@ -53,6 +53,7 @@ class LogAppender {
     bool is_chosen = false;
     std::uint64_t append_tick = 0;
     std::uint64_t resend_tick = 0;
+    std::uint64_t overdue_tick = 0;
   };
 
   // Makes the next notices show a gap to every node that has not applied the entry at index.

@@ -84,6 +84,17 @@ class TcpNetworkTest : public testing::Test {
                                   nodes_[1].address};
 };
 
+TEST_F(TcpNetworkTest, ReportsAFrameThatArrivesSlowly) {
+  wait_for_connection();
+  first_->network.send(kSecond, std::string(kMaxMessageBytes / 2, 'x'));
+  // The sender runs rarely, and writes one socket buffer each time.
+  while (second_->receiver.transferring_peers.empty() && second_->receiver.messages.empty()) {
+    (void)run_with_timeout(first_->loop, [] { return false; }, 1us);
+    (void)run_with_timeout(second_->loop, [] { return false; }, 200ms);
+  }
+  EXPECT_THAT(second_->receiver.transferring_peers, testing::Contains(kFirst));
+}
+
 TEST_F(TcpNetworkTest, DeliversInOrderInBothDirectionsAndToSelf) {
   wait_for_connection();
   first_->network.send(kSecond, "first");

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/node_context.h"
+
+namespace quorate {
+
+// Keeps a reader of one log from repeating a request whose reply is merely large. Every duplicate
+// reply stalls a replica that commits depend on.
+//
+// A replica does not send an oversized reply to a request that does not expect it, but announces
+// its size. The reader then gives the writer's own copy time to arrive, and asks again.
+class TransferPacer {
+ public:
+  // Returns whether a replica announces a reply of reply_bytes instead of sending it.
+  static bool is_oversized(std::size_t reply_bytes, std::size_t transfer_bytes,
+                           std::size_t announced_bytes) {
+    // The log may have grown since the announcement.
+    return reply_bytes > std::max(kOversizeFactor * transfer_bytes, 2 * announced_bytes);
+  }
+
+  // Returns whether a request for the entries after after_index would be premature.
+  [[nodiscard]] bool is_waiting(LogIndex after_index, MonotonicTime now) const {
+    return after_index == after_index_ && now < ready_time_;
+  }
+
+  // Returns the announced_bytes of a request that is sent now.
+  std::size_t start_request(LogIndex after_index, MonotonicTime now) {
+    if (std::exchange(after_index_, after_index) != after_index) announced_bytes_ = 0;
+    ready_time_ = now + estimate_duration(std::max(announced_bytes_, last_reply_bytes_));
+    return announced_bytes_;
+  }
+
+  // A reader that is catching up can expect the next reply to be as large.
+  void record_reply(const std::vector<LogEntry>& entries) {
+    std::size_t bytes = 0;
+    for (const LogEntry& entry : entries) {
+      bytes += entry.get_bytes();
+    }
+    last_reply_bytes_ = std::min(bytes, kBytesPerTick);
+  }
+
+  // Returns false for the announcement of an earlier request.
+  bool record_announcement(const SizeAnnouncement& announcement, MonotonicTime now) {
+    if (announcement.after_index != after_index_ || announcement.bytes <= announced_bytes_) {
+      return false;
+    }
+    announced_bytes_ = announcement.bytes;
+    ready_time_ = now + estimate_duration(announced_bytes_) / 4;
+    return true;
+  }
+
+ private:
+  static constexpr std::size_t kOversizeFactor = 32;
+  // Bounds the delay that a replica causes by failing during a transfer.
+  static constexpr Duration kMaxTransferDuration = std::chrono::seconds(2);
+
+  static Duration estimate_duration(std::size_t bytes) {
+    return std::min<Duration>(kTickInterval * bytes / kBytesPerTick, kMaxTransferDuration);
+  }
+
+  LogIndex after_index_ = 0;
+  MonotonicTime ready_time_;
+  std::size_t announced_bytes_ = 0;
+  std::size_t last_reply_bytes_ = 0;
+};
+
+}  // namespace quorate
