@@ -29,7 +29,7 @@ class LogProber {
 
   void start_round();
 
-  // Call when the membership has changed: a replica and its successor must not both count (M5).
+  // Call when the membership has changed, which drops the replies to the outstanding rounds.
   void discard_rounds() {
     rounds_.clear();
     last_answered_round_ = next_round_ - 1;

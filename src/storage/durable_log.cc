@@ -27,6 +27,15 @@ bool ReplayedLog::is_contiguous() const {
   return last.index == state.last_index;
 }
 
+MembershipVersion ReplayedLog::get_latest_version() const {
+  MembershipVersion version = std::max({state.assignment_version, state.base.membership_version,
+                                        std::ranges::max(state.incarnations).assignment_version});
+  for (const auto& [index, record] : entries) {
+    version = std::max(version, record.entry.header.membership_version);
+  }
+  return version;
+}
+
 DurableLog::DurableLog(Slot slot, WriteAheadLog& wal, ReplayedLog replayed)
     : slot_(slot),
       wal_(wal),

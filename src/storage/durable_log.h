@@ -41,6 +41,9 @@ struct ReplayedLog {
   // entry that the lost one replaced.
   [[nodiscard]] bool is_contiguous() const;
 
+  // Returns the latest membership version that the log mentions.
+  [[nodiscard]] MembershipVersion get_latest_version() const;
+
   LogStateRecord state;
   std::map<LogIndex, LogEntryRecord> entries;
 };

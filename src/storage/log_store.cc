@@ -32,8 +32,13 @@ Result<Membership> LogStore::open(const Topology& topology) {
     }
     return create_initial_membership(topology);
   }
-  // Until a membership arrives, nothing would keep the files of these logs from being reused.
-  if (membership.version == 0) replayed_logs_ = {};
+  // M5: damage took a membership record. The logs must not be served under an earlier version.
+  if (std::ranges::any_of(replayed_logs_, [&](const ReplayedLog& log) {
+        return log.get_latest_version() > membership.version;
+      })) {
+    PROBE("log.lost_membership_record");
+    replayed_logs_ = {};
+  }
   return membership;
 }
 
