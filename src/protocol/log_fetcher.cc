@@ -43,8 +43,10 @@ bool LogFetcher::is_waiting(Slot slot) const {
 }
 
 void LogFetcher::start_timer(Slot slot) {
-  if (!logs_.at(slot).is_timer_set && is_behind(slot)) {
-    schedule_check(slot, kGracePeriod, std::nullopt);
+  const LogState& log = logs_.at(slot);
+  if (!log.is_timer_set && is_behind(slot)) {
+    schedule_check(slot, kGracePeriod + log.pacer.get_grace_period(context_.get_time()),
+                   std::nullopt);
   }
 }
 
@@ -93,7 +95,7 @@ void LogFetcher::handle(FetchReply reply) {
   const Slot slot = reply.slot;
   LogState& log = logs_.at(slot);
   log.is_request_open = false;
-  log.pacer.record_reply(reply.entries);
+  log.pacer.record_reply(reply.entries, context_.get_time());
   if (reply.announcement &&
       log.pacer.record_announcement(*reply.announcement, context_.get_time())) {
     PROBE("fetcher.postponed_large_fetch");

@@ -8,6 +8,8 @@ namespace quorate {
 namespace {
 
 constexpr std::size_t kRetainedBufferBytes = std::size_t{4} << 20U;
+constexpr std::size_t kLargePacketBytes = std::size_t{16} << 20U;
+constexpr Duration kLargePacketInterval = std::chrono::milliseconds(1);
 constexpr std::uint64_t kErrorIntervalTicks = 500;
 constexpr Duration kMinReportedStall = std::chrono::milliseconds(50);
 
@@ -46,6 +48,8 @@ bool NodeContext::is_member() const {
 }
 
 void NodeContext::start_ticking(Task tick) {
+  is_heartbeat_tick_ = get_time() >= next_heartbeat_time_;
+  if (is_heartbeat_tick_) next_heartbeat_time_ = get_time() + kTicksPerHeartbeat * kTickInterval;
   tick();
   const MonotonicTime due_time = get_time() + kTickInterval;
   loop_.schedule(kTickInterval, [this, due_time, tick = std::move(tick)]() mutable {
@@ -60,12 +64,31 @@ void NodeContext::send(std::span<const NodeId> destinations, const Message& mess
   buffer_.clear();
   encode_to(buffer_, placement_.get_id());
   encode_to(buffer_, message);
+  if (buffer_.size() > kLargePacketBytes) {
+    send_one_by_one({destinations.begin(), destinations.end()}, std::exchange(buffer_, {}));
+    return;
+  }
   for (const NodeId destination : destinations) {
-    // Otherwise a node that has not heard of the change yet would drop the message.
-    if (next_notice_ticks_.at(get_node_index(destination)) == 0) send_membership(destination);
-    network_.send(destination, buffer_);
+    send_encoded(destination, buffer_);
   }
   if (buffer_.capacity() > kRetainedBufferBytes) std::string().swap(buffer_);
+}
+
+void NodeContext::send_encoded(NodeId destination, std::string_view packet) {
+  // Otherwise a node that has not heard of the change yet would drop the message.
+  if (next_notice_ticks_.at(get_node_index(destination)) == 0) send_membership(destination);
+  network_.send(destination, packet);
+}
+
+// Copying a large packet for every destination at once can stall the loop for longer than a lease.
+void NodeContext::send_one_by_one(std::vector<NodeId> destinations, std::string packet) {
+  if (destinations.empty()) return;
+  loop_.schedule(kLargePacketInterval, [this, destinations = std::move(destinations),
+                                        packet = std::move(packet)]() mutable {
+    send_encoded(destinations.back(), packet);
+    destinations.pop_back();
+    send_one_by_one(std::move(destinations), std::move(packet));
+  });
 }
 
 void NodeContext::send_status(const MemberStatus& status) {

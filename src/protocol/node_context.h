@@ -46,7 +46,8 @@ class NodeContext {
   // Calls tick now and then every kTickInterval.
   void start_ticking(Task tick);
   [[nodiscard]] std::uint64_t get_tick_count() const { return tick_count_; }
-  [[nodiscard]] bool is_heartbeat_tick() const { return tick_count_ % kTicksPerHeartbeat == 0; }
+  // Goes by the clock, so that a node whose ticks stretch is still heard as often as possible.
+  [[nodiscard]] bool is_heartbeat_tick() const { return is_heartbeat_tick_; }
 
   void send(NodeId destination, const Message& message) { send({&destination, 1}, message); }
 
@@ -60,6 +61,8 @@ class NodeContext {
   std::optional<Message> receive(NodeId sender, std::string_view encoded);
 
  private:
+  void send_encoded(NodeId destination, std::string_view packet);
+  void send_one_by_one(std::vector<NodeId> destinations, std::string packet);
   void send_membership(NodeId destination);
   void handle_other_membership(NodeId sender, MembershipId membership);
 
@@ -73,6 +76,8 @@ class NodeContext {
   EventLoop& loop_;
   Network& network_;
   std::uint64_t tick_count_ = 0;
+  bool is_heartbeat_tick_ = false;
+  MonotonicTime next_heartbeat_time_ = MonotonicTime::min();
   std::string buffer_;
 };
 

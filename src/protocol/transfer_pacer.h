@@ -28,17 +28,24 @@ class TransferPacer {
   // Returns the announced_bytes of a request that is sent now.
   std::size_t start_request(LogIndex after_index, MonotonicTime now) {
     if (std::exchange(after_index_, after_index) != after_index) announced_bytes_ = 0;
-    ready_time_ = now + estimate_duration(std::max(announced_bytes_, last_reply_bytes_));
+    ready_time_ = now + estimate_duration(std::max(announced_bytes_, get_recent_bytes(now)));
     return announced_bytes_;
   }
 
-  // A reader that is catching up can expect the next reply to be as large.
-  void record_reply(const std::vector<LogEntry>& entries) {
+  // Returns how long an entry that is on its way from its writer may still take.
+  [[nodiscard]] Duration get_grace_period(MonotonicTime now) const {
+    return estimate_duration(get_recent_bytes(now)) / kGraceDivisor;
+  }
+
+  // While catching up, and during a bulk load, more replies of this size follow.
+  void record_reply(const std::vector<LogEntry>& entries, MonotonicTime now) {
     std::size_t bytes = 0;
     for (const LogEntry& entry : entries) {
       bytes += entry.get_bytes();
     }
-    last_reply_bytes_ = std::min(bytes, kBytesPerTick);
+    if (bytes < get_recent_bytes(now)) return;
+    recent_bytes_ = std::min(bytes, kMaxRecentBytes);
+    recent_expiry_ = now + kMaxTransferDuration;
   }
 
   // Returns false for the announcement of an earlier request.
@@ -47,23 +54,34 @@ class TransferPacer {
       return false;
     }
     announced_bytes_ = announcement.bytes;
-    ready_time_ = now + estimate_duration(announced_bytes_) / 4;
+    ready_time_ = now + estimate_duration(announced_bytes_) / kGraceDivisor;
     return true;
   }
 
  private:
   static constexpr std::size_t kOversizeFactor = 32;
+  // A share of a link that bulk loads saturate.
+  static constexpr std::size_t kSlowBytesPerSecond = std::size_t{4} << 20U;
+  static constexpr std::size_t kMaxRecentBytes = std::size_t{3} << 20U;
+  static constexpr int kGraceDivisor = 4;
   // Bounds the delay that a replica causes by failing during a transfer.
   static constexpr Duration kMaxTransferDuration = std::chrono::seconds(2);
 
   static Duration estimate_duration(std::size_t bytes) {
-    return std::min<Duration>(kTickInterval * bytes / kBytesPerTick, kMaxTransferDuration);
+    return std::min<Duration>(Duration(std::chrono::seconds(1)) * bytes / kSlowBytesPerSecond,
+                              kMaxTransferDuration);
+  }
+
+  [[nodiscard]] std::size_t get_recent_bytes(MonotonicTime now) const {
+    return now < recent_expiry_ ? recent_bytes_ : 0;
   }
 
   LogIndex after_index_ = 0;
   MonotonicTime ready_time_;
   std::size_t announced_bytes_ = 0;
-  std::size_t last_reply_bytes_ = 0;
+  // The largest recent reply.
+  std::size_t recent_bytes_ = 0;
+  MonotonicTime recent_expiry_;
 };
 
 }  // namespace quorate

@@ -58,7 +58,7 @@ void LogCopier::handle(NodeId sender, const CopyLogRequest& request) {
 }
 
 void LogCopier::handle(NodeId sender, CopyLogReply reply) {
-  pacer_.record_reply(reply.entries);
+  pacer_.record_reply(reply.entries, context_.get_time());
   if (reply.announcement && pacer_.record_announcement(*reply.announcement, context_.get_time())) {
     PROBE("log.postponed_large_copy");
     if (const auto index = context_.get_placement().find_log_replica(slot_, sender)) {

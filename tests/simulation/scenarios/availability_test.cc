@@ -162,6 +162,17 @@ TEST_F(AvailabilityTest, ReplicaThatCannotAppendDoesNotCloseALogRepeatedly) {
   EXPECT_LE(get_epoch(kWriterA), epoch + 3);
 }
 
+TEST_F(AvailabilityTest, WriterWithLongLoopIterationsKeepsItsEpoch) {
+  const Epoch epoch = get_epoch(kWriterA);
+  for (int count = 0; count < 20; ++count) {
+    set_paused(kWriterA, true);
+    run_for(300ms);
+    set_paused(kWriterA, false);
+    run_for(1ms);
+  }
+  EXPECT_EQ(get_epoch(kWriterA), epoch);
+}
+
 TEST_F(AvailabilityTest, StallOfTheWholeMachineEndsNoEpoch) {
   const Epoch epoch = get_epoch(kWriterA);
   for (const bool is_paused : {true, false}) {

@@ -8,7 +8,7 @@ namespace {
 
 class LargeEntryTest : public Scenario {
  protected:
-  static constexpr std::size_t kEntryBytes = std::size_t{12} << 20U;
+  static constexpr std::size_t kEntryBytes = std::size_t{17} << 20U;
   static constexpr std::size_t kRowBytes = 2500;
 
   static TransactionPlan plan_large_write() {
@@ -66,6 +66,8 @@ TEST_F(LargeEntryTest, WriterFetchesItOnce) {
 TEST_F(LargeEntryTest, LogReplicaCopiesItOnce) {
   const NodeId lagging = get_storage_id(0);
   drop<AppendRequest>({kWriterA}, {lagging});
+  // Otherwise the peers would soon drop the entry.
+  drop<CheckpointReport>(kAnyNode, kAnyNode);
   start(kWriterA, plan_large_write());
   EXPECT_EQ(count_slow_replies<CopyLogReply>(lagging), 1);
 }
