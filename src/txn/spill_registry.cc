@@ -45,26 +45,27 @@ Result<void> SpillRegistry::register_pages(TreeId witness, const std::vector<Pag
   });
 }
 
-bool SpillRegistry::has_ended(const Entry& entry) const {
+bool SpillRegistry::is_reclaimable(const Entry& entry) const {
   if (entry.tenure == get_tenure()) return !open_witnesses_.contains(entry.witness);
   const EntryHeader& applied = services_.writer.get_applier().get_applied(entry.tenure.slot);
-  return applied.position.epoch > entry.tenure.epoch;
+  return applied.position.epoch > entry.tenure.epoch &&
+         (entry.tenure.slot == get_tenure().slot || applied.kind == EntryKind::kCloseMarker);
 }
 
-Result<std::optional<SpillRegistry::Entry>> SpillRegistry::find_ended_entry(
+Result<std::optional<SpillRegistry::Entry>> SpillRegistry::find_reclaimable_entry(
     Transaction& transaction) const {
   for (KeyRange range;;) {
     const auto cursor =
         transaction.scan(kSpilledPageTree, range, ScanDirection::kForward, ReadMode::kSnapshot);
     if (!TRY(cursor->advance())) return std::nullopt;
     Entry entry = TRY(decode<Entry>(cursor->get_value()));
-    if (has_ended(entry)) return entry;
+    if (is_reclaimable(entry)) return entry;
     range.begin = make_key(get_next_page(entry.witness), PageId::kNone);
   }
 }
 
 Result<bool> SpillRegistry::reclaim_pages(PageTransaction& transaction) {
-  const std::optional<Entry> entry = TRY(find_ended_entry(transaction));
+  const std::optional<Entry> entry = TRY(find_reclaimable_entry(transaction));
   if (!entry) return false;
   TRY(transaction.erase(kSpilledPageTree, make_key(entry->witness, entry->pages.front())));
   // Validated, because the commit may be undecided or after the snapshot.

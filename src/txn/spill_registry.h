@@ -31,8 +31,8 @@ class SpillRegistry {
   // Declares that the transaction of witness has been submitted or will never be.
   void release_witness(TreeId witness) { open_witnesses_.erase(witness); }
 
-  // Removes some pages of an ended transaction of any writer from the list, and frees them unless
-  // it committed. Returns false if there are none.
+  // Removes some pages of an ended transaction from the list, and frees them unless it committed.
+  // Covers this writer's slot and those without a writer. Returns false if there are none.
   Result<bool> reclaim_pages(PageTransaction& transaction);
 
  private:
@@ -43,8 +43,8 @@ class SpillRegistry {
   };
 
   [[nodiscard]] WriterTenure get_tenure() const;
-  [[nodiscard]] bool has_ended(const Entry& entry) const;
-  Result<std::optional<Entry>> find_ended_entry(Transaction& transaction) const;
+  [[nodiscard]] bool is_reclaimable(const Entry& entry) const;
+  Result<std::optional<Entry>> find_reclaimable_entry(Transaction& transaction) const;
 
   TransactionServices& services_;
   std::size_t spill_page_count_;

@@ -47,12 +47,13 @@ void TreeMaintainer::start() {
   fibers_.spawn([this] { post_separators(); });
   fibers_.spawn([this] { merge_underfull_leaves(); });
   fibers_.spawn([this] {
-    free_unreachable_pages([](PageTransaction& transaction) {
+    // A conflict means that another writer is doing this work.
+    free_unreachable_pages({.max_retries = 0}, [](PageTransaction& transaction) {
       return free_dropped_pages(transaction, kFreedPagesPerTransaction);
     });
   });
   fibers_.spawn([this] {
-    free_unreachable_pages([this](PageTransaction& transaction) {
+    free_unreachable_pages({}, [this](PageTransaction& transaction) {
       return services_.spills.reclaim_pages(transaction);
     });
   });
@@ -110,13 +111,13 @@ void TreeMaintainer::merge_underfull_leaves() {
 }
 
 void TreeMaintainer::free_unreachable_pages(
+    const TransactionOptions& options,
     absl::FunctionRef<Result<bool>(PageTransaction&)> free_pages) {
   Runner runner(services_);
   while (true) {
     bool has_freed = false;
-    // A conflict means that another writer is doing this work.
-    const Result<void> result = runner.run_maintenance(
-        {.max_retries = 0}, [&](PageTransaction& transaction) -> Result<void> {
+    const Result<void> result =
+        runner.run_maintenance(options, [&](PageTransaction& transaction) -> Result<void> {
           has_freed = TRY(free_pages(transaction));
           return {};
         });

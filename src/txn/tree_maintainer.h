@@ -19,6 +19,7 @@ class TreeMaintainer {
   [[noreturn]] void merge_underfull_leaves();
   // Runs free_pages in one transaction after another. It returns whether it found any.
   [[noreturn]] void free_unreachable_pages(
+      const TransactionOptions& options,
       absl::FunctionRef<Result<bool>(PageTransaction&)> free_pages);
 
   TransactionServices& services_;
