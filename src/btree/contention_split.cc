@@ -1,7 +1,7 @@
 #include "btree/contention_split.h"
 
 #include <algorithm>
-#include <vector>
+#include <optional>
 
 namespace quorate {
 namespace {
@@ -36,15 +36,12 @@ std::vector<Change> find_changes(const Page& base, const Page& changed) {
   return changes;
 }
 
-bool has_same_range(const Page& base, const Page& changed) {
-  return base.is_leaf() && changed.is_leaf() &&
-         changed.get_right_sibling() == base.get_right_sibling();
-}
-
 // Returns the change if it concerns one row. Insertions into one gap count as their first, and a
 // moved entry as its insertion.
 std::optional<Change> find_single_change(const Page& base, const Page& changed) {
-  if (!has_same_range(base, changed)) return std::nullopt;
+  if (!base.is_leaf() || !changed.is_leaf() ||
+      changed.get_right_sibling() != base.get_right_sibling())
+    return std::nullopt;
   const std::vector<Change> changes = find_changes(base, changed);
   if (changes.empty()) return std::nullopt;
   if (changes.front().position == changes.back().position) return changes.front();
@@ -58,26 +55,26 @@ std::optional<Change> find_single_change(const Page& base, const Page& changed) 
 
 }  // namespace
 
-std::optional<std::string> find_contention_split(const Page& base, const Page& loser,
-                                                 const Page& winner) {
-  const std::optional<Change> own = find_single_change(base, loser);
-  if (!own || !has_same_range(base, winner)) return std::nullopt;
-  const std::vector<Change> others = find_changes(base, winner);
-  if (others.empty()) return std::nullopt;
-  const Change nearest = std::ranges::min(others, {}, [&](const Change& other) {
-    return std::max(other.position, own->position) - std::min(other.position, own->position);
-  });
-  const auto [low, high] = std::minmax(nearest.position, own->position);
-  // A split at entry i separates the positions up to 2i from the others.
-  const std::size_t index = (low + high) / 4 + (2 * ((low + high) / 4) < low ? 1 : 0);
-  if (2 * index >= high) return std::nullopt;
-  return std::string(base.get_key(index));
+std::vector<std::string> find_isolating_keys(const Page& base, const Page& changed) {
+  const std::optional<Change> change = find_single_change(base, changed);
+  if (!change || change->position == 2 * base.get_entry_count()) return {};
+  std::vector<std::string> keys;
+  // A split needs an entry below it.
+  if (change->position > 1) keys.emplace_back(change->key);
+  if (const std::size_t next_index = (change->position + 1) / 2;
+      next_index < base.get_entry_count()) {
+    keys.emplace_back(base.get_key(next_index));
+  }
+  return keys;
 }
 
-std::optional<std::string> find_changed_key(const Page& base, const Page& changed) {
-  const std::optional<Change> change = find_single_change(base, changed);
-  if (!change || change->position == 2 * base.get_entry_count()) return std::nullopt;
-  return std::string(change->key);
+std::vector<std::string> find_dividing_keys(const Page& leaf, std::size_t part_count) {
+  const std::size_t part_size = (leaf.get_entry_count() + part_count - 1) / part_count;
+  std::vector<std::string> keys;
+  for (std::size_t index = part_size; index < leaf.get_entry_count(); index += part_size) {
+    keys.emplace_back(leaf.get_key(index));
+  }
+  return keys;
 }
 
 }  // namespace quorate

@@ -21,6 +21,14 @@ void ClientFiber::set_interrupt(std::optional<Error> error) {
   waiter_->notify();
 }
 
+void ClientFiber::wait_for_outcome(Attempt& attempt, std::uint64_t tick_count) {
+  const NodeContext& context = writer_.get_context();
+  const std::uint64_t timeout_tick = context.get_tick_count() + tick_count;
+  attempt.on_settled.add(waiter_);
+  wait_until(writer_.get_progress_waiters(),
+             [&] { return attempt.is_settled() || context.get_tick_count() >= timeout_tick; });
+}
+
 Result<void> ClientFiber::wait_until_available() {
   if (writer_.is_available()) return get_interrupt();
   const NodeContext& context = writer_.get_context();

@@ -37,6 +37,9 @@ class ClientFiber {
     return get_interrupt();
   }
 
+  // Suspends until attempt is settled, or for tick_count ticks. Ignores interrupts.
+  void wait_for_outcome(Attempt& attempt, std::uint64_t tick_count);
+
   // Waits briefly for a writer that is recovering. Fails with kUnavailable.
   Result<void> wait_until_available();
 

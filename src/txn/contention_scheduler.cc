@@ -144,7 +144,7 @@ bool ContentionScheduler::can_grant(const Ticket& ticket) const {
     const UndecidedPages::Access* const newest_write = undecided.find_newest_write(page);
     if (ticket.kind_ == TurnKind::kExclusive) {
       return *queue.priorities.begin() == ticket.priority_ && queue.granted_count == 0 &&
-             newest_write == nullptr;
+             (newest_write == nullptr || newest_write->attempt->is_awaitable);
     }
     return newest_write == undecided.find_readable_write(page) &&
            (queue.exclusive_priorities.empty() ||

@@ -7,7 +7,7 @@ namespace quorate {
 
 struct EngineOptions {
   std::size_t cache_bytes = std::size_t{1024} << 20U;
-  // A leaf that deletes have left underfull is merged after this long without another delete.
+  // A leaf that deletes have left underfull is merged after this long without a write.
   Duration merge_delay = std::chrono::seconds(10);
   // A transaction commits the pages that it has allocated whenever it has buffered this many more.
   std::size_t spill_page_count = 2048;

@@ -46,7 +46,7 @@ class PageTransaction final : public Transaction, private PageSource {
 
   void disable_spilling() { next_spill_page_count_ = std::numeric_limits<std::size_t>::max(); }
 
-  [[nodiscard]] const ReadView& get_view() const { return view_; }
+  [[nodiscard]] ReadView& get_view() { return view_; }
   [[nodiscard]] const std::vector<Separator>& get_splits() const { return buffer_.get_splits(); }
   [[nodiscard]] MonotonicTime get_start_time() const { return start_time_; }
 

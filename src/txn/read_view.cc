@@ -73,6 +73,11 @@ Result<PageHandle> ReadView::find_page_version(PageId page) {
   }
   PageCache& cache = writer_.get_cache();
   const Snapshot& snapshot = snapshot_.get_snapshot();
+  if (!included_commits_.is_empty()) {
+    if (auto handle = included_commits_.read_page(writer_, fiber_, snapshot, page)) {
+      return std::move(*handle);
+    }
+  }
   if (const CommittedPage* const cached = cache.find_at(page, snapshot)) {
     return make_handle(page, *cached);
   }

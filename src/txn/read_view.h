@@ -4,6 +4,7 @@
 
 #include "btree/page_source.h"
 #include "txn/client_fiber.h"
+#include "txn/pending_commits.h"
 
 namespace quorate {
 
@@ -24,6 +25,9 @@ class ReadView {
  public:
   // Requires an available writer.
   ReadView(Writer& writer, ClientFiber& fiber, Visibility visibility);
+
+  // Requires Visibility::kCommitted, and no read or suspension since construction.
+  void include_commits(const PendingCommits& pending) { included_commits_ = {writer_, pending}; }
 
   // Fails with kSerializationFailure if the execution must be restarted.
   Result<PageHandle> read_page(PageId page);
@@ -67,6 +71,7 @@ class ReadView {
   std::vector<PageRead> leaf_reads_;
   bool needs_restart_ = false;
   absl::InlinedVector<AttemptRef, 2> predecessors_;
+  IncludedCommits included_commits_;
   // Recently fetched versions that are too old for the shared cache.
   absl::flat_hash_map<PageId, CommittedPage> old_pages_;
 };

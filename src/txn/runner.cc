@@ -15,10 +15,11 @@ constexpr std::uint32_t kMaxRestartCount = 3;
 constexpr std::size_t kLargePageCount = 16;
 constexpr std::size_t kMaxClaimedPageCount = 32'768;
 
-constexpr Priority kMaintenanceSeniority = Duration(std::chrono::hours(24)).count() * kSlotCount;
+constexpr Priority kPrecedence = Duration(std::chrono::hours(24)).count() * kSlotCount;
 
 constexpr Duration kOneShotWaitTimeout = 10'000ms;
 constexpr Duration kInteractiveWaitTimeout = 1000ms;
+constexpr std::uint64_t kInterruptDelayTicks = 5;
 constexpr Duration kRetryWindow = 1000ms;
 constexpr Duration kSchemaChangeTimeout = 15'000ms;
 
@@ -32,13 +33,25 @@ Failure make_unknown_outcome_error(std::string_view cause) {
 
 }  // namespace
 
-Runner::Contender Runner::take_contender() {
-  Contender previous = std::exchange(contender_, {});
+Runner::Contender Runner::take_contender(TurnKind kind) {
+  Contender contender = std::exchange(contender_, {});
   const MonotonicTime deadline = std::exchange(retry_deadline_, MonotonicTime::min());
-  if (deadline != MonotonicTime::min() && writer_.get_context().get_time() < deadline) {
-    return previous;
+  if (deadline == MonotonicTime::min() || writer_.get_context().get_time() >= deadline) {
+    contender = {.priority = services_.scheduler.make_priority()};
   }
-  return {.priority = services_.scheduler.make_priority()};
+  contender.kind = kind;
+  return contender;
+}
+
+std::unique_ptr<PageTransaction> Runner::start_execution(const TransactionOptions& options,
+                                                         Visibility visibility) {
+  auto transaction =
+      std::make_unique<PageTransaction>(writer_, fiber_, services_.maintenance, visibility,
+                                        options.is_serializable, services_.spills);
+  if (visibility == Visibility::kCommitted && options.includes_pending_commits) {
+    transaction->get_view().include_commits(services_.pending_commits);
+  }
+  return transaction;
 }
 
 // --- Interactive transactions ---
@@ -47,11 +60,8 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
   if (options.is_strong) TRY(fiber_.synchronize());
   TRY(fiber_.wait_until_available());
   delays_conflict_error_ = options.delays_conflict_error;
-  contender_ = take_contender();
-  contender_.kind = TurnKind::kExclusive;
-  return std::make_unique<PageTransaction>(writer_, fiber_, services_.maintenance,
-                                           Visibility::kCommitted, options.is_serializable,
-                                           services_.spills);
+  contender_ = take_contender(TurnKind::kExclusive);
+  return start_execution(options, Visibility::kCommitted);
 }
 
 Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
@@ -61,9 +71,9 @@ Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
       contender, false));
   if (outcome.kind == Outcome::Kind::kCommitted) return {};
   PROBE("txn.interactive_loss");
-  ++contender.loss_count;
   if (const std::vector<PageId> pages = outcome.get_lost_pages(); !pages.empty()) {
-    services_.conflicts.record_interactive_loss(*outcome.attempt, pages);
+    services_.conflicts.record_interactive_loss(*outcome.attempt, pages,
+                                                outcome.get_reason().rival);
   }
   Failure error = make_loss_error(outcome);
   if (delays_conflict_error_) {
@@ -77,26 +87,36 @@ Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
 // --- One-shot transactions ---
 
 Result<void> Runner::run_one_shot(const TransactionOptions& options, Body body) {
-  return run_with_retries(options, TurnKind::kShared,
+  return run_with_retries(options, take_contender(TurnKind::kShared),
                           [&](PageTransaction& transaction) { return body(transaction); });
 }
 
-Result<void> Runner::run_with_retries(const TransactionOptions& options, TurnKind kind,
+Result<void> Runner::run_with_precedence(PageBody body) {
+  Contender contender = take_contender(TurnKind::kShared);
+  contender.priority -= kPrecedence;
+  return run_without_spilling({}, std::move(contender), body);
+}
+
+// A spill is registered by another transaction, which might queue behind this one.
+Result<void> Runner::run_without_spilling(const TransactionOptions& options, Contender contender,
+                                          PageBody body) {
+  return run_with_retries(options, std::move(contender), [&](PageTransaction& transaction) {
+    transaction.disable_spilling();
+    return body(transaction);
+  });
+}
+
+Result<void> Runner::run_with_retries(TransactionOptions options, Contender contender,
                                       PageBody body) {
   if (options.is_strong) TRY(fiber_.synchronize());
-  Contender contender = take_contender();
-  contender.kind = kind;
-  // Maintenance removes the cause of conflicts, so it goes ahead of the transactions that have
-  // them.
-  if (kind == TurnKind::kExclusive) contender.priority -= kMaintenanceSeniority;
+  options.includes_pending_commits = true;
   std::uint32_t retry_count = 0;
   std::uint32_t restart_count = 0;
   while (true) {
     TRY(fiber_.wait_until_available());
-    auto transaction = std::make_unique<PageTransaction>(
-        writer_, fiber_, services_.maintenance,
-        contender.kind == TurnKind::kShared ? Visibility::kUndecidedLeaves : Visibility::kCommitted,
-        options.is_serializable, services_.spills);
+    auto transaction =
+        start_execution(options, contender.kind == TurnKind::kShared ? Visibility::kUndecidedLeaves
+                                                                     : Visibility::kCommitted);
     Result<void> result = body(*transaction);
     const bool needs_restart = transaction->get_view().needs_restart();
     if (transaction->is_long() || (needs_restart && ++restart_count == kMaxRestartCount)) {
@@ -126,14 +146,13 @@ Result<void> Runner::run_with_retries(const TransactionOptions& options, TurnKin
         return make_loss_error(outcome);
       }
       PROBE("txn.re_executed");
-      if (outcome.get_cause() == AbortCause::kPageConflict) ++contender.loss_count;
       if (outcome.get_cause() == AbortCause::kPredecessorAborted) {
         services_.conflicts.record_cascade(*outcome.attempt);
       }
       if (outcome.get_cause() == AbortCause::kWriterRecovered) TRY(fiber_.synchronize());
     }
     if (const PageAccess* const access = outcome.find_lost_access()) {
-      services_.conflicts.record_conflict(*access);
+      services_.conflicts.record_conflict(*access, outcome.get_reason().rival);
     }
     TRY(wait_for_turn(contender, outcome, kOneShotWaitTimeout));
   }
@@ -156,7 +175,7 @@ Result<Runner::Outcome> Runner::try_commit(std::unique_ptr<PageTransaction> tran
 
   const auto predecessors = attempt.predecessors;
   if (!attempt.pages.empty() || !attempt.altered_trees.empty()) {
-    if (!ticket || !ticket->has_timed_out()) {
+    if (!is_one_shot || !ticket || !ticket->has_timed_out()) {
       outcome.blocked_pages = services_.scheduler.find_blocked_pages(attempt, is_one_shot);
     }
     if (!outcome.blocked_pages.empty()) {
@@ -166,22 +185,39 @@ Result<Runner::Outcome> Runner::try_commit(std::unique_ptr<PageTransaction> tran
 
     attempt.is_urgent = ticket && ticket->has_rivals();
     writer_.submit(outcome.attempt);
+    services_.pending_commits.add(outcome.attempt);
     ticket.reset();
-    fiber_.wait_until(attempt.on_settled, [&] { return attempt.is_settled(); });
+    TRY(wait_for_commit(attempt));
     if (attempt.state == AttemptState::kAborted) return outcome;
-    if (attempt.state != AttemptState::kCommitted) {
-      return make_unknown_outcome_error("its log entry did not reach a quorum in time");
-    }
   }
   if (!TRY(wait_for_predecessors(predecessors))) {
     attempt.abort_reason = {.cause = AbortCause::kPredecessorAborted};
     return outcome;
   }
+  if (!attempt.pages.empty()) services_.conflicts.record_commit();
   for (Separator& split : splits) {
     services_.maintenance.add_separator(std::move(split));
   }
   if (!attempt.altered_trees.empty()) TRY(wait_for_schema_change(attempt));
   return Outcome{.kind = Outcome::Kind::kCommitted};
+}
+
+// As in PostgreSQL, an interrupt that races with a healthy commit loses. One that finds the attempt
+// appended has to wait, because it could not be reported as aborted.
+Result<void> Runner::wait_for_commit(Attempt& attempt) {
+  const auto is_settled = [&] { return attempt.is_settled(); };
+  const Result<void> interrupt = fiber_.wait_interruptibly(attempt.on_settled, is_settled);
+  if (!interrupt) fiber_.wait_for_outcome(attempt, kInterruptDelayTicks);
+  if (attempt.state == AttemptState::kVoting) {
+    PROBE("commit.interrupted");
+    writer_.abort(attempt, AbortCause::kInterrupted);
+    return interrupt;
+  }
+  fiber_.wait_until(attempt.on_settled, is_settled);
+  if (attempt.state == AttemptState::kCommitted || attempt.state == AttemptState::kAborted) {
+    return {};
+  }
+  return make_unknown_outcome_error("its log entry did not reach a quorum in time");
 }
 
 Result<bool> Runner::wait_for_predecessors(std::span<const AttemptRef> predecessors) {
@@ -216,10 +252,14 @@ Result<void> Runner::wait_for_turn(Contender& contender, const Outcome& outcome,
   const std::vector<PageId> lost_pages = outcome.get_lost_pages();
   if (lost_pages.empty()) return {};
   std::vector<PageId>& pages = contender.pages;
+  // A split may have moved its rows since an earlier loss.
+  std::erase_if(pages, [&](PageId page) { return outcome.attempt->find_access(page) == nullptr; });
+  if (outcome.kind == Outcome::Kind::kAborted && !std::ranges::includes(pages, lost_pages)) {
+    ++contender.loss_count;
+  }
   std::ranges::copy(lost_pages, std::back_inserter(pages));
   // A transaction that keeps losing may do so on a different page each time.
-  if (contender.loss_count > 1 ||
-      (contender.loss_count == 1 && outcome.attempt->pages.size() > kLargePageCount)) {
+  if (contender.loss_count > (outcome.attempt->pages.size() > kLargePageCount ? 0 : 1)) {
     for (const PageAccess& access : outcome.attempt->pages) {
       if (!access.is_private && pages.size() < kMaxClaimedPageCount) pages.push_back(access.page);
     }
@@ -227,19 +267,14 @@ Result<void> Runner::wait_for_turn(Contender& contender, const Outcome& outcome,
   std::ranges::sort(pages);
   pages.erase(std::ranges::unique(pages).begin(), pages.end());
 
-  // A winner on another writer is often applied only during the wait.
-  const PageAccess* const access = outcome.find_lost_access();
-  const bool needs_sample = access != nullptr && !services_.conflicts.is_winner_applied(*access);
   contender.ticket = services_.scheduler.enqueue(
       {.priority = contender.priority,
        .kind = contender.kind,
        .pages = pages,
        .wait_timeout = timeout,
        .turn_duration = std::min(2 * contender.duration + kTurnSlack, kMaxTurnDuration)});
-  TRY(fiber_.wait_interruptibly(contender.ticket->get_waiters(),
-                                [&] { return !contender.ticket->is_waiting(); }));
-  if (needs_sample) services_.conflicts.sample_winner(*access);
-  return {};
+  return fiber_.wait_interruptibly(contender.ticket->get_waiters(),
+                                   [&] { return !contender.ticket->is_waiting(); });
 }
 
 Failure Runner::make_loss_error(const Outcome& outcome) const {
@@ -264,6 +299,7 @@ Failure Runner::make_loss_error(const Outcome& outcome) const {
       return make_conflict_error("a change of the cluster's membership");
     case AbortCause::kWriterRecovered:
       return make_conflict_error("a recovery of this writer");
+    case AbortCause::kInterrupted:
     case AbortCause::kPageConflict:
       break;
   }
@@ -284,8 +320,8 @@ std::vector<PageId> Runner::Outcome::get_lost_pages() const {
 
 const PageAccess* Runner::Outcome::find_lost_access() const {
   const PageId page = kind == Kind::kBlocked ? blocked_pages.front() : get_reason().page;
-  const auto* const access = std::ranges::find(attempt->pages, page, &PageAccess::page);
-  return access == attempt->pages.end() || access->is_private ? nullptr : access;
+  const PageAccess* const access = attempt->find_access(page);
+  return access == nullptr || access->is_private ? nullptr : access;
 }
 
 }  // namespace quorate

@@ -19,6 +19,7 @@ struct TransactionServices {
 
   Writer& writer;
   SpillRegistry spills;
+  PendingCommits pending_commits;
   ContentionScheduler scheduler;
   MaintenanceQueue maintenance;
   ConflictTracker conflicts;
@@ -43,17 +44,19 @@ class Runner final : public TransactionRunner {
 
   // Like run_one_shot, but body sees committed pages only, and never spills.
   Result<void> run_maintenance(const TransactionOptions& options, PageBody body) {
-    return run_with_retries(options, TurnKind::kExclusive, [&](PageTransaction& transaction) {
-      transaction.disable_spilling();
-      return body(transaction);
-    });
+    return run_without_spilling(options, take_contender(TurnKind::kExclusive), body);
   }
+
+  // Like run_one_shot, but never spills, and goes ahead of every waiting transaction. For short
+  // work that removes the cause of their conflicts.
+  Result<void> run_with_precedence(PageBody body);
 
  private:
   // What one transaction carries from each execution to the next.
   struct Contender {
     Priority priority = 0;
     TurnKind kind = TurnKind::kShared;
+    // Losses on pages for which it had not queued.
     std::uint32_t loss_count = 0;
     // The pages for which it queues.
     std::vector<PageId> pages;
@@ -79,21 +82,27 @@ class Runner final : public TransactionRunner {
     // Returns the access to the page that was lost or blocked, or nullptr.
     [[nodiscard]] const PageAccess* find_lost_access() const;
 
-    // Both require kAborted.
+    // Unless kAborted, these describe a conflict with an unknown rival.
     [[nodiscard]] AbortReason get_reason() const {
       return attempt->abort_reason.value_or(AbortReason());
     }
     [[nodiscard]] AbortCause get_cause() const { return get_reason().cause; }
   };
 
-  Result<void> run_with_retries(const TransactionOptions& options, TurnKind kind, PageBody body);
+  Result<void> run_without_spilling(const TransactionOptions& options, Contender contender,
+                                    PageBody body);
+  Result<void> run_with_retries(TransactionOptions options, Contender contender, PageBody body);
 
-  Contender take_contender();
+  Contender take_contender(TurnKind kind);
+  std::unique_ptr<PageTransaction> start_execution(const TransactionOptions& options,
+                                                   Visibility visibility);
 
   // Destroys the transaction before it waits, so that its snapshot is not retained meanwhile.
   Result<Outcome> try_commit(std::unique_ptr<PageTransaction> transaction, Contender& contender,
                              bool is_one_shot);
 
+  // Fails unless the submitted attempt is then committed or aborted.
+  Result<void> wait_for_commit(Attempt& attempt);
   // Returns whether every attempt committed (W6).
   Result<bool> wait_for_predecessors(std::span<const AttemptRef> predecessors);
   Result<void> wait_for_schema_change(const Attempt& attempt);

@@ -18,6 +18,9 @@ struct TransactionOptions {
   bool is_serializable = false;
   // The snapshot includes every commit acknowledged, by any writer, before the transaction began.
   bool is_strong = false;
+  // The snapshot of an interactive transaction includes this writer's commits that are in progress,
+  // so it does not lose to them, but a read may wait for one. Set this if it is likely to write.
+  bool includes_pending_commits = false;
   // Re-executions of a one-shot transaction after lost conflicts.
   std::uint32_t max_retries = 100;
   // An interactive loser's kSerializationFailure waits until its pages are free, and the runner's
@@ -52,7 +55,8 @@ class TransactionRunner {
   virtual Result<void> synchronize() = 0;
 
   // Makes the current and later operations fail with error, until called with nullopt. A commit
-  // that has started is not interrupted. Callable from any fiber or task on the loop.
+  // is interrupted only if it has stalled and cannot have happened. Callable from any fiber or task
+  // on the loop.
   virtual void set_interrupt(std::optional<Error> error) = 0;
 };
 

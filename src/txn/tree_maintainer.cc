@@ -1,5 +1,6 @@
 #include "txn/tree_maintainer.h"
 
+#include <deque>
 #include <span>
 
 #include "base/probe.h"
@@ -13,26 +14,56 @@ namespace quorate {
 namespace {
 
 constexpr std::size_t kStackBytes = std::size_t{512} << 10U;
-constexpr std::size_t kSeparatorsPerTransaction = 256;
 constexpr std::size_t kMergesPerTransaction = 16;
 constexpr std::size_t kMergesPerPass = 4096;
 constexpr std::size_t kFreedPagesPerTransaction = 64;
-// Each split waits for a turn on a contended page, so several run at once.
-constexpr int kSplitFiberCount = 8;
+// Each batch of splits or separators may wait for a turn, so several run at once.
+constexpr int kFibersPerQueue = 8;
 constexpr Duration kPollInterval = std::chrono::milliseconds(500);
 constexpr Duration kFreeingPause = std::chrono::milliseconds(5);
 
-// Applies change to every item in one transaction. A failure only drops the batch.
-template <typename Item, typename Change>
-void run_batch(Runner& runner, std::span<const Item> items, Change change) {
-  const Result<void> result =
-      runner.run_maintenance({}, [&](PageTransaction& transaction) -> Result<void> {
-        for (const Item& item : items) {
-          TRY(transaction.restructure(
-              item.tree, [&](PageSource& source) { return change(transaction, source, item); }));
-        }
-        return {};
-      });
+// Until their separators are posted, a search may have to pass through all the new leaves.
+constexpr std::size_t kMaxSplitsPerLeaf = 16;
+
+// Requires separators of one tree.
+Result<void> post_batch(PageTransaction& transaction, std::span<const Separator> separators) {
+  std::vector<PageId> pages(separators.size());
+  std::ranges::transform(separators, pages.begin(), &Separator::page);
+  transaction.get_view().prefetch_pages(pages);
+  for (const Separator& separator : separators) {
+    TRY(transaction.restructure(separator.tree, [&](PageSource& source) -> Result<void> {
+      // Another writer may have posted it, and merged its page away since.
+      if (is_freed(*TRY(source.read_page(separator.page)).image)) return {};
+      return post_separator(source, separator);
+    }));
+  }
+  return {};
+}
+
+// Splits one leaf at evenly spaced ones of the ascending keys. In descending order, every split
+// finds the lower entries still on that leaf.
+Result<void> split_leaf(PageTransaction& transaction, std::span<const TreeKey> keys) {
+  const std::size_t count = std::min(keys.size(), kMaxSplitsPerLeaf);
+  for (std::size_t index = count; index-- > 0;) {
+    const TreeKey& split = keys[(2 * index + 1) * keys.size() / (2 * count)];
+    TRY(transaction.restructure(split.tree, [&](PageSource& source) {
+      return split_at_key(source, split.tree, split.key);
+    }));
+  }
+  return {};
+}
+
+Result<void> merge_leaves(PageTransaction& transaction, std::span<const TreeKey> leaves) {
+  transaction.hide_until_committed();
+  for (const TreeKey& leaf : leaves) {
+    TRY(transaction.restructure(
+        leaf.tree, [&](PageSource& source) { return merge_page(source, leaf.tree, 0, leaf.key); }));
+  }
+  return {};
+}
+
+// Maintenance is optional, so a failure only drops its batch.
+void count_failure(const Result<void>& result) {
   if (!result) PROBE("txn.dropped_maintenance");
 }
 
@@ -44,7 +75,6 @@ TreeMaintainer::TreeMaintainer(TransactionServices& services, Duration merge_del
       fibers_(services.writer.get_context().get_loop(), kStackBytes) {}
 
 void TreeMaintainer::start() {
-  fibers_.spawn([this] { post_separators(); });
   fibers_.spawn([this] { merge_underfull_leaves(); });
   fibers_.spawn([this] {
     // A conflict means that another writer is doing this work.
@@ -57,7 +87,8 @@ void TreeMaintainer::start() {
       return services_.spills.reclaim_pages(transaction);
     });
   });
-  for (int count = 0; count < kSplitFiberCount; ++count) {
+  for (int count = 0; count < kFibersPerQueue; ++count) {
+    fibers_.spawn([this] { post_separators(); });
     fibers_.spawn([this] { split_contended_leaves(); });
   }
 }
@@ -65,24 +96,19 @@ void TreeMaintainer::start() {
 void TreeMaintainer::post_separators() {
   Runner runner(services_);
   while (true) {
-    run_batch<Separator>(
-        runner, services_.maintenance.take_separators(kSeparatorsPerTransaction),
-        [](PageTransaction&, PageSource& source, const Separator& separator) -> Result<void> {
-          // Another writer may have posted it, and merged its page away since.
-          if (is_freed(*TRY(source.read_page(separator.page)).image)) return {};
-          return post_separator(source, separator);
-        });
+    services_.maintenance.get_separators().process_batch([&](std::span<const Separator> batch) {
+      count_failure(runner.run_maintenance(
+          {}, [&](PageTransaction& transaction) { return post_batch(transaction, batch); }));
+    });
   }
 }
 
 void TreeMaintainer::split_contended_leaves() {
   Runner runner(services_);
   while (true) {
-    // In descending order, every split finds the lower entries still on its leaf.
-    services_.maintenance.process_contention_splits([&](std::span<const TreeKey> splits) {
-      run_batch(runner, splits, [](PageTransaction&, PageSource& source, const TreeKey& split) {
-        return split_at_key(source, split.tree, split.key);
-      });
+    services_.maintenance.get_contention_splits().process_batch([&](std::span<const TreeKey> keys) {
+      count_failure(runner.run_with_precedence(
+          [&](PageTransaction& transaction) { return split_leaf(transaction, keys); }));
     });
   }
 }
@@ -90,22 +116,30 @@ void TreeMaintainer::split_contended_leaves() {
 void TreeMaintainer::merge_underfull_leaves() {
   Runner runner(services_);
   Writer& writer = services_.writer;
+  // The applied snapshot at each pass, back to the last one that is merge_delay_ old.
+  std::deque<std::pair<MonotonicTime, Snapshot>> history;
   while (true) {
     sleep_fiber(kPollInterval);
-    // A merge would abort an open transaction that has written the leaf.
-    std::vector<TreeKey> leaves = services_.maintenance.take_underfull_leaves(
-        kMergesPerPass, writer.get_context().get_time() - merge_delay_,
-        [&](PageId page) { return !writer.get_cache().is_pinned(page); });
+    const MonotonicTime now = writer.get_context().get_time();
+    history.emplace_back(now, writer.get_applier().get_snapshot());
+    while (history.size() > 1 && history[1].first <= now - merge_delay_) {
+      history.pop_front();
+    }
+    // Merging a leaf that is still written would undo a contention split, or abort a transaction.
+    const auto is_idle = [&](PageId page) {
+      const CommittedPage* const newest = writer.get_cache().find_version(page);
+      return newest == nullptr || (history.front().second.includes(newest->origin) &&
+                                   !writer.get_cache().is_pinned(page));
+    };
+    std::vector<TreeKey> leaves =
+        services_.maintenance.take_underfull_leaves(kMergesPerPass, now - merge_delay_, is_idle);
     std::ranges::sort(leaves);
     for (std::span<const TreeKey> rest = leaves; !rest.empty();) {
       const std::span<const TreeKey> batch =
           rest.first(std::min(rest.size(), kMergesPerTransaction));
       rest = rest.subspan(batch.size());
-      run_batch(runner, batch,
-                [](PageTransaction& transaction, PageSource& source, const TreeKey& leaf) {
-                  transaction.hide_until_committed();
-                  return merge_page(source, leaf.tree, 0, leaf.key);
-                });
+      count_failure(runner.run_maintenance(
+          {}, [&](PageTransaction& transaction) { return merge_leaves(transaction, batch); }));
     }
   }
 }

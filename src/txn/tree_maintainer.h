@@ -8,7 +8,7 @@ namespace quorate {
 // after splits, splits of contended leaves, merges, and the freeing of unreachable pages.
 class TreeMaintainer {
  public:
-  // A leaf is merged once it has had no delete for merge_delay.
+  // A leaf is merged once it has had no write for merge_delay.
   TreeMaintainer(TransactionServices& services, Duration merge_delay);
 
   void start();

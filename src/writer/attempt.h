@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -53,6 +54,7 @@ enum class AbortCause : std::uint8_t {
   kWriterRecovered,
   kMembershipChanged,
   kNoQuorum,
+  kInterrupted,
 };
 
 struct AbortReason {
@@ -69,7 +71,7 @@ using AttemptRef = std::shared_ptr<Attempt>;
 struct Attempt {
   // --- Set by the submitter ---
   Priority priority = 0;
-  // At most one per page.
+  // At most one per page, in page order.
   absl::InlinedVector<PageAccess, 4> pages;
   std::vector<TreeId> altered_trees;
   // No transaction may read its pages before it commits.
@@ -85,6 +87,8 @@ struct Attempt {
   // --- Set by the commit pipeline ---
   AttemptSequence sequence = 0;
   AttemptState state = AttemptState::kVoting;
+  // See PendingCommits.
+  bool is_awaitable = false;
   // Appended long ago. It may still commit.
   bool is_overdue = false;
   // Set ahead of the state, to mark the attempt for the next sweep.
@@ -94,6 +98,12 @@ struct Attempt {
   WaitList on_settled;
 
   [[nodiscard]] bool is_settled() const { return state > AttemptState::kAppended || is_overdue; }
+
+  // Returns nullptr unless the attempt writes or validates page.
+  [[nodiscard]] const PageAccess* find_access(PageId page) const {
+    const auto* const access = std::ranges::lower_bound(pages, page, {}, &PageAccess::page);
+    return access != pages.end() && access->page == page ? access : nullptr;
+  }
 
   [[nodiscard]] std::size_t get_redo_bytes() const {
     std::size_t bytes = 0;

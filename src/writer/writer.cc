@@ -267,9 +267,7 @@ void Writer::apply_own_attempts(EntryId origin, const std::vector<AttemptRef>& a
       if (access.kind != RecordKind::kWrite) continue;
       access.base_image.reset();
       // After a skip, the cache stays empty until the applied state is consistent.
-      PageRef image = std::move(access.image);
-      cache_.apply(access.to_record(), origin,
-                   applier_.is_consistent() ? std::move(image) : nullptr);
+      cache_.apply(access.to_record(), origin, applier_.is_consistent() ? access.image : nullptr);
     }
     attempt->settle(AttemptState::kCommitted);
   }

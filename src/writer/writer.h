@@ -68,6 +68,14 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
   [[nodiscard]] Speculations& get_speculations() { return speculations_; }
   [[nodiscard]] const SchemaTracker& get_schema() const { return schema_; }
 
+  // Returns the newest version of page, committed or undecided, if it is known.
+  [[nodiscard]] std::optional<PageVersion> find_newest_version(PageId page) const {
+    if (const auto* const write = undecided_.find_newest_write(page))
+      return write->page->base_version + 1;
+    const CommittedPage* const committed = cache_.find_version(page);
+    return committed == nullptr ? std::nullopt : std::optional(committed->version);
+  }
+
   // Changes whenever the newest version of any page, committed or undecided, may have changed.
   [[nodiscard]] std::uint64_t get_change_count() const {
     return applied_count_ + undecided_.get_change_count();
@@ -85,6 +93,11 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
   // Requires that the transaction began at the current recovery count, and VoteRound::submit's
   // precondition.
   void submit(const AttemptRef& attempt) { votes_.submit(attempt); }
+  // Requires that attempt is voting.
+  void abort(Attempt& attempt, AbortCause cause) {
+    attempt.abort_reason = {.cause = cause};
+    votes_.abort_marked();
+  }
   void flush_votes() { votes_.flush(); }
 
  private:

@@ -241,33 +241,33 @@ Page make_page(std::string_view rows) {
   return page;
 }
 
-std::optional<std::string> find_split(std::string_view base, std::string_view loser,
-                                      std::string_view winner) {
-  return find_contention_split(make_page(base), make_page(loser), make_page(winner));
+using Keys = std::vector<std::string>;
+
+Keys isolate(std::string_view base, std::string_view changed) {
+  return find_isolating_keys(make_page(base), make_page(changed));
 }
 
-TEST(ContentionSplitTest, SeparatesDifferentRows) {
-  EXPECT_EQ(find_split("aaaaa", "baaaa", "abaaa"), "1");
-  EXPECT_EQ(find_split("aaaaa", "aaaab", "baaaa"), "2");
-  EXPECT_EQ(find_split("aaaaa", "aaaab", "baaba"), "4");
-  EXPECT_EQ(find_split("a a ", "aba ", "a ab"), "2");
-}
-
-TEST(ContentionSplitTest, LeavesTrueConflictsAndRowsWrittenTogether) {
-  EXPECT_EQ(find_split("aaaaa", "aabaa", "bacaa"), std::nullopt);
-  EXPECT_EQ(find_split("aaa  ", "aaab ", "aaa b"), std::nullopt);
-  EXPECT_EQ(find_split("aaaaa", "bbaaa", "aaaab"), std::nullopt);
+TEST(ContentionSplitTest, IsolatesTheChangedRow) {
+  EXPECT_EQ(isolate("aaaaa", "aabaa"), (Keys{"2", "3"}));
+  EXPECT_EQ(isolate("aaaaa", "baaaa"), Keys{"1"});
+  EXPECT_EQ(isolate("aaaaa", "aaaab"), Keys{"4"});
+  EXPECT_EQ(isolate("a  a", "ab a"), (Keys{"1", "3"}));
+  EXPECT_EQ(isolate("a", "b"), Keys());
 }
 
 TEST(ContentionSplitTest, TreatsAMovedIndexEntryAsOneRow) {
-  EXPECT_EQ(find_split("a aaa", " aaaa", "a aab"), "3");
-  EXPECT_EQ(find_changed_key(make_page("aa a"), make_page(" aaa")), "2");
+  EXPECT_EQ(isolate("aa a", " aaa"), (Keys{"2", "3"}));
 }
 
-TEST(ContentionSplitTest, FindsNoChangedKeyForAnAppendOrSeveralRows) {
-  EXPECT_EQ(find_changed_key(make_page("aaa"), make_page("aba")), "1");
-  EXPECT_EQ(find_changed_key(make_page("aaa"), make_page("aaab")), std::nullopt);
-  EXPECT_EQ(find_changed_key(make_page("aaa"), make_page("bab")), std::nullopt);
+TEST(ContentionSplitTest, LeavesAppendsAndRowsWrittenTogether) {
+  EXPECT_EQ(isolate("aaa", "aaab"), Keys());
+  EXPECT_EQ(isolate("aaa", "bab"), Keys());
+}
+
+TEST(ContentionSplitTest, DividesALeafEvenly) {
+  EXPECT_EQ(find_dividing_keys(make_page("aaaaaaaaa"), 3), (Keys{"3", "6"}));
+  EXPECT_EQ(find_dividing_keys(make_page("aaa"), 8), (Keys{"1", "2"}));
+  EXPECT_EQ(find_dividing_keys(make_page(""), 8), Keys());
 }
 
 TEST(BtreeTest, SameSizeUpdateLogsOnlyTheChangedBytes) {

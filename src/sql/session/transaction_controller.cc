@@ -44,6 +44,8 @@ void TransactionController::update_timestamps() {
 Result<void> TransactionController::acquire_snapshot() {
   if (has_snapshot()) return {};
   TransactionOptions options = get_options();
+  options.includes_pending_commits =
+      status_ == TransactionStatus::kInBlock && !context_.settings.is_read_only();
   if (context_.settings.get_values().replays_on_conflict) {
     options.delays_conflict_error = false;
     replay_log_.start_recording();

@@ -1,5 +1,6 @@
 // Interactive transactions on different rows of one leaf stop conflicting once it has been split.
 
+#include "base/probe.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace quorate::simulation {
@@ -9,6 +10,8 @@ class ContentionSplitScenario : public Scenario {
  protected:
   static constexpr std::size_t kClientCount = 24;
   using ClientWrite = std::function<Result<void>(Transaction&, std::size_t client)>;
+
+  void adjust_options(ClusterOptions& options) override { options.engine.merge_delay = 1s; }
 
   static TreeId get_tree() { return get_initial_tree(0, 20); }
 
@@ -72,6 +75,24 @@ TEST_F(ContentionSplitScenario, AscendingInsertionsOfDifferentClientsStopConflic
     run_round(insert);
   }
   EXPECT_EQ(run_round(insert), 0);
+}
+
+TEST_F(ContentionSplitScenario, LeavesAreMergedOnlyWhenNoLongerWritten) {
+  std::size_t round = 0;
+  const ClientWrite replace = [&](Transaction& transaction, std::size_t client) -> Result<void> {
+    // The deletions, which make the leaves candidates for merging, end early.
+    if (round < 10) TRY(transaction.erase(get_tree(), fmt::format("{:02}", client)));
+    return transaction.put(get_tree(), fmt::format("{:02}", client), std::to_string(round + 1));
+  };
+  const auto get_merge_count = [] { return Probe::get_counts().at("btree.merged_pages"); };
+  insert_client_rows();
+  const std::uint64_t initial_merge_count = get_merge_count();
+  for (; round < 40; ++round) {
+    run_round(replace);
+  }
+  EXPECT_EQ(get_merge_count(), initial_merge_count);
+  run_for(3s);
+  EXPECT_GT(get_merge_count(), initial_merge_count);
 }
 
 TEST_F(ContentionSplitScenario, RowsWrittenTogetherStayOnOneLeaf) {

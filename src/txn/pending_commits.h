@@ -1,0 +1,52 @@
+#pragma once
+
+// A transaction that may see committed data only would lose to every attempt on its pages that was
+// submitted, but not yet committed, when it began. Its view therefore includes those attempts, and
+// a read of one of their pages waits for the outcome (S8).
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "btree/page_source.h"
+#include "txn/client_fiber.h"
+
+namespace quorate {
+
+// This writer's undecided attempts that views may include. Closed under predecessors.
+class PendingCommits {
+ public:
+  // Sets attempt->is_awaitable if it qualifies. Requires that it has just been submitted.
+  void add(const AttemptRef& attempt);
+
+  // Returns the oldest attempts, in submission order.
+  [[nodiscard]] std::vector<AttemptRef> list_attempts() const;
+
+ private:
+  std::deque<AttemptRef> attempts_;
+};
+
+// The pending commits that one view includes.
+class IncludedCommits {
+ public:
+  IncludedCommits() = default;
+  IncludedCommits(const Writer& writer, const PendingCommits& pending)
+      : attempts_(pending.list_attempts()), recovery_count_(writer.get_recovery_count()) {}
+
+  // Returns the last version of page that the included attempts commit, or nothing if the version
+  // at snapshot is the one to read. May suspend fiber briefly.
+  std::optional<PageHandle> read_page(const Writer& writer, ClientFiber& fiber,
+                                      const Snapshot& snapshot, PageId page);
+
+  [[nodiscard]] bool is_empty() const { return attempts_.empty(); }
+
+ private:
+  // No read has seen an uncommitted attempt, so they can leave the view at any time, but only
+  // together, because some may follow others.
+  void exclude_uncommitted();
+
+  std::vector<AttemptRef> attempts_;
+  std::uint64_t recovery_count_ = 0;
+};
+
+}  // namespace quorate
