@@ -227,7 +227,7 @@ std::optional<Conversion> find_integer_code_conversion(TypeId source, TypeId tar
 bool is_text_format_stable(TypeId type, bool is_input) {
   const TypeInfo& info = get_type_info(type);
   if (info.element_type) return is_text_format_stable(*info.element_type, is_input);
-  if (is_input && info.category == TypeCategory::kDatetime) return true;
+  if (is_input && (info.category == TypeCategory::kDatetime || is_enum_type(type))) return true;
   return type == kTimestampTz || type == kRegclass || type == kRegnamespace ||
          (is_float_type(type) && !is_input);
 }

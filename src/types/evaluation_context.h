@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -17,14 +18,18 @@ namespace quorate {
   return unix_microseconds - 946'684'800'000'000;
 }
 
-// The catalog lookups behind the text forms of regclass and regnamespace.
+// The catalog lookups behind the text forms of regclass, regnamespace and enumerated types.
 class ObjectNameResolver {
  public:
   virtual ~ObjectNameResolver() = default;
 
-  // name is as the user wrote it: possibly quoted and qualified.
+  // name is as the user wrote it: possibly quoted and qualified. For regtype, these two handle
+  // only enumerated types.
   virtual Result<std::uint32_t> resolve_oid(TypeId type, std::string_view name) = 0;
   virtual std::optional<std::string> find_name(TypeId type, std::uint32_t oid) = 0;
+
+  // Returns the values of an enumerated type in their order.
+  virtual std::span<const std::string> list_enum_values(TypeId type) = 0;
 };
 
 // A counter-mode generator: the output is a cryptographic hash of the seed and a counter, so a

@@ -8,6 +8,7 @@
 
 #include "types/array.h"
 #include "types/cast.h"
+#include "types/enum_type.h"
 
 namespace quorate {
 namespace {
@@ -50,6 +51,8 @@ std::optional<PolymorphicBinding> match_arguments(TypeList parameters, TypeList 
     bool is_match = true;
     if (parameter == kAnyElement || parameter == kAnyNonArray) {
       is_match = bind_type(binding.element, argument) && (parameter == kAnyElement || !is_array);
+    } else if (parameter == kAnyEnum) {
+      is_match = is_enum_type(argument) && bind_type(binding.element, argument);
     } else if (parameter == kAnyArray) {
       is_match = is_array && bind_type(binding.array, argument) &&
                  bind_type(binding.element, get_element_type(argument));

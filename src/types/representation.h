@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "types/enum_type.h"
 #include "types/type.h"
 
 namespace quorate {
@@ -61,7 +62,7 @@ enum class Representation : std::uint8_t {
     case kJsonb:
       return Representation::kJsonb;
     default:
-      return Representation::kArray;
+      return is_enum_type(type) ? Representation::kString : Representation::kArray;
   }
 }
 

@@ -5,6 +5,7 @@
 #include <deque>
 #include <vector>
 
+#include "types/enum_type.h"
 #include "types/typmod.h"
 
 namespace quorate {
@@ -57,6 +58,7 @@ constexpr auto kDeclarations = std::to_array<TypeDeclaration>({
     {kAnyArray, "anyarray", "anyarray", TypeCategory::kPseudo, -1},
     {kAnyElement, "anyelement", "anyelement", TypeCategory::kPseudo, 4},
     {kAnyNonArray, "anynonarray", "anynonarray", TypeCategory::kPseudo, 4},
+    {kAnyEnum, "anyenum", "anyenum", TypeCategory::kPseudo, 4},
     {kAnyCompatible, "anycompatible", "anycompatible", TypeCategory::kPseudo, 4},
     {kAnyCompatibleArray, "anycompatiblearray", "anycompatiblearray", TypeCategory::kPseudo, -1},
 });
@@ -70,6 +72,24 @@ constexpr auto kUnsupportedTypeNames = std::to_array<std::string_view>(
      "record",   "refcursor", "regconfig", "regoper",  "regoperator", "regprocedure", "regrole",
      "tid",      "timetz",    "tsquery",   "tsrange",  "tstzrange",   "tsvector",     "varbit",
      "xid",      "xml"});
+
+std::vector<TypeInfo> make_enum_types() {
+  std::vector<TypeInfo> types;
+  for (std::uint32_t index = 0; index < kMaxEnumTypeCount; ++index) {
+    const TypeId id = get_enum_type(index);
+    const auto array_id = static_cast<TypeId>(get_oid(id) + 1);
+    types.push_back({id, "enum", "enum", TypeCategory::kEnum, false, 4, std::nullopt, array_id});
+    types.push_back(
+        {array_id, "_enum", "enum[]", TypeCategory::kArray, false, -1, id, std::nullopt});
+  }
+  return types;
+}
+
+[[gnu::noinline]] const TypeInfo* find_enum_type(std::uint32_t oid) {
+  static const std::vector<TypeInfo> kTypes = make_enum_types();
+  const std::uint32_t index = oid - kFirstEnumOid;
+  return index < kTypes.size() ? &kTypes[index] : nullptr;
+}
 
 // The declared types and their array types, indexed by OID.
 class TypeTable {
@@ -87,7 +107,7 @@ class TypeTable {
   [[nodiscard]] std::span<const TypeInfo> get_types() const { return types_; }
 
   [[nodiscard]] const TypeInfo* find_type(std::uint32_t oid) const {
-    return oid < types_by_oid_.size() ? types_by_oid_[oid] : nullptr;
+    return oid < types_by_oid_.size() ? types_by_oid_[oid] : find_enum_type(oid);
   }
 
  private:
@@ -163,6 +183,11 @@ Result<Type> resolve_type(std::string_view name, std::span<const std::int32_t> m
   }
   const std::int32_t typmod = TRY(encode_typmod(type->element_type.value_or(type->id), modifiers));
   return Type{.id = is_array ? TRY(find_array_type(type->id)) : type->id, .typmod = typmod};
+}
+
+bool is_built_in_type_name(std::string_view name) {
+  const Result<Type> type = resolve_type(name);
+  return type || type.error()->code != ErrorCode::kUndefinedObject;
 }
 
 std::string format_type(Type type) {

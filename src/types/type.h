@@ -11,7 +11,7 @@
 namespace quorate {
 
 // Each value is the type's PostgreSQL OID. Array types without an enumerator come from
-// find_array_type.
+// find_array_type, and enumerated types from types/enum_type.h.
 enum class TypeId : std::uint16_t {
   kBool = 16,
   kBytea = 17,
@@ -53,6 +53,7 @@ enum class TypeId : std::uint16_t {
   kAnyArray = 2277,
   kAnyElement = 2283,
   kAnyNonArray = 2776,
+  kAnyEnum = 3500,
   kAnyCompatible = 5077,
   kAnyCompatibleArray = 5078,
 };
@@ -72,6 +73,7 @@ enum class TypeCategory : char {
   kArray = 'A',
   kBoolean = 'B',
   kDatetime = 'D',
+  kEnum = 'E',
   kNumeric = 'N',
   kPseudo = 'P',
   kString = 'S',
@@ -94,7 +96,7 @@ struct TypeInfo {
 
 [[nodiscard]] const TypeInfo& get_type_info(TypeId id);
 
-// Returns every type, including array types and pseudo-types.
+// Returns every built-in type, including array types and pseudo-types.
 [[nodiscard]] std::span<const TypeInfo> get_all_types();
 
 [[nodiscard]] constexpr std::uint32_t get_oid(TypeId id) {
@@ -105,6 +107,11 @@ struct TypeInfo {
 
 [[nodiscard]] inline bool is_array_type(TypeId id) {
   return get_type_info(id).element_type.has_value();
+}
+
+// Returns the element type of an array type, and any other type itself.
+[[nodiscard]] inline TypeId get_scalar_type(TypeId id) {
+  return get_type_info(id).element_type.value_or(id);
 }
 
 // Fails with kFeatureNotSupported if element_type is an array type, and with kUndefinedObject if
@@ -118,7 +125,10 @@ struct TypeInfo {
                                         std::span<const std::int32_t> modifiers = {},
                                         bool is_array = false);
 
-// Returns the SQL spelling, such as "character varying(40)".
+// Includes the PostgreSQL types that are not implemented.
+[[nodiscard]] bool is_built_in_type_name(std::string_view name);
+
+// Returns the SQL spelling, such as "character varying(40)". Every enumerated type is "enum".
 [[nodiscard]] std::string format_type(Type type);
 
 }  // namespace quorate

@@ -24,6 +24,19 @@ using enum TypeId;
 
 constexpr char kJsonbWireVersion = 1;
 
+Result<Value> parse_enum(TypeId type, std::string_view label, const EvaluationContext& context) {
+  const std::span<const std::string> values = context.object_names->list_enum_values(type);
+  const auto value = std::ranges::find(values, label, get_enum_label);
+  if (value != values.end()) return Value::from_string(*value);
+  return make_error(ErrorCode::kInvalidTextRepresentation,
+                    R"(invalid input value for enum {}: "{}")",
+                    format_value(kRegtype, Value::from_integer(get_oid(type)), context), label);
+}
+
+std::string_view get_text(TypeId type, const Value& value) {
+  return is_enum_type(type) ? get_enum_label(value.get_string()) : value.get_string();
+}
+
 Result<Value> parse_valid_text(Type type, std::string_view text, const EvaluationContext& context) {
   switch (type.id) {
     case kBool:
@@ -76,6 +89,7 @@ Result<Value> parse_valid_text(Type type, std::string_view text, const Evaluatio
       return Value::from_string("");
     default:
       if (is_array_type(type.id)) return parse_array(type.id, text, context);
+      if (is_enum_type(type.id)) return parse_enum(type.id, text, context);
       return make_error(ErrorCode::kFeatureNotSupported, "cannot accept a value of type {}",
                         format_type(type));
   }
@@ -190,7 +204,7 @@ void append_text(TypeId type, const Value& value, const EvaluationContext& conte
       if (get_representation(type) == Representation::kArray) {
         append_array(type, value, context, output);
       } else {
-        output += value.get_string();
+        output += get_text(type, value);
       }
   }
 }
@@ -204,7 +218,7 @@ void append_binary(TypeId type, const Value& value, std::string& output) {
     append_binary_array(type, value, output);
   } else {
     if (type == kJsonb) output += kJsonbWireVersion;
-    output += value.get_string();
+    output += get_text(type, value);
   }
 }
 

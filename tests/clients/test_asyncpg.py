@@ -68,3 +68,18 @@ def test_timeout_cancels_the_statement(run_with_pool):
             return await connection.fetchval("SELECT name FROM depots")
 
     assert run_with_pool(sleep_then_select) == "north"
+
+
+def test_binary_enum_values(parameters):
+    async def exchange_values():
+        connection = await asyncpg.connect(
+            host=parameters["host"], port=parameters["port"], user=parameters["user"],
+            password=parameters["password"], database=parameters["dbname"])
+        await connection.execute("CREATE TYPE size AS ENUM ('small', 'large')")
+        row = await connection.fetchrow(
+            "SELECT greatest($1::size, 'small'), $2::size[]", "large", ["small", None])
+        await connection.execute("DROP TYPE size")
+        await connection.close()
+        return tuple(row)
+
+    assert asyncio.run(exchange_values()) == ("large", ["small", None])

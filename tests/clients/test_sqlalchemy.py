@@ -67,3 +67,21 @@ def test_reflection(engine):
     assert index["column_sorting"] == {"scanned_at": ("desc",)}
     assert inspector.get_unique_constraints("depots")[0]["column_names"] == ["name"]
     assert inspector.get_check_constraints("parcels")[0]["sqltext"].startswith("weight > ")
+
+
+def test_enum_and_computed_column(engine):
+    table = sa.Table(
+        "charges", sa.MetaData(), sa.Column("id", sa.Integer, primary_key=True),
+        sa.Column("stage", sa.Enum("open", "billed", name="charge_stage"), server_default="open"),
+        sa.Column("doubled", sa.Integer, sa.Computed("id * 2", persisted=True)))
+    table.metadata.create_all(engine)
+    with engine.begin() as connection:
+        connection.execute(table.insert().values(stage="billed"))
+        connection.execute(table.insert().values())
+        rows = connection.execute(sa.select(table).order_by(table.c.stage)).all()
+    assert rows == [(2, "open", 4), (1, "billed", 2)]
+    reflected = sa.Table("charges", sa.MetaData(), autoload_with=engine)
+    assert reflected.c.stage.type.enums == ["open", "billed"]
+    assert reflected.c.doubled.computed.persisted
+    table.metadata.drop_all(engine)
+    assert sa.inspect(engine).get_enums() == []

@@ -94,3 +94,11 @@ GRANT SELECT ON heavy TO PUBLIC;
 CREATE TABLE dropped (id integer);
 GRANT ALL ON dropped TO clerk;
 DROP TABLE dropped;
+
+-- An enumerated type whose order is not that of its history, and a generated column.
+CREATE TYPE "Stage" AS ENUM ('new', 'done');
+ALTER TYPE "Stage" ADD VALUE 'it''s loaded' BEFORE 'done';
+CREATE TABLE stages (
+    stage "Stage" PRIMARY KEY DEFAULT 'new', history "Stage"[],
+    is_open boolean GENERATED ALWAYS AS (stage < 'done') STORED);
+INSERT INTO stages SELECT stage, ARRAY[stage] FROM unnest(enum_range(NULL::"Stage")) stage;

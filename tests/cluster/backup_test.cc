@@ -60,7 +60,7 @@ TEST_F(BackupTest, EveryKindOfObjectSurvives) {
       source.execute("SELECT quote_ident(relname) FROM pg_class "
                      "WHERE relkind IN ('r', 'v') AND relnamespace = 'public'::regnamespace"),
       '\n');
-  ASSERT_EQ(relations.size(), 11);
+  ASSERT_EQ(relations.size(), 12);
   for (const std::string& relation : relations) {
     expect_same_result(fmt::format("SELECT count(*) FROM public.{}", relation));
     if (relation == "no_columns") continue;
@@ -128,6 +128,20 @@ TEST_F(BackupTest, BackupUnderLoadPassesTheFreightCheck) {
   EXPECT_EQ(
       target.execute("SELECT nextval('audit_log_entry_id_seq') > max(entry_id) FROM audit_log"),
       "t");
+}
+
+TEST_F(BackupTest, ConnectionStringAndClusterFileLocateTheDatabase) {
+  const std::vector<std::pair<std::string, std::string>> locations = {
+      {"--dsn", cluster_.get_dsn(1)}, {"--cluster-file", cluster_.get_directory() / "cluster.toml"}};
+  SqlClient client = connect_to(0);
+  client.execute_checked("CREATE TABLE depots AS SELECT 'north' AS name");
+  for (const auto& [option, location] : locations) {
+    std::filesystem::remove(backup_file_);
+    ASSERT_TRUE(run_to_success({QUORATE_EXECUTABLE, "backup", option, location, "--output", backup_file_}));
+    client.execute_checked("DROP TABLE depots");
+    ASSERT_TRUE(run_to_success({QUORATE_EXECUTABLE, "restore", option, location, "--input", backup_file_}));
+    EXPECT_EQ(connect_to(2).execute("TABLE depots"), "north") << option;
+  }
 }
 
 TEST_F(BackupTest, ColumnLimitsAndSequenceNamesRejectInvalidValues) {

@@ -55,5 +55,29 @@ TEST_F(SchemaChangeTest, IndexCreatedUnderLoadCoversEveryRow) {
   EXPECT_TRUE(run_bench({"check"}));
 }
 
+TEST_F(SchemaChangeTest, IndexWhoseWriterDiedIsMaintainedAndCanBeCompleted) {
+  SqlClient survivor = connect_to(1);
+  survivor.execute_checked("CREATE TABLE labels (label_id integer PRIMARY KEY, code integer)");
+  survivor.execute_checked("INSERT INTO labels SELECT n, n FROM generate_series(1, 50000) n");
+  // Keeps the build between its first and last transaction until the writer is killed.
+  ASSERT_TRUE(is_success(cluster_.inject_fault({"delay", "writer-1", "--ms", "200"})));
+  const std::string create_index = "CREATE INDEX labels_by_code ON labels (code)";
+  const std::string is_valid = "SELECT indisvalid FROM pg_index WHERE NOT indisprimary";
+  auto build = std::async(std::launch::async, [&] { return connect_to(0).execute(create_index); });
+  ASSERT_TRUE(survivor.wait_for_result(is_valid, "f"));
+  ASSERT_TRUE(is_success(cluster_.kill_node("writer-1")));
+  EXPECT_THAT(build.get(), testing::StartsWith("ERROR"));
+
+  const std::string count_changed = "SELECT count(*) FROM labels WHERE code < 0";
+  survivor.execute_checked("UPDATE labels SET code = -code WHERE label_id % 1000 = 0");
+  EXPECT_EQ(survivor.execute(is_valid), "f");
+  EXPECT_EQ(survivor.execute(count_changed), "50");
+  survivor.execute_checked(create_index);
+  EXPECT_THAT(survivor.execute("EXPLAIN " + count_changed), testing::HasSubstr("labels_by_code"));
+  EXPECT_EQ(survivor.execute(count_changed), "50");
+  EXPECT_EQ(survivor.execute("SELECT count(*) FROM labels WHERE code > 0"), "49950");
+  ASSERT_TRUE(is_success(cluster_.start({"--writers", std::to_string(kWriterCount)})));
+}
+
 }  // namespace
 }  // namespace quorate

@@ -92,6 +92,7 @@ TEST_F(EvaluationTest, RegclassUsesTheResolver) {
     std::optional<std::string> find_name(TypeId /*type*/, std::uint32_t oid) override {
       return oid == 16384 ? std::optional("public.depots") : std::nullopt;
     }
+    std::span<const std::string> list_enum_values(TypeId /*type*/) override { return {}; }
   } catalog;
   context_.object_names = &catalog;
 

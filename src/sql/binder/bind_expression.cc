@@ -96,7 +96,12 @@ class ExpressionBinder {
 
   Result<Expression> operator()(const ast::Cast& cast) const {
     const Type type = TRY(locate_error(
-        cast.type.position, resolve_type(cast.type.name, cast.type.modifiers, cast.type.is_array)));
+        cast.type.position, state_.context.catalog->resolve_type(
+                                cast.type.name, cast.type.modifiers, cast.type.is_array)));
+    if (const EnumSchema* schema = state_.context.catalog->find_enum(cast.type.name);
+        schema != nullptr && state_.trace != nullptr) {
+      state_.trace->named_objects.push_back(schema->id);
+    }
     const std::optional<TypeId> element_type = get_type_info(type.id).element_type;
     Expression operand = element_type && operands_[0].is(ast::Construct::kArray)
                              ? TRY(bind_array(operands_[0].operands, element_type))
@@ -259,7 +264,7 @@ class ExpressionBinder {
   [[nodiscard]] Result<Expression> bind_subscript(const char* function_name) const {
     std::vector<Expression> operands = TRY(bind_expressions(clause_, operands_));
     const Type type = operands[0].type;
-    if (type.id == TypeId::kJsonb) return make_unsupported_error("a subscript of jsonb");
+    if (type.id == TypeId::kJsonb) return bind_jsonb_subscript(std::move(operands));
     if (!is_array_type(type.id)) {
       return make_error(ErrorCode::kDatatypeMismatch, "cannot subscript type {}",
                         format_type(type));
@@ -274,9 +279,25 @@ class ExpressionBinder {
     return result;
   }
 
+  // As in a path, an integer can be a key and text can be an array index.
+  [[nodiscard]] Result<Expression> bind_jsonb_subscript(std::vector<Expression> operands) const {
+    const auto has_type = [&](TypeId type) {
+      return can_cast(operands[1].type.id, type, CastContext::kImplicit);
+    };
+    if (operands.size() != 2 || (!has_type(TypeId::kText) && !has_type(TypeId::kInt4))) {
+      return make_error(ErrorCode::kDatatypeMismatch,
+                        "a subscript of jsonb must be one text or integer");
+    }
+    operands[1] = TRY(
+        coerce_expression(state_, std::move(operands[1]), {TypeId::kText}, CastContext::kExplicit));
+    constexpr const char* kFunctionName = "jsonb_extract_path";
+    Function function = TRY(resolve_function(kFunctionName, get_type_ids(operands)));
+    return make_call(state_, kFunctionName, std::move(function), std::move(operands));
+  }
+
   [[nodiscard]] Result<Expression> bind_collate() const {
     Expression operand = TRY(bind_expression(clause_, operands_[0]));
-    const TypeId type = get_type_info(operand.type.id).element_type.value_or(operand.type.id);
+    const TypeId type = get_scalar_type(operand.type.id);
     if (type == TypeId::kUnknown || get_type_info(type).category == TypeCategory::kString) {
       return operand;
     }

@@ -21,6 +21,11 @@ struct WindowGroup {
   std::vector<plan::WindowCall> calls;
 };
 
+struct GroupingCall {
+  Slot slot = 0;
+  std::vector<Expression> arguments;
+};
+
 // The calls in one SELECT that need an operation of their own. In its expression, each is replaced
 // by the slot of its result.
 struct ExtractedCalls {
@@ -28,6 +33,7 @@ struct ExtractedCalls {
   Slot first_slot = 0;
   std::span<const ast::WindowDefinition> named_windows;
   std::vector<plan::AggregateCall> aggregates;
+  std::vector<GroupingCall> groupings;
   std::vector<WindowGroup> windows;
   std::vector<plan::SetFunctionCall> set_functions;
 };

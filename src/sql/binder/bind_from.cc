@@ -291,13 +291,18 @@ Result<BoundFrom> make_table_scan(StatementState& state, const TableSchema& tabl
 Result<BoundFrom> make_derived_table(StatementState& state, BoundQuery query, std::string name) {
   ScopeTable table{.name = std::move(name)};
   std::vector<plan::Assignment> assignments;
+  plan::SlotSet used_slots;
   for (OutputColumn& output : query.columns) {
     ScopeColumn& column = table.columns.emplace_back(
         ScopeColumn{.name = std::move(output.name), .fields = std::move(output.fields)});
     if (!column.fields.empty()) continue;
     TRY(resolve_unknown_type(state, output.value));
     column.type = output.value.type;
-    column.slot = assign_slot(state, output.value, query.first_slot, assignments);
+    // A repeated column gets its own slot, because a grouping set can have only one of the two.
+    const auto* reference = output.value.get_if<plan::SlotReference>();
+    const bool is_repeated = reference != nullptr && !used_slots.insert(reference->slot).second;
+    column.slot = assign_slot(state, output.value,
+                              is_repeated ? state.get_next_slot() : query.first_slot, assignments);
   }
   return make_single_table(add_projection(std::move(query.root), std::move(assignments)),
                            std::move(table), query.first_slot);

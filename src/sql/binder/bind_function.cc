@@ -131,6 +131,33 @@ bool is_outer_aggregate(const plan::AggregateCall& call, Slot first_slot) {
   return !slots.empty() && *slots.rbegin() < first_slot;
 }
 
+// Binds f(fraction) WITHIN GROUP (ORDER BY value) as _f_agg(value, fraction ORDER BY value).
+Result<plan::AggregateCall> bind_ordered_set_call(const Clause& clause, ast::FunctionCall syntax,
+                                                  std::span<const ast::Expression> direct_arguments,
+                                                  Slot first_slot) {
+  const std::string name =
+      std::exchange(syntax.name.name, fmt::format("_{}_agg", syntax.name.name));
+  if (!is_aggregate_name(syntax.name.name) || syntax.order_by.size() != 1) {
+    return make_unsupported_error(fmt::format("this use of WITHIN GROUP with {}", name));
+  }
+  std::vector<ast::Expression> arguments{syntax.order_by[0].expression};
+  arguments.insert(arguments.end(), direct_arguments.begin(), direct_arguments.end());
+  const int volatile_call_count = clause.state.volatile_call_count;
+  Result<plan::AggregateCall> call = bind_aggregate_call(clause, syntax, arguments);
+  if (!call && call.error()->code == ErrorCode::kUndefinedFunction) {
+    return make_unsupported_error(fmt::format("{} with these arguments", name));
+  }
+  if (!call) return call;
+  const plan::SlotSet slots =
+      call->arguments.size() > 1 ? get_read_slots(call->arguments[1]) : plan::SlotSet();
+  if (clause.state.volatile_call_count != volatile_call_count ||
+      (!slots.empty() && *slots.rbegin() >= first_slot)) {
+    return make_unsupported_error(
+        fmt::format("{} with a volatile argument or a column as its fraction", name));
+  }
+  return call;
+}
+
 Result<Expression> extract_aggregate(const Clause& clause, const ast::FunctionCall& syntax,
                                      std::span<const ast::Expression> arguments) {
   const Clause argument_clause{clause.state, clause.scope, "arguments of an aggregate"};
@@ -138,7 +165,10 @@ Result<Expression> extract_aggregate(const Clause& clause, const ast::FunctionCa
     return make_error(ErrorCode::kGroupingError, "aggregate functions are not allowed in {}",
                       clause.name);
   }
-  plan::AggregateCall call = TRY(bind_aggregate_call(argument_clause, syntax, arguments));
+  plan::AggregateCall call =
+      TRY(syntax.is_within_group
+              ? bind_ordered_set_call(argument_clause, syntax, arguments, clause.calls->first_slot)
+              : bind_aggregate_call(argument_clause, syntax, arguments));
   if (is_outer_aggregate(call, clause.calls->first_slot)) {
     return make_unsupported_error("an aggregate of an outer query inside a subquery");
   }
@@ -151,6 +181,27 @@ Result<Expression> extract_aggregate(const Clause& clause, const ast::FunctionCa
   call.slot = clause.state.allocate_slots();
   clause.calls->aggregates.push_back(std::move(call));
   return make_expression(plan::SlotReference{clause.calls->aggregates.back().slot}, type);
+}
+
+Result<Expression> extract_grouping_call(const Clause& clause,
+                                         std::span<const ast::Expression> arguments) {
+  constexpr std::size_t kMaxArgumentCount = 31;
+  if (!clause.allows_aggregates) {
+    return make_error(ErrorCode::kGroupingError, "GROUPING is not allowed in {}", clause.name);
+  }
+  if (arguments.size() > kMaxArgumentCount) {
+    return make_error(ErrorCode::kTooManyArguments, "GROUPING takes at most {} arguments",
+                      kMaxArgumentCount);
+  }
+  std::vector<Expression> values =
+      TRY(bind_expressions({clause.state, clause.scope, "GROUPING"}, arguments));
+  std::vector<GroupingCall>& calls = clause.calls->groupings;
+  auto call = std::ranges::find_if(calls, [&](const GroupingCall& earlier) {
+    return are_equivalent(earlier.arguments, values);
+  });
+  if (call == calls.end())
+    call = calls.insert(call, {clause.state.allocate_slots(), std::move(values)});
+  return make_expression(plan::SlotReference{call->slot}, {TypeId::kInt4});
 }
 
 Result<void> check_distinct_aggregate(const plan::AggregateCall& call) {
@@ -261,7 +312,9 @@ Result<Expression> bind_function_call(const Clause& clause, const ast::FunctionC
   TRY(check_schema(call.name));
   const std::string& name = call.name.name;
   if (call.window) return extract_window_call(clause, call, arguments);
-  if (is_aggregate_name(name)) return extract_aggregate(clause, call, arguments);
+  if (call.is_within_group || is_aggregate_name(name))
+    return extract_aggregate(clause, call, arguments);
+  if (name == "grouping") return extract_grouping_call(clause, arguments);
   if (is_window_function_name(name)) {
     return make_error(ErrorCode::kWrongObjectType, "window function {} requires OVER", name);
   }

@@ -238,7 +238,7 @@ Result<BoundQuery> bind_update(StatementState& state, const Scope& outer,
   NewRowBuilder row(state, *modify.table);
   TRY(row.bind_set_clause({state, search.scope, "UPDATE"}, update.assignments));
   modify.updated_columns = row.get_assigned_columns();
-  if (!modify.table->checks.empty()) row.assign_old_values(search.first_slot);
+  if (row.needs_all_columns()) row.assign_old_values(search.first_slot);
   modify.new_row = TRY(row.finish());
 
   // RETURNING sees the new values.

@@ -8,6 +8,7 @@
 #include "sql/binder/coercion.h"
 #include "sql/binder/column_name.h"
 #include "sql/binder/grouping.h"
+#include "sql/binder/grouping_sets.h"
 #include "sql/plan/vector_operations.h"
 
 namespace quorate::binder {
@@ -171,8 +172,9 @@ class SelectBinder {
     }
     const std::size_t target = TRY(bind_target(get_target_clause("GROUP BY"), key));
     const plan::SlotSet slots = get_read_slots(targets_[target].value);
-    for (const plan::AggregateCall& call : calls_.aggregates) {
-      if (!slots.contains(call.slot)) continue;
+    const auto is_read = [&](const auto& call) { return slots.contains(call.slot); };
+    if (std::ranges::any_of(calls_.aggregates, is_read) ||
+        std::ranges::any_of(calls_.groupings, is_read)) {
       return make_error(ErrorCode::kGroupingError,
                         "aggregate functions are not allowed in GROUP BY");
     }
@@ -188,7 +190,12 @@ class SelectBinder {
   }
 
   [[nodiscard]] bool is_grouped() const {
-    return !group_targets_.empty() || !calls_.aggregates.empty() || select_.having;
+    return !group_targets_.empty() || !calls_.aggregates.empty() || select_.having ||
+           has_grouping_sets();
+  }
+
+  [[nodiscard]] bool has_grouping_sets() const {
+    return !select_.grouping_sets.empty() || !calls_.groupings.empty();
   }
 
   [[nodiscard]] Result<void> check_locking() const {
@@ -220,17 +227,47 @@ class SelectBinder {
     return taken;
   }
 
-  Result<void> add_aggregation() {
-    add_set_functions(take_grouped_set_functions());
-    plan::Aggregation aggregation{.calls = std::move(calls_.aggregates)};
+  // These two set the keys of aggregation, and return the expressions that the keys replace.
+  std::vector<plan::Assignment> add_group_keys(plan::Aggregation& aggregation) {
     std::vector<plan::Assignment> computed_keys;
     for (const std::size_t target : group_targets_) {
       aggregation.keys.push_back(assign_column(targets_[target].value, computed_keys));
     }
+    root_ = add_projection(std::move(root_), computed_keys);
+    return computed_keys;
+  }
+
+  Result<std::vector<plan::Assignment>> add_grouping_sets(plan::Aggregation& aggregation) {
+    std::vector<Expression> keys;
+    std::vector<std::vector<std::size_t>> single_set(1);
+    for (const std::size_t target : group_targets_) {
+      single_set[0].push_back(keys.size());
+      keys.push_back(targets_[target].value);
+    }
+    ExpandedGroups groups =
+        TRY(expand_grouping_sets(state_, std::move(root_), keys,
+                                 select_.grouping_sets.empty() ? single_set : select_.grouping_sets,
+                                 calls_.groupings, aggregation));
+    root_ = std::move(groups.input);
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      targets_[group_targets_[index]].value = plan::make_expression(
+          plan::SlotReference{groups.replaced_keys[index].slot}, keys[index].type);
+    }
+    // An equal constant elsewhere does not become NULL with its key.
+    std::erase_if(groups.replaced_keys, [](const plan::Assignment& key) {
+      return key.value.get_if<plan::Constant>() != nullptr;
+    });
+    return std::move(groups.replaced_keys);
+  }
+
+  Result<void> add_aggregation() {
+    add_set_functions(take_grouped_set_functions());
+    plan::Aggregation aggregation{.calls = std::move(calls_.aggregates)};
+    const std::vector<plan::Assignment> computed_keys =
+        has_grouping_sets() ? TRY(add_grouping_sets(aggregation)) : add_group_keys(aggregation);
     GroupingRewriter rewriter(aggregation, computed_keys, scope_.tables);
     TRY(rewrite_grouped_expressions(rewriter));
-    root_ = make_node(std::move(aggregation),
-                      add_projection(std::move(root_), std::move(computed_keys)));
+    root_ = make_node(std::move(aggregation), std::move(root_));
     root_ = add_filter(std::move(root_), std::move(having_));
     return {};
   }

@@ -10,8 +10,9 @@ namespace {
 
 using plan::make_expression;
 
+// count needs only to know whether the row is NULL, which its json shows too.
 constexpr auto kJsonFunctions = std::to_array<std::string_view>(
-    {"row_to_json", "to_json", "to_jsonb", "json_agg", "jsonb_agg", "json_build_object",
+    {"count", "row_to_json", "to_json", "to_jsonb", "json_agg", "jsonb_agg", "json_build_object",
      "jsonb_build_object", "json_build_array", "jsonb_build_array"});
 
 // Returns the test for whether an outer join found no row of table.

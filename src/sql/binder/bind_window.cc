@@ -12,8 +12,7 @@ using Kind = plan::WindowCall::Kind;
 
 struct WindowFunction {
   std::string_view name;
-  // Absent if the function is not implemented.
-  std::optional<Kind> kind;
+  Kind kind;
   std::size_t min_argument_count = 0;
   std::size_t max_argument_count = 0;
 };
@@ -26,10 +25,10 @@ constexpr auto kWindowFunctions = std::to_array<WindowFunction>({
     {"lead", Kind::kLead, 1, 3},
     {"first_value", Kind::kFirstValue, 1, 1},
     {"last_value", Kind::kLastValue, 1, 1},
-    {"nth_value", std::nullopt},
-    {"ntile", std::nullopt},
-    {"percent_rank", std::nullopt},
-    {"cume_dist", std::nullopt},
+    {"nth_value", Kind::kNthValue, 2, 2},
+    {"ntile", Kind::kNtile, 1, 1},
+    {"percent_rank", Kind::kPercentRank, 0, 0},
+    {"cume_dist", Kind::kCumeDist, 0, 0},
 });
 
 const WindowFunction* find_window_function(std::string_view name) {
@@ -83,23 +82,29 @@ Result<plan::FrameBound> bind_frame_bound(const Clause& clause, const ast::Frame
                                              clause.calls->first_slot))};
 }
 
-// The arguments are none, or a value followed by an optional offset and default.
+// The arguments are none, a bucket count, or a value followed by an optional offset and default.
 Result<plan::AggregateCall> bind_window_function(const Clause& clause,
                                                  const WindowFunction& function,
                                                  std::span<const ast::Expression> syntax) {
   plan::AggregateCall call{.name = std::string(function.name),
                            .arguments = TRY(bind_expressions(clause, syntax))};
   std::vector<Expression>& arguments = call.arguments;
+  const std::size_t integer_index = function.kind == Kind::kNtile ? 0 : 1;
   if (syntax.size() < function.min_argument_count || syntax.size() > function.max_argument_count ||
-      (syntax.size() > 1 &&
-       !can_cast(arguments[1].type.id, TypeId::kInt4, CastContext::kImplicit))) {
+      (syntax.size() > integer_index &&
+       !can_cast(arguments[integer_index].type.id, TypeId::kInt4, CastContext::kImplicit))) {
     return make_error(ErrorCode::kUndefinedFunction,
                       "window function {} does not accept these arguments", function.name);
   }
-  call.aggregate.result_type = {TypeId::kInt8};
-  if (arguments.empty()) return call;
-  if (arguments.size() > 1) {
-    arguments[1] = TRY(coerce_expression(clause.state, std::move(arguments[1]), {TypeId::kInt4}));
+  if (arguments.size() > integer_index) {
+    arguments[integer_index] =
+        TRY(coerce_expression(clause.state, std::move(arguments[integer_index]), {TypeId::kInt4}));
+  }
+  if (arguments.empty()) {
+    const bool is_fraction =
+        function.kind == Kind::kPercentRank || function.kind == Kind::kCumeDist;
+    call.aggregate.result_type = {is_fraction ? TypeId::kFloat8 : TypeId::kInt8};
+    return call;
   }
   std::vector<Expression*> values{arguments.data()};
   if (arguments.size() > 2) values.push_back(&arguments[2]);
@@ -121,9 +126,9 @@ Result<plan::WindowCall> bind_call(const Clause& clause, const ast::FunctionCall
     return make_error(ErrorCode::kWrongObjectType,
                       "OVER requires a window function or an aggregate, which {} is not", name);
   }
-  if (!function->kind) return make_unsupported_error(fmt::format("window function {}", name));
+
   if (call.filter) return make_unsupported_error(fmt::format("FILTER for {}", name));
-  return plan::WindowCall{.kind = *function->kind,
+  return plan::WindowCall{.kind = function->kind,
                           .call = TRY(bind_window_function(clause, *function, arguments))};
 }
 

@@ -29,8 +29,8 @@ struct BindingTrace {
   std::vector<Table> tables;
   // The column that each name, wildcard and positional alias stands for, in binding order.
   std::vector<plan::Slot> used_slots;
-  // The relations that regclass literals name.
-  std::vector<ObjectId> named_relations;
+  // The relations that regclass literals name, and the enumerated types that casts name.
+  std::vector<ObjectId> named_objects;
   // By position in the statement.
   std::map<int, Literal> literals;
 };

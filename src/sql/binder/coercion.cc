@@ -56,7 +56,7 @@ Result<void> infer_parameter_type(StatementState& state, plan::ParameterReferenc
 void trace_literal(StatementState& state, int position, Type type, const Value& value,
                    bool depends_on_session) {
   if (state.trace == nullptr || value.is_null()) return;
-  if (type.id == TypeId::kRegclass) state.trace->named_relations.push_back(value.get_integer());
+  if (type.id == TypeId::kRegclass) state.trace->named_objects.push_back(value.get_integer());
   if (state.current_view != nullptr || position == 0) return;
   BindingTrace::Literal& literal = state.trace->literals[position] = {.type = type};
   if (depends_on_session) {

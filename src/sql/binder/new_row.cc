@@ -46,7 +46,7 @@ Result<Expression> NewRowBuilder::bind_default(std::size_t column_index) {
 Result<Expression> NewRowBuilder::convert_value(std::size_t column_index, Expression value,
                                                 bool overrides_identity) const {
   const ColumnSchema& column = table_.columns[column_index];
-  if (column.identity == IdentityKind::kAlways && !overrides_identity) {
+  if (column.is_generated() || (column.identity == IdentityKind::kAlways && !overrides_identity)) {
     return make_error(ErrorCode::kGeneratedAlways,
                       "column \"{}\" is GENERATED ALWAYS, and accepts only DEFAULT", column.name);
   }
@@ -94,6 +94,9 @@ Result<void> NewRowBuilder::bind_set_clause(const Clause& clause,
   for (const ast::Assignment& assignment : assignments) {
     TRY(bind_assignment(clause, assignment));
   }
+  for (std::size_t index = 0; index < assigned_columns_.size(); ++index) {
+    if (table_.columns[index].is_generated()) mark_assigned(index);
+  }
   return {};
 }
 
@@ -112,9 +115,20 @@ void NewRowBuilder::assign_old_values(Slot old_first_slot) {
   }
 }
 
+bool NewRowBuilder::needs_all_columns() const {
+  return !table_.checks.empty() || std::ranges::any_of(table_.columns, &ColumnSchema::is_generated);
+}
+
 Result<plan::NewRow> NewRowBuilder::finish() {
-  if (table_.checks.empty()) return std::move(row_);
+  if (!needs_all_columns()) return std::move(row_);
   const Scope scope{.tables = {make_scope_table(table_.name, table_.columns, row_.first_slot)}};
+  for (std::size_t index = 0; index < table_.columns.size(); ++index) {
+    const ColumnSchema& column = table_.columns[index];
+    if (!column.is_generated()) continue;
+    std::erase_if(row_.assignments,
+                  [&](const plan::Assignment& other) { return other.slot == get_slot(index); });
+    assign_column(index, TRY(bind_stored_expression(scope, column.generation_sql, column.type)));
+  }
   for (const CheckConstraint& check : table_.checks) {
     row_.checks.push_back(
         {&check, TRY(bind_stored_expression(scope, check.sql, plan::kBooleanType))});

@@ -37,7 +37,10 @@ class NewRowBuilder {
   Result<void> assign_defaults();
   void assign_old_values(Slot old_first_slot);
 
-  // Adds the CHECK constraints, which require that every column is assigned.
+  // Returns whether finish requires that every column is assigned.
+  [[nodiscard]] bool needs_all_columns() const;
+
+  // Adds the generated columns and the CHECK constraints.
   Result<plan::NewRow> finish();
 
  private:

@@ -3,8 +3,20 @@
 #include <utility>
 
 #include "base/overloaded.h"
+#include "types/enum_type.h"
 
 namespace quorate {
+namespace {
+
+// Recognizes those that applications commonly read.
+bool is_postgres_system_view(std::string_view namespace_name, std::string_view name) {
+  if (namespace_name == "information_schema") return true;
+  return namespace_name != kUserNamespace &&
+         (name.starts_with("pg_stat") || name.starts_with("pg_timezone_") || name == "pg_locks" ||
+          name == "pg_proc" || name == "pg_sequences" || name == "pg_user");
+}
+
+}  // namespace
 
 ObjectId get_relation_id(const Relation& relation) {
   return std::visit(
@@ -23,6 +35,10 @@ Catalog::Catalog(const SystemObjects& system_objects, ObjectMap objects)
   for (const auto& [id, object] : objects_) {
     std::visit(
         Overloaded{[&](const RoleSchema& role) { roles_by_name_.emplace(role.name, &role); },
+                   [&](const EnumSchema& schema) {
+                     enums_by_name_.emplace(schema.name, &schema);
+                     enums_by_type_.emplace(schema.type, &schema);
+                   },
                    [&](const auto& schema) { relations_by_name_.emplace(schema.name, &schema); }},
         *object);
     if (const auto* table = std::get_if<TableSchema>(object.get())) add_table(*table);
@@ -57,6 +73,10 @@ Result<Relation> Catalog::resolve_relation(std::string_view namespace_name,
   if (const std::optional<Relation> relation = find_relation(namespace_name, name)) {
     return *relation;
   }
+  if (is_postgres_system_view(namespace_name, name)) {
+    return make_error(ErrorCode::kFeatureNotSupported, R"(system view "{}" is not supported)",
+                      name);
+  }
   return make_error(ErrorCode::kUndefinedTable, R"(relation "{}{}{}" does not exist)",
                     namespace_name, namespace_name.empty() ? "" : ".", name);
 }
@@ -64,6 +84,37 @@ Result<Relation> Catalog::resolve_relation(std::string_view namespace_name,
 const RoleSchema* Catalog::find_role(std::string_view name) const {
   const auto entry = roles_by_name_.find(name);
   return entry == roles_by_name_.end() ? nullptr : entry->second;
+}
+
+const EnumSchema* Catalog::find_enum(std::string_view name) const {
+  const auto entry = enums_by_name_.find(name);
+  return entry == enums_by_name_.end() ? nullptr : entry->second;
+}
+
+const EnumSchema* Catalog::find_enum(TypeId type) const {
+  const auto entry = enums_by_type_.find(type);
+  return entry == enums_by_type_.end() ? nullptr : entry->second;
+}
+
+Result<Type> Catalog::resolve_type(std::string_view name, std::span<const std::int32_t> modifiers,
+                                   bool is_array) const {
+  const EnumSchema* schema = find_enum(name);
+  if (schema == nullptr && !is_built_in_type_name(name) && find_relation(kUserNamespace, name)) {
+    return make_error(ErrorCode::kFeatureNotSupported, R"(the row type of "{}" is not supported)",
+                      name);
+  }
+  if (schema == nullptr) return quorate::resolve_type(name, modifiers, is_array);
+  if (!modifiers.empty()) {
+    return make_error(ErrorCode::kSyntaxError, R"(type "{}" takes no modifier)", name);
+  }
+  return Type{is_array ? TRY(find_array_type(schema->type)) : schema->type};
+}
+
+std::optional<TypeId> Catalog::find_type_by_oid(std::uint32_t oid) const {
+  const std::optional<TypeId> type = quorate::find_type_by_oid(oid);
+  const bool is_undefined =
+      type && is_enum_or_enum_array(*type) && find_enum(get_scalar_type(*type)) == nullptr;
+  return is_undefined ? std::nullopt : type;
 }
 
 std::span<const ForeignKeyReference> Catalog::get_referencing_keys(ObjectId table_id) const {

@@ -18,7 +18,7 @@
 
 namespace quorate {
 
-using CatalogObject = std::variant<TableSchema, ViewSchema, SequenceSchema, RoleSchema>;
+using CatalogObject = std::variant<TableSchema, ViewSchema, SequenceSchema, RoleSchema, EnumSchema>;
 
 struct IndexReference {
   const TableSchema* table = nullptr;
@@ -55,12 +55,22 @@ class Catalog {
   [[nodiscard]] std::optional<Relation> find_relation(std::string_view namespace_name,
                                                       std::string_view name) const;
 
-  // Like find_relation, but fails with kUndefinedTable.
+  // Like find_relation, but fails with kUndefinedTable or kFeatureNotSupported.
   [[nodiscard]] Result<Relation> resolve_relation(std::string_view namespace_name,
                                                   std::string_view name) const;
 
   // Returns nullptr if there is no such role.
   [[nodiscard]] const RoleSchema* find_role(std::string_view name) const;
+
+  // Return nullptr if there is no such type.
+  [[nodiscard]] const EnumSchema* find_enum(std::string_view name) const;
+  [[nodiscard]] const EnumSchema* find_enum(TypeId type) const;
+
+  // Like the functions of types/type.h, but including enumerated types.
+  [[nodiscard]] Result<Type> resolve_type(std::string_view name,
+                                          std::span<const std::int32_t> modifiers,
+                                          bool is_array) const;
+  [[nodiscard]] std::optional<TypeId> find_type_by_oid(std::uint32_t oid) const;
 
   // Returns nullptr if id is not an object of the kind Schema.
   template <typename Schema>
@@ -92,6 +102,8 @@ class Catalog {
   ObjectMap objects_;
   absl::flat_hash_map<std::string, Relation> relations_by_name_;
   std::map<std::string_view, const RoleSchema*> roles_by_name_;
+  std::map<std::string_view, const EnumSchema*> enums_by_name_;
+  std::map<TypeId, const EnumSchema*> enums_by_type_;
   absl::flat_hash_map<ObjectId, std::vector<ForeignKeyReference>> referencing_keys_;
 };
 

@@ -12,7 +12,7 @@
 namespace quorate {
 
 // Covers the catalog, rows, index entries, sequence counters and transaction outcomes.
-inline constexpr std::uint32_t kCatalogFormatVersion = 3;
+inline constexpr std::uint32_t kCatalogFormatVersion = 4;
 
 // Every schema change writes the header, so concurrent ones conflict.
 struct CatalogHeader {

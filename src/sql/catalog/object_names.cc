@@ -41,4 +41,14 @@ Result<Relation> resolve_relation_text(const Catalog& catalog, std::string_view 
   return catalog.resolve_relation(parts.size() == 2 ? parts.front() : "", parts.back());
 }
 
+Result<TypeId> resolve_enum_text(const Catalog& catalog, std::string_view text) {
+  const bool is_array = text.ends_with("[]");
+  const std::vector<std::string> parts =
+      TRY(split_identifiers(text.substr(0, text.size() - (is_array ? 2 : 0))));
+  if (parts.size() == 2 && parts.front() != kUserNamespace) {
+    return make_error(ErrorCode::kUndefinedObject, R"(type "{}" does not exist)", text);
+  }
+  return TRY(catalog.resolve_type(parts.back(), {}, is_array)).id;
+}
+
 }  // namespace quorate

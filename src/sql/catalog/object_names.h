@@ -9,4 +9,7 @@ namespace quorate {
 // Resolves text as a relation name in SQL: possibly qualified, and case-folded unless quoted.
 Result<Relation> resolve_relation_text(const Catalog& catalog, std::string_view text);
 
+// Resolves the text form of a regtype that is not built in.
+Result<TypeId> resolve_enum_text(const Catalog& catalog, std::string_view text);
+
 }  // namespace quorate

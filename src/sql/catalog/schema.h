@@ -34,10 +34,14 @@ struct ColumnSchema {
   // An SQL expression, or empty for NULL. Serial and identity columns call nextval here.
   std::string default_sql;
   IdentityKind identity = IdentityKind::kNone;
+  // For a generated column, an immutable SQL expression over the columns that are not generated.
+  std::string generation_sql;
   // The stored encoding of the value in rows that are older than the column. Absent for NULL.
   std::optional<std::string> initial_value;
   // Here and below, the text of COMMENT ON.
   std::string comment;
+
+  [[nodiscard]] bool is_generated() const { return !generation_sql.empty(); }
 };
 
 // An immutable expression over the columns of a table, whose value an index stores.
@@ -167,12 +171,21 @@ struct ViewSchema {
   std::string sql;
   // One for each result column of sql. Only name, type, id and comment are set.
   std::vector<ColumnSchema> columns;
-  // The tables and views that sql reads.
+  // The tables and views that sql reads, and the enumerated types that it names.
   std::vector<ObjectId> dependencies;
   // For each dependency, the first ColumnSchema::id that it did not have when the view was
   // created. sql is bound without the newer columns.
   std::vector<std::uint16_t> column_id_limits;
   std::string comment;
+};
+
+struct EnumSchema {
+  ObjectId id = 0;
+  std::string name;
+  // The type's PostgreSQL OID, which id is not.
+  TypeId type = TypeId::kUnknown;
+  // In their order, and in the form of types/enum_type.h.
+  std::vector<std::string> values;
 };
 
 struct SequenceSchema {

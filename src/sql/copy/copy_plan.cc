@@ -30,7 +30,7 @@ Result<CopyLayout> resolve_layout(const ast::CopyStatement& statement, const Cat
   CopyLayout layout{.table_name = statement.table.name};
   if (statement.columns.empty()) {
     for (const ColumnSchema& column : columns) {
-      layout.add_column(column.name, column.type);
+      if (!column.is_generated()) layout.add_column(column.name, column.type);
     }
   }
   std::set<std::string_view> listed_names;
@@ -40,6 +40,10 @@ Result<CopyLayout> resolve_layout(const ast::CopyStatement& statement, const Cat
       return make_error(ErrorCode::kUndefinedColumn,
                         R"(column "{}" of relation "{}" does not exist)", name.name,
                         layout.table_name);
+    }
+    if (column->is_generated()) {
+      return make_error(ErrorCode::kInvalidColumnReference,
+                        R"(generated column "{}" cannot be used in COPY)", name.name);
     }
     if (!listed_names.insert(name.name).second) {
       return make_error(ErrorCode::kDuplicateColumn, "column \"{}\" specified more than once",

@@ -18,21 +18,6 @@
 namespace quorate {
 namespace {
 
-// Returns the stored SQL that can name the columns of table.
-std::vector<std::string*> list_row_expressions(TableSchema& table) {
-  std::vector<std::string*> expressions;
-  for (CheckConstraint& check : table.checks) {
-    expressions.push_back(&check.sql);
-  }
-  for (IndexSchema& index : table.indexes) {
-    if (!index.predicate_sql.empty()) expressions.push_back(&index.predicate_sql);
-    for (IndexColumn& column : index.columns) {
-      if (column.expression) expressions.push_back(&column.expression->sql);
-    }
-  }
-  return expressions;
-}
-
 // Applies one action of ALTER TABLE.
 class TableAlteration {
  public:
@@ -56,6 +41,8 @@ class TableAlteration {
       return {};
     }
     TRY(append_column(editor_, table_, definition));
+    if (definition.generation)
+      TRY(define_generation(context_, table_, table_.columns.size() - 1, *definition.generation));
     TRY(fill_last_column());
     TRY(editor_.put_object(table_));
     return add_constraints(editor_, table_.id, action.elements.constraints,
@@ -98,6 +85,8 @@ class TableAlteration {
   Result<void> operator()(const ast::SetColumnDefault& action) {
     ColumnSchema& column = table_.columns[TRY(resolve_column(table_, action.column))];
     TRY(check_not_identity(column));
+    if (column.is_generated())
+      return make_column_error(ErrorCode::kSyntaxError, column, "is a generated column");
     column.default_sql =
         action.value ? TRY(format_default(context_, column.type, *action.value)) : "";
     return editor_.put_object(table_);
@@ -122,7 +111,13 @@ class TableAlteration {
     ColumnSchema& column = table_.columns[column_index];
     const auto views = TRY(list_column_views(editor_, old_table_, column_index));
     if (!views.empty()) return make_broken_view_error(*views.front());
-    column.type = TRY(resolve_column_type(action.type));
+    if (column.is_generated() ||
+        TRY(find_generated_reader(context_, table_, column_index)) != nullptr) {
+      return make_column_error(
+          ErrorCode::kFeatureNotSupported, column,
+          "cannot change its type: it is generated, or a generated column reads it");
+    }
+    column.type = TRY(resolve_column_type(editor_.get_catalog(), action.type));
     if (!column.default_sql.empty()) TRY(bind_default(context_, column));
     for (IndexSchema& index : table_.indexes) {
       TRY(resolve_key_types(context_, table_, index));
@@ -145,6 +140,32 @@ class TableAlteration {
       TRY(update_sequence(editor_, *sequence, {.type = action.type}));
     }
     return revalidate_constraints(column_index);
+  }
+
+  Result<void> operator()(const ast::SetColumnIdentity& action) {
+    ColumnSchema& column = table_.columns[TRY(resolve_column(table_, action.column))];
+    if (!action.is_new) {
+      TRY(update_sequence(editor_, *TRY(get_identity_sequence(column)), action.options));
+    } else if (column.is_not_null && column.default_sql.empty() && !column.is_generated()) {
+      TRY(create_column_sequence(editor_, table_, column, action.options));
+    } else {
+      return make_column_error(
+          ErrorCode::kObjectNotInPrerequisiteState, column,
+          "must be NOT NULL and without a default to become an identity column");
+    }
+    column.identity = action.kind.value_or(column.identity);
+    return editor_.put_object(table_);
+  }
+
+  Result<void> operator()(const ast::DropColumnIdentity& action) {
+    ColumnSchema& column = table_.columns[TRY(resolve_column(table_, action.column))];
+    const Result<const SequenceSchema*> sequence = get_identity_sequence(column);
+    if (!sequence) return skip_missing(sequence.error(), action.if_exists);
+    column.identity = IdentityKind::kNone;
+    column.default_sql.clear();
+    TRY(editor_.put_object(table_));
+    return drop_objects(
+        editor_, {.kind = ast::ObjectKind::kSequence, .names = {{.name = (*sequence)->name}}});
   }
 
   Result<void> operator()(const ast::RenameColumn& action) {
@@ -188,9 +209,20 @@ class TableAlteration {
 
   Result<void> check_not_identity(const ColumnSchema& column) const {
     if (column.identity == IdentityKind::kNone) return {};
-    return make_error(ErrorCode::kSyntaxError,
-                      R"(column "{}" of relation "{}" is an identity column)", column.name,
-                      table_.name);
+    return make_column_error(ErrorCode::kSyntaxError, column, "is an identity column");
+  }
+
+  [[nodiscard]] Failure make_column_error(ErrorCode code, const ColumnSchema& column,
+                                          std::string_view problem) const {
+    return make_error(code, R"(column "{}" of relation "{}" {})", column.name, table_.name,
+                      problem);
+  }
+
+  Result<const SequenceSchema*> get_identity_sequence(const ColumnSchema& column) const {
+    if (column.identity != IdentityKind::kNone)
+      return find_default_sequence(editor_.get_catalog(), column);
+    return make_column_error(ErrorCode::kObjectNotInPrerequisiteState, column,
+                             "is not an identity column");
   }
 
   // In PostgreSQL, every USING clause of a statement sees the original row.
@@ -206,9 +238,17 @@ class TableAlteration {
     return {};
   }
 
-  // Gives existing rows the default of a new column. Only a volatile one rewrites them.
+  // Gives existing rows the value of a new column. A constant one rewrites no row.
   Result<void> fill_last_column() {
     ColumnSchema& column = table_.columns.back();
+    if (column.is_generated()) {
+      const RowExpression generation = TRY(bind_generation(context_, old_table_, column));
+      return rewrite_table(context_, old_table_, table_,
+                           [&](std::vector<Value>& row) -> Result<void> {
+                             row.push_back(TRY(generation.evaluate(context_, row)));
+                             return {};
+                           });
+    }
     Value value;
     if (!column.default_sql.empty()) {
       const RowExpression default_value = TRY(bind_default(context_, column));
@@ -271,6 +311,7 @@ Pass get_pass(const ast::TableAction& action) {
       Overloaded{
           [](const ast::DropColumn&) { return kDrop; },
           [](const ast::DropConstraint&) { return kDrop; },
+          [](const ast::DropColumnIdentity&) { return kDrop; },
           [](const ast::SetColumnDefault& change) { return change.value ? kOther : kDrop; },
           [](const ast::SetColumnNotNull& change) { return change.is_not_null ? kOther : kDrop; },
           [](const ast::SetColumnType&) { return kChangeType; },

@@ -6,6 +6,7 @@
 #include "sql/ddl/comments.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/drop.h"
+#include "sql/ddl/enums.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/tables.h"
 #include "sql/ddl/views.h"
@@ -33,6 +34,10 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, StatementConte
           [&](const ast::AlterTable& body) { return alter_table(editor, body, is_standalone); },
           [&](const ast::RenameObject& body) { return rename_object(editor, body); },
           [&](const ast::SetComment& body) { return set_comment(editor, body); },
+          [&](const ast::CreateEnum& body) { return create_enum(editor, body); },
+          [&](const ast::AddEnumValue& body) { return add_enum_value(editor, body); },
+          [&](const ast::RenameEnum& body) { return rename_enum(editor, body); },
+          [&](const ast::DropEnums& body) { return drop_enums(editor, body); },
           [&](const ast::DefineRole& body) { return define_role(editor, body); },
           [&](const ast::DropRoles& body) { return drop_roles(editor, body); },
           [&](const ast::ChangePrivileges& body) { return change_privileges(editor, body); },

@@ -228,12 +228,25 @@ Result<void> drop_objects(CatalogEditor& editor, const ast::DropObjects& stateme
   return {};
 }
 
+Result<void> drop_dependent_views(CatalogEditor& editor, ObjectId id, std::string_view description,
+                                  bool cascades) {
+  return ObjectDropper(editor, cascades)
+      .drop_views(list_dependent_views(editor.get_catalog(), id), description);
+}
+
 Result<void> drop_constraint(CatalogEditor& editor, ConstraintId constraint, bool cascades) {
   return ObjectDropper(editor, cascades).drop_constraint(constraint);
 }
 
 Result<void> drop_column(CatalogEditor& editor, ObjectId table_id, std::uint16_t column_index,
                          bool cascades) {
+  if (const ColumnSchema* generated = TRY(
+          find_generated_reader(editor.get_context(), editor.get_table(table_id), column_index))) {
+    return make_error(
+        cascades ? ErrorCode::kFeatureNotSupported : ErrorCode::kDependentObjectsStillExist,
+        R"(cannot drop a column that generated column "{}" reads; drop that first)",
+        generated->name);
+  }
   ObjectDropper dropper(editor, cascades);
   const Catalog& old_catalog = editor.get_catalog();
   const TableSchema& old_table = editor.get_table(table_id);

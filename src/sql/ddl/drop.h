@@ -9,6 +9,10 @@ namespace quorate {
 
 Result<void> drop_objects(CatalogEditor& editor, const ast::DropObjects& statement);
 
+// Removes the views that depend on the object id, which description names.
+Result<void> drop_dependent_views(CatalogEditor& editor, ObjectId id, std::string_view description,
+                                  bool cascades);
+
 // Removes an index, CHECK constraint or foreign key. Removing a primary key rewrites the table.
 Result<void> drop_constraint(CatalogEditor& editor, ConstraintId constraint, bool cascades);
 

@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::string_view kCheckClause = "check constraints";
 constexpr std::string_view kIndexClause = "index expressions";
+constexpr std::string_view kGenerationClause = "column generation expressions";
 constexpr std::string_view kDefaultClause = "DEFAULT expressions";
 
 // Calls visit for expression and each of its descendants.
@@ -54,17 +55,19 @@ std::vector<std::string*> find_sequence_references(const Catalog& catalog, ast::
   return names;
 }
 
-ast::TypeName make_type_name(TypeId type) {
+ast::TypeName make_type_name(const Catalog& catalog, TypeId type) {
   const bool is_array = is_array_type(type) && !is_vector_type(type);
-  return {.name = std::string(get_type_info(is_array ? get_element_type(type) : type).name),
-          .is_array = is_array};
+  const TypeInfo& info = get_type_info(is_array ? get_element_type(type) : type);
+  const EnumSchema* schema = catalog.find_enum(info.id);
+  return {.name = schema != nullptr ? schema->name : std::string(info.name), .is_array = is_array};
 }
 
 // Gives each string literal the type and value that it has now, so that neither a later change of
 // a column's type nor the time zone and clock of another session can reinterpret it.
-void freeze_literals(ast::Expression& expression, const BindingTrace& trace, bool is_cast = false) {
+void freeze_literals(const Catalog& catalog, ast::Expression& expression, const BindingTrace& trace,
+                     bool is_cast = false) {
   for (ast::Expression& operand : expression.operands) {
-    freeze_literals(operand, trace, std::holds_alternative<ast::Cast>(expression.node));
+    freeze_literals(catalog, operand, trace, std::holds_alternative<ast::Cast>(expression.node));
   }
   auto* literal = std::get_if<ast::Literal>(&expression.node);
   const auto traced = trace.literals.find(expression.position);
@@ -76,7 +79,7 @@ void freeze_literals(ast::Expression& expression, const BindingTrace& trace, boo
   // The fields of an interval type take part in reading it, and the added cast would have none.
   const Type type = traced->second.type;
   if (is_cast || (type.id == TypeId::kInterval && type.typmod != kNoTypmod)) return;
-  ast::Expression cast{.node = ast::Cast{make_type_name(type.id)}};
+  ast::Expression cast{.node = ast::Cast{make_type_name(catalog, type.id)}};
   cast.operands.push_back(std::move(expression));
   expression = std::move(cast);
 }
@@ -87,7 +90,7 @@ Result<std::string> format_stored_expression(ast::Expression expression, Stateme
                                              std::string_view clause) {
   BindingTrace trace;
   TRY(bind_row_expression(expression, context, table, type, clause, &trace));
-  freeze_literals(expression, trace);
+  freeze_literals(*context.catalog, expression, trace);
   std::string sql = TRY(format_expression(expression));
   // The added casts count against the nesting limit at each later use.
   TRY(parse_expression(sql));
@@ -97,10 +100,7 @@ Result<std::string> format_stored_expression(ast::Expression expression, Stateme
 bool is_mutable_node(const plan::Expression& expression) {
   const auto* call = expression.get_if<plan::FunctionCall>();
   if (call == nullptr) return expression.get_if<plan::SystemCall>() != nullptr;
-  // After freeze_literals, the conversion of a literal does not depend on the session.
-  const bool converts_literal =
-      expression.operands.size() == 1 && expression.operands[0].type.id == TypeId::kUnknown;
-  return call->function->volatility != Volatility::kImmutable && !converts_literal;
+  return call->function->volatility != Volatility::kImmutable;
 }
 
 }  // namespace
@@ -165,6 +165,76 @@ Result<void> analyze_index_expressions(StatementContext& context, const TableSch
   }
   index.expression_inputs.assign(inputs.begin(), inputs.end());
   return {};
+}
+
+Result<void> define_generation(StatementContext& context, TableSchema& table,
+                               std::size_t column_index, ast::Expression expression) {
+  ColumnSchema& column = table.columns[column_index];
+  if (contains_expression(
+          TRY(bind_row_expression(expression, context, &table, column.type, kGenerationClause)),
+          is_mutable_node)) {
+    return make_error(ErrorCode::kInvalidObjectDefinition,
+                      R"(the generation expression of column "{}" is not immutable)", column.name);
+  }
+  column.generation_sql = TRY(format_stored_expression(std::move(expression), context, &table,
+                                                       column.type, kGenerationClause));
+  for (std::size_t index = 0; index < table.columns.size(); ++index) {
+    if (!table.columns[index].is_generated()) continue;
+    if (const ColumnSchema* reader =
+            TRY(find_generated_reader(context, table, static_cast<std::uint16_t>(index)))) {
+      return make_error(ErrorCode::kInvalidObjectDefinition,
+                        R"(generated column "{}" cannot read generated column "{}")", reader->name,
+                        table.columns[index].name);
+    }
+  }
+  return {};
+}
+
+Result<RowExpression> bind_generation(StatementContext& context, const TableSchema& table,
+                                      const ColumnSchema& column) {
+  return RowExpression::create(TRY(parse_expression(column.generation_sql)), context, &table,
+                               column.type, kGenerationClause);
+}
+
+Result<const ColumnSchema*> find_generated_reader(StatementContext& context,
+                                                  const TableSchema& table,
+                                                  std::uint16_t column_index) {
+  for (const ColumnSchema& column : table.columns) {
+    if (!column.is_generated()) continue;
+    const RowExpression generation = TRY(bind_generation(context, table, column));
+    if (std::ranges::count(generation.get_column_indexes(), column_index) > 0) return &column;
+  }
+  return nullptr;
+}
+
+std::vector<std::string*> list_row_expressions(TableSchema& table) {
+  std::vector<std::string*> expressions;
+  for (ColumnSchema& column : table.columns) {
+    if (column.is_generated()) expressions.push_back(&column.generation_sql);
+  }
+  for (CheckConstraint& check : table.checks) {
+    expressions.push_back(&check.sql);
+  }
+  for (IndexSchema& index : table.indexes) {
+    if (!index.predicate_sql.empty()) expressions.push_back(&index.predicate_sql);
+    for (IndexColumn& column : index.columns) {
+      if (column.expression) expressions.push_back(&column.expression->sql);
+    }
+  }
+  return expressions;
+}
+
+Result<std::string> rename_type_references(std::string_view sql, std::string_view old_name,
+                                           std::string_view new_name) {
+  ast::Expression root = TRY(parse_expression(sql));
+  bool is_changed = false;
+  visit_expressions(root, [&](ast::Expression& expression) {
+    auto* cast = std::get_if<ast::Cast>(&expression.node);
+    if (cast == nullptr || cast->type.name != old_name) return;
+    cast->type.name = new_name;
+    is_changed = true;
+  });
+  return is_changed ? format_expression(root) : std::string(sql);
 }
 
 Result<std::string> format_nextval_call(std::string_view sequence_name) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// DEFAULT, CHECK and index expressions, which the catalog stores as SQL.
+// DEFAULT, CHECK, generation and index expressions, which the catalog stores as SQL.
 
 #include <absl/functional/function_ref.h>
 
@@ -31,6 +31,24 @@ Result<std::string> format_index_expression(StatementContext& context, const Tab
 // unless every expression is immutable.
 Result<void> analyze_index_expressions(StatementContext& context, const TableSchema& table,
                                        IndexSchema& index);
+
+// Makes a column of table a generated one. Fails unless expression is immutable.
+Result<void> define_generation(StatementContext& context, TableSchema& table,
+                               std::size_t column_index, ast::Expression expression);
+
+Result<RowExpression> bind_generation(StatementContext& context, const TableSchema& table,
+                                      const ColumnSchema& column);
+
+// Returns a generated column that reads the column column_index, or nullptr.
+Result<const ColumnSchema*> find_generated_reader(StatementContext& context,
+                                                  const TableSchema& table,
+                                                  std::uint16_t column_index);
+
+// Returns the stored SQL that can name the columns of table.
+[[nodiscard]] std::vector<std::string*> list_row_expressions(TableSchema& table);
+
+Result<std::string> rename_type_references(std::string_view sql, std::string_view old_name,
+                                           std::string_view new_name);
 
 Result<std::string> format_nextval_call(std::string_view sequence_name);
 

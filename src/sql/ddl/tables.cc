@@ -73,6 +73,11 @@ Result<void> create_table(CatalogEditor& editor, const ast::CreateTable& stateme
   for (const ast::ColumnDefinition& column : statement.elements.columns) {
     TRY(append_column(editor, table, column));
   }
+  for (std::size_t index = 0; index < table.columns.size(); ++index) {
+    if (const auto& generation = statement.elements.columns[index].generation) {
+      TRY(define_generation(editor.get_context(), table, index, *generation));
+    }
+  }
   std::vector<ast::ConstraintDefinition> constraints;
   for (const ast::ConstraintDefinition& constraint : statement.elements.constraints) {
     const auto* index = std::get_if<ast::IndexDefinition>(&constraint);
@@ -113,10 +118,11 @@ Result<void> create_table_as(CatalogEditor& editor, const ast::CreateTableAs& st
 
 Result<void> append_column(CatalogEditor& editor, TableSchema& table,
                            const ast::ColumnDefinition& definition) {
-  TRY(add_bare_column(table, {.name = definition.name,
-                              .type = TRY(resolve_column_type(definition.type)),
-                              .is_not_null = definition.is_not_null,
-                              .identity = definition.identity}));
+  TRY(add_bare_column(table,
+                      {.name = definition.name,
+                       .type = TRY(resolve_column_type(editor.get_catalog(), definition.type)),
+                       .is_not_null = definition.is_not_null,
+                       .identity = definition.identity}));
   ColumnSchema& column = table.columns.back();
   if (definition.default_value) {
     column.default_sql =
@@ -132,8 +138,8 @@ Result<void> check_column_name(const TableSchema& table, std::string_view name) 
                     name, table.name);
 }
 
-Result<Type> resolve_column_type(const ast::TypeName& name) {
-  Result<Type> type = resolve_type(name.name, name.modifiers, name.is_array);
+Result<Type> resolve_column_type(const Catalog& catalog, const ast::TypeName& name) {
+  Result<Type> type = catalog.resolve_type(name.name, name.modifiers, name.is_array);
   if (type) {
     TRY(check_storable(*type));
   } else {

@@ -14,6 +14,6 @@ Result<void> append_column(CatalogEditor& editor, TableSchema& table,
 // Fails with kDuplicateColumn if table has a column called name.
 Result<void> check_column_name(const TableSchema& table, std::string_view name);
 
-Result<Type> resolve_column_type(const ast::TypeName& name);
+Result<Type> resolve_column_type(const Catalog& catalog, const ast::TypeName& name);
 
 }  // namespace quorate

@@ -110,7 +110,7 @@ Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement
                   .columns = TRY(make_result_columns(plan, statement.column_names))};
   const BindingTrace trace = TRY(trace_query(editor.get_context(), statement.query_sql, &limits));
   view.sql = freeze_literals(statement.query_sql, trace);
-  view.dependencies = trace.named_relations;
+  view.dependencies = trace.named_objects;
   for (const RelationAccess& access : plan.accesses) {
     view.dependencies.push_back(access.id);
   }
@@ -199,7 +199,7 @@ Result<void> put_renamed_object(CatalogEditor& editor, ObjectId id, CatalogObjec
   for (const auto& [view, old_trace] : old_traces) {
     const Result<BindingTrace> trace = trace_view(editor, *view);
     if (!trace || trace->used_slots != old_trace.used_slots ||
-        trace->named_relations != old_trace.named_relations) {
+        trace->named_objects != old_trace.named_objects) {
       return make_broken_view_error(*view);
     }
   }

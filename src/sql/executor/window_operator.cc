@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cstdlib>
 
 #include "sql/executor/aggregator.h"
 #include "sql/executor/evaluator.h"
@@ -15,7 +16,13 @@ using Kind = plan::WindowCall::Kind;
 struct RowRange {
   std::int64_t begin = 0;
   std::int64_t end = 0;
+
+  [[nodiscard]] std::int64_t get_size() const { return end - begin; }
 };
+
+Value compute_fraction(std::int64_t dividend, std::int64_t divisor) {
+  return Value::from_float(static_cast<double>(dividend) / static_cast<double>(divisor));
+}
 
 // The state of one call.
 struct WindowFunction {
@@ -160,10 +167,45 @@ class WindowOperator final : public Operator {
         if (frame_rows.begin == frame_rows.end) return Value();
         return evaluate_at(call.kind == Kind::kFirstValue ? frame_rows.begin : frame_rows.end - 1,
                            call.call.arguments[0]);
+      case Kind::kNthValue:
+        return compute_nth_value(call.call.arguments, frame_rows);
+      case Kind::kNtile:
+        return compute_bucket(call.call.arguments[0]);
+      case Kind::kPercentRank:
+        return compute_fraction(peers_.begin - partition_.begin,
+                                std::max<std::int64_t>(partition_.get_size() - 1, 1));
+      case Kind::kCumeDist:
+        return compute_fraction(peers_.end - partition_.begin, partition_.get_size());
       case Kind::kAggregate:
         break;
     }
     return compute_aggregate(function, frame_rows);
+  }
+
+  Result<Value> compute_nth_value(std::span<const Expression> arguments, RowRange frame_rows) {
+    const Value number = TRY(evaluate_at(current_, arguments[1]));
+    if (number.is_null() || number.get_integer() > frame_rows.get_size()) return Value();
+    if (number.get_integer() <= 0) {
+      return make_error(ErrorCode::kInvalidNthValueArgument,
+                        "argument of nth_value must be greater than zero");
+    }
+    return evaluate_at(frame_rows.begin + number.get_integer() - 1, arguments[0]);
+  }
+
+  // The first buckets have one row more than the others.
+  Result<Value> compute_bucket(const Expression& argument) {
+    const Value bucket_count = TRY(evaluate_at(partition_.begin, argument));
+    if (bucket_count.is_null()) return Value();
+    if (bucket_count.get_integer() <= 0) {
+      return make_error(ErrorCode::kInvalidNtileArgument,
+                        "argument of ntile must be greater than zero");
+    }
+    const auto [bucket_size, large_count] =
+        std::div(partition_.get_size(), bucket_count.get_integer());
+    const std::int64_t index = current_ - partition_.begin;
+    return Value::from_integer(1 + (index < large_count * (bucket_size + 1)
+                                        ? index / (bucket_size + 1)
+                                        : (index - large_count) / bucket_size));
   }
 
   Result<Value> compute_shifted_value(std::span<const Expression> arguments,

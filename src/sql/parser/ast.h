@@ -80,6 +80,8 @@ struct FunctionCall {
   QualifiedName name;
   bool has_star = false;
   bool is_distinct = false;
+  // order_by is that of WITHIN GROUP.
+  bool is_within_group = false;
   std::vector<SortItem> order_by;
   std::shared_ptr<const Expression> filter;
   std::shared_ptr<const WindowDefinition> window;
@@ -234,6 +236,8 @@ struct Select {
   std::vector<FromItem> from;
   std::optional<Expression> where;
   std::vector<Expression> group_by;
+  // Indexes into group_by, with ROLLUP and CUBE expanded. Empty for a plain GROUP BY.
+  std::vector<std::vector<std::size_t>> grouping_sets;
   std::optional<Expression> having;
   std::vector<WindowDefinition> windows;
 };

@@ -2,6 +2,8 @@
 
 #include <absl/strings/match.h>
 
+#include "types/type.h"
+
 namespace quorate {
 namespace {
 
@@ -57,7 +59,9 @@ Result<ast::TypeName> convert_type_name(const TypeName& type_name) {
   if (type_name.setof) return make_unsupported_error("SETOF", location);
   if (type_name.pct_type) return make_unsupported_error("%TYPE", location);
   ast::QualifiedName name = TRY(convert_qualified_name(type_name.names, location));
-  if (!name.schema.empty() && name.schema != "pg_catalog") {
+  const std::string_view expected_schema =
+      is_built_in_type_name(name.name) ? "pg_catalog" : "public";
+  if (!name.schema.empty() && name.schema != expected_schema) {
     return locate_error(make_error(ErrorCode::kUndefinedObject, "type \"{}.{}\" does not exist",
                                    name.schema, name.name),
                         location);

@@ -53,4 +53,7 @@ Result<ast::CopyStatement> convert_copy(const CopyStmt& statement);
 Result<ast::UtilityStatement> convert_utility_statement(const Node* node,
                                                         std::string_view statement_text);
 
+// Sets group_by and grouping_sets of select.
+Result<void> convert_group_by(const SelectStmt& node, ast::Select& select, int depth);
+
 }  // namespace quorate

@@ -220,6 +220,11 @@ Result<ast::TableAction> convert_table_action(const AlterTableCmd& command) {
     case AT_SetNotNull:
     case AT_DropNotNull:
       return ast::SetColumnNotNull{name, command.subtype == AT_SetNotNull};
+    case AT_AddIdentity:
+    case AT_SetIdentity:
+      return TRY(convert_identity_change(command));
+    case AT_DropIdentity:
+      return ast::DropColumnIdentity{.column = name, .if_exists = command.missing_ok};
     case AT_AlterColumnType: {
       const auto& column = cast_node<ColumnDef>(command.def);
       if (column.collClause != nullptr) TRY(check_collation(column.collClause->collname, -1));
@@ -298,6 +303,8 @@ std::string convert_value_to_text(const Node* node) {
 
 Result<std::optional<ast::DdlStatement>> convert_ddl_statement(const Node* node,
                                                                std::string_view statement_text) {
+  if (std::optional<ast::DdlStatement> statement = TRY(convert_enum_statement(node)))
+    return statement;
   switch (get_tag(node)) {
     case T_CreateStmt:
       return convert_create_table(cast_node<CreateStmt>(node));

@@ -170,12 +170,14 @@ Result<Expression> convert_make_interval(const FuncCall& node, ast::FunctionCall
 }
 
 Result<Expression> convert_function_call(const FuncCall& node, int depth) {
-  if (node.agg_within_group) return make_unsupported_error("WITHIN GROUP", node.location);
+  if (node.agg_within_group && node.over != nullptr)
+    return make_unsupported_error("OVER with WITHIN GROUP", node.location);
   if (node.func_variadic) return make_unsupported_error("VARIADIC", node.location);
   ast::FunctionCall call;
   call.name = TRY(convert_qualified_name(node.funcname, node.location));
   call.has_star = node.agg_star;
   call.is_distinct = node.agg_distinct;
+  call.is_within_group = node.agg_within_group;
   call.order_by = TRY(convert_sort_items(node.agg_order, depth));
   if (node.agg_filter != nullptr) {
     call.filter = std::make_shared<Expression>(TRY(convert_expression(node.agg_filter, depth)));
@@ -314,9 +316,10 @@ Result<Expression> convert_construct(const Node* node, int depth) {
       return make_expression(Construct::kDefault, cast_node<SetToDefault>(node).location);
     case T_NamedArgExpr:
       return make_unsupported_error("a named argument", cast_node<NamedArgExpr>(node).location);
-    case T_GroupingSet:
     case T_GroupingFunc:
-      return make_unsupported_error("GROUPING SETS, ROLLUP, CUBE or GROUPING");
+      return convert_node(ast::FunctionCall{.name = {.name = "grouping"}},
+                          cast_node<GroupingFunc>(node).location,
+                          {cast_node<GroupingFunc>(node).args}, depth);
     case T_CurrentOfExpr:
       return make_unsupported_error("WHERE CURRENT OF");
     case T_XmlExpr:

@@ -115,7 +115,7 @@ Result<void> convert_select_core(const SelectStmt& node, ast::Select& select, in
   select.items = TRY(convert_select_items(node.targetList, depth));
   select.from = TRY(convert_from_clause(node.fromClause, depth));
   select.where = TRY(convert_optional_expression(node.whereClause, depth));
-  select.group_by = TRY(convert_expressions(node.groupClause, depth));
+  TRY(convert_group_by(node, select, depth));
   select.having = TRY(convert_optional_expression(node.havingClause, depth));
   for (const WindowDef* window : get_elements<WindowDef>(node.windowClause)) {
     select.windows.push_back(TRY(convert_window(*window, depth)));

@@ -114,9 +114,13 @@ Result<void> expand_serial_type(ast::ColumnDefinition& column) {
   return {};
 }
 
-// Applies a DEFAULT or GENERATED AS IDENTITY clause.
+IdentityKind convert_identity_kind(int generated_when) {
+  return generated_when == 'a' ? IdentityKind::kAlways : IdentityKind::kByDefault;
+}
+
+// Applies a DEFAULT or GENERATED clause.
 Result<void> convert_value_source(const Constraint& constraint, ast::ColumnDefinition& column) {
-  if (column.default_value || column.sequence) {
+  if (column.default_value || column.sequence || column.generation) {
     return make_syntax_error(
         fmt::format(R"(multiple default values specified for column "{}")", column.name),
         constraint.location);
@@ -125,9 +129,12 @@ Result<void> convert_value_source(const Constraint& constraint, ast::ColumnDefin
     column.default_value = TRY(convert_expression(constraint.raw_expr));
     return {};
   }
+  if (constraint.contype == CONSTR_GENERATED) {
+    column.generation = TRY(convert_expression(constraint.raw_expr));
+    return {};
+  }
   column.sequence = TRY(convert_sequence_options(constraint.options));
-  column.identity =
-      constraint.generated_when == 'a' ? IdentityKind::kAlways : IdentityKind::kByDefault;
+  column.identity = convert_identity_kind(constraint.generated_when);
   column.is_not_null = true;
   return {};
 }
@@ -144,6 +151,25 @@ Result<ast::SequenceOptions> convert_sequence_options(const List* options) {
     TRY(convert_sequence_option(*option, result));
   }
   return result;
+}
+
+Result<ast::SetColumnIdentity> convert_identity_change(const AlterTableCmd& command) {
+  ast::SetColumnIdentity change{.column = command.name,
+                                .is_new = command.subtype == AT_AddIdentity};
+  if (change.is_new) {
+    const auto& constraint = cast_node<Constraint>(command.def);
+    change.kind = convert_identity_kind(constraint.generated_when);
+    change.options = TRY(convert_sequence_options(constraint.options));
+    return change;
+  }
+  for (const DefElem* option : get_elements<DefElem>(&cast_node<List>(command.def))) {
+    if (std::string_view(option->defname) == "generated") {
+      change.kind = convert_identity_kind(cast_node<Integer>(option->arg).ival);
+    } else {
+      TRY(convert_sequence_option(*option, change.options));
+    }
+  }
+  return change;
 }
 
 Result<ast::KeyColumn> convert_key_column(const IndexElem& element) {
@@ -184,6 +210,7 @@ Result<void> convert_column(const ColumnDef& column, ast::TableElements& element
         break;
       case CONSTR_DEFAULT:
       case CONSTR_IDENTITY:
+      case CONSTR_GENERATED:
         TRY(convert_value_source(constraint, result));
         break;
       default:
@@ -205,7 +232,7 @@ Result<ast::ConstraintDefinition> convert_constraint(const Constraint& constrain
     return column_name.empty() ? convert_strings(names) : std::vector{column_name};
   };
   TRY(reject_unsupported({
-      {constraint.contype == CONSTR_GENERATED, "a generated column"},
+
       {constraint.contype == CONSTR_EXCLUSION, "an exclusion constraint"},
       {constraint.deferrable && constraint.contype != CONSTR_FOREIGN,
        "a deferrable constraint other than a foreign key"},

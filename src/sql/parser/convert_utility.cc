@@ -133,6 +133,14 @@ Result<ast::NoOperation> convert_vacuum(const VacuumStmt& statement) {
   return result;
 }
 
+// Migration tools start with CREATE SCHEMA IF NOT EXISTS public.
+Result<ast::NoOperation> convert_create_schema(const CreateSchemaStmt& statement) {
+  TRY(reject_unsupported(
+      {{!statement.if_not_exists || copy_string(statement.schemaname) != kUserNamespace,
+        "CREATE SCHEMA"}}));
+  return ast::NoOperation{.tag = "CREATE SCHEMA"};
+}
+
 Result<ast::NoOperation> convert_lock(const LockStmt& statement) {
   TRY(reject_unsupported(
       {{statement.mode != kAccessShareLockMode, "LOCK TABLE in a mode other than ACCESS SHARE"}}));
@@ -178,6 +186,8 @@ Result<ast::UtilityStatement> convert_utility_statement(const Node* node,
       return wrap_statement(convert_vacuum(cast_node<VacuumStmt>(node)));
     case T_LockStmt:
       return wrap_statement(convert_lock(cast_node<LockStmt>(node)));
+    case T_CreateSchemaStmt:
+      return wrap_statement(convert_create_schema(cast_node<CreateSchemaStmt>(node)));
     case T_CheckPointStmt:
       return Statement{ast::NoOperation{.tag = "CHECKPOINT"}};
     case T_UnlistenStmt:

@@ -41,6 +41,8 @@ struct ColumnDefinition {
   TypeName type;
   bool is_not_null = false;
   std::optional<Expression> default_value;
+  // GENERATED ALWAYS AS (...) STORED.
+  std::optional<Expression> generation;
   // Set for serial and identity columns.
   std::optional<SequenceOptions> sequence;
   IdentityKind identity = IdentityKind::kNone;
@@ -186,6 +188,19 @@ struct SetColumnType {
   std::optional<Expression> conversion;
 };
 
+// ADD GENERATED AS IDENTITY, or SET GENERATED and the options of an existing identity.
+struct SetColumnIdentity {
+  std::string column;
+  bool is_new = false;
+  std::optional<IdentityKind> kind;
+  SequenceOptions options;
+};
+
+struct DropColumnIdentity {
+  std::string column;
+  bool if_exists = false;
+};
+
 struct RenameColumn {
   std::string old_name;
   std::string new_name;
@@ -198,7 +213,8 @@ struct RenameConstraint {
 
 using TableAction =
     std::variant<AddColumn, DropColumn, ConstraintDefinition, DropConstraint, ValidateConstraint,
-                 SetColumnDefault, SetColumnNotNull, SetColumnType, RenameColumn, RenameConstraint>;
+                 SetColumnDefault, SetColumnNotNull, SetColumnType, SetColumnIdentity,
+                 DropColumnIdentity, RenameColumn, RenameConstraint>;
 
 struct AlterTable {
   QualifiedName table;
@@ -222,10 +238,35 @@ struct SetComment {
   std::string text;
 };
 
+struct CreateEnum {
+  std::string name;
+  std::vector<std::string> labels;
+};
+
+struct AddEnumValue {
+  std::string type_name;
+  std::string label;
+  // The label of BEFORE or AFTER.
+  std::optional<std::string> neighbor;
+  bool is_after = false;
+  bool if_not_exists = false;
+};
+
+struct RenameEnum {
+  std::string name;
+  std::string new_name;
+};
+
+struct DropEnums {
+  std::vector<std::string> names;
+  bool if_exists = false;
+  bool cascades = false;
+};
+
 struct DdlStatement {
   std::variant<CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSequence, AlterSequence,
-               DropObjects, Truncate, AlterTable, RenameObject, SetComment, DefineRole, DropRoles,
-               ChangePrivileges>
+               DropObjects, Truncate, AlterTable, RenameObject, SetComment, CreateEnum,
+               AddEnumValue, RenameEnum, DropEnums, DefineRole, DropRoles, ChangePrivileges>
       body;
   // The command tag, such as "DROP INDEX".
   std::string tag;

@@ -67,6 +67,10 @@ class NodeFormatter {
   }
 
   Result<std::string> operator()(const ast::Cast& cast) const {
+    if (!is_built_in_type_name(cast.type.name)) {
+      return fmt::format("{}::{}{}", operands_[0], quote_identifier(cast.type.name),
+                         cast.type.is_array ? "[]" : "");
+    }
     const Type type = TRY(resolve_type(cast.type.name, cast.type.modifiers, cast.type.is_array));
     // Without a length, the SQL spelling of bpchar would mean char(1).
     const bool is_unbounded_bpchar = cast.type.name == "bpchar" && type.typmod == kNoTypmod;

@@ -210,6 +210,10 @@ struct WindowCall {
     kLead,
     kFirstValue,
     kLastValue,
+    kNthValue,
+    kNtile,
+    kPercentRank,
+    kCumeDist,
   };
 
   Kind kind = Kind::kAggregate;

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "sql/session/batch.h"
+#include "types/enum_type.h"
 #include "types/wire_format.h"
 
 namespace quorate {
@@ -182,7 +183,10 @@ class ExtendedQuery final : public Batch {
     for (std::size_t index = 0; index < types.size(); ++index) {
       const std::optional<std::string_view>& bytes = request.parameters[index];
       if (!bytes) continue;
-      if (types[index].id == TypeId::kRegclass) TRY(session_.transactions.refresh_catalog());
+      if (types[index].id == TypeId::kRegclass || types[index].id == TypeId::kRegtype ||
+          is_enum_or_enum_array(types[index].id)) {
+        TRY(session_.transactions.refresh_catalog());
+      }
       Result<Value> value = get_format(request.parameter_formats, index) == ValueFormat::kText
                                 ? parse_text(types[index], *bytes, context_.evaluation)
                                 : parse_binary(types[index], *bytes, context_.evaluation);

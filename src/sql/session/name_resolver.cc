@@ -3,10 +3,12 @@
 #include "sql/catalog/object_names.h"
 #include "sql/parser/format.h"
 #include "sql/system/catalog_listing.h"
+#include "sql/system/definitions.h"
 
 namespace quorate {
 
 Result<std::uint32_t> CatalogNameResolver::resolve_oid(TypeId type, std::string_view name) {
+  if (type == TypeId::kRegtype) return get_oid(TRY(resolve_enum_text(*context_.catalog, name)));
   if (type == TypeId::kRegclass) {
     return get_relation_id(TRY(resolve_relation_text(*context_.catalog, name)));
   }
@@ -17,6 +19,11 @@ Result<std::uint32_t> CatalogNameResolver::resolve_oid(TypeId type, std::string_
 }
 
 std::optional<std::string> CatalogNameResolver::find_name(TypeId type, std::uint32_t oid) {
+  if (type == TypeId::kRegtype) {
+    const std::optional<TypeId> id = context_.catalog->find_type_by_oid(oid);
+    if (!id) return std::nullopt;
+    return format_type(*context_.catalog, {*id});
+  }
   if (type != TypeId::kRegclass) {
     for (const NamespaceEntry& entry : list_namespaces(context_)) {
       if (entry.id == oid) return std::string(entry.name);
@@ -29,6 +36,12 @@ std::optional<std::string> CatalogNameResolver::find_name(TypeId type, std::uint
     return fmt::format("{}.{}", entry.namespace_name, entry.name);
   }
   return std::nullopt;
+}
+
+std::span<const std::string> CatalogNameResolver::list_enum_values(TypeId type) {
+  const EnumSchema* schema = context_.catalog->find_enum(type);
+  if (schema == nullptr) return {};
+  return schema->values;
 }
 
 }  // namespace quorate

@@ -9,13 +9,14 @@
 
 namespace quorate {
 
-// Converts regclass and regnamespace values with the current catalog of a context.
+// Converts object names and enum labels with the current catalog of a context.
 class CatalogNameResolver final : public ObjectNameResolver {
  public:
   explicit CatalogNameResolver(const StatementContext& context) : context_(context) {}
 
   Result<std::uint32_t> resolve_oid(TypeId type, std::string_view name) override;
   std::optional<std::string> find_name(TypeId type, std::uint32_t oid) override;
+  std::span<const std::string> list_enum_values(TypeId type) override;
 
  private:
   const StatementContext& context_;

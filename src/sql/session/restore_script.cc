@@ -14,6 +14,7 @@
 #include "sql/system/definitions.h"
 #include "sql/system/privileges.h"
 #include "sql/system/table_builder.h"
+#include "types/enum_type.h"
 
 namespace quorate {
 namespace {
@@ -44,7 +45,7 @@ std::string format_role(const RoleSchema& role) {
 
 bool stores_relation_names(const TableSchema& table) {
   return std::ranges::any_of(table.columns, [](const ColumnSchema& column) {
-    return get_type_info(column.type.id).element_type.value_or(column.type.id) == TypeId::kRegclass;
+    return get_scalar_type(column.type.id) == TypeId::kRegclass;
   });
 }
 
@@ -61,6 +62,7 @@ class ScriptBuilder {
   // so that no application can log in to an incomplete database.
   Result<Rows> build_script() && {
     stage_ = "tables";
+    add_enums();
     TRY(add_tables_and_sequences());
     stage_ = "rows";
     add_rows(/*with_relation_names=*/false);
@@ -98,6 +100,17 @@ class ScriptBuilder {
                       *catalog_.get_objects().at(id));
   }
 
+  void add_enums() {
+    for (const EnumSchema* schema : list_schemas<EnumSchema>(context_)) {
+      std::vector<std::string> labels;
+      for (const std::string& value : schema->values) {
+        labels.push_back(quote_literal(get_enum_label(value)));
+      }
+      add_step(fmt::format("CREATE TYPE {} AS ENUM ({})", quote_identifier(schema->name),
+                           fmt::join(labels, ", ")));
+    }
+  }
+
   Result<void> add_tables_and_sequences() {
     for (const TableSchema* table : tables_) {
       TRY(add_table(*table));
@@ -126,7 +139,9 @@ class ScriptBuilder {
     std::vector<std::string> elements;
     for (const ColumnSchema& column : table.columns) {
       std::string& element = elements.emplace_back(
-          fmt::format("{} {}", quote_identifier(column.name), format_type(column.type)));
+          fmt::format("{} {}", quote_identifier(column.name), format_type(catalog_, column.type)));
+      if (column.is_generated())
+        element += fmt::format(" GENERATED ALWAYS AS ({}) STORED", column.generation_sql);
       if (column.is_not_null) element += " NOT NULL";
       if (column.identity != IdentityKind::kNone) element += TRY(format_identity(column));
     }
@@ -208,7 +223,7 @@ class ScriptBuilder {
 
   void add_defaults() {
     for (const ColumnEntry& entry : list_columns(context_)) {
-      if (!has_default(entry)) continue;
+      if (!has_default(entry) || entry.column->is_generated()) continue;
       add_step(format_alteration(
           *entry.relation.table,
           fmt::format("ALTER {} SET DEFAULT {}", quote_identifier(entry.column->name),

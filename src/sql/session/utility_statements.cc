@@ -96,8 +96,10 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Prepare& statem
                                                       Portal& portal) {
   std::vector<Type> types;
   types.reserve(statement.parameter_types.size());
+  TRY(transactions_.refresh_catalog());
   for (const ast::TypeName& name : statement.parameter_types) {
-    types.push_back({TRY(resolve_type(name.name, name.modifiers, name.is_array)).id});
+    types.push_back(
+        {TRY(context_.catalog->resolve_type(name.name, name.modifiers, name.is_array)).id});
   }
   auto parsed =
       std::make_shared<ParsedStatement>(portal.statement->get_parsed().get_source(),

@@ -31,13 +31,13 @@ std::optional<Entry> find_entry(const std::vector<Entry>& entries, const Value& 
   return entry == entries.end() ? std::nullopt : std::optional(*entry);
 }
 
-Result<Value> evaluate_format_type(StatementContext& /*context*/, Arguments arguments) {
+Result<Value> evaluate_format_type(StatementContext& context, Arguments arguments) {
   if (arguments[0].is_null()) return Value();
   const ObjectId oid = get_object_id(arguments[0]);
-  const std::optional<TypeId> type = find_type_by_oid(oid);
+  const std::optional<TypeId> type = context.catalog->find_type_by_oid(oid);
   if (!type) return make_value(oid == 0 ? "-" : "???");
   const auto typmod = arguments[1].is_null() ? kNoTypmod : arguments[1].get_integer();
-  return make_value(format_type({*type, static_cast<std::int32_t>(typmod)}));
+  return make_value(format_type(*context.catalog, {*type, static_cast<std::int32_t>(typmod)}));
 }
 
 Result<Value> evaluate_table_is_visible(StatementContext& context, Arguments arguments) {
@@ -47,8 +47,15 @@ Result<Value> evaluate_table_is_visible(StatementContext& context, Arguments arg
   return relation ? make_value(relation->namespace_name != kInformationSchema) : Value();
 }
 
-Result<Value> evaluate_type_is_visible(StatementContext& /*context*/, Arguments arguments) {
-  return find_type_by_oid(get_object_id(arguments[0])) ? make_value(true) : Value();
+Result<Value> evaluate_type_is_visible(StatementContext& context, Arguments arguments) {
+  return context.catalog->find_type_by_oid(get_object_id(arguments[0])) ? make_value(true)
+                                                                        : Value();
+}
+
+Result<Value> evaluate_to_regtype(StatementContext& context, Arguments arguments) {
+  Result<Value> type = parse_text({kRegtype}, arguments[0].get_string(), context.evaluation);
+  if (!type && type.error()->code == ErrorCode::kUndefinedObject) return Value();
+  return type;
 }
 
 // The optional arguments are a one-based column number, or 0 for the statement, and a flag that
@@ -153,8 +160,9 @@ Result<Value> return_null(StatementContext& /*context*/, Arguments /*arguments*/
   return Value();
 }
 
-Result<Value> return_false(StatementContext& /*context*/, Arguments /*arguments*/) {
-  return make_value(false);
+template <bool kValue>
+Result<Value> return_boolean(StatementContext& /*context*/, Arguments /*arguments*/) {
+  return make_value(kValue);
 }
 
 void add_overloads(SystemObjects& objects, const std::string& name,
@@ -178,6 +186,8 @@ void add_catalog_functions(SystemObjects& objects) {
                         .is_strict = false,
                         .evaluate = evaluate_format_type});
   add_overloads(objects, "pg_table_is_visible", {{kOid}}, kBool, evaluate_table_is_visible);
+  add_overloads(objects, "pg_collation_is_visible", {{kOid}}, kBool, return_boolean<true>);
+  add_overloads(objects, "to_regtype", {{kText}}, kRegtype, evaluate_to_regtype);
   add_overloads(objects, "pg_type_is_visible", {{kOid}}, kBool, evaluate_type_is_visible);
   add_overloads(objects, "pg_get_indexdef", {{kOid}, {kOid, kInt4, kBool}}, kText,
                 evaluate_get_indexdef);
@@ -200,7 +210,7 @@ void add_catalog_functions(SystemObjects& objects) {
   // There are no triggers, statistics objects or publications.
   add_overloads(objects, "pg_get_triggerdef", {{kOid}, {kOid, kBool}}, kText, return_null);
   add_overloads(objects, "pg_get_statisticsobjdef_columns", {{kOid}}, kText, return_null);
-  add_overloads(objects, "pg_relation_is_publishable", {{kRegclass}}, kBool, return_false);
+  add_overloads(objects, "pg_relation_is_publishable", {{kRegclass}}, kBool, return_boolean<false>);
   // Sizes are not tracked. NULL leaves that column of psql's \dt+ blank.
   add_overloads(objects, "pg_table_size", {{kRegclass}}, kInt8, return_null);
 }

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "sql/parser/parser.h"
+#include "types/enum_type.h"
 
 namespace quorate {
 namespace {
@@ -187,13 +188,24 @@ std::vector<RoleSchema> list_roles(const StatementContext& context) {
   return roles;
 }
 
+std::string get_type_name(const StatementContext& context, TypeId type) {
+  const EnumSchema* schema = context.catalog->find_enum(get_scalar_type(type));
+  if (schema == nullptr) return std::string(get_type_info(type).name);
+  return (is_array_type(type) ? "_" : "") + schema->name;
+}
+
+std::string_view get_type_namespace(TypeId type) {
+  return is_enum_or_enum_array(type) ? kUserNamespace : kSystemNamespace;
+}
+
 ObjectId get_collation_id(TypeId type) {
   const TypeId element_type = get_type_info(type).element_type.value_or(type);
   return get_type_info(element_type).category == TypeCategory::kString ? kDefaultCollationId : 0;
 }
 
 bool has_default(const ColumnEntry& entry) {
-  return entry.relation.kind == RelationKind::kTable && !entry.column->default_sql.empty() &&
+  return entry.relation.kind == RelationKind::kTable &&
+         !(entry.column->default_sql.empty() && entry.column->generation_sql.empty()) &&
          entry.column->identity == IdentityKind::kNone;
 }
 

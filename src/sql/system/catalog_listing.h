@@ -110,10 +110,14 @@ std::vector<const Schema*> list_schemas(const StatementContext& context) {
 [[nodiscard]] ObjectId get_namespace_id(std::string_view namespace_name);
 [[nodiscard]] ColumnList get_index_columns(IndexReference index);
 
+// Returns pg_type.typname.
+[[nodiscard]] std::string get_type_name(const StatementContext& context, TypeId type);
+[[nodiscard]] std::string_view get_type_namespace(TypeId type);
+
 // Returns 0 for a type that has no collation.
 [[nodiscard]] ObjectId get_collation_id(TypeId type);
 
-// The default of an identity column does not count.
+// The default of an identity column does not count, and the expression of a generated one does.
 [[nodiscard]] bool has_default(const ColumnEntry& entry);
 
 [[nodiscard]] inline std::int16_t get_attribute_number(const ColumnSchema& column) {

@@ -1,6 +1,7 @@
 #include "sql/system/catalog_listing.h"
 #include "sql/system/system_catalog.h"
 #include "sql/system/table_builder.h"
+#include "types/enum_type.h"
 
 namespace quorate {
 namespace {
@@ -13,8 +14,18 @@ struct NamedObject {
   std::string_view name;
 };
 
-std::vector<TypeInfo> list_types(const StatementContext& /*context*/) {
-  return {get_all_types().begin(), get_all_types().end()};
+std::vector<TypeInfo> list_types(const StatementContext& context) {
+  std::vector<TypeInfo> types(get_all_types().begin(), get_all_types().end());
+  for (const EnumSchema* schema : list_schemas<EnumSchema>(context)) {
+    const TypeInfo& type = types.emplace_back(get_type_info(schema->type));
+    types.push_back(get_type_info(type.array_type.value_or(type.id)));
+  }
+  return types;
+}
+
+char get_type_kind(const TypeInfo& type) {
+  if (type.category == TypeCategory::kEnum) return 'e';
+  return type.category == TypeCategory::kPseudo || type.id == kUnknown ? 'p' : 'b';
 }
 
 ObjectId get_optional_oid(std::optional<TypeId> type) {
@@ -31,14 +42,15 @@ void add_pg_type(SystemObjects& objects) {
   add_virtual_table<Item>(
       objects, {1247, "pg_type"}, list_types,
       {{"oid", kOid, [](const Item& item) { return get_oid(item.id); }},
-       {"typname", kName, &Item::name},
-       {"typnamespace", kOid, get_namespace_id(kSystemNamespace)},
+       {"typname", kName,
+        [](const Item& item, const StatementContext& context) {
+          return get_type_name(context, item.id);
+        }},
+       {"typnamespace", kOid,
+        [](const Item& item) { return get_namespace_id(get_type_namespace(item.id)); }},
        {"typowner", kOid, kSuperuserId},
        {"typlen", kInt2, &Item::length},
-       {"typtype", kChar,
-        [](const Item& item) {
-          return item.category == TypeCategory::kPseudo || item.id == kUnknown ? 'p' : 'b';
-        }},
+       {"typtype", kChar, get_type_kind},
        {"typcategory", kChar, [](const Item& item) { return static_cast<char>(item.category); }},
        {"typispreferred", kBool, &Item::is_preferred},
        {"typisdefined", kBool, true},
@@ -53,6 +65,35 @@ void add_pg_type(SystemObjects& objects) {
        {"typndims", kInt4, 0},
        {"typcollation", kOid, [](const Item& item) { return get_collation_id(item.id); }},
        {"typdefault", kText, kNull}});
+}
+
+struct EnumLabelEntry {
+  // Stands in for an OID, which a label does not have.
+  std::size_t number;
+  ObjectId type_oid;
+  double sort_order;
+  std::string_view label;
+};
+
+std::vector<EnumLabelEntry> list_enum_labels(const StatementContext& context) {
+  std::vector<EnumLabelEntry> entries;
+  for (const EnumSchema* schema : list_schemas<EnumSchema>(context)) {
+    double sort_order = 0;
+    for (const std::string& value : schema->values) {
+      entries.push_back(
+          {entries.size() + 1, get_oid(schema->type), ++sort_order, get_enum_label(value)});
+    }
+  }
+  return entries;
+}
+
+void add_pg_enum(SystemObjects& objects) {
+  using Item = EnumLabelEntry;
+  add_virtual_table<Item>(objects, {3501, "pg_enum"}, list_enum_labels,
+                          {{"oid", kOid, &Item::number},
+                           {"enumtypid", kOid, &Item::type_oid},
+                           {"enumsortorder", kFloat4, &Item::sort_order},
+                           {"enumlabel", kName, &Item::label}});
 }
 
 void add_pg_namespace(SystemObjects& objects) {
@@ -127,6 +168,7 @@ void add_pg_roles(SystemObjects& objects) {
 
 void add_database_tables(SystemObjects& objects) {
   add_pg_type(objects);
+  add_pg_enum(objects);
   add_pg_namespace(objects);
   add_pg_database(objects);
   add_pg_am(objects);

@@ -31,6 +31,12 @@ std::string format_action(std::string_view event, ReferentialAction action) {
 
 }  // namespace
 
+std::string format_type(const Catalog& catalog, Type type) {
+  const EnumSchema* schema = catalog.find_enum(get_scalar_type(type.id));
+  if (schema == nullptr) return format_type(type);
+  return quote_identifier(schema->name) + (is_array_type(type.id) ? "[]" : "");
+}
+
 std::string format_index_key(const TableSchema& table, const IndexColumn& column) {
   if (!column.expression) return quote_identifier(table.columns[column.column_index].name);
   // Only a function call is valid without parentheses of its own.

@@ -30,12 +30,14 @@ void add_empty_tables(SystemObjects& objects) {
   // clang-format off
   add_empty_table(objects, {1261, "pg_auth_members"},
       {{"roleid", kOid}, {"member", kOid}, {"grantor", kOid}, {"admin_option", kBool}});
-  add_empty_table(objects, {3501, "pg_enum"},
-      {{"oid", kOid}, {"enumtypid", kOid}, {"enumsortorder", kFloat4}, {"enumlabel", kName}});
   add_empty_table(objects, {3079, "pg_extension"},
       {{"oid", kOid}, {"extname", kName}, {"extnamespace", kOid}, {"extversion", kText}});
   add_empty_table(objects, {2611, "pg_inherits"},
       {{"inhrelid", kOid}, {"inhparent", kOid}, {"inhseqno", kInt4}, {"inhdetachpending", kBool}});
+  add_empty_table(objects, {12004, "pg_matviews"},
+      {{"schemaname", kName}, {"matviewname", kName}, {"definition", kText}});
+  add_empty_table(objects, {2616, "pg_opclass"},
+      {{"oid", kOid}, {"opcname", kName}, {"opcdefault", kBool}});
   add_empty_table(objects, {3350, "pg_partitioned_table"},
       {{"partrelid", kOid}, {"partstrat", kChar}});
   add_empty_table(objects, {3256, "pg_policy"},
@@ -54,6 +56,7 @@ void add_empty_tables(SystemObjects& objects) {
   add_empty_table(objects, {3381, "pg_statistic_ext"},
       {{"oid", kOid}, {"stxrelid", kOid}, {"stxname", kName}, {"stxnamespace", kOid},
        {"stxstattarget", kInt4}, {"stxkind", char_array}});
+  add_empty_table(objects, {1213, "pg_tablespace"}, {{"oid", kOid}, {"spcname", kName}});
   add_empty_table(objects, {2620, "pg_trigger"},
       {{"oid", kOid}, {"tgrelid", kOid}, {"tgparentid", kOid}, {"tgname", kName},
        {"tgenabled", kChar}, {"tgisinternal", kBool}});

@@ -101,29 +101,40 @@ void add_columns_view(SystemObjects& objects) {
        {"ordinal_position", kInt4, &Item::attribute_number},
        {"column_default", kVarchar,
         [](const Item& item) {
-          return make_optional_if(has_default(item), item.column->default_sql);
+          return make_optional_if(has_default(item) && !item.column->is_generated(),
+                                  item.column->default_sql);
         }},
        {"is_nullable", kVarchar,
         [](const Item& item) { return format_flag(!item.column->is_not_null); }},
        {"data_type", kVarchar,
         [](const Item& item) {
           const TypeInfo& type = get_type_info(item.column->type.id);
+          if (type.category == TypeCategory::kEnum) return std::string_view("USER-DEFINED");
           return type.element_type ? "ARRAY" : type.sql_name;
         }},
        {"character_maximum_length", kInt4, get_maximum_length},
        {"numeric_precision", kInt4, get_numeric_precision},
        {"numeric_scale", kInt4, get_numeric_scale},
        {"datetime_precision", kInt4, get_datetime_precision},
-       {"udt_schema", kName, kSystemNamespace},
+       {"collation_name", kName, std::nullopt},
+       {"domain_name", kName, std::nullopt},
+       {"udt_schema", kName,
+        [](const Item& item) { return get_type_namespace(item.column->type.id); }},
        {"udt_name", kName,
-        [](const Item& item) { return get_type_info(item.column->type.id).name; }},
+        [](const Item& item, const StatementContext& context) {
+          return get_type_name(context, item.column->type.id);
+        }},
        {"is_identity", kVarchar, [=](const Item& item) { return format_flag(is_identity(item)); }},
        {"identity_generation", kVarchar,
         [=](const Item& item) {
           const bool is_always = item.column->identity == IdentityKind::kAlways;
           return make_optional_if(is_identity(item), is_always ? "ALWAYS" : "BY DEFAULT");
         }},
-       {"is_generated", kVarchar, "NEVER"}});
+       {"is_generated", kVarchar,
+        [](const Item& item) { return item.column->is_generated() ? "ALWAYS" : "NEVER"; }},
+       {"generation_expression", kVarchar, [](const Item& item) {
+          return make_optional_if(item.column->is_generated(), item.column->generation_sql);
+        }}});
 }
 
 std::string_view get_constraint_type(const ConstraintEntry& constraint) {

@@ -121,7 +121,10 @@ void add_pg_attribute(SystemObjects& objects) {
         }},
        {"atthasdef", kBool, has_default},
        {"attidentity", kChar, get_identity_code},
-       {"attgenerated", kChar, '\0'},
+       {"attgenerated", kChar,
+        [](const Item& item) {
+          return is_stored_table(item.relation) && item.column->is_generated() ? 's' : '\0';
+        }},
        {"attisdropped", kBool, false},
        {"attislocal", kBool, true},
        {"attinhcount", kInt4, 0},
@@ -141,11 +144,13 @@ std::vector<ColumnEntry> list_defaults(const StatementContext& context) {
 // An expression column, which has the type pg_node_tree in PostgreSQL, holds SQL text.
 void add_pg_attrdef(SystemObjects& objects) {
   using Item = ColumnEntry;
-  add_virtual_table<Item>(
-      objects, {2604, "pg_attrdef"}, list_defaults,
-      {{"adrelid", kOid, [](const Item& item) { return item.relation.id; }},
-       {"adnum", kInt2, &Item::attribute_number},
-       {"adbin", kText, [](const Item& item) { return item.column->default_sql; }}});
+  add_virtual_table<Item>(objects, {2604, "pg_attrdef"}, list_defaults,
+                          {{"adrelid", kOid, [](const Item& item) { return item.relation.id; }},
+                           {"adnum", kInt2, &Item::attribute_number},
+                           {"adbin", kText, [](const Item& item) {
+                              return item.column->is_generated() ? item.column->generation_sql
+                                                                 : item.column->default_sql;
+                            }}});
 }
 
 std::vector<int> get_index_options(const IndexReference& reference) {
@@ -158,6 +163,14 @@ std::vector<int> get_index_options(const IndexReference& reference) {
                       (column.are_nulls_first ? kNullsFirst : 0));
   }
   return options;
+}
+
+std::vector<ObjectId> get_key_collations(const IndexReference& reference) {
+  std::vector<ObjectId> ids;
+  for (const ColumnSchema* column : get_index_columns(reference)) {
+    ids.push_back(get_collation_id(column->type.id));
+  }
+  return ids;
 }
 
 // An expression has the number 0.
@@ -198,6 +211,9 @@ void add_pg_index(SystemObjects& objects) {
        {"indislive", kBool, true},
        {"indisreplident", kBool, false},
        {"indkey", kInt2Vector, get_key_numbers},
+       {"indcollation", kOidVector, get_key_collations},
+       {"indclass", kOidVector,
+        [=](const Item& item) { return std::vector<ObjectId>(count_columns(item)); }},
        {"indoption", kInt2Vector, get_index_options},
        {"indexprs", kText, format_key_expressions},
        {"indpred", kText, [](const Item& item) {

@@ -5,6 +5,7 @@
 #include <charconv>
 #include <utility>
 
+#include "types/enum_type.h"
 #include "types/integer_range.h"
 #include "types/text.h"
 
@@ -69,7 +70,11 @@ Result<std::int64_t> parse_object_name(TypeId type, std::string_view text,
   if (!text.empty() && std::ranges::all_of(text, is_digit)) {
     return parse_integer(TypeId::kOid, text);
   }
-  if (type == TypeId::kRegtype) return parse_type_name(text);
+  if (type == TypeId::kRegtype) {
+    Result<std::int64_t> oid = parse_type_name(text);
+    if (oid || oid.error()->code != ErrorCode::kUndefinedObject || context.object_names == nullptr)
+      return oid;
+  }
   if (context.object_names == nullptr) return make_syntax_error(type, text);
   return TRY(context.object_names->resolve_oid(type, text));
 }
@@ -79,7 +84,7 @@ void append_object_name(TypeId type, std::uint32_t oid, const EvaluationContext&
   std::optional<std::string> name;
   if (oid == 0) {
     name = "-";
-  } else if (type == TypeId::kRegtype) {
+  } else if (type == TypeId::kRegtype && oid < kFirstEnumOid) {
     if (const std::optional<TypeId> id = find_type_by_oid(oid)) name = format_type({*id});
   } else if (context.object_names != nullptr) {
     name = context.object_names->find_name(type, oid);

@@ -232,7 +232,7 @@ void register_aggregates(Registry& registry) {
   add_sums(registry);
   for (const TypeId type :
        {kInt2, kInt4, kInt8, kOid, kXid8, kNumeric, kFloat4, kFloat8, kText, kBpchar, kDate, kTime,
-        kTimestamp, kTimestampTz, kInterval, kAnyArray}) {
+        kTimestamp, kTimestampTz, kInterval, kAnyArray, kAnyEnum}) {
     registry.add_aggregate("min", {type}, type, create_accumulator<Extreme<false>>);
     registry.add_aggregate("max", {type}, type, create_accumulator<Extreme<true>>);
   }

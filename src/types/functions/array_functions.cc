@@ -164,9 +164,20 @@ void add_containment_operators(Registry& registry) {
                         }));
 }
 
+std::vector<Value> list_enum_values(const Call& call) {
+  std::vector<Value> values;
+  for (const std::string& value :
+       call.context.object_names->list_enum_values(call.signature.argument_types[0])) {
+    values.push_back(Value::from_string(value));
+  }
+  return values;
+}
+
 }  // namespace
 
 void register_array_functions(Registry& registry) {
+  registry.add_function("enum_range", {kAnyEnum}, kAnyArray, adapt<list_enum_values>(),
+                        {.is_strict = false, .volatility = Volatility::kStable});
   using enum DimensionProperty;
   registry.add_function("array_subscript", {kAnyArray, kInt4}, kAnyElement, adapt<get_element>());
   registry.add_function("array_slice", {kAnyArray, kInt4, kInt4}, kAnyArray, adapt<get_slice>());

@@ -60,9 +60,29 @@ void add_interval_shifts(Registry& registry, TypeId result, FunctionOptions opti
                         options);
 }
 
+using Instant = std::optional<std::int64_t>;
+
+// A period includes its start, and its end only if that is the start. A NULL bound is unknown, so
+// the result is NULL unless the known ones decide it.
+std::optional<bool> test_overlap(Instant start, Instant end, Instant other_start,
+                                 Instant other_end) {
+  if (!start || (end && *end < *start)) std::swap(start, end);
+  if (!other_start || (other_end && *other_end < *other_start)) std::swap(other_start, other_end);
+  if (!start || !other_start) return std::nullopt;
+  const Instant earlier_end = *start < *other_start ? end : other_end;
+  if (*start != *other_start && earlier_end && std::max(*start, *other_start) < *earlier_end)
+    return true;
+  if (!end || !other_end) return std::nullopt;
+  return *start == *other_start;
+}
+
 }  // namespace
 
 void register_datetime_arithmetic(Registry& registry) {
+  for (const TypeId type : {kTime, kTimestamp, kTimestampTz}) {
+    registry.add_function("overlaps", {type, type, type, type}, kBool, adapt<test_overlap>(),
+                          kNonStrict);
+  }
   add_commutative<adapt<shift_date<1>>()>(registry, "+", kDate, kInt4, kDate);
   add_commutative<adapt<combine_date_and_time>()>(registry, "+", kDate, kTime, kTimestamp);
   registry.add_operator("-", {kDate, kInt4}, kDate, adapt<shift_date<-1>>());

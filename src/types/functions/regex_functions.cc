@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "types/functions/registry.h"
+#include "types/functions/stored_rows.h"
 #include "types/regex_translation.h"
 #include "types/text.h"
 #include "types/utf8.h"
@@ -156,6 +157,10 @@ class Matcher {
   std::size_t search_offset_ = 0;
 };
 
+bool is_global(std::optional<string_view> flags) {
+  return flags.value_or("").find('g') != string_view::npos;
+}
+
 template <bool kIgnoresCase, bool kIsNegated>
 Result<bool> test_match(string_view text, string_view pattern) {
   return kIsNegated !=
@@ -172,6 +177,17 @@ Result<std::optional<std::vector<Value>>> find_captures(string_view text, string
   Matcher matcher = TRY(Matcher::create(text, pattern, flags));
   if (!TRY(matcher.find_next())) return std::nullopt;
   return TRY(matcher.get_captures());
+}
+
+Result<std::vector<Value>> find_all_captures(string_view text, string_view pattern,
+                                             std::optional<string_view> flags) {
+  Matcher matcher = TRY(Matcher::create(text, pattern, flags, /*allows_global=*/true));
+  std::vector<Value> matches;
+  while ((matches.empty() || is_global(flags)) && TRY(matcher.find_next())) {
+    matches.push_back(Value::from_array(TRY(matcher.get_captures())));
+    TRY(check_array_size(matches.size()));
+  }
+  return matches;
 }
 
 Result<Value> find_first_capture(string_view text, string_view pattern) {
@@ -201,14 +217,14 @@ Result<void> append_replacement(string_view replacement, const Matcher& matcher,
 Result<std::string> replace_matches(string_view text, string_view pattern, string_view replacement,
                                     std::optional<string_view> flags) {
   Matcher matcher = TRY(Matcher::create(text, pattern, flags, /*allows_global=*/true));
-  const bool is_global = flags.value_or("").find('g') != string_view::npos;
+
   std::string result;
   std::size_t copied_size = 0;
   while (TRY(matcher.find_next())) {
     result += text.substr(copied_size, matcher.get_match_start() - copied_size);
     TRY(append_replacement(replacement, matcher, result));
     copied_size = matcher.get_match_end();
-    if (!is_global) break;
+    if (!is_global(flags)) break;
   }
   return result.append(text.substr(copied_size));
 }
@@ -243,6 +259,10 @@ void register_regex_functions(Registry& registry) {
     registry.add_function("regexp_match", parameters, kTextArray, adapt<find_captures>());
     registry.add_function("regexp_split_to_array", parameters, kTextArray,
                           adapt<split_at_matches>());
+    registry.add_set_function("regexp_matches", parameters, {{"", kTextArray}},
+                              list_result_elements<adapt<find_all_captures>()>);
+    registry.add_set_function("regexp_split_to_table", parameters, {{"", kText}},
+                              list_result_elements<adapt<split_at_matches>()>);
   }
   registry.add_function("regexp_replace", {kText, kText, kText}, kText, adapt<replace_matches>());
   registry.add_function("regexp_replace", {kText, kText, kText, kText}, kText,

@@ -26,6 +26,7 @@ Registry build_registry() {
            register_like_operators,
            register_template_functions,
            register_numeric_functions,
+           register_ordered_set_aggregates,
            register_regex_functions,
            register_set_functions,
            register_statistical_aggregates,
@@ -48,6 +49,14 @@ void Registry::add_function(std::string_view name, TypeIds parameters, TypeId re
 void Registry::add_operator(std::string_view name, TypeIds parameters, TypeId result,
                             FunctionPointer implementation, FunctionOptions options) {
   add_scalar(operators, name, parameters, result, implementation, options);
+}
+
+void Registry::add_set_function(std::string_view name, TypeIds parameters,
+                                std::vector<SetFunctionColumn> columns,
+                                decltype(SetFunction::create_generator) create_generator) {
+  Overload overload = {parameters, columns.front().type};
+  set_functions.add_overload(name, std::move(overload),
+                             SetFunction{{}, std::move(columns), create_generator});
 }
 
 void Registry::add_aggregate(std::string_view name, TypeIds parameters, TypeId result,

@@ -98,6 +98,9 @@ struct Registry {
                     FunctionPointer implementation, FunctionOptions options = {});
   void add_aggregate(std::string_view name, TypeIds parameters, TypeId result,
                      decltype(Aggregate::create_accumulator) create_accumulator);
+  void add_set_function(std::string_view name, TypeIds parameters,
+                        std::vector<SetFunctionColumn> columns,
+                        decltype(SetFunction::create_generator) create_generator);
 };
 
 // Returns all built-in routines.
@@ -121,6 +124,7 @@ void register_jsonb_functions(Registry& registry);
 void register_like_operators(Registry& registry);
 void register_template_functions(Registry& registry);
 void register_numeric_functions(Registry& registry);
+void register_ordered_set_aggregates(Registry& registry);
 void register_regex_functions(Registry& registry);
 void register_set_functions(Registry& registry);
 void register_statistical_aggregates(Registry& registry);

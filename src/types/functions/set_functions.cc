@@ -7,6 +7,7 @@
 #include "types/datetime/arithmetic.h"
 #include "types/datetime/calendar.h"
 #include "types/functions/registry.h"
+#include "types/functions/stored_rows.h"
 #include "types/json/json_access.h"
 #include "types/numeric/numeric.h"
 
@@ -15,25 +16,6 @@ namespace {
 
 using enum TypeId;
 using Generator = Result<std::unique_ptr<RowGenerator>>;
-
-// Returns rows that were computed in advance.
-class StoredRows final : public RowGenerator {
- public:
-  // values holds the rows one after another.
-  explicit StoredRows(std::vector<Value> values) : values_(std::move(values)) {}
-
-  Result<bool> generate_row(std::span<Value> row) override {
-    if (next_index_ == values_.size()) return false;
-    for (Value& column : row) {
-      column = std::move(values_[next_index_++]);
-    }
-    return true;
-  }
-
- private:
-  std::vector<Value> values_;
-  std::size_t next_index_ = 0;
-};
 
 class Series final : public RowGenerator {
  public:
@@ -141,19 +123,12 @@ Generator list_json_members(const Call& call) {
   return std::make_unique<StoredRows>(std::move(values));
 }
 
-void add_set_function(Registry& registry, std::string_view name, TypeIds parameters,
-                      std::vector<SetFunctionColumn> columns, Generator (*create)(const Call&)) {
-  Overload overload = {parameters, columns.front().type};
-  registry.set_functions.add_overload(name, std::move(overload),
-                                      SetFunction{{}, std::move(columns), create});
-}
-
 template <TypeId kType>
 void add_json_functions(Registry& registry) {
   const auto add_function = [&](std::string_view suffix, std::vector<SetFunctionColumn> columns,
                                 Generator (*create)(const Call&)) {
-    add_set_function(registry, fmt::format("{}_{}", get_type_info(kType).name, suffix), {kType},
-                     std::move(columns), create);
+    registry.add_set_function(fmt::format("{}_{}", get_type_info(kType).name, suffix), {kType},
+                              std::move(columns), create);
   };
   add_function("array_elements", {{"value", kType}}, list_json_elements);
   add_function("array_elements_text", {{"value", kText}}, list_json_elements);
@@ -166,24 +141,24 @@ void add_json_functions(Registry& registry) {
 
 void register_set_functions(Registry& registry) {
   for (const TypeId type : {kInt4, kInt8, kNumeric}) {
-    add_set_function(registry, "generate_series", {type, type}, {{"", type}}, create_series);
-    add_set_function(registry, "generate_series", {type, type, type}, {{"", type}}, create_series);
+    registry.add_set_function("generate_series", {type, type}, {{"", type}}, create_series);
+    registry.add_set_function("generate_series", {type, type, type}, {{"", type}}, create_series);
   }
   for (const TypeId type : {kTimestamp, kTimestampTz}) {
-    add_set_function(registry, "generate_series", {type, type, kInterval}, {{"", type}},
-                     create_series);
+    registry.add_set_function("generate_series", {type, type, kInterval}, {{"", type}},
+                              create_series);
   }
-  add_set_function(registry, "unnest", {kAnyArray}, {{"", kAnyElement}}, list_elements);
-  add_set_function(registry, "generate_subscripts", {kAnyArray, kInt4}, {{"", kInt4}},
-                   list_subscripts);
+  registry.add_set_function("unnest", {kAnyArray}, {{"", kAnyElement}}, list_elements);
+  registry.add_set_function("generate_subscripts", {kAnyArray, kInt4}, {{"", kInt4}},
+                            list_subscripts);
   add_json_functions<kJson>(registry);
   add_json_functions<kJsonb>(registry);
 
   // The JDBC driver and psql call these two. No table is partitioned.
-  add_set_function(registry, "_pg_expandarray", {kAnyArray}, {{"x", kAnyElement}, {"n", kInt4}},
-                   list_numbered_elements);
-  add_set_function(
-      registry, "pg_partition_ancestors", {kRegclass}, {{"relid", kRegclass}},
+  registry.add_set_function("_pg_expandarray", {kAnyArray}, {{"x", kAnyElement}, {"n", kInt4}},
+                            list_numbered_elements);
+  registry.add_set_function(
+      "pg_partition_ancestors", {kRegclass}, {{"relid", kRegclass}},
       [](const Call&) -> Generator { return std::make_unique<StoredRows>(std::vector<Value>()); });
 }
 

@@ -22,9 +22,9 @@ constexpr const char* kFunctionNames =
     "host hostmask int4multirange int4range int8multirange int8range is_normalized isclosed "
     "isempty isopen json_object json_strip_nulls jsonb_insert jsonb_object jsonb_set_lax line "
     "lower_inc lower_inf lseg makeaclitem masklen mode multirange netmask network normalize "
-    "npoints nummultirange numnode numrange oidvectortypes overlaps parse_ident path pclose "
+    "npoints nummultirange numnode numrange oidvectortypes  parse_ident path pclose "
     "percent_rank percentile_cont percentile_disc phraseto_tsquery plainto_tsquery point polygon "
-    "popen querytree radius regexp_count regexp_instr regexp_matches regexp_split_to_table "
+    "popen querytree radius regexp_count regexp_instr  "
     "regexp_substr row_security_active row_to_json set_bit set_byte set_masklen setseed setweight "
     "shobj_description sind slope string_to_table strip tand timeofday to_ascii to_number "
     "to_tsquery to_tsvector trim_array tsmultirange tsquery_phrase tsrange tstzmultirange "
@@ -44,6 +44,12 @@ void add_function_overloads(OverloadTable<Function>& functions) {
   functions.add_unsupported_overload("array_position",
                                      {kAnyCompatibleArray, kAnyCompatible, kInt4});
   functions.add_unsupported_overload("array_to_json", {kAnyArray, kBool});
+  functions.add_unsupported_overload("enum_range", {kAnyEnum, kAnyEnum});
+  for (const TypeId type : {kTime, kTimestamp, kTimestampTz}) {
+    functions.add_unsupported_overload("overlaps", {type, kInterval, type, kInterval});
+    functions.add_unsupported_overload("overlaps", {type, kInterval, type, type});
+    functions.add_unsupported_overload("overlaps", {type, type, type, kInterval});
+  }
   functions.add_unsupported_overload("gcd", {kNumeric, kNumeric});
   functions.add_unsupported_overload("lcm", {kNumeric, kNumeric});
   functions.add_unsupported_overload("length", {kBytea, kName});

@@ -151,6 +151,11 @@ std::string QueryGenerator::generate_condition(const Columns& columns, int depth
 
 std::string QueryGenerator::generate_aggregate(const Columns& local_columns) {
   if (is_chosen(20)) return "count(*)";
+  if (is_chosen(8)) {
+    return fmt::format("{} WITHIN GROUP (ORDER BY {}{})::bigint",
+                       choose_string({"mode()", "percentile_disc(0.3)", "percentile_cont(0.75)"}),
+                       choose_string(local_columns), choose_string({"", " DESC"}));
+  }
   return fmt::format(
       "{}({}{}){}::bigint", choose_string({"count", "sum", "min", "max", "min", "max"}),
       is_chosen(15) ? "DISTINCT " : "", choose_string(local_columns),
@@ -216,13 +221,19 @@ std::string QueryGenerator::generate_select(const Columns& outer, int column_cou
   }
   Columns keys(choose_number(0, 2));
   std::ranges::generate(keys, [&] { return choose_string(local); });
+  std::string grouping = fmt::to_string(fmt::join(keys, ", "));
+  const bool has_sets = !keys.empty() && is_chosen(25);
+  if (has_sets)
+    grouping = fmt::format("{} ({})", choose_string({"ROLLUP", "CUBE", "GROUPING SETS"}), grouping);
   const auto generate_item = [&] {
+    if (has_sets && is_chosen(15)) return fmt::format("GROUPING({})", choose_string(keys));
+    // A subquery cannot read a key of a grouping set.
     return keys.empty() || is_chosen(40) ? generate_aggregate(local)
-                                         : generate_value(keys, depth - 1);
+                                         : generate_value(keys, has_sets ? 0 : depth - 1);
   };
   return fmt::format("SELECT {}{} FROM {}{}{}{}{}", distinct,
                      generate_list(column_count, generate_item), from, where,
-                     keys.empty() ? "" : " GROUP BY ", fmt::join(keys, ", "),
+                     keys.empty() ? "" : " GROUP BY ", grouping,
                      is_chosen(25) ? " HAVING " + generate_item() + " > 1" : "");
 }
 
