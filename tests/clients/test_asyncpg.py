@@ -70,16 +70,12 @@ def test_timeout_cancels_the_statement(run_with_pool):
     assert run_with_pool(sleep_then_select) == "north"
 
 
-def test_binary_enum_values(parameters):
-    async def exchange_values():
-        connection = await asyncpg.connect(
-            host=parameters["host"], port=parameters["port"], user=parameters["user"],
-            password=parameters["password"], database=parameters["dbname"])
-        await connection.execute("CREATE TYPE size AS ENUM ('small', 'large')")
-        row = await connection.fetchrow(
+def test_enum_values_round_trip(run_with_pool):
+    async def check_values(pool):
+        await pool.execute("CREATE TYPE size AS ENUM ('small', 'large')")
+        row = await pool.fetchrow(
             "SELECT greatest($1::size, 'small'), $2::size[]", "large", ["small", None])
-        await connection.execute("DROP TYPE size")
-        await connection.close()
-        return tuple(row)
+        assert tuple(row) == ("large", ["small", None])
+        await pool.execute("DROP TYPE size")
 
-    assert asyncio.run(exchange_values()) == ("large", ["small", None])
+    run_with_pool(check_values)

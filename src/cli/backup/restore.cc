@@ -60,8 +60,9 @@ class RestoreJob {
     const bench::Rows steps =
         TRY(connections_.front().execute("SELECT 1 FROM quorate_restore_script LIMIT 1"));
     if (steps.empty()) return {};
-    return make_error(ErrorCode::kObjectNotInPrerequisiteState,
-                      "the target database is not empty: it has tables, views, sequences or roles");
+    return make_error(
+        ErrorCode::kObjectNotInPrerequisiteState,
+        "the target database is not empty: it has tables, views, sequences, types or roles");
   }
 
   Result<void> run_stage(const RestoreStage& stage) {

@@ -140,7 +140,8 @@ Result<plan::AggregateCall> bind_ordered_set_call(const Clause& clause, ast::Fun
   if (!is_aggregate_name(syntax.name.name) || syntax.order_by.size() != 1) {
     return make_unsupported_error(fmt::format("this use of WITHIN GROUP with {}", name));
   }
-  std::vector<ast::Expression> arguments{syntax.order_by[0].expression};
+  const ast::SortItem item = std::exchange(syntax.order_by, {}).front();
+  std::vector<ast::Expression> arguments{item.expression};
   arguments.insert(arguments.end(), direct_arguments.begin(), direct_arguments.end());
   const int volatile_call_count = clause.state.volatile_call_count;
   Result<plan::AggregateCall> call = bind_aggregate_call(clause, syntax, arguments);
@@ -148,6 +149,9 @@ Result<plan::AggregateCall> bind_ordered_set_call(const Clause& clause, ast::Fun
     return make_unsupported_error(fmt::format("{} with these arguments", name));
   }
   if (!call) return call;
+  TRY(check_comparable(call->arguments[0].type.id));
+  call->sort_values.push_back(TRY(clause.state.copy_expression(call->arguments[0])));
+  call->sort_orders.push_back({item.direction.is_descending, item.direction.are_nulls_first});
   const plan::SlotSet slots =
       call->arguments.size() > 1 ? get_read_slots(call->arguments[1]) : plan::SlotSet();
   if (clause.state.volatile_call_count != volatile_call_count ||

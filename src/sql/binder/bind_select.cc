@@ -46,7 +46,8 @@ Result<void> append_select_item(const Clause& clause, const ast::SelectItem& ite
   } else {
     output.fields = std::move(columns);
   }
-  output.name = item.alias.empty() ? choose_column_name(expression) : item.alias;
+  output.name =
+      item.alias.empty() ? choose_column_name(expression, clause.state.subquery_names) : item.alias;
   outputs.push_back(std::move(output));
   return {};
 }

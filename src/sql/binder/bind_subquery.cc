@@ -20,8 +20,9 @@ Result<BoundSubquery> bind_inner_query(const Clause& clause, const ast::Query& s
     return make_unsupported_error(fmt::format("a subquery in {}", clause.name));
   }
   const int initial_volatile_call_count = clause.state.volatile_call_count;
-  plan::Query query =
-      TRY(finish_query(clause.state, TRY(bind_query(clause.state, clause.scope, syntax))));
+  BoundQuery bound = TRY(bind_query(clause.state, clause.scope, syntax));
+  if (!bound.columns.empty()) clause.state.subquery_names[&syntax] = bound.columns[0].name;
+  plan::Query query = TRY(finish_query(clause.state, std::move(bound)));
   return BoundSubquery{std::move(query),
                        clause.state.volatile_call_count != initial_volatile_call_count};
 }

@@ -11,6 +11,8 @@ struct ColumnName {
   std::string_view text = kDefaultName;
   // A weak name gives way to that of an enclosing cast or CASE.
   bool is_weak = true;
+  // If set, the name is that of its column.
+  const ast::Query* subquery = nullptr;
 };
 
 ColumnName derive_name(const ast::Expression& expression);
@@ -18,17 +20,6 @@ ColumnName derive_name(const ast::Expression& expression);
 ColumnName get_strong_name(const ast::Expression& expression, std::string_view fallback) {
   const ColumnName name = derive_name(expression);
   return name.is_weak ? ColumnName{fallback} : name;
-}
-
-std::string_view get_first_column_name(const ast::Query& query) {
-  if (const auto* operation = std::get_if<ast::SetOperation>(&query.body)) {
-    return get_first_column_name(*operation->left);
-  }
-  const auto* select = std::get_if<ast::Select>(&query.body);
-  if (select == nullptr) return "column1";
-  if (select->items.empty()) return kDefaultName;
-  const ast::SelectItem& item = select->items[0];
-  return item.alias.empty() ? derive_name(item.expression).text : item.alias;
 }
 
 struct NameVisitor {
@@ -53,7 +44,7 @@ struct NameVisitor {
       case ast::Subquery::Kind::kArray:
         return {"array", false};
       case ast::Subquery::Kind::kScalar:
-        return {get_first_column_name(*subquery.query), false};
+        return {.is_weak = false, .subquery = subquery.query.get()};
       default:
         return {};
     }
@@ -92,8 +83,11 @@ ColumnName derive_name(const ast::Expression& expression) {
 
 }  // namespace
 
-std::string choose_column_name(const ast::Expression& expression) {
-  return std::string(derive_name(expression).text);
+std::string choose_column_name(const ast::Expression& expression,
+                               const SubqueryNames& subquery_names) {
+  const ColumnName name = derive_name(expression);
+  const auto entry = subquery_names.find(name.subquery);
+  return entry != subquery_names.end() ? entry->second : std::string(name.text);
 }
 
 }  // namespace quorate::binder

@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "sql/binder/binding_trace.h"
+#include "sql/binder/column_name.h"
 #include "sql/catalog/statement_context.h"
 #include "sql/plan/plan.h"
 
@@ -63,6 +64,7 @@ class StatementState {
   Plan& plan;
   // A construct is volatile if this grows while it is bound.
   int volatile_call_count = 0;
+  SubqueryNames subquery_names;
   // The innermost view whose definition is being bound.
   const ViewSchema* current_view = nullptr;
   // Null unless DDL asks for it.

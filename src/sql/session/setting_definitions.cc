@@ -247,6 +247,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"client_encoding", "UTF8", accept_encoding, kReported},
     {"client_min_messages", "notice", store_message_level},
     {"DateStyle", "ISO, MDY", store_date_style, kReported},
+    {"default_table_access_method", "heap"},
     {"default_transaction_deferrable", "off", accept_boolean},
     {"default_transaction_isolation", "repeatable read",
      store_isolation<&Values::is_serializable_by_default>},

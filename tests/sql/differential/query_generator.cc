@@ -231,10 +231,12 @@ std::string QueryGenerator::generate_select(const Columns& outer, int column_cou
     return keys.empty() || is_chosen(40) ? generate_aggregate(local)
                                          : generate_value(keys, has_sets ? 0 : depth - 1);
   };
-  return fmt::format("SELECT {}{} FROM {}{}{}{}{}", distinct,
-                     generate_list(column_count, generate_item), from, where,
-                     keys.empty() ? "" : " GROUP BY ", grouping,
-                     is_chosen(25) ? " HAVING " + generate_item() + " > 1" : "");
+  const std::string text = fmt::format("SELECT {}{} FROM {}{}{}{}{}", distinct,
+                                       generate_list(column_count, generate_item), from, where,
+                                       keys.empty() ? "" : " GROUP BY ", grouping,
+                                       is_chosen(25) ? " HAVING " + generate_item() + " > 1" : "");
+  // PostgreSQL 15 omits the sort of a key that WHERE makes constant, though a set makes it NULL.
+  return has_sets ? fmt::format("SELECT * FROM ({} OFFSET 0) grouped", text) : text;
 }
 
 // A LIMIT comes with an order on all columns, so that it selects the same rows everywhere.

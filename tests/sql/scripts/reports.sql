@@ -51,3 +51,6 @@ SELECT details[true] FROM charges;
 -- unsupported
 TABLE pg_stat_activity;
 TABLE information_schema.routines;
+
+-- A subquery names its column, also through a wildcard.
+SELECT (VALUES (1)), (SELECT * FROM (SELECT max(id) FROM charges) latest)::text;
