@@ -1,0 +1,116 @@
+// Replicas move while attempts are undecided, peers are silent or copies are unfinished.
+
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace quorate::simulation {
+namespace {
+
+// Nodes 6 and 7 replace nodes 0 and 1.
+class MembershipTest : public Scenario {
+ protected:
+  static constexpr NodeId kLearner = get_storage_id(6);
+
+  // Returns when kLearner is the learner of segment 0 and log 0, and stays so until the returned
+  // rule is removed.
+  RuleId start_replacement() {
+    commit(kWriterA, plan_increment({kX}));
+    const RuleId no_pages = drop<CopyPagesReply>(kAnyNode, kAnyNode);
+    wait_until_ready({get_cluster().add_storage_node(), get_cluster().add_storage_node()});
+    for (const NodeId node : select_storage({0, 1})) {
+      run_for(1s);
+      get_cluster().set_draining(kWriterA, node, true);
+    }
+    run_for(10s);
+    const auto& move = get_cluster().get_placement().get_membership().groups.front().move;
+    CHECK(move && move->learner == kLearner);
+    return no_pages;
+  }
+
+  bool is_promoted(NodeId node) {
+    return std::ranges::count(get_cluster().get_placement().get_segment_replicas(0), node) > 0;
+  }
+
+  // Returns whether kLearner sends a message of type T about log 0 within duration.
+  template <typename T>
+  bool sends_status_within(Duration duration) {
+    bool was_sent = false;
+    const RuleId rule = add_rule<T>({kLearner}, kAnyNode, [&](const Envelope& envelope) {
+      was_sent = was_sent || envelope.get_if<T>()->status.slot == 0;
+      return true;
+    });
+    run_for(duration);
+    remove_rule(rule);
+    return was_sent;
+  }
+
+  // Lets writer B try to commit on kX, unknown to writer C, once both moves have had time to end.
+  void race_with_new_replicas(RuleId no_pages, RuleId blocker) {
+    remove_rule(no_pages);
+    run_for(2500ms);
+    drop<ChosenEntry>(kAnyNode, {kWriterC});
+    drop<FetchReply>(kAnyNode, {kWriterC});
+    drop<WatchReply>(kAnyNode, {kWriterC});
+    start(kWriterB, plan_increment({kX}));
+    run_for(50ms);
+    remove_rule(blocker);
+    run_for(3s);
+  }
+
+ private:
+  void adjust_options(ClusterOptions& options) override {
+    options.changes_membership = true;
+    options.engine.membership.change_interval = 50ms;
+  }
+};
+
+TEST_F(MembershipTest, PromotedReplicasDoNotVoteAgainstAnAppendedAttempt) {
+  const RuleId no_pages = start_replacement();
+  drop<VoteRequest>({kWriterC}, select_storage({4, 5, 6, 7}));
+  const RuleId no_appends = drop<AppendRequest>({kWriterC}, kAnyNode);
+  start(kWriterC, plan_increment({kX}));
+  wait_for_message<VoteReply>(select_storage({0}));
+  run_for(10ms);
+  race_with_new_replicas(no_pages, no_appends);
+}
+
+TEST_F(MembershipTest, VotesOfReplacedReplicasDoNotCommitAWaitingAttempt) {
+  const RuleId no_pages = start_replacement();
+  // The second attempt wins on nodes 0 to 3, and waits for the first.
+  const RuleId no_first_votes = drop<VoteRequest>({kWriterC}, kAnyNode);
+  start(kWriterC, plan_increment({kZ}));
+  run_for(2ms);
+  remove_rule(no_first_votes);
+  const RuleId few_votes = drop<VoteRequest>({kWriterC}, select_storage({4, 5, 6, 7}));
+  start(kWriterC, plan_increment({kZ, kX}));
+  run_for(5ms);
+  remove_rule(few_votes);
+  race_with_new_replicas(no_pages, drop<VoteRequest>({kWriterC}, kAnyNode));
+}
+
+TEST_F(MembershipTest, PromotedLogReplicaTakesNoPartWithOnlyThreePeers) {
+  const RuleId no_pages = start_replacement();
+  drop<RestartReply>(select_storage({4, 5}), {kLearner});
+  remove_rule(no_pages);
+  wait_until([&] { return is_promoted(kLearner); });
+  EXPECT_FALSE(sends_status_within<LogStatusReport>(3s));
+
+  restart(select_storage({5}));
+  EXPECT_FALSE(sends_status_within<RestartReply>(1s));
+}
+
+TEST_F(MembershipTest, LearnerIsPromotedOnlyWithItsPagesAndFiveReadyPeers) {
+  const RuleId no_pages = start_replacement();
+  EXPECT_FALSE(is_promoted(kLearner));
+
+  crash(select_storage({5}));
+  run_for(1s);
+  remove_rule(no_pages);
+  run_for(3s);
+  EXPECT_FALSE(is_promoted(kLearner));
+
+  restart(select_storage({5}));
+  wait_until([&] { return is_promoted(kLearner); });
+}
+
+}  // namespace
+}  // namespace quorate::simulation
