@@ -71,6 +71,11 @@ def test_copy_reads_an_ambiguous_date_only_in_a_chosen_order(
         assert expected in psql(script)
 
 
+def test_describe_enum(psql):
+    lines = psql("CREATE TYPE lane AS ENUM ('fast');\n\\dT+\nDROP TYPE lane")
+    assert "public | lane | lane | 4 | fast | quorate | |" in lines, "\n".join(lines)
+
+
 def test_roles(psql, run_client, environment):
     psql("CREATE USER clerk; GRANT SELECT, INSERT ON depots TO clerk")
     # With setsid, psql has no terminal and reads the password from standard input.

@@ -1,4 +1,5 @@
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -110,3 +111,21 @@ def test_time_literal_is_read_when_its_statement_is_prepared(dsn):
 
         assert select_now(prepare=False) < select_now(prepare=False)
         assert select_now(prepare=True) == select_now(prepare=True)
+
+
+def test_skip_locked_gives_each_job_to_one_worker(dsn, writers):
+    job_count = 200
+
+    def claim_jobs(writer):
+        claim = ("UPDATE jobs SET is_claimed = true WHERE id = (SELECT id FROM jobs WHERE NOT "
+                 "is_claimed ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id")
+        with psycopg.connect(writer["dsn"], autocommit=True) as connection:
+            return [job_id for job_id, in iter(lambda: connection.execute(claim).fetchone(), None)]
+
+    with psycopg.connect(dsn, autocommit=True) as connection:
+        connection.execute("CREATE TABLE jobs (id int PRIMARY KEY, is_claimed bool)")
+        connection.execute(f"INSERT INTO jobs SELECT generate_series(1, {job_count}), false")
+        with ThreadPoolExecutor() as executor:
+            claimed_ids = sum(executor.map(claim_jobs, writers * 2), [])
+        connection.execute("DROP TABLE jobs")
+    assert sorted(claimed_ids) == list(range(1, job_count + 1))

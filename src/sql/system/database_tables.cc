@@ -64,7 +64,8 @@ void add_pg_type(SystemObjects& objects) {
        {"typtypmod", kInt4, kNoTypmod},
        {"typndims", kInt4, 0},
        {"typcollation", kOid, [](const Item& item) { return get_collation_id(item.id); }},
-       {"typdefault", kText, kNull}});
+       {"typdefault", kText, kNull},
+       {"typacl", kTextArray, kNull}});
 }
 
 struct EnumLabelEntry {
