@@ -71,7 +71,7 @@ def test_reflection(engine):
 
 def test_enum_and_computed_column(engine):
     table = sa.Table(
-        "charges", sa.MetaData(), sa.Column("id", sa.Integer, primary_key=True),
+        "surcharges", sa.MetaData(), sa.Column("id", sa.Integer, primary_key=True),
         sa.Column("stage", sa.Enum("open", "billed", name="charge_stage"), server_default="open"),
         sa.Column("doubled", sa.Integer, sa.Computed("id * 2", persisted=True)))
     table.metadata.create_all(engine)
@@ -80,7 +80,7 @@ def test_enum_and_computed_column(engine):
         connection.execute(table.insert().values())
         rows = connection.execute(sa.select(table).order_by(table.c.stage)).all()
     assert rows == [(2, "open", 4), (1, "billed", 2)]
-    reflected = sa.Table("charges", sa.MetaData(), autoload_with=engine)
+    reflected = sa.Table("surcharges", sa.MetaData(), autoload_with=engine)
     assert reflected.c.stage.type.enums == ["open", "billed"]
     assert reflected.c.doubled.computed.persisted
     table.metadata.drop_all(engine)
