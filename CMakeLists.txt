@@ -19,7 +19,7 @@ add_layer(base fmt::fmt tl::expected Boost::headers absl::flat_hash_map absl::fl
           absl::btree absl::inlined_vector absl::function_ref absl::any_invocable absl::strings
           absl::cleanup spdlog::spdlog isal)
 add_layer(runtime base Boost::context rocksdb OpenSSL::SSL Threads::Threads)
-add_layer(page base)
+add_layer(page base lz4)
 add_layer(protocol page runtime)
 add_layer(btree page)
 add_layer(storage protocol)

@@ -53,6 +53,9 @@ class PageSource {
   // Reports a split by this transaction. Its separator is added to the parent by a later one.
   virtual void report_split(Separator separator) = 0;
 
+  // Reports that ascending insertions have filled leaf and moved on, so it is unlikely to change.
+  virtual void report_filled_leaf(PageId /*leaf*/) {}
+
   // Reports that a search followed the right link of a committed page, so the parent lacks
   // separator.
   virtual void report_missing_separator(Separator separator) = 0;

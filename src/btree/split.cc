@@ -110,6 +110,9 @@ void split_page(PageSource& source, TreeId tree, PageHandle page, SplitPoint poi
 
 void split_for_insertion(PageSource& source, TreeId tree, PageHandle page, std::string_view key) {
   SplitPoint point = choose_split_point(*page.image, key);
+  if (page.image->is_leaf() && page.id != tree && point.separator == key) {
+    source.report_filled_leaf(page.id);
+  }
   split_page(source, tree, std::move(page), std::move(point));
 }
 

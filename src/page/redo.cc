@@ -1,12 +1,16 @@
 #include "page/redo.h"
 
+#include <lz4.h>
+
+#include <limits>
+
 #include "base/check.h"
 #include "base/codec.h"
 
 namespace quorate {
 namespace {
 
-// Each overload returns false, and changes nothing, if the operation does not fit the page.
+// Each overload returns false if the operation does not fit the page.
 
 bool apply_operation(Page& page, const FormatPage& operation) {
   if (operation.high_key.size() > Page::kCapacity) return false;
@@ -47,6 +51,14 @@ bool apply_operation(Page& page, const TruncatePage& operation) {
   return true;
 }
 
+bool apply_operation(Page& page, const CompressedRedo& operation) {
+  std::string redo(operation.size, '\0');
+  return LZ4_decompress_safe(operation.block.data(), redo.data(),
+                             static_cast<int>(operation.block.size()),
+                             operation.size) == operation.size &&
+         apply_redo(page, redo);
+}
+
 }  // namespace
 
 Result<void> apply_redo(Page& page, std::string_view redo) {
@@ -82,6 +94,15 @@ std::string encode_page_image(const Page& page) {
                                               .value = page.get_value(index)}));
   }
   return redo;
+}
+
+void compress_redo(std::string& redo) {
+  if (redo.size() > std::numeric_limits<std::uint16_t>::max()) return;
+  const auto size = static_cast<std::uint16_t>(redo.size());
+  std::string block(size - size / 8, '\0');
+  block.resize(
+      LZ4_compress_default(redo.data(), block.data(), size, static_cast<int>(block.size())));
+  if (!block.empty()) redo = encode(PageOperation(CompressedRedo{size, block}));
 }
 
 void PageEditor::apply(const PageOperation& operation) {

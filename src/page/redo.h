@@ -41,8 +41,16 @@ struct TruncatePage {
   std::string_view high_key;
 };
 
+// Stands for a sequence of the other operations.
+struct CompressedRedo {
+  std::uint16_t size = 0;
+  // An LZ4 block that expands to size bytes.
+  std::string_view block;
+};
+
 // Redo is a sequence of encoded operations. The order of the alternatives is part of the format.
-using PageOperation = std::variant<FormatPage, InsertEntry, EraseEntry, PatchValue, TruncatePage>;
+using PageOperation =
+    std::variant<FormatPage, InsertEntry, EraseEntry, PatchValue, TruncatePage, CompressedRedo>;
 
 // The one function by which writers and replicas change pages. Fails with kDataCorrupted, leaving
 // the page partly changed, if redo is malformed or does not fit the page.
@@ -53,6 +61,9 @@ void prefetch_redo_target(const Page& page, std::string_view redo);
 
 // Returns redo that turns any page into a copy of page.
 std::string encode_page_image(const Page& page);
+
+// Replaces redo by an equivalent CompressedRedo, unless that would save little.
+void compress_redo(std::string& redo);
 
 // Changes a page and records the redo.
 class PageEditor {

@@ -1,5 +1,7 @@
 #include "txn/page_transaction.h"
 
+#include <ranges>
+
 #include "base/probe.h"
 #include "btree/search.h"
 #include "btree/tree_cursor.h"
@@ -14,6 +16,8 @@ namespace {
 constexpr std::size_t kMaxPageCount = 262'144;
 constexpr std::size_t kMaxRedoBytes = std::size_t{96} << 20U;
 constexpr std::size_t kPagesPerSpillAttempt = 256;
+// Filled leaves are spilled this many times as often as other pages, which may change again.
+constexpr std::size_t kFilledLeafSpillRate = 16;
 
 Failure make_spill_error() {
   return make_error(ErrorCode::kUnavailable, "could not store the pages of a large transaction");
@@ -177,28 +181,34 @@ Result<void> PageTransaction::finish_write() {
     unposted_splits_.pop_back();
     TRY(post_separator(*this, split));
   }
-  if (buffer_.get_page_count() >= next_spill_page_count_) return spill_private_pages();
+  if (buffer_.get_page_count() >= next_spill_page_count_) {
+    TRY(spill_private_pages([](PageId) { return true; }));
+    next_spill_page_count_ = buffer_.get_page_count() + spills_.get_spill_page_count();
+  } else if (filled_leaves_.size() * kFilledLeafSpillRate >= spills_.get_spill_page_count()) {
+    TRY(spill_private_pages([this](PageId page) { return filled_leaves_.contains(page); }));
+  }
   return {};
 }
 
 // Commits the pages that this transaction allocated ahead of it. Nothing refers to them until it
 // commits, so that is invisible, and a bulk load needs neither much memory nor a huge log entry.
-Result<void> PageTransaction::spill_private_pages() {
+Result<void> PageTransaction::spill_private_pages(absl::FunctionRef<bool(PageId)> is_selected) {
   // A rollback makes the pages allocated since the last savepoint unreachable, but restores others.
   const std::uint64_t generation = buffer_.get_savepoint_generation();
   const auto witness = spill_witnesses_.find(generation);
   std::vector<PageAccess> pages = buffer_.take_pages([&](PageId page) {
     const auto allocation = private_pages_.find(page);
-    return allocation != private_pages_.end() && allocation->second == generation &&
-           (witness == spill_witnesses_.end() || witness->second != page);
+    return allocation != private_pages_.end() &&
+           allocation->second.savepoint_generation == generation &&
+           (witness == spill_witnesses_.end() || witness->second != page) && is_selected(page);
   });
+  filled_leaves_.clear();
   is_long_ = true;
   Result<void> result = register_spill(pages);
-  next_spill_page_count_ = buffer_.get_page_count() + spills_.get_spill_page_count();
   for (std::span rest = pages; result && !rest.empty();) {
     const std::span batch = rest.first(std::min(rest.size(), kPagesPerSpillAttempt));
     rest = rest.subspan(batch.size());
-    result = commit_spill(batch);
+    result = submit_spill(batch);
   }
   has_lost_pages_ |= !result;
   return result;
@@ -207,7 +217,9 @@ Result<void> PageTransaction::spill_private_pages() {
 Result<void> PageTransaction::register_spill(const std::vector<PageAccess>& pages) {
   std::vector<PageId> new_pages;
   for (const PageAccess& access : pages) {
-    if (access.base_version == 0) new_pages.push_back(access.page);
+    if (!std::exchange(private_pages_[access.page].is_registered, true)) {
+      new_pages.push_back(access.page);
+    }
   }
   if (new_pages.empty()) return {};
   TreeId& witness = spill_witnesses_[buffer_.get_savepoint_generation()];
@@ -217,18 +229,37 @@ Result<void> PageTransaction::register_spill(const std::vector<PageAccess>& page
     edit_page(std::move(root)).apply(FormatPage());
     TRY(store_entry(*this, witness, "", "", OnExistingKey::kReplace));
   }
+  // Doubles the pages of the transaction, so that a small one leaves few ids unused.
+  reserved_pages_.resize(std::min(private_pages_.size(), spills_.get_spill_page_count()));
+  for (PageId& page : std::views::reverse(reserved_pages_)) {
+    page = new_pages.emplace_back(writer_.allocate_page());
+  }
+  reservation_generation_ = buffer_.get_savepoint_generation();
   if (!spills_.register_pages(witness, new_pages)) return make_spill_error();
   return {};
 }
 
-Result<void> PageTransaction::commit_spill(std::span<PageAccess> pages) {
+Result<void> PageTransaction::submit_spill(std::span<PageAccess> pages) {
   PROBE("txn.spilled_pages");
-  if (writer_.get_recovery_count() != recovery_count_) return view_.request_restart();
   const auto attempt = std::make_shared<Attempt>();
-  std::ranges::move(pages, std::back_inserter(attempt->pages));
+  for (PageAccess& access : pages) {
+    // Each byte is sent to every replica twice, and to every writer.
+    compress_redo(access.redo);
+    attempt->pages.push_back(std::move(access));
+  }
+  TRY(wait_for_spill());
+  if (writer_.get_recovery_count() != recovery_count_) return view_.request_restart();
+  pending_spill_ = attempt;
   writer_.submit(attempt);
+  return {};
+}
+
+Result<void> PageTransaction::wait_for_spill() {
+  const AttemptRef attempt = std::exchange(pending_spill_, nullptr);
+  if (!attempt) return {};
   fiber_.wait_until(attempt->on_settled, [&] { return attempt->is_settled(); });
   if (attempt->state == AttemptState::kCommitted) return {};
+  has_lost_pages_ = true;
   if (attempt->abort_reason && attempt->abort_reason->cause != AbortCause::kNoQuorum) {
     return view_.request_restart();
   }
@@ -236,6 +267,7 @@ Result<void> PageTransaction::commit_spill(std::span<PageAccess> pages) {
 }
 
 Result<PageHandle> PageTransaction::read_spilled_page(PageId id) {
+  TRY(wait_for_spill());
   PageHandle page = TRY(view_.read_newest_page(id));
   // Once the epoch has ended, any writer may free the page.
   if (writer_.get_recovery_count() != recovery_count_) return view_.request_restart();
@@ -279,8 +311,11 @@ PageEditor PageTransaction::edit_page(PageHandle handle) {
 }
 
 PageHandle PageTransaction::allocate_page() {
-  const PageId id = writer_.allocate_page();
-  private_pages_.emplace(id, buffer_.get_savepoint_generation());
+  const std::uint64_t generation = buffer_.get_savepoint_generation();
+  const bool is_reserved = !reserved_pages_.empty() && reservation_generation_ == generation;
+  const PageId id = is_reserved ? reserved_pages_.back() : writer_.allocate_page();
+  if (is_reserved) reserved_pages_.pop_back();
+  private_pages_.emplace(id, Allocation{generation, is_reserved});
   return {.id = id, .image = create_empty_page()};
 }
 
@@ -294,6 +329,10 @@ void PageTransaction::report_split(Separator separator) {
   }
 }
 
+void PageTransaction::report_filled_leaf(PageId leaf) {
+  if (private_pages_.contains(leaf)) filled_leaves_.insert(leaf);
+}
+
 void PageTransaction::report_underfull_leaf(TreeId tree, PageId leaf, std::string_view key) {
   maintenance_.add_underfull_leaf(leaf, {tree, std::string(key)}, writer_.get_context().get_time());
 }
@@ -301,6 +340,8 @@ void PageTransaction::report_underfull_leaf(TreeId tree, PageId leaf, std::strin
 // --- Binding ---
 
 Result<AttemptRef> PageTransaction::bind() {
+  // find_conflict reports a failure, as has_lost_pages_.
+  static_cast<void>(wait_for_spill());
   auto attempt = std::make_shared<Attempt>();
   if (view_.is_speculative()) {
     std::ranges::copy_if(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <map>
 
@@ -62,11 +63,18 @@ class PageTransaction final : public Transaction, private PageSource {
  private:
   class RangeCursor;
 
+  struct Allocation {
+    std::uint64_t savepoint_generation = 0;
+    // The SpillRegistry lists the page.
+    bool is_registered = false;
+  };
+
   Result<PageHandle> read_page(PageId id) override;
   void prefetch_pages(std::span<const PageId> ids) override;
   PageEditor edit_page(PageHandle handle) override;
   PageHandle allocate_page() override;
   void report_split(Separator separator) override;
+  void report_filled_leaf(PageId leaf) override;
   void report_missing_separator(Separator separator) override {
     buffer_.add_shortcut(separator);
     // An undecided leaf can lead to spilled pages, which are committed but not part of the tree.
@@ -80,9 +88,10 @@ class PageTransaction final : public Transaction, private PageSource {
 
   Result<void> begin_operation(TreeId tree);
   Result<void> finish_write();
-  Result<void> spill_private_pages();
+  Result<void> spill_private_pages(absl::FunctionRef<bool(PageId)> is_selected);
   Result<void> register_spill(const std::vector<PageAccess>& pages);
-  Result<void> commit_spill(std::span<PageAccess> pages);
+  Result<void> submit_spill(std::span<PageAccess> pages);
+  Result<void> wait_for_spill();
   Result<PageHandle> read_spilled_page(PageId id);
   void observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode mode);
   Result<void> observe_key(TreeId tree, std::string_view key);
@@ -107,14 +116,22 @@ class PageTransaction final : public Transaction, private PageSource {
   // Keeps the result of get valid.
   PageRef last_leaf_;
   absl::InlinedVector<PageId, 4> pinned_pages_;
-  // The pages that this transaction allocated, with the savepoint generation at that time.
-  absl::flat_hash_map<PageId, std::uint64_t> private_pages_;
+  // The pages that this transaction allocated.
+  absl::flat_hash_map<PageId, Allocation> private_pages_;
+  // Unused ids that are listed with the witness of reservation_generation_, so that spilling their
+  // pages need not wait for another commit. The last one is used first.
+  std::vector<PageId> reserved_pages_;
+  std::uint64_t reservation_generation_ = 0;
   // Splits in trees whose root this transaction has written, to be added to their parents by
   // itself.
   std::vector<Separator> unposted_splits_;
   // By savepoint generation, because a rollback undoes whole generations. See SpillRegistry.
   std::map<std::uint64_t, TreeId> spill_witnesses_;
   std::size_t next_spill_page_count_;
+  // The private leaves that report_filled_leaf has named since the last spill.
+  absl::flat_hash_set<PageId> filled_leaves_;
+  // The spill that is being committed while this transaction continues.
+  AttemptRef pending_spill_;
   bool is_long_ = false;
   bool is_hidden_ = false;
   // A spill failed, so the transaction cannot commit even after a rollback to a savepoint.

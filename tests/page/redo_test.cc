@@ -71,6 +71,24 @@ TEST(RedoTest, MutatedRedoIsRejectedOrLeavesAConsistentPage) {
   EXPECT_GT(rejected_count, 0);
 }
 
+TEST(RedoTest, CompressedRedoGivesTheSamePage) {
+  Page expected;
+  std::string redo;
+  PageEditor editor(expected, redo);
+  for (std::uint16_t index = 0; index < 50; ++index) {
+    const std::string key = fmt::format("{:04}", index);
+    editor.apply(InsertEntry{.index = index, .key = key, .value = std::string(100, ' ')});
+  }
+  std::string compressed = redo;
+  compress_redo(compressed);
+  ASSERT_LT(compressed.size(), redo.size() / 4);
+
+  Page actual;
+  ASSERT_TRUE(apply_redo(actual, compressed));
+  EXPECT_EQ(encode_page_image(actual), encode_page_image(expected));
+  EXPECT_FALSE(apply_redo(actual, encode(PageOperation(CompressedRedo{100, "not LZ4"}))));
+}
+
 TEST(PageTest, MakeExclusiveCopiesOnlyASharedPage) {
   PageRef page = create_empty_page();
   const Page* const address = page.get();

@@ -1,5 +1,7 @@
 // A transaction that allocates thousands of pages commits them ahead of itself.
 
+#include <random>
+
 #include "tests/simulation/scenarios/scenario.h"
 #include "txn/internal_trees.h"
 
@@ -12,11 +14,18 @@ class LargeTransactionTest : public Scenario {
   static constexpr std::size_t kRowCount = 8000;
   static constexpr std::size_t kRowBytes = 2500;
 
+  // Incompressible, so that the size of a log entry shows how many rows it has.
+  static std::string make_value(std::size_t row) {
+    std::mt19937 random(row);
+    std::string value(kRowBytes, ' ');
+    std::ranges::generate(value, [&] { return static_cast<char>(random()); });
+    return value;
+  }
+
   static Result<TreeId> fill_new_tree(Transaction& transaction) {
     const TreeId tree = TRY(transaction.create_tree());
     for (std::size_t row = 0; row < kRowCount; ++row) {
-      TRY(transaction.insert(tree, fmt::format("{:08}", row),
-                             fmt::format("{:{}}", row, kRowBytes)));
+      TRY(transaction.insert(tree, fmt::format("{:08}", row), make_value(row)));
     }
     return tree;
   }
@@ -37,8 +46,7 @@ class LargeTransactionTest : public Scenario {
       if (!tree) return {};
       const auto cursor =
           recording.get_transaction().scan(*tree, {}, ScanDirection::kForward, ReadMode::kSnapshot);
-      while (TRY(cursor->advance()) &&
-             cursor->get_value() == fmt::format("{:{}}", row_count, kRowBytes)) {
+      while (TRY(cursor->advance()) && cursor->get_value() == make_value(row_count)) {
         ++row_count;
       }
       return {};
@@ -121,7 +129,7 @@ TEST_F(LargeTransactionTest, TransactionThatOutlivesItsEpochDoesNotReadItsFreedP
     const TreeId tree = TRY(fill_new_tree(recording.get_transaction()));
     set_paused(kWriterA, true);
     sleep_fiber(5s);
-    late_read = recording.get_transaction().get(tree, "00000000", ReadMode::kSnapshot);
+    late_read = recording.get_transaction().get(tree, "00001000", ReadMode::kSnapshot);
     TRY(late_read);
     return {};
   };
