@@ -128,7 +128,7 @@ class EpollEventLoop::State {
     std::chrono::nanoseconds wait_time{};
     if (is_idle(now)) {
       arm_alarm(now);
-      wait_time = poller.wait();
+      wait_time = poller.wait(io_scheduler.spin_time);
       now = read_boot_clock();
       if (has_due_timer(now)) poller.poll();
     } else {

@@ -11,17 +11,32 @@
 namespace quorate {
 namespace {
 
+int get_switch(const char* name, int fallback) {
+  const char* value = getenv(name);
+  return value != nullptr ? atoi(value) : fallback;
+}
+const int kClientThreads = get_switch("IO_C", -1);
+// 2 shares the first client thread.
+const int kNodeThreads = get_switch("IO_N", -1);
+const int kStorageThreads = get_switch("IO_S", -1);
+const int kSpin = get_switch("IO_SPIN", 0);
+const int kLoopSpin = get_switch("IO_LSPIN", 0);
+const int kNap = get_switch("IO_NAP", 0);
+const int kNodeNap = get_switch("IO_NNAP", 0);
+
 constexpr std::size_t kClientBufferBytes = 128 * 1024;
 constexpr std::size_t kNodeBufferBytes = 4 * 1024 * 1024;
 constexpr Duration kLoadWindow = std::chrono::milliseconds(20);
 // The loop's busy share of a window at which offloading starts, and below which it stops. The
 // second is less than half of the first, because offloading removes up to 60% of the loop's work.
-constexpr int kStartOffloadingPercent = 85;
-constexpr int kStopOffloadingPercent = 30;
+const int kStartOffloadingPercent = get_switch("IO_ENTER", 85);
+const int kStopOffloadingPercent = get_switch("IO_EXIT", 30);
 // How long a closed socket waits for its peer to accept more output.
 constexpr int kLingerTimeoutMilliseconds = 60'000;
 
 std::size_t get_thread_count(PeerKind peer_kind, std::size_t core_count) {
+  if (peer_kind == PeerKind::kNode && kNodeThreads >= 0) return 1;
+  if (peer_kind == PeerKind::kClient && kClientThreads >= 0) return kClientThreads;
   if (peer_kind == PeerKind::kNode) return core_count >= 4 ? 1 : 0;
   // A client's I/O with TLS costs about as much as its transactions, so three threads suffice.
   return core_count >= 2 ? std::clamp<std::size_t>((core_count - 2) / 2, 1, 3) : 0;
@@ -82,7 +97,10 @@ void IoScheduler::update_assignment(Assignment& assignment) {
 }
 
 Poller& IoScheduler::choose_poller(const Assignment& assignment) {
-  auto& threads = threads_.at(static_cast<std::size_t>(assignment.peer_kind));
+  has_clients |= assignment.peer_kind == PeerKind::kClient;
+  const int node_mode = has_clients ? kNodeThreads : kStorageThreads;
+  if (assignment.peer_kind == PeerKind::kNode && node_mode == 0) return loop_.get_poller();
+  auto& threads = threads_.at(node_mode == 2 ? 1 : static_cast<std::size_t>(assignment.peer_kind));
   if (!is_offloading_ || threads.empty()) return loop_.get_poller();
   std::unique_ptr<IoThread>& thread = threads[assignment.sequence % threads.size()];
   if (thread == nullptr) thread = std::make_unique<IoThread>();
@@ -136,6 +154,14 @@ void IoScheduler::record_iteration(MonotonicTime now, std::chrono::nanoseconds w
   is_offloading_ =
       busy_percent >= (was_offloading ? kStopOffloadingPercent : kStartOffloadingPercent);
   if (is_offloading_ && !was_offloading) PROBE("io.offloading_started");
+  spin_time = Duration(is_offloading_ && has_clients ? kLoopSpin : 0);
+  for (int kind = 0; kind < 2; ++kind) {
+    for (auto& thread : threads_[kind]) {
+      if (thread == nullptr) continue;
+      thread->spin_time = Duration(is_offloading_ && kind == 1 ? kSpin : 0);
+      thread->nap_time = Duration(busy_percent >= 95 ? (kind == 0 ? kNodeNap : kNap) : 0);
+    }
+  }
   window_start_ = now;
   window_wait_time_ = {};
 }

@@ -53,6 +53,9 @@ class IoScheduler {
 
   WorkerPool& get_worker_pool(JobKind kind);
 
+  Duration spin_time{};
+  bool has_clients = false;
+
  private:
   class LingeringSocket;
 

@@ -14,7 +14,11 @@ IoThread::~IoThread() {
 void IoThread::run() {
   pthread_setname_np(pthread_self(), "io");
   while (!is_stopping_) {
-    poller_.wait();
+    if (const Duration nap = nap_time; nap > Duration::zero()) {
+      std::this_thread::sleep_for(nap);
+      if (poller_.poll()) continue;
+    }
+    poller_.wait(spin_time);
   }
 }
 

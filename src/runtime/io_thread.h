@@ -16,6 +16,10 @@ class IoThread {
 
   [[nodiscard]] Poller& get_poller() { return poller_; }
 
+  // Experiment: see journal/io-threads.md.
+  std::atomic<Duration> spin_time{};
+  std::atomic<Duration> nap_time{};
+
  private:
   void run();
 

@@ -35,12 +35,18 @@ void Poller::wake_up() {
   }
 }
 
-std::chrono::nanoseconds Poller::wait() {
+std::chrono::nanoseconds Poller::wait(Duration spin_time) {
   using Clock = std::chrono::steady_clock;
   const Clock::time_point start = Clock::now();
-  is_blocked_ = true;
-  const std::size_t event_count = collect_events(has_tasks_ ? 0 : -1);
-  is_blocked_ = false;
+  std::size_t event_count = 0;
+  while (event_count == 0 && !has_tasks_ && Clock::now() - start < spin_time) {
+    event_count = collect_events(/*timeout_ms=*/0);
+  }
+  if (event_count == 0 && !(has_tasks_ && spin_time > Duration::zero())) {
+    is_blocked_ = true;
+    event_count = collect_events(has_tasks_ ? 0 : -1);
+    is_blocked_ = false;
+  }
   const std::chrono::nanoseconds wait_time = Clock::now() - start;
   dispatch(event_count);
   return wait_time;
@@ -52,7 +58,8 @@ std::size_t Poller::collect_events(int timeout_ms) {
                                        static_cast<int>(events_.size()), timeout_ms));
 }
 
-void Poller::dispatch(std::size_t event_count) {
+bool Poller::dispatch(std::size_t event_count) {
+  const bool has_events = event_count > 0;
   while (event_count > 0) {
     for (const epoll_event& event : std::span(events_).first(event_count)) {
       auto* const handler = static_cast<PollHandler*>(event.data.ptr);
@@ -60,7 +67,7 @@ void Poller::dispatch(std::size_t event_count) {
     }
     event_count = event_count == events_.size() ? collect_events(/*timeout_ms=*/0) : 0;
   }
-  if (!has_tasks_) return;
+  if (!has_tasks_) return has_events;
   {
     const std::lock_guard lock(mutex_);
     std::swap(running_tasks_, queued_tasks_);
@@ -70,6 +77,7 @@ void Poller::dispatch(std::size_t event_count) {
     task();
   }
   running_tasks_.clear();
+  return true;
 }
 
 }  // namespace quorate

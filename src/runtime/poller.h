@@ -40,14 +40,14 @@ class Poller {
   void wake_up();
 
   // Handles the ready events, then runs the queued tasks.
-  void poll() { dispatch(collect_events(/*timeout_ms=*/0)); }
+  bool poll() { return dispatch(collect_events(/*timeout_ms=*/0)); }
 
   // Like poll, but first blocks until there is an event or a task. Returns how long it waited.
-  std::chrono::nanoseconds wait();
+  std::chrono::nanoseconds wait(Duration spin_time);
 
  private:
   std::size_t collect_events(int timeout_ms);
-  void dispatch(std::size_t event_count);
+  bool dispatch(std::size_t event_count);
 
   FileDescriptor epoll_;
   FileDescriptor wake_up_event_;
