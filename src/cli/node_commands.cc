@@ -47,8 +47,6 @@ void add_node_command(CLI::App& application, NodeRole role, const std::string& d
   }
   add_count_option(command, "--cache-mb", options->cache_mb, kMinCacheMb, kMaxCacheMb,
                    "Cache size in MiB (default: from the cluster file)");
-  add_count_option(command, "--cores", options->core_count, 1, 4096,
-                   "Cores to size the I/O threads for (default: this node's share of the machine)");
   add_fault_options(command, *options);
   set_action(command, [role, options] { return run_node(role, *options); });
 }

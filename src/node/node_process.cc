@@ -43,21 +43,12 @@ std::vector<NodeAddress> get_node_addresses(const std::vector<NodeConfig>& nodes
   return addresses;
 }
 
-// Nodes with the same host share its cores.
-std::size_t get_default_core_count(const ClusterConfig& config, const NodeConfig& node) {
-  const std::size_t node_count = std::ranges::count_if(config.nodes, [&](const NodeConfig& other) {
-    return other.address.host == node.address.host;
-  });
-  return std::max<std::size_t>(get_core_count() / node_count, 1);
-}
-
 class NodeProcess {
  public:
   NodeProcess(NodeOptions options, ClusterConfig config, NodeConfig node, Credentials credentials)
       : options_(std::move(options)),
         config_(std::move(config)),
         node_(std::move(node)),
-        loop_(options_.core_count.value_or(get_default_core_count(config_, node_))),
         network_(loop_, std::move(credentials), get_node_addresses(config_.nodes)) {}
 
   Result<void> start() {

@@ -22,8 +22,6 @@ struct NodeOptions {
   std::optional<SocketAddress> listen_address;
   std::optional<SocketAddress> sql_listen_address;
   std::optional<std::uint32_t> cache_mb;
-  // Sizes the threads for socket I/O and TLS.
-  std::optional<std::uint32_t> core_count;
   bool enables_faults = false;
   // Require enables_faults.
   SimulatedDelays delays;

@@ -128,13 +128,13 @@ class EpollEventLoop::State {
     std::chrono::nanoseconds wait_time{};
     if (is_idle(now)) {
       arm_alarm(now);
-      wait_time = poller.wait(io_scheduler.spin_time);
+      wait_time = poller.wait(io_scheduler.get_loop_wait_strategy());
       now = read_boot_clock();
       if (has_due_timer(now)) poller.poll();
     } else {
       poller.poll();
     }
-    io_scheduler.record_iteration(now, wait_time);
+    io_scheduler.record_iteration(now, wait_time, is_saturated);
     return now;
   }
 

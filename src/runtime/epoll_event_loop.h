@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "runtime/event_loop.h"
+#include "runtime/machine.h"
 
 namespace quorate {
 
@@ -21,8 +22,8 @@ enum class PeerKind : std::uint8_t { kNode, kClient };
 // from another node waits only that long.
 class EpollEventLoop final : public EventLoop {
  public:
-  // core_count sizes the threads for socket I/O and TLS. With 1, the loop does all socket I/O.
-  explicit EpollEventLoop(std::size_t core_count = 1);
+  // core_count limits the threads for socket I/O and TLS. With 1, the loop does all socket I/O.
+  explicit EpollEventLoop(std::size_t core_count = get_core_count());
   ~EpollEventLoop() override;
 
   [[nodiscard]] MonotonicTime get_time() const override;

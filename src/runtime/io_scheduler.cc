@@ -11,36 +11,11 @@
 namespace quorate {
 namespace {
 
-int get_switch(const char* name, int fallback) {
-  const char* value = getenv(name);
-  return value != nullptr ? atoi(value) : fallback;
-}
-const int kClientThreads = get_switch("IO_C", -1);
-// 2 shares the first client thread.
-const int kNodeThreads = get_switch("IO_N", -1);
-const int kStorageThreads = get_switch("IO_S", -1);
-const int kSpin = get_switch("IO_SPIN", 0);
-const int kLoopSpin = get_switch("IO_LSPIN", 0);
-const int kNap = get_switch("IO_NAP", 0);
-const int kNodeNap = get_switch("IO_NNAP", 0);
-
 constexpr std::size_t kClientBufferBytes = 128 * 1024;
 constexpr std::size_t kNodeBufferBytes = 4 * 1024 * 1024;
 constexpr Duration kLoadWindow = std::chrono::milliseconds(20);
-// The loop's busy share of a window at which offloading starts, and below which it stops. The
-// second is less than half of the first, because offloading removes up to 60% of the loop's work.
-const int kStartOffloadingPercent = get_switch("IO_ENTER", 85);
-const int kStopOffloadingPercent = get_switch("IO_EXIT", 30);
 // How long a closed socket waits for its peer to accept more output.
 constexpr int kLingerTimeoutMilliseconds = 60'000;
-
-std::size_t get_thread_count(PeerKind peer_kind, std::size_t core_count) {
-  if (peer_kind == PeerKind::kNode && kNodeThreads >= 0) return 1;
-  if (peer_kind == PeerKind::kClient && kClientThreads >= 0) return kClientThreads;
-  if (peer_kind == PeerKind::kNode) return core_count >= 4 ? 1 : 0;
-  // A client's I/O with TLS costs about as much as its transactions, so three threads suffice.
-  return core_count >= 2 ? std::clamp<std::size_t>((core_count - 2) / 2, 1, 3) : 0;
-}
 
 }  // namespace
 
@@ -69,11 +44,7 @@ class IoScheduler::LingeringSocket final : public SocketObserver {
 };
 
 IoScheduler::IoScheduler(EpollEventLoop& loop, std::size_t core_count)
-    : loop_(loop), core_count_(core_count), window_start_(loop.get_time()) {
-  for (const PeerKind kind : {PeerKind::kNode, PeerKind::kClient}) {
-    threads_.at(static_cast<std::size_t>(kind)).resize(get_thread_count(kind, core_count));
-  }
-}
+    : loop_(loop), core_count_(core_count), window_{.start = loop.get_time()} {}
 
 IoScheduler::~IoScheduler() = default;
 
@@ -96,15 +67,13 @@ void IoScheduler::update_assignment(Assignment& assignment) {
   poller.add(assignment.socket->get_descriptor(), BufferedSocket::kEvents, assignment.socket.get());
 }
 
+// The first of several threads serves the node links, so that frames do not wait behind replies.
 Poller& IoScheduler::choose_poller(const Assignment& assignment) {
-  has_clients |= assignment.peer_kind == PeerKind::kClient;
-  const int node_mode = has_clients ? kNodeThreads : kStorageThreads;
-  if (assignment.peer_kind == PeerKind::kNode && node_mode == 0) return loop_.get_poller();
-  auto& threads = threads_.at(node_mode == 2 ? 1 : static_cast<std::size_t>(assignment.peer_kind));
-  if (!is_offloading_ || threads.empty()) return loop_.get_poller();
-  std::unique_ptr<IoThread>& thread = threads[assignment.sequence % threads.size()];
-  if (thread == nullptr) thread = std::make_unique<IoThread>();
-  return thread->get_poller();
+  if (plan_.thread_count == 0) return loop_.get_poller();
+  if (plan_.thread_count == 1 || assignment.peer_kind == PeerKind::kNode) {
+    return threads_.front()->get_poller();
+  }
+  return threads_[1 + (assignment.sequence % (plan_.thread_count - 1))]->get_poller();
 }
 
 void IoScheduler::unassign(const Assignment& assignment) {
@@ -146,31 +115,48 @@ void IoScheduler::close_socket(Assignment assignment) {
   lingering_sockets_.emplace(lingering.get(), std::move(lingering));
 }
 
-void IoScheduler::record_iteration(MonotonicTime now, std::chrono::nanoseconds wait_time) {
-  window_wait_time_ += wait_time;
-  if (now - window_start_ < kLoadWindow) return;
-  const auto busy_percent = 100 - (100 * window_wait_time_ / (now - window_start_));
-  const bool was_offloading = is_offloading_;
-  is_offloading_ =
-      busy_percent >= (was_offloading ? kStopOffloadingPercent : kStartOffloadingPercent);
-  if (is_offloading_ && !was_offloading) PROBE("io.offloading_started");
-  spin_time = Duration(is_offloading_ && has_clients ? kLoopSpin : 0);
-  for (int kind = 0; kind < 2; ++kind) {
-    for (auto& thread : threads_[kind]) {
-      if (thread == nullptr) continue;
-      thread->spin_time = Duration(is_offloading_ && kind == 1 ? kSpin : 0);
-      thread->nap_time = Duration(busy_percent >= 95 ? (kind == 0 ? kNodeNap : kNap) : 0);
-    }
+void IoScheduler::record_iteration(MonotonicTime now, std::chrono::nanoseconds wait_time,
+                                   bool has_backlog) {
+  window_.wait_time += wait_time;
+  ++window_.iteration_count;
+  window_.backlog_iteration_count += has_backlog ? 1 : 0;
+  if (now - window_.start >= kLoadWindow) revise_plan(now);
+}
+
+void IoScheduler::revise_plan(MonotonicTime now) {
+  const LoadWindow window = std::exchange(window_, {.start = now});
+  const std::chrono::duration<double> elapsed_time = now - window.start;
+  auto busy_time = elapsed_time - window.wait_time;
+  for (const std::unique_ptr<IoThread>& thread : threads_) {
+    busy_time += thread->take_busy_time();
   }
-  window_start_ = now;
-  window_wait_time_ = {};
+  plan_ =
+      choose_io_plan(plan_,
+                     {.busy_cores = busy_time / elapsed_time,
+                      .available_cores = core_meter_.measure(now),
+                      .has_backlog = 2 * window.backlog_iteration_count > window.iteration_count},
+                     core_count_);
+  if (plan_.thread_count == 1) PROBE("io.window_with_one_thread");
+  if (plan_.thread_count > 1) PROBE("io.window_with_several_threads");
+  while (threads_.size() < plan_.thread_count) {
+    threads_.push_back(std::make_unique<IoThread>());
+  }
+  for (const std::unique_ptr<IoThread>& thread : threads_) {
+    thread->set_wait_strategy(plan_.wait_strategy);
+  }
+  if (plan_.thread_count > 1) threads_.front()->set_wait_strategy(get_loop_wait_strategy());
+}
+
+// Periodic polling would delay the messages of other nodes.
+WaitStrategy IoScheduler::get_loop_wait_strategy() const {
+  return plan_.wait_strategy == WaitStrategy::kSpin ? WaitStrategy::kSpin : WaitStrategy::kBlock;
 }
 
 WorkerPool& IoScheduler::get_worker_pool(JobKind kind) {
   std::optional<WorkerPool>& pool = worker_pools_.at(static_cast<std::size_t>(kind));
   if (pool) return *pool;
   const std::size_t thread_count =
-      kind == JobKind::kClientHandshake ? std::clamp<std::size_t>(core_count_ * 3 / 4, 2, 8) : 1;
+      kind == JobKind::kClientHandshake ? std::clamp<std::size_t>(core_count_ * 3 / 4, 1, 8) : 1;
   return pool.emplace(loop_, thread_count,
                       kind == JobKind::kNameResolution ? "resolver" : "handshake");
 }

@@ -9,13 +9,13 @@
 
 #include "runtime/buffered_socket.h"
 #include "runtime/io_thread.h"
+#include "runtime/machine.h"
 #include "runtime/worker_pool.h"
 
 namespace quorate {
 
-// Decides which thread does the socket I/O and TLS of one event loop. While the loop has time to
-// spare it serves its sockets itself, which saves two thread wake-ups per round trip. While it is
-// busy, I/O threads serve them. A socket moves at its next use. See journal/io-threads.md.
+// Assigns the sockets of one event loop to the loop itself or to I/O threads, following an IoPlan
+// that it revises as the load changes. A socket moves at its next use.
 class IoScheduler {
  public:
   // The work that never runs on the loop. Each kind has its own threads, so that a node link does
@@ -47,18 +47,25 @@ class IoScheduler {
   void close_socket(Assignment assignment);
 
   // Call after each iteration, with the time that it spent waiting for input.
-  void record_iteration(MonotonicTime now, std::chrono::nanoseconds wait_time);
+  void record_iteration(MonotonicTime now, std::chrono::nanoseconds wait_time, bool has_backlog);
 
-  [[nodiscard]] bool is_offloading() const { return is_offloading_; }
+  [[nodiscard]] bool is_offloading() const { return plan_.thread_count > 0; }
+  [[nodiscard]] WaitStrategy get_loop_wait_strategy() const;
 
   WorkerPool& get_worker_pool(JobKind kind);
-
-  Duration spin_time{};
-  bool has_clients = false;
 
  private:
   class LingeringSocket;
 
+  // What the loop has reported since the plan was last revised.
+  struct LoadWindow {
+    MonotonicTime start;
+    std::chrono::nanoseconds wait_time{};
+    int iteration_count = 0;
+    int backlog_iteration_count = 0;
+  };
+
+  void revise_plan(MonotonicTime now);
   Poller& choose_poller(const Assignment& assignment);
   void run_on_assigned_thread(const Assignment& assignment, Task task);
   void unassign(const Assignment& assignment);
@@ -66,16 +73,15 @@ class IoScheduler {
   EpollEventLoop& loop_;
   std::size_t core_count_;
   std::uint32_t next_sequence_ = 0;
-  MonotonicTime window_start_;
-  std::chrono::nanoseconds window_wait_time_{};
-  bool is_offloading_ = false;
+  LoadWindow window_;
+  AvailableCoreMeter core_meter_;
+  IoPlan plan_;
   // Each is woken once, at the end of the iteration.
   std::vector<Poller*> pollers_to_wake_;
   absl::flat_hash_map<const LingeringSocket*, std::unique_ptr<LingeringSocket>> lingering_sockets_;
   std::array<std::optional<WorkerPool>, 3> worker_pools_;
-  // By PeerKind, so that frames do not wait behind replies to clients. A thread starts when it is
-  // first chosen. Declared last, because the threads use the sockets above.
-  std::array<std::vector<std::unique_ptr<IoThread>>, 2> threads_;
+  // At least plan_.thread_count. Declared last, because they use the sockets above.
+  std::vector<std::unique_ptr<IoThread>> threads_;
 };
 
 }  // namespace quorate

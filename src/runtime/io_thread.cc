@@ -14,11 +14,9 @@ IoThread::~IoThread() {
 void IoThread::run() {
   pthread_setname_np(pthread_self(), "io");
   while (!is_stopping_) {
-    if (const Duration nap = nap_time; nap > Duration::zero()) {
-      std::this_thread::sleep_for(nap);
-      if (poller_.poll()) continue;
-    }
-    poller_.wait(spin_time);
+    const auto start = std::chrono::steady_clock::now();
+    const std::chrono::nanoseconds wait_time = poller_.wait(wait_strategy_);
+    busy_nanoseconds_ += (std::chrono::steady_clock::now() - start - wait_time).count();
   }
 }
 

@@ -1,15 +1,50 @@
 #include "runtime/machine.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <ctime>
 #include <sstream>
 
 #include "runtime/file.h"
 
 namespace quorate {
+namespace {
+
+// /proc/stat counts in units of 10 ms.
+constexpr Duration kCoreMeterInterval = std::chrono::milliseconds(200);
+
+cpu_set_t get_affinity() {
+  cpu_set_t affinity{};
+  sched_getaffinity(0, sizeof affinity, &affinity);
+  return affinity;
+}
+
+// Sums the idle and iowait columns of the lines "cpu<index> user nice system idle iowait ...".
+double read_idle_seconds() {
+  const cpu_set_t affinity = get_affinity();
+  const std::string statistics = read_whole_file("/proc/stat").value_or("");
+  double tick_count = 0;
+  for (const absl::string_view line : absl::StrSplit(statistics, '\n')) {
+    if (!absl::StartsWith(line, "cpu")) break;
+    const std::vector<absl::string_view> fields = absl::StrSplit(line.substr(3), ' ');
+    std::size_t core_index = 0;
+    double idle = 0;
+    double iowait = 0;
+    if (fields.size() > 5 && absl::SimpleAtoi(fields[0], &core_index) &&
+        CPU_ISSET(core_index, &affinity) && absl::SimpleAtod(fields[4], &idle) &&
+        absl::SimpleAtod(fields[5], &iowait)) {
+      tick_count += idle + iowait;
+    }
+  }
+  return tick_count / static_cast<double>(sysconf(_SC_CLK_TCK));
+}
+
+}  // namespace
 
 std::uint64_t get_memory_bytes() {
   const std::uint64_t physical_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
@@ -20,15 +55,26 @@ std::uint64_t get_memory_bytes() {
 }
 
 std::size_t get_core_count() {
-  cpu_set_t affinity;
-  const std::size_t core_count = sched_getaffinity(0, sizeof affinity, &affinity) == 0
-                                     ? CPU_COUNT(&affinity)
-                                     : sysconf(_SC_NPROCESSORS_ONLN);
+  const cpu_set_t affinity = get_affinity();
+  const std::size_t core_count = std::max(CPU_COUNT(&affinity), 1);
   std::istringstream container_limit(read_whole_file("/sys/fs/cgroup/cpu.max").value_or(""));
   std::size_t quota = 0;
   std::size_t period = 0;
   if (!(container_limit >> quota >> period)) return core_count;
   return std::clamp<std::size_t>(quota / period, 1, core_count);
+}
+
+double AvailableCoreMeter::measure(MonotonicTime now) {
+  if (interval_start_ && now - *interval_start_ < kCoreMeterInterval) return available_cores_;
+  const double available_seconds =
+      read_idle_seconds() + (static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  if (interval_start_) {
+    available_cores_ = (available_seconds - available_seconds_at_start_) /
+                       std::chrono::duration<double>(now - *interval_start_).count();
+  }
+  interval_start_ = now;
+  available_seconds_at_start_ = available_seconds;
+  return available_cores_;
 }
 
 }  // namespace quorate

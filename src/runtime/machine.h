@@ -2,6 +2,9 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
+
+#include "runtime/event_loop.h"
 
 // The resources that this process may use, within the limits of its container.
 
@@ -11,5 +14,17 @@ namespace quorate {
 
 // Also respects the CPU affinity. At least 1.
 [[nodiscard]] std::size_t get_core_count();
+
+// Measures how many of the cores in the CPU affinity are idle or run this process.
+class AvailableCoreMeter {
+ public:
+  // Returns the average over the latest complete interval of at least 200 ms, initially 0.
+  double measure(MonotonicTime now);
+
+ private:
+  std::optional<MonotonicTime> interval_start_;
+  double available_seconds_at_start_ = 0;
+  double available_cores_ = 0;
+};
 
 }  // namespace quorate

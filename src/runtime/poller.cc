@@ -3,10 +3,20 @@
 #include <sys/eventfd.h>
 
 #include <span>
+#include <thread>
 
 #include "base/check.h"
 
 namespace quorate {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kSpinTime = std::chrono::microseconds(50);
+// The kernel adds its timer slack, by default another 50 microseconds.
+constexpr Duration kPollInterval = std::chrono::microseconds(50);
+
+}  // namespace
 
 Poller::Poller()
     : epoll_(epoll_create1(EPOLL_CLOEXEC)), wake_up_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
@@ -35,21 +45,28 @@ void Poller::wake_up() {
   }
 }
 
-std::chrono::nanoseconds Poller::wait(Duration spin_time) {
-  using Clock = std::chrono::steady_clock;
+std::chrono::nanoseconds Poller::wait(WaitStrategy strategy) {
   const Clock::time_point start = Clock::now();
-  std::size_t event_count = 0;
-  while (event_count == 0 && !has_tasks_ && Clock::now() - start < spin_time) {
-    event_count = collect_events(/*timeout_ms=*/0);
-  }
-  if (event_count == 0 && !(has_tasks_ && spin_time > Duration::zero())) {
-    is_blocked_ = true;
-    event_count = collect_events(has_tasks_ ? 0 : -1);
-    is_blocked_ = false;
-  }
+  const std::size_t event_count = wait_for_events(strategy);
   const std::chrono::nanoseconds wait_time = Clock::now() - start;
   dispatch(event_count);
   return wait_time;
+}
+
+std::size_t Poller::wait_for_events(WaitStrategy strategy) {
+  if (strategy == WaitStrategy::kPollPeriodically && !has_tasks_) {
+    std::this_thread::sleep_for(kPollInterval);
+  } else if (strategy == WaitStrategy::kSpin) {
+    for (const auto deadline = Clock::now() + kSpinTime; !has_tasks_ && Clock::now() < deadline;) {
+      if (const std::size_t event_count = collect_events(/*timeout_ms=*/0)) return event_count;
+      std::this_thread::yield();
+    }
+  }
+  if (has_tasks_) return collect_events(/*timeout_ms=*/0);
+  is_blocked_ = true;
+  const std::size_t event_count = collect_events(has_tasks_ ? 0 : -1);
+  is_blocked_ = false;
+  return event_count;
 }
 
 std::size_t Poller::collect_events(int timeout_ms) {
@@ -58,8 +75,7 @@ std::size_t Poller::collect_events(int timeout_ms) {
                                        static_cast<int>(events_.size()), timeout_ms));
 }
 
-bool Poller::dispatch(std::size_t event_count) {
-  const bool has_events = event_count > 0;
+void Poller::dispatch(std::size_t event_count) {
   while (event_count > 0) {
     for (const epoll_event& event : std::span(events_).first(event_count)) {
       auto* const handler = static_cast<PollHandler*>(event.data.ptr);
@@ -67,7 +83,7 @@ bool Poller::dispatch(std::size_t event_count) {
     }
     event_count = event_count == events_.size() ? collect_events(/*timeout_ms=*/0) : 0;
   }
-  if (!has_tasks_) return has_events;
+  if (!has_tasks_) return;
   {
     const std::lock_guard lock(mutex_);
     std::swap(running_tasks_, queued_tasks_);
@@ -77,7 +93,6 @@ bool Poller::dispatch(std::size_t event_count) {
     task();
   }
   running_tasks_.clear();
-  return true;
 }
 
 }  // namespace quorate

@@ -11,6 +11,7 @@
 
 #include "runtime/event_loop.h"
 #include "runtime/file.h"
+#include "runtime/io_policy.h"
 
 namespace quorate {
 
@@ -40,14 +41,17 @@ class Poller {
   void wake_up();
 
   // Handles the ready events, then runs the queued tasks.
-  bool poll() { return dispatch(collect_events(/*timeout_ms=*/0)); }
+  void poll() { dispatch(collect_events(/*timeout_ms=*/0)); }
 
-  // Like poll, but first blocks until there is an event or a task. Returns how long it waited.
-  std::chrono::nanoseconds wait(Duration spin_time);
+  // Like poll, but first waits for an event or a task. Returns how long it waited.
+  std::chrono::nanoseconds wait(WaitStrategy strategy);
 
  private:
+  // These return the number of events that they have stored in events_.
+  std::size_t wait_for_events(WaitStrategy strategy);
   std::size_t collect_events(int timeout_ms);
-  bool dispatch(std::size_t event_count);
+
+  void dispatch(std::size_t event_count);
 
   FileDescriptor epoll_;
   FileDescriptor wake_up_event_;

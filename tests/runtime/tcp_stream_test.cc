@@ -112,7 +112,9 @@ TEST_P(TcpStreamTest, ListenerAndStreamMayBeDestroyedWithSendQueued) {
   EXPECT_EQ(receive_bytes(), "last");
 }
 
-TEST_P(TcpStreamTest, DataStaysInOrderWhileSocketsChangeThreads) {
+using SocketMigrationTest = TcpStreamTest;
+
+TEST_P(SocketMigrationTest, DataStaysInOrderWhileSocketsChangeThreads) {
   start_writing();
   std::string received;
   for (int round = 0; round < 6; ++round) {
@@ -123,6 +125,8 @@ TEST_P(TcpStreamTest, DataStaysInOrderWhileSocketsChangeThreads) {
   EXPECT_TRUE(written_.starts_with(received));
 }
 
+INSTANTIATE_TEST_SUITE_P(Tls, SocketMigrationTest,
+                         testing::Combine(testing::Bool(), testing::Values(true)));
 INSTANTIATE_TEST_SUITE_P(TlsAndThreads, TcpStreamTest,
                          testing::Combine(testing::Bool(), testing::Bool()));
 

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+// How many I/O threads an event loop uses, and how they wait. See journal/io-threads.md.
+
+namespace quorate {
+
+// Waking a blocked thread costs the waker about as much as executing a short query.
+enum class WaitStrategy : std::uint8_t {
+  kBlock,
+  // Wait busily for a moment before blocking. Lowest latency, at the price of idle cores.
+  kSpin,
+  // Sleep for a fixed time between batches. Nobody has to wake the thread, and its batches grow.
+  kPollPeriodically,
+};
+
+struct IoPlan {
+  // With 0, the loop serves its sockets itself, which saves two wake-ups per round trip.
+  std::size_t thread_count = 0;
+  WaitStrategy wait_strategy = WaitStrategy::kBlock;
+
+  bool operator==(const IoPlan&) const = default;
+};
+
+// Averages over the recent past.
+struct IoLoad {
+  // The time that the loop and its I/O threads did not spend waiting, in cores.
+  double busy_cores = 0;
+  // The cores that were idle or ran this process.
+  double available_cores = 0;
+  // Whether client requests usually had to wait for a later iteration.
+  bool has_backlog = false;
+};
+
+inline constexpr std::size_t kMaxIoThreadCount = 4;
+
+// core_count is the number of cores that the process may use.
+[[nodiscard]] IoPlan choose_io_plan(const IoPlan& current, const IoLoad& load,
+                                    std::size_t core_count);
+
+}  // namespace quorate
