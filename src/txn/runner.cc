@@ -58,9 +58,11 @@ std::unique_ptr<PageTransaction> Runner::start_execution(const TransactionOption
 
 Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& options) {
   if (options.is_strong) TRY(fiber_.synchronize());
+  Contender contender = take_contender(TurnKind::kExclusive);
+  TRY(wait_for_turn(contender));
   TRY(fiber_.wait_until_available());
   delays_conflict_error_ = options.delays_conflict_error;
-  contender_ = take_contender(TurnKind::kExclusive);
+  contender_ = std::move(contender);
   return start_execution(options, Visibility::kCommitted);
 }
 
@@ -77,7 +79,12 @@ Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
   }
   Failure error = make_loss_error(outcome);
   if (delays_conflict_error_) {
-    TRY(wait_for_turn(contender, outcome, kInteractiveWaitTimeout));
+    enqueue(contender, outcome, kInteractiveWaitTimeout);
+    // The round trips to the first statement of the retry overlap the commit of the previous turn.
+    if (const auto& ticket = contender.ticket) {
+      TRY(fiber_.wait_interruptibly(ticket->get_waiters(),
+                                    [&] { return ticket->is_next() || !ticket->is_waiting(); }));
+    }
     contender_ = std::move(contender);
     retry_deadline_ = writer_.get_context().get_time() + kRetryWindow;
   }
@@ -113,6 +120,7 @@ Result<void> Runner::run_with_retries(TransactionOptions options, Contender cont
   std::uint32_t retry_count = 0;
   std::uint32_t restart_count = 0;
   while (true) {
+    TRY(wait_for_turn(contender));
     TRY(fiber_.wait_until_available());
     auto transaction =
         start_execution(options, contender.kind == TurnKind::kShared ? Visibility::kUndecidedLeaves
@@ -154,7 +162,7 @@ Result<void> Runner::run_with_retries(TransactionOptions options, Contender cont
     if (const PageAccess* const access = outcome.find_lost_access()) {
       services_.conflicts.record_conflict(*access, outcome.get_reason().rival);
     }
-    TRY(wait_for_turn(contender, outcome, kOneShotWaitTimeout));
+    enqueue(contender, outcome, kOneShotWaitTimeout);
   }
 }
 
@@ -248,9 +256,9 @@ Result<void> Runner::wait_for_schema_change(const Attempt& attempt) {
 
 // --- Losing ---
 
-Result<void> Runner::wait_for_turn(Contender& contender, const Outcome& outcome, Duration timeout) {
+void Runner::enqueue(Contender& contender, const Outcome& outcome, Duration timeout) {
   const std::vector<PageId> lost_pages = outcome.get_lost_pages();
-  if (lost_pages.empty()) return {};
+  if (lost_pages.empty()) return;
   std::vector<PageId>& pages = contender.pages;
   // A split may have moved its rows since an earlier loss.
   std::erase_if(pages, [&](PageId page) { return outcome.attempt->find_access(page) == nullptr; });
@@ -273,6 +281,10 @@ Result<void> Runner::wait_for_turn(Contender& contender, const Outcome& outcome,
        .pages = pages,
        .wait_timeout = timeout,
        .turn_duration = std::min(2 * contender.duration + kTurnSlack, kMaxTurnDuration)});
+}
+
+Result<void> Runner::wait_for_turn(const Contender& contender) {
+  if (!contender.ticket) return {};
   return fiber_.wait_interruptibly(contender.ticket->get_waiters(),
                                    [&] { return !contender.ticket->is_waiting(); });
 }

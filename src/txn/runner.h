@@ -106,7 +106,9 @@ class Runner final : public TransactionRunner {
   // Returns whether every attempt committed (W6).
   Result<bool> wait_for_predecessors(std::span<const AttemptRef> predecessors);
   Result<void> wait_for_schema_change(const Attempt& attempt);
-  Result<void> wait_for_turn(Contender& contender, const Outcome& outcome, Duration timeout);
+  // Sets contender.ticket, unless the outcome has no lost page.
+  void enqueue(Contender& contender, const Outcome& outcome, Duration timeout);
+  Result<void> wait_for_turn(const Contender& contender);
   [[nodiscard]] Failure make_loss_error(const Outcome& outcome) const;
 
   TransactionServices& services_;
