@@ -24,9 +24,13 @@ RATE = "--rate 40000"
 COUNTER = "--mix hot --rate 2000"
 REPLAY = "--mode interactive --set quorate.on_conflict=replay"
 HOT_CLASSES = ("hub_transfer", "inspect")
-INTERACTIVE = "--mix regional --mode interactive --rate 20000"
+INTERACTIVE = "--mix regional --mode interactive"
 # Lets contended leaves split.
-INTERACTIVE_WARMUP_SECONDS = 15
+SPLIT_WARMUP_SECONDS = 12
+SPLIT_REQUESTS = "contention.requested_split"
+HARSH_SCHEMA = "--with serial-keys,random-index,status-index,upserts,tracking"
+# Added between each writer and half of the replicas, so that close attempts split the vote.
+SPLIT_DELAY_MS = 2
 # The events occur at the start of these seconds of a run, which count from 1.
 KILL_SECOND = 3
 RESTART_SECOND = 7
@@ -54,6 +58,12 @@ class Cluster:
             if node["name"] in names:
                 os.kill(node["pid"], signal.SIGKILL)
 
+    def force_split_votes(self, *halves: str) -> None:
+        """Delays the messages from half of the writers to each half of the replicas."""
+        for writers, peers in zip(("writer-1,writer-2,writer-3", "writer-4,writer-5,writer-6"),
+                                  halves):
+            self.run_command(f"cluster fault delay {writers} --peers {peers} --ms {SPLIT_DELAY_MS}")
+
     def read_counters(self) -> Counter[str]:
         """Returns the sums of the writers' counters."""
         counters = Counter[str]()
@@ -68,13 +78,24 @@ class Cluster:
 
     def measure(self, label: str, arguments: str, warmup_seconds: int = 2) -> float:
         """Prints the results of one run, and returns its commits per second."""
-        initial_counters = self.read_counters()
-        output = self.run_command(
-            f"bench run --no-idempotency-keys --seconds {self.options.seconds} "
-            f"--warmup {warmup_seconds} {arguments}"
-        )
-        counters = self.read_counters() - initial_counters
-        run = json.loads(output.splitlines()[-1])
+        command = (
+            f"bench run --data-dir {self.directory} --no-idempotency-keys "
+            f"--seconds {self.options.seconds} --warmup {warmup_seconds} {arguments}"
+        ).split()
+        first_counters = initial_counters = self.read_counters()
+        with subprocess.Popen(
+            [self.options.quorate, *command], stdout=subprocess.PIPE, text=True
+        ) as load:
+            for second, line in enumerate(load.stdout or (), 1):
+                # A second early, so that the queries do not disturb the measured interval.
+                if second == warmup_seconds - 1:
+                    initial_counters = self.read_counters()
+        if load.returncode != 0:
+            raise subprocess.CalledProcessError(load.returncode, load.args)
+        final_counters = self.read_counters()
+        counters = final_counters - initial_counters
+        counters[SPLIT_REQUESTS] = final_counters[SPLIT_REQUESTS] - first_counters[SPLIT_REQUESTS]
+        run = json.loads(line)
         print(label, *describe_run(run, counters), flush=True)
         return float(run["commits_per_second"])
 
@@ -138,6 +159,10 @@ def describe_run(run: dict[str, Any], counters: Counter[str]) -> Iterator[str]:
         bulk = classes["bulk_update"]
         yield f"bulk={bulk['max_ms']:.0f} short_max={classes['scan']['max_ms']:.0f}"
     yield f"aborts={counters['commit.aborted_attempt'] / counters['commit.committed_attempt']:.2%}"
+    if run["mix"] in ("hot", "counters"):
+        yield f"split_votes={counters['commit.split_vote']}"
+    elif counters[SPLIT_REQUESTS]:
+        yield f"leaf_splits={counters[SPLIT_REQUESTS]}"
     if run["retried"]:
         yield f"40001={run['retried'] / (run['commits_per_second'] * run['seconds']):.1%}"
     if run["failed"]:
@@ -149,13 +174,13 @@ def describe_run(run: dict[str, Any], counters: Counter[str]) -> Iterator[str]:
 
 @contextmanager
 def create_cluster(
-    options: argparse.Namespace, start: str, features: str = ""
+    options: argparse.Namespace, start: str, features: str = "", scale: int | None = None
 ) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory(prefix="quorate-scenarios-") as directory:
         cluster = Cluster(options, str(Path(directory, "cluster")))
         try:
             cluster.run_command(f"cluster start --base-port {options.base_port} {start}")
-            cluster.run_command(f"bench load --scale {options.scale} {features}")
+            cluster.run_command(f"bench load --scale {scale or options.scale} {features}")
             yield cluster
             cluster.run_command("bench check")
             print("check passed", flush=True)
@@ -173,14 +198,17 @@ def measure_contention(options: argparse.Namespace) -> None:
         cluster.measure("freight", RATE, 4)
         cluster.measure("freight-closed", "")
         cluster.measure("bulk", "--rate 10000 --bulk-update-interval 2")
-        cluster.measure("interactive", INTERACTIVE, INTERACTIVE_WARMUP_SECONDS)
+        cluster.measure("interactive", f"{INTERACTIVE} --rate 20000", SPLIT_WARMUP_SECONDS)
+        cluster.measure("freight-interactive", "--mode interactive", 4)
         cluster.measure("single", "--routing single", 4)
         cluster.measure("random", "--routing random", 4)
 
 
 def measure_degraded(options: argparse.Namespace) -> None:
-    with create_cluster(options, f"{ZONES} --segments 200 --cache-lag-ms 50") as cluster:
-        cluster.measure("cache-lag", RATE, 4)
+    with create_cluster(options, f"{ZONES} --segments 200") as cluster:
+        cluster.measure("healthy", RATE, 6)
+        cluster.restart(f"{ZONES} --cache-lag-ms 50")
+        cluster.measure("cache-lag", RATE, 6)
         cluster.restart(f"{ZONES} --slow-storage-ms 100")
         cluster.measure("slow-replica", RATE, 6)
         cluster.restart(ZONES)
@@ -189,13 +217,32 @@ def measure_degraded(options: argparse.Namespace) -> None:
         cluster.measure("zone-down-counter", COUNTER)
 
 
+def measure_split_votes(options: argparse.Namespace) -> None:
+    def measure_counters(label: str) -> None:
+        cluster.measure(f"{label}-counter", COUNTER)
+        # Writers take turns on one busy counter, so few of its votes split. These are each too
+        # quiet for that.
+        cluster.measure(f"{label}-100-counters", "--mix counters --rate 2000", 3)
+
+    with create_cluster(options, ZONES, scale=1) as cluster:
+        cluster.force_split_votes("storage-1,storage-2,storage-3", "storage-4,storage-5,storage-6")
+        measure_counters("3-3")
+        cluster.run_command("cluster fault heal")
+        cluster.force_split_votes("storage-1,storage-2", "storage-4,storage-5")
+        cluster.kill("storage-3", "storage-6")
+        measure_counters("2-2")
+
+
 def measure_schemas(options: argparse.Namespace) -> None:
-    with create_cluster(options, ZONES, "--with timestamp-index") as cluster:
+    scale = min(options.scale, 20)
+    with create_cluster(options, ZONES, scale=scale) as cluster:
+        cluster.measure("no-timestamp-index", "", 4)
+    with create_cluster(options, ZONES, "--with timestamp-index", scale) as cluster:
         cluster.measure("timestamp-index", "", 4)
-    features = "--with serial-keys,random-index,status-index,upserts,tracking"
-    with create_cluster(options, ZONES, features) as cluster:
-        cluster.measure("harsh", "--weight track=10 --region-skew 0.5", 4)
-        cluster.measure("harsh-interactive", INTERACTIVE, INTERACTIVE_WARMUP_SECONDS)
+    with create_cluster(options, ZONES, HARSH_SCHEMA, scale) as cluster:
+        cluster.measure("harsh-interactive", f"{INTERACTIVE} --rate 10000", SPLIT_WARMUP_SECONDS)
+        cluster.measure("harsh-interactive-closed", INTERACTIVE, 6)
+        cluster.measure("harsh", "--weight track=10 --region-skew 0.5", 6)
 
 
 def measure_failures(options: argparse.Namespace) -> None:
@@ -223,6 +270,7 @@ def measure_load(options: argparse.Namespace) -> None:
 GROUPS: dict[str, Callable[[argparse.Namespace], None]] = {
     "contention": measure_contention,
     "degraded": measure_degraded,
+    "split-votes": measure_split_votes,
     "schemas": measure_schemas,
     "failures": measure_failures,
     "connections": measure_connections,

@@ -5,6 +5,8 @@
 namespace quorate::bench {
 namespace {
 
+// For the class "counters". They follow the counters of "inspect" and "hot".
+constexpr std::int64_t kSharedCounterCount = 100;
 constexpr std::int64_t kInitialParcelCount = 1'000'000;
 
 // Returns a number in [0, limit) that is unrelated to the values drawn for the same row.
@@ -71,7 +73,7 @@ std::vector<TableData> define_tables() {
            }},
       {.table_name = "counters",
        .is_regional = false,
-       .row_count = 2,
+       .row_count = 2 + kSharedCounterCount,
        .format_row = [](std::int64_t index,
                         const Variables& /*row*/) { return fmt::format("{}\t0\n", index + 1); }},
       {.table_name = "depots",
@@ -164,6 +166,11 @@ std::map<std::string, TransactionClass> define_classes() {
       {"hot",
        {.statements = {"UPDATE counters SET total = total + 1 WHERE counter_id = 2"},
         .commit_count_name = "hot"}},
+      {"counters",
+       {.statements = {fmt::format(
+            "UPDATE counters SET total = total + 1 WHERE counter_id = 3 + :amount_cents % {}",
+            kSharedCounterCount)},
+        .commit_count_name = "counters"}},
       {kBulkUpdateClass,
        {.statements = {R"(UPDATE shipments SET inspection_count = inspection_count + 1
                           WHERE region_id = :region_id AND shipment_id < :bulk_row_count)",
@@ -228,6 +235,7 @@ const Workload& get_freight_workload() {
                         {"hub_transfer", "SELECT sum(movement_count) / 2 FROM hub_inventory"},
                         {"inspect", "SELECT total FROM counters WHERE counter_id = 1"},
                         {"hot", "SELECT total FROM counters WHERE counter_id = 2"},
+                        {"counters", "SELECT sum(total) FROM counters WHERE counter_id > 2"},
                         {kBulkUpdateClass, "SELECT count(*) FROM bulk_updates"}},
       .invariants = define_invariants()};
   return kWorkload;
@@ -239,6 +247,7 @@ const std::map<std::string, Mix>& get_mixes() {
        {{"scan", 65}, {"book", 25}, {"cross_region_scan", 5}, {"hub_transfer", 4}, {"inspect", 1}}},
       {"regional", {{"scan", 65}, {"book", 25}}},
       {"hot", {{"hot", 1}}},
+      {"counters", {{"counters", 1}}},
   };
   return kMixes;
 }
