@@ -43,7 +43,7 @@ std::size_t Page::get_memory_bytes() const {
 }
 
 void Page::prefetch_entry(std::size_t index) const {
-  __builtin_prefetch(heap_.get());
+  prefetch_heap_header();
   if (index >= slots_.size()) return;
   prefetch_memory(heap_->get_address(slots_[index].offset), kPrefetchedCellBytes);
 }

@@ -74,6 +74,9 @@ class Page : public boost::intrusive_ref_counter<Page, boost::thread_unsafe_coun
     prefetch_memory(slots_.data(), slots_.size() * sizeof(EntrySlot));
   }
 
+  // Starts loading what copying and freeing read besides the header.
+  void prefetch_heap_header() const { __builtin_prefetch(heap_.get()); }
+
   // Starts loading what a change at index, which may be out of range, reads.
   void prefetch_entry(std::size_t index) const;
 

@@ -26,12 +26,7 @@ const CommittedPage* PageCache::find_newest(PageId page) {
 const CommittedPage* PageCache::find_at(PageId page, const Snapshot& snapshot) {
   const CommittedPage* const newest = find_newest(page);
   if (newest != nullptr && snapshot.includes(newest->origin)) return newest;
-  const auto versions = old_versions_.find(page);
-  if (versions == old_versions_.end()) return nullptr;
-  const auto* const version = std::ranges::partition_point(
-      versions->second, [&](const OldVersion& old) { return snapshot.includes(old.successor); });
-  if (version == versions->second.end() || !snapshot.includes(version->page.origin)) return nullptr;
-  return &version->page;
+  return old_versions_.find_at(page, snapshot);
 }
 
 const CommittedPage* PageCache::find_version(PageId page) const {
@@ -94,10 +89,9 @@ void PageCache::advance(PageId page, Entry& entry, const Record& record, EntryId
   const Snapshot* const reader = snapshots_.find_newest();
   if (newest.image && reader != nullptr && reader->includes(newest.origin) &&
       !reader->includes(origin)) {
-    old_versions_[page].push_back({.page = newest, .successor = origin});
-    old_version_queue_.push_back(page);
+    old_versions_.add(page, newest, origin);
   }
-  if (!old_version_queue_.empty()) evict_.request();
+  if (old_versions_.get_count() > 0) evict_.request();
 
   newest.version = record.base_version + 1;
   newest.origin = origin;
@@ -146,26 +140,12 @@ void PageCache::clear() {
   entries_.clear();
   image_bytes_ = 0;
   policy_ = EvictionPolicy(capacity_pages_);
-  old_versions_.clear();
-  old_version_queue_.clear();
+  old_versions_ = {};
   loads_.clear();
 }
 
-void PageCache::drop_old_versions() {
-  const Snapshot* const oldest = snapshots_.find_oldest();
-  for (; !old_version_queue_.empty(); old_version_queue_.pop_front()) {
-    const auto versions = old_versions_.find(old_version_queue_.front());
-    if (oldest != nullptr && !oldest->includes(versions->second.front().successor) &&
-        old_version_queue_.size() <= capacity_pages_ / kOldVersionShare) {
-      return;
-    }
-    versions->second.erase(versions->second.begin());
-    if (versions->second.empty()) old_versions_.erase(versions);
-  }
-}
-
 void PageCache::evict() {
-  drop_old_versions();
+  old_versions_.drop_unneeded(snapshots_.find_oldest(), capacity_pages_ / kOldVersionShare);
   const auto get_usage = [this](PageId page) -> EvictionPolicy::Usage& {
     return entries_.find(page)->usage;
   };

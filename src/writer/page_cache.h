@@ -1,9 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
 
-#include <deque>
 #include <optional>
 #include <span>
 #include <string>
@@ -13,16 +11,10 @@
 #include "page/page_map.h"
 #include "protocol/node_context.h"
 #include "writer/eviction_policy.h"
+#include "writer/old_versions.h"
 #include "writer/snapshot_registry.h"
 
 namespace quorate {
-
-struct CommittedPage {
-  PageRef image;
-  PageVersion version = 0;
-  // The entry that wrote this version.
-  EntryId origin;
-};
 
 // Committed page versions: the newest as of the applied snapshot, and superseded ones that a
 // running transaction may still read. Pointers into the cache are valid until it is next changed.
@@ -61,7 +53,7 @@ class PageCache {
   void clear();
 
   [[nodiscard]] std::size_t get_bytes() const {
-    return image_bytes_ + old_version_queue_.size() * kPageBytes;
+    return image_bytes_ + old_versions_.get_count() * kPageBytes;
   }
 
  private:
@@ -71,12 +63,6 @@ class PageCache {
     // Its share of image_bytes_.
     std::uint32_t bytes = 0;
     EvictionPolicy::Usage usage;
-  };
-
-  struct OldVersion {
-    CommittedPage page;
-    // The entry that replaced it.
-    EntryId successor;
   };
 
   struct BufferedRecord {
@@ -90,7 +76,6 @@ class PageCache {
   [[nodiscard]] bool is_overfull() const { return get_bytes() > capacity_pages_ * kPageBytes; }
   void update_bytes(Entry& entry);
   void evict();
-  void drop_old_versions();
 
   std::size_t capacity_pages_;
   const SnapshotRegistry& snapshots_;
@@ -103,9 +88,7 @@ class PageCache {
   std::size_t image_bytes_ = 0;
   // Holds the pages that have an image.
   EvictionPolicy policy_{capacity_pages_};
-  // Oldest first, within a page and in the queue.
-  absl::flat_hash_map<PageId, absl::InlinedVector<OldVersion, 1>> old_versions_;
-  std::deque<PageId> old_version_queue_;
+  OldVersions old_versions_;
   absl::flat_hash_map<PageId, std::vector<BufferedRecord>> loads_;
 };
 

@@ -16,6 +16,12 @@ class WaitList {
  public:
   void add(WaiterRef waiter) { waiters_.push_back(std::move(waiter)); }
 
+  void prefetch() const {
+    for (const WaiterRef& waiter : waiters_) {
+      __builtin_prefetch(waiter.get());
+    }
+  }
+
   void notify_all() {
     for (const WaiterRef& waiter : waiters_) {
       waiter->notify();

@@ -251,8 +251,10 @@ void Writer::apply_entry(Slot slot, LogEntry& entry) {
   if (entry.attempts.empty()) progress_waiters_.notify_all();
 }
 
-void Writer::apply_own_attempts(EntryId origin, const std::vector<AttemptRef>& attempts) {
+// Each loop depends on the loads of the one before, and its own cache misses overlap.
+void Writer::prefetch_own_attempts(const std::vector<AttemptRef>& attempts) const {
   for (const AttemptRef& attempt : attempts) {
+    attempt->on_settled.prefetch();
     for (const PageAccess& access : attempt->pages) {
       undecided_.prefetch(access.page);
       cache_.prefetch(access.page);
@@ -260,6 +262,15 @@ void Writer::apply_own_attempts(EntryId origin, const std::vector<AttemptRef>& a
       __builtin_prefetch(access.image.get());
     }
   }
+  for (const AttemptRef& attempt : attempts) {
+    for (const PageAccess& access : attempt->pages) {
+      if (access.image) access.image->prefetch_heap_header();
+    }
+  }
+}
+
+void Writer::apply_own_attempts(EntryId origin, const std::vector<AttemptRef>& attempts) {
+  prefetch_own_attempts(attempts);
   for (const AttemptRef& attempt : attempts) {
     PROBE("commit.committed_attempt");
     undecided_.remove(*attempt);
@@ -277,6 +288,9 @@ void Writer::apply_foreign_attempts(EntryId origin, std::string_view encoded_att
   bool has_conflict = false;
   bool has_lost_entry = false;
   for_each_record_batch(encoded_attempts, [&](std::span<const Record> records) {
+    for (const Record& record : records) {
+      undecided_.prefetch(record.page);
+    }
     cache_.prefetch(records);
     for (const Record& record : records) {
       cache_.apply(record, origin, nullptr);

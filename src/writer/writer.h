@@ -125,6 +125,7 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
   void apply_entry(Slot slot, LogEntry& entry) override;
   void skip_entries(Slot slot, const EntryHeader& header) override;
   void handle_progress() override;
+  void prefetch_own_attempts(const std::vector<AttemptRef>& attempts) const;
   void apply_own_attempts(EntryId origin, const std::vector<AttemptRef>& attempts);
   void apply_foreign_attempts(EntryId origin, std::string_view encoded_attempts);
   void apply_schema_change(const std::vector<TreeId>& trees);

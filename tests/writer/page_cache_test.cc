@@ -59,6 +59,24 @@ TEST_F(PageCacheTest, SupersededVersionIsKeptOnlyWhileASnapshotReadsIt) {
   EXPECT_EQ(cache_.find_at(kPage, snapshot), nullptr);
 }
 
+TEST_F(PageCacheTest, EachSnapshotFindsItsOwnSupersededVersion) {
+  load(kPage);
+  commit(1);
+  std::optional<SnapshotRegistry::Pin> first_pin(std::in_place, snapshots_,
+                                                 Snapshot{.indexes = {1}}, loop_.get_time());
+  commit(2);
+  commit(3);
+  const SnapshotRegistry::Pin second_pin(snapshots_, {.indexes = {3}}, loop_.get_time());
+  commit(4);
+  EXPECT_EQ(cache_.find_at(kPage, {.indexes = {1}})->version, 1);
+  EXPECT_EQ(cache_.find_at(kPage, {.indexes = {2}}), nullptr);
+
+  first_pin.reset();
+  loop_.run_until_idle();
+  EXPECT_EQ(cache_.find_at(kPage, {.indexes = {1}}), nullptr);
+  EXPECT_EQ(cache_.find_at(kPage, {.indexes = {3}})->version, 3);
+}
+
 TEST_F(PageCacheTest, EvictionBoundsMemoryAndKeepsTrackingPinnedVersions) {
   load(kPage);
   ASSERT_TRUE(cache_.pin(kPage));
