@@ -48,7 +48,8 @@ def measure_load(database: Database, roles: dict[int, str], load: str) -> None:
     costs = {name: value / 1000 / int(seconds) / run["commits_per_second"]
              for name, value in sorted(nanoseconds.items())}
     print(f"{load} {run['commits_per_second']:.0f}/s p50={run['p50_ms']:.1f}"
-          f" p99={run['p99_ms']:.1f} client={run['client_cpu_us_per_commit']:.0f}",
+          f" p99={run['p99_ms']:.1f} max={run['max_ms']:.0f}"
+          f" client={run['client_cpu_us_per_commit']:.0f}",
           *(f"{name}={cost:.1f}" for name, cost in costs.items() if cost >= 0.1), flush=True)
 
 

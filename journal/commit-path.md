@@ -68,3 +68,20 @@ two in effect, because the loop then never counts as saturated.
   whether it is saturated, so the delay moved there.
 - **Prefetching the replicas' version tables** was not timed by itself. The lookup fell from 10% to
   4% of a storage node's profile.
+
+## Cache misses
+
+A pointer chase on this virtual machine takes 190 ns per miss, 260 ns across many huge pages and 525 ns
+across many small ones. A commit has on the order of a hundred misses, and the instructions hardly
+matter: **profile-guided optimization with ThinLTO gained nothing** (simultaneous runs on a busy
+machine: 47.7, 53.0, 51.4 µs of a writer's loop without, and 52.7, 54.6, 53.0 with). So the changes
+below remove misses or overlap them. Shares are of one process's `cpu-clock` samples on a busy machine,
+where wall-clock figures resolved nothing.
+
+| Change | Its own gain |
+|---|---|
+| [Page versions share their cells](page-versions.md) | About 5% of a writer |
+| A replica decodes a held attempt once, instead of four times, and finds pages in `PageMap`. Abseil's table reads a control byte and then a slot, and its `prefetch` only guesses the slot. Nothing was prefetched at commit, by when the vote's lines had left the cache | `RedoBuffer::add`, `get_newest_version`, `VoteTable::receive` and `release` fell from 27% to 6% of a storage node. On idle cores its loop fell from 42 to 34 µs per commit, with the new event loop included |
+| A writer prefetches another writer's entry in three passes: table, page header, cell | `PageCache::apply` was 1.7% to 2.8%; the passes cost 0.5% |
+| The encoder buffers small fields | Not measured alone |
+| Superseded versions are in one queue, not in a vector per page | Not measured alone. Dropping them was 1.1% here and 2.7% with zones apart |
