@@ -1,3 +1,5 @@
+#include <fcntl.h>
+
 #include <csignal>
 #include <future>
 
@@ -34,6 +36,16 @@ Result<void> add_stray_page(const std::filesystem::path& data_directory) {
   return *outcome;
 }
 
+Result<void> damage_tables(const std::filesystem::path& data_directory) {
+  std::error_code ignored_error;
+  for (const auto& file :
+       std::filesystem::directory_iterator(data_directory / "pages", ignored_error)) {
+    if (file.path().extension() != ".sst") continue;
+    TRY(write_at_offset(TRY(open_file(file, O_WRONLY)), file, 20, "damage"));
+  }
+  return {};
+}
+
 class RollingRestartTest : public ClusterTest {
  protected:
   static constexpr auto kTimeout = std::chrono::seconds(60);
@@ -50,6 +62,10 @@ class RollingRestartTest : public ClusterTest {
   Result<void> restart_node(const std::string& name) {
     TRY(stop_node(name));
     TRY(cluster_.start());
+    return wait_until_up(name);
+  }
+
+  Result<void> wait_until_up(const std::string& name) {
     return retry_until_success(kTimeout, [&]() -> Result<void> {
       if (TRY(cluster_.get_node(name)).state == "up") return {};
       return make_error(ErrorCode::kInternalError, "{} is not up", name);
@@ -110,6 +126,23 @@ TEST_F(RollingRestartTest, StoppingWriterAcknowledgesItsCommitInFlight) {
   EXPECT_TRUE(connect_to(1).wait_for_result("TABLE parcels", "1"));
   ASSERT_TRUE(is_success(cluster_.kill_node("writer-1")));
   ASSERT_TRUE(is_success(cluster_.start()));
+}
+
+TEST_F(RollingRestartTest, DamageThatNobodyReadsIsFoundAndRepaired) {
+  ASSERT_TRUE(run_bench({"load", "--scale", "1"}));
+  // Returns once every node has checkpointed the data.
+  ASSERT_TRUE(run_verify());
+  const std::filesystem::path directory = cluster_.get_node("storage-2")->data_directory;
+  const std::filesystem::path log = cluster_.get_directory() / "logs/storage-2.log";
+
+  // Repeated, because a compaction can remove a table that it has already read.
+  EXPECT_TRUE(is_success(retry_until_success(kTimeout, [&]() -> Result<void> {
+    if (TRY(read_whole_file(log)).find("discarding the damaged") != std::string::npos) return {};
+    TRY(damage_tables(directory));
+    return make_error(ErrorCode::kInternalError, "storage-2 has not found the damage");
+  })));
+  ASSERT_TRUE(is_success(wait_until_up("storage-2")));
+  EXPECT_TRUE(run_verify());
 }
 
 TEST_F(RollingRestartTest, VerifyNamesAReplicaThatDiffers) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 #include <filesystem>
+#include <fstream>
 
 #include "tests/support/wait.h"
 
@@ -124,6 +125,28 @@ Result<void> FaultInjector::roll_back_data_directories(const NodeNames& names) {
     std::error_code error;
     std::filesystem::rename(get_saved_path(node), node.data_directory, error);
     TRY(check_file_operation(error, node));
+  }
+  return {};
+}
+
+Result<void> FaultInjector::damage_files(const NodeNames& names) {
+  for (const std::string& name : names) {
+    const LocalCluster::Node& node = get_node(name);
+    for (const char* const subdirectory : {"wal", "pages"}) {
+      std::error_code error;
+      for (const auto& file :
+           std::filesystem::directory_iterator(node.data_directory / subdirectory, error)) {
+        // A running node may have removed the file since.
+        std::fstream stream(file.path(), std::ios::in | std::ios::out | std::ios::ate);
+        const int size = static_cast<int>(stream.tellp());
+        if (size <= 0 || draw_integer(0, 1) == 0) continue;
+        const int offset = draw_integer(0, size - 1);
+        stream.seekp(offset) << "damage";
+        record_event(EventKind::kFault,
+                     fmt::format("damage {} at {}", file.path().string(), offset));
+      }
+      TRY(check_file_operation(error, node));
+    }
   }
   return {};
 }

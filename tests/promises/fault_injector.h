@@ -44,6 +44,10 @@ class FaultInjector {
   Result<void> save_data_directories(const NodeNames& names);
   Result<void> roll_back_data_directories(const NodeNames& names);
 
+  // Overwrites a few bytes in about half of the WAL and page store files of each node, which may be
+  // running.
+  Result<void> damage_files(const NodeNames& names);
+
   // Runs `quorate cluster fault <kind> <names> <options>`.
   Result<void> inject_fault(const std::string& kind, const NodeNames& names,
                             const std::vector<std::string>& options = {});

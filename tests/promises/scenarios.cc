@@ -122,6 +122,15 @@ Result<void> roll_back_storage(FaultInjector& faults) {
   return faults.roll_back_data_directories(names);
 }
 
+// Always on the nodes of one zone, because damage that nobody has found yet counts as a failure.
+Result<void> damage_files(FaultInjector& faults) {
+  const NodeNames names = faults.select_nodes("storage", "a");
+  TRY(faults.kill_nodes(faults.draw_nodes(names, 1)));
+  TRY(faults.damage_files(names));
+  expect_full_service(faults, "damaged files on two nodes");
+  return {};
+}
+
 Result<void> isolate_writer(FaultInjector& faults) {
   TRY(faults.inject_fault("partition", draw_writer(faults)));
   return hold_past_timeouts(faults);
@@ -274,6 +283,7 @@ const std::map<std::string, Scenario>& get_scenarios() {
       {"wipe_current_replicas", wipe_three_of_four_current_replicas},
       {"restart_all_storage", restart_all_storage},
       {"roll_back_storage", roll_back_storage},
+      {"damage_files", damage_files},
       {"isolate_writer", isolate_writer},
       {"isolate_zone", isolate_zone},
       {"partition_one_way", partition_one_way},

@@ -51,7 +51,7 @@ class DelayedMarkerTest : public Scenario {
  private:
   // Each reply carries one chosen entry, and each WAL file one frame.
   void adjust_options(ClusterOptions& options) override {
-    options.storage.transfer_bytes = 1;
+    options.storage.transfer_bytes = sizeof(LogEntry);
     options.storage.wal_file_bytes = kDiskBlockBytes;
   }
 };
