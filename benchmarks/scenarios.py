@@ -99,9 +99,10 @@ class Cluster:
         print(label, *describe_run(run, counters), flush=True)
         return float(run["commits_per_second"])
 
-    def measure_failure(self, label: str, *names: str) -> None:
+    def measure_failure(self, label: str, arguments: str, *names: str) -> None:
         """Kills nodes under load, restarts them, and prints each second's p99."""
-        command = f"bench run --data-dir {self.directory} {RATE} --seconds 12 --warmup 3".split()
+        command = ["bench", "run", "--data-dir", self.directory,
+                   *f"{RATE} --seconds 12 --warmup 3 {arguments}".split()]
         latencies = []
         with subprocess.Popen(
             [self.options.quorate, *command], stdout=subprocess.PIPE, text=True
@@ -247,9 +248,11 @@ def measure_schemas(options: argparse.Namespace) -> None:
 
 def measure_failures(options: argparse.Namespace) -> None:
     with create_cluster(options, "") as cluster:
-        cluster.measure_failure("kill-storage", "storage-1")
-        cluster.measure_failure("kill-writer", "writer-1")
-        cluster.measure_failure("kill-zone", "storage-3", "storage-6", "writer-3", "writer-6")
+        cluster.measure_failure("kill-storage", "", "storage-1")
+        for suffix, arguments in (("-standby", "--standby-connections"), ("", "")):
+            cluster.measure_failure(f"kill-writer{suffix}", arguments, "writer-1")
+            cluster.measure_failure(f"kill-zone{suffix}", arguments,
+                                    "storage-3", "storage-6", "writer-3", "writer-6")
 
 
 def measure_connections(options: argparse.Namespace) -> None:

@@ -123,3 +123,29 @@ request goes to a node that is down, for two merge timeouts of 2 s; the likely r
 `LogCopier` never forgets a peer's position. Neither the checks nor the seeds were changed.
 
 At the same commit, `promise_check run --rounds 4` passed all 23 scenarios.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 10066044 | A full log waited for four periodic checkpoints, once per 41 KB | A full log requests checkpoints |
+| 10054615 | Three replicas copied pages, so no four had a checkpoint | T1 also drops what all six have consumed |
+| 10089213 | Restarting replicas asked a dead peer for 2 s, then paid both grace periods again | A peer is asked once per report. The merge times out after 300 ms without growth, and only registers again |
+
+For the second, counting any four replicas that have applied an entry was rejected: with two of them
+copying, the entry's pages would be complete on only two. Raising `max_log_bytes` only moves the stall.
+
+## Pages that are never freed
+
+A final check that every page is reachable or freed was added with [the spill registry](spilled-pages.md).
+Eleven of the first 600 seeds then failed, for two reasons:
+
+- Writers polled for pages to free every 500 ms, in step, split the vote and slept, for ever. The
+  interval is now random. Freeing dropped trees had the same fault.
+- A maintenance transaction that held a turn on the registry spilled, and waited 5 s for its own turn
+  to expire. Maintenance no longer spills.
+
+Two more seeds of a later sweep converged too slowly, because all writers raced for the same entries.
+
+## A change that hid a mutation
+
+After oversized replies were replaced by announcements, the L5 mutation was no longer detected. Its
+script set `transfer_bytes` to 1, so the replies that it held back carried no entries any more.
