@@ -45,9 +45,10 @@ bool ClientPool::has_finished() const {
          std::ranges::none_of(clients_, &Client::is_connected);
 }
 
-bool ClientPool::is_executing() const {
-  return std::ranges::any_of(
-      clients_, [](const Client& client) { return client.is_connected() && client.is_executing; });
+bool ClientPool::is_pausing() const {
+  return std::ranges::any_of(clients_, [](const Client& client) {
+    return client.is_connected() && client.execution != nullptr && client.execution->is_paused();
+  });
 }
 
 void ClientPool::connect_clients() {
@@ -60,7 +61,7 @@ void ClientPool::connect_clients() {
       writer = cluster_.find_writer(get_writer_id(slot));
     }
     if (writer == nullptr || !writer->engine.is_available()) continue;
-    client.is_executing = false;
+    client.execution = nullptr;
     writer->clients.spawn(
         [this, &client, writer, connection = client.connection] { run_session(client, *writer); });
   }
@@ -117,9 +118,9 @@ void ClientPool::run_transaction(Client& client, WriterProcess& writer, Transact
     };
   }
   plan.body = [body = std::move(plan.body), &client](RecordingTransaction& transaction) {
-    client.is_executing = true;
+    client.execution = &transaction;
     Result<void> result = body(transaction);
-    client.is_executing = false;
+    client.execution = nullptr;
     return result;
   };
   // The timer does nothing once this transaction has ended.

@@ -19,8 +19,9 @@ class ClientPool {
   // Returns whether duration has elapsed and every transaction has ended or was cut off by a crash.
   [[nodiscard]] bool has_finished() const;
 
-  // Returns whether a client is inside the body of a transaction, for which others may be queued.
-  [[nodiscard]] bool is_executing() const;
+  // Returns whether a client has paused the body of a transaction, for which others may be queued.
+  // A body that waits for the cluster does not count, because that wait may be the stall.
+  [[nodiscard]] bool is_pausing() const;
 
  private:
   struct Client {
@@ -28,8 +29,8 @@ class ClientPool {
     Random random;
     // Shared with the client's fiber, so that the count tells whether the fiber exists.
     std::shared_ptr<bool> connection = std::make_shared<bool>();
-    // Meaningful only while connected.
-    bool is_executing = false;
+    // Null outside a body. Valid only while connected.
+    const RecordingTransaction* execution = nullptr;
 
     [[nodiscard]] bool is_connected() const { return connection.use_count() > 1; }
   };

@@ -13,9 +13,9 @@ ReadMode draw_read_mode(Random& random) {
                              ReadMode::kValidated, ReadMode::kExclusive});
 }
 
-// Sometimes lets other transactions run, as a client round trip or a long statement does.
-void pause_occasionally(Random& random) {
-  if (random.draw_bool(0.1)) sleep_fiber(random.draw_duration(10us, 20ms));
+// Sometimes lets other transactions run.
+void pause_occasionally(RecordingTransaction& transaction, Random& random) {
+  if (random.draw_bool(0.1)) transaction.pause(random.draw_duration(10us, 20ms));
 }
 
 Result<void> transfer_money(RecordingTransaction& transaction, Random& random) {
@@ -25,7 +25,7 @@ Result<void> transfer_money(RecordingTransaction& transaction, Random& random) {
   const std::int64_t balance = TRY(
       transaction.add_to_register(random.draw_element(accounts), -amount, draw_read_mode(random)));
   if (balance < -kOverdraftLimit) return make_error(kRollbackCode, "overdraft limit exceeded");
-  pause_occasionally(random);
+  pause_occasionally(transaction, random);
   TRY(transaction.add_to_register(random.draw_element(accounts), amount));
   return {};
 }
@@ -34,7 +34,7 @@ Result<void> audit_accounts(RecordingTransaction& transaction, Random& random) {
   std::int64_t total = 0;
   for (const RegisterId account : transaction.get_dataset().accounts) {
     total += TRY(transaction.read_register(account))->number;
-    pause_occasionally(random);
+    pause_occasionally(transaction, random);
   }
   transaction.expect_consistent(total == 0, "the account balances sum to {}, not 0", total);
   return {};
@@ -57,7 +57,7 @@ Result<void> read_any_registers(RecordingTransaction& transaction, Random& rando
   const Dataset& dataset = transaction.get_dataset();
   for (std::size_t count = random.draw_size(1, 12); count > 0; --count) {
     TRY(transaction.read_register(random.draw_index(dataset.get_progress_register())));
-    pause_occasionally(random);
+    pause_occasionally(transaction, random);
   }
   if (random.draw_bool(0.3)) {
     TRY(transaction.add_to_register(random.draw_element(dataset.general_registers), 1));
@@ -79,7 +79,7 @@ Result<void> attempt_write_skew(RecordingTransaction& transaction, Random& rando
   for (const RegisterId id : registers) {
     TRY(transaction.read_register(id, mode));
   }
-  pause_occasionally(random);
+  pause_occasionally(transaction, random);
   if (random.draw_bool(0.8)) TRY(transaction.add_to_register(random.draw_element(registers), 1));
   return {};
 }
@@ -158,7 +158,7 @@ Result<void> run_random_operation(RecordingTransaction& transaction, Random& ran
 Result<void> run_random_operations(RecordingTransaction& transaction, Random& random) {
   for (std::size_t count = random.draw_size(1, 6); count > 0; --count) {
     TRY(run_random_operation(transaction, random));
-    pause_occasionally(random);
+    pause_occasionally(transaction, random);
   }
   if (random.draw_bool(0.1)) return make_error(kRollbackCode, "rollback requested");
   return {};
@@ -181,7 +181,7 @@ Result<void> use_savepoints(RecordingTransaction& transaction, Random& random) {
 // Holds its snapshot while old page versions are collected and logs are truncated.
 Result<void> hold_old_snapshot(RecordingTransaction& transaction, Random& random) {
   TRY(read_any_registers(transaction, random));
-  sleep_fiber(random.draw_duration(50ms, 2s));
+  transaction.pause(random.draw_duration(50ms, 2s));
   TRY(scan_random_rows(transaction, random));
   return read_any_registers(transaction, random);
 }
@@ -197,7 +197,7 @@ Result<void> read_relation(RecordingTransaction& transaction) {
 }
 
 Result<void> write_relation_slowly(RecordingTransaction& transaction, Random& random) {
-  pause_occasionally(random);
+  pause_occasionally(transaction, random);
   return write_relation(transaction);
 }
 

@@ -4,6 +4,8 @@
 #include <span>
 #include <utility>
 
+#include "runtime/fiber.h"
+
 namespace quorate::simulation {
 
 RecordingTransaction::RecordingTransaction(Transaction& transaction, const Dataset& dataset,
@@ -137,6 +139,12 @@ Result<void> RecordingTransaction::scan_rows(
   }
   record_range_read(begin_row, end_row, mode);
   return {};
+}
+
+void RecordingTransaction::pause(Duration duration) {
+  is_paused_ = true;
+  sleep_fiber(duration);
+  is_paused_ = false;
 }
 
 RecordingTransaction::Savepoint RecordingTransaction::create_savepoint() {

@@ -43,6 +43,10 @@ class RecordingTransaction {
   Result<void> scan_rows(std::size_t begin_row, std::size_t end_row, ScanDirection direction,
                          ReadMode mode, absl::FunctionRef<Result<bool>(std::size_t row)> visit);
 
+  // Suspends the body, as a client round trip or a long statement does.
+  void pause(Duration duration);
+  [[nodiscard]] bool is_paused() const { return is_paused_; }
+
   Savepoint create_savepoint();
   void roll_back_to(const Savepoint& savepoint);
 
@@ -76,6 +80,7 @@ class RecordingTransaction {
   History& history_;
   ExecutionId execution_id_;
   Execution& execution_;
+  bool is_paused_ = false;
 };
 
 }  // namespace quorate::simulation
