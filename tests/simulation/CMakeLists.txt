@@ -1,6 +1,6 @@
 file(GLOB_RECURSE library_sources CONFIGURE_DEPENDS *.cc)
 set(test_sources ${library_sources})
-list(FILTER test_sources INCLUDE REGEX "(/scenario|_test)\\.cc$")
+list(FILTER test_sources INCLUDE REGEX "(scenario|_test)\\.cc$")
 list(REMOVE_ITEM library_sources ${test_sources} ${CMAKE_CURRENT_SOURCE_DIR}/main.cc)
 
 add_library(quorate_simulation STATIC ${library_sources})

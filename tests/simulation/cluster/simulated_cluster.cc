@@ -7,13 +7,6 @@ namespace {
 
 static_assert(kMaxStorageNodeCount + 2 * kMaxWriterCount <= kNodeIdLimit);
 
-NodeInfo create_node_info(NodeId id) {
-  return {.id = id,
-          .name = fmt::format("node{}", get_node_index(id)),
-          .zone = static_cast<std::uint8_t>(get_node_index(id) % kZoneCount),
-          .slot = is_storage_node(id) ? std::nullopt : std::optional(get_slot(id))};
-}
-
 Topology create_topology(const ClusterOptions& options) {
   CHECK(options.writer_count <= kMaxWriterCount);
   Topology topology{.segment_count = options.segment_count};
@@ -27,6 +20,13 @@ Topology create_topology(const ClusterOptions& options) {
 }
 
 }  // namespace
+
+NodeInfo create_node_info(NodeId id) {
+  return {.id = id,
+          .name = fmt::format("node{}", get_node_index(id)),
+          .zone = static_cast<std::uint8_t>(get_node_index(id) % kZoneCount),
+          .slot = is_storage_node(id) ? std::nullopt : std::optional(get_slot(id))};
+}
 
 SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
     : options_(options),

@@ -52,6 +52,8 @@ constexpr Slot get_slot(NodeId node) {
   return static_cast<Slot>((get_node_index(node) - kMaxStorageNodeCount) % kMaxWriterCount);
 }
 
+NodeInfo create_node_info(NodeId id);
+
 enum class CrashKind : std::uint8_t {
   // Peers see their connections close.
   kKill,

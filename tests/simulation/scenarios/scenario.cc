@@ -111,6 +111,15 @@ std::optional<std::int64_t> Scenario::read_number(NodeId writer, RegisterId id, 
   return outcome == Outcome::kCommitted ? std::optional(number) : std::nullopt;
 }
 
+std::optional<std::int64_t> Scenario::read_from_replica(NodeId replica, RegisterId id) {
+  const RuleId rule = drop<PageRequest>({kWriterC}, get_other_storage({replica}));
+  restart({kWriterC});
+  wait_until_ready({kWriterC});
+  const std::optional<std::int64_t> number = read_number(kWriterC, id);
+  remove_rule(rule);
+  return number;
+}
+
 void Scenario::crash(const Nodes& nodes, CrashKind kind) {
   for (const NodeId node : nodes) {
     get_cluster().crash_node(node, kind);

@@ -84,6 +84,8 @@ class Scenario : public testing::Test {
   void commit(NodeId writer, const TransactionPlan& plan);
   // Returns nullopt if the read fails.
   std::optional<std::int64_t> read_number(NodeId writer, RegisterId id, bool is_strong = true);
+  // Restarts writer C, and reads through its empty cache with only replica serving pages.
+  std::optional<std::int64_t> read_from_replica(NodeId replica, RegisterId id);
 
   // --- Faults ---
 

@@ -5,18 +5,7 @@
 namespace quorate::simulation {
 namespace {
 
-class VoteTest : public Scenario {
- protected:
-  // Reads through an empty cache, with only replica serving pages.
-  std::optional<std::int64_t> read_from_replica(NodeId replica, RegisterId id) {
-    const RuleId rule = drop<PageRequest>({kWriterC}, get_other_storage({replica}));
-    restart({kWriterC});
-    wait_until_ready({kWriterC});
-    const std::optional<std::int64_t> number = read_number(kWriterC, id);
-    remove_rule(rule);
-    return number;
-  }
-};
+using VoteTest = Scenario;
 
 TEST_F(VoteTest, NoticeOfLaterVersionKeepsTheEarlierRecord) {
   const Nodes replica = select_storage({0});

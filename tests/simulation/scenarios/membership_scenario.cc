@@ -1,0 +1,102 @@
+#include "tests/simulation/scenarios/membership_scenario.h"
+
+namespace quorate::simulation {
+
+void MembershipScenario::adjust_options(ClusterOptions& options) {
+  options.segment_count = 2;
+  options.engine.membership.change_interval = std::chrono::hours(1);
+}
+
+void MembershipScenario::SetUp() {
+  Scenario::SetUp();
+  membership_ = get_cluster().get_placement().get_membership();
+  for (const NodeId node : {kNewNode, kSecondNewNode}) {
+    CHECK(get_cluster().add_storage_node() == node);
+    membership_.members.push_back({.info = create_node_info(node)});
+  }
+  publish();
+  wait_until_ready({kNewNode, kSecondNewNode});
+  run_for(1s);
+}
+
+void MembershipScenario::edit_replicas(NodeId source, std::optional<std::size_t> group,
+                                       absl::FunctionRef<void(ReplicaGroup&, std::uint8_t)> edit) {
+  for (std::size_t index = 0; index < membership_.groups.size(); ++index) {
+    auto& replicas = membership_.groups[index].replicas;
+    const auto* const replica = std::ranges::find(replicas, source, &Assignment::node);
+    if (replica == replicas.end() || group.value_or(index) != index) continue;
+    edit(membership_.groups[index], replica - replicas.begin());
+  }
+}
+
+void MembershipScenario::add_learner(NodeId source, NodeId learner,
+                                     std::optional<std::size_t> group) {
+  edit_replicas(source, group, [&](ReplicaGroup& edited, std::uint8_t replica_index) {
+    edited.move = {.replica_index = replica_index, .learner = learner};
+  });
+}
+
+void MembershipScenario::promote(NodeId source, NodeId learner, std::optional<std::size_t> group) {
+  edit_replicas(source, group, [&](ReplicaGroup& edited, std::uint8_t replica_index) {
+    edited.replicas.at(replica_index) = {.node = learner, .version = membership_.version + 1};
+    edited.move.reset();
+  });
+}
+
+void MembershipScenario::publish(const Nodes& nodes) {
+  ++membership_.version;
+  // The final check expects an even load on the nodes that are not draining.
+  for (Member& member : membership_.members) {
+    member.is_draining = !member.info.slot && membership_.count_groups(member.info.id) == 0;
+  }
+  const std::string notice =
+      encode(Packet{Placement(membership_).get_id(), MembershipNotice{membership_}});
+  for (const NodeId node : nodes) {
+    get_cluster().get_network().inject(node, node, notice);
+  }
+  run_for(1ms);
+}
+
+Scenario::RuleId MembershipScenario::partition(const Nodes& nodes) {
+  return add_rule<Message>(kAnyNode, kAnyNode, [nodes](const Envelope& envelope) {
+    return std::ranges::count(nodes, envelope.sender) ==
+           std::ranges::count(nodes, envelope.destination);
+  });
+}
+
+std::optional<Incarnation> MembershipScenario::find_active_incarnation(NodeId node,
+                                                                       Duration duration) {
+  std::optional<Incarnation> incarnation;
+  const RuleId rule = add_rule<LogStatusReport>({node}, kAnyNode, [&](const Envelope& envelope) {
+    const LogStatus& status = envelope.get_if<LogStatusReport>()->status;
+    const Placement& placement = get_cluster().find_storage(node)->storage_node.get_placement();
+    const std::optional<std::size_t> replica_index = placement.find_log_replica(0, node);
+    if (status.slot == 0 && replica_index) incarnation = status.incarnations.at(*replica_index);
+    return true;
+  });
+  run_for(duration);
+  remove_rule(rule);
+  return incarnation;
+}
+
+void MembershipScenario::wait_for_chosen_entries(const Nodes& nodes,
+                                                 Snapshot StorageStatus::* progress) {
+  const Snapshot chosen = get_cluster().get_observer().get_chosen_snapshot();
+  for (const NodeId node : nodes) {
+    wait_until([&] { return (get_storage_status(node).*progress).includes(chosen); });
+  }
+}
+
+void MembershipScenario::wait_until_applied(const Nodes& nodes) {
+  wait_for_chosen_entries(nodes, &StorageStatus::applied);
+}
+
+void MembershipScenario::wait_until_checkpointed(const Nodes& nodes) {
+  wait_for_chosen_entries(nodes, &StorageStatus::checkpointed);
+}
+
+void MembershipScenario::wait_until_complete(NodeId node) {
+  wait_until([&] { return get_storage_status(node).incomplete_segments.empty(); });
+}
+
+}  // namespace quorate::simulation
