@@ -103,7 +103,7 @@ A third engineer, who wrote neither the checks nor their replacements, reviewed 
 
 | Check | Verdict |
 |---|---|
-| 5 s for the counters and for the clients, without executions | Too weak. Any client inside a transaction body stopped the clock for up to 300 s, also one that was waiting for a stalled page fetch, which the original 20 s bound would have reported. Now only a program's own pause and a page that arrives stop it |
+| 5 s for the counters and for the clients, without executions | Too weak. Any client inside a transaction body stopped the clock for up to 300 s, also one that was waiting for a stalled page fetch, which the original 20 s bound would have reported. Now only a program's own pause, a page that arrives and a spill that is appended stop it |
 | 5 s for a page of the writer's own | As strict as the promise: nothing is excluded |
 | 20 s for convergence, without page copies | Strict enough. No time is promised, only a copy reply stops the clock, and a copy that never ends fails after 300 s. It can fail: see the seed below |
 | Tiny size limits only with faults | Agreed. The limits are still not configurable |
@@ -112,6 +112,11 @@ To test the first verdict, one in 16 hedged page fetches was delayed by 30 s. Of
 the old check, none of them on the clients' bound, and 48 with the new one, 38 of them on that bound.
 Without the delay, the new check passed 8,000 seeds. One of them, 7104247, failed on convergence: six
 writers competed for the same background transaction, which took a step every 1.5 s.
+
+The reviewer's first version overlooked spills, and after a merge it failed quick seed 139: with a tiny
+`max_log_bytes`, a transaction appended new pages every 0.4 s and waited for a checkpoint in between.
+An entry with new pages now stops the clock for 0.5 s while a client is inside a body. The figures
+above are from before that change.
 
 The cap of 300 s stays, because one of those seeds excluded more than 80 s from a single wait. It still
 hides a finite livelock in which pages keep arriving.

@@ -8,7 +8,7 @@
 namespace quorate::simulation {
 namespace {
 
-// Counts only the time during which no transaction is pausing or receiving pages.
+// Counts only the time during which no transaction is pausing, spilling or receiving pages.
 constexpr Duration kClientDrainTimeout = 5s;
 
 ClusterOptions draw_cluster_options(FaultProfile profile, Random& random) {
@@ -141,7 +141,9 @@ Result<RunSummary> run_seed(std::uint64_t seed, bool prints_trace) {
   FaultInjector injector(cluster, random.fork(), profile);
   cluster.get_scheduler().run_for(duration);
   injector.stop();
-  const auto is_executing = [&] { return clients.is_pausing() || simulation.is_fetching_pages(); };
+  const auto is_executing = [&] {
+    return clients.is_working(simulation.is_allocating_pages()) || simulation.is_fetching_pages();
+  };
 
   if (options.changes_membership) {
     // Until a promoted replica has recovered, its group cannot afford two more failures.

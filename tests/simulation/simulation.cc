@@ -19,6 +19,8 @@ constexpr Duration kConvergenceBound = 20s;
 constexpr Duration kMaxBusyDuration = 300s;
 // A series of page copies or fetches counts as running for this long after each reply.
 constexpr Duration kTransferInterval = 50ms;
+// A series of spills counts as running for this long after each entry with new pages.
+constexpr Duration kSpillInterval = 500ms;
 // Moves count as progressing for this long after each membership change.
 constexpr Duration kMoveInterval = 2s;
 constexpr Duration kFinalReadTimeout = 120s;
@@ -121,6 +123,12 @@ Simulation::Simulation(const ClusterOptions& options, Dataset dataset)
       move_end_time_ = get_scheduler().get_time() + kMoveInterval;
     const auto* const reply = envelope.get_if<PageReply>();
     if (reply != nullptr && reply->status == PageReplyStatus::kFound) fetch_end_time_ = end_time;
+    const auto* const append = envelope.get_if<AppendRequest>();
+    if (append != nullptr &&
+        append->entry.header.next_page_number > next_page_numbers_.at(append->slot)) {
+      next_page_numbers_.at(append->slot) = append->entry.header.next_page_number;
+      allocation_end_time_ = get_scheduler().get_time() + kSpillInterval;
+    }
     return true;
   });
   CHECK(poll_until([&] { return cluster_.is_healthy(); }, kRecoveryBound, [] { return false; }),

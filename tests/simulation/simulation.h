@@ -38,6 +38,10 @@ class Simulation {
   // for seconds, tree maintenance included.
   bool is_fetching_pages() { return get_scheduler().get_time() < fetch_end_time_; }
 
+  // Returns whether a writer has just appended pages that it allocated. With a tiny max_log_bytes,
+  // a transaction that spills does so for seconds, and waits for a checkpoint after each spill.
+  bool is_allocating_pages() { return get_scheduler().get_time() < allocation_end_time_; }
+
   // Runs the cluster until is_satisfied holds, and returns false if timeout elapses first. Up to
   // five minutes during which is_busy holds do not count, so that timeout limits stalls, not work.
   bool poll_until(absl::FunctionRef<bool()> is_satisfied, Duration timeout,
@@ -69,6 +73,8 @@ class Simulation {
   Time move_end_time_{};
   MembershipVersion membership_version_ = kInitialMembershipVersion;
   Time fetch_end_time_{};
+  Time allocation_end_time_{};
+  std::array<std::uint64_t, kSlotCount> next_page_numbers_{};
   SimulatedCluster cluster_;
   HistoryRecorder recorder_;
 };

@@ -45,9 +45,10 @@ bool ClientPool::has_finished() const {
          std::ranges::none_of(clients_, &Client::is_connected);
 }
 
-bool ClientPool::is_pausing() const {
-  return std::ranges::any_of(clients_, [](const Client& client) {
-    return client.is_connected() && client.execution != nullptr && client.execution->is_paused();
+bool ClientPool::is_working(bool are_pages_allocated) const {
+  return std::ranges::any_of(clients_, [&](const Client& client) {
+    return client.is_connected() && client.execution != nullptr &&
+           (are_pages_allocated || client.execution->is_paused());
   });
 }
 

@@ -19,9 +19,10 @@ class ClientPool {
   // Returns whether duration has elapsed and every transaction has ended or was cut off by a crash.
   [[nodiscard]] bool has_finished() const;
 
-  // Returns whether a client has paused the body of a transaction, for which others may be queued.
-  // A body that waits for the cluster does not count, because that wait may be the stall.
-  [[nodiscard]] bool is_pausing() const;
+  // Returns whether a client is working inside the body of a transaction, for which others may be
+  // queued: it has paused itself, or may be the one that is spilling. Any other wait for the
+  // cluster does not count, because it may be a stall.
+  [[nodiscard]] bool is_working(bool are_pages_allocated) const;
 
  private:
   struct Client {
