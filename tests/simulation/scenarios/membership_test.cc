@@ -112,5 +112,32 @@ TEST_F(MembershipTest, LearnerIsPromotedOnlyWithItsPagesAndFiveReadyPeers) {
   wait_until([&] { return is_promoted(kLearner); });
 }
 
+// Node 6 stores the segment of kY, but not that of kX.
+class SecondSegmentTest : public Scenario {
+  void adjust_options(ClusterOptions& options) override {
+    options.changes_membership = true;
+    options.storage_node_count = 7;
+    options.segment_count = 2;
+  }
+};
+
+TEST_F(SecondSegmentTest, LearnerAppliesRecordsThatWereNotRoutedToIt) {
+  const Nodes learner = select_storage({6});
+  const RuleId no_appends = drop<AppendRequest>({kWriterC}, kAnyNode);
+  const TransactionRecord& transaction = start(kWriterC, plan_increment({kX, kY}));
+  run_for(10ms);
+  get_cluster().set_draining(kWriterA, get_storage_id(0), true);
+  const auto get_group = [&] { return get_cluster().get_placement().get_membership().groups[0]; };
+  wait_until([&] { return get_group().move.has_value(); });
+  run_for(200ms);
+  remove_rule(no_appends);
+  ASSERT_EQ(wait_for_outcome(transaction), Outcome::kCommitted);
+  wait_until([&] { return !get_group().move; });
+
+  drop<PageRequest>({kWriterB}, get_other_storage(learner));
+  wait_until_ready(learner);
+  EXPECT_EQ(read_number(kWriterB, kX), 1);
+}
+
 }  // namespace
 }  // namespace quorate::simulation
