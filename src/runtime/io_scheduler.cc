@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <span>
 
 #include "base/probe.h"
 
@@ -71,9 +72,9 @@ void IoScheduler::update_assignment(Assignment& assignment) {
 Poller& IoScheduler::choose_poller(const Assignment& assignment) {
   if (plan_.thread_count == 0) return loop_.get_poller();
   if (plan_.thread_count == 1 || assignment.peer_kind == PeerKind::kNode) {
-    return threads_.front()->get_poller();
+    return threads_.front().get_poller();
   }
-  return threads_[1 + (assignment.sequence % (plan_.thread_count - 1))]->get_poller();
+  return threads_[1 + (assignment.sequence % (plan_.thread_count - 1))].get_poller();
 }
 
 void IoScheduler::unassign(const Assignment& assignment) {
@@ -127,8 +128,8 @@ void IoScheduler::revise_plan(MonotonicTime now) {
   const LoadWindow window = std::exchange(window_, {.start = now});
   const std::chrono::duration<double> elapsed_time = now - window.start;
   auto busy_time = elapsed_time - window.wait_time;
-  for (const std::unique_ptr<IoThread>& thread : threads_) {
-    busy_time += thread->take_busy_time();
+  for (IoThread& thread : threads_) {
+    busy_time += thread.take_busy_time();
   }
   plan_ =
       choose_io_plan(plan_,
@@ -138,13 +139,13 @@ void IoScheduler::revise_plan(MonotonicTime now) {
                      core_count_);
   if (plan_.thread_count == 1) PROBE("io.window_with_one_thread");
   if (plan_.thread_count > 1) PROBE("io.window_with_several_threads");
-  while (threads_.size() < plan_.thread_count) {
-    threads_.push_back(std::make_unique<IoThread>());
+  for (IoThread& thread : std::span(threads_).first(plan_.thread_count)) {
+    thread.start();
   }
-  for (const std::unique_ptr<IoThread>& thread : threads_) {
-    thread->set_wait_strategy(plan_.wait_strategy);
+  for (IoThread& thread : threads_) {
+    thread.set_wait_strategy(plan_.wait_strategy);
   }
-  if (plan_.thread_count > 1) threads_.front()->set_wait_strategy(get_loop_wait_strategy());
+  if (plan_.thread_count > 1) threads_.front().set_wait_strategy(get_loop_wait_strategy());
 }
 
 // Periodic polling would delay the messages of other nodes.

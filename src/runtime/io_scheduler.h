@@ -80,8 +80,10 @@ class IoScheduler {
   std::vector<Poller*> pollers_to_wake_;
   absl::flat_hash_map<const LingeringSocket*, std::unique_ptr<LingeringSocket>> lingering_sockets_;
   std::array<std::optional<WorkerPool>, 3> worker_pools_;
-  // At least plan_.thread_count. Declared last, because they use the sockets above.
-  std::vector<std::unique_ptr<IoThread>> threads_;
+  // Each starts when a plan first includes it, but has its descriptors from the beginning, because
+  // clients may have used up the process's limit by then. Declared last, because the threads use
+  // the sockets above.
+  std::array<IoThread, kMaxIoThreadCount> threads_;
 };
 
 }  // namespace quorate

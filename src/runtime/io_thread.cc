@@ -4,11 +4,13 @@
 
 namespace quorate {
 
-IoThread::IoThread() : thread_([this] { run(); }) {}
-
 IoThread::~IoThread() {
   poller_.post([this] { is_stopping_ = true; });
   poller_.wake_up();
+}
+
+void IoThread::start() {
+  if (!thread_.joinable()) thread_ = std::jthread([this] { run(); });
 }
 
 void IoThread::run() {

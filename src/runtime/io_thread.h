@@ -10,10 +10,13 @@ namespace quorate {
 // A thread that serves one Poller.
 class IoThread {
  public:
-  IoThread();
+  IoThread() = default;
 
   // Finishes the queued tasks.
   ~IoThread();
+
+  // Does nothing if the thread is running.
+  void start();
 
   [[nodiscard]] Poller& get_poller() { return poller_; }
 

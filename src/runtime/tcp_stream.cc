@@ -95,6 +95,8 @@ class TcpStream final : public Stream, private SocketObserver {
       TRY(Result<void>(written));
       if (*step.is_complete) {
         assignment_.socket->enable_tls(session, step.unconsumed_input);
+        // An end of input that has been taken must follow the data that has now been decrypted.
+        has_input_ |= std::exchange(input_end_, std::nullopt).has_value();
         return {};
       }
     }

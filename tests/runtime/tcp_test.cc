@@ -145,6 +145,20 @@ TEST_P(TlsHandshakeTest, PlaintextBeforeAndDataAfterHandshakeArrive) {
       });
 }
 
+TEST_P(TlsHandshakeTest, DataArrivesFromPeerThatClosesRightAfterHandshake) {
+  run_concurrently(
+      [&] {
+        ASSERT_TRUE(is_success(server_->start_tls(60s)));
+        EXPECT_EQ(server_->read(buffer_, 60s).value_or(0), 4U);
+        EXPECT_FALSE(server_->read(buffer_, 60s));
+      },
+      [&] {
+        ASSERT_TRUE(is_success(client_->start_tls(60s)));
+        ASSERT_TRUE(is_success(client_->write("last")));
+        client_->close();
+      });
+}
+
 TEST_P(TlsHandshakeTest, PlaintextInsteadOfHandshakeFails) {
   loop_.run_on_fiber([&] {
     ASSERT_TRUE(is_success(client_->write("this is not a TLS record")));
