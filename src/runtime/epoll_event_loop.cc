@@ -125,16 +125,15 @@ class EpollEventLoop::State {
   // it, so that a timeout does not overtake the reply that it waits for.
   MonotonicTime collect_input() {
     MonotonicTime now = read_boot_clock();
-    std::chrono::nanoseconds wait_time{};
     if (is_idle(now)) {
       arm_alarm(now);
-      wait_time = poller.wait(io_scheduler.get_loop_wait_strategy());
+      poller.wait(io_scheduler.get_loop_wait_strategy());
       now = read_boot_clock();
       if (has_due_timer(now)) poller.poll();
     } else {
       poller.poll();
     }
-    io_scheduler.record_iteration(now, wait_time, is_saturated);
+    io_scheduler.record_iteration(now, is_saturated);
     return now;
   }
 

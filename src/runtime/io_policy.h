@@ -26,8 +26,9 @@ struct IoPlan {
 
 // Averages over the recent past.
 struct IoLoad {
-  // The time that the loop and its I/O threads did not spend waiting, in cores.
-  double busy_cores = 0;
+  // The CPU use of the loop and of its I/O threads, without spinning.
+  double loop_cores = 0;
+  double io_cores = 0;
   // The cores that were idle or ran this process.
   double available_cores = 0;
   // Whether client requests usually had to wait for a later iteration.
@@ -37,7 +38,6 @@ struct IoLoad {
 inline constexpr std::size_t kMaxIoThreadCount = 4;
 
 // core_count is the number of cores that the process may use.
-[[nodiscard]] IoPlan choose_io_plan(const IoPlan& current, const IoLoad& load,
-                                    std::size_t core_count);
+[[nodiscard]] IoPlan choose_io_plan(const IoLoad& load, std::size_t core_count);
 
 }  // namespace quorate

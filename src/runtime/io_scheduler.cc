@@ -45,7 +45,9 @@ class IoScheduler::LingeringSocket final : public SocketObserver {
 };
 
 IoScheduler::IoScheduler(EpollEventLoop& loop, std::size_t core_count)
-    : loop_(loop), core_count_(core_count), window_{.start = loop.get_time()} {}
+    : loop_(loop),
+      core_count_(core_count),
+      window_{.start = loop.get_time(), .loop_work_time = read_cpu_time(pthread_self())} {}
 
 IoScheduler::~IoScheduler() = default;
 
@@ -116,27 +118,29 @@ void IoScheduler::close_socket(Assignment assignment) {
   lingering_sockets_.emplace(lingering.get(), std::move(lingering));
 }
 
-void IoScheduler::record_iteration(MonotonicTime now, std::chrono::nanoseconds wait_time,
-                                   bool has_backlog) {
-  window_.wait_time += wait_time;
+void IoScheduler::record_iteration(MonotonicTime now, bool has_backlog) {
   ++window_.iteration_count;
   window_.backlog_iteration_count += has_backlog ? 1 : 0;
-  if (now - window_.start >= kLoadWindow) revise_plan(now);
+  if (now - window_.start >= kLoadWindow)
+    apply_plan(choose_io_plan(measure_load(now), core_count_));
 }
 
-void IoScheduler::revise_plan(MonotonicTime now) {
-  const LoadWindow window = std::exchange(window_, {.start = now});
-  const std::chrono::duration<double> elapsed_time = now - window.start;
-  auto busy_time = elapsed_time - window.wait_time;
+// Uses CPU time, because a loop whose one client runs on the same core never has to wait.
+IoLoad IoScheduler::measure_load(MonotonicTime now) {
+  const LoadWindow ended = std::exchange(window_, {.start = now});
+  window_.loop_work_time = read_cpu_time(pthread_self()) - loop_.get_poller().get_spin_time();
   for (IoThread& thread : threads_) {
-    busy_time += thread.take_busy_time();
+    window_.io_work_time += thread.get_work_time();
   }
-  plan_ =
-      choose_io_plan(plan_,
-                     {.busy_cores = busy_time / elapsed_time,
-                      .available_cores = core_meter_.measure(now),
-                      .has_backlog = 2 * window.backlog_iteration_count > window.iteration_count},
-                     core_count_);
+  const std::chrono::duration<double> elapsed_time = now - ended.start;
+  return {.loop_cores = (window_.loop_work_time - ended.loop_work_time) / elapsed_time,
+          .io_cores = (window_.io_work_time - ended.io_work_time) / elapsed_time,
+          .available_cores = core_meter_.measure(now),
+          .has_backlog = 2 * ended.backlog_iteration_count > ended.iteration_count};
+}
+
+void IoScheduler::apply_plan(const IoPlan& plan) {
+  plan_ = plan;
   if (plan_.thread_count == 1) PROBE("io.window_with_one_thread");
   if (plan_.thread_count > 1) PROBE("io.window_with_several_threads");
   for (IoThread& thread : std::span(threads_).first(plan_.thread_count)) {

@@ -46,8 +46,8 @@ class IoScheduler {
   // Closes the socket once its buffered output has been sent.
   void close_socket(Assignment assignment);
 
-  // Call after each iteration, with the time that it spent waiting for input.
-  void record_iteration(MonotonicTime now, std::chrono::nanoseconds wait_time, bool has_backlog);
+  // has_backlog tells whether client requests had to wait for this iteration.
+  void record_iteration(MonotonicTime now, bool has_backlog);
 
   [[nodiscard]] bool is_offloading() const { return plan_.thread_count > 0; }
   [[nodiscard]] WaitStrategy get_loop_wait_strategy() const;
@@ -57,15 +57,19 @@ class IoScheduler {
  private:
   class LingeringSocket;
 
-  // What the loop has reported since the plan was last revised.
+  // The time since the plan was last revised.
   struct LoadWindow {
     MonotonicTime start;
-    std::chrono::nanoseconds wait_time{};
+    // The totals at start.
+    std::chrono::nanoseconds loop_work_time{};
+    std::chrono::nanoseconds io_work_time{};
     int iteration_count = 0;
     int backlog_iteration_count = 0;
   };
 
-  void revise_plan(MonotonicTime now);
+  // Ends the window and starts the next.
+  IoLoad measure_load(MonotonicTime now);
+  void apply_plan(const IoPlan& plan);
   Poller& choose_poller(const Assignment& assignment);
   void run_on_assigned_thread(const Assignment& assignment, Task task);
   void unassign(const Assignment& assignment);

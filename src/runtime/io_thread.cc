@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include "runtime/machine.h"
+
 namespace quorate {
 
 IoThread::~IoThread() {
@@ -13,12 +15,15 @@ void IoThread::start() {
   if (!thread_.joinable()) thread_ = std::jthread([this] { run(); });
 }
 
+std::chrono::nanoseconds IoThread::get_work_time() {
+  if (!thread_.joinable()) return {};
+  return read_cpu_time(thread_.native_handle()) - poller_.get_spin_time();
+}
+
 void IoThread::run() {
   pthread_setname_np(pthread_self(), "io");
   while (!is_stopping_) {
-    const auto start = std::chrono::steady_clock::now();
-    const std::chrono::nanoseconds wait_time = poller_.wait(wait_strategy_);
-    busy_nanoseconds_ += (std::chrono::steady_clock::now() - start - wait_time).count();
+    poller_.wait(wait_strategy_);
   }
 }
 

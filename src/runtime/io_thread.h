@@ -23,17 +23,14 @@ class IoThread {
   // Takes effect after the current wait.
   void set_wait_strategy(WaitStrategy strategy) { wait_strategy_ = strategy; }
 
-  // Returns the time not spent waiting since the previous call.
-  std::chrono::nanoseconds take_busy_time() {
-    return std::chrono::nanoseconds(busy_nanoseconds_.exchange(0));
-  }
+  // Returns the thread's total CPU time, without spinning.
+  [[nodiscard]] std::chrono::nanoseconds get_work_time();
 
  private:
   void run();
 
   Poller poller_;
   std::atomic<WaitStrategy> wait_strategy_ = WaitStrategy::kBlock;
-  std::atomic<std::int64_t> busy_nanoseconds_ = 0;
   bool is_stopping_ = false;
   std::jthread thread_;
 };

@@ -10,6 +10,7 @@
 #include <ctime>
 #include <sstream>
 
+#include "base/check.h"
 #include "runtime/file.h"
 
 namespace quorate {
@@ -62,6 +63,13 @@ std::size_t get_core_count() {
   std::size_t period = 0;
   if (!(container_limit >> quota >> period)) return core_count;
   return std::clamp<std::size_t>(quota / period, 1, core_count);
+}
+
+std::chrono::nanoseconds read_cpu_time(pthread_t thread) {
+  clockid_t clock = 0;
+  timespec time{};
+  CHECK(pthread_getcpuclockid(thread, &clock) == 0 && clock_gettime(clock, &time) == 0);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
 double AvailableCoreMeter::measure(MonotonicTime now) {

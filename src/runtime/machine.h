@@ -1,5 +1,7 @@
 #pragma once
 
+#include <pthread.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -14,6 +16,8 @@ namespace quorate {
 
 // Also respects the CPU affinity. At least 1.
 [[nodiscard]] std::size_t get_core_count();
+
+[[nodiscard]] std::chrono::nanoseconds read_cpu_time(pthread_t thread);
 
 // Measures how many of the cores in the CPU affinity are idle or run this process.
 class AvailableCoreMeter {

@@ -45,27 +45,30 @@ void Poller::wake_up() {
   }
 }
 
-std::chrono::nanoseconds Poller::wait(WaitStrategy strategy) {
-  const Clock::time_point start = Clock::now();
-  const std::size_t event_count = wait_for_events(strategy);
-  const std::chrono::nanoseconds wait_time = Clock::now() - start;
-  dispatch(event_count);
-  return wait_time;
-}
-
 std::size_t Poller::wait_for_events(WaitStrategy strategy) {
   if (strategy == WaitStrategy::kPollPeriodically && !has_tasks_) {
     std::this_thread::sleep_for(kPollInterval);
   } else if (strategy == WaitStrategy::kSpin) {
-    for (const auto deadline = Clock::now() + kSpinTime; !has_tasks_ && Clock::now() < deadline;) {
-      if (const std::size_t event_count = collect_events(/*timeout_ms=*/0)) return event_count;
-      std::this_thread::yield();
-    }
+    if (const std::size_t event_count = spin_for_events()) return event_count;
   }
   if (has_tasks_) return collect_events(/*timeout_ms=*/0);
   is_blocked_ = true;
   const std::size_t event_count = collect_events(has_tasks_ ? 0 : -1);
   is_blocked_ = false;
+  return event_count;
+}
+
+std::size_t Poller::spin_for_events() {
+  const Clock::time_point start = Clock::now();
+  std::chrono::nanoseconds spin_time{};
+  std::size_t event_count = 0;
+  while (!has_tasks_ && spin_time < kSpinTime) {
+    event_count = collect_events(/*timeout_ms=*/0);
+    if (event_count > 0) break;
+    std::this_thread::yield();
+    spin_time = Clock::now() - start;
+  }
+  spin_nanoseconds_ += spin_time.count();
   return event_count;
 }
 

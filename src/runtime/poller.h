@@ -43,12 +43,18 @@ class Poller {
   // Handles the ready events, then runs the queued tasks.
   void poll() { dispatch(collect_events(/*timeout_ms=*/0)); }
 
-  // Like poll, but first waits for an event or a task. Returns how long it waited.
-  std::chrono::nanoseconds wait(WaitStrategy strategy);
+  // Like poll, but first waits for an event or a task.
+  void wait(WaitStrategy strategy) { dispatch(wait_for_events(strategy)); }
+
+  // Returns the total time that wait has spent spinning.
+  [[nodiscard]] std::chrono::nanoseconds get_spin_time() const {
+    return std::chrono::nanoseconds(spin_nanoseconds_);
+  }
 
  private:
   // These return the number of events that they have stored in events_.
   std::size_t wait_for_events(WaitStrategy strategy);
+  std::size_t spin_for_events();
   std::size_t collect_events(int timeout_ms);
 
   void dispatch(std::size_t event_count);
@@ -57,6 +63,7 @@ class Poller {
   FileDescriptor wake_up_event_;
   std::array<epoll_event, 512> events_{};
   std::vector<Task> running_tasks_;
+  std::atomic<std::int64_t> spin_nanoseconds_ = 0;
 
   std::mutex mutex_;
   // Guarded by mutex_.

@@ -86,7 +86,7 @@ class TcpFixture : public testing::TestWithParam<std::tuple<bool, bool>> {
 
  private:
   void occupy_loop() {
-    loop_.schedule(Duration::zero(), [this] {
+    loop_.post_request([this] {
       if (is_busy_) occupy_loop();
     });
   }
