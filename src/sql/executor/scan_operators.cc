@@ -93,8 +93,11 @@ class TableScanOperator final : public Operator {
         row_(std::span(get_frame().slots).subspan(scan.first_slot, scan.table->columns.size())),
         prefix_(scan.prefix.size()) {
     for (std::size_t position = prefix_.size(); position-- > 0;) {
-      if (scan.prefix[position].is_list) lists_.emplace_back(scan, position);
+      const plan::SearchKey::Kind kind = scan.prefix[position].kind;
+      if (kind == plan::SearchKey::Kind::kList) lists_.emplace_back(scan, position);
+      if (kind == plan::SearchKey::Kind::kNull) range_.null_positions |= 1U << position;
     }
+    range_.excludes_null = scan.excludes_null;
   }
 
   Result<void> open() override {
@@ -147,7 +150,7 @@ class TableScanOperator final : public Operator {
                               std::optional<IndexBound>& result) const {
     if (!bound) return {};
     result.emplace().is_inclusive = bound->is_inclusive;
-    return evaluate_into(get_frame(), bound->value, result->value);
+    return evaluate_row(get_frame(), bound->values, result->values);
   }
 
   void open_reader() {

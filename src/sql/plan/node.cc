@@ -6,7 +6,8 @@ namespace quorate::plan {
 
 bool TableScan::is_point_lookup() const {
   return index->is_unique() && prefix.size() == index->columns.size() &&
-         std::ranges::none_of(prefix, &SearchKey::is_list);
+         std::ranges::all_of(
+             prefix, [](const SearchKey& key) { return key.kind == SearchKey::Kind::kValue; });
 }
 
 Node::Node(const Node& other)

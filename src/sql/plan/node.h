@@ -34,13 +34,16 @@ struct SortKey {
 
 // The value of one index column.
 struct SearchKey {
+  // For kList, value is an array, each element of which is searched for. For kNull it is NULL.
+  enum class Kind : std::uint8_t { kValue, kList, kNull };
+
+  Kind kind = Kind::kValue;
   Expression value;
-  // value is an array, each element of which is searched for.
-  bool is_list = false;
 };
 
 struct SearchBound {
-  Expression value;
+  // For the index column after the prefix, and optionally for those that follow it.
+  std::vector<Expression> values;
   bool is_inclusive = true;
 };
 
@@ -65,6 +68,8 @@ struct TableScan {
   std::vector<SearchKey> prefix;
   std::optional<SearchBound> lower;
   std::optional<SearchBound> upper;
+  // Skips the NULLs in the index column after the prefix, as a bound does.
+  bool excludes_null = false;
   ScanDirection direction = ScanDirection::kForward;
   std::vector<bool> needed_columns;
   bool needs_key = false;
@@ -246,6 +251,9 @@ struct Sort {
 struct Limit {
   std::optional<Expression> count;
   std::optional<Expression> offset;
+
+// Planned. Returns the rows of the offset too, for another Limit above to skip.
+bool keeps_offset_rows = false;
 };
 
 // Concatenates inputs that all write the same slots.

@@ -29,7 +29,7 @@ struct ExpressionVisitor {
   void operator()(Expression& expression) const { visit(expression); }
   void operator()(Assignment& assignment) const { visit(assignment.value); }
   void operator()(SearchKey& key) const { visit(key.value); }
-  void operator()(SearchBound& bound) const { visit(bound.value); }
+  void operator()(SearchBound& bound) const { visit_all(bound.values); }
   void operator()(RowCheck& check) const { visit(check.condition); }
   void operator()(JoinKey& key) const { visit_all(key.left, key.right); }
   void operator()(SetFunctionCall& call) const { visit_all(call.arguments); }

@@ -2,104 +2,30 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 
 #include "sql/plan/vector_operations.h"
+#include "sql/planner/time_bound.h"
 
 namespace quorate::planner {
 namespace {
 
 using plan::ComparisonOperator;
 using plan::TableScan;
-using ConditionList = absl::InlinedVector<IndexCondition, 8>;
+using Kind = IndexCondition::Kind;
+using Alternatives = std::vector<ConditionList>;
 
 constexpr double kSearchCost = 3;
 // A row found in a secondary index is then searched for in the clustered index.
 constexpr double kSecondaryRowCost = 1 + kSearchCost;
 constexpr double kEqualitySelectivity = 0.1;
 constexpr double kBoundSelectivity = 0.2;
+// In many columns most values are NULL, so a search for it only just beats a scan of the table.
+constexpr double kNullSelectivity = 0.2;
 constexpr double kFilterSelectivity = 0.25;
+// Of an equality that no index serves.
+constexpr double kEqualityFilterSelectivity = 0.005;
 constexpr double kListLength = 5;
-
-bool reads_table(const TableScan& scan, const SlotSet& slots) {
-  return plan::has_slot_in_range(slots, scan.first_slot, scan.table->columns.size());
-}
-
-// Returns a condition with only its column set, if operand is a column or an indexed expression
-// whose keys are encoded as values of compared_type are.
-std::optional<IndexCondition> match_key(const TableScan& scan, const Expression& operand,
-                                        TypeId compared_type) {
-  const auto has_encoding = [&](Type type) {
-    return type.id == compared_type || have_same_key_encoding(type.id, compared_type);
-  };
-  if (const auto* reference = operand.get_if<plan::SlotReference>()) {
-    if (reference->slot < scan.first_slot || reference->slot >= scan.get_key_slot()) {
-      return std::nullopt;
-    }
-    const auto index = static_cast<std::uint16_t>(reference->slot - scan.first_slot);
-    if (!has_encoding(scan.table->columns[index].type)) return std::nullopt;
-    return IndexCondition{.column_index = index};
-  }
-  for (const plan::BoundIndex& index : scan.bound_indexes) {
-    for (const Expression& key : index.keys) {
-      if (has_encoding(key.type) && is_equivalent(key, operand)) {
-        return IndexCondition{.column_index = IndexColumn::kExpression, .key = &key};
-      }
-    }
-  }
-  return std::nullopt;
-}
-
-std::optional<IndexCondition> match_comparison(const TableScan& scan, const Expression& conjunct,
-                                               plan::Comparison comparison) {
-  for (const std::size_t side : {0U, 1U}) {
-    const Expression& value = conjunct.operands[1 - side];
-    std::optional<IndexCondition> condition =
-        match_key(scan, conjunct.operands[side], comparison.type);
-    if (!condition || reads_table(scan, get_read_slots(value))) continue;
-    condition->conjunct = &conjunct;
-    condition->comparison =
-        side == 0 ? comparison.comparison : commute_operator(comparison.comparison);
-    condition->value = &value;
-    return condition;
-  }
-  return std::nullopt;
-}
-
-// Matches `column = ANY (array)` and `column IN (subquery)`.
-std::optional<IndexCondition> match_list(const TableScan& scan, const Expression& conjunct) {
-  const plan::Comparison* equality = nullptr;
-  const Expression* value = &conjunct;
-  SlotSet value_slots;
-  if (const auto* any = conjunct.get_if<plan::ArrayComparison>(); any != nullptr && !any->is_all) {
-    equality = get_equality(any->predicate);
-    value = &conjunct.operands[1];
-    value_slots = get_read_slots(*value);
-  } else if (const auto* subquery = conjunct.get_if<plan::SubqueryReference>();
-             subquery != nullptr && subquery->kind == plan::SubqueryReference::Kind::kAny &&
-             subquery->predicates.size() == 1) {
-    equality = get_equality(subquery->predicates[0]);
-    value_slots.insert(subquery->outer_slots.begin(), subquery->outer_slots.end());
-  }
-  if (equality == nullptr || reads_table(scan, value_slots)) return std::nullopt;
-  std::optional<IndexCondition> condition = match_key(scan, conjunct.operands[0], equality->type);
-  if (!condition) return std::nullopt;
-  condition->conjunct = &conjunct;
-  condition->value = value;
-  condition->is_list = true;
-  return condition;
-}
-
-ConditionList find_conditions(const TableScan& scan, const ConjunctList& conjuncts) {
-  ConditionList conditions;
-  for (const Expression* conjunct : conjuncts) {
-    const auto* comparison = conjunct->get_if<plan::Comparison>();
-    const std::optional<IndexCondition> condition =
-        comparison != nullptr ? match_comparison(scan, *conjunct, *comparison)
-                              : match_list(scan, *conjunct);
-    if (condition) conditions.push_back(*condition);
-  }
-  return conditions;
-}
 
 // Returns nullptr for an index without expressions.
 const plan::BoundIndex* find_bound_index(const TableScan& scan, const IndexSchema& index) {
@@ -130,51 +56,149 @@ bool is_usable(const TableScan& scan, const IndexSchema& index, const ConjunctLi
   });
 }
 
-AccessPath match_index(const TableScan& scan, const IndexSchema& index,
-                       const ConditionList& conditions) {
-  using enum ComparisonOperator;
-  AccessPath path{.index = &index};
-  const auto is_on_next_column = [&](const IndexCondition& condition) {
-    if (condition.column_index != index.columns[path.prefix.size()].column_index) return false;
-    if (condition.key == nullptr) return true;
-    const Expression& key = find_bound_index(scan, index)->keys[path.prefix.size()];
-    return key.type.id == condition.key->type.id && is_equivalent(key, *condition.key);
-  };
-  const auto find_condition = [&](std::initializer_list<ComparisonOperator> comparisons,
-                                  bool is_list = false) -> std::optional<IndexCondition> {
-    for (const IndexCondition& condition : conditions) {
-      if (is_on_next_column(condition) && condition.is_list == is_list &&
-          std::ranges::count(comparisons, condition.comparison) != 0) {
-        return condition;
-      }
+// Finds the part of one index that conditions restrict a scan to.
+class IndexMatcher {
+ public:
+  IndexMatcher(const TableScan& scan, const IndexSchema& index) : scan_(scan), index_(index) {}
+
+  [[nodiscard]] AccessPath match_conditions(const ConditionList& conditions,
+                                            std::span<const Alternatives> disjunctions) const {
+    AccessPath path{.index = &index_};
+    while (const IndexCondition* key = find_key(conditions, path.prefix.size())) {
+      path.prefix.push_back(*key);
     }
-    return std::nullopt;
-  };
-  while (path.prefix.size() < index.columns.size()) {
-    std::optional<IndexCondition> key = find_condition({kEqual});
-    if (!key) key = find_condition({kEqual}, /*is_list=*/true);
-    if (!key) {
-      path.lower = find_condition({kGreater, kGreaterOrEqual});
-      path.upper = find_condition({kLess, kLessOrEqual});
-      break;
-    }
-    path.prefix.push_back(*key);
+    const std::size_t position = path.prefix.size();
+    if (position == index_.columns.size()) return path;
+    path.lower = find_bound(conditions, disjunctions, position, ComparisonOperator::kGreater);
+    path.upper = find_bound(conditions, disjunctions, position, ComparisonOperator::kLess);
+    path.excludes_null = !path.lower && !path.upper &&
+                         !scan_.table->get_key_column(index_.columns[position]).is_not_null &&
+                         find_condition(conditions, position, [](const IndexCondition& condition) {
+                           return condition.kind == Kind::kIsNotNull;
+                         }) != nullptr;
+    return path;
   }
-  return path;
+
+ private:
+  // Returns whether comparison holds for nothing but equal values and those on the side of strict.
+  static bool is_within(ComparisonOperator comparison, ComparisonOperator strict) {
+    return (static_cast<unsigned>(comparison) & static_cast<unsigned>(commute_operator(strict))) ==
+           0;
+  }
+
+  [[nodiscard]] bool is_on_column(const IndexCondition& condition, std::size_t position) const {
+    if (position == index_.columns.size() ||
+        condition.column_index != index_.columns[position].column_index) {
+      return false;
+    }
+    if (condition.key == nullptr) return true;
+    const Expression& key = find_bound_index(scan_, index_)->keys[position];
+    return key.type.id == condition.key->type.id && is_equivalent(key, *condition.key);
+  }
+
+  template <typename Predicate>
+  [[nodiscard]] const IndexCondition* find_condition(const ConditionList& conditions,
+                                                     std::size_t position,
+                                                     Predicate predicate) const {
+    const auto* found = std::ranges::find_if(conditions, [&](const IndexCondition& condition) {
+      return is_on_column(condition, position) && predicate(condition);
+    });
+    return found == conditions.end() ? nullptr : found;
+  }
+
+  [[nodiscard]] const IndexCondition* find_key(const ConditionList& conditions,
+                                               std::size_t position) const {
+    const IndexCondition* key =
+        find_condition(conditions, position, std::mem_fn(&IndexCondition::fixes_value));
+    if (key != nullptr) return key;
+    return find_condition(conditions, position, [](const IndexCondition& condition) {
+      return condition.kind == Kind::kList;
+    });
+  }
+
+  // strict is kGreater for the lower bound, and kLess for the upper one.
+  [[nodiscard]] std::optional<PathBound> find_bound(const ConditionList& conditions,
+                                                    std::span<const Alternatives> disjunctions,
+                                                    std::size_t position,
+                                                    ComparisonOperator strict) const {
+    const IndexCondition* single =
+        find_condition(conditions, position, [&](const IndexCondition& condition) {
+          return (condition.kind == Kind::kComparison || condition.kind == Kind::kTimeComparison) &&
+                 is_within(condition.comparison, strict);
+        });
+    for (const Alternatives& alternatives : disjunctions) {
+      const std::vector<const Expression*> values = find_row_bound(alternatives, position, strict);
+      if (values.size() <= (single == nullptr ? 0 : 1)) continue;
+      return PathBound{{.value = values[0]}, {values.begin() + 1, values.end()}};
+    }
+    if (single == nullptr) return std::nullopt;
+    return PathBound{.condition = *single};
+  }
+
+  // Returns an inclusive bound on the columns from position on that every alternative implies. A
+  // row comparison (a, b) > (x, y) is bound as a > x OR a = x AND b > y, which gives x and y.
+  [[nodiscard]] std::vector<const Expression*> find_row_bound(const Alternatives& alternatives,
+                                                              std::size_t first_position,
+                                                              ComparisonOperator strict) const {
+    std::vector<const Expression*> values;
+    // An alternative is satisfied once it has a strict comparison with one of values.
+    std::vector<bool> is_satisfied(alternatives.size());
+    for (std::size_t position = first_position;
+         position < index_.columns.size() &&
+         index_.columns[position].is_descending == index_.columns[first_position].is_descending;
+         ++position) {
+      const Expression* value = nullptr;
+      const auto implies_bound = [&](const IndexCondition& condition) {
+        return condition.kind == Kind::kComparison && is_within(condition.comparison, strict) &&
+               (value == nullptr || is_equivalent(*value, *condition.value));
+      };
+      for (std::size_t index = 0; index < alternatives.size(); ++index) {
+        if (is_satisfied[index]) continue;
+        const IndexCondition* match = find_condition(alternatives[index], position, implies_bound);
+        if (match == nullptr) return values;
+        value = match->value;
+        is_satisfied[index] = match->comparison == strict;
+      }
+      if (value == nullptr) break;
+      values.push_back(value);
+    }
+    return values;
+  }
+
+  const TableScan& scan_;
+  const IndexSchema& index_;
+};
+
+std::size_t count_keys(const AccessPath& path, Kind kind) {
+  return std::ranges::count(path.prefix, kind, &IndexCondition::kind);
+}
+
+// Returns how many combinations of list elements are searched for. The length of a single list is
+// capped, because the tables for which long lists are written are larger than kTableRowCount.
+double estimate_search_count(const AccessPath& path) {
+  double search_count = 1;
+  for (const IndexCondition& key : path.prefix) {
+    if (key.kind != Kind::kList) continue;
+    search_count *= key.value->is(plan::Construct::kArray)
+                        ? static_cast<double>(key.value->operands.size())
+                        : kListLength;
+  }
+  return count_keys(path, Kind::kList) > 1 ? search_count : std::min(search_count, kListLength);
 }
 
 double estimate_scanned_rows(const AccessPath& path) {
-  const std::size_t key_count = path.prefix.size();
-  double row_count = path.index->is_unique() ? 1 : kRowsPerKey;
-  if (key_count == 0 || key_count < path.index->columns.size()) {
-    row_count = kTableRowCount * std::pow(kEqualitySelectivity, key_count);
+  const std::size_t null_count = count_keys(path, Kind::kIsNull);
+  const std::size_t value_count = path.prefix.size() - null_count;
+  double row_count = path.index->is_unique() && null_count == 0 ? 1 : kRowsPerKey;
+  if (value_count == 0 || path.prefix.size() < path.index->columns.size()) {
+    row_count = kTableRowCount * std::pow(kEqualitySelectivity, value_count) *
+                std::pow(kNullSelectivity, null_count);
     if (path.lower) row_count *= kBoundSelectivity;
     if (path.upper) row_count *= kBoundSelectivity;
     if (!path.index->predicate_sql.empty()) row_count *= kEqualitySelectivity;
     row_count += kRowsPerKey;
   }
-  return row_count *
-         std::pow(kListLength, std::ranges::count_if(path.prefix, &IndexCondition::is_list));
+  return row_count * estimate_search_count(path);
 }
 
 // Compares the order of an index with a request.
@@ -205,28 +229,40 @@ class OrderMatcher {
   [[nodiscard]] bool is_constant(Slot slot) const {
     return std::ranges::any_of(conditions_, [&](const IndexCondition& condition) {
       return condition.key == nullptr && scan_.first_slot + condition.column_index == slot &&
-             !condition.is_list && condition.comparison == ComparisonOperator::kEqual;
+             condition.fixes_value();
     });
   }
 
   [[nodiscard]] bool can_be_null(std::uint16_t column_index) const {
+if (column_index == IndexColumn::kExpression) return true;
     return !request_.ignores_nulls && !scan_.table->columns[column_index].is_not_null &&
            std::ranges::count(conditions_, column_index, &IndexCondition::column_index) == 0;
   }
 
   bool match_columns(const IndexSchema& index) {
-    return std::ranges::all_of(index.columns,
-                               [&](const IndexColumn& column) { return match_column(column); });
+    for (std::size_t position = 0; position < index.columns.size(); ++position) {
+      const std::optional<Slot> slot = find_slot(index, position);
+      if (!slot || !match_column(index.columns[position], *slot)) return false;
+    }
+    return true;
   }
 
-  bool match_column(const IndexColumn& column) {
-    if (column.expression) return false;
-    const Slot slot = scan_.first_slot + column.column_index;
+  // Returns the slot that has the value of a column of index.
+  [[nodiscard]] std::optional<Slot> find_slot(const IndexSchema& index, std::size_t position) const {
+    const IndexColumn& column = index.columns[position];
+    if (!column.expression) return scan_.first_slot + column.column_index;
+    for (const plan::Assignment* key : request_.computed_keys) {
+      if (is_equivalent(key->value, find_bound_index(scan_, index)->keys[position])) return key->slot;
+    }
+    return std::nullopt;
+  }
+
+  bool match_column(const IndexColumn& column, Slot slot) {
     if (is_constant(slot) || matched_slots_.contains(slot)) return true;
-    const auto has_slot = [&](const plan::SortKey& key) { return key.column.slot == slot; };
+const auto has_slot = [&](const plan::SortKey& key) { return key.column.slot == slot; };
     const auto key = std::ranges::find_if(remaining_keys_, has_slot);
     if (key == remaining_keys_.end()) return false;
-    const TypeId type = scan_.table->columns[column.column_index].type.id;
+    const TypeId type = scan_.table->get_key_column(column).type.id;
     if (type != key->column.type && !have_same_key_encoding(type, key->column.type)) return false;
     if (!request_.is_grouping) {
       const bool is_backward = key->order.is_descending != column.is_descending;
@@ -250,18 +286,17 @@ class OrderMatcher {
   std::optional<bool> is_backward_;
 };
 
-std::size_t count_conditions(const AccessPath& path) {
-  return path.prefix.size() + (path.lower ? 1 : 0) + (path.upper ? 1 : 0);
-}
-
 bool is_enforced(const AccessPath& path, const Expression& conjunct) {
   return std::ranges::count(path.prefix, &conjunct, &IndexCondition::conjunct) != 0 ||
-         (path.lower && path.lower->conjunct == &conjunct) ||
-         (path.upper && path.upper->conjunct == &conjunct);
+         (path.lower && path.lower->condition.conjunct == &conjunct) ||
+         (path.upper && path.upper->condition.conjunct == &conjunct);
 }
 
 plan::SearchKey make_search_key(const IndexCondition& condition) {
-  plan::SearchKey key{*condition.value, condition.is_list};
+  if (condition.kind == Kind::kIsNull) return {.kind = plan::SearchKey::Kind::kNull};
+  plan::SearchKey key{
+      condition.kind == Kind::kList ? plan::SearchKey::Kind::kList : plan::SearchKey::Kind::kValue,
+      *condition.value};
   if (condition.value == condition.conjunct) {
     std::get<plan::SubqueryReference>(key.value.node).kind = plan::SubqueryReference::Kind::kArray;
     key.value.operands.clear();
@@ -269,22 +304,26 @@ plan::SearchKey make_search_key(const IndexCondition& condition) {
   return key;
 }
 
-std::optional<plan::SearchBound> make_bound(const std::optional<IndexCondition>& condition) {
-  if (!condition) return std::nullopt;
-  return plan::SearchBound{*condition->value,
-                           condition->comparison == ComparisonOperator::kLessOrEqual ||
-                               condition->comparison == ComparisonOperator::kGreaterOrEqual};
+std::optional<plan::SearchBound> make_bound(const TableScan& scan,
+                                            const std::optional<PathBound>& bound) {
+  if (!bound) return std::nullopt;
+  const IndexCondition& condition = bound->condition;
+  plan::SearchBound result{.values = {*condition.value},
+                           .is_inclusive = condition.comparison != ComparisonOperator::kLess &&
+                                           condition.comparison != ComparisonOperator::kGreater};
+  if (condition.kind == Kind::kTimeComparison) {
+    const ColumnSchema& column =
+        scan.table->get_key_column(scan.index->columns[scan.prefix.size()]);
+    result.values[0] = make_time_bound(*condition.value, column.type.id,
+                                       condition.comparison == ComparisonOperator::kLessOrEqual);
+  }
+  for (const Expression* value : bound->further_values) {
+    result.values.push_back(*value);
+  }
+  return result;
 }
 
 }  // namespace
-
-ConjunctList list_conjuncts(std::span<const Expression> conjuncts) {
-  ConjunctList list;
-  for (const Expression& conjunct : conjuncts) {
-    list.push_back(&conjunct);
-  }
-  return list;
-}
 
 double apply_selectivity(double row_count, std::size_t conjunct_count) {
   return std::max(row_count * std::pow(kFilterSelectivity, conjunct_count),
@@ -292,16 +331,23 @@ double apply_selectivity(double row_count, std::size_t conjunct_count) {
 }
 
 AccessPath choose_access_path(const TableScan& scan, const ConjunctList& conjuncts,
-                              const OrderRequest& order) {
+                              const OrderRequest& order, double max_row_count) {
   const ConditionList conditions = find_conditions(scan, conjuncts);
+  std::vector<Alternatives> disjunctions;
+  for (const Expression* conjunct : conjuncts) {
+    if (conjunct->is(plan::Construct::kOr))
+      disjunctions.push_back(find_alternatives(scan, *conjunct));
+  }
   absl::InlinedVector<AccessPath, 2> paths;
   // The result is the same on every path, and the most selective one gives the best estimate.
-  double row_count = 2 * kTableRowCount;
+  double row_count = max_row_count;
   for (const IndexSchema& index : scan.table->indexes) {
     if (!is_usable(scan, index, conjuncts)) continue;
-    const AccessPath& path = paths.emplace_back(match_index(scan, index, conditions));
-    row_count = std::min(row_count, apply_selectivity(estimate_scanned_rows(path),
-                                                      conjuncts.size() - count_conditions(path)));
+    const AccessPath& path =
+        paths.emplace_back(IndexMatcher(scan, index).match_conditions(conditions, disjunctions));
+    const auto filter_count = std::ranges::count_if(
+        conjuncts, [&](const Expression* conjunct) { return !is_enforced(path, *conjunct); });
+    row_count = std::min(row_count, apply_selectivity(estimate_scanned_rows(path), filter_count));
   }
   const auto get_total_cost = [&](const AccessPath& path) {
     const bool needs_sort = !order.keys.empty() && !path.estimate.is_ordered;
@@ -318,7 +364,15 @@ AccessPath choose_access_path(const TableScan& scan, const ConjunctList& conjunc
     path.direction = direction.value_or(ScanDirection::kForward);
     path.estimate = {row_count, kSearchCost + scanned_row_count * row_cost, is_ordered};
   }
-  return *std::ranges::min_element(paths, {}, get_total_cost);
+  AccessPath best = std::move(*std::ranges::min_element(paths, {}, get_total_cost));
+  // Only now, because it would make every ordered scan look too long to be worth its limit.
+  const auto is_equality_filter = [&](const IndexCondition& condition) {
+    return condition.kind == Kind::kComparison && condition.fixes_value() && !is_enforced(best, *condition.conjunct);
+  };
+  if (std::ranges::any_of(conditions, is_equality_filter)) {
+    best.estimate.row_count = std::min(row_count, kTableRowCount * kEqualityFilterSelectivity);
+  }
+  return best;
 }
 
 void apply_access_path(const AccessPath& path, TableScan& scan,
@@ -329,8 +383,9 @@ void apply_access_path(const AccessPath& path, TableScan& scan,
   for (const IndexCondition& condition : path.prefix) {
     scan.prefix.push_back(make_search_key(condition));
   }
-  scan.lower = make_bound(path.lower);
-  scan.upper = make_bound(path.upper);
+  scan.lower = make_bound(scan, path.lower);
+  scan.upper = make_bound(scan, path.upper);
+  scan.excludes_null = path.excludes_null;
   conjuncts = plan::take_elements(
       conjuncts, [&](const Expression& conjunct) { return !is_enforced(path, conjunct); });
 }

@@ -6,19 +6,11 @@
 #include <absl/container/inlined_vector.h>
 
 #include <optional>
-#include <span>
 #include <vector>
 
-#include "sql/plan/node.h"
+#include "sql/planner/index_condition.h"
 
 namespace quorate::planner {
-
-using plan::Expression;
-using plan::Node;
-using plan::Slot;
-using plan::SlotSet;
-
-using ConjunctList = absl::InlinedVector<const Expression*, 8>;
 
 inline constexpr double kTableRowCount = 100'000;
 // The rows that have one value of a whole non-unique index key.
@@ -36,6 +28,9 @@ struct OrderRequest {
   bool is_grouping = false;
   // No key is NULL.
   bool ignores_nulls = false;
+// The keys that a projection above computes, and that an index on an expression can give.
+std::vector<const plan::Assignment*> computed_keys;
+
 };
 
 struct Estimate {
@@ -46,37 +41,31 @@ struct Estimate {
   bool is_ordered = false;
 };
 
-// A conjunct of the form `column comparison value`, where value does not read the table.
-struct IndexCondition {
-  const Expression* conjunct = nullptr;
-  // As in IndexColumn.
-  std::uint16_t column_index = 0;
-  // The key of a BoundIndex, if column_index is kExpression.
-  const Expression* key = nullptr;
-  plan::ComparisonOperator comparison = plan::ComparisonOperator::kEqual;
-  // For a list, an array or the IN subquery itself.
-  const Expression* value = nullptr;
-  bool is_list = false;
+struct PathBound {
+  IndexCondition condition;
+  // For the next columns of the index, if the bound is that of a row comparison.
+  std::vector<const Expression*> further_values;
 };
 
 struct AccessPath {
   const IndexSchema* index = nullptr;
   absl::InlinedVector<IndexCondition, 4> prefix;
-  std::optional<IndexCondition> lower;
-  std::optional<IndexCondition> upper;
+  std::optional<PathBound> lower;
+  std::optional<PathBound> upper;
+  bool excludes_null = false;
   ScanDirection direction = ScanDirection::kForward;
   Estimate estimate;
 };
-
-[[nodiscard]] ConjunctList list_conjuncts(std::span<const Expression> conjuncts);
 
 // Returns the estimated rows that remain of row_count after conjunct_count conditions.
 [[nodiscard]] double apply_selectivity(double row_count, std::size_t conjunct_count);
 
 // The conjuncts must not be volatile. Any slot in them that is not the table's is a known value.
+// max_row_count is an estimate of the matching rows from another source.
 [[nodiscard]] AccessPath choose_access_path(const plan::TableScan& scan,
                                             const ConjunctList& conjuncts,
-                                            const OrderRequest& order);
+                                            const OrderRequest& order,
+                                            double max_row_count = 2 * kTableRowCount);
 
 // Sets the planned fields of scan, and removes from conjuncts those that path enforces.
 void apply_access_path(const AccessPath& path, plan::TableScan& scan,

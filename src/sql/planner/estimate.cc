@@ -3,14 +3,14 @@
 #include <algorithm>
 
 #include "sql/plan/traversal.h"
+#include "sql/planner/index_union.h"
 
 namespace quorate::planner {
 namespace {
 
 // The rows of a function, system table or common table.
 constexpr double kGeneratedRowCount = 100;
-// Above the cost of an index search, because a hash table of unknown size also risks the memory
-// limit.
+// Above the cost of an index search, because a hash table of unknown size may have to spill.
 constexpr double kBuildCostPerRow = 5;
 
 void remove_conjuncts_reading(const SlotSet& slots, ConjunctList& conjuncts) {
@@ -38,7 +38,17 @@ Estimate estimate_opaque_node(const Node& node) {
 
 Estimate estimate_tree(const Node& root, ConjunctList conjuncts, const OrderRequest& order) {
   if (const auto* scan = root.get_if<plan::TableScan>()) {
-    return choose_access_path(*scan, conjuncts, order).estimate;
+    const AccessPath path = choose_access_path(*scan, conjuncts, order);
+    const std::optional<IndexUnion> searches = plan_index_union(*scan, conjuncts, order, path);
+    return searches ? searches->estimate : path.estimate;
+  }
+  if (const auto* distinct = root.get_if<plan::Distinct>()) {
+    SlotSet other_slots = get_written_slots(root);
+    for (const plan::Column& key : distinct->keys) {
+      other_slots.erase(key.slot);
+    }
+    remove_conjuncts_reading(other_slots, conjuncts);
+    return estimate_tree(root.inputs[0], std::move(conjuncts), order);
   }
   if (const auto* filter = root.get_if<plan::Filter>()) {
     for (const Expression& conjunct : filter->conjuncts) {

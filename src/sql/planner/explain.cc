@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "sql/plan/traversal.h"
 #include "types/wire_format.h"
@@ -147,27 +148,29 @@ class OperationFormatter {
 
   std::string operator()(const plan::TableScan& scan) const {
     format_.name_columns(scan.table->name, scan.table->columns, scan.first_slot);
-    const auto format_condition = [&](std::size_t position, std::string_view comparison,
-                                      const Expression& value) {
+    format_.name_slot(scan.get_key_slot(), "rows of " + scan.table->name);
+    const auto format_column = [&](std::size_t position) {
       const IndexColumn& column = scan.index->columns[position];
-      return fmt::format(
-          "{} {} {}",
-          column.expression ? column.expression->sql : scan.table->get_key_column(column).name,
-          comparison, format_(value));
+      return column.expression ? column.expression->sql : scan.table->get_key_column(column).name;
     };
+    const auto format_bound = [&](const plan::SearchBound& bound, char comparison) {
+      const std::size_t first = scan.prefix.size();
+      return fmt::format(
+          fmt::runtime(bound.values.size() == 1 ? "{} {}{} {}" : "({}) {}{} ({})"),
+          format_list(std::views::iota(first, first + bound.values.size()), format_column),
+          comparison, bound.is_inclusive ? "=" : "", format_list(bound.values, std::ref(format_)));
+    };
+    // In the order of SearchKey::Kind.
+    constexpr std::array<std::string_view, 3> kOperators{"=", "= ANY", "IS"};
     Strings conditions;
     for (const plan::SearchKey& key : scan.prefix) {
-      conditions.push_back(
-          format_condition(conditions.size(), key.is_list ? "= ANY" : "=", key.value));
+      conditions.push_back(fmt::format("{} {} {}", format_column(conditions.size()),
+                                       kOperators.at(static_cast<std::size_t>(key.kind)),
+                                       format_(key.value)));
     }
-    if (scan.lower) {
-      conditions.push_back(format_condition(
-          scan.prefix.size(), scan.lower->is_inclusive ? ">=" : ">", scan.lower->value));
-    }
-    if (scan.upper) {
-      conditions.push_back(format_condition(
-          scan.prefix.size(), scan.upper->is_inclusive ? "<=" : "<", scan.upper->value));
-    }
+    if (scan.lower) conditions.push_back(format_bound(*scan.lower, '>'));
+    if (scan.upper) conditions.push_back(format_bound(*scan.upper, '<'));
+    if (scan.excludes_null) conditions.push_back(format_column(conditions.size()) + " IS NOT NULL");
     return fmt::format(
         "{}Scan on {}{}{}{}{}", scan.direction == ScanDirection::kBackward ? "Backward " : "",
         scan.table->name, scan.index->name.empty() ? "" : " using ", scan.index->name,
@@ -239,14 +242,15 @@ class OperationFormatter {
   }
 
   std::string operator()(const plan::Sort& sort) const {
-    return "Sort: " + format_list(sort.keys, [&](const plan::SortKey& key) {
+    return (sort.is_first_key_ordered ? "Incremental Sort: " : "Sort: ") +
+           format_list(sort.keys, [&](const plan::SortKey& key) {
              return format_.format_slot(key.column.slot) + (key.order.is_descending ? " DESC" : "");
            });
   }
 
   std::string operator()(const plan::Limit& limit) const {
     return fmt::format("Limit: {}{}", limit.count ? format_(*limit.count) : "ALL",
-                       limit.offset ? " OFFSET " + format_(*limit.offset) : "");
+                       limit.offset ? (limit.keeps_offset_rows ? " + " : " OFFSET ") + format_(*limit.offset) : "");
   }
 
   std::string operator()(const plan::Append& /*append*/) const { return "Append"; }

@@ -6,7 +6,10 @@
 #include "sql/plan/vector_operations.h"
 #include "sql/planner/estimate.h"
 #include "sql/planner/implied_conditions.h"
+#include "sql/planner/index_union.h"
 #include "sql/planner/join_planner.h"
+#include "sql/planner/optional_filter.h"
+#include "sql/planner/subquery_joins.h"
 
 namespace quorate::planner {
 namespace {
@@ -60,22 +63,35 @@ OrderRequest substitute_order(const plan::Project& project, OrderRequest order) 
     const Expression* value = find_assigned_value(project, key.column.slot);
     if (value == nullptr) continue;
     const auto* reference = value->get_if<plan::SlotReference>();
-    if (reference == nullptr) return {};
-    key.column.slot = reference->slot;
+    if (reference != nullptr) {
+      key.column.slot = reference->slot;
+    } else {
+      order.computed_keys.push_back(&*std::ranges::find(project.assignments, key.column.slot, &plan::Assignment::slot));
+    }
   }
   return order;
 }
 
-// Returns the EXISTS in conjunct if a semijoin or antijoin can replace it.
-const plan::Query* find_joinable_subquery(const Plan& plan, const Expression& conjunct) {
-  const Expression& test = conjunct.is(Construct::kNot) ? conjunct.operands[0] : conjunct;
-  const auto* reference = test.get_if<plan::SubqueryReference>();
-  if (reference == nullptr || reference->kind != plan::SubqueryReference::Kind::kExists ||
-      reference->outer_slots.empty()) {
-    return nullptr;
+// Returns whether count can be evaluated again.
+
+bool is_repeatable(const std::optional<Expression>& count) {
+  return !count || count->get_if<plan::Constant>() != nullptr ||
+         count->get_if<plan::ParameterReference>() != nullptr;
+}
+
+// If input sorts a UNION ALL, gives each branch the sort and the limit too, so that an index can
+// end it early.
+void limit_union_branches(const plan::Limit& limit, Node& input) {
+  const auto* sort = input.get_if<plan::Sort>();
+  if (sort == nullptr || input.inputs[0].get_if<plan::Append>() == nullptr || !limit.count ||
+      !is_repeatable(limit.count) || !is_repeatable(limit.offset)) {
+    return;
   }
-  const plan::Query& query = plan.subqueries[reference->index];
-  return query.root.get_if<plan::Filter>() != nullptr ? &query : nullptr;
+  plan::Limit branch_limit = limit;
+  branch_limit.keeps_offset_rows = true;
+  for (Node& branch : input.inputs[0].inputs) {
+    branch = make_node(plan::Limit(branch_limit), make_node(plan::Sort(*sort), std::move(branch)));
+  }
 }
 
 // Optimizes one node. Each method moves some of conjuncts_ into the node's inputs.
@@ -86,7 +102,16 @@ class NodeOptimizer {
       : plan_(plan), node_(node), conjuncts_(conjuncts), order_(order) {}
 
   PlannedNode operator()(plan::TableScan& scan) {
-    const AccessPath path = choose_access_path(scan, list_conjuncts(conjuncts_), order_);
+    if (std::optional<PlannedNode> result = plan_optional_filter(plan_, node_, conjuncts_, order_)) {
+      conjuncts_.clear();
+      return std::move(*result);
+    }
+    const ConjunctList conjuncts = list_conjuncts(conjuncts_);
+    const AccessPath path = choose_access_path(scan, conjuncts, order_);
+    if (std::optional<IndexUnion> searches = plan_index_union(scan, conjuncts, order_, path)) {
+      conjuncts_.erase(conjuncts_.begin() + (searches->disjunction - conjuncts_.data()));
+      return {std::move(searches->node), searches->estimate.row_count, false};
+    }
     apply_access_path(path, scan, conjuncts_);
     PlannedNode result = add_planned_filter({.node = std::move(node_)}, take_conjuncts());
     return {std::move(result.node), path.estimate.row_count, path.estimate.is_ordered};
@@ -109,7 +134,7 @@ class NodeOptimizer {
     add_implied_conditions(pushed);
     append_elements(take_conjuncts(), pushed);
     conjuncts_ = std::move(kept);
-    Node input = add_semijoins(std::move(node_.inputs[0]), pushed);
+    Node input = join_subqueries(plan_, std::move(node_.inputs[0]), pushed, order_);
     return optimize_tree(plan_, std::move(input), std::move(pushed), order_);
   }
 
@@ -152,17 +177,29 @@ class NodeOptimizer {
     return optimize_input(take_key_conjuncts(get_key_slots(distinct.keys)), order_);
   }
 
+  PlannedNode operator()(plan::Window& window) {
+    PlannedNode result = optimize_input(take_key_conjuncts(get_key_slots(window.partition_keys)), {});
+    result.is_ordered = false;
+    return result;
+  }
+
   PlannedNode operator()(plan::Sort& sort) {
-    PlannedNode result =
-        optimize_input(take_conjuncts(),
-                       {.keys = sort.keys, .is_limited = order_.is_limited && order_.keys.empty()});
-    if (result.is_ordered) result.node = Node(std::move(result.node.inputs[0]));
+    OrderRequest order{.keys = sort.keys, .is_limited = order_.is_limited && order_.keys.empty()};
+    const bool is_partial = has_partial_order(order);
+    if (is_partial) order.keys.resize(1);
+    PlannedNode result = optimize_input(take_conjuncts(), order);
+    if (is_partial) {
+      result.node.get_if<plan::Sort>()->is_first_key_ordered = result.is_ordered;
+    } else if (result.is_ordered) {
+      result.node = Node(std::move(result.node.inputs[0]));
+    }
     result.is_ordered = false;
     return result;
   }
 
   PlannedNode operator()(plan::Limit& limit) {
     const bool is_limited = limit.count.has_value();
+limit_union_branches(limit, node_.inputs[0]);
     PlannedNode result = optimize_input({}, {.is_limited = is_limited});
     if (is_limited) result.row_count = std::min(result.row_count, kLimitedRowCount);
     return result;
@@ -224,18 +261,13 @@ class NodeOptimizer {
     return {std::move(node_), row_count, false};
   }
 
-  // A join can hash the rows of a subquery that would otherwise be scanned for each outer row.
-  Node add_semijoins(Node input, std::vector<Expression>& conjuncts) const {
-    std::erase_if(conjuncts, [&](const Expression& conjunct) {
-      const plan::Query* query = find_joinable_subquery(plan_, conjunct);
-      if (query == nullptr) return false;
-      plan::Join join{
-          .kind = conjunct.is(Construct::kNot) ? plan::JoinKind::kAnti : plan::JoinKind::kSemi,
-          .conjuncts = query->root.get_if<plan::Filter>()->conjuncts};
-      input = make_node(std::move(join), std::move(input), query->root.inputs[0]);
-      return true;
-    });
-    return input;
+  // Returns whether an index gives the first key of order, but not the others.
+  [[nodiscard]] bool has_partial_order(const OrderRequest& order) const {
+    if (order.keys.size() == 1 || !order.is_limited) return false;
+    const auto is_available = [&](const OrderRequest& request) {
+      return estimate_tree(node_.inputs[0], list_conjuncts(conjuncts_), request).is_ordered;
+    };
+    return !is_available(order) && is_available({.keys = {order.keys[0]}, .is_limited = true});
   }
 
   // Returns a tree that reads only the row with the result of call, if an index can find it.

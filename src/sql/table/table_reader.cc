@@ -1,6 +1,7 @@
 #include "sql/table/table_reader.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/check.h"
@@ -33,21 +34,28 @@ bool is_covering(const TableSchema& table, const IndexSchema& index,
   return true;
 }
 
-bool has_null(const IndexRange& range) {
-  return std::ranges::any_of(range.prefix, &Value::is_null) ||
-         (range.lower && range.lower->value.is_null()) ||
-         (range.upper && range.upper->value.is_null());
+bool compares_with_null(const IndexRange& range) {
+  return std::ranges::count_if(range.prefix, &Value::is_null) >
+             std::popcount(range.null_positions) ||
+         (range.lower && range.lower->values[0].is_null()) ||
+         (range.upper && range.upper->values[0].is_null());
 }
 
 // prefix is the encoding of range.prefix.
 KeyRange make_key_range(const TableSchema& table, const IndexSchema& index, const IndexRange& range,
                         const std::string& prefix) {
-  if (!range.lower && !range.upper) return {.begin = prefix, .end = get_prefix_end(prefix)};
+  if (!range.lower && !range.upper && !range.excludes_null) {
+    return {.begin = prefix, .end = get_prefix_end(prefix)};
+  }
   const IndexColumn& column = index.columns[range.prefix.size()];
   // Returns the key before, or after, all keys that have the value of bound.
   const auto make_key = [&](const IndexBound& bound, bool is_after) {
     std::string key = prefix;
-    append_key_column(table, column, bound.value, key);
+    for (std::size_t offset = 0; offset < bound.values.size() && !bound.values[offset].is_null();
+         ++offset) {
+      append_key_column(table, index.columns[range.prefix.size() + offset], bound.values[offset],
+                        key);
+    }
     return is_after ? *get_prefix_end(std::move(key)) : key;
   };
   const std::optional<IndexBound>& first = column.is_descending ? range.upper : range.lower;
@@ -79,12 +87,13 @@ void TableReader::open(StatementContext& context, const IndexRange& range, ScanD
   mode_ = std::max(mode, context.minimum_read_mode);
   // Locking a row means reading its own leaf, even if the index has every needed column.
   is_index_only_ = covering_index_ && mode_ == ReadMode::kSnapshot;
-  if (has_null(range)) return;
+  if (compares_with_null(range)) return;
   lookup_key_.clear();
   for (std::size_t position = 0; position < range.prefix.size(); ++position) {
     append_key_column(*table_, index_->columns[position], range.prefix[position], lookup_key_);
   }
-  if (index_->is_unique() && range.prefix.size() == index_->columns.size()) {
+  if (index_->is_unique() && range.prefix.size() == index_->columns.size() &&
+      range.null_positions == 0) {
     is_lookup_pending_ = true;
     return;
   }

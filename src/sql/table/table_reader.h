@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <optional>
 #include <span>
@@ -11,7 +13,8 @@
 namespace quorate {
 
 struct IndexBound {
-  Value value;
+  // For one or more consecutive columns. A NULL after the first ends the bound.
+  absl::InlinedVector<Value, 1> values;
   bool is_inclusive = true;
 };
 
@@ -23,6 +26,10 @@ struct IndexRange {
   std::span<const Value> prefix;
   std::optional<IndexBound> lower;
   std::optional<IndexBound> upper;
+  // Bit i says that element i of prefix is NULL, and does match the rows that have NULL there.
+  std::uint32_t null_positions = 0;
+  // Excludes NULL even without bounds.
+  bool excludes_null = false;
 };
 
 // Reads rows in the order of one index. A prefix that covers a unique index is a point lookup, and

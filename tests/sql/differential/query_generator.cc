@@ -263,7 +263,60 @@ std::string QueryGenerator::generate_ordered_query(const Columns& outer, int col
   return text;
 }
 
+std::string QueryGenerator::generate_search_condition(int depth) {
+  const auto generate_column = [&] { return "t." + choose_string(kColumnNames); };
+  const auto generate_operand = [&] { return generate_constant(); };
+  const auto generate_inner = [&] {
+    return fmt::format("{} s WHERE s.{} {} {}", choose_string(kTableNames),
+                       choose_string(kColumnNames), choose_string(kComparisons),
+                       generate_constant());
+  };
+  const int width = choose_number(2, 3);
+  switch (choose_number(0, depth > 0 ? 8 : 6)) {
+    case 0:
+      return fmt::format("{} IS {} NULL", generate_column(), is_chosen(30) ? "NOT" : "");
+    case 1:
+      return fmt::format(
+          "({}) {} ({})",
+          is_chosen(50) && width == 2 ? "t.a, t.b" : generate_list(width, generate_column),
+          choose_string({"<", "<=", ">", ">="}), generate_list(width, generate_operand));
+    case 2:
+      return is_chosen(50)
+                 ? fmt::format("{} IN (SELECT s.a FROM {})", generate_column(), generate_inner())
+                 : fmt::format("({}) IN (SELECT s.a, s.b FROM {})",
+                               generate_list(2, generate_column), generate_inner());
+    case 3:
+      return fmt::format("EXISTS (SELECT FROM {} AND s.{} = {})", generate_inner(),
+                         choose_string(kColumnNames), generate_column());
+    case 7:
+    case 8:
+      return fmt::format("({})", generate_list(
+                                     width,
+                                     [&] {
+                                       return generate_list(
+                                           choose_number(1, 2),
+                                           [&] { return generate_search_condition(depth - 1); },
+                                           " AND ");
+                                     },
+                                     " OR "));
+    default:
+      return fmt::format("{} {} {}", generate_column(), choose_string(kComparisons),
+                         generate_constant());
+  }
+}
+
+std::string QueryGenerator::generate_search() {
+  const std::string condition =
+      generate_list(is_chosen(70) ? 1 : 2, [&] { return generate_search_condition(1); }, " AND ");
+  const std::string text =
+      fmt::format("SELECT * FROM {} t WHERE {}", choose_string(kTableNames), condition);
+  if (is_chosen(50)) return text;
+  return fmt::format("{} ORDER BY {} {}, a, b, c LIMIT {}", text, choose_string(kColumnNames),
+                     choose_string({"", "DESC"}), choose_number(1, 5));
+}
+
 std::string QueryGenerator::generate_query() {
+  if (is_chosen(30)) return generate_search();
   next_alias_ = 0;
   table_names_ = kTableNames;
   std::string with;

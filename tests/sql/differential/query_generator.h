@@ -32,6 +32,9 @@ class QueryGenerator {
 
   std::string generate_value(const Columns& columns, int depth);
   std::string generate_condition(const Columns& columns, int depth);
+  // A query on one table with the conditions that indexes serve.
+  std::string generate_search();
+  std::string generate_search_condition(int depth);
   std::string generate_simple_condition(const Columns& columns, int depth);
   std::string generate_subquery_condition(const Columns& columns, int depth);
   std::string generate_aggregate(const Columns& local_columns);

@@ -72,6 +72,81 @@ TEST_F(PlanShapeTest, DisjunctionsAndPatternsImplySearchConditions) {
               testing::EndsWith("using account_name_key: name >= 'ab' AND name < 'ac'"));
 }
 
+TEST_F(PlanShapeTest, NullsAreSearchedForOrSkipped) {
+  EXPECT_EQ(explain("SELECT * FROM parcel WHERE weight IS NULL"),
+            "Scan on parcel using by_weight: weight IS NULL");
+  EXPECT_THAT(explain("SELECT * FROM parcel WHERE weight IS NULL AND region = 1"),
+              testing::EndsWith("using parcel_pkey: region = 1"));
+  EXPECT_THAT(explain("SELECT max(weight) FROM parcel"),
+              testing::EndsWith("Backward Scan on parcel using by_weight: weight IS NOT NULL"));
+}
+
+TEST_F(PlanShapeTest, LocalTimesAreSearchedForByAnInstant) {
+  database_.query_column("CREATE TABLE visit (at timestamp PRIMARY KEY, day date UNIQUE)");
+  EXPECT_THAT(explain("SELECT * FROM visit WHERE at > now()"),
+              testing::EndsWith("using visit_pkey: at >= earliest_local(now())"));
+  EXPECT_THAT(explain("SELECT * FROM visit WHERE day < now()"),
+              testing::EndsWith("using visit_day_key: day <= latest_local(now())"));
+}
+
+TEST_F(PlanShapeTest, RowComparisonBoundsSeveralColumns) {
+  for (const std::string condition :
+       {"(region, id) > (1, 2)", "region > 1 OR region = 1 AND id > 2"}) {
+    const std::string plan =
+        explain("SELECT * FROM parcel WHERE " + condition + " ORDER BY region, id LIMIT 5");
+    EXPECT_THAT(plan, testing::StartsWith("Limit: 5 >Filter"));
+    EXPECT_THAT(plan, testing::EndsWith("using parcel_pkey: (region, id) >= (1, 2)"));
+  }
+}
+
+TEST_F(PlanShapeTest, DisjunctionSearchesAnIndexForEachOperand) {
+  const std::string query = "SELECT * FROM parcel WHERE region = 1 AND (weight = 2 OR id = 3)";
+  EXPECT_EQ(explain(query),
+            "Filter: parcel.region = 1 >Distinct: rows of parcel >>Append "
+            ">>>Scan on parcel using by_weight: weight = 2 "
+            ">>>Scan on parcel using parcel_pkey: region = 1 AND id = 3");
+  EXPECT_THAT(explain(query + " ORDER BY id LIMIT 5"), testing::HasSubstr("Append"));
+  EXPECT_THAT(explain("SELECT * FROM parcel WHERE weight = 2 OR status = 3"),
+              testing::EndsWith(" >Scan on parcel using parcel_pkey"));
+}
+
+TEST_F(PlanShapeTest, SubqueryTestStartsFromTheSelectiveSide) {
+  EXPECT_EQ(explain("SELECT * FROM account WHERE name = 'a' AND id IN (SELECT weight FROM parcel)"),
+            "Nested Loop Semi Join >Scan on account using account_name_key: name = 'a' "
+            ">Scan on parcel using by_weight: weight = account.id");
+  EXPECT_EQ(
+      explain("SELECT * FROM parcel WHERE EXISTS (SELECT FROM account WHERE name = 'a' AND id = "
+              "weight)"),
+      "Nested Loop Join >Distinct: account.id >>Scan on account using account_name_key: name = 'a' "
+      ">Scan on parcel using by_weight: weight = account.id");
+  EXPECT_THAT(explain("DELETE FROM parcel WHERE (region, id) IN "
+                      "(SELECT region, id FROM parcel WHERE weight < 5 LIMIT 100)"),
+              testing::EndsWith("using parcel_pkey: region = parcel.region AND id = parcel.id"));
+}
+
+TEST_F(PlanShapeTest, LimitedSortUsesAnIndexOnItsFirstKey) {
+  EXPECT_EQ(
+      explain("SELECT * FROM parcel ORDER BY weight, status LIMIT 5"),
+      "Limit: 5 >Incremental Sort: parcel.weight, parcel.status >>Scan on parcel using by_weight");
+}
+
+TEST_F(PlanShapeTest, OptionalFilterHasAPlanForEachCase) {
+  EXPECT_EQ(explain("SELECT * FROM parcel WHERE current_user = '' OR weight = 1"),
+            "Append >Filter: ONCE(IS_TRUE(current_user() = '')) >>Scan on parcel using parcel_pkey "
+            ">Filter: ONCE(NOT(IS_TRUE(current_user() = ''))) >>Scan on parcel using by_weight: "
+            "weight = 1");
+}
+
+TEST_F(PlanShapeTest, LimitReachesExpressionIndexesAndUnionBranches) {
+  database_.query_column("CREATE INDEX folded ON account (lower(name))");
+  EXPECT_EQ(explain("SELECT * FROM account ORDER BY lower(name) LIMIT 5"),
+            "Limit: 5 >Scan on account using folded");
+  EXPECT_THAT(
+      explain("SELECT weight FROM parcel UNION ALL SELECT region FROM account ORDER BY 1 LIMIT 5"),
+      testing::MatchesRegex("Limit: 5 >Sort[^S]*Scan on parcel using by_weight[^S]*Scan on account "
+                            "using account_pkey"));
+}
+
 TEST_F(PlanShapeTest, VolatileAndConvertedOperandsUseNoIndex) {
   EXPECT_EQ(explain("SELECT * FROM parcel WHERE weight = random()::integer"),
             "Filter: parcel.weight = random()::integer >Scan on parcel using parcel_pkey");
@@ -127,6 +202,12 @@ TEST_F(PlanShapeTest, ConditionsReachScansInsideSubqueries) {
   EXPECT_EQ(explain("WITH c AS (TABLE parcel) SELECT 1 FROM c WHERE weight = 1"), scan);
   EXPECT_EQ(explain("SELECT 1 FROM (TABLE parcel UNION ALL TABLE parcel) s WHERE weight = 1"),
             "Append >" + scan + " >" + scan);
+}
+
+TEST_F(PlanShapeTest, ConditionOnAPartitionKeyPassesItsWindow) {
+  EXPECT_THAT(explain("SELECT * FROM (SELECT weight, rank() OVER (PARTITION BY weight) FROM "
+                      "parcel) s WHERE weight = 1"),
+              testing::EndsWith("using by_weight: weight = 1"));
 }
 
 TEST_F(PlanShapeTest, WritesAreDeferredOnlyIfAScanCouldSeeThem) {

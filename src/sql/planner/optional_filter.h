@@ -1,0 +1,16 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "sql/planner/optimizer.h"
+
+namespace quorate::planner {
+
+// Does the work of optimize_tree for a TableScan if a conjunct such as `$1 IS NULL OR a = $1` hides
+// a condition that an index serves. The result has a plan for each case, and runs one of them.
+[[nodiscard]] std::optional<PlannedNode> plan_optional_filter(
+    const Plan& plan, const Node& scan, const std::vector<Expression>& conjuncts,
+    const OrderRequest& order);
+
+}  // namespace quorate::planner
