@@ -25,7 +25,7 @@ class FilterOperator final : public Operator {
     return false;
   }
 
- void limit_rows(std::size_t row_count) override {
+  void limit_rows(std::size_t row_count) override {
     if (can_have_rows_ && filter_.conjuncts.empty()) get_input().limit_rows(row_count);
   }
 
@@ -65,7 +65,7 @@ class LimitOperator final : public Operator {
     if (remaining_count_ == 0) return {};
     TRY(get_input().open());
     get_input().limit_rows(skip_count_ + remaining_count_);
-if (limit_.keeps_offset_rows) remaining_count_ += std::exchange(skip_count_, 0);
+    if (limit_.keeps_offset_rows) remaining_count_ += std::exchange(skip_count_, 0);
     return {};
   }
 
@@ -100,15 +100,18 @@ class AppendOperator final : public Operator {
 
   Result<void> open() override {
     input_index_ = 0;
-row_limit_.reset();
-return get_input().open(); }
+    row_limit_.reset();
+    return get_input().open();
+  }
 
   Result<bool> advance() override {
     while (!TRY(get_input(input_index_).advance())) {
       if (++input_index_ == get_input_count()) return false;
       TRY(get_input(input_index_).open());
-if (row_limit_) get_input(input_index_).limit_rows(*row_limit_);
-} return true; }
+      if (row_limit_) get_input(input_index_).limit_rows(*row_limit_);
+    }
+    return true;
+  }
 
   void limit_rows(std::size_t row_count) override {
     row_limit_ = row_count;
@@ -117,7 +120,7 @@ if (row_limit_) get_input(input_index_).limit_rows(*row_limit_);
 
  private:
   std::size_t input_index_ = 0;
-std::optional<std::size_t> row_limit_;
+  std::optional<std::size_t> row_limit_;
 };
 
 // Reads each row's leaf again in the locking mode. Locking in the scan would also lock the leaves

@@ -252,8 +252,8 @@ struct Limit {
   std::optional<Expression> count;
   std::optional<Expression> offset;
 
-// Planned. Returns the rows of the offset too, for another Limit above to skip.
-bool keeps_offset_rows = false;
+  // Planned. Returns the rows of the offset too, for another Limit above to skip.
+  bool keeps_offset_rows = false;
 };
 
 // Concatenates inputs that all write the same slots.

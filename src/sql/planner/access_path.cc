@@ -234,7 +234,7 @@ class OrderMatcher {
   }
 
   [[nodiscard]] bool can_be_null(std::uint16_t column_index) const {
-if (column_index == IndexColumn::kExpression) return true;
+    if (column_index == IndexColumn::kExpression) return true;
     return !request_.ignores_nulls && !scan_.table->columns[column_index].is_not_null &&
            std::ranges::count(conditions_, column_index, &IndexCondition::column_index) == 0;
   }
@@ -248,18 +248,20 @@ if (column_index == IndexColumn::kExpression) return true;
   }
 
   // Returns the slot that has the value of a column of index.
-  [[nodiscard]] std::optional<Slot> find_slot(const IndexSchema& index, std::size_t position) const {
+  [[nodiscard]] std::optional<Slot> find_slot(const IndexSchema& index,
+                                              std::size_t position) const {
     const IndexColumn& column = index.columns[position];
     if (!column.expression) return scan_.first_slot + column.column_index;
     for (const plan::Assignment* key : request_.computed_keys) {
-      if (is_equivalent(key->value, find_bound_index(scan_, index)->keys[position])) return key->slot;
+      if (is_equivalent(key->value, find_bound_index(scan_, index)->keys[position]))
+        return key->slot;
     }
     return std::nullopt;
   }
 
   bool match_column(const IndexColumn& column, Slot slot) {
     if (is_constant(slot) || matched_slots_.contains(slot)) return true;
-const auto has_slot = [&](const plan::SortKey& key) { return key.column.slot == slot; };
+    const auto has_slot = [&](const plan::SortKey& key) { return key.column.slot == slot; };
     const auto key = std::ranges::find_if(remaining_keys_, has_slot);
     if (key == remaining_keys_.end()) return false;
     const TypeId type = scan_.table->get_key_column(column).type.id;
@@ -367,7 +369,8 @@ AccessPath choose_access_path(const TableScan& scan, const ConjunctList& conjunc
   AccessPath best = std::move(*std::ranges::min_element(paths, {}, get_total_cost));
   // Only now, because it would make every ordered scan look too long to be worth its limit.
   const auto is_equality_filter = [&](const IndexCondition& condition) {
-    return condition.kind == Kind::kComparison && condition.fixes_value() && !is_enforced(best, *condition.conjunct);
+    return condition.kind == Kind::kComparison && condition.fixes_value() &&
+           !is_enforced(best, *condition.conjunct);
   };
   if (std::ranges::any_of(conditions, is_equality_filter)) {
     best.estimate.row_count = std::min(row_count, kTableRowCount * kEqualityFilterSelectivity);

@@ -28,9 +28,8 @@ struct OrderRequest {
   bool is_grouping = false;
   // No key is NULL.
   bool ignores_nulls = false;
-// The keys that a projection above computes, and that an index on an expression can give.
-std::vector<const plan::Assignment*> computed_keys;
-
+  // The keys that a projection above computes, and that an index on an expression can give.
+  std::vector<const plan::Assignment*> computed_keys;
 };
 
 struct Estimate {

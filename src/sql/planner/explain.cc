@@ -250,7 +250,9 @@ class OperationFormatter {
 
   std::string operator()(const plan::Limit& limit) const {
     return fmt::format("Limit: {}{}", limit.count ? format_(*limit.count) : "ALL",
-                       limit.offset ? (limit.keeps_offset_rows ? " + " : " OFFSET ") + format_(*limit.offset) : "");
+                       limit.offset
+                           ? (limit.keeps_offset_rows ? " + " : " OFFSET ") + format_(*limit.offset)
+                           : "");
   }
 
   std::string operator()(const plan::Append& /*append*/) const { return "Append"; }

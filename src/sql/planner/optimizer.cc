@@ -66,7 +66,8 @@ OrderRequest substitute_order(const plan::Project& project, OrderRequest order) 
     if (reference != nullptr) {
       key.column.slot = reference->slot;
     } else {
-      order.computed_keys.push_back(&*std::ranges::find(project.assignments, key.column.slot, &plan::Assignment::slot));
+      order.computed_keys.push_back(
+          &*std::ranges::find(project.assignments, key.column.slot, &plan::Assignment::slot));
     }
   }
   return order;
@@ -102,7 +103,8 @@ class NodeOptimizer {
       : plan_(plan), node_(node), conjuncts_(conjuncts), order_(order) {}
 
   PlannedNode operator()(plan::TableScan& scan) {
-    if (std::optional<PlannedNode> result = plan_optional_filter(plan_, node_, conjuncts_, order_)) {
+    if (std::optional<PlannedNode> result =
+            plan_optional_filter(plan_, node_, conjuncts_, order_)) {
       conjuncts_.clear();
       return std::move(*result);
     }
@@ -178,7 +180,8 @@ class NodeOptimizer {
   }
 
   PlannedNode operator()(plan::Window& window) {
-    PlannedNode result = optimize_input(take_key_conjuncts(get_key_slots(window.partition_keys)), {});
+    PlannedNode result =
+        optimize_input(take_key_conjuncts(get_key_slots(window.partition_keys)), {});
     result.is_ordered = false;
     return result;
   }
@@ -199,7 +202,7 @@ class NodeOptimizer {
 
   PlannedNode operator()(plan::Limit& limit) {
     const bool is_limited = limit.count.has_value();
-limit_union_branches(limit, node_.inputs[0]);
+    limit_union_branches(limit, node_.inputs[0]);
     PlannedNode result = optimize_input({}, {.is_limited = is_limited});
     if (is_limited) result.row_count = std::min(result.row_count, kLimitedRowCount);
     return result;

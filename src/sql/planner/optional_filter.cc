@@ -49,8 +49,9 @@ std::optional<PlannedNode> plan_optional_filter(const Plan& plan, const Node& sc
   for (std::size_t index = 0; index < conjuncts.size(); ++index) {
     if (!is_optional_filter(conjuncts[index])) continue;
     std::vector<Expression> operands = conjuncts[index].operands;
-    const Expression is_off = plan::make_expression(
-        Construct::kIsTrue, plan::kBooleanType, make_disjunction(plan::take_elements(operands, reads_no_slot)));
+    const Expression is_off =
+        plan::make_expression(Construct::kIsTrue, plan::kBooleanType,
+                              make_disjunction(plan::take_elements(operands, reads_no_slot)));
     std::vector<Expression> others = conjuncts;
     others.erase(others.begin() + static_cast<std::ptrdiff_t>(index));
     std::vector<Expression> filtered;
@@ -61,10 +62,12 @@ std::optional<PlannedNode> plan_optional_filter(const Plan& plan, const Node& sc
     if (estimate_tree(scan, list_conjuncts(filtered), {}).cost >= estimate.cost) continue;
 
     // A case can sort only by the columns of the table, and need not sort for a grouping.
-    const bool is_ordered = !order.keys.empty() && !order.is_grouping && order.computed_keys.empty();
+    const bool is_ordered =
+        !order.keys.empty() && !order.is_grouping && order.computed_keys.empty();
     const OrderRequest case_order = is_ordered ? order : OrderRequest();
-    Node cases = make_node(plan::Append{}, plan_case(plan, scan, std::move(others), case_order, is_off),
-                           plan_case(plan, scan, std::move(filtered), case_order, make_negation(is_off)));
+    Node cases =
+        make_node(plan::Append{}, plan_case(plan, scan, std::move(others), case_order, is_off),
+                  plan_case(plan, scan, std::move(filtered), case_order, make_negation(is_off)));
     return PlannedNode{std::move(cases), estimate.row_count, is_ordered};
   }
   return std::nullopt;

@@ -105,7 +105,9 @@ class SubqueryJoiner {
   bool join_in(Semijoin join, const ConjunctList& filters) {
     const SemijoinCosts costs = estimate_costs(join, filters);
     // The estimate of a join does not show which of its tables could search for the values.
-    if (outer_.get_if<plan::TableScan>() == nullptr && costs.from_outer >= kMaxSelectiveCost) {return false;}
+    if (outer_.get_if<plan::TableScan>() == nullptr && costs.from_outer >= kMaxSelectiveCost) {
+      return false;
+    }
     if (costs.from_inner && *costs.from_inner < kInSubqueryBias * costs.from_outer) {
       return join.conjuncts.size() > 1 && add_inner_join(join);
     }
