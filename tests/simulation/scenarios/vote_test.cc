@@ -135,6 +135,11 @@ class MissedCommitTest : public Scenario {
   void expect_stale_write_fails_after_wipe() {
     wipe(select_storage({2, 3}));
     restart(select_storage({2, 3}));
+    run_for(10ms);
+    // Two checkpoints would raise the floor in any case.
+    for (const NodeId node : select_storage({2, 3, 4, 5})) {
+      get_device_conditions(node).store_latency = 5s;
+    }
     run_for(300ms);
     ASSERT_TRUE(get_cluster().is_ready(kWriterB));
     EXPECT_EQ(run(kWriterB, make_interactive(plan_increment({kX}))), Outcome::kFailed);
