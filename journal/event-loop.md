@@ -17,7 +17,8 @@ Asio and fibers together cost about 2 µs of user time. Asio also tries a `recv`
 which usually returns `EAGAIN`; the system times are too noisy to show that. In a profile of a
 writer under the regional mix, starting reads, that `recv` included, took 2.1% of the samples,
 `epoll_wait` 1.9% and `send` 26%. A loop written on epoll could gain a few percent, and would have
-to replace Asio's TLS, resolver and signal handling, so Asio stays.
+to replace Asio's TLS, resolver and signal handling, so Asio stayed, until
+[I/O threads](io-threads.md) needed sockets that move between threads.
 
 ## The end of an iteration
 

@@ -121,8 +121,8 @@ void IoScheduler::close_socket(Assignment assignment) {
 void IoScheduler::record_iteration(MonotonicTime now, bool has_backlog) {
   ++window_.iteration_count;
   window_.backlog_iteration_count += has_backlog ? 1 : 0;
-  if (now - window_.start >= kLoadWindow)
-    apply_plan(choose_io_plan(measure_load(now), core_count_));
+  if (now - window_.start < kLoadWindow) return;
+  apply_plan(choose_io_plan(measure_load(now), core_count_));
 }
 
 // Uses CPU time, because a loop whose one client runs on the same core never has to wait.
