@@ -116,7 +116,8 @@ writers competed for the same background transaction, which took a step every 1.
 The reviewer's first version overlooked spills, and after a merge it failed quick seed 139: with a tiny
 `max_log_bytes`, a transaction appended new pages every 0.4 s and waited for a checkpoint in between.
 An entry with new pages now stops the clock for 0.5 s while a client is inside a body. The figures
-above are from before that change.
+above are from before that change. After it, and after other merges, 3,000 new seeds passed, and the delay
+failed 39 of 400 seeds, 23 of them on the clients' bound.
 
 The cap of 300 s stays, because one of those seeds excluded more than 80 s from a single wait. It still
 hides a finite livelock in which pages keep arriving.

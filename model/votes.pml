@@ -24,8 +24,8 @@ inline send_entry(slot) { skip }
 
 active proctype AbstractLogProcess() {
   do
-  :: d_step { HAS_UNCHOSEN_ENTRY(0) -> commit_log[0].chosen++; check_history() }
-  :: d_step { HAS_UNCHOSEN_ENTRY(1) -> commit_log[1].chosen++; check_history() }
+  :: d_step { HAS_UNCHOSEN_ENTRY(0) -> commit_log[0].chosen++; check_history(); advance_promotions() }
+  :: d_step { HAS_UNCHOSEN_ENTRY(1) -> commit_log[1].chosen++; check_history(); advance_promotions() }
   :: d_step { CLOSES_EPOCH && LAST_ENTRY(0).epoch == 1 -> add_marker(0, 2, true); check_history() }
   od
 }

@@ -2,9 +2,20 @@
 
 mtype = {
   W1, W2, W3_ORDER, W3_CASCADE, W3_APPENDED, W4, W5, W6, W7, W7_SKIP, W8, L4_MARKER,
+  W9_WAIT, W9_PAGE, W9_READS, W9_INDIRECT,
   V1, V2_WRITE, V2_READ, V2_EPOCH, V3, V4_TIMEOUT, V4_LOW_WATER_MARK, V4_LATER_EPOCH, V5,
-  V6_SYNC, V6_FENCE
+  V6_SYNC, V6_FENCE, C3, M1_ENTRY, M2_ABORT, M4_FLOOR, M4_STAMP, M4_TRIGGER
 };
+
+/* How many segment replicas are replaced, at most 2. Membership versions count from 0 here. */
+#ifndef REPLACEMENT_COUNT
+#define REPLACEMENT_COUNT 0
+#endif
+/* Whether every writer skips from the first version to the last. */
+#ifndef SKIPS_VERSIONS
+#define SKIPS_VERSIONS 0
+#endif
+#define NEXT_VERSION(version) (SKIPS_VERSIONS -> REPLACEMENT_COUNT : (version) + 1)
 
 /* The status of an attempt, as its writer sees it. */
 #define NEW 0
@@ -28,12 +39,13 @@ typedef Attempt {
 typedef Entry {
   byte epoch = 1;
   bit is_close_marker;
+  unsigned stamp : 2;    /* M2: the membership version of its author. */
   byte dependency;       /* The writer's applied index in the other slot's log. */
   byte committed;        /* The attempts in the log. */
   byte below_low_water;  /* The attempts of this epoch below the low-water mark. */
 };
 
-#define ENTRY_LIMIT 5
+#define ENTRY_LIMIT (5 + REPLACEMENT_COUNT)
 typedef CommitLog {
   Entry entry[ENTRY_LIMIT + 1];
   byte appended;  /* The last index sent in the newest epoch. */
@@ -47,14 +59,15 @@ CommitLog commit_log[SLOT_COUNT];
 #define LAST_ENTRY(slot) ENTRY(slot, commit_log[slot].appended)
 #define LAST_CHOSEN_ENTRY(slot) ENTRY(slot, commit_log[slot].chosen)
 #define COMMITTED (LAST_CHOSEN_ENTRY(0).committed | LAST_CHOSEN_ENTRY(1).committed)
+#define HIGHEST_CHOSEN_STAMP MAX(LAST_CHOSEN_ENTRY(0).stamp, LAST_CHOSEN_ENTRY(1).stamp)
 #define AUTHOR_SET(id, page) (BIT(attempt[id].author[page]) >> 1)
 #define SOURCES_OF(id) (AUTHOR_SET(id, 0) | AUTHOR_SET(id, 1))
 
 /* ---- Properties ---- */
 
 hidden byte one_commit_per_base, no_lost_update, no_dirty_read, serializable, acknowledged_is_durable,
-            aborted_is_not_committed;
-hidden byte first, second, checked_page, visible, unordered, has_predecessor, pass_index;
+            aborted_is_not_committed, no_partial_read;
+hidden byte first, second, checked_page, visible, unordered, has_predecessor, pass_index, ancestors;
 
 #define WRITES_PAGE(id, page) HAS(written_pages[id], page)
 /* `before` read a version of `page` that `after` replaced, directly or not. */
@@ -74,6 +87,18 @@ inline check_page_history(id, page) {
     REQUIRE(one_commit_per_base,
             !(HAS(visible, second) && WRITES_PAGE(id, page) && WRITES_PAGE(second, page) &&
               attempt[id].base[page] == attempt[second].base[page]))
+  }
+}
+
+/* A snapshot read includes every write of the attempts that `id` read from, directly or not. */
+inline check_snapshot_read(id, page) {
+  ancestors = SOURCES_OF(id);
+  for (pass_index : 1 .. ATTEMPT_COUNT) {
+    for (second : 0 .. ATTEMPT_COUNT - 1) {
+      ancestors = ancestors | (HAS(ancestors, second) -> SOURCES_OF(second) : 0);
+      REQUIRE(no_partial_read, IMPLIES(HAS(ancestors, second) && WRITES_PAGE(second, page),
+                                       attempt[id].base[page] > attempt[second].base[page]))
+    }
   }
 }
 
@@ -107,6 +132,8 @@ inline check_history() {
       if
       :: HAS(visible, first) && HAS(PAGES_OF(first), checked_page) ->
          check_page_history(first, checked_page)
+      :: HAS(visible, first) && HAS(read_pages[first], checked_page) ->
+         check_snapshot_read(first, checked_page)
       :: else
       fi
     }
@@ -120,6 +147,7 @@ inline check_history() {
 inline add_entry(slot, entry_epoch, closes, dependency_index, attempts, low_water) {
   assert(commit_log[slot].appended < ENTRY_LIMIT);
   ENTRY(slot, commit_log[slot].appended + 1).committed = LAST_ENTRY(slot).committed | (attempts);
+  ENTRY(slot, commit_log[slot].appended + 1).stamp = LAST_ENTRY(slot).stamp;
   commit_log[slot].appended++;
   LAST_ENTRY(slot).epoch = entry_epoch;
   LAST_ENTRY(slot).is_close_marker = closes;
@@ -134,6 +162,7 @@ inline add_marker(slot, marker_epoch, closes) {
   :: commit_log[slot].appended > commit_log[slot].chosen ->
      LAST_ENTRY(slot).epoch = 1;
      LAST_ENTRY(slot).is_close_marker = false;
+     LAST_ENTRY(slot).stamp = 0;
      LAST_ENTRY(slot).dependency = 0;
      LAST_ENTRY(slot).committed = 0;
      LAST_ENTRY(slot).below_low_water = 0;

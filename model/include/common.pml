@@ -47,7 +47,8 @@ c_code {
 #define SORT_REPLICAS(array, first)                                              \
   c_code {                                                                       \
     element_size = sizeof(now.array[0]);                                         \
-    qsort(now.array + first, REPLICA_COUNT - first, element_size, compare_elements); \
+    qsort(now.array + first, sizeof now.array / element_size - first, element_size, \
+          compare_elements);                                                     \
   }
 
 /* Of equal sorted elements, only the first needs to take a step. `index` is a C expression.

@@ -15,6 +15,8 @@
 #define READ_ONLY_CHAIN 6
 #define DEPOSED_READER 7
 #define TWO_PAGES 8
+#define SPECULATION 9
+#define SPECULATIVE_CHAIN 10
 
 #if SCENARIO == RIVALS
 /* Two writers write one page. */
@@ -62,8 +64,25 @@
 #define WRITERS { 0, 1 }
 #define WRITES { XY, Y }
 #define VALIDATES { 0, X }
+#elif SCENARIO == SPECULATION
+/* Writer 1 may build on either attempt of writer 0, and reads a page without validating it. */
+#define ATTEMPT_COUNT 3
+#define WRITERS { 0, 0, 1 }
+#define WRITES { XY, X, X }
+#define VALIDATES { 0, 0, 0 }
+#define READS { 0, 0, Y }
+#elif SCENARIO == SPECULATIVE_CHAIN
+/* Attempt 2 may depend on a speculation only through attempt 1. */
+#define ATTEMPT_COUNT 3
+#define WRITERS { 0, 1, 1 }
+#define WRITES { XY, X, X }
+#define VALIDATES { 0, 0, 0 }
+#define READS { 0, 0, Y }
 #endif
 
+#ifndef READS
+#define READS 0
+#endif
 #ifndef WRITER_COUNT
 #define WRITER_COUNT 2
 #endif
@@ -74,3 +93,4 @@
 hidden byte writer_of[ATTEMPT_COUNT] = WRITERS;
 hidden byte written_pages[ATTEMPT_COUNT] = WRITES;
 hidden byte validated_pages[ATTEMPT_COUNT] = VALIDATES;
+hidden byte read_pages[ATTEMPT_COUNT] = READS;  /* Snapshot reads, which have no record. */

@@ -1,4 +1,4 @@
-/* The six replicas of a segment (V1 to V6).
+/* The replicas of a segment (V1 to V6), and their replacement (M4).
  *
  * A replica's state is observable only in its votes, so it applies the logs just before a vote, and
  * only as far as it must to accept. A rejection changes nothing, because a writer may abort at any
@@ -24,16 +24,25 @@ typedef SegmentReplica {
   byte acceptances;                /* The attempts whose writers have its acceptance. */
   byte applied[SLOT_COUNT];
   byte sync_position[SLOT_COUNT];  /* V6: the result of sync_logs; 0 once it has voted. */
-  byte fence[SLOT_COUNT]           /* V6: the attempts below the fence in that position's epoch. */
+  byte fence[SLOT_COUNT];          /* V6: the attempts below the fence in that position's epoch. */
+#if REPLACEMENT_COUNT > 0
+  unsigned assigned_version : 2;
+  unsigned retired_version : 2;    /* 0 if it is never replaced. */
+  unsigned needs_sync : 1;
+  unsigned unknown_commits : 4     /* Only without M4_FLOOR. */
+#endif
 };
 
-SegmentReplica segment_replica[REPLICA_COUNT];
+/* A retired replica keeps running at its version. */
+#define SEGMENT_NODE_COUNT (REPLICA_COUNT + REPLACEMENT_COUNT)
+SegmentReplica segment_replica[SEGMENT_NODE_COUNT];
 byte segment_restart_count;
 
-#define ACCEPTED_BY(replica, id) HAS(segment_replica[replica].acceptances, id)
-#define ACCEPTANCE_COUNT(id)                                       \
-  (ACCEPTED_BY(0, id) + ACCEPTED_BY(1, id) + ACCEPTED_BY(2, id) +  \
-   ACCEPTED_BY(3, id) + ACCEPTED_BY(4, id) + ACCEPTED_BY(5, id))
+#define ACCEPTED_BY(replica, id) \
+  (replica < SEGMENT_NODE_COUNT && HAS(segment_replica[(replica) % SEGMENT_NODE_COUNT].acceptances, id))
+#define ACCEPTANCE_COUNT(id)                                                           \
+  (ACCEPTED_BY(0, id) + ACCEPTED_BY(1, id) + ACCEPTED_BY(2, id) + ACCEPTED_BY(3, id) + \
+   ACCEPTED_BY(4, id) + ACCEPTED_BY(5, id) + ACCEPTED_BY(6, id) + ACCEPTED_BY(7, id))
 
 hidden byte no_vote_outlives_its_attempt;
 hidden byte voter, other, voted_slot, voted_page;
@@ -41,7 +50,7 @@ hidden byte decided, aborted, remembered, held, floor_index, is_ready;
 
 /* Merges states that differ only in what can no longer influence a vote. */
 inline clear_unused_replica_state(is_vote_possible) {
-  for (voter : 0 .. REPLICA_COUNT - 1) {
+  for (voter : 0 .. SEGMENT_NODE_COUNT - 1) {
     for (other : 0 .. ATTEMPT_COUNT - 1) {
       if
       :: !LATE_REQUESTS && (HAS_SENT_ABORT_NOTICE(other) || !is_vote_possible) ->
@@ -62,7 +71,7 @@ inline clear_unused_replica_state(is_vote_possible) {
 }
 
 inline forget_acceptances(id) {
-  for (voter : 0 .. REPLICA_COUNT - 1) {
+  for (voter : 0 .. SEGMENT_NODE_COUNT - 1) {
     segment_replica[voter].acceptances = segment_replica[voter].acceptances & ~BIT(id)
   }
 }
@@ -145,10 +154,14 @@ inline accept_attempt(replica, id) {
   }
 }
 
+#define THIS_REPLICA segment_replica[_pid - FIRST_SEGMENT_PID]
+#include "segment_replacement.pml"
+
 inline vote(replica, id) {
   evaluate_readiness(replica);
   release_votes(replica, id);
   forget_versions_below_floor(id);
+  check_membership(id);
   is_accepted = is_ready && (!HAS(decided, id) || REMOVED(V5));
   for (voted_page : 0 .. PAGE_COUNT - 1) {
     for (other : 0 .. ATTEMPT_COUNT - 1) {
@@ -191,9 +204,7 @@ inline restart_segment_replica(replica) {
                         ACCEPTANCE_COUNT(candidate_id) < QUORUM)) ->                          \
      request = candidate_id
 
-#define THIS_REPLICA segment_replica[_pid - FIRST_SEGMENT_PID]
-
-active [REPLICA_COUNT] proctype SegmentReplicaProcess() provided (!IS_SUSPENDED) {
+active [SEGMENT_NODE_COUNT] proctype SegmentReplicaProcess() provided (!IS_SUSPENDED) {
   byte request, applied[SLOT_COUNT];
   bool has_abort_notices, is_accepted;
   do

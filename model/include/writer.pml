@@ -1,4 +1,4 @@
-/* The writers (W1 to W8). One process runs the steps of all of them. The model defines
+/* The writers (W1 to W9). One process runs the steps of all of them. The model defines
  * `inline send_entry(slot)`, run after each append. */
 
 /* The highest epoch that a writer may open on slot 0. */
@@ -19,6 +19,7 @@
 #define THIS_WRITER writer[owner]
 #define OWN_SLOT SLOT_OF_WRITER(owner)
 #define OTHER_SLOT (1 - OWN_SLOT)
+#define MAY_RECEIVE(stamp) ((stamp) <= THIS_WRITER.version || REMOVED(M1_ENTRY))
 #define IS_OWN(id) (writer_of[id] == owner)
 #define APPLIED_COMMITS \
   (ENTRY(0, THIS_WRITER.applied[0]).committed | ENTRY(1, THIS_WRITER.applied[1]).committed)
@@ -70,13 +71,21 @@ inline set_final_status(attempt_id, final_status) {
   forget_acceptances(attempt_id)
 }
 
+#include "speculation.pml"
+
 /* ---- Execute and bind ---- */
 
-inline execute(readable_undecided) {
+#define READS_PAGE(id, page) HAS(PAGES_OF(id) | read_pages[id], page)
+
+inline execute(reads_undecided) {
+  classify_own_attempts();
   for (page : 0 .. PAGE_COUNT - 1) {
-    find_newest_version((APPLIED_COMMITS | readable_undecided));
-    attempt[id].base[page] = (HAS(PAGES_OF(id), page) -> newest_version : 0);
-    attempt[id].author[page] = (HAS(PAGES_OF(id), page) -> newest_author : 0)
+    if
+    :: reads_undecided -> find_newest_version((APPLIED_COMMITS | undecided)); include_speculation()
+    :: else -> find_newest_version(APPLIED_COMMITS)
+    fi;
+    attempt[id].base[page] = (READS_PAGE(id, page) -> newest_version : 0);
+    attempt[id].author[page] = (READS_PAGE(id, page) -> newest_author : 0)
   }
   attempt[id].status = EXECUTED
 }
@@ -91,6 +100,7 @@ inline bind() {
   is_allowed = true;
   for (page : 0 .. PAGE_COUNT - 1) {
     find_newest_version((APPLIED_COMMITS | undecided));
+    include_speculation();
     if
     :: HAS(PAGES_OF(id), page) ->
        is_allowed = is_allowed && (newest_version == attempt[id].base[page] || REMOVED(W1));
@@ -112,14 +122,16 @@ inline append_entry(attempts) {
   if
   :: LAST_ENTRY(OWN_SLOT).epoch == THIS_WRITER.epoch ->
      add_entry(OWN_SLOT, THIS_WRITER.epoch, false, THIS_WRITER.applied[OTHER_SLOT], attempts, low_water);
+     LAST_ENTRY(OWN_SLOT).stamp = THIS_WRITER.version;
      send_entry(OWN_SLOT)
   :: else -> COVER(deposed_writer_appends, true)
   fi
 }
 
-/* W2 to W4. W8: a read-only attempt keeps its votes until it could be appended. */
+/* W2 to W4, W9. W8: a read-only attempt keeps its votes until it could be appended. */
 inline finish_vote_round() {
   is_allowed = ACCEPTANCE_COUNT(id) >= QUORUM - REMOVED(W2) &&
+               ((SOURCES_OF(id) & SPECULATED_ATTEMPTS) == 0 || REMOVED(W9_WAIT)) &&
                ((SOURCES_OF(id) & unappended) == 0 ||
                 (written_pages[id] == 0 -> REMOVED(W8) : REMOVED(W3_ORDER)));
   for (scanned : 0 .. id - 1) {
@@ -138,10 +150,11 @@ inline finish_vote_round() {
 
 /* ---- Apply ---- */
 
-/* S1 and W5. */
+/* S1 and W5. M1: a message that holds an entry has a version that reaches the entry's stamp. */
 #define MAY_APPLY(slot)                                                                          \
   (THIS_WRITER.applied[slot] <                                                                   \
        (REMOVED(W5) && slot == OWN_SLOT -> commit_log[slot].appended : commit_log[slot].chosen) && \
+   MAY_RECEIVE(ENTRY(slot, THIS_WRITER.applied[slot] + 1).stamp) &&                              \
    ENTRY(slot, THIS_WRITER.applied[slot] + 1).dependency <= THIS_WRITER.applied[1 - slot])
 
 /* W7. A skip does not see the entry's pages, so it aborts every unappended attempt. A foreign marker
@@ -161,6 +174,7 @@ inline apply_entry(slot, is_skip) {
     fi
   }
   changed_pages = (is_skip -> (REMOVED(W7_SKIP) -> 0 : XY) : changed_pages);
+  settle_speculations(is_skip);
   if
   :: slot == OWN_SLOT && ENTRY(slot, THIS_WRITER.applied[slot]).epoch > THIS_WRITER.epoch ->
      THIS_WRITER.epoch = 0
@@ -176,12 +190,14 @@ inline apply_entry(slot, is_skip) {
   }
 }
 
-/* W3. Predecessors have lower ids, so one pass is enough. */
+/* W3. Predecessors have lower ids, so one pass is enough. A writer knows only its own aborts. */
 hidden byte aborted_attempts, has_open_attempt;
 inline abort_dependents() {
   aborted_attempts = 0;
   has_open_attempt = false;
   for (scanned : 0 .. ATTEMPT_COUNT - 1) {
+    aborted_attempts =
+        (scanned > 0 && writer_of[scanned - 1] == writer_of[scanned] -> aborted_attempts : 0);
     if
     :: (IS_UNAPPENDED(scanned) || attempt[scanned].status == VALIDATED) &&
        (SOURCES_OF(scanned) & aborted_attempts) != 0 && !REMOVED(W3_CASCADE) ->
@@ -194,17 +210,30 @@ inline abort_dependents() {
   }
 }
 
+/* M2. */
+inline adopt_version() {
+  THIS_WRITER.version = NEXT_VERSION(THIS_WRITER.version);
+  for (scanned : 0 .. ATTEMPT_COUNT - 1) {
+    if
+    :: IS_OWN(scanned) && attempt[scanned].status == VOTING && !REMOVED(M2_ABORT) ->
+       set_final_status(scanned, ABORTED)
+    :: else
+    fi
+  }
+}
+
 /* ---- The process ---- */
 
-#define MAY_BIND \
-  (OWNS_EPOCH && (id == 0 || writer_of[id - 1] != owner || attempt[id - 1].status >= VOTING))
+#define MAY_BIND                                    \
+  (OWNS_EPOCH && !THIS_WRITER.needs_opening_sync && \
+   (id == 0 || writer_of[id - 1] != owner || attempt[id - 1].status >= VOTING))
 #define MAY_EXECUTE (attempt[id].status == NEW && (DELAYS_BIND || MAY_BIND))
 
 inline step_attempt() {
   if
   :: if
-     :: d_step { MAY_EXECUTE -> execute(0) }
-     :: d_step { MAY_EXECUTE -> classify_own_attempts(); execute(undecided) }
+     :: d_step { MAY_EXECUTE -> execute(false) }
+     :: d_step { MAY_EXECUTE -> execute(true) }
      :: attempt[id].status == EXECUTED
      fi;
      if
@@ -242,26 +271,41 @@ inline step_writer() {
        if :: (low_water & ~LAST_ENTRY(OWN_SLOT).below_low_water) != 0 -> append_entry(0) :: else fi
      }
   :: d_step {
-       THIS_WRITER.epoch == 0 && OWN_SLOT == 0 && LAST_ENTRY(0).epoch < LAST_OPEN_EPOCH ->
+       THIS_WRITER.epoch == 0 && OWN_SLOT == 0 && LAST_ENTRY(0).epoch < LAST_OPEN_EPOCH &&
+       MAY_RECEIVE(LAST_CHOSEN_ENTRY(0).stamp) ->
        THIS_WRITER.epoch = LAST_ENTRY(0).epoch + 1;
        add_marker(0, THIS_WRITER.epoch, false);
+       LAST_ENTRY(0).stamp = MAX(LAST_ENTRY(0).stamp, THIS_WRITER.version);
+       THIS_WRITER.needs_opening_sync = REPLACEMENT_COUNT > 0 && !REMOVED(C3);
        COVER(slot_reopened, true)
      }
+#if REPLACEMENT_COUNT > 0
+  :: d_step {  /* C3. The sync_logs applies every chosen entry, of which only the stamps matter here. */
+       THIS_WRITER.needs_opening_sync && OWNS_EPOCH && MAY_RECEIVE(HIGHEST_CHOSEN_STAMP) ->
+       THIS_WRITER.needs_opening_sync = false
+     }
+  :: d_step { THIS_WRITER.version < REPLACEMENT_COUNT -> adopt_version(); skip }
+  :: d_step { OWNS_EPOCH && THIS_WRITER.version > LAST_ENTRY(OWN_SLOT).stamp -> append_entry(0); skip }
+#endif
   :: else
   fi
 }
 
 active proctype WriterProcess() provided (!IS_SUSPENDED) {
   byte owner, id;
-  d_step { writer[0].epoch = 1; writer[1].epoch = 1 }
+  d_step { writer[0].epoch = 1; writer[1].epoch = 1; assign_replicas(); advance_promotions() }
   do
   :: atomic {
        if
        :: select (id : 0 .. ATTEMPT_COUNT - 1); owner = writer_of[id]; step_attempt()
        :: select (owner : 0 .. WRITER_COUNT - 1); step_writer()
+#if SPECULATES
+       :: select (id : 0 .. ATTEMPT_COUNT - 1); owner = 1 - writer_of[id]; step_speculation()
+#endif
        fi;
        d_step {
          abort_dependents();
+         advance_promotions();
          clear_unused_replica_state(has_open_attempt);
          owner = 0;
          id = 0;

@@ -1,8 +1,19 @@
 /* What a writer process knows. */
 
+/* Whether writers build on each other's undecided versions (W9). */
+#ifndef SPECULATES
+#define SPECULATES 0
+#endif
+
 typedef Writer {
   byte epoch;  /* The epoch that it believes it owns, or 0. */
-  byte applied[SLOT_COUNT]
+  byte applied[SLOT_COUNT];
+#if SPECULATES
+  byte speculated_author[PAGE_COUNT];  /* 0 without a speculation. */
+  byte speculated_version[PAGE_COUNT];
+#endif
+  unsigned version : 2;
+  bit needs_opening_sync
 };
 
 Writer writer[WRITER_COUNT];
