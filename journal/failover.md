@@ -29,6 +29,10 @@ ways. At 20,000/s and a load average above 50, where p99 was 55 to 80 ms before 
 | Zone, reconnecting on threads | 139 | 125 | 2,507 | 2,376 |
 | Zone, standby connections | 212 | 86 | 65 | 58 |
 
+One run at 40,000/s with standby connections, at a load average of 38, had a p99 of 34 ms before the
+writer was killed, then 214, 84 and 25 ms. The storage and zone runs beside it were too disturbed to
+judge: p99 was 50 to 280 ms before their faults.
+
 ## Catch-up
 
 A restarted node reads each log twice, for its log replica and for its pages, with one request open
