@@ -87,28 +87,17 @@ class DeferredCall {
   DeferredCall(EventLoop& loop, Task function) : loop_(loop), function_(std::move(function)) {}
 
   void request() {
-    if (!std::exchange(is_requested_, true)) loop_.defer([this] { run(is_requested_); });
-  }
-
-  void request(bool is_urgent) { is_urgent ? request() : request_when_idle(); }
-
-  // See EventLoop::defer_until_idle.
-  void request_when_idle() {
-    if (!std::exchange(is_requested_when_idle_, true)) {
-      loop_.defer_until_idle([this] { run(is_requested_when_idle_); });
-    }
+    if (std::exchange(is_requested_, true)) return;
+    loop_.defer([this] {
+      is_requested_ = false;
+      function_();
+    });
   }
 
  private:
-  void run(bool& is_pending) {
-    is_pending = false;
-    function_();
-  }
-
   EventLoop& loop_;
   Task function_;
   bool is_requested_ = false;
-  bool is_requested_when_idle_ = false;
 };
 
 }  // namespace quorate

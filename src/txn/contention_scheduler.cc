@@ -16,7 +16,7 @@ constexpr std::uint64_t kRenewalTicks = 2;
 ContentionScheduler::ContentionScheduler(Writer& writer)
     : writer_(writer),
       run_queues_(writer.get_context().get_loop(), [this] { run_queues(); }),
-      send_claims_(writer.get_context().get_loop(), [this] { send_claims(); }),
+      send_claims_(writer.get_batch_timer(), [this] { send_claims(); }),
       last_claim_id_(writer.get_context().get_loop().generate_random() >> 32U) {}
 
 Priority ContentionScheduler::make_priority() {

@@ -116,7 +116,7 @@ class ContentionScheduler {
 
   Writer& writer_;
   DeferredCall run_queues_;
-  DeferredCall send_claims_;
+  BatchedCall send_claims_;
   bool has_ended_contended_turn_ = false;
   std::uint64_t last_priority_time_ = 0;
   std::uint64_t last_claim_id_;

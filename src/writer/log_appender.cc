@@ -15,10 +15,10 @@ constexpr std::uint64_t kOverdueTicks = 250;
 
 }  // namespace
 
-LogAppender::LogAppender(NodeContext& context, Slot slot)
+LogAppender::LogAppender(NodeContext& context, BatchTimer& batch_timer, Slot slot)
     : context_(context),
       slot_(slot),
-      send_queued_notices_(context.get_loop(), [this] { send_queued_notices(); }) {}
+      send_queued_notices_(batch_timer, [this] { send_queued_notices(); }) {}
 
 void LogAppender::handle_membership_change() {
   other_writers_ = context_.get_placement().get_writer_nodes();
@@ -175,7 +175,7 @@ void LogAppender::queue_commit_notice(std::size_t class_index,
   notice.previous_index = std::exchange(notified_indexes_[class_index], notice.position.index);
   notice.sequences = std::move(sequences);
   queued_notices_.emplace_back(class_index, std::move(notice));
-  send_queued_notices_.request_when_idle();
+  send_queued_notices_.request(/*is_urgent=*/false);
 }
 
 void LogAppender::send_queued_notices() {

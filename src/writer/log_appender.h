@@ -5,6 +5,7 @@
 #include "protocol/chosen_tracker.h"
 #include "protocol/node_context.h"
 #include "writer/attempt.h"
+#include "writer/batch_timer.h"
 
 namespace quorate {
 
@@ -12,7 +13,7 @@ namespace quorate {
 // are chosen (L3), and then tells the storage nodes and the other writers.
 class LogAppender {
  public:
-  LogAppender(NodeContext& context, Slot slot);
+  LogAppender(NodeContext& context, BatchTimer& batch_timer, Slot slot);
 
   // Requires that the marker is chosen and that no entry is pending.
   void start_epoch(const EntryHeader& marker);
@@ -76,7 +77,7 @@ class LogAppender {
   std::vector<LogIndex> notified_indexes_;
   // With their class indexes. They wait to share a frame with the next votes or entry.
   std::vector<std::pair<std::size_t, CommitNotice>> queued_notices_;
-  DeferredCall send_queued_notices_;
+  BatchedCall send_queued_notices_;
 };
 
 }  // namespace quorate

@@ -25,14 +25,15 @@ bool has_writes(const Attempt& attempt) {
 
 }  // namespace
 
-VoteRound::VoteRound(NodeContext& context, Slot slot, LogApplier& applier,
+VoteRound::VoteRound(NodeContext& context, BatchTimer& batch_timer, Slot slot, LogApplier& applier,
                      UndecidedPages& undecided, ChangeHandler on_change)
     : context_(context),
+      batch_timer_(batch_timer),
       slot_(slot),
       applier_(applier),
       undecided_(undecided),
       on_change_(std::move(on_change)),
-      flush_(context.get_loop(), [this] { flush(); }) {}
+      flush_(batch_timer, [this] { flush(); }) {}
 
 void VoteRound::start_epoch(Epoch epoch) {
   CHECK(ballots_.empty());
@@ -158,6 +159,7 @@ void VoteRound::record_acceptance(Ballot& ballot, NodeId sender) {
   if (!ballot.has_quorum) return;
   round_trip_ +=
       std::min(context_.get_time() - ballot.submit_time - round_trip_, kTickInterval) / 16;
+  batch_timer_.set_round_trip(round_trip_);
   on_change_(ballot.attempt->is_urgent);
 }
 
@@ -244,7 +246,7 @@ void VoteRound::release_votes(Ballot& ballot, AttemptState final_state) {
   for (const std::size_t index : find_node_classes(context_.get_placement(), *attempt)) {
     outboxes_[index].aborts.push_back(attempt->sequence);
   }
-  flush_.request();
+  flush_.request(/*is_urgent=*/true);
   undecided_.remove(*attempt);
   attempt->settle(final_state);
 }

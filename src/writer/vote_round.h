@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "protocol/node_context.h"
+#include "writer/batch_timer.h"
 #include "writer/log_applier.h"
 #include "writer/undecided_pages.h"
 
@@ -17,8 +18,8 @@ class VoteRound {
   // on_change is called when attempts may have won or have been aborted. Its argument says whether
   // anyone is waiting for that beyond their own clients.
   using ChangeHandler = absl::AnyInvocable<void(bool is_urgent)>;
-  VoteRound(NodeContext& context, Slot slot, LogApplier& applier, UndecidedPages& undecided,
-            ChangeHandler on_change);
+  VoteRound(NodeContext& context, BatchTimer& batch_timer, Slot slot, LogApplier& applier,
+            UndecidedPages& undecided, ChangeHandler on_change);
 
   // Requires that no attempt is voting.
   void start_epoch(Epoch epoch);
@@ -86,11 +87,12 @@ class VoteRound {
   void drop_finished_ballots();
 
   NodeContext& context_;
+  BatchTimer& batch_timer_;
   Slot slot_;
   LogApplier& applier_;
   UndecidedPages& undecided_;
   ChangeHandler on_change_;
-  DeferredCall flush_;
+  BatchedCall flush_;
 
   Epoch epoch_ = 0;
   // ballots_[i] has sequence first_sequence_ + i.

@@ -38,12 +38,12 @@ Writer::Writer(const Topology& topology, Slot slot, std::size_t cache_bytes, Eve
       watcher_(context_, applier_),
       sync_(context_, ranking_, applier_, [this] { handle_sync_completion(); }),
       speculations_(context_, cache_, undecided_),
-      votes_(context_, slot, applier_, undecided_,
+      votes_(context_, batch_timer_, slot, applier_, undecided_,
              [this](bool is_urgent) { handle_vote_change(is_urgent); }),
-      appender_(context_, slot),
+      appender_(context_, batch_timer_, slot),
       election_(context_, slot, EntryKind::kOpenMarker,
                 [this](const EntryHeader& marker) { handle_election(marker); }),
-      append_winners_(loop, [this] { append_winners(); }),
+      append_winners_(batch_timer_, [this] { append_winners(); }),
       last_available_time_(loop.get_time()) {}
 
 void Writer::start() {
@@ -102,7 +102,7 @@ void Writer::handle_membership_change() {
   speculations_.abort_all();
   // A promoted replica waits for an entry of this version (M4).
   needs_entry_ = true;
-  append_winners_.request();
+  append_winners_.request(/*is_urgent=*/true);
 }
 
 void Writer::handle_status(NodeId sender, const LogStatusReport& report) {
@@ -139,7 +139,7 @@ void Writer::tick() {
   if (votes_.get_low_water_mark() > appender_.get_last_header().low_water_mark &&
       appender_.get_pending_count() == 0) {
     needs_entry_ = true;
-    append_winners_.request();
+    append_winners_.request(/*is_urgent=*/true);
   }
   if (is_available()) last_available_time_ = context_.get_time();
   progress_waiters_.notify_all();
@@ -179,7 +179,7 @@ void Writer::handle_sync_completion() {
     next_page_number_ = std::max(next_page_number_, marker_.next_page_number);
     // The marker does not show which schema changes this writer has applied.
     needs_entry_ = true;
-    append_winners_.request();
+    append_winners_.request(/*is_urgent=*/true);
   }
   progress_waiters_.notify_all();
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/epoch_election.h"
+#include "writer/batch_timer.h"
 #include "writer/commit_watcher.h"
 #include "writer/log_appender.h"
 #include "writer/log_sync.h"
@@ -32,6 +33,7 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
   void start();
 
   [[nodiscard]] NodeContext& get_context() { return context_; }
+  BatchTimer& get_batch_timer() { return batch_timer_; }
   [[nodiscard]] const NodeContext& get_context() const { return context_; }
   [[nodiscard]] Slot get_slot() const { return slot_; }
 
@@ -137,6 +139,7 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
   Network& network_;
   Observer& observer_;
   NodeContext context_;
+  BatchTimer batch_timer_{context_.get_loop()};
   ReplicaRanking ranking_;
   SnapshotRegistry snapshots_;
   PageCache cache_;
@@ -150,7 +153,7 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
   LogAppender appender_;
   EpochElection election_;
   SchemaTracker schema_;
-  DeferredCall append_winners_;
+  BatchedCall append_winners_;
   WaitList progress_waiters_;
 
   Phase phase_ = Phase::kElecting;
