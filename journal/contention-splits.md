@@ -7,10 +7,10 @@ split. With serial keys, a random unique index, a status index and upserts, they
 retry per commit after 15 s. A leaf was split in two after two sampled conflicts, with one sample
 per 20 ms, and a transaction that a queue had blocked gave no sample.
 
-All figures are single runs of six writers and six storage nodes, zones 1 ms apart, on one 32-core
+The figures of the first version are single runs of six writers and six storage nodes, zones 1 ms apart, on one 32-core
 machine shared with compilers (load average 53 to 80). The variants of a table ran at the same time.
 
-## Interactive transactions
+## First version: interactive transactions
 
 `bench load --scale 10 --with serial-keys,random-index,status-index,upserts`, then
 `run --mix regional --mode interactive --rate 2000 --clients 300 --seconds 25`.
@@ -27,7 +27,7 @@ with 300 clients, an earlier build reached 1.0% after 40 s, with a median latenc
 one at scale 20, 5,000/s and 900 clients had 2.2% at a median of 14 ms and 7% at 41 ms, mostly on the
 status index. Splitting at losers' keys and batching were not measured separately.
 
-## One-shot transactions
+## First version: one-shot transactions
 
 The same schema with `tracking`, `run --rate 8000 --seconds 20`. Counters are of one writer.
 
@@ -41,7 +41,7 @@ One counter at 2,000/s kept its p99 (38.7 ms before, 38.9 ms after). So did plai
 12,000/s in two of three pairs (57 and 62 ms, 31 and 32 ms). The third pair, and one at 15,000/s, had
 a p99 near or above 1 s in one variant, once before and once after the change.
 
-## What failed
+## First version: what failed
 
 - **Overtaking.** The guess was a convoy: a waiting transaction fails every younger interactive one
   on any of its pages. Letting those overtake, unless the waiter was the oldest in all its queues,
@@ -52,9 +52,78 @@ a p99 near or above 1 s in one variant, once before and once after the change.
 - **A longer memory.** Keeping a leaf's first conflict for 30 s instead of 5 s gave 3.6% retries
   against 3.5% (3,000/s, 300 clients, seconds 41 to 50, median latency 18 ms). It was not kept.
 
+## Second version: costs instead of winners
+
+That version still left 2.2 to 7% of interactive transactions with `40001`. Counting the errors by
+index showed no single cause. At the end of a 24 s run at 4,000/s, half were on the status index,
+a fifth on the index of events by shipment, a tenth on the random index, and the rest on three more.
+The conflicts were chance collisions over many leaves, each too rare to reach a per-leaf threshold,
+and each split removed little. With L leaves the conflict rate goes as 1/L, so L grows only as the
+square root of time, and the factor is the number of leaves that one conflict adds.
+
+Conflicts now have a cost per leaf and per tree (rules 10 to 13 of the protocol). The comparison
+with the winner is gone, and with it the second look after the wait.
+
+Variants side by side on an overloaded machine, scale 5, 300 interactive clients, saturated. Retries
+per commit in the last 6 s of 16 to 18 s; only the ratios mean anything:
+
+| Parts per conflict | First run | Second run |
+|---|---|---|
+| First version, with [pending commits](pending-commits.md) | 40% | |
+| Only at the loser's key | 19% | |
+| 4 | 10.5% | 10.7% |
+| 8 (chosen) | | 9.3% |
+| 16 | | 9.1%, with 48% more splits |
+
+The machine was too noisy for more, so the rest was tried in the simulator, with a throw-away copy of
+the workload on raw trees: 900 clients, 10,000/s, 0.5 ms between any two nodes, one seed.
+
+| Change | Before | After |
+|---|---|---|
+| One-shot: analyse every conflict, not one per leaf and tick | First second: 55% aborts, p99 412 ms | 24%, 171 ms |
+| One-shot, plain schema: costs for direct conflicts too | Third second: 2.2% aborts, 8.5% queued | 1.5%, 6.0% |
+| At most 16 splits of a leaf per transaction | Interactive, first second: 3,854 commits | 6,719 |
+
+The second and third changes came with smaller ones that were not measured apart.
+
+On a separate machine at `18de8a1`, scale 20, zones 1 ms apart, all five features, single runs:
+
+| Load | Commits/s | p99 ms | Result | Splits requested |
+|---|---|---|---|---|
+| Interactive, regional, 10,000/s, after 12 s | 10,030 | 9.7 | 0.7% get `40001` | 41,202 |
+| Then in a closed loop, after 6 s | 41,650 | 49.9 | 4.8% | 184,693 |
+| Then one-shot freight, closed loop | 52,724 | 54.3 | 1.7% aborts of all kinds | 59,489 |
+
+**Growth.** A request adds at most one leaf, so these are at most 320 MiB, 1.4 GiB and 460 MiB of
+cache over six writers. Plain freight requests 5,000 to 8,000 at 40,000/s and 20,000 in a closed loop,
+against 340 and 1,700 before. Without a limit, a tree on which splits do not help would grow for
+ever, hence the budget. It was 16,384 and 6 per second in these runs.
+
+**Merges** used to take any underfull leaf 10 s after its last deletion, and so undid splits on the
+status index. They now need 10 s without any write. Merging an idle leaf adds no conflicts to its
+sibling, so the sibling is not examined.
+
+### What failed
+
+- **Waking the queue of a leaf that has split.** Its waiters take turns on a page that no longer has
+  their rows, so this looked like a sure gain, and on the overloaded machine it seemed to be one
+  (10.5% against 12.6%). In the simulator it doubled the errors (13,286 against 6,763): all waiters
+  retried at once, before the parent had the separators, and followed 2.4 million right links instead
+  of 124,000. Removed.
+- **Splitting rows that are written together,** for interactive losers. On the hub table and the
+  counter, interactive throughput rose from 360 to 600/s. But one-shot transactions on the split table
+  then had a p99 of 25 ms instead of 13 at 2,000/s, and of 85 instead of 16 at 5,000/s, because
+  each needs turns on two pages. Merging the leaves back was not built: mixed workloads would
+  alternate between the two states.
+- **Claiming all pages only after the fourth loss** instead of the second changed nothing.
+- **A 10 ms limit on maintenance transactions,** to keep them from holding pages with a cold cache. It
+  would have starved separators during bulk loads. Instead only splits, which touch one leaf, have
+  precedence, and separators prefetch their pages.
+- **Splits that could spill.** A split held its turn on the spill registry's leaf while its own spill
+  waited for that leaf. The simulator found it in 17 of 1,000 seeds.
+
 ## Limits
 
 An insertion after the last entry of a leaf is not a split key, because on an ascending index the
-next insertions would follow it. Chance collisions stop splitting a leaf when it has fewer than two
-in about 5 s. Merges do not know about contention: one writer merged 1,410 pages while it requested
-5,479 splits. The effect of either on the size of a table was not measured.
+next insertions would follow it. A conflict on a page that was only read or locked causes no split.
+Split leaves are not merged again unless rows are deleted.

@@ -70,7 +70,7 @@ restart (see [votes in memory](votes-in-memory.md)).
 
 With lag, a writer learns a rival's commit one local hop later than the stream would deliver it, and
 that is enough to miss 25 ms. Sending the replicas' acknowledgements straight to the next claimant
-would save an estimated 0.4 ms per turn, and has not been tried.
+came later; see [turns](turns.md).
 
 ## A network that forces split votes
 
@@ -85,3 +85,17 @@ with a zone killed splits them 2-2. One counter at 2,000/s, three 3 s runs on a 
 
 The counter equalled the acknowledged commits. Split votes are rare even so, because attempts stop
 being simultaneous once the writers take turns.
+
+A counter of split votes (an abort with at least two acceptances and two rejections) later showed
+none at all in 5 s on one counter. The `split-votes` scenarios therefore also spread the 2,000/s over
+100 counters, each too quiet for turns, with a delay of 2 ms. One run at `18de8a1`, counted over 5 s:
+
+| Split | Load | Commits/s | p99 ms | Aborted attempts | Split votes |
+|---|---|---|---|---|---|
+| 3-3 | One counter | 1,982 | 24.6 | 0% | 0 |
+| 3-3 | 100 counters | 1,972 | 13.7 | 11% | 360 |
+| 2-2 | One counter | 2,010 | 33.0 | 0% | 0 |
+| 2-2 | 100 counters | 2,016 | 21.8 | 15% | 323 |
+
+On one counter, the simulator gets split votes with bursts: 400 writes every 200 ms, which is long
+enough for the writers to stop taking turns. Every burst splits, and commits before the next.

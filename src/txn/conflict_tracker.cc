@@ -22,9 +22,9 @@ constexpr std::uint64_t kMinTreeCost = 32;
 constexpr std::uint64_t kCommitsPerTolerableCost = 256;
 constexpr std::size_t kPartCount = 8;
 
-// Per tree: at once, and in each halving interval.
-constexpr std::uint32_t kMaxSplitBurst = 16'384;
-constexpr std::uint32_t kSustainedSplitCount = 32;
+// Per tree: at once, and sustained. Even division gets half, so that it cannot starve a hot leaf.
+constexpr std::uint64_t kMaxSplitBurst = 32'768;
+constexpr std::uint64_t kCommitsPerSplit = 256;
 
 }  // namespace
 
@@ -90,7 +90,8 @@ void ConflictTracker::consider_splits(PageConflicts& conflicts, const PageAccess
   TreeConflicts& tree = trees_[loser.tree];
   tree.cost += static_cast<std::uint64_t>(cost);
   conflicts.cost += static_cast<std::uint64_t>(cost);
-  if (tree.cost >= std::max(kMinTreeCost, commit_count_ / kCommitsPerTolerableCost)) {
+  if (tree.cost >= std::max(kMinTreeCost, commit_count_ / kCommitsPerTolerableCost) &&
+      tree.split_count < kMaxSplitBurst / 2) {
     std::ranges::move(find_dividing_keys(base, kPartCount), std::back_inserter(keys));
   } else if (conflicts.cost < kPageCostThreshold) {
     return;
@@ -112,11 +113,11 @@ void ConflictTracker::tick() {
     conflicts.count /= 2;
     conflicts.cost /= 2;
   }
+  commit_count_ /= 2;
   for (auto& [tree, conflicts] : trees_) {
     conflicts.cost /= 2;
-    conflicts.split_count -= std::min(conflicts.split_count, kSustainedSplitCount);
+    conflicts.split_count -= std::min(conflicts.split_count, 1 + commit_count_ / kCommitsPerSplit);
   }
-  commit_count_ /= 2;
   absl::erase_if(trees_, [](const auto& entry) {
     return entry.second.cost == 0 && entry.second.split_count == 0;
   });

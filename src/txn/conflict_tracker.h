@@ -55,9 +55,9 @@ class ConflictTracker {
 
   struct TreeConflicts {
     std::uint64_t cost = 0;
-    // Recent requests. It decreases at a fixed rate, which bounds the growth of a tree on which
+    // Recent requests. It decreases with the commits, which bounds the growth of a tree on which
     // splits do not help.
-    std::uint32_t split_count = 0;
+    std::uint64_t split_count = 0;
   };
 
   void record(const PageAccess& loser, Cost cost, std::optional<Slot> rival);

@@ -15,13 +15,14 @@ constexpr std::uint32_t kMaxRestartCount = 3;
 constexpr std::size_t kLargePageCount = 16;
 constexpr std::size_t kMaxClaimedPageCount = 32'768;
 
+// Older than any waiting transaction.
 constexpr Priority kPrecedence = Duration(std::chrono::hours(24)).count() * kSlotCount;
 
 constexpr Duration kOneShotWaitTimeout = 10'000ms;
 constexpr Duration kInteractiveWaitTimeout = 1000ms;
-constexpr std::uint64_t kInterruptDelayTicks = 5;
 constexpr Duration kRetryWindow = 1000ms;
 constexpr Duration kSchemaChangeTimeout = 15'000ms;
+constexpr std::uint64_t kInterruptDelayTicks = 5;
 
 // A turn lasts twice as long as the last execution did, plus the slack, up to the maximum.
 constexpr Duration kTurnSlack = 10ms;
@@ -215,7 +216,7 @@ Result<Runner::Outcome> Runner::try_commit(std::unique_ptr<PageTransaction> tran
 // appended has to wait, because it could not be reported as aborted.
 Result<void> Runner::wait_for_commit(Attempt& attempt) {
   const auto is_settled = [&] { return attempt.is_settled(); };
-  const Result<void> interrupt = fiber_.wait_interruptibly(attempt.on_settled, is_settled);
+  Result<void> interrupt = fiber_.wait_interruptibly(attempt.on_settled, is_settled);
   if (!interrupt) fiber_.wait_for_outcome(attempt, kInterruptDelayTicks);
   if (attempt.state == AttemptState::kVoting) {
     PROBE("commit.interrupted");

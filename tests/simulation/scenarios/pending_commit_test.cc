@@ -23,14 +23,14 @@ class PendingCommitScenario : public Scenario {
   // Reads kX at once and kY a second later.
   const TransactionRecord& start_reader() {
     return start_interactive({.body = [this](RecordingTransaction& transaction) -> Result<void> {
-      numbers.push_back(TRY(transaction.read_register(kX))->number);
+      numbers_.push_back(TRY(transaction.read_register(kX))->number);
       sleep_fiber(1s);
-      numbers.push_back(TRY(transaction.read_register(kY))->number);
+      numbers_.push_back(TRY(transaction.read_register(kY))->number);
       return {};
     }});
   }
 
-  std::vector<std::int64_t> numbers;
+  std::vector<std::int64_t> numbers_;
 };
 
 TEST_F(PendingCommitScenario, WriterFollowsItInsteadOfLosing) {
@@ -45,7 +45,7 @@ TEST_F(PendingCommitScenario, ReaderSeesAllOfItAndNothingLater) {
   run_for(1ms);
   commit(kWriterA, plan_increment({kY}));
   wait_for_outcome(reader);
-  EXPECT_EQ(numbers, (std::vector<std::int64_t>{2, 2}));
+  EXPECT_EQ(numbers_, (std::vector<std::int64_t>{2, 2}));
 }
 
 TEST_F(PendingCommitScenario, ReaderThatStopsWaitingSeesNoneOfIt) {
@@ -53,11 +53,11 @@ TEST_F(PendingCommitScenario, ReaderThatStopsWaitingSeesNoneOfIt) {
   const RuleId stall = hold<AppendRequest>({kWriterA}, kAnyNode);
   const TransactionRecord& reader = start_reader();
   run_for(200ms);
-  EXPECT_EQ(numbers.size(), 1);
+  EXPECT_EQ(numbers_.size(), 1);
   remove_rule(stall);
   EXPECT_EQ(wait_for_outcome(pending), Outcome::kCommitted);
   wait_for_outcome(reader);
-  EXPECT_EQ(numbers, (std::vector<std::int64_t>{1, 1}));
+  EXPECT_EQ(numbers_, (std::vector<std::int64_t>{1, 1}));
 }
 
 class InterruptedCommitScenario : public Scenario {
