@@ -92,6 +92,12 @@ def list_small_read_cases() -> list[Case]:
         make_read_case("range 100", "SELECT * FROM orders WHERE id BETWEEN :id AND :id + 99 "
                        "ORDER BY id", 2000),
         make_read_case("join 10, simple", join, 1000, "simple"),
+        make_read_case("OR of indexes", "SELECT * FROM orders WHERE id = :id "
+                       "OR customer_id = :id / 20 ORDER BY id", 1000),
+        make_read_case("keyset page", "SELECT * FROM orders WHERE (customer_id, id) > "
+                       "(:id / 20, :id) ORDER BY customer_id, id LIMIT 20", 1000),
+        make_read_case("EXISTS", "SELECT * FROM customers c WHERE EXISTS "
+                       "(SELECT FROM orders WHERE customer_id = c.id AND id = :id)", 1000),
     ]
 
 
@@ -105,6 +111,10 @@ def list_large_read_cases() -> list[Case]:
         "top 10": "SELECT id FROM orders ORDER BY price DESC, id LIMIT 10",
         "join": """SELECT c.country, sum(o.price) FROM orders o
             JOIN customers c ON c.id = o.customer_id GROUP BY 1 ORDER BY 1""",
+        "sort, on disk": """SET work_mem = '1MB';
+            SELECT id FROM orders ORDER BY note OFFSET 299990""",
+        "join, on disk": """SET work_mem = '1MB';
+            SELECT count(*) FROM orders a JOIN orders b ON a.note = b.note""",
         "COPY out": "COPY (SELECT * FROM orders ORDER BY id) TO STDOUT",
     }
     return [Case(name, make_psql_client(sql, 2)) for name, sql in queries.items()]
@@ -126,6 +136,8 @@ def list_write_cases() -> list[Case]:
              empty_table),
         Case("CREATE INDEX", make_psql_client("CREATE INDEX ON batch (note)"),
              "SELECT id FROM batch WHERE note > 'c' ORDER BY note LIMIT 100", full_table),
+        Case("CREATE INDEX, 10k", make_psql_client("CREATE INDEX ON batch (price, quantity)"),
+             "SELECT id FROM batch WHERE price > 5 ORDER BY price, id LIMIT 100", small_table),
         Case("UPDATE all", make_psql_client("UPDATE batch SET quantity = quantity + 1"), check_sql,
              full_table),
         Case("DELETE half", make_psql_client("DELETE FROM batch WHERE id % 2 = 0"), check_sql,

@@ -46,25 +46,61 @@ Result<NextKey> validate_foreign_key(StatementContext& context, const TableSchem
   return scan_table(context, table, foreign_key.column_indexes, mode, visit, extent);
 }
 
-// Inserts the rows of sorter, whose keys are those of the clustered index of table.
-Result<void> insert_sorted_rows(StatementContext& context, const TableSchema& table,
-                                RecordSorter& sorter, TableWriter& writer) {
-  TRY(sorter.sort_records(*context.transaction));
-  std::vector<Value> row(table.columns.size());
-  std::string previous_key;
-  while (TRY(sorter.advance())) {
-    auto [key, payload] = sorter.get_record();
-    for (Value& value : row) {
-      value.deserialize(payload);
+// Fills an empty table in the order of its clustered index. Rows are inserted at once for as long
+// as they arrive in that order, and are sorted from then on.
+class OrderedRowWriter {
+ public:
+  OrderedRowWriter(StatementContext& context, const TableSchema& table)
+      : context_(context),
+        table_(table),
+        writer_(*context.catalog, table),
+        limits_(context.get_memory_limits(MemoryUse::kSchemaChange)) {}
+
+  Result<void> add_row(std::span<const Value> row) {
+    TRY(check_not_null(context_, table_, row));
+    std::swap(key_, previous_key_);
+    encode_key_columns(table_, table_.get_clustered_index(), row, key_);
+    is_ordered_ = is_ordered_ && key_ >= previous_key_;
+    if (is_ordered_) return insert_row(row);
+    payload_.clear();
+    for (const Value& value : row) {
+      value.serialize(payload_);
     }
-    if (key == previous_key)
-      return report_duplicate(context, table, table.get_clustered_index(), row);
-    previous_key = key;
-    TRY(writer.insert_row(context, row));
+    return sorter_.add_record(*context_.transaction, {key_, payload_});
   }
-  sorter.clear();
-  return {};
-}
+
+  Result<void> finish_rows() {
+    TRY(sorter_.sort_records(*context_.transaction));
+    std::vector<Value> row(table_.columns.size());
+    while (TRY(sorter_.advance())) {
+      std::string_view payload = sorter_.get_record().payload;
+      for (Value& value : row) {
+        value.deserialize(payload);
+      }
+      TRY(insert_row(row));
+    }
+    sorter_.clear();
+    return {};
+  }
+
+ private:
+  Result<void> insert_row(std::span<const Value> row) {
+    Result<void> result = writer_.insert_row(context_, row);
+    if (result || result.error()->code != ErrorCode::kUniqueViolation) return result;
+    return report_duplicate(context_, table_, table_.get_clustered_index(), row);
+  }
+
+  StatementContext& context_;
+  const TableSchema& table_;
+  TableWriter writer_;
+  MemoryLimits limits_;
+  MemoryAccount memory_{limits_};
+  RecordSorter sorter_{memory_};
+  bool is_ordered_ = true;
+  std::string key_;
+  std::string previous_key_;
+  std::string payload_;
+};
 
 }  // namespace
 
@@ -138,29 +174,15 @@ Result<void> rewrite_table(StatementContext& context, const TableSchema& old_tab
   TableSchema bare_table = new_table;
   bare_table.indexes.resize(1);
   bare_table.foreign_keys.clear();
-  const IndexSchema& clustered_index = bare_table.get_clustered_index();
-  TableWriter writer(*context.catalog, bare_table);
-
-  const MemoryLimits limits = context.get_memory_limits(MemoryUse::kSchemaChange);
-  MemoryAccount memory(limits);
-  RecordSorter sorter(memory);
-  std::string key;
-  std::string payload;
+  OrderedRowWriter writer(context, bare_table);
   const auto collect_row = [&](std::string_view, std::vector<Value>& row) -> Result<void> {
     TRY(convert_row(row));
-    if (clustered_index.columns.empty()) return writer.insert_row(context, row);
-    TRY(check_not_null(context, bare_table, row));
-    encode_key_columns(bare_table, clustered_index, row, key);
-    payload.clear();
-    for (const Value& value : row) {
-      value.serialize(payload);
-    }
-    return sorter.add_record(*context.transaction, {key, payload});
+    return writer.add_row(row);
   };
   std::vector<std::uint16_t> all_columns(old_table.columns.size());
   std::iota(all_columns.begin(), all_columns.end(), 0);
   TRY(scan_table(context, old_table, all_columns, ReadMode::kExclusive, collect_row));
-  TRY(insert_sorted_rows(context, bare_table, sorter, writer));
+  TRY(writer.finish_rows());
 
   for (const IndexSchema& index : std::span(new_table.indexes).subspan(1)) {
     TRY(fill_index(context, new_table, index));

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <cstdlib>
+#include <limits>
 
 #include "sql/executor/aggregator.h"
 #include "sql/executor/evaluator.h"
@@ -24,6 +25,20 @@ Value compute_fraction(std::int64_t dividend, std::int64_t divisor) {
   return Value::from_float(static_cast<double>(dividend) / static_cast<double>(divisor));
 }
 
+// How a row differs from the one before it. Each level includes the lower ones.
+enum class Boundary : std::uint8_t { kNone, kPeers, kPartition };
+
+// A partition or peer group, whose end is looked for only as far as a function needs it.
+struct RowGroup {
+  Boundary boundary = Boundary::kNone;
+  std::int64_t begin = 0;
+  // The rows below this index are known to be in the group.
+  std::int64_t known_end = 0;
+  bool is_complete = false;
+};
+
+constexpr std::int64_t kAllRows = std::numeric_limits<std::int64_t>::max();
+
 // The state of one call.
 struct WindowFunction {
   const plan::WindowCall* call = nullptr;
@@ -35,12 +50,13 @@ struct WindowFunction {
   std::optional<RowRange> aggregated_rows;
 };
 
+// Reads its input only as far as the current row needs, so that a LIMIT ends it early.
 class WindowOperator final : public Operator {
  public:
   WindowOperator(OperatorParts parts, const plan::Window& window)
       : Operator(std::move(parts)),
         window_(window),
-        rows_(get_frame().memory, window.buffered_slots.size()) {
+        rows_(get_frame().memory, window.buffered_slots.size() + 1) {
     for (const plan::WindowCall& call : window.calls) {
       WindowFunction& function = functions_.emplace_back(WindowFunction{.call = &call});
       if (call.kind != Kind::kAggregate) continue;
@@ -55,24 +71,18 @@ class WindowOperator final : public Operator {
       function.start_offset = TRY(evaluate_offset(function.call->start));
       function.end_offset = TRY(evaluate_offset(function.call->end));
     }
-    TRY(get_input().open());
-    std::vector<Value> row;
-    while (TRY(get_input().advance())) {
-      TRY(rows_.append_row(get_frame().load_slots(window_.buffered_slots, row)));
-    }
-    return {};
+    return get_input().open();
   }
 
   Result<bool> advance() override {
-    if (std::cmp_equal(++current_, rows_.get_row_count())) return false;
-    TRY(get_frame().check_for_interrupt());
-    if (current_ == partition_.end) {
-      partition_ =
-          TRY(find_run(window_.partition_keys, static_cast<std::int64_t>(rows_.get_row_count())));
+    const std::optional<Boundary> boundary = TRY(read_boundary(++current_));
+    if (!boundary) return false;
+    if (*boundary == Boundary::kPartition) {
+      partition_ = {Boundary::kPartition, current_, current_ + 1};
       dense_rank_ = 0;
     }
-    if (current_ == peers_.end) {
-      peers_ = TRY(find_run(window_.order_keys, partition_.end));
+    if (*boundary != Boundary::kNone) {
+      peers_ = {Boundary::kPeers, current_, current_ + 1};
       ++dense_rank_;
     }
     for (WindowFunction& function : functions_) {
@@ -86,8 +96,8 @@ class WindowOperator final : public Operator {
   void release_resources() override {
     rows_.clear();
     current_ = -1;
-    partition_ = {};
-    peers_ = {};
+    last_row_.clear();
+    is_input_exhausted_ = false;
     for (WindowFunction& function : functions_) {
       if (function.aggregator) function.aggregator->clear();
       function.aggregated_rows.reset();
@@ -113,35 +123,67 @@ class WindowOperator final : public Operator {
     return {};
   }
 
-  // Returns the rows from the current one that have its keys, up to limit.
-  Result<RowRange> find_run(std::span<const plan::Column> keys, std::int64_t limit) {
-    if (keys.empty()) return RowRange{current_, limit};
-    TRY(load_row(current_));
-    std::int64_t end = current_ + 1;
-    for (; end < limit; ++end) {
-      TRY(get_frame().check_for_interrupt());
-      const Row row = TRY(rows_.read_row(end));
-      const auto is_key_equal = [&](const plan::Column& key) {
-        const std::size_t position =
-            std::ranges::find(window_.buffered_slots, key.slot) - window_.buffered_slots.begin();
-        return std::is_eq(compare_values(key.type, get_frame().slots[key.slot], row[position]));
-      };
-      if (!std::ranges::all_of(keys, is_key_equal)) break;
-    }
-    return RowRange{current_, end};
+  // Compares the keys in the slots with those of last_row_.
+  [[nodiscard]] bool has_same_keys(std::span<const plan::Column> keys) const {
+    return std::ranges::all_of(keys, [&](const plan::Column& key) {
+      const std::size_t position =
+          std::ranges::find(window_.buffered_slots, key.slot) - window_.buffered_slots.begin();
+      return std::is_eq(compare_values(key.type, get_frame().slots[key.slot], last_row_[position]));
+    });
   }
 
-  [[nodiscard]] RowRange get_frame_rows(const WindowFunction& function) const {
-    const auto locate = [&](const plan::FrameBound& bound, std::int64_t RowRange::* side,
-                            std::int64_t offset) {
-      if (bound.kind == plan::FrameBound::Kind::kUnbounded) return partition_.*side;
-      if (bound.kind == plan::FrameBound::Kind::kPeers) return peers_.*side;
-      return std::clamp(current_ + offset, partition_.begin, partition_.end);
-    };
+  Result<void> read_input_row() {
+    const bool is_first = last_row_.empty();
+    if (!is_first) get_frame().store_slots(window_.buffered_slots, last_row_);
+    is_input_exhausted_ = !TRY(get_input().advance());
+    if (is_input_exhausted_) return {};
+    Boundary boundary = Boundary::kPartition;
+    if (!is_first && has_same_keys(window_.partition_keys)) {
+      boundary = has_same_keys(window_.order_keys) ? Boundary::kNone : Boundary::kPeers;
+    }
+    get_frame().load_slots(window_.buffered_slots, last_row_);
+    last_row_.push_back(Value::from_integer(static_cast<std::int64_t>(boundary)));
+    return rows_.append_row(last_row_);
+  }
+
+  // Returns nullopt after the last row. Requires that the rows before index have been read.
+  Result<std::optional<Boundary>> read_boundary(std::int64_t index) {
+    TRY(get_frame().check_for_interrupt());
+    if (std::cmp_equal(index, rows_.get_row_count()) && !is_input_exhausted_) TRY(read_input_row());
+    if (std::cmp_equal(index, rows_.get_row_count())) return std::nullopt;
+    return static_cast<Boundary>(TRY(rows_.read_row(index)).back().get_integer());
+  }
+
+  // Returns the end of group, or limit if that is lower. Overwrites the slots of the input.
+  Result<std::int64_t> find_end(RowGroup& group, std::int64_t limit = kAllRows) {
+    while (!group.is_complete && group.known_end < limit) {
+      const std::optional<Boundary> boundary = TRY(read_boundary(group.known_end));
+      group.is_complete = !boundary || *boundary >= group.boundary;
+      if (!group.is_complete) ++group.known_end;
+    }
+    return std::min(group.known_end, limit);
+  }
+
+  Result<std::int64_t> count_partition_rows() {
+    return TRY(find_end(partition_)) - partition_.begin;
+  }
+
+  Result<std::int64_t> locate_bound(const plan::FrameBound& bound, bool is_end,
+                                    std::int64_t offset) {
+    if (bound.kind == plan::FrameBound::Kind::kPreceding ||
+        bound.kind == plan::FrameBound::Kind::kFollowing) {
+      return std::max(partition_.begin, TRY(find_end(partition_, current_ + offset)));
+    }
+    RowGroup& group = bound.kind == plan::FrameBound::Kind::kPeers ? peers_ : partition_;
+    return is_end ? find_end(group) : group.begin;
+  }
+
+  Result<RowRange> find_frame_rows(const WindowFunction& function) {
+    const plan::WindowCall& call = *function.call;
     const std::int64_t begin =
-        locate(function.call->start, &RowRange::begin, function.start_offset);
-    return {begin,
-            std::max(begin, locate(function.call->end, &RowRange::end, function.end_offset + 1))};
+        TRY(locate_bound(call.start, /*is_end=*/false, function.start_offset));
+    const std::int64_t end = TRY(locate_bound(call.end, /*is_end=*/true, function.end_offset + 1));
+    return RowRange{begin, std::max(begin, end)};
   }
 
   Result<Value> evaluate_at(std::int64_t index, const Expression& expression) {
@@ -151,7 +193,6 @@ class WindowOperator final : public Operator {
 
   Result<Value> compute_function(WindowFunction& function) {
     const plan::WindowCall& call = *function.call;
-    const RowRange frame_rows = get_frame_rows(function);
     switch (call.kind) {
       case Kind::kRowNumber:
         return Value::from_integer(current_ - partition_.begin + 1);
@@ -163,23 +204,26 @@ class WindowOperator final : public Operator {
       case Kind::kLead:
         return compute_shifted_value(call.call.arguments, call.kind == Kind::kLag ? -1 : 1);
       case Kind::kFirstValue:
-      case Kind::kLastValue:
-        if (frame_rows.begin == frame_rows.end) return Value();
-        return evaluate_at(call.kind == Kind::kFirstValue ? frame_rows.begin : frame_rows.end - 1,
+      case Kind::kLastValue: {
+        const auto [begin, end] = TRY(find_frame_rows(function));
+        if (begin == end) return Value();
+        return evaluate_at(call.kind == Kind::kFirstValue ? begin : end - 1,
                            call.call.arguments[0]);
+      }
       case Kind::kNthValue:
-        return compute_nth_value(call.call.arguments, frame_rows);
+        return compute_nth_value(call.call.arguments, TRY(find_frame_rows(function)));
       case Kind::kNtile:
         return compute_bucket(call.call.arguments[0]);
       case Kind::kPercentRank:
         return compute_fraction(peers_.begin - partition_.begin,
-                                std::max<std::int64_t>(partition_.get_size() - 1, 1));
+                                std::max<std::int64_t>(TRY(count_partition_rows()) - 1, 1));
       case Kind::kCumeDist:
-        return compute_fraction(peers_.end - partition_.begin, partition_.get_size());
+        return compute_fraction(TRY(find_end(peers_)) - partition_.begin,
+                                TRY(count_partition_rows()));
       case Kind::kAggregate:
         break;
     }
-    return compute_aggregate(function, frame_rows);
+    return compute_aggregate(function, TRY(find_frame_rows(function)));
   }
 
   Result<Value> compute_nth_value(std::span<const Expression> arguments, RowRange frame_rows) {
@@ -201,7 +245,7 @@ class WindowOperator final : public Operator {
                         "argument of ntile must be greater than zero");
     }
     const auto [bucket_size, large_count] =
-        std::div(partition_.get_size(), bucket_count.get_integer());
+        std::div(TRY(count_partition_rows()), bucket_count.get_integer());
     const std::int64_t index = current_ - partition_.begin;
     return Value::from_integer(1 + (index < large_count * (bucket_size + 1)
                                         ? index / (bucket_size + 1)
@@ -214,7 +258,7 @@ class WindowOperator final : public Operator {
         arguments.size() > 1 ? TRY(evaluate_at(current_, arguments[1])) : Value::from_integer(1);
     if (distance.is_null()) return Value();
     const std::int64_t index = current_ + direction * distance.get_integer();
-    if (index >= partition_.begin && index < partition_.end) {
+    if (index >= partition_.begin && index < TRY(find_end(partition_, index + 1))) {
       return evaluate_at(index, arguments[0]);
     }
     return arguments.size() > 2 ? evaluate_at(current_, arguments[2]) : Value();
@@ -239,11 +283,14 @@ class WindowOperator final : public Operator {
 
   const plan::Window& window_;
   std::vector<WindowFunction> functions_;
+  // The buffered slots of each row, then its Boundary.
   RowStore rows_;
+  std::vector<Value> last_row_;
+  bool is_input_exhausted_ = false;
   std::int64_t current_ = -1;
-  RowRange partition_;
+  RowGroup partition_;
   // The rows of partition_ with the same order keys as the current row.
-  RowRange peers_;
+  RowGroup peers_;
   std::int64_t dense_rank_ = 0;
 };
 

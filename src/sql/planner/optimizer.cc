@@ -73,6 +73,16 @@ OrderRequest substitute_order(const plan::Project& project, OrderRequest order) 
   return order;
 }
 
+bool starts_with_keys(std::span<const plan::SortKey> keys, std::span<const plan::SortKey> prefix) {
+  return prefix.size() <= keys.size() &&
+         std::ranges::equal(keys.first(prefix.size()), prefix,
+                            [](const plan::SortKey& left, const plan::SortKey& right) {
+                              return left.column.slot == right.column.slot &&
+                                     left.column.type == right.column.type &&
+                                     left.order == right.order;
+                            });
+}
+
 // Returns whether count can be evaluated again.
 
 bool is_repeatable(const std::optional<Expression>& count) {
@@ -180,9 +190,16 @@ class NodeOptimizer {
   }
 
   PlannedNode operator()(plan::Window& window) {
-    PlannedNode result =
-        optimize_input(take_key_conjuncts(get_key_slots(window.partition_keys)), {});
-    result.is_ordered = false;
+    const auto* sort = node_.inputs[0].get_if<plan::Sort>();
+    const bool keeps_order =
+        order_.keys.empty() || (sort != nullptr && starts_with_keys(sort->keys, order_.keys));
+    const bool stops_early = keeps_order && order_.is_limited &&
+                             std::ranges::none_of(window.calls, [](const plan::WindowCall& call) {
+                               return call.end.kind == plan::FrameBound::Kind::kUnbounded;
+                             });
+    PlannedNode result = optimize_input(take_key_conjuncts(get_key_slots(window.partition_keys)),
+                                        {.is_limited = stops_early});
+    result.is_ordered = keeps_order && !order_.keys.empty();
     return result;
   }
 

@@ -62,7 +62,7 @@ Result<void> RowStore::load_group(std::size_t index) {
   return {};
 }
 
-void RowStore::clear() {
+void RowStore::discard_rows() {
   if (row_count_ > first_rows_.get_row_count()) {
     clear_and_trim(spilled_groups_);
     last_group_ = {};

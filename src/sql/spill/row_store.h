@@ -26,7 +26,9 @@ class RowStore {
 
   [[nodiscard]] std::size_t get_row_count() const { return row_count_; }
 
-  void clear();
+  void clear() {
+    if (row_count_ > 0) discard_rows();
+  }
 
  private:
   // Consecutive rows.
@@ -42,6 +44,7 @@ class RowStore {
     SpillFile::Block block;
   };
 
+  void discard_rows();
   Result<void> spill_last_group();
   Result<std::span<const Value>> read_later_row(std::size_t index);
   // Moves the group with the row to the front of cached_groups_.

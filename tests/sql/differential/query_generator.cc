@@ -308,7 +308,7 @@ std::string QueryGenerator::generate_search_condition(int depth) {
 std::string QueryGenerator::generate_search() {
   const std::string condition =
       generate_list(is_chosen(70) ? 1 : 2, [&] { return generate_search_condition(1); }, " AND ");
-  const std::string text =
+  std::string text =
       fmt::format("SELECT * FROM {} t WHERE {}", choose_string(kTableNames), condition);
   if (is_chosen(50)) return text;
   return fmt::format("{} ORDER BY {} {}, a, b, c LIMIT {}", text, choose_string(kColumnNames),

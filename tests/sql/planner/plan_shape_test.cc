@@ -210,6 +210,15 @@ TEST_F(PlanShapeTest, ConditionOnAPartitionKeyPassesItsWindow) {
               testing::EndsWith("using by_weight: weight = 1"));
 }
 
+TEST_F(PlanShapeTest, LimitEndsAWindowEarly) {
+  database_.query_column("INSERT INTO parcel SELECT 1, n, 1, n FROM generate_series(1, 100) n");
+  EXPECT_EQ(database_
+                .query_column("EXPLAIN ANALYZE SELECT *, lead(id) OVER (ORDER BY weight) FROM "
+                              "parcel ORDER BY weight LIMIT 5")
+                .at(2),
+            "    Scan on parcel using by_weight (rows=6 loops=1)");
+}
+
 TEST_F(PlanShapeTest, WritesAreDeferredOnlyIfAScanCouldSeeThem) {
   EXPECT_EQ(explain("UPDATE parcel SET id = 7 WHERE region = 1 AND id = 2"),
             "Update on parcel >Scan on parcel using parcel_pkey: region = 1 AND id = 2");

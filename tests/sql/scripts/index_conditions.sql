@@ -79,3 +79,12 @@ SELECT * FROM (SELECT id, owner, rank() OVER (PARTITION BY owner ORDER BY due) F
 WHERE owner = 1 AND id > 60;
 SELECT id, label FROM task UNION ALL SELECT code, 'code' FROM task UNION ALL VALUES (25, 'value')
 ORDER BY 1, 2 LIMIT 9 OFFSET 2;
+
+-- A window reads its input between its own rows, and a join below it must not notice.
+SELECT a.id, b.id, lead(a.due, 2) OVER w, sum(b.code) OVER w, count(*) OVER (w ROWS 2 PRECEDING)
+FROM task a JOIN task b ON b.owner = a.owner AND b.code = a.id
+WINDOW w AS (ORDER BY a.id) ORDER BY a.id LIMIT 12;
+SELECT a.id, count(*), lag(count(*), -3) OVER (ORDER BY a.id), rank() OVER (ORDER BY a.id)
+FROM task a JOIN task b ON b.owner = a.id % 4 GROUP BY a.id ORDER BY a.id LIMIT 12;
+SELECT a.id, count(*) OVER (ORDER BY a.id), lead(a.id, 30) OVER (ORDER BY a.id)
+FROM task a JOIN task b ON b.owner = a.id % 4 WHERE a.id < 30 ORDER BY 1, 3;

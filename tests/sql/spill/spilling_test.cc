@@ -113,5 +113,20 @@ TEST_F(SpillingTest, SchemaChangesSpillTheirSorts) {
   EXPECT_EQ(execute_with_limit("CREATE UNIQUE INDEX ON items (price)", "64kB").sqlstate, "23505");
 }
 
+TEST_F(SpillingTest, NewPrimaryKeySortsTheRowsThatAreOutOfOrder) {
+  database_.query_column(
+      "CREATE TABLE copied (id int, label text);"
+      "INSERT INTO copied SELECT id, label FROM items ORDER BY id % 2, id");
+  EXPECT_EQ(
+      execute_with_limit(
+          "BEGIN; INSERT INTO copied VALUES (2); ALTER TABLE copied ADD PRIMARY KEY (id)", "64kB")
+          .sqlstate,
+      "23505");
+  EXPECT_EQ(execute_with_limit("ALTER TABLE copied ADD PRIMARY KEY (id)", "64kB").sqlstate, "");
+  EXPECT_GT(storage_.written_bytes, 0);
+  EXPECT_EQ(database_.execute("TABLE copied").rows,
+            database_.execute("SELECT id, label FROM items").rows);
+}
+
 }  // namespace
 }  // namespace quorate
