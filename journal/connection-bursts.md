@@ -25,6 +25,10 @@ already cheap, and the listen backlog is the kernel's maximum.
   clients of a failed writer reconnected on one thread. Opening 1,500 connections and running for 1 s
   took 11.4 s and 32 s of CPU before, and 6.5 s and 17 s after.
 
+On separate machines, 9,000 clients at 40,000 commits/s then opened in about 7 s, and the 1,500 of a
+killed writer were all served again within 3.0 s. On one machine that other jobs kept at a load average
+above 40, the scenario took 12.6 and 13.8 s. It has not run on a quiet one.
+
 ## Rejected
 
 - **Fewer SCRAM iterations.** RFC 7677 asks for at least 4,096.

@@ -90,6 +90,11 @@ One client, nine alternating runs of 1 s: a median of 25,697 reads/s before and 
 - **`SSL_want_read` instead of `SSL_get_error`**, to avoid clearing the error queue. It can stay true
   after a fatal error, and a handshake with garbage input waited for its timeout. A test found that.
 
+## Races
+
+A build that chose a random thread count and wait strategy every 20 ms ran freight over TLS, with one
+writer under ThreadSanitizer. It reported nothing in 1,132 windows with I/O threads, and `check` passed.
+
 ## Not built
 
 - **io_uring** would batch system call entries. Entry and descriptor lookup are under 3% of an I/O

@@ -18,6 +18,7 @@ constexpr Duration kMinReconnectDelay = std::chrono::milliseconds(2);
 constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(50);
 // Exceeds kMaxReconnectDelay, so that both nodes of a pair rarely connect at the same time.
 constexpr Duration kFallbackConnectDelay = std::chrono::milliseconds(150);
+constexpr Duration kConfirmationTimeout = std::chrono::seconds(5);
 constexpr Duration kRejectionLogInterval = std::chrono::seconds(10);
 constexpr Duration kControlTimeout = std::chrono::seconds(5);
 constexpr std::size_t kMaxControlBytes = std::size_t{16} << 20U;
@@ -108,7 +109,7 @@ void TcpNetwork::maintain_connection(Peer& peer) {
     Result<FramedStream> stream = connect_to_node(loop_, credentials_, peer.id, address);
     if (peer.address != address) continue;
     if (stream) {
-      serve_peer(peer, std::move(*stream), credentials_.local_id);
+      serve_peer(peer, std::move(*stream));
       logged_cause.clear();
       delay = {};
     } else if (stream.error()->message != logged_cause) {
@@ -132,14 +133,18 @@ Result<void> TcpNetwork::handle_accepted_stream(FramedStream stream) {
     return make_error(ErrorCode::kConfigFileError, "peer has the local node's id {}",
                       static_cast<int>(sender));
   }
-  serve_peer(get_or_add_peer(sender), std::move(stream), sender);
+  serve_peer(get_or_add_peer(sender), std::move(stream));
   return {};
 }
 
-void TcpNetwork::serve_peer(Peer& peer, FramedStream stream, NodeId initiator) {
-  // If both nodes have connected, both keep the connection that the lower id opened.
-  if (peer.link.is_connected() && peer.initiator < initiator) return;
-  peer.initiator = initiator;
+// If both nodes connect at once, the one with the lower id chooses a connection, and confirms it
+// with an empty frame. The other connection then ends without a report of a disconnect, which would
+// cast suspicion on a healthy writer.
+void TcpNetwork::serve_peer(Peer& peer, FramedStream stream) {
+  const bool is_confirmed = credentials_.local_id < peer.id
+                                ? !peer.link.is_connected() && stream.write_frame({})
+                                : stream.read_frame(0, kConfirmationTimeout).has_value();
+  if (!is_confirmed) return;
   spdlog::info("connected to {}", peer.name);
   const Error cause = peer.link.serve(std::move(stream), fibers_, *receiver_);
   spdlog::info("disconnected from {}: {}", peer.name, cause->message);

@@ -49,8 +49,6 @@ class TcpNetwork final : public Network {
     std::optional<SocketAddress> address;
     // Whether a fiber runs maintain_connection.
     bool is_maintained = false;
-    // The node that opened the latest connection.
-    NodeId initiator{};
     MonotonicTime disconnect_time;
     PeerLink link;
   };
@@ -59,7 +57,7 @@ class TcpNetwork final : public Network {
   void send_to_self(std::string_view message);
   void maintain_connection(Peer& peer);
   Result<void> handle_accepted_stream(FramedStream stream);
-  void serve_peer(Peer& peer, FramedStream stream, NodeId initiator);
+  void serve_peer(Peer& peer, FramedStream stream);
   void tick();
 
   EpollEventLoop& loop_;

@@ -149,6 +149,18 @@ TEST_F(TcpNetworkTest, RepliesToNodeWhoseAddressItDoesNotKnow) {
   }
 }
 
+TEST_F(TcpNetworkTest, SimultaneousConnectionsCauseNoDisconnect) {
+  // Each node starts its handshake before the other one runs.
+  for (std::optional<TestNode>* node : {&second_, &first_}) {
+    (void)run_with_timeout((*node)->loop, [] { return false; }, node == &second_ ? 200ms : 0ms);
+  }
+  const MonotonicTime end = first_->loop.get_time() + 400ms;
+  ASSERT_TRUE(run_nodes_until([&] { return first_->loop.get_time() > end; }));
+  wait_for_connection();
+  EXPECT_TRUE(first_->receiver.disconnected_peers.empty());
+  EXPECT_TRUE(second_->receiver.disconnected_peers.empty());
+}
+
 TEST_F(TcpNetworkTest, SetPeersChangesAddressAndRemovesPeer) {
   wait_for_connection();
   nodes_[1].address = ports_.get_address(3);
