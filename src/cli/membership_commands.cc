@@ -90,6 +90,7 @@ void add_remove_node_command(CLI::App& cluster) {
     if (options->is_local()) TRY(stop_local_nodes(options->data_directory, {node}));
     if (node.role == NodeRole::kWriter) TRY(remove_writer(config, node));
     TRY(publish_nodes(remainder, options->get_cluster_file(), {}));
+    if (options->is_local()) TRY(delete_local_node(options->data_directory, node));
     fmt::print("removed {}\n", node.name);
     return {};
   });

@@ -14,7 +14,7 @@ add_executable(scenario_test scenario_test.cc)
 target_link_libraries(scenario_test PRIVATE quorate_promises GTest::gmock_main)
 # One scenario for each kind of fault. The others are labelled "extended".
 set(basic_scenarios */kill_writers */pause_writer */wipe_current_replicas */isolate_zone
-    */fill_disks */kill_everything */random_faults)
+    */fill_disks */kill_everything */random_faults */replace_isolated_storage)
 list(JOIN basic_scenarios ":" basic_filter)
 discover_cluster_tests(scenario_test promises TEST_FILTER "${basic_filter}")
 discover_cluster_tests(scenario_test promises-extended TEST_FILTER "-${basic_filter}")

@@ -30,11 +30,12 @@ NodeNames operator+(NodeNames left, const NodeNames& right) {
   return left;
 }
 
-Result<void> FaultInjector::start_cluster(int writer_count, int zone_round_trip_ms, int cache_mb) {
-  start_options_ = {"--writers",     std::to_string(writer_count),
-                    "--zone-rtt-ms", std::to_string(zone_round_trip_ms),
-                    "--cache-mb",    std::to_string(cache_mb)};
-  TRY(cluster_.start(start_options_));
+Result<void> FaultInjector::start_cluster(int writer_count, int zone_round_trip_ms, int cache_mb,
+                                          const std::vector<std::string>& creation_options) {
+  start_options_ = {"--zone-rtt-ms", std::to_string(zone_round_trip_ms), "--cache-mb",
+                    std::to_string(cache_mb)};
+  TRY(cluster_.start(start_options_ + creation_options +
+                     NodeNames{"--writers", std::to_string(writer_count)}));
   nodes_ = TRY(cluster_.get_status());
   return {};
 }
@@ -158,8 +159,24 @@ Result<void> FaultInjector::inject_fault(const std::string& kind, const NodeName
   return cluster_.inject_fault(arguments);
 }
 
+Result<void> FaultInjector::change_membership(const std::string& command,
+                                              const std::vector<std::string>& arguments) {
+  const Time start_time = get_current_time();
+  TRY(cluster_.run_command(command, arguments));
+  record_event(EventKind::kFault, fmt::format("{} {}", command, fmt::join(arguments, " ")),
+               start_time);
+  nodes_ = TRY(cluster_.get_status());
+  return {};
+}
+
 void FaultInjector::hold_faults(int minimum_ms, int maximum_ms) {
   std::this_thread::sleep_for(std::chrono::milliseconds(draw_integer(minimum_ms, maximum_ms)));
+}
+
+void FaultInjector::expect_full_service(std::string description) {
+  const Time start_time = get_current_time();
+  hold_faults(3000, 4000);
+  record_event(EventKind::kFullService, std::move(description), start_time);
 }
 
 Result<void> FaultInjector::restart_nodes() {

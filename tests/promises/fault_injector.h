@@ -19,7 +19,9 @@ class FaultInjector {
  public:
   FaultInjector(LocalCluster& cluster, std::uint64_t seed) : cluster_(cluster), random_(seed) {}
 
-  Result<void> start_cluster(int writer_count, int zone_round_trip_ms, int cache_mb);
+  // creation_options are further arguments of the first `cluster start`.
+  Result<void> start_cluster(int writer_count, int zone_round_trip_ms, int cache_mb,
+                             const std::vector<std::string>& creation_options = {});
 
   [[nodiscard]] std::vector<std::string> get_writer_dsns() const;
   [[nodiscard]] NodeNames get_writers() const { return select_nodes("writer", ""); }
@@ -52,8 +54,17 @@ class FaultInjector {
   Result<void> inject_fault(const std::string& kind, const NodeNames& names,
                             const std::vector<std::string>& options = {});
 
+  // Runs `quorate cluster <command> <arguments>`, which may add or remove a node.
+  Result<void> change_membership(const std::string& command,
+                                 const std::vector<std::string>& arguments);
+
+  [[nodiscard]] const LocalCluster& get_cluster() const { return cluster_; }
+
   // Sleeps for a random time in the given range.
   void hold_faults(int minimum_ms, int maximum_ms);
+
+  // Sleeps for 3 to 4 s, during which writes and both read modes must work.
+  void expect_full_service(std::string description);
 
   // Starts the killed nodes and waits until the writers accept commits. The faults of running nodes
   // stay. Fails if a node has exited without being killed.

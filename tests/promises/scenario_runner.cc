@@ -9,6 +9,7 @@
 #include "cli/bench/loader.h"
 #include "cli/bench/report.h"
 #include "tests/promises/checker.h"
+#include "tests/promises/membership_scenarios.h"
 #include "tests/promises/recorder.h"
 #include "tests/promises/scenarios.h"
 #include "tests/support/wait.h"
@@ -73,7 +74,7 @@ class BackgroundLoad {
 
 Result<void> inject_rounds(Scenario scenario, FaultInjector& faults, int round_count) {
   for (int round = 0; round < round_count; ++round) {
-    TRY(scenario(faults));
+    TRY(scenario.inject_round(faults));
     TRY(faults.restore_cluster());
     faults.hold_faults(500, 1000);
   }
@@ -95,7 +96,9 @@ Result<void> write_on_each_writer(const std::vector<std::string>& dsns) {
 Result<std::string> record_and_check(Scenario scenario, const ScenarioOptions& options,
                                      LocalCluster& cluster, History& history) {
   FaultInjector faults(cluster, options.seed);
-  TRY(faults.start_cluster(options.writer_count, options.zone_round_trip_ms, options.cache_mb));
+  const std::vector<std::string> spare_options = {"--storage-nodes", "9", "--replace-after-s", "3"};
+  TRY(faults.start_cluster(options.writer_count, options.zone_round_trip_ms, options.cache_mb,
+                           scenario.has_spare_nodes ? spare_options : std::vector<std::string>()));
   const std::vector<std::string> dsns = faults.get_writer_dsns();
   const auto recorder =
       TRY(Recorder::start_recording(dsns, options.recording_client_count, options.seed));
@@ -112,6 +115,10 @@ Result<std::string> record_and_check(Scenario scenario, const ScenarioOptions& o
   }
   const std::uint64_t freight_commit_count = TRY(load.stop_and_check());
   TRY(faults.restore_cluster());
+  if (scenario.has_spare_nodes) {
+    TRY(wait_for_balance(faults));
+    TRY(cluster.run_command("verify", {}));
+  }
   return fmt::format("{}; {} freight commits", summarize_history(history), freight_commit_count);
 }
 

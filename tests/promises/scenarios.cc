@@ -5,6 +5,7 @@
 #include <future>
 
 #include "cli/bench/connection.h"
+#include "tests/promises/membership_scenarios.h"
 #include "tests/support/wait.h"
 
 namespace quorate::promises {
@@ -18,12 +19,6 @@ constexpr auto kTimeout = std::chrono::seconds(30);
 Result<void> hold_past_timeouts(FaultInjector& faults) {
   faults.hold_faults(1500, 3000);
   return {};
-}
-
-void expect_full_service(FaultInjector& faults, const std::string& description) {
-  const Time start_time = get_current_time();
-  faults.hold_faults(3000, 4000);
-  faults.record_event(EventKind::kFullService, description, start_time);
 }
 
 std::vector<std::string> make_peer_options(const NodeNames& peers) {
@@ -65,14 +60,14 @@ Result<void> race_writer_recovery(FaultInjector& faults) {
 
 Result<void> kill_storage(FaultInjector& faults) {
   TRY(faults.kill_nodes(draw_storage_nodes(faults, 2)));
-  expect_full_service(faults, "two storage nodes killed");
+  faults.expect_full_service("two storage nodes killed");
   return {};
 }
 
 Result<void> pause_storage(FaultInjector& faults) {
   const NodeNames names = draw_storage_nodes(faults, 3);
   TRY(faults.pause_nodes({names[0], names[1]}));
-  expect_full_service(faults, "two storage nodes paused");
+  faults.expect_full_service("two storage nodes paused");
   TRY(faults.pause_nodes({names[2]}));
   return hold_past_timeouts(faults);
 }
@@ -127,7 +122,7 @@ Result<void> damage_files(FaultInjector& faults) {
   const NodeNames names = faults.select_nodes("storage", "a");
   TRY(faults.kill_nodes(faults.draw_nodes(names, 1)));
   TRY(faults.damage_files(names));
-  expect_full_service(faults, "damaged files on two nodes");
+  faults.expect_full_service("damaged files on two nodes");
   return {};
 }
 
@@ -138,7 +133,7 @@ Result<void> isolate_writer(FaultInjector& faults) {
 
 Result<void> isolate_zone(FaultInjector& faults) {
   TRY(faults.inject_fault("partition", faults.select_nodes("", faults.draw_zone())));
-  expect_full_service(faults, "one zone isolated");
+  faults.expect_full_service("one zone isolated");
   return {};
 }
 
@@ -164,7 +159,7 @@ Result<void> kill_writer_with_partial_writes(FaultInjector& faults) {
 Result<void> cut_writer_links(FaultInjector& faults) {
   const NodeNames writers = faults.get_writers();
   TRY(faults.inject_fault("partition", writers, make_peer_options(writers)));
-  expect_full_service(faults, "no writer-to-writer links");
+  faults.expect_full_service("no writer-to-writer links");
   return {};
 }
 
@@ -182,14 +177,14 @@ Result<void> lag_one_writer(FaultInjector& faults) {
   const std::string writer = draw_writer(faults).front();
   const NodeNames others = faults.draw_nodes(faults.select_nodes("", ""), SIZE_MAX, {writer});
   TRY(faults.inject_fault("delay", others, {"--peers", writer, "--ms", "150"}));
-  expect_full_service(faults, "one lagging writer");
+  faults.expect_full_service("one lagging writer");
   return {};
 }
 
 Result<void> break_disks(FaultInjector& faults, const std::string& kind) {
   const NodeNames names = draw_storage_nodes(faults, 3);
   TRY(faults.inject_fault(kind, {names[0], names[1]}));
-  expect_full_service(faults, kind + " on two nodes");
+  faults.expect_full_service(kind + " on two nodes");
   // Three working disks cannot make anything durable on four replicas.
   TRY(faults.inject_fault(kind, {names[2]}));
   const Time start_time = get_current_time();
@@ -272,30 +267,36 @@ Result<void> combine_random_faults(FaultInjector& faults) {
 
 const std::map<std::string, Scenario>& get_scenarios() {
   static const std::map<std::string, Scenario> kScenarios = {
-      {"no_faults", hold_past_timeouts},
-      {"kill_writers", kill_writers},
-      {"pause_writer", pause_writer},
-      {"race_writer_recovery", race_writer_recovery},
-      {"partial_writes", kill_writer_with_partial_writes},
-      {"kill_storage", kill_storage},
-      {"pause_storage", pause_storage},
-      {"lose_zone", lose_zone},
-      {"wipe_current_replicas", wipe_three_of_four_current_replicas},
-      {"restart_all_storage", restart_all_storage},
-      {"roll_back_storage", roll_back_storage},
-      {"damage_files", damage_files},
-      {"isolate_writer", isolate_writer},
-      {"isolate_zone", isolate_zone},
-      {"partition_one_way", partition_one_way},
-      {"cut_writer_links", cut_writer_links},
-      {"delay_messages", delay_messages},
-      {"lag_one_writer", lag_one_writer},
-      {"stall_disks", stall_disks},
-      {"fill_disks", fill_disks},
-      {"kill_everything", kill_everything},
-      {"kill_writers_and_wipe", kill_writers_and_wipe_three_replicas},
-      {"lose_quorum", lose_quorum},
-      {"random_faults", combine_random_faults},
+      {"no_faults", {hold_past_timeouts}},
+      {"kill_writers", {kill_writers}},
+      {"pause_writer", {pause_writer}},
+      {"race_writer_recovery", {race_writer_recovery}},
+      {"partial_writes", {kill_writer_with_partial_writes}},
+      {"kill_storage", {kill_storage}},
+      {"pause_storage", {pause_storage}},
+      {"lose_zone", {lose_zone}},
+      {"wipe_current_replicas", {wipe_three_of_four_current_replicas}},
+      {"restart_all_storage", {restart_all_storage}},
+      {"roll_back_storage", {roll_back_storage}},
+      {"damage_files", {damage_files}},
+      {"isolate_writer", {isolate_writer}},
+      {"isolate_zone", {isolate_zone}},
+      {"partition_one_way", {partition_one_way}},
+      {"cut_writer_links", {cut_writer_links}},
+      {"delay_messages", {delay_messages}},
+      {"lag_one_writer", {lag_one_writer}},
+      {"stall_disks", {stall_disks}},
+      {"fill_disks", {fill_disks}},
+      {"kill_everything", {kill_everything}},
+      {"kill_writers_and_wipe", {kill_writers_and_wipe_three_replicas}},
+      {"lose_quorum", {lose_quorum}},
+      {"random_faults", {combine_random_faults}},
+      {"add_and_remove_storage", {add_and_remove_storage, true}},
+      {"replace_destroyed_storage", {replace_destroyed_storage, true}},
+      {"replace_isolated_storage", {replace_isolated_storage, true}},
+      {"replace_writers", {replace_writers, true}},
+      {"kill_during_moves", {kill_during_moves, true}},
+      {"wipe_during_moves", {wipe_during_moves, true}},
   };
   return kScenarios;
 }

@@ -7,9 +7,13 @@
 
 namespace quorate::promises {
 
-// Injects one round of faults into a healthy cluster. The caller restores the cluster afterwards.
-// No scenario loses or rolls back more than three storage nodes.
-using Scenario = Result<void> (*)(FaultInjector&);
+struct Scenario {
+  // Injects one round of faults into a healthy cluster. The caller restores the cluster afterwards.
+  // No scenario loses or rolls back more than three replicas of a segment.
+  Result<void> (*inject_round)(FaultInjector&) = nullptr;
+  // The cluster has three storage nodes in each zone, and replaces a failed one within seconds.
+  bool has_spare_nodes = false;
+};
 
 const std::map<std::string, Scenario>& get_scenarios();
 

@@ -138,7 +138,8 @@ Result<std::vector<LocalCluster::Node>> LocalCluster::get_status() const {
                      .state = node.at("state"),
                      .data_directory = node.at("data_dir").get<std::string>(),
                      .dsn = node.value("dsn", ""),
-                     .detail = node.at("detail")});
+                     .detail = node.at("detail"),
+                     .replica_count = node.value("replicas", 0)});
     if (!node.at("pid").is_null()) nodes.back().pid = node.at("pid").get<pid_t>();
   }
   return nodes;

@@ -31,6 +31,8 @@ class LocalCluster {
     std::filesystem::path data_directory;
     std::string dsn;
     std::string detail;
+    // The number of groups of which a storage node is a replica or the learner.
+    int replica_count = 0;
   };
 
   LocalCluster();
@@ -42,6 +44,10 @@ class LocalCluster {
   // Runs `cluster start` with further arguments. Also restarts the nodes that are down.
   Result<void> start(const std::vector<std::string>& arguments = {});
   Result<void> stop();
+
+  // Runs `quorate cluster <command> --data-dir <directory> <arguments>` and returns its output.
+  [[nodiscard]] Result<std::string> run_command(const std::string& command,
+                                                std::vector<std::string> arguments) const;
 
   // Runs `cluster fault` with further arguments, such as {"partition", "zone-a"}.
   Result<void> inject_fault(const std::vector<std::string>& arguments);
@@ -68,8 +74,6 @@ class LocalCluster {
   [[nodiscard]] Result<void> wipe_node(const std::string& name) const;
 
  private:
-  [[nodiscard]] Result<std::string> run_command(const std::string& command,
-                                                std::vector<std::string> arguments) const;
   [[nodiscard]] std::optional<pid_t> find_process(const std::string& name) const;
   void inspect_logs() const;
 

@@ -228,6 +228,15 @@ Result<void> stop_local_nodes(const std::filesystem::path& data_directory,
                     get_role_name(nodes.front().role));
 }
 
+Result<void> delete_local_node(const std::filesystem::path& data_directory,
+                               const NodeConfig& node) {
+  const std::filesystem::path path = ClusterDirectory(data_directory).get_data_directory(node);
+  std::error_code error;
+  std::filesystem::remove_all(path, error);
+  if (error) return make_file_error("remove", path, error.value());
+  return {};
+}
+
 Result<void> stop_cluster(const std::filesystem::path& data_directory) {
   const ClusterConfig config = TRY(ClusterDirectory(data_directory).load_config());
   TRY(stop_local_nodes(data_directory, get_nodes(config, NodeRole::kWriter)));

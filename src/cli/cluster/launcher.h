@@ -42,6 +42,9 @@ Result<void> start_local_node(const std::filesystem::path& data_directory, const
 Result<void> stop_local_nodes(const std::filesystem::path& data_directory,
                               const std::vector<NodeConfig>& nodes);
 
+// Deletes the data directory of a removed node. A later writer may get its name, in another zone.
+Result<void> delete_local_node(const std::filesystem::path& data_directory, const NodeConfig& node);
+
 // Stops the writers, then the storage nodes, and waits until they have exited.
 Result<void> stop_cluster(const std::filesystem::path& data_directory);
 
