@@ -2,12 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/probe.h"
 
 namespace quorate {
 namespace {
 
-constexpr std::uint64_t kRequestTimeoutTicks = 25;
+constexpr std::uint64_t kMinTimeoutTicks = 25;
+constexpr std::uint64_t kMaxTimeoutTicks = 100;
 // Each reply becomes one file of the page store, so it is larger than a reply with log entries.
 constexpr std::size_t kTransferFactor = 16;
 
@@ -26,7 +29,7 @@ void PageCopier::tick() {
   if (is_busy_ || !database_.is_open()) return;
   if (sweep_ && context_.get_tick_count() >= timeout_tick_) {
     ++source_rank_;
-    request_pages(choose_source(*sweep_));
+    send_request(choose_source(*sweep_));
   }
   if (!sweep_) start_sweep();
 }
@@ -53,14 +56,20 @@ std::optional<NodeId> PageCopier::choose_source(const Sweep& sweep) const {
 }
 
 void PageCopier::request_pages(std::optional<NodeId> source) {
+  nonce_ = context_.get_loop().generate_random();
+  request_time_ = context_.get_time();
+  send_request(source);
+}
+
+void PageCopier::send_request(std::optional<NodeId> source) {
   if (!source || sweep_->slots.none()) {
     abandon_sweep();
     return;
   }
   sweep_->source = *source;
-  nonce_ = context_.get_loop().generate_random();
-  timeout_tick_ = context_.get_tick_count() + kRequestTimeoutTicks;
-  request_time_ = context_.get_time();
+  timeout_tick_ =
+      context_.get_tick_count() + std::clamp<std::uint64_t>(2 * reply_delay_ / kTickInterval,
+                                                            kMinTimeoutTicks, kMaxTimeoutTicks);
   context_.send(*source, CopyPagesRequest{.nonce = nonce_,
                                           .first_page = sweep_->next_page,
                                           .since = sweep_->gap.closed_snapshot});
@@ -89,6 +98,7 @@ void PageCopier::handle(NodeId sender, const CopyPagesRequest& request) {
 
 void PageCopier::handle(CopyPagesReply reply) {
   if (!sweep_ || is_busy_ || reply.nonce != nonce_) return;
+  reply_delay_ = context_.get_time() - request_time_;
   sweep_->slots &= get_filled_slots(sweep_->gap, reply.held);
   for (const CopiedPage& page : reply.pages) {
     copied_bytes_ += page.history.size();

@@ -47,8 +47,9 @@ class PageCopier {
   // Starts a sweep of the next segment that has a gap and a source.
   void start_sweep();
   [[nodiscard]] std::optional<NodeId> choose_source(const Sweep& sweep) const;
-  // Abandons the sweep if it has no source.
+  // These abandon the sweep if it has no source. The first starts a new request.
   void request_pages(std::optional<NodeId> source);
+  void send_request(std::optional<NodeId> source);
   void advance(std::optional<PageId> next_page);
 
   NodeContext& context_;
@@ -58,7 +59,7 @@ class PageCopier {
   const ClusterProgress& progress_;
 
   std::optional<Sweep> sweep_;
-  // Changes with each request.
+  // A repeated request keeps it, so that a reply that takes longer than the timeout still counts.
   Nonce nonce_ = 0;
   // Changes only after a timeout, so that a peer that is down is not tried for every segment.
   std::size_t source_rank_ = context_.get_loop().generate_random();
@@ -66,6 +67,8 @@ class PageCopier {
   // A reply is being written, or the rate limit is delaying the next request.
   bool is_busy_ = false;
   MonotonicTime request_time_;
+  // How long the previous request took. On a slow link, repetitions would delay the next further.
+  Duration reply_delay_{};
   std::uint64_t copied_bytes_ = 0;
 };
 

@@ -63,6 +63,14 @@ class MembershipTest : public Scenario {
   }
 };
 
+TEST_F(MembershipTest, CopyEndsThoughEveryReplyComesAfterTheTimeout) {
+  remove_rule(start_replacement());
+  const RuleId slow_pages = delay<CopyPagesReply>(kAnyNode, kAnyNode, 700ms);
+  run_for(10s);
+  EXPECT_TRUE(is_promoted(kLearner));
+  remove_rule(slow_pages);
+}
+
 TEST_F(MembershipTest, PromotedReplicasDoNotVoteAgainstAnAppendedAttempt) {
   const RuleId no_pages = start_replacement();
   drop<VoteRequest>({kWriterC}, select_storage({4, 5, 6, 7}));

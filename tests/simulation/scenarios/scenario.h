@@ -114,6 +114,16 @@ class Scenario : public testing::Test {
                        [](const Envelope& /*envelope*/) { return false; });
   }
 
+  template <typename T = Message>
+  RuleId delay(Nodes senders, Nodes destinations, Duration duration) {
+    return add_rule<T>(
+        std::move(senders), std::move(destinations), [this, duration](const Envelope& envelope) {
+          get_cluster().get_network().inject(envelope.sender, envelope.destination,
+                                             std::string(envelope.encoded), duration);
+          return false;
+        });
+  }
+
   // Like drop, but remove_rule delivers the messages.
   template <typename T = Message>
   RuleId hold(Nodes senders, Nodes destinations) {

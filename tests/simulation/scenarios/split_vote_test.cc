@@ -18,14 +18,6 @@ class SplitVoteTest : public Scenario, public testing::WithParamInterface<std::p
     return {Nodes(first, first + GetParam()), Nodes(first + GetParam(), first + 2 * GetParam())};
   }
 
-  void delay_messages(NodeId sender, const Nodes& destinations, Duration delay) {
-    add_rule<Message>({sender}, destinations, [this, delay](const Envelope& envelope) {
-      get_cluster().get_network().inject(envelope.sender, envelope.destination,
-                                         std::string(envelope.encoded), delay);
-      return false;
-    });
-  }
-
   // Starts plan on writers A and B. Each side of the replicas gets one writer's request first.
   Pair start_split_vote(const TransactionPlan& plan) {
     const auto [side_a, side_b] = divide_replicas();
@@ -77,8 +69,8 @@ TEST_P(SplitVoteTest, BurstsOf2000WritesPerSecondKeepUpThoughEachSplits) {
   constexpr std::int64_t kBurstSize = 400;
   const auto [side_a, side_b] = divide_replicas();
   EXPECT_EQ(read_number(kWriterA, kX), read_number(kWriterB, kX));
-  delay_messages(kWriterA, side_b, 2ms);
-  delay_messages(kWriterB, side_a, 2ms);
+  delay({kWriterA}, side_b, 2ms);
+  delay({kWriterB}, side_a, 2ms);
   for (std::int64_t burst = 0; burst < kBurstCount; ++burst) {
     const std::uint64_t split_count = Probe::get_counts().at("commit.split_vote");
     std::vector<const TransactionRecord*> transactions;
