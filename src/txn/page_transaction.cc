@@ -268,6 +268,8 @@ Result<void> PageTransaction::wait_for_spill() {
 
 Result<PageHandle> PageTransaction::read_spilled_page(PageId id) {
   TRY(wait_for_spill());
+  // A rollback to a savepoint ends the error of a spill, but not the loss of its earlier pages.
+  if (has_lost_pages_) return view_.request_restart();
   PageHandle page = TRY(view_.read_newest_page(id));
   // Once the epoch has ended, any writer may free the page.
   if (writer_.get_recovery_count() != recovery_count_) return view_.request_restart();

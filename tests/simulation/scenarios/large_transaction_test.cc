@@ -142,6 +142,38 @@ TEST_F(LargeTransactionTest, TransactionThatOutlivesItsEpochDoesNotReadItsFreedP
   EXPECT_EQ(late_read.error()->code, ErrorCode::kSerializationFailure);
 }
 
+TEST_F(LargeTransactionTest, RollbackToASavepointDoesNotHideAnEarlierSpillThatFailed) {
+  bool is_spilling = false;
+  const RuleId no_spills =
+      add_rule<VoteRequest>({kWriterA}, kAnyNode, [&](const Envelope& envelope) {
+        const bool is_spill = envelope.get_if<VoteRequest>()->attempts.size() > kRowBytes * 100;
+        is_spilling = is_spilling || is_spill;
+        return !is_spill;
+      });
+  Result<std::optional<std::string_view>> late_read;
+  const auto load_and_read_twice = [&](RecordingTransaction& recording) -> Result<void> {
+    Transaction& transaction = recording.get_transaction();
+    const TreeId tree = TRY(transaction.create_tree());
+    for (std::size_t row = 0; !is_spilling; ++row) {
+      TRY(transaction.insert(tree, fmt::format("{:08}", row), make_value(row)));
+      sleep_fiber(100us);
+    }
+    const SavepointId savepoint = transaction.create_savepoint();
+    EXPECT_FALSE(transaction.get(tree, "00000050", ReadMode::kSnapshot));
+    transaction.roll_back_to(savepoint);
+    late_read = transaction.get(tree, "00000050", ReadMode::kSnapshot);
+    TRY(late_read);
+    return {};
+  };
+  const TransactionRecord& load = start(kWriterA, make_interactive({.body = load_and_read_twice}));
+  run_for(6s);
+  remove_rule(no_spills);
+
+  EXPECT_NE(wait_for_outcome(load), Outcome::kCommitted);
+  ASSERT_FALSE(late_read);
+  EXPECT_EQ(late_read.error()->code, ErrorCode::kSerializationFailure);
+}
+
 class EarlySpillTest : public Scenario {
  protected:
   static TransactionPlan plan_put_rows(std::size_t begin_row, std::size_t end_row) {
