@@ -58,6 +58,8 @@ Result<std::string> start_moves(FaultInjector& faults) {
   // Until they have recovered, the promoted replicas count towards the limit of three.
   faults.hold_faults(1000, 1500);
   TRY(faults.restore_cluster());
+  // A slow learner takes seconds for its copies, and is promoted in several steps.
+  if (faults.draw_integer(0, 1) == 0) TRY(faults.inject_fault("delay", {learner}, {"--ms", "100"}));
   TRY(faults.change_membership("drain", {learner, "--cancel"}));
   TRY(wait_for_replica_count(faults, learner, /*is_zero=*/false));
   return learner;
@@ -151,8 +153,8 @@ Result<void> kill_during_moves(FaultInjector& faults) {
 
 Result<void> wipe_during_moves(FaultInjector& faults) {
   const NodeNames learner = {TRY(start_moves(faults))};
-  // The promotion comes about 1 s after the copy has started.
-  faults.hold_faults(0, 1500);
+  // The first promotion comes about 1 s after the copy has started.
+  faults.hold_faults(0, 2500);
   const NodeNames lost = learner + faults.draw_nodes(faults.get_storage_nodes(), 2, learner);
   const bool kills_everything = faults.draw_integer(0, 1) == 0;
   TRY(faults.kill_nodes(kills_everything ? faults.select_nodes("", "") : lost));

@@ -96,9 +96,12 @@ Result<void> write_on_each_writer(const std::vector<std::string>& dsns) {
 Result<std::string> record_and_check(Scenario scenario, const ScenarioOptions& options,
                                      LocalCluster& cluster, History& history) {
   FaultInjector faults(cluster, options.seed);
-  const std::vector<std::string> spare_options = {"--storage-nodes", "9", "--replace-after-s", "3"};
+  std::vector<std::string> creation_options;
+  if (scenario.has_spare_nodes)
+    creation_options = {"--storage-nodes", "9", "--replace-after-s", "3"};
+  if (options.uses_tls) creation_options.emplace_back("--tls");
   TRY(faults.start_cluster(options.writer_count, options.zone_round_trip_ms, options.cache_mb,
-                           scenario.has_spare_nodes ? spare_options : std::vector<std::string>()));
+                           creation_options));
   const std::vector<std::string> dsns = faults.get_writer_dsns();
   const auto recorder =
       TRY(Recorder::start_recording(dsns, options.recording_client_count, options.seed));

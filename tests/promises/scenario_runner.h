@@ -12,6 +12,7 @@ struct ScenarioOptions {
   std::uint64_t seed = 1;
   int writer_count = 3;
   int zone_round_trip_ms = 0;
+  bool uses_tls = false;
   // Smaller than the freight data, so that writers keep fetching pages from storage.
   int cache_mb = 16;
   int recording_client_count = 12;
