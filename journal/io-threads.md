@@ -72,8 +72,8 @@ rate. `pgbench -S` on one writer, queries per second, RT, single runs:
 | 2 threads, and they and the loop spin | 86,536 | 71,138 |
 | 3 threads, and they and the loop spin | 81,006 | 102,170 |
 
-Spinning is used only while two thirds of the cores are available, which was never the case during
-these measurements. Without it, `benchmarks/interfaces` gave 1.22 (RT) and 1.62 times PostgreSQL's
+The switches forced these variants. The policy spins only while two thirds of the cores are
+available, which was never the case on this machine. Without spinning, `benchmarks/interfaces` gave 1.22 (RT) and 1.62 times PostgreSQL's
 rate for select-only, but 0.65 (RT) and 0.18 for sysbench's point_select, where PostgreSQL's eight
 processes reached 200,000/s.
 

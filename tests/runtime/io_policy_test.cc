@@ -32,6 +32,8 @@ TEST(IoPolicyTest, ThreadCountFollowsAvailableCores) {
   EXPECT_EQ(get_thread_count(7, 8), 4U);
   EXPECT_EQ(get_thread_count(30, 32), kMaxIoThreadCount);
   EXPECT_EQ(get_thread_count(12, 32), 1U);
+  EXPECT_EQ(get_thread_count(4.5, 8), 1U);
+  EXPECT_EQ(choose_io_plan({.available_cores = 4.5, .has_backlog = true}, 8).thread_count, 4U);
 }
 
 TEST(IoPolicyTest, ThreadsSpinOnlyWithSpareCoresAndWithoutBacklog) {
