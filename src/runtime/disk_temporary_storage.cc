@@ -1,6 +1,7 @@
 #include "runtime/disk_temporary_storage.h"
 
 #include <fcntl.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -44,6 +45,17 @@ Result<std::string> read_range(const UnlinkedFile& file, std::uint64_t offset, s
   return bytes;
 }
 
+// Returns nullopt unless the kernel's cache has all of the range. Never waits for the disk.
+std::optional<std::string> read_cached_range(const UnlinkedFile& file, std::uint64_t offset,
+                                             std::size_t size) {
+  std::string bytes(size, '\0');
+  const iovec buffer{.iov_base = bytes.data(), .iov_len = size};
+  const ssize_t byte_count =
+      preadv2(file.descriptor.get_number(), &buffer, 1, static_cast<off_t>(offset), RWF_NOWAIT);
+  if (std::cmp_not_equal(byte_count, size)) return std::nullopt;
+  return bytes;
+}
+
 // Suspends the calling fiber until one of workers has run job, and returns the result of job.
 template <typename Job>
 std::invoke_result_t<Job> run_job(WorkerPool& workers, Job job) {
@@ -83,6 +95,10 @@ class DiskTemporaryFile final : public TemporaryFile {
   }
 
   Result<std::string> read_bytes(std::uint64_t offset, std::size_t size) override {
+    // Handing a read to a thread costs more than copying a small block.
+    if (std::optional<std::string> bytes = read_cached_range(*file_, offset, size)) {
+      return std::move(*bytes);
+    }
     return run_job(workers_,
                    [file = file_, offset, size] { return read_range(*file, offset, size); });
   }

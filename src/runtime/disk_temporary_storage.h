@@ -8,8 +8,8 @@
 
 namespace quorate {
 
-// Returns a TemporaryStorage whose files are in directory, and whose system calls are made by
-// threads of its own.
+// Returns a TemporaryStorage whose files are in directory, and whose blocking system calls are
+// made by threads of its own.
 std::unique_ptr<TemporaryStorage> create_disk_temporary_storage(EpollEventLoop& loop,
                                                                 std::filesystem::path directory);
 

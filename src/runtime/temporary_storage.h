@@ -9,7 +9,7 @@
 namespace quorate {
 
 // A file without a name. Its space is freed when this object is destroyed or the process ends.
-// Both operations suspend the calling fiber, and fail with kDiskFull or kIoError.
+// Both operations can suspend the calling fiber, and fail with kDiskFull or kIoError.
 class TemporaryFile {
  public:
   virtual ~TemporaryFile() = default;

@@ -26,7 +26,7 @@ Result<void> RowStore::spill_last_group() {
     value.serialize(bytes);
   }
   spilled_groups_.push_back(
-      {last_group_.first_index, last_group_.row_count, TRY(file_.append_block(std::move(bytes)))});
+      {last_group_.first_index, last_group_.row_count, TRY(file_.append_block(bytes))});
   last_group_.row_count = 0;
   last_group_.values.clear();
   last_group_bytes_ = 0;

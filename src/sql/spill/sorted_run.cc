@@ -17,7 +17,8 @@ Result<SortedRun> RunWriter::finish_run() {
 }
 
 Result<void> RunWriter::write_block() {
-  run_.push_back(TRY(file_.append_block(std::exchange(block_, {}))));
+  run_.push_back(TRY(file_.append_block(block_)));
+  block_.clear();
   return {};
 }
 

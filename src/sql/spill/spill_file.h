@@ -24,7 +24,7 @@ class SpillFile {
   [[nodiscard]] std::size_t get_block_bytes() const;
 
   // Requires MemoryLimits::temporary_storage.
-  Result<Block> append_block(std::string bytes);
+  Result<Block> append_block(std::string_view bytes);
   Result<std::string> read_block(Block block) const;
 
   // Removes the file.
@@ -33,7 +33,9 @@ class SpillFile {
  private:
   const MemoryLimits* limits_;
   std::unique_ptr<TemporaryFile> file_;
-  std::uint64_t size_ = 0;
+  std::uint64_t written_size_ = 0;
+  // The last blocks, until there are enough to be worth a write.
+  std::string unwritten_bytes_;
 };
 
 }  // namespace quorate
