@@ -85,3 +85,28 @@ where wall-clock figures resolved nothing.
 | A writer prefetches another writer's entry in three passes: table, page header, cell | `PageCache::apply` was 1.7% to 2.8%; the passes cost 0.5% |
 | The encoder buffers small fields | Not measured alone |
 | Superseded versions are in one queue, not in a vector per page | Not measured alone. Dropping them was 1.1% here and 2.7% with zones apart |
+
+## What did not help on idle cores
+
+Commit `faba8e4`, `benchmarks/commit_cost.py`, 28 cores, scale 15, three rounds of 7 s. The host's other
+tenants moved every cost together by up to 15%, so only the order of magnitude of a gain is resolved.
+
+| Variant | Thousand commits/s | Writer's loop, µs per commit | Client, µs per commit |
+|---|---|---|---|
+| As committed | 123; 134; 127 | 43.7; 39.7; 40.3 | 42; 37; 38 |
+| Without the shared stack | 126; 119; 125 | 41.3; 43.0; 41.1 | 39; 42; 39 |
+| Without prefetching a woken fiber's stack | 133; 103; 120 | 40.9; 46.5; 41.9 | 40; 45; 40 |
+| jemalloc never purges, so huge pages stay whole | 118; 125; 122 | 43.3; 40.2; 41.1 | 42; 40; 42 |
+| Batch delay of 2 ms | 125; 121; 121 | 41.2; 40.8; 41.1 | 40; 38; 40 |
+| Batch delay of 0.5 ms | 133; 129; 125 | 40.1; 40.1; 41.1 | 39; 38; 41 |
+| Request budget of 400 µs | 120; 120; 125 | 42.3; 42.3; 41.0 | 41; 40; 39 |
+| Checkpoint files without LZ4 | 129; 127; 132 | 40.2; 41.1; 39.8 | 39; 39; 38 |
+
+- **The shared stack** (`b9dd7b8`) ran each one-shot transaction on the stack used last, because a
+  connection's own is cold. Relative to the client's cost, which follows the host's speed, neither it nor
+  the prefetch changed the loop. Both were removed.
+- LZ4 was 60% of the checkpoint thread in a short profile, but omitting it saved only 1.5 of that
+  thread's 6.8 µs. It stays.
+- The loop is now about 85% busy, not saturated, and doubling the batch delay does not reduce any
+  node's cost. So with 150 clients per writer the request queue often runs empty, and the latency of
+  the vote round, the WAL and the client limits the rate together with the loop.

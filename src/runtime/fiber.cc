@@ -16,14 +16,6 @@ constexpr std::size_t kMaxIdleContexts = 64;
 // Thrown at a fiber's suspension point to run the destructors on its stack.
 struct ForcedUnwind {};
 
-void run_until_unwound(auto& function) {
-  try {
-    function();
-  } catch (const ForcedUnwind&) {
-    return;
-  }
-}
-
 constinit thread_local Fiber* current_fiber = nullptr;
 
 Fiber& get_current_fiber() {
@@ -38,19 +30,7 @@ struct FiberGroup::State {
   std::size_t stack_bytes;
   // In spawn order, which makes unwinding deterministic.
   std::list<std::shared_ptr<Fiber>> unfinished_fibers;
-  // The most recently used last.
   std::vector<std::unique_ptr<ExecutionContext>> idle_contexts;
-
-  std::unique_ptr<ExecutionContext> acquire_context() {
-    if (idle_contexts.empty()) return std::make_unique<ExecutionContext>(stack_bytes);
-    std::unique_ptr<ExecutionContext> context = std::move(idle_contexts.back());
-    idle_contexts.pop_back();
-    return context;
-  }
-
-  void release_context(std::unique_ptr<ExecutionContext> context) {
-    if (idle_contexts.size() < kMaxIdleContexts) idle_contexts.push_back(std::move(context));
-  }
 };
 
 // Shared between its group and its pending wake-up, which can outlive the group.
@@ -80,33 +60,8 @@ class Fiber : public std::enable_shared_from_this<Fiber> {
   }
 
   void wake() {
-    // Other tasks usually run first, which hides the miss in the cache and the TLB.
-    __builtin_prefetch(suspended_frame_);
     detach_from_waiter();
     group_->loop.post(create_wake_up());
-  }
-
-  void call_on_shared_stack(absl::FunctionRef<void()> function) {
-    struct Call {
-      absl::FunctionRef<void()> function;
-      bool has_returned = false;
-    } call{function};
-    std::unique_ptr<ExecutionContext> context = group_->acquire_context();
-    context->prepare(
-        [](void* argument) {
-          auto& [body, has_returned] = *static_cast<Call*>(argument);
-          run_until_unwound(body);
-          has_returned = true;
-        },
-        &call);
-    ExecutionContext* const outer = std::exchange(innermost_context_, context.get());
-    // A suspension of the function is passed on to the fiber's own stack.
-    for (context->resume(); !call.has_returned; context->resume()) {
-      outer->suspend();
-    }
-    innermost_context_ = outer;
-    group_->release_context(std::move(context));
-    if (is_unwinding_) throw ForcedUnwind();
   }
 
   void unwind() {
@@ -139,26 +94,36 @@ class Fiber : public std::enable_shared_from_this<Fiber> {
   }
 
   void suspend() {
-    suspended_frame_ = __builtin_frame_address(0);
-    innermost_context_->suspend();
+    context_->suspend();
     if (is_unwinding_) throw ForcedUnwind();
   }
 
   void acquire_context() {
-    context_ = group_->acquire_context();
-    innermost_context_ = context_.get();
+    if (group_->idle_contexts.empty()) {
+      context_ = std::make_unique<ExecutionContext>(group_->stack_bytes);
+    } else {
+      context_ = std::move(group_->idle_contexts.back());
+      group_->idle_contexts.pop_back();
+    }
     context_->prepare([](void* fiber) { static_cast<Fiber*>(fiber)->run_body(); }, this);
   }
 
   void run_body() {
-    run_until_unwound(body_);
-    has_returned_ = true;
+    try {
+      body_();
+      has_returned_ = true;
+    } catch (const ForcedUnwind&) {
+      has_returned_ = true;
+    }
   }
 
   // Requires that the caller holds a reference to this fiber.
   void finish() {
     FiberGroup::State& group = *std::exchange(group_, nullptr);
-    if (context_ != nullptr) group.release_context(std::move(context_));
+    if (context_ != nullptr && group.idle_contexts.size() < kMaxIdleContexts) {
+      group.idle_contexts.push_back(std::move(context_));
+    }
+    context_ = nullptr;
     group.unfinished_fibers.erase(position_);
     body_ = nullptr;
   }
@@ -168,9 +133,6 @@ class Fiber : public std::enable_shared_from_this<Fiber> {
   std::list<std::shared_ptr<Fiber>>::iterator position_;
   Task body_;
   std::unique_ptr<ExecutionContext> context_;
-  // context_, or that of the running call_on_shared_stack.
-  ExecutionContext* innermost_context_ = nullptr;
-  const void* suspended_frame_ = nullptr;
   // Invariant: waiter_ is null, or waiter_->fiber_ == this.
   Waiter* waiter_ = nullptr;
   bool is_running_ = false;
@@ -204,10 +166,6 @@ void Waiter::wait() {
 
 void Waiter::notify() {
   if (fiber_ != nullptr) fiber_->wake();
-}
-
-void call_on_shared_stack(absl::FunctionRef<void()> function) {
-  get_current_fiber().call_on_shared_stack(function);
 }
 
 void sleep_fiber(Duration duration) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <memory>
 
 #include "runtime/event_loop.h"
@@ -61,10 +59,6 @@ class Waiter {
   friend class Fiber;
   Fiber* fiber_ = nullptr;
 };
-
-// Runs function in the current fiber, on the stack that its group used last. That one is in the
-// processor's cache, unlike the fiber's own. function may suspend, and keeps the stack meanwhile.
-void call_on_shared_stack(absl::FunctionRef<void()> function);
 
 // Suspends the current fiber for at least duration. With a zero duration, lets pending input and
 // other fibers run.

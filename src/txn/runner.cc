@@ -126,8 +126,7 @@ Result<void> Runner::run_with_retries(TransactionOptions options, Contender cont
     auto transaction =
         start_execution(options, contender.kind == TurnKind::kShared ? Visibility::kUndecidedLeaves
                                                                      : Visibility::kCommitted);
-    Result<void> result;
-    call_on_shared_stack([&] { result = body(*transaction); });
+    Result<void> result = body(*transaction);
     const bool needs_restart = transaction->get_view().needs_restart();
     if (transaction->is_long() || (needs_restart && ++restart_count == kMaxRestartCount)) {
       contender.kind = TurnKind::kExclusive;

@@ -89,40 +89,6 @@ TEST_F(FiberTest, FiberOfAnotherGroupCanDestroyGroupAfterItsWaiter) {
   EXPECT_THAT(events_, ElementsAre(1, 2));
 }
 
-TEST_F(FiberTest, SharedStackIsReusedUnlessItsCallIsSuspended) {
-  std::vector<void*> frame_addresses;
-  for (const int delay : {0, 2, 1}) {
-    group_->spawn([&, delay] {
-      call_on_shared_stack([&] {
-        frame_addresses.push_back(__builtin_frame_address(0));
-        if (delay > 0) sleep_fiber(delay * 1ms);
-      });
-      sleep_fiber(1ms);
-      events_.push_back(delay);
-      call_on_shared_stack([&] { frame_addresses.push_back(__builtin_frame_address(0)); });
-      call_on_shared_stack([&] { frame_addresses.push_back(__builtin_frame_address(0)); });
-    });
-  }
-  loop_.advance(3ms);
-  EXPECT_THAT(events_, ElementsAre(0, 1, 2));
-  EXPECT_NE(frame_addresses.at(1), frame_addresses.at(2));
-  EXPECT_EQ(frame_addresses.at(3), frame_addresses.at(4));
-}
-
-TEST_F(FiberTest, DestructionUnwindsNestedSharedStacksAndThenTheFibersOwn) {
-  group_->spawn([&] {
-    const absl::Cleanup record_outer = [&] { events_.push_back(2); };
-    call_on_shared_stack([&] {
-      const absl::Cleanup record_inner = [&] { events_.push_back(1); };
-      call_on_shared_stack([] { sleep_fiber(1s); });
-    });
-    ADD_FAILURE() << "the fiber resumed";
-  });
-  loop_.run_until_idle();
-  group_.reset();
-  EXPECT_THAT(events_, ElementsAre(1, 2));
-}
-
 TEST_F(FiberTest, ConsecutiveFibersShareOneStack) {
   std::set<void*> frame_addresses;
   for (int index = 0; index < 100'000; ++index) {
