@@ -202,6 +202,7 @@ void ContentionScheduler::run_queues() {
     if (can_grant(*ticket)) {
       grant(*ticket);
     } else if (!ticket->is_next_ && is_next(*ticket)) {
+      PROBE("contention.next_in_queue");
       ticket->is_next_ = true;
       ticket->waiters_.notify_all();
     }

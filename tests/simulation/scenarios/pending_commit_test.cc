@@ -60,6 +60,21 @@ TEST_F(PendingCommitScenario, ReaderThatStopsWaitingSeesNoneOfIt) {
   EXPECT_EQ(numbers_, (std::vector<std::int64_t>{1, 1}));
 }
 
+TEST_F(PendingCommitScenario, SuccessorOfACommitTooLargeToIncludeIsLeftOut) {
+  const TransactionPlan large = {.body = [](RecordingTransaction& recording) -> Result<void> {
+    for (std::size_t index = 20; index < 60; ++index) {
+      TRY(recording.get_transaction().put(get_initial_tree(0, index), "key", "value"));
+    }
+    return plan_increment({kX, kY}).body(recording);
+  }};
+  commit(kWriterA, large);
+  start(kWriterA, large);
+  start(kWriterA, plan_increment({kX}));
+  wait_for_message<VoteRequest>({kWriterA});
+  wait_for_outcome(start_reader());
+  EXPECT_EQ(numbers_, (std::vector<std::int64_t>{1, 1}));
+}
+
 class InterruptedCommitScenario : public Scenario {
  protected:
   static TreeId get_tree() { return get_initial_tree(0, 20); }
