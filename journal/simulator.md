@@ -168,7 +168,9 @@ Eleven of the first 600 seeds then failed, for two reasons:
 - A maintenance transaction that held a turn on the registry spilled, and waited 5 s for its own turn
   to expire. Maintenance no longer spills.
 
-Two more seeds of a later sweep converged too slowly, because all writers raced for the same entries.
+Two more seeds of a later sweep converged too slowly, because all writers raced for the same entries. One
+of 10,000 stalled for 5 s at a time: a batch of merges queued for the registry and for user pages, on
+which a large transaction had its turn while it needed the registry. A batch now covers one tree.
 
 ## A change that hid a mutation
 

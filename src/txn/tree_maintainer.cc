@@ -135,8 +135,12 @@ void TreeMaintainer::merge_underfull_leaves() {
         services_.maintenance.take_underfull_leaves(kMergesPerPass, now - merge_delay_, is_idle);
     std::ranges::sort(leaves);
     for (std::span<const TreeKey> rest = leaves; !rest.empty();) {
+      // A batch that queued for user pages and the spill registry at once would block the large
+      // transaction whose turn on those pages it waits for.
+      const std::size_t same_tree_count =
+          std::ranges::upper_bound(rest, rest.front().tree, {}, &TreeKey::tree) - rest.begin();
       const std::span<const TreeKey> batch =
-          rest.first(std::min(rest.size(), kMergesPerTransaction));
+          rest.first(std::min(same_tree_count, kMergesPerTransaction));
       rest = rest.subspan(batch.size());
       count_failure(runner.run_maintenance(
           {}, [&](PageTransaction& transaction) { return merge_leaves(transaction, batch); }));
