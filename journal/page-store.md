@@ -24,6 +24,23 @@ Each revision names the entry that wrote it, so "snapshot too old" is decided pe
 history itself. The collection horizon is therefore only a hint: it need not be durable, monotonic or
 agreed between replicas.
 
+## Images of busy pages
+
+Compaction folds a history only when it reaches the run with the page's image, and that happens less
+often as the database grows. Until then every read of a busy page decodes all its operands: 1,600
+updates per second are about 4 MB a minute. A checkpoint therefore reads and rewrites a page whose
+version passes a multiple of 256. That adds an image per 256 updates, about as many bytes as their
+redo. The problem was found by reading the code, and the gain was not measured by itself.
+
+## Eviction
+
+Second-chance eviction gave a scanned page the same protection as a busy one. S3-FIFO as published
+does too, here: a scan touches each page three times (prefetch, wake-up, read), which counts as reuse.
+So accesses count only after a further 1/32 of the capacity has been admitted. The price is that the
+last pages admitted before a scan are unprotected unless they are used during it; the first version
+of the unit test failed on that. The policy was tested for this property only. Its hit rate was not
+compared with second chance on a cluster.
+
 ## Private page copies instead of buffered rows
 
 The starting design buffers row writes and turns them into redo at bind. Since any change to a

@@ -20,10 +20,29 @@ operating system's cache. The five variants ran at the same time, three times, o
 Ingestion halves the time of a write and saves a quarter of the CPU. LZ4 halves the bytes written
 and stored for a third more CPU.
 
-Universal compaction was expected to write less than leveled, and at this size it does not. It is
-kept because leveled write amplification grows much faster with the number of levels, which is an
-argument and not a measurement. Universal compaction needs more free space, so the choice should be
-measured again at 100 GB.
+Universal compaction was expected to write less than leveled, and at this size it does not. It
+was kept because leveled write amplification should grow much faster with the number of levels.
+
+## Compaction at 6 and 12 GB per node
+
+The replicas of a segment receive the same input, so different settings ran side by side in one bulk
+load, on nodes of 2 cores. Bytes written include the WAL, which differs between the two groups. Disk
+use was sampled every 20 s. The load was stopped at 5.8 GB per node.
+
+| Group | Compaction | Written, GB | CPU off the loop, s | Largest fall in disk use |
+|---|---|---|---|---|
+| 1 | Leveled, dynamic level sizes | 68, 67 | 300, 274 | 1.04, 1.02 times |
+| 1 | **Universal, incremental, 50% size amplification** | 44, 42, 44 | 187, 153, 183 | 1.15, 1.19, 1.10 |
+| 2 | The same | 30 | 210 | 1.20 |
+| 2 | Universal, 100% size amplification, as before | 25, 25 | 153, 141 | 1.68, 1.78 |
+
+Leveled writes half as much again as universal at this size. Plain universal keeps the old and the new
+copy of everything during a full compaction: 12.5 GB of data would not have fit the 24 GB disks.
+Incremental compaction costs a fifth more writes and was chosen. In the complete load a node wrote
+86 to 90 GB for 12.9 GB of files, and the largest sample of its disk use was 1.11 times the final size.
+
+It does not bound every compaction. RocksDB still merges all runs when they are of similar size, and
+a node with 0.8 GB was once sampled at 1.3 GB.
 
 ## Full disks
 
