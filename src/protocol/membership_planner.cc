@@ -1,5 +1,8 @@
 #include "protocol/membership_planner.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <functional>
 #include <span>
@@ -14,7 +17,14 @@ using State = NodeHealth::State;
 class Planner {
  public:
   Planner(Membership& membership, const std::map<NodeId, NodeHealth>& health)
-      : membership_(membership), health_(health) {}
+      : membership_(membership), health_(health) {
+    for (const auto& [info, is_draining] : membership.members) {
+      if (info.slot) continue;
+      const State state = get_state(info.id);
+      if (is_draining || state == State::kFailed) leaving_nodes_.insert(info.id);
+      if (!is_draining && state == State::kReady) targets_.at(info.zone).push_back(info.id);
+    }
+  }
 
   // Starts and cancels moves so that these groups are spread evenly.
   void plan_moves(std::span<ReplicaGroup> groups) {
@@ -24,6 +34,9 @@ class Planner {
         ++loads_[replica.node];
       }
       if (group.move) shift_load(get_source(group, *group.move), group.move->learner);
+    }
+    for (std::size_t zone = 0; zone < kZoneCount; ++zone) {
+      sort_targets(zone);
     }
     for (ReplicaGroup& group : groups) {
       cancel_needless_move(group);
@@ -61,15 +74,18 @@ class Planner {
     return health == health_.end() ? State::kUnready : health->second.state;
   }
 
-  [[nodiscard]] bool is_leaving(NodeId node) const {
-    return get_state(node) == State::kFailed || membership_.find_member(node)->is_draining;
-  }
+  [[nodiscard]] bool is_leaving(NodeId node) const { return leaving_nodes_.contains(node); }
 
   bool is_overloaded(NodeId node, NodeId other) { return loads_[node] > loads_[other] + 1; }
 
   void shift_load(NodeId source, NodeId target) {
     --loads_[source];
     ++loads_[target];
+  }
+
+  void sort_targets(std::size_t zone) {
+    std::ranges::sort(targets_.at(zone), {},
+                      [&](NodeId node) { return std::pair(loads_[node], node); });
   }
 
   [[nodiscard]] std::size_t count_ready_replicas(const ReplicaGroup& group) const {
@@ -87,6 +103,7 @@ class Planner {
     if (!is_leaving(learner) && !is_source_back && !is_blocking_repair(group, source)) return;
     PROBE("membership.cancelled_move");
     shift_load(learner, source);
+    sort_targets(group.move->replica_index / kReplicasPerZone);
     group.move.reset();
   }
 
@@ -99,15 +116,12 @@ class Planner {
   }
 
   // Returns the least loaded node of the zone that could join group.
-  std::optional<NodeId> find_target(const ReplicaGroup& group, std::size_t zone) {
-    std::optional<NodeId> target;
-    for (const auto& [info, is_draining] : membership_.members) {
-      const bool is_eligible = !info.slot && info.zone == zone && !is_draining &&
-                               get_state(info.id) == State::kReady &&
-                               std::ranges::count(group.replicas, info.id, &Assignment::node) == 0;
-      if (is_eligible && (!target || loads_[info.id] < loads_[*target])) target = info.id;
+  [[nodiscard]] std::optional<NodeId> find_target(const ReplicaGroup& group,
+                                                  std::size_t zone) const {
+    for (const NodeId node : targets_.at(zone)) {
+      if (std::ranges::count(group.replicas, node, &Assignment::node) == 0) return node;
     }
-    return target;
+    return std::nullopt;
   }
 
   template <typename Predicate>
@@ -118,6 +132,7 @@ class Planner {
       if (!target || !should_move(source, *target) || is_blocking_repair(group, source)) continue;
       group.move = {.replica_index = index, .learner = *target};
       shift_load(source, *target);
+      sort_targets(index / kReplicasPerZone);
     }
   }
 
@@ -135,8 +150,11 @@ class Planner {
 
   Membership& membership_;
   const std::map<NodeId, NodeHealth>& health_;
+  absl::flat_hash_set<NodeId> leaving_nodes_;
   // The number of replicas per node once the moves have ended.
-  std::map<NodeId, int> loads_;
+  absl::flat_hash_map<NodeId, int> loads_;
+  // Per zone, the nodes that can take replicas, least loaded first.
+  std::array<std::vector<NodeId>, kZoneCount> targets_;
 };
 
 }  // namespace

@@ -41,8 +41,9 @@ void MembershipController::run() {
       }
       continue;
     }
+    if (!is_responsible()) continue;
     const Membership planned = plan_membership();
-    if (!is_responsible() || planned == context_.get_placement().get_membership()) continue;
+    if (planned == context_.get_placement().get_membership()) continue;
     const Result<bool> result = try_change([&](Membership& membership) -> Result<void> {
       if (membership.version == planned.version) membership = planned;
       return {};
