@@ -21,12 +21,13 @@ class ReplicaRanking {
  private:
   struct Sample {
     Duration round_trip{};
-    // The node ranks last from this time on.
+    // The node ranks last once another has replied at this time or later.
     MonotonicTime expiry = MonotonicTime::min();
   };
 
   const NodeContext& context_;
   std::array<Sample, kMaxNodeCount> samples_{};
+  MonotonicTime last_reply_time_ = MonotonicTime::min();
 };
 
 }  // namespace quorate

@@ -10,6 +10,7 @@ namespace quorate {
 namespace {
 
 constexpr std::size_t kMaxHeldBytes = std::size_t{256} << 20U;
+constexpr std::size_t kGossipPeersPerHeartbeat = 16;
 constexpr std::size_t kMaxReadCount = 4096;
 constexpr std::uint64_t kReadTimeoutTicks = 25;
 
@@ -91,8 +92,16 @@ bool SegmentReplica::has_recovered() const {
                               std::bind_front(&SegmentReplica::is_replica, this));
 }
 
+// Gossip goes to every storage node, so it slows down in a large cluster, except during recovery.
+bool SegmentReplica::is_gossip_tick() const {
+  const std::size_t node_count = context_.get_placement().get_storage_nodes().size();
+  const std::uint64_t heartbeat_count =
+      fence_.is_passed() ? 1 + node_count / kGossipPeersPerHeartbeat : 1;
+  return context_.get_tick_count() % (heartbeat_count * kTicksPerHeartbeat) == 0;
+}
+
 void SegmentReplica::tick() {
-  if (fence_.request_targets(applied_, prober_.get_next_round()) || context_.is_heartbeat_tick()) {
+  if (fence_.request_targets(applied_, prober_.get_next_round()) || is_gossip_tick()) {
     prober_.start_round();
   }
   fence_.try_pass(applied_);
@@ -110,8 +119,8 @@ void SegmentReplica::tick() {
     }
   }
 
+  if (is_gossip_tick()) context_.send(context_.get_placement().get_storage_nodes(), make_report());
   if (!context_.is_heartbeat_tick()) return;
-  context_.send(context_.get_placement().get_storage_nodes(), make_report());
   reclaimer_.start_step();
   if (const std::optional<Snapshot> oldest = progress_.get_oldest_snapshot()) {
     database_.set_horizon(*oldest);

@@ -77,6 +77,7 @@ class SegmentReplica final : private LogConsumer {
   // Returns whether segment's quorums count this node, which may be only its learner.
   [[nodiscard]] bool is_replica(SegmentId segment) const;
   [[nodiscard]] bool is_missing_pages() const;
+  [[nodiscard]] bool is_gossip_tick() const;
   [[nodiscard]] bool is_obsolete(SegmentId segment) const;
   [[nodiscard]] Snapshot get_checkpointed() const {
     return get_indexes(database_.get_checkpoint().logs);
