@@ -56,6 +56,14 @@ gave 68,151, 80,392 and 54,802 commits/s for it against 56,254, 59,305 and 48,47
 polling on that one thread made no measurable difference (loop: 36, 34, 35 against 36, 32, 37).
 Storage loops rarely reached the threshold, so offloading them showed nothing either way.
 
+Six writers on 28 quiet cores, driven by pgbench. Each step includes other commits:
+
+| Build | Commits/s | p99, ms | Loop | I/O threads |
+|---|---|---|---|---|
+| `c63bd85`, send threads | 104,000 | 24 | 56 | 23 |
+| `69e27f0`, one thread for clients | 112,000 | 16.5 | 52 | 17 |
+| `faba8e4`, node links offloaded too | 123,000 to 134,000 | 19 to 22 | 40 | 28 to 31 |
+
 ## Few clients
 
 With eight clients in a closed loop nothing is queued, and the four wake-ups of a round trip set the
