@@ -20,17 +20,38 @@ between runs.
 `oversize_threshold:0`, meant to stop jemalloc from returning large frame buffers to the kernel,
 made no difference to `pgbench -i`.
 
-## Still below one half
+## Scans, index builds and bulk loads
 
-| Case | Ratio | Why |
+On a quiet machine, seven cases were still below one half: `CREATE INDEX` 0.24, the filtered scan
+0.34, `pgbench -i` 0.35, the index range 0.39, the aggregate 0.43, and two that conflicts decide. The
+figures below are again from a machine with a load average of 35 to 130.
+
+| Problem | Change | Measured |
 |---|---|---|
-| Strong read | 0.16 | It needs a round trip to a quorum of storage nodes, and PostgreSQL's primary needs none. This cannot be removed |
-| sysbench reads, 8 clients of one writer | 0.20, 0.27 | One thread against eight processes, at 0.9 and 1.25 times the work per CPU second. On six writers the ratios are 0.62 and 0.89 |
-| `pgbench -i` | 0.25 | A table is stored in its primary key, so adding the key writes every row a second time. A quarter of the writer's time is sending, because each page goes out in the vote round and again in the log entry. Not a physical limit |
-| Cached index range of 45,000 rows | 0.27 | Each row is a search of the table's tree, at about 1.3 µs. PostgreSQL's index holds row addresses, which it sorts by page. Sorting the keys when no order is needed was not tried |
-| sysbench `oltp_read_write` | 0.44 | Its interactive transactions put most writes on a few leaves, where PostgreSQL locks rows. At first there was one `40001` per commit. Contention splits doubled the rate within 4 s, which is longer than a run |
-| `CREATE INDEX` | 0.46 | It is built online, by insertion into a shared tree. PostgreSQL blocks writes and builds from one sort |
-| Filtered scan | 0.47 | PostgreSQL uses three processes. By CPU time the ratio is 0.75 to 1.1 |
+| A scan decoded every needed column before its first condition, and allocated each long string | Columns are decoded when a condition first needs them, common types inline, and a string reuses its slot's allocation. `LIKE` skips to its next literal | Filtered scan, best of 11: 51 ms became 23 ms |
+| `sum(numeric)` and `max` copied two values for each row | Accumulators of their own; a plain argument is not copied | Aggregate, together with the decoding: 79 ms became 41 ms |
+| An index scan searched the table twice for each row, in random order | Batches of up to 32,768 rows are fetched in key order, and returned in index order | 45,000 rows: 97 ms became 39 ms |
+| Those searches still missed the processor's cache. Prefetching the whole leaf did nothing: 128 prefetch instructions took 1% of the profile, so most must be dropped | Real loads of each line, for leaves with four or more searches | 40 ms became 30 ms in one comparison; within the noise in another |
+| Each step of an online build inserted all over the index, so every page was written many times | One sort and one load from a snapshot, then a second scan that repairs the rows that changed | 100,000 rows: 436-602 ms became 196-295 ms. 300,000: 1,413-1,741 became 672-1,057 |
+| A bulk load stopped every 16 MiB to commit its pages, in frames so large that a quarter of the writer's time went to page faults | Filled leaves leave in batches of 128 while the load continues, compressed with LZ4 | `pgbench -i -s 5`: 4.4-4.9 s became 3.8-4.5 s |
+| Each batch first waited for a commit that lists its pages | Page ids are listed 2,048 at a time, in advance | 3.8-4.5 s became 2.0-2.5 s |
+| Adding a primary key sorted rows that were already in order | They are inserted at once while they are | That phase: 0.85-1.35 s became 0.74-0.77 s, at different loads |
+
+Zstandard level 1 instead of LZ4 was worse: 263-283 ms of writer CPU per index build against
+173-203 ms, and 920-970 ms on all nodes against 530-680 ms.
+
+A bottom-up builder was not written. Inserting sorted entries is 16% of the writer's time in an index
+build, and already leaves full pages. Much of the remainder is copying: each page goes to six
+replicas in the vote round, to six in the log entry, and to five other writers.
+
+Three designs for the online build were considered. Inserting sorted entries into an index that
+writers already maintain needs tombstones for deleted rows, and conflicts with every concurrent
+insert into the part that is still empty. A separate tree of changes needs one more schema state, and
+a merge. Loading first and repairing afterwards locks only the rows that changed. Its cost is that a
+unique index has stale entries for a while, so a writer that meets one must check its row.
+
+On the freight mix, the executor and the row format together are 7% of a writer's thread, with no
+function above 1%, so nothing was changed there.
 
 ## Not done
 

@@ -9,61 +9,17 @@ namespace {
 
 using plan::JoinKind;
 
-// The logic of each JoinKind. Candidates provides the right rows that can match a left row:
-// advance_left moves to the next left row and starts a sequence, load_candidate moves to its next
-// row, and mark_match reports that this row matched.
-template <typename Candidates>
-class JoinOperator : public Operator {
+class NestedLoopJoin final : public Operator {
  public:
+  NestedLoopJoin(OperatorParts parts, const plan::Join& join)
+      : Operator(std::move(parts)), join_(join) {}
+
   Result<void> open() override {
-    is_scanning_right_ = false;
+    matcher_.restart();
     return get_input().open();
   }
 
-  Result<bool> advance() override {
-    while (true) {
-      if (!is_scanning_right_) {
-        if (!TRY(get_candidates().advance_left())) return false;
-        has_match_ = false;
-      }
-      const bool is_match = TRY(load_next_match());
-      is_scanning_right_ = is_match && !join_.stops_at_first_match();
-      if (is_match) {
-        has_match_ = true;
-        if (join_.kind != JoinKind::kAnti) return true;
-      } else if (!has_match_ && join_.keeps_unmatched_left_rows()) {
-        get_frame().set_null(join_.right_slots);
-        return true;
-      }
-    }
-  }
-
- private:
-  friend Candidates;
-
-  JoinOperator(OperatorParts parts, const plan::Join& join)
-      : Operator(std::move(parts)), join_(join) {}
-
-  Candidates& get_candidates() { return static_cast<Candidates&>(*this); }
-
-  Result<bool> load_next_match() {
-    while (TRY(get_candidates().load_candidate())) {
-      if (!TRY(evaluate_conjuncts(get_frame(), join_.conjuncts))) continue;
-      get_candidates().mark_match();
-      return true;
-    }
-    return false;
-  }
-
-  const plan::Join& join_;
-  bool is_scanning_right_ = false;
-  bool has_match_ = false;
-};
-
-class NestedLoopJoin final : public JoinOperator<NestedLoopJoin> {
- public:
-  NestedLoopJoin(OperatorParts parts, const plan::Join& join)
-      : JoinOperator(std::move(parts), join) {}
+  Result<bool> advance() override { return matcher_.advance(get_frame(), join_, *this); }
 
   Result<bool> advance_left() {
     if (!TRY(get_input().advance())) return false;
@@ -73,14 +29,19 @@ class NestedLoopJoin final : public JoinOperator<NestedLoopJoin> {
 
   Result<bool> load_candidate() { return get_input(1).advance(); }
   static void mark_match() {}
+
+ private:
+  const plan::Join& join_;
+  JoinMatcher matcher_;
 };
 
 // Hands its work to a MergeJoin if the right input does not fit in memory. A join without keys
 // reads the right rows in sequence, and so continues with rows that have spilled.
-class HashJoin final : public JoinOperator<HashJoin> {
+class HashJoin final : public Operator {
  public:
   HashJoin(OperatorParts parts, const plan::Join& join)
-      : JoinOperator(std::move(parts), join),
+      : Operator(std::move(parts)),
+        join_(join),
         memory_(get_frame().memory.create_child()),
         keys_(memory_, list_key_types(join)),
         rows_(memory_, join.right_slots.size()),
@@ -91,16 +52,17 @@ class HashJoin final : public JoinOperator<HashJoin> {
       release_resources();
     }
     is_left_exhausted_ = false;
-    return JoinOperator::open();
+    matcher_.restart();
+    return get_input().open();
   }
 
   Result<bool> advance() override {
     if (!is_left_exhausted_) {
-      if (TRY(JoinOperator::advance())) return true;
+      if (TRY(matcher_.advance(get_frame(), join_, *this))) return true;
       is_left_exhausted_ = true;
       next_row_ = 0;
       if (join_.kind == JoinKind::kFull) TRY(build_table());
-      if (merge_join_) TRY(merge_join_->join_rows());
+      if (merge_join_) TRY(merge_join_->sort_inputs());
     }
     if (merge_join_) return merge_join_->advance();
     return join_.kind == JoinKind::kFull ? load_unmatched_row() : false;
@@ -231,6 +193,8 @@ class HashJoin final : public JoinOperator<HashJoin> {
     return true;
   }
 
+  const plan::Join& join_;
+  JoinMatcher matcher_;
   MemoryAccount memory_;
   KeyTable keys_;
   RowStore rows_;

@@ -1,7 +1,5 @@
 #include "sql/executor/merge_join.h"
 
-#include "sql/executor/evaluator.h"
-
 namespace quorate::executor {
 
 using plan::JoinKind;
@@ -35,38 +33,53 @@ Result<void> MergeJoin::add_left_row(Row key) {
   return left_rows_.finish_row();
 }
 
-Result<void> MergeJoin::join_rows() {
+Result<void> MergeJoin::sort_inputs() {
   TRY(left_rows_.sort_rows());
   TRY(right_rows_.sort_rows());
   has_right_row_ = TRY(right_rows_.advance());
-  while (TRY(left_rows_.advance())) {
-    const std::string_view key = left_rows_.get_encoded_key();
-    if (group_key_ != key) TRY(load_group(key));
-    TRY(join_left_row());
+  return {};
+}
+
+Result<bool> MergeJoin::advance() {
+  while (!is_merged_) {
+    if (!TRY(matcher_.advance(frame_, join_, *this))) {
+      TRY(finish_merge());
+    } else if (join_.is_ordered) {
+      TRY(add_result(position_));
+    } else {
+      return true;
+    }
   }
+  if (!TRY(results_.advance())) return false;
+  results_.store_slots(join_.left_slots);
+  results_.store_slots(join_.right_slots);
+  return true;
+}
+
+Result<bool> MergeJoin::advance_left() {
+  if (!TRY(left_rows_.advance())) return false;
+  const std::string_view key = left_rows_.get_encoded_key();
+  if (group_key_ != key) TRY(load_group(key));
+  position_ = left_rows_.load_value();
+  left_rows_.store_slots(join_.left_slots);
+  next_group_index_ = 0;
+  return true;
+}
+
+Result<bool> MergeJoin::load_candidate() {
+  if (next_group_index_ == group_.get_row_count()) return false;
+  TRY(frame_.check_for_interrupt());
+  frame_.store_slots(join_.right_slots, TRY(group_.read_row(next_group_index_++)));
+  return true;
+}
+
+Result<void> MergeJoin::finish_merge() {
+  is_merged_ = true;
   if (join_.kind == JoinKind::kFull) TRY(load_group(std::nullopt));
   left_rows_.clear();
   right_rows_.clear();
   group_.clear();
   return results_.sort_rows();
-}
-
-Result<void> MergeJoin::join_left_row() {
-  const Value position = left_rows_.load_value();
-  left_rows_.store_slots(join_.left_slots);
-  bool has_match = false;
-  for (std::size_t index = 0; index < group_.get_row_count(); ++index) {
-    TRY(frame_.check_for_interrupt());
-    frame_.store_slots(join_.right_slots, TRY(group_.read_row(index)));
-    if (!TRY(evaluate_conjuncts(frame_, join_.conjuncts))) continue;
-    has_match = true;
-    group_matches_[index] = true;
-    if (join_.kind != JoinKind::kAnti) TRY(add_result(position));
-    if (join_.stops_at_first_match()) break;
-  }
-  if (has_match || !join_.keeps_unmatched_left_rows()) return {};
-  frame_.set_null(join_.right_slots);
-  return add_result(position);
 }
 
 Result<void> MergeJoin::load_group(std::optional<std::string_view> key) {
@@ -100,13 +113,6 @@ Result<void> MergeJoin::add_result(const Value& position) {
   results_.add_slots(join_.left_slots);
   results_.add_slots(join_.right_slots);
   return results_.finish_row();
-}
-
-Result<bool> MergeJoin::advance() {
-  if (!TRY(results_.advance())) return false;
-  results_.store_slots(join_.left_slots);
-  results_.store_slots(join_.right_slots);
-  return true;
 }
 
 std::vector<TypeId> list_key_types(const plan::Join& join) {

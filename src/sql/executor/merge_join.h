@@ -3,13 +3,15 @@
 #include <string>
 #include <vector>
 
+#include "sql/executor/join_matcher.h"
 #include "sql/executor/sorter.h"
 #include "sql/spill/row_store.h"
 
 namespace quorate::executor {
 
 // Takes over from a hash join whose right input does not fit in memory. It sorts both inputs by
-// their keys and merges them, then sorts the result back into the order of the left input.
+// their keys and merges them. For Join::is_ordered, it sorts the result back into the order of the
+// left input.
 class MergeJoin {
  public:
   MergeJoin(Frame& frame, const plan::Join& join);
@@ -22,13 +24,19 @@ class MergeJoin {
   Result<void> add_left_row(Row key);
 
   // Must come between the last added row and the first advance.
-  Result<void> join_rows();
+  Result<void> sort_inputs();
 
   // Writes the first or next result row to the slots. Returns false at the end.
   Result<bool> advance();
 
  private:
-  Result<void> join_left_row();
+  friend JoinMatcher;
+
+  Result<bool> advance_left();
+  Result<bool> load_candidate();
+  void mark_match() { group_matches_[next_group_index_ - 1] = true; }
+
+  Result<void> finish_merge();
   // Fills group_ with the right rows that have key, or with none if key is absent. Discards all
   // earlier right rows.
   Result<void> load_group(std::optional<std::string_view> key);
@@ -45,11 +53,18 @@ class MergeJoin {
   Sorter right_rows_;
   bool has_right_row_ = false;
 
+  // Of the current left row.
+  Value position_;
+  JoinMatcher matcher_;
+  std::size_t next_group_index_ = 0;
+
   // The right rows with group_key_, and which of them have matched.
   std::optional<std::string> group_key_;
   RowStore group_;
   std::vector<bool> group_matches_;
 
+  bool is_merged_ = false;
+  // By position: the unmatched right rows of a full join, and all rows for Join::is_ordered.
   Sorter results_;
 };
 

@@ -138,7 +138,7 @@ struct JoinKey {
   TypeId type = TypeId::kUnknown;
 };
 
-// The right input can read the slots of the left, unless is_hashed. Keeps the left input's order.
+// The right input can read the slots of the left, unless is_hashed.
 struct Join {
   JoinKind kind = JoinKind::kInner;
   std::vector<Expression> conjuncts;
@@ -149,6 +149,8 @@ struct Join {
   // the right input for each left row.
   bool is_hashed = false;
   std::vector<JoinKey> keys;
+  // The consumer relies on the order of the left input, which a join that spills would not keep.
+  bool is_ordered = false;
   // The hash table stays valid when the join is restarted.
   bool is_right_invariant = false;
   // The needed outputs of each input.
@@ -157,9 +159,6 @@ struct Join {
 
   [[nodiscard]] bool stops_at_first_match() const {
     return kind == JoinKind::kSemi || kind == JoinKind::kAnti;
-  }
-  [[nodiscard]] bool keeps_unmatched_left_rows() const {
-    return kind != JoinKind::kInner && kind != JoinKind::kSemi;
   }
 };
 

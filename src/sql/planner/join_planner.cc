@@ -46,6 +46,7 @@ PlannedNode add_join(const Plan& plan, plan::Join join, PlannedNode left, const 
     pushed = take_conjuncts_not_reading(left_slots, join.conjuncts);
     extract_keys(join, left_slots, right.written_slots);
   }
+  join.is_ordered = left.is_ordered;
   PlannedNode planned_right = optimize_tree(plan, std::move(right.node), std::move(pushed));
   if (!join.stops_at_first_match()) {
     left.row_count =

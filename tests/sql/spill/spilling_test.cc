@@ -18,6 +18,7 @@ constexpr auto kQueries = std::to_array<const char*>({
     "SELECT a.id, b.id FROM items a JOIN items b ON a.label = b.label AND a.id <> b.id",
     "SELECT a.id, b.* FROM items a LEFT JOIN items b ON a.price = b.price + 1 AND b.id > a.id",
     "SELECT a.id, b.id FROM items a FULL JOIN items b ON a.price = b.price + 9 ORDER BY 1, 2",
+    "SELECT a.id, b.id FROM items a LEFT JOIN items b ON a.label = b.label ORDER BY a.id",
     "SELECT id FROM items a WHERE EXISTS (SELECT FROM items WHERE label = a.label AND id > a.id)",
     "SELECT id FROM items a WHERE NOT EXISTS (SELECT FROM items WHERE price = a.price * 2)",
     "SELECT n, id FROM generate_series(0, 3) n LEFT JOIN items ON category % 2 = n",
@@ -52,6 +53,7 @@ class SpillingTest : public testing::Test {
     PostgresResult result = database_.execute(sql);
     EXPECT_EQ(storage_.open_file_count, 0);
     database_.execute("ROLLBACK");
+    if (sql.find("ORDER BY") == std::string::npos) std::ranges::sort(result.rows);
     return result;
   }
 
