@@ -49,3 +49,12 @@ It showed that a writer need not compare its version with the stamps of the entr
 since no packet carries an entry stamped above its own version. That rule was dropped before it was
 written. It also showed that availability does depend on the planner: three promotions in one group,
 none of them registered yet, never find four active peers.
+
+## A wrong guess about latency during repair
+
+On 36 machines, p99 rose above 1 s for 10 s after the first change of a repair. Every change shows each
+storage node a gap in its commit notices, and a node drops the notices that arrive while it fetches.
+The guess was that under steady load each fetch therefore ends in a new gap, for ever. A buffer for
+those notices was written, with a script that loses notices under an entry every millisecond. The
+old code passed the script too, in six runs of six: two fetches overlap, and it was back on notices
+after about 15 ms. The buffer was dropped.
