@@ -50,6 +50,10 @@ std::string draw_storage_node(FaultInjector& faults, std::string_view zone = "")
   return faults.draw_nodes(faults.select_nodes("storage", zone), 1).front();
 }
 
+Result<void> kill_nodes_or_cluster(FaultInjector& faults, const NodeNames& names) {
+  return faults.kill_nodes(faults.draw_integer(0, 1) == 0 ? faults.select_nodes("", "") : names);
+}
+
 // Drains a random node and cancels the drain. Returns the node once it is a learner.
 Result<std::string> start_moves(FaultInjector& faults) {
   TRY(wait_for_balance(faults));
@@ -156,9 +160,24 @@ Result<void> wipe_during_moves(FaultInjector& faults) {
   // The first promotion comes about 1 s after the copy has started.
   faults.hold_faults(0, 2500);
   const NodeNames lost = learner + faults.draw_nodes(faults.get_storage_nodes(), 2, learner);
-  const bool kills_everything = faults.draw_integer(0, 1) == 0;
-  TRY(faults.kill_nodes(kills_everything ? faults.select_nodes("", "") : lost));
+  TRY(kill_nodes_or_cluster(faults, lost));
   return faults.wipe_nodes(lost);
+}
+
+Result<void> roll_back_across_moves(FaultInjector& faults) {
+  TRY(wait_for_balance(faults));
+  const std::string drained = draw_storage_node(faults);
+  // Both nodes' assignments change: one gives up its replicas, and the other takes them over.
+  const NodeNames zone = faults.select_nodes("storage", faults.get_node(drained).zone);
+  const NodeNames names = NodeNames{drained} + faults.draw_nodes(zone, 1, {drained});
+  TRY(faults.kill_nodes(names));
+  TRY(faults.save_data_directories(names));
+  TRY(faults.restore_cluster());
+  TRY(faults.change_membership("drain", {drained}));
+  TRY(faults.change_membership("drain", {drained, "--cancel"}));
+  faults.hold_faults(0, 4000);
+  TRY(kill_nodes_or_cluster(faults, names));
+  return faults.roll_back_data_directories(names);
 }
 
 }  // namespace quorate::promises

@@ -26,4 +26,7 @@ Result<void> kill_during_moves(FaultInjector& faults);
 // Wipes the learner and two more storage nodes around the time of its promotion.
 Result<void> wipe_during_moves(FaultInjector& faults);
 
+// Two storage nodes return with their disks of several membership versions ago.
+Result<void> roll_back_across_moves(FaultInjector& faults);
+
 }  // namespace quorate::promises

@@ -297,6 +297,7 @@ const std::map<std::string, Scenario>& get_scenarios() {
       {"replace_writers", {replace_writers, true}},
       {"kill_during_moves", {kill_during_moves, true}},
       {"wipe_during_moves", {wipe_during_moves, true}},
+      {"roll_back_across_moves", {roll_back_across_moves, true}},
   };
   return kScenarios;
 }

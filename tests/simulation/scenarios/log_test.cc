@@ -397,7 +397,7 @@ TEST_F(TruncationTest, EntryOutlivesTheLossOfTheOnlyThreeCheckpoints) {
 
 TEST_F(TruncationTest, EntriesAppliedAfterAGapDoNotCountAsCheckpoints) {
   const Nodes copying = select_storage({4, 5});
-  drop<CopyPagesReply>(kAnyNode, kAnyNode);
+  const RuleId no_pages = drop<CopyPagesReply>(kAnyNode, kAnyNode);
   crash(copying);
   commit(kWriterA, plan_increment({kX}));
   run_for(1s);
@@ -408,8 +408,18 @@ TEST_F(TruncationTest, EntriesAppliedAfterAGapDoNotCountAsCheckpoints) {
   }
   commit(kWriterA, plan_increment({kX}));
   run_for(1s);
-
   EXPECT_GT(get_storage_status(get_storage_id(0)).log_bytes, 0);
+
+  crash(get_cluster().get_all_nodes());
+  wipe(select_storage({0, 1}));
+  remove_rule(no_pages);
+  for (const NodeId node : get_cluster().get_storage_nodes()) {
+    get_device_conditions(node) = {};
+    restart({node});
+  }
+  restart({kWriterB});
+  wait_until_ready({kWriterB});
+  EXPECT_EQ(read_number(kWriterB, kX), 2);
 }
 
 // A few entries fill the logs, and no checkpoint is due by time.
