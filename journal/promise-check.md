@@ -62,3 +62,24 @@ Against PostgreSQL with 120 clients and the regional mix, in single runs on a sh
 `quorate bench` used 61 µs of CPU per commit on one thread and 96 µs on six. pgbench used 144 µs.
 About three quarters of its samples were in the kernel, most of them waking the server, so the
 user-space path was not tuned further.
+
+## Membership change
+
+Of the promises in `docs/`, only those about moving replicas and changing writers had no recorded
+history; `MembershipTest` checks invariants and has no fault during a move. Seven scenarios now run
+on nine storage nodes that replace a silent one after 3 s. They end with `cluster verify`.
+
+The copies of a small database take milliseconds, so a random kill nearly always fell between two
+steps. In half of the rounds the learner's messages are therefore delayed by 100 ms.
+
+| Removed in a scratch copy | Scenario, 2 rounds | Result |
+|---|---|---|
+| M6: the gap of a newly stored segment | `replace_destroyed_storage` | A writer aborts on a failed `CHECK` |
+| M2: the gap in the notices after a change | `kill_during_moves` | Writers abort on a failed `CHECK` |
+| M1: dropping messages of another version | `replace_isolated_storage` | **Missed.** The likely reason is that two stale replicas form no quorum, and learn the version at the first contact |
+
+The scenarios found one fault, in the commands: a local cluster kept a removed writer's directory,
+and could then not start a new writer of that name in another zone. See also [the review](review.md).
+
+Still without a recorded history: `move-node`, transactions large enough to spill, schema changes,
+and cancelled commits. Tests in `tests/cluster` or the simulator cover each.

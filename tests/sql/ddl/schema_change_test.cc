@@ -106,6 +106,15 @@ TEST_F(SchemaChangeTest, OnlineIndexSurvivesAConcurrentRewrite) {
   }
 }
 
+TEST_F(SchemaChangeTest, OnlineIndexSurvivesAConcurrentChangeOfTheRowKeys) {
+  run_before_commit(
+      [this] { peer_.run_statements("ALTER TABLE items DROP CONSTRAINT items_pkey"); },
+      kRepairCommit);
+  session_.run_statements(kCreateIndex);
+  EXPECT_FALSE(writer_.before_commit);
+  expect_complete_index();
+}
+
 TEST_F(SchemaChangeTest, FailedOnlineBuildLeavesNothing) {
   session_.run_statements("INSERT INTO items VALUES (2000, 1)");
   EXPECT_THAT(session_.execute_query(kCreateUniqueIndex), has_responses("ERROR 23505"));

@@ -1,0 +1,55 @@
+# An independent review
+
+## Problem
+
+Between c63bd85 and this entry, I/O threads, shared cells, pending-commit snapshots, spilling, online
+index builds and membership change arrived together, and several fault tests changed with them. A
+reviewer who had written none of it read the changes, and tested each suspicion before changing code.
+
+## Faults found
+
+| Fault | Shown by | Fix |
+|---|---|---|
+| A spill is awaited late, possibly after a savepoint. If it had failed, a rollback to the savepoint cleared the error, and reads then succeeded without the lost pages. The commit did fail | `RollbackToASavepointDoesNotHideAnEarlierSpillThatFailed` | Reading a spilled page fails once any is lost |
+| A page copy never ended if each reply took more than 500 ms, because a repeated request had a new nonce | `CopyEndsThoughEveryReplyComesAfterTheTimeout` | A repetition keeps the nonce, and the timeout follows the previous delay |
+| A local cluster could not reuse a writer's name in another zone | `replace_writers` | `remove-node` deletes the directory |
+
+Not fixed:
+
+- A repair does not check free space, so it can fill the zone's other nodes. This was read from the
+  code, not tested. `docs/membership.md` had claimed that the segments stay at five replicas.
+- `ntile` returns NULL for a whole partition if its argument is NULL in the first row. PostgreSQL
+  starts the buckets at the first row whose argument is not.
+- A prepared statement reads a date literal again, with the current `DateStyle`, after any schema
+  change. PostgreSQL does so only after a change of something that the statement uses.
+- A cascading foreign key on a generated column is accepted, and the cascade then fails. PostgreSQL
+  refuses the definition.
+
+## Suspicions that were wrong
+
+| Suspicion | Test | Result |
+|---|---|---|
+| A race when a socket changes threads | TSan and ASan with TLS and a random I/O plan every 20 ms, under the promise check with kills and moves | No report |
+| Sorted keys and hashed keys disagree on equality, so that spilling changes a result | 361 statements over 19 columns with `work_mem = 64kB` against PostgreSQL: `-0`, `NaN`, scales, intervals, padding, `jsonb`, enums | No difference |
+| The new index conditions lose rows | 11 runs of 1,320 random prepared statements on random indexes, with NULL parameters and time zone transitions | One difference, in the hour that a transition skips. PostgreSQL's index scan caused it: with index scans off, it agreed |
+| Streaming windows overwrite the slots of their input | 4 runs of 500 random window queries over joins, aggregates and other windows | No difference |
+| A spilled join that streams loses an order that the plan relies on | 3 runs of 300 random joins under sorts, groups and windows | No difference |
+| An online index build misses a change between its load and its repair | 24 builds of five kinds while two or three writers changed keys, each compared with the table | No difference |
+
+## Changes to existing fault tests
+
+| Change | As strict as before? |
+|---|---|
+| The simulator's stall bound excludes only pauses, page fetches and spills, not all time inside a transaction | Stricter. The later exception for spills is narrower than the original one, though it excuses every executing client while any writer allocates pages |
+| In 35% of the seeds with all faults, membership changes, and the budget is two lost nodes plus the next promotion | The limit is the documented one. But these seeds replace others, so a sweep needs about 1.5 times as many seeds for the same number with three lost disks |
+| In those seeds, the cluster recovers and settles before the check that survivors make progress | Weaker for them: none checks progress with two nodes down directly after the faults. M7 promises no more. The other seeds are unchanged |
+| New final checks: leaked pages, balance, erased segments, one membership per version, watched entries | Stricter |
+| `run_mutations.py` stops at the first failure, and allows a test 300 s instead of 120 s | Equal. A timeout counts as a detection, so the longer one is stricter |
+| The mutations of W5, V2, V5, V6, L2, L3, R1, R2, T1 and T2 were rewritten for the new code | Each removes the same clause. None was dropped. The 15 mutations of these rules, V5 and L3 aside, were run again and all were detected |
+| `EntriesAppliedAfterAGapDoNotCountAsCheckpoints` checked the size of the log instead of the data after a loss | Different, not stricter. It now checks both |
+| `MissedCommitTest` stalls the checkpoints | Stricter: they had masked the rule |
+| `LargeTransactionTest` waits for a large entry instead of any, with incompressible rows | Equal: the first entry is now a registration |
+| `EarlySpillTest`, `LogTest`, `VotingFenceTest` | Same assertions on new types |
+| `SendThreadTest` became `TcpStreamTest` | All five tests remain |
+| `OnlineIndexTest` needs 6 commits instead of 7; the rewrite test adds a column instead of dropping the key | The count only shows that the build had several steps. The rewrite hits three stages, but no longer changed the row keys, so that case is a test again |
+| `ContentionSplitTest` | Tests a new policy, so not comparable |
