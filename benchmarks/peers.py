@@ -7,6 +7,7 @@ microseconds. Run it under taskset, so that servers and clients share the same c
 
 import argparse
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -49,15 +50,15 @@ CASES = {
         Case("one-client", "freight", 1, warmup_seconds=1, seconds=3),
     ],
     "replicated": [
-        Case("freight", "freight", 48),
+        Case("freight", "freight", 48, warmup_seconds=6),
         Case("regional", "regional", 192),
         Case("regional-int", "regional", 192, "interactive"),
         Case("freight-int", "freight", 48, "interactive"),
         Case("hot", "hot", 6, warmup_seconds=1, seconds=4),
         Case("one-client", "freight", 1, warmup_seconds=1, seconds=3),
     ],
-    "unreplicated": [Case("freight", "freight", 48)],
-    "sharded": [Case("regional", "regional")],
+    "unreplicated": [Case("freight", "freight", 48, warmup_seconds=8)],
+    "sharded": [Case("regional", "regional", warmup_seconds=8)],
 }
 
 
@@ -86,6 +87,8 @@ class Database:
 
     def measure_cases(self) -> None:
         for case in CASES[self.system]:
+            if not re.fullmatch(self.options.cases, case.name):
+                continue
             run = json.loads(self.run_freight(
                 "run", f"--mix={case.mix}", f"--mode={case.mode}", f"--clients={case.client_count}",
                 f"--warmup={case.warmup_seconds}", f"--seconds={case.seconds}",
@@ -166,6 +169,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("peers", type=Path, help="the directory of postgresql.sh and common.sh")
     parser.add_argument("systems", nargs="+", choices=CASES)
     parser.add_argument("--quorate", default="build/release/quorate", help="the binary to measure")
+    parser.add_argument("--cases", default=".*", help="a regular expression for whole case names")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--scale", type=int, default=50)
     parser.add_argument("--base-port", type=int, default=7000, help="the first of 400 free ports")
