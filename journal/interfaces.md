@@ -35,6 +35,7 @@ figures below are again from a machine with a load average of 35 to 130.
 | Each step of an online build inserted all over the index, so every page was written many times | One sort and one load from a snapshot, then a second scan that repairs the rows that changed | 100,000 rows: 436-602 ms became 196-295 ms. 300,000: 1,413-1,741 became 672-1,057 |
 | A bulk load stopped every 16 MiB to commit its pages, in frames so large that a quarter of the writer's time went to page faults | Filled leaves leave in batches of 128 while the load continues, compressed with LZ4 | `pgbench -i -s 5`: 4.4-4.9 s became 3.8-4.5 s |
 | Each batch first waited for a commit that lists its pages | Page ids are listed 2,048 at a time, in advance | 3.8-4.5 s became 2.0-2.5 s |
+| A leaf counted as filled only if the new key became its high key. With long keys there is seldom room for that, so an index still left in one commit, and 60% of the writer's time was page faults. Zstandard, below, was tried before this was found | Any split of an ascending run counts | `CREATE INDEX` in the benchmark: 567-732 ms became 219-354 ms |
 | Adding a primary key sorted rows that were already in order | They are inserted at once while they are | That phase: 0.85-1.35 s became 0.74-0.77 s, at different loads |
 
 Zstandard level 1 instead of LZ4 was worse: 263-283 ms of writer CPU per index build against

@@ -110,7 +110,9 @@ void split_page(PageSource& source, TreeId tree, PageHandle page, SplitPoint poi
 
 void split_for_insertion(PageSource& source, TreeId tree, PageHandle page, std::string_view key) {
   SplitPoint point = choose_split_point(*page.image, key);
-  if (page.image->is_leaf() && page.id != tree && point.separator == key) {
+  const Page& image = *page.image;
+  if (image.is_leaf() && page.id != tree && point.separator <= key &&
+      is_ascending_insertion(image, image.find_lower_bound(key))) {
     source.report_filled_leaf(page.id);
   }
   split_page(source, tree, std::move(page), std::move(point));
