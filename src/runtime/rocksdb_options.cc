@@ -7,6 +7,7 @@
 #include <rocksdb/merge_operator.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <array>
 #include <cstdio>
@@ -99,7 +100,8 @@ rocksdb::Options create_rocksdb_options(KeyValueStore::MergeFunction merge,
   // A burst of write-back would delay the write-ahead log on the same device.
   options.bytes_per_sync = kMebibyte;
 
-  options.max_open_files = 1024;
+  // A terabyte is 16,000 files, and a read of one that is not open costs several more.
+  options.max_open_files = static_cast<int>(sysconf(_SC_OPEN_MAX) / 2);
   options.allow_fallocate = false;
   // The memtable is unused, but its size is the free space that RocksDB awaits after a full disk.
   options.write_buffer_size = kMebibyte;
