@@ -109,3 +109,60 @@ for over a second. `TcpStream::start_tls` now performs each step on the connecti
 waits in the request queue. After that, two bursts of 450 and one of 1,500 per writer ended no
 epoch. Opening the 9,000 connections took about 20 s, during which the load generators used 4 to 6
 cores each.
+
+## Loading 100 GB
+
+36 storage nodes of 2 cores and 24 GB of free disk, and six writers. The first attempt was abandoned
+after 17 minutes and 45% of the data. It found two faults that no smaller load had shown:
+
+- **Separators fell behind for good.** A writer posted 256 per transaction, and under bulk load a
+  commit takes 100 to 300 ms, while three `COPY` connections made up to 3,000 leaves a second. Every
+  batch then walked the unposted leaves, at 200,000 right links a second, and each separator needed
+  a page read once its leaf had been evicted. A `SELECT max()` did not finish in ten minutes.
+- **Two writers never caught up.** The log fetcher asked again after 10 to 160 ms, for entries of 2 to
+  4 MB that took longer than that to arrive. The duplicates filled the link. One writer lost 17
+  epochs. Timeouts now grow with the size of the replies.
+
+The second attempt had 4,096 separators per transaction, such timeouts, I/O threads, 8 cores per
+writer instead of 4, and two connections per region. It took 1,189 s with TLS and lost no epoch in
+the first minutes, which is when they were counted. The changes were not measured one by one, and the
+first two were later replaced by other code, with which the load was not repeated at this size.
+
+Regions that start on one empty table wait for each other. The first batch of each conflicts with
+the region before it, which keeps splitting their common leaf. Twelve regions of 100,000 rows took
+29 s, and one region 2.7 s.
+
+## Pacing batches
+
+With 36 storage nodes, a writer at 4,800 commits/s sent 17,000 frames a second, and its machine's
+tunnel took 1.3 cores. A batch closed whenever the loop was idle, and it is a frame to nearly every
+node. A minimum interval between batches was tried, one run each, in the order shown:
+
+| Interval | 102 GB, 36 nodes, closed loop: commits/s | Frames/s per writer | 12 nodes at 40,000/s: p50, ms | Frames/s per writer | 12 nodes, closed loop |
+|---|---|---|---|---|---|
+| None | 32,300 | 13,000–30,000 | 19–22 | 17,000–23,000 | 93,400 |
+| 1.5 ms | 37,200 | 18,000–23,000 | 18–19 | 10,000–11,000 | 110,800 |
+| 4 ms | 43,400, from the writers' counters | 15,000–17,000 | 17 | 6,000–8,000 | 91,900 |
+| **A quarter of the vote round trip** | Holds 40,000; drains a backlog at 44,000 | 16,000–27,000 | 15–16 | 10,000–15,000 | 102,700 |
+
+The writers' caches were 400 MB in the first three rows, and the 12-node database of those rows was
+only partly loaded. One writer lost two cores to steal time in several runs, the first row's included,
+so the gain in throughput is uncertain. The halving of frames is not, and waiting did not raise the
+median. A fixed interval would cost a loopback commit most of its latency, so it follows the round
+trip.
+
+## What did not help, and what is unexplained
+
+- **jemalloc with `background_thread` and a decay of 120 s**, to avoid page faults and TLB shootdowns:
+  99,900 and 102,900 commits/s against 96,200, 100,500 and 89,100, alternating. Not adopted.
+- **First touches of memory** take 21% of a cold writer's loop on these machines, until its cache is
+  full. Touching the cache's memory ahead of time was not tried.
+- **A storage node's resident memory** rose from 0.7 to 1.1 GB in 30 minutes, in both such runs, and
+  was 0.64 GB after a restart with a full block cache. Heap profiles three minutes apart showed 359 MB
+  live and a growth of 11 MB, all in buffers that come and go. The guess is fragmentation under
+  `thp:always`. A leak of a few bytes per commit is not excluded.
+- **Too few clients.** With 250 per region, 40,000/s and 50 ms of cache lag, the backlog after a
+  failover never drained, because each client has one transaction in flight. 600 per region were
+  enough.
+- **An idle storage node** sent 218, 571 and 2,119 frames a second among 6, 24 and 102, all progress
+  reports and probes. Gossip now slows with the node count, and the last figure is 581.
