@@ -110,3 +110,36 @@ tenants moved every cost together by up to 15%, so only the order of magnitude o
 - The loop is now about 85% busy, not saturated, and doubling the batch delay does not reduce any
   node's cost. So with 150 clients per writer the request queue often runs empty, and the latency of
   the vote round, the WAL and the client limits the rate together with the loop.
+
+## Where the time goes now
+
+`benchmarks/commit_cost.py`, 28 idle cores, scale 50, three alternating rounds. The later commit also has
+the [I/O threads](io-threads.md). The host took 32 s of CPU time from its first round, and 1 to 3 s from
+each of the others.
+
+| | `c63bd85` | `38b52ba` |
+|---|---|---|
+| Closed loop for 30 s, commits/s | 104,924; 100,406; 101,836 | 114,094; 133,061; 128,815 |
+| Its p99, ms | 24.0; 25.4; 24.4 | 22.7; 18.1; 19.1 |
+| Its maximum, ms | 77; 86; 110 | 87; 47; 77 |
+| Writer's loop, µs per commit | 56; 57; 57 | 47; 42; 42 |
+| Writer's other threads | 22; 23; 24 | 32; 29; 29 |
+| Storage loops | 41; 43; 43 | 35; 31; 31 |
+| WAL, page reads, checkpoints, compaction | 34; 34; 32 | 35; 26; 31 |
+| 80,000/s for 8 s, p99 ms | 25.5; 20.8; 36.9 | 18.9; 13.4; 13.5 |
+| 100,000/s for 8 s, p99 ms | 607; 525; 370 | 362; 85; 17.9 |
+
+The writer's loop is still 90% busy, at half of the roofline. Most of its 42 µs is one cache miss here and
+there, in about a hundred functions. Executing on several threads is the remaining large step, and has not
+been tried.
+
+## Stalls
+
+Nodes now log any event loop delay or WAL write of 50 ms or more. In the three rounds above, the last ten
+warnings of each were from the bulk load, except for one WAL write of 56 ms. No stall of 200 to 400 ms
+appeared, and the earlier ones remain unexplained; the rehashing and freeing of tables, which were
+suspected, did not show up.
+
+The open-loop runs with a p99 of hundreds of milliseconds are therefore a backlog, not a stall. They commit
+more than is offered, so the backlog is from the warm-up, probably from connecting and from the first
+page splits. At 100,000/s the writers have little capacity left to drain it.
