@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::uint32_t kDefaultCacheMb = 256;
 constexpr Duration kReadinessPollInterval = std::chrono::milliseconds(10);
+constexpr Duration kSpacePollInterval = std::chrono::milliseconds(500);
+constexpr std::uintmax_t kDefaultReservePercent = 15;
 constexpr Duration kDigestCallDuration = std::chrono::seconds(1);
 
 StorageOptions get_storage_options(const NodeEnvironment& environment) {
@@ -27,12 +29,14 @@ class StorageService final : public NodeService {
                  std::unique_ptr<KeyValueStore> store)
       : loop_(environment.loop),
         data_directory_(*environment.data_directory),
+        reserve_mb_(environment.config.disk_reserve_mb),
         disk_(std::move(disk)),
         store_(std::move(store)),
         node_(get_topology(environment.config), environment.node.id,
               get_storage_options(environment), loop_, environment.network, *disk_, *store_) {}
 
   Result<void> start() override {
+    poll_free_space();
     TRY(node_.start());
     if (data_directory_.is_new_volume()) finish_volume_creation();
     return {};
@@ -50,6 +54,7 @@ class StorageService final : public NodeService {
                                   {"copied_bytes_total", status.copied_bytes}},
                       .applied = status.applied,
                       .membership = node_.get_placement().get_membership()};
+    if (free_space_ != FreeSpace::kAmple) report.detail = "too little free space for more replicas";
     if (!status.is_ready) report.detail = "catching up with the other replicas";
     if (!status.incomplete_segments.empty() && status.copied_bytes > 0) {
       report.detail = fmt::format("copying {} segments, {} MiB so far",
@@ -84,6 +89,20 @@ class StorageService final : public NodeService {
     return std::move(*result);
   }
 
+  void poll_free_space() {
+    std::error_code error;
+    const auto space = std::filesystem::space(data_directory_.get_path(), error);
+    const std::uintmax_t reserve = reserve_mb_ ? std::uintmax_t{*reserve_mb_} << 20U
+                                               : space.capacity / 100 * kDefaultReservePercent;
+    if (error || space.available < reserve) {
+      free_space_ = FreeSpace::kBelowReserve;
+    } else {
+      free_space_ = space.available < 2 * reserve ? FreeSpace::kLow : FreeSpace::kAmple;
+    }
+    node_.set_free_space(free_space_);
+    loop_.schedule(kSpacePollInterval, [this] { poll_free_space(); });
+  }
+
   // Until the node has been ready once, a crash repeats the creation.
   void finish_volume_creation() {
     if (!node_.get_status().is_ready) {
@@ -96,6 +115,8 @@ class StorageService final : public NodeService {
 
   EventLoop& loop_;
   DataDirectory& data_directory_;
+  std::optional<std::uint32_t> reserve_mb_;
+  FreeSpace free_space_ = FreeSpace::kAmple;
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<KeyValueStore> store_;
   StorageNode node_;

@@ -65,6 +65,16 @@ struct Membership {
   bool operator==(const Membership&) const = default;
 };
 
+// A storage node's free disk space. Moves end at a lower level than they start, so that erasing the
+// partial copies does not start them again.
+enum class FreeSpace : std::uint8_t {
+  kAmple,
+  // The node becomes no learner.
+  kLow,
+  // The moves to it are cancelled.
+  kBelowReserve,
+};
+
 // The checksum tells apart the initial memberships of nodes that were configured differently.
 struct MembershipId {
   MembershipVersion version = 0;

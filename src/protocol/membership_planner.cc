@@ -22,7 +22,10 @@ class Planner {
       if (info.slot) continue;
       const State state = get_state(info.id);
       if (is_draining || state == State::kFailed) leaving_nodes_.insert(info.id);
-      if (!is_draining && state == State::kReady) targets_.at(info.zone).push_back(info.id);
+      if (!is_draining && state == State::kReady &&
+          health.at(info.id).free_space == FreeSpace::kAmple) {
+        targets_.at(info.zone).push_back(info.id);
+      }
     }
   }
 
@@ -94,13 +97,21 @@ class Planner {
     });
   }
 
+  [[nodiscard]] bool is_out_of_space(NodeId node) const {
+    return get_state(node) == State::kReady &&
+           health_.at(node).free_space == FreeSpace::kBelowReserve;
+  }
+
   void cancel_needless_move(ReplicaGroup& group) {
     if (!group.move) return;
     const NodeId source = get_source(group, *group.move);
     const NodeId learner = group.move->learner;
     const bool is_source_back =
         get_state(source) == State::kReady && !is_leaving(source) && is_overloaded(learner, source);
-    if (!is_leaving(learner) && !is_source_back && !is_blocking_repair(group, source)) return;
+    if (!is_leaving(learner) && !is_out_of_space(learner) && !is_source_back &&
+        !is_blocking_repair(group, source)) {
+      return;
+    }
     PROBE("membership.cancelled_move");
     shift_load(learner, source);
     sort_targets(group.move->replica_index / kReplicasPerZone);

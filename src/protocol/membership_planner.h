@@ -18,6 +18,7 @@ struct NodeHealth {
   };
 
   State state = State::kUnready;
+  FreeSpace free_space = FreeSpace::kAmple;
   // The segments that it stores and has not copied yet, in ascending order.
   std::vector<SegmentId> incomplete_segments;
 };

@@ -332,6 +332,7 @@ struct MemberStatus {
   // The rest describes a storage node; see StorageStatus.
   bool is_ready = false;
   bool is_disk_stalled = false;
+  FreeSpace free_space = FreeSpace::kAmple;
   std::vector<SegmentId> incomplete_segments;
 };
 

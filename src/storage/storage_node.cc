@@ -67,6 +67,7 @@ void StorageNode::tick() {
   context_.send_status({.info = context_.get_info(),
                         .is_ready = status.is_ready,
                         .is_disk_stalled = status.is_disk_stalled,
+                        .free_space = free_space_,
                         .incomplete_segments = std::move(status.incomplete_segments)});
 }
 

@@ -34,6 +34,8 @@ class StorageNode final : private MessageReceiver {
   // Fails if the WAL cannot be read. Recovery continues in the background.
   Result<void> start();
 
+  void set_free_space(FreeSpace free_space) { free_space_ = free_space; }
+
   [[nodiscard]] StorageStatus get_status() const;
   [[nodiscard]] const Placement& get_placement() const { return context_.get_placement(); }
 
@@ -61,6 +63,7 @@ class StorageNode final : private MessageReceiver {
   LogStore logs_;
   PageDatabase database_;
   PageScrubber scrubber_;
+  FreeSpace free_space_ = FreeSpace::kAmple;
   // Absent until database_ has opened and there is a membership.
   std::optional<SegmentReplica> segments_;
 };

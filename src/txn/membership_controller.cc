@@ -74,6 +74,7 @@ NodeHealth MembershipController::get_health(NodeId node) {
   }
   if (!is_recent(report) || !report.status.is_ready || report.status.is_disk_stalled) return {};
   return {.state = NodeHealth::State::kReady,
+          .free_space = report.status.free_space,
           .incomplete_segments = report.status.incomplete_segments};
 }
 

@@ -113,6 +113,25 @@ TEST_F(MembershipPlannerTest, RepairIsCancelledWhenTheNodeReturns) {
   EXPECT_THAT(count_groups({0, 3, 6}), Each(testing::AnyOf(10, 11)));
 }
 
+TEST_F(MembershipPlannerTest, RepairStopsBeforeItFillsADisk) {
+  create_volume(7, 16);
+  set_state(0, State::kFailed);
+  const auto set_free_space = [&](FreeSpace free_space) {
+    health_[NodeId{3}].free_space = health_[NodeId{6}].free_space = free_space;
+  };
+  set_free_space(FreeSpace::kLow);
+  EXPECT_FALSE(run_step());
+
+  set_free_space(FreeSpace::kAmple);
+  ASSERT_TRUE(run_step());
+  ASSERT_GT(count_moves(), 0);
+
+  set_free_space(FreeSpace::kBelowReserve);
+  ASSERT_TRUE(run_step());
+  EXPECT_EQ(count_moves(), 0);
+  EXPECT_EQ(count_groups({0}).front(), 11);
+}
+
 TEST_F(MembershipPlannerTest, LearnerIsPromotedOnlyWhereItIsCompleteAndItsPeersAreReady) {
   create_volume(6, 16);
   add_node(6);

@@ -27,6 +27,9 @@ constexpr Duration kStartTimeout = std::chrono::seconds(120);
 constexpr Duration kStorageGracePeriod = std::chrono::seconds(5);
 constexpr Duration kStopTimeout = std::chrono::seconds(10);
 
+// The default is a share of the disk, which here holds other things too.
+constexpr std::uint32_t kDiskReserveMb = 256;
+
 // Detects a conflict before the ports are recorded in the cluster file.
 Result<void> check_ports_are_free(const ClusterConfig& config) {
   EpollEventLoop loop;
@@ -54,6 +57,7 @@ Result<void> create_cluster(const ClusterDirectory& directory, const ClusterStar
   if (!options.uses_tls) config.tls_directory.reset();
   config.writer_cache_mb = options.cache_mb.value_or(get_default_writer_cache_mb(writer_count));
   config.replace_after_s = options.replace_after_s;
+  config.disk_reserve_mb = kDiskReserveMb;
   TRY(check_ports_are_free(config));
   for (const NodeConfig& node : get_nodes(config, NodeRole::kStorage)) {
     TRY(DataDirectory::create_volume(directory.get_data_directory(node)));
