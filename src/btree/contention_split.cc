@@ -40,8 +40,9 @@ std::vector<Change> find_changes(const Page& base, const Page& changed) {
 // moved entry as its insertion.
 std::optional<Change> find_single_change(const Page& base, const Page& changed) {
   if (!base.is_leaf() || !changed.is_leaf() ||
-      changed.get_right_sibling() != base.get_right_sibling())
+      changed.get_right_sibling() != base.get_right_sibling()) {
     return std::nullopt;
+  }
   const std::vector<Change> changes = find_changes(base, changed);
   if (changes.empty()) return std::nullopt;
   if (changes.front().position == changes.back().position) return changes.front();

@@ -50,8 +50,9 @@ Placement::Placement(Membership membership)
   for (auto& [segments, nodes] : nodes_by_segments) {
     for (GroupNodes& group : groups_) {
       const auto is_holder = [&](NodeId node) { return group.holders.test(get_node_index(node)); };
-      if (std::ranges::any_of(nodes, is_holder))
+      if (std::ranges::any_of(nodes, is_holder)) {
         group.class_indexes.push_back(node_classes_.size());
+      }
     }
     node_classes_.push_back(std::move(nodes));
   }

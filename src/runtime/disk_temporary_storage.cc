@@ -7,7 +7,6 @@
 #include <cstdlib>
 #include <optional>
 
-#include "runtime/fiber.h"
 #include "runtime/file.h"
 #include "runtime/worker_pool.h"
 
@@ -56,24 +55,6 @@ std::optional<std::string> read_cached_range(const UnlinkedFile& file, std::uint
   return bytes;
 }
 
-// Suspends the calling fiber until one of workers has run job, and returns the result of job.
-template <typename Job>
-std::invoke_result_t<Job> run_job(WorkerPool& workers, Job job) {
-  struct Call {
-    std::optional<std::invoke_result_t<Job>> result;
-    Waiter waiter;
-  };
-  const auto call = std::make_shared<Call>();
-  workers.submit(std::move(job), [call](std::invoke_result_t<Job> result) {
-    call->result = std::move(result);
-    call->waiter.notify();
-  });
-  while (!call->result) {
-    call->waiter.wait();
-  }
-  return std::move(*call->result);
-}
-
 class DiskTemporaryFile final : public TemporaryFile {
  public:
   DiskTemporaryFile(WorkerPool& workers, FileRef file)
@@ -89,7 +70,7 @@ class DiskTemporaryFile final : public TemporaryFile {
   }
 
   Result<void> write_bytes(std::uint64_t offset, std::string bytes) override {
-    return run_job(workers_, [file = file_, offset, bytes = std::move(bytes)] {
+    return workers_.call([file = file_, offset, bytes = std::move(bytes)] {
       return write_at_offset(file->descriptor, file->path, offset, bytes);
     });
   }
@@ -99,8 +80,7 @@ class DiskTemporaryFile final : public TemporaryFile {
     if (std::optional<std::string> bytes = read_cached_range(*file_, offset, size)) {
       return std::move(*bytes);
     }
-    return run_job(workers_,
-                   [file = file_, offset, size] { return read_range(*file, offset, size); });
+    return workers_.call([file = file_, offset, size] { return read_range(*file, offset, size); });
   }
 
  private:
@@ -114,7 +94,7 @@ class DiskTemporaryStorage final : public TemporaryStorage {
       : directory_(std::move(directory)), workers_(loop, kThreadCount, "temporary") {}
 
   Result<std::unique_ptr<TemporaryFile>> create_file() override {
-    FileRef file = TRY(run_job(workers_, [this] { return create_unlinked_file(directory_); }));
+    FileRef file = TRY(workers_.call([this] { return create_unlinked_file(directory_); }));
     return std::make_unique<DiskTemporaryFile>(workers_, std::move(file));
   }
 

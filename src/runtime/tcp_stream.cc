@@ -8,7 +8,8 @@
 namespace quorate {
 namespace {
 
-// Where a fiber waits for input. Shared with the tasks that wake it, which can outlive the stream.
+// The state of a fiber that waits for input. Shared with the tasks that wake it, which can outlive
+// the stream.
 struct ReadWaiter {
   Waiter waiter;
   // A client's read has passed the loop's request queue.

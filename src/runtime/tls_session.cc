@@ -94,8 +94,9 @@ Result<void> TlsSession::check_status(int status) {
   const int error = SSL_get_error(ssl_, status);
   if (error == SSL_ERROR_WANT_READ) return {};
   const char* const reason = ERR_reason_error_string(ERR_peek_last_error());
-  if (error == SSL_ERROR_ZERO_RETURN)
+  if (error == SSL_ERROR_ZERO_RETURN) {
     return make_error(ErrorCode::kConnectionFailure, "connection closed by peer");
+  }
   return make_error(ErrorCode::kConnectionFailure, "TLS: {}",
                     reason != nullptr ? reason : "unknown error");
 }

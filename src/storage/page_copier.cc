@@ -87,8 +87,9 @@ void PageCopier::handle(NodeId sender, const CopyPagesRequest& request) {
         if (!pages->empty()) reply.next_page = get_next_page(pages->back().page);
         for (CopiedPage& page : *pages) {
           reply.scanned_bytes += page.history.size();
-          if (has_changed_since(page.history, request.since))
+          if (has_changed_since(page.history, request.since)) {
             reply.pages.push_back(std::move(page));
+          }
         }
         context_.send(sender, std::move(reply));
       };

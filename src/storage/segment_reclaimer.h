@@ -8,8 +8,8 @@
 
 namespace quorate {
 
-// Erases the pages of the segments that this node no longer stores (M6). It looks at one segment
-// after another, for ever, so a crash leaves nothing behind.
+// Erases the pages of the segments that this node no longer stores (M6). It cycles through all
+// segments continuously, so a crash during an erase leaks no pages.
 class SegmentReclaimer {
  public:
   SegmentReclaimer(PageDatabase& database, absl::AnyInvocable<bool(SegmentId)> is_obsolete)
@@ -22,12 +22,14 @@ class SegmentReclaimer {
                          [this](const Result<std::vector<CopiedPage>>& pages) {
                            is_running_ = false;
                            next_page_ = PageId::kNone;
-                           if (pages && !pages->empty()) visit(get_segment(pages->front().page));
+                           if (pages && !pages->empty()) {
+                             erase_if_obsolete(get_segment(pages->front().page));
+                           }
                          });
   }
 
  private:
-  void visit(SegmentId segment) {
+  void erase_if_obsolete(SegmentId segment) {
     next_page_ = get_first_page(segment + 1);
     if (!is_obsolete_(segment)) return;
     PROBE("pages.erased_segment");

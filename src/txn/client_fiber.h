@@ -11,8 +11,6 @@ class ClientFiber {
  public:
   explicit ClientFiber(Writer& writer) : writer_(writer) {}
 
-  [[nodiscard]] const WaiterRef& get_waiter() const { return waiter_; }
-
   void set_interrupt(std::optional<Error> error);
 
   [[nodiscard]] Result<void> get_interrupt() const {

@@ -105,10 +105,6 @@ Result<void> finish_value(Type type, const ByteReader& reader, std::string_view&
 
 }  // namespace
 
-std::optional<std::size_t> get_fixed_stored_size(Type type) {
-  return get_fixed_scale(type) ? sizeof(std::int64_t) : get_fixed_width(type.id);
-}
-
 void append_stored(Type type, const Value& value, std::string& row) {
   if (get_fixed_width(type.id)) {
     append_fixed_width(type.id, value, row);
@@ -148,16 +144,6 @@ StoredValueDecoder::StoredValueDecoder(Type type) : type_(type) {
 Result<void> StoredValueDecoder::decode_any_value(std::string_view encoding, Value& value) const {
   value = TRY(read_stored(type_, encoding));
   return {};
-}
-
-Result<void> skip_stored(Type type, std::string_view& row) {
-  ByteReader reader(row);
-  if (const std::optional<std::size_t> size = get_fixed_stored_size(type)) {
-    reader.read_bytes(*size);
-  } else {
-    read_sized(reader);
-  }
-  return finish_value(type, reader, row);
 }
 
 }  // namespace quorate

@@ -21,15 +21,11 @@ namespace quorate {
 // No SmallDecimal has this coefficient.
 inline constexpr std::int64_t kNanCoefficient = std::numeric_limits<std::int64_t>::min();
 
-// Returns the size that every value of the type has, if there is one. numeric(p, s) with p <= 18
-// takes 8 bytes. Other values are a varint length followed by that many bytes.
-[[nodiscard]] std::optional<std::size_t> get_fixed_stored_size(Type type);
-
+// Fixed-width types and numeric(p, s) with p <= 18 have no length prefix (docs/types.md).
 void append_stored(Type type, const Value& value, std::string& row);
 
-// Both consume one value from the front of row, and fail with kDataCorrupted on malformed bytes.
+// Consumes one value from the front of row. Fails with kDataCorrupted on malformed bytes.
 Result<Value> read_stored(Type type, std::string_view& row);
-Result<void> skip_stored(Type type, std::string_view& row);
 
 // Like read_stored, for scans: it examines the type once, and decodes the common types inline.
 class StoredValueDecoder {

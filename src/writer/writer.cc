@@ -75,8 +75,9 @@ void Writer::handle_message(NodeId sender, std::string_view encoded) {
                         [&](SyncReply& reply) { sync_.handle(sender, reply); },
                         [&](PageReply& reply) { page_fetcher_.handle(reply); },
                         [&](TurnNotice& notice) {
-                          if (notice.attempt)
+                          if (notice.attempt) {
                             watcher_.watch_attempt(notice.author, *notice.attempt);
+                          }
                           observer_.handle(sender, notice);
                         },
                         [&](WatchReply& reply) { watcher_.handle(sender, std::move(reply)); },

@@ -72,8 +72,9 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
 
   // Returns the newest version of page, committed or undecided, if it is known.
   [[nodiscard]] std::optional<PageVersion> find_newest_version(PageId page) const {
-    if (const auto* const write = undecided_.find_newest_write(page))
+    if (const auto* const write = undecided_.find_newest_write(page)) {
       return write->page->base_version + 1;
+    }
     const CommittedPage* const committed = cache_.find_version(page);
     return committed == nullptr ? std::nullopt : std::optional(committed->version);
   }

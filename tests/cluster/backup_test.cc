@@ -132,14 +132,17 @@ TEST_F(BackupTest, BackupUnderLoadPassesTheFreightCheck) {
 
 TEST_F(BackupTest, ConnectionStringAndClusterFileLocateTheDatabase) {
   const std::vector<std::pair<std::string, std::string>> locations = {
-      {"--dsn", cluster_.get_dsn(1)}, {"--cluster-file", cluster_.get_directory() / "cluster.toml"}};
+      {"--dsn", cluster_.get_dsn(1)},
+      {"--cluster-file", cluster_.get_directory() / "cluster.toml"}};
   SqlClient client = connect_to(0);
   client.execute_checked("CREATE TABLE depots AS SELECT 'north' AS name");
   for (const auto& [option, location] : locations) {
     std::filesystem::remove(backup_file_);
-    ASSERT_TRUE(run_to_success({QUORATE_EXECUTABLE, "backup", option, location, "--output", backup_file_}));
+    ASSERT_TRUE(
+        run_to_success({QUORATE_EXECUTABLE, "backup", option, location, "--output", backup_file_}));
     client.execute_checked("DROP TABLE depots");
-    ASSERT_TRUE(run_to_success({QUORATE_EXECUTABLE, "restore", option, location, "--input", backup_file_}));
+    ASSERT_TRUE(
+        run_to_success({QUORATE_EXECUTABLE, "restore", option, location, "--input", backup_file_}));
     EXPECT_EQ(connect_to(2).execute("TABLE depots"), "north") << option;
   }
 }

@@ -97,8 +97,9 @@ Result<std::string> record_and_check(Scenario scenario, const ScenarioOptions& o
                                      LocalCluster& cluster, History& history) {
   FaultInjector faults(cluster, options.seed);
   std::vector<std::string> creation_options;
-  if (scenario.has_spare_nodes)
+  if (scenario.has_spare_nodes) {
     creation_options = {"--storage-nodes", "9", "--replace-after-s", "3"};
+  }
   if (options.uses_tls) creation_options.emplace_back("--tls");
   TRY(faults.start_cluster(options.writer_count, options.zone_round_trip_ms, options.cache_mb,
                            creation_options));

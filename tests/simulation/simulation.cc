@@ -119,8 +119,9 @@ Simulation::Simulation(const ClusterOptions& options, Dataset dataset)
     const Time end_time = get_scheduler().get_time() + kTransferInterval;
     if (envelope.get_if<CopyPagesReply>() != nullptr) copy_end_time_ = end_time;
     const MembershipVersion version = cluster_.get_placement().get_version();
-    if (std::exchange(membership_version_, version) != version)
+    if (std::exchange(membership_version_, version) != version) {
       move_end_time_ = get_scheduler().get_time() + kMoveInterval;
+    }
     const auto* const reply = envelope.get_if<PageReply>();
     if (reply != nullptr && reply->status == PageReplyStatus::kFound) fetch_end_time_ = end_time;
     const auto* const append = envelope.get_if<AppendRequest>();

@@ -118,15 +118,11 @@ TEST_F(EncodingTest, StoredValuesRoundTrip) {
   check_all_types([this](Type type, const std::vector<Value>& values) {
     for (const Value& value : std::span(values).subspan(1)) {
       const std::string column = encode_stored(type, value);
-      ASSERT_EQ(get_fixed_stored_size(type).value_or(column.size()), column.size());
       const std::string row = column + std::string(kNextColumn);
       std::string_view after_read = row;
-      std::string_view after_skip = row;
       std::string_view truncated = std::string_view(column).substr(0, column.size() - 1);
       ASSERT_EQ(format_text(type, read_stored(type, after_read).value()), format_text(type, value));
-      ASSERT_TRUE(skip_stored(type, after_skip));
       ASSERT_EQ(after_read, kNextColumn);
-      ASSERT_EQ(after_skip, kNextColumn);
       ASSERT_EQ(read_stored(type, truncated).error()->code, ErrorCode::kDataCorrupted);
     }
   });

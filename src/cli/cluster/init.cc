@@ -9,7 +9,7 @@
 namespace quorate {
 namespace {
 
-// Hands out the lowest ports above a base port that no node uses on the same host.
+// Allocates the lowest ports above a base port that no node uses on the same host.
 class PortAllocator {
  public:
   PortAllocator(std::uint32_t base_port, const std::vector<NodeConfig>& nodes)
@@ -35,8 +35,9 @@ class PortAllocator {
 
   Result<void> assign_ports(std::span<NodeConfig> nodes) {
     for (NodeConfig& node : nodes) {
-      if (node.role == NodeRole::kWriter)
+      if (node.role == NodeRole::kWriter) {
         node.sql_address = TRY(allocate_address(node.address.host));
+      }
     }
     for (NodeConfig& node : nodes) {
       node.address = TRY(allocate_address(node.address.host));

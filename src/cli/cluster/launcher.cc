@@ -104,7 +104,7 @@ Result<ClusterConfig> load_or_create_cluster(const ClusterDirectory& directory,
   return config;
 }
 
-// Starts those of some nodes that are down, and waits for them.
+// Starts each of the given nodes that is down, and waits until all are up.
 class Launcher {
  public:
   Launcher(const ClusterDirectory& directory, const ClusterConfig& config,

@@ -29,8 +29,9 @@ Result<void> commit_change(const ClusterConfig& config, const MembershipChange& 
 }
 
 Result<void> check_is_down(const ClusterStatus& status, const NodeConfig& node) {
-  if (std::ranges::find(status.nodes, node, &NodeStatus::node)->state == NodeState::kDown)
+  if (std::ranges::find(status.nodes, node, &NodeStatus::node)->state == NodeState::kDown) {
     return {};
+  }
   return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{} is running: stop it first",
                     node.name);
 }

@@ -203,8 +203,9 @@ Result<Expression> extract_grouping_call(const Clause& clause,
   auto call = std::ranges::find_if(calls, [&](const GroupingCall& earlier) {
     return are_equivalent(earlier.arguments, values);
   });
-  if (call == calls.end())
+  if (call == calls.end()) {
     call = calls.insert(call, {clause.state.allocate_slots(), std::move(values)});
+  }
   return make_expression(plan::SlotReference{call->slot}, {TypeId::kInt4});
 }
 
@@ -316,8 +317,9 @@ Result<Expression> bind_function_call(const Clause& clause, const ast::FunctionC
   TRY(check_schema(call.name));
   const std::string& name = call.name.name;
   if (call.window) return extract_window_call(clause, call, arguments);
-  if (call.is_within_group || is_aggregate_name(name))
+  if (call.is_within_group || is_aggregate_name(name)) {
     return extract_aggregate(clause, call, arguments);
+  }
   if (name == "grouping") return extract_grouping_call(clause, arguments);
   if (is_window_function_name(name)) {
     return make_error(ErrorCode::kWrongObjectType, "window function {} requires OVER", name);

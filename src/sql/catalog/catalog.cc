@@ -8,7 +8,7 @@
 namespace quorate {
 namespace {
 
-// Recognizes those that applications commonly read.
+// Recognizes only the system views that applications commonly read.
 bool is_postgres_system_view(std::string_view namespace_name, std::string_view name) {
   if (namespace_name == "information_schema") return true;
   return namespace_name != kUserNamespace &&

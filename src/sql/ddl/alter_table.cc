@@ -41,8 +41,9 @@ class TableAlteration {
       return {};
     }
     TRY(append_column(editor_, table_, definition));
-    if (definition.generation)
+    if (definition.generation) {
       TRY(define_generation(context_, table_, table_.columns.size() - 1, *definition.generation));
+    }
     TRY(fill_last_column());
     TRY(editor_.put_object(table_));
     return add_constraints(editor_, table_.id, action.elements.constraints,
@@ -85,8 +86,9 @@ class TableAlteration {
   Result<void> operator()(const ast::SetColumnDefault& action) {
     ColumnSchema& column = table_.columns[TRY(resolve_column(table_, action.column))];
     TRY(check_not_identity(column));
-    if (column.is_generated())
+    if (column.is_generated()) {
       return make_column_error(ErrorCode::kSyntaxError, column, "is a generated column");
+    }
     column.default_sql =
         action.value ? TRY(format_default(context_, column.type, *action.value)) : "";
     return editor_.put_object(table_);
@@ -219,8 +221,9 @@ class TableAlteration {
   }
 
   Result<const SequenceSchema*> get_identity_sequence(const ColumnSchema& column) const {
-    if (column.identity != IdentityKind::kNone)
+    if (column.identity != IdentityKind::kNone) {
       return find_default_sequence(editor_.get_catalog(), column);
+    }
     return make_column_error(ErrorCode::kObjectNotInPrerequisiteState, column,
                              "is not an identity column");
   }

@@ -167,8 +167,9 @@ Result<void> rename_enum(CatalogEditor& editor, const ast::RenameEnum& statement
   TRY(put_renamed_object(editor, schema.id, schema));
   for (const TableSchema* old_table : catalog.list_objects<TableSchema>()) {
     TableSchema table = *old_table;
-    if (TRY(rename_casts(table, statement.name, schema.name)))
+    if (TRY(rename_casts(table, statement.name, schema.name))) {
       TRY(editor.put_object(std::move(table)));
+    }
   }
   return {};
 }

@@ -28,7 +28,7 @@ Result<void> report_duplicate(StatementContext& context, const TableSchema& tabl
 // Each call is the body of one transaction, and may be executed again.
 class OnlineIndexBuild {
  public:
-  // How far stage 3 has come.
+  // The progress of stage 3.
   struct Position {
     std::string first_row_key;
     std::size_t loaded_entry_index = 0;

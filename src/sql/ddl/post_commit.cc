@@ -16,7 +16,7 @@ namespace quorate {
 namespace {
 
 // A repair conflicts with writes to its rows and index leaves, so steps start small and grow only
-// while they meet none.
+// while none conflicts.
 constexpr std::size_t kMinRepairsPerStep = 32;
 constexpr std::size_t kMaxRepairsPerStep = 4096;
 // Keeps the snapshot of a step recent.
@@ -89,8 +89,9 @@ class ConstraintTask {
                                                  *position, max_repair_count));
         return {};
       }));
-      if (execution_count == 1)
+      if (execution_count == 1) {
         max_repair_count = std::min(2 * max_repair_count, kMaxRepairsPerStep);
+      }
       position = std::move(next_position);
     }
     return {};

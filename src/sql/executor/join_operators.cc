@@ -35,7 +35,7 @@ class NestedLoopJoin final : public Operator {
   JoinMatcher matcher_;
 };
 
-// Hands its work to a MergeJoin if the right input does not fit in memory. A join without keys
+// Delegates to a MergeJoin if the right input does not fit in memory. A join without keys
 // reads the right rows in sequence, and so continues with rows that have spilled.
 class HashJoin final : public Operator {
  public:

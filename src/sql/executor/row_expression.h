@@ -24,7 +24,6 @@ class RowExpression {
   // row has one element for each column of the table.
   Result<Value> evaluate(StatementContext& context, std::span<const Value> row = {}) const;
 
-  [[nodiscard]] Type get_type() const { return expression_.type; }
   [[nodiscard]] bool is_volatile() const { return plan::is_volatile(expression_); }
 
   // Returns the referenced columns, as ascending indexes into TableSchema::columns.

@@ -303,8 +303,9 @@ std::string convert_value_to_text(const Node* node) {
 
 Result<std::optional<ast::DdlStatement>> convert_ddl_statement(const Node* node,
                                                                std::string_view statement_text) {
-  if (std::optional<ast::DdlStatement> statement = TRY(convert_enum_statement(node)))
+  if (std::optional<ast::DdlStatement> statement = TRY(convert_enum_statement(node))) {
     return statement;
+  }
   switch (get_tag(node)) {
     case T_CreateStmt:
       return convert_create_table(cast_node<CreateStmt>(node));

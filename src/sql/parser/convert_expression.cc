@@ -170,8 +170,9 @@ Result<Expression> convert_make_interval(const FuncCall& node, ast::FunctionCall
 }
 
 Result<Expression> convert_function_call(const FuncCall& node, int depth) {
-  if (node.agg_within_group && node.over != nullptr)
+  if (node.agg_within_group && node.over != nullptr) {
     return make_unsupported_error("OVER with WITHIN GROUP", node.location);
+  }
   if (node.func_variadic) return make_unsupported_error("VARIADIC", node.location);
   ast::FunctionCall call;
   call.name = TRY(convert_qualified_name(node.funcname, node.location));

@@ -58,10 +58,12 @@ Result<GroupingSets> convert_grouping_set(const GroupingSet& node,
 Result<GroupingSets> convert_element(const Node* node, std::vector<ast::Expression>& keys,
                                      int depth) {
   TRY(check_depth(++depth));
-  if (get_tag(node) == T_GroupingSet)
+  if (get_tag(node) == T_GroupingSet) {
     return convert_grouping_set(cast_node<GroupingSet>(node), keys, depth);
-  if (get_tag(node) == T_RowExpr)
+  }
+  if (get_tag(node) == T_RowExpr) {
     return convert_elements(cast_node<RowExpr>(node).args, keys, depth);
+  }
   keys.push_back(TRY(convert_expression(node, depth)));
   if (keys.size() > kMaxGroupingSetKeys) {
     return make_error(ErrorCode::kStatementTooComplex, "grouping sets have more than {} keys",

@@ -38,8 +38,8 @@ struct CommonTable {
 }  // namespace plan
 
 // An immutable statement that any number of executions can share. It points into the Catalog that
-// it was planned with, which must outlive it.  Settings affect only the values of its
-// date and time literals.
+// it was planned with, which must outlive it. Settings affect only the values of its date and time
+// literals.
 struct Plan {
   // Under EXPLAIN, the explained command.
   QueryCommand command = QueryCommand::kSelect;

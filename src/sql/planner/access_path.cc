@@ -253,8 +253,9 @@ class OrderMatcher {
     const IndexColumn& column = index.columns[position];
     if (!column.expression) return scan_.first_slot + column.column_index;
     for (const plan::Assignment* key : request_.computed_keys) {
-      if (is_equivalent(key->value, find_bound_index(scan_, index)->keys[position]))
+      if (is_equivalent(key->value, find_bound_index(scan_, index)->keys[position])) {
         return key->slot;
+      }
     }
     return std::nullopt;
   }
@@ -337,8 +338,9 @@ AccessPath choose_access_path(const TableScan& scan, const ConjunctList& conjunc
   const ConditionList conditions = find_conditions(scan, conjuncts);
   std::vector<Alternatives> disjunctions;
   for (const Expression* conjunct : conjuncts) {
-    if (conjunct->is(plan::Construct::kOr))
+    if (conjunct->is(plan::Construct::kOr)) {
       disjunctions.push_back(find_alternatives(scan, *conjunct));
+    }
   }
   absl::InlinedVector<AccessPath, 2> paths;
   // The result is the same on every path, and the most selective one gives the best estimate.

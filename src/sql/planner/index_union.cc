@@ -62,9 +62,9 @@ std::optional<IndexUnion> plan_index_union(const plan::TableScan& scan,
   // The fewer rows match, the further an ordered scan runs before it reaches a limit.
   const double row_count = best->estimate.row_count;
   const Estimate ordered = choose_access_path(scan, conjuncts, order, row_count).estimate;
-  const bool is_slower =
+  const bool is_ordered_scan_cheaper =
       ordered.is_ordered && ordered.cost <= max_cost + kSortCostPerRow * row_count;
-  return is_slower ? std::nullopt : std::move(best);
+  return is_ordered_scan_cheaper ? std::nullopt : std::move(best);
 }
 
 }  // namespace quorate::planner

@@ -140,8 +140,9 @@ class ScriptBuilder {
     for (const ColumnSchema& column : table.columns) {
       std::string& element = elements.emplace_back(
           fmt::format("{} {}", quote_identifier(column.name), format_type(catalog_, column.type)));
-      if (column.is_generated())
+      if (column.is_generated()) {
         element += fmt::format(" GENERATED ALWAYS AS ({}) STORED", column.generation_sql);
+      }
       if (column.is_not_null) element += " NOT NULL";
       if (column.identity != IdentityKind::kNone) element += TRY(format_identity(column));
     }

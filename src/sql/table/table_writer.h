@@ -37,9 +37,6 @@ class TableWriter {
                                                         const IndexSchema& index,
                                                         std::span<const Value> row);
 
-  // Returns the StoredRow::key of the row last inserted or updated.
-  [[nodiscard]] std::string_view get_written_key() const { return row_key_; }
-
  private:
   enum class FieldSource : std::uint8_t { kKey, kOldRow, kNewRow };
 

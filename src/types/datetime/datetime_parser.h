@@ -9,8 +9,8 @@
 
 namespace quorate {
 
-// Parses a date, time, timestamp or timestamptz . Accepts the spellings listed
-// in docs/types.md, each with the meaning that it has in PostgreSQL.
+// Parses a date, time, timestamp or timestamptz. Accepts the spellings listed in docs/types.md,
+// each with the meaning that it has in PostgreSQL.
 Result<std::int64_t> parse_datetime(TypeId type, std::string_view text,
                                     const EvaluationContext& context);
 

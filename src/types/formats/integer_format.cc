@@ -72,8 +72,10 @@ Result<std::int64_t> parse_object_name(TypeId type, std::string_view text,
   }
   if (type == TypeId::kRegtype) {
     Result<std::int64_t> oid = parse_type_name(text);
-    if (oid || oid.error()->code != ErrorCode::kUndefinedObject || context.object_names == nullptr)
+    if (oid || oid.error()->code != ErrorCode::kUndefinedObject ||
+        context.object_names == nullptr) {
       return oid;
+    }
   }
   if (context.object_names == nullptr) return make_syntax_error(type, text);
   return TRY(context.object_names->resolve_oid(type, text));

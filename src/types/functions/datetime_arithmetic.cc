@@ -70,8 +70,9 @@ std::optional<bool> test_overlap(Instant start, Instant end, Instant other_start
   if (!other_start || (other_end && *other_end < *other_start)) std::swap(other_start, other_end);
   if (!start || !other_start) return std::nullopt;
   const Instant earlier_end = *start < *other_start ? end : other_end;
-  if (*start != *other_start && earlier_end && std::max(*start, *other_start) < *earlier_end)
+  if (*start != *other_start && earlier_end && std::max(*start, *other_start) < *earlier_end) {
     return true;
+  }
   if (!end || !other_end) return std::nullopt;
   return *start == *other_start;
 }

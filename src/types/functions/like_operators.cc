@@ -17,8 +17,9 @@ constexpr std::size_t kStepLimitPerByte = 8;
 // Skips the positions of text at which a pattern that starts with first_byte cannot match. In
 // UTF-8, the first byte of a character occurs only at the start of one.
 void skip_to_literal(TextScanner& text, char first_byte) {
-  if (first_byte != '_' && first_byte != '\\')
+  if (first_byte != '_' && first_byte != '\\') {
     text.take_bytes(text.get_remainder().find(first_byte));
+  }
 }
 
 // Only the latest % needs backtracking: it can match whatever an earlier one would have.

@@ -109,8 +109,9 @@ Result<void> SimulatedKeyValueStore::execute_write(absl::AnyInvocable<void(Batch
     entry.values.push_back(std::move(update.entry.value));
     entry.has_merge_operand = update.is_merge;
     if (update.is_eager) entry = {.values = {merge_values(merge_, entry.values)}};
-    if (entry.has_merge_operand && random_.draw_bool(kMergeProbability))
+    if (entry.has_merge_operand && random_.draw_bool(kMergeProbability)) {
       merge_random_run(entry.values);
+    }
   }
   return {};
 }

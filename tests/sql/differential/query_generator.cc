@@ -223,8 +223,9 @@ std::string QueryGenerator::generate_select(const Columns& outer, int column_cou
   std::ranges::generate(keys, [&] { return choose_string(local); });
   std::string grouping = fmt::to_string(fmt::join(keys, ", "));
   const bool has_sets = !keys.empty() && is_chosen(25);
-  if (has_sets)
+  if (has_sets) {
     grouping = fmt::format("{} ({})", choose_string({"ROLLUP", "CUBE", "GROUPING SETS"}), grouping);
+  }
   const auto generate_item = [&] {
     if (has_sets && is_chosen(15)) return fmt::format("GROUPING({})", choose_string(keys));
     // A subquery cannot read a key of a grouping set.
