@@ -1,8 +1,5 @@
 #include "txn/page_transaction.h"
 
-#include <ranges>
-
-#include "base/probe.h"
 #include "btree/search.h"
 #include "btree/tree_cursor.h"
 #include "btree/update.h"
@@ -15,13 +12,6 @@ namespace {
 // allocated are spilled.
 constexpr std::size_t kMaxPageCount = 262'144;
 constexpr std::size_t kMaxRedoBytes = std::size_t{96} << 20U;
-constexpr std::size_t kPagesPerSpillAttempt = 256;
-// Filled leaves are spilled this many times as often as other pages, which may change again.
-constexpr std::size_t kFilledLeafSpillRate = 16;
-
-Failure make_spill_error() {
-  return make_error(ErrorCode::kUnavailable, "could not store the pages of a large transaction");
-}
 
 }  // namespace
 
@@ -55,21 +45,17 @@ PageTransaction::PageTransaction(Writer& writer, ClientFiber& fiber, Maintenance
     : writer_(writer),
       fiber_(fiber),
       maintenance_(maintenance),
-      spills_(spills),
       is_serializable_(is_serializable),
       start_time_(writer.get_context().get_time()),
       recovery_count_(writer.get_recovery_count()),
       cache_generation_(writer.get_cache().get_generation()),
       schema_version_(writer.get_schema().get_version()),
       view_(writer, fiber, visibility),
-      next_spill_page_count_(spills.get_spill_page_count()) {
+      spiller_(writer, fiber, view_, buffer_, spills) {
   fiber.start_time_slice();
 }
 
 PageTransaction::~PageTransaction() {
-  for (const auto& [generation, witness] : spill_witnesses_) {
-    spills_.release_witness(witness);
-  }
   if (writer_.get_cache().get_generation() != cache_generation_) return;
   for (const PageId page : pinned_pages_) {
     writer_.get_cache().unpin(page);
@@ -79,7 +65,7 @@ PageTransaction::~PageTransaction() {
 // --- Transaction ---
 
 Result<void> PageTransaction::check_for_interrupt() {
-  if (fiber_.yield_if_due()) is_long_ = true;
+  if (fiber_.yield_if_due()) has_yielded_ = true;
   return fiber_.get_interrupt();
 }
 
@@ -161,7 +147,7 @@ Result<void> PageTransaction::restructure(TreeId tree,
 }
 
 void PageTransaction::observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode mode) {
-  if (private_pages_.contains(leaf.id)) return;
+  if (spiller_.is_private(leaf.id)) return;
   if (mode == ReadMode::kExclusive) lock_page(tree, leaf);
   if ((mode == ReadMode::kValidated || is_serializable_) && buffer_.validate_page(tree, leaf)) {
     pin_page(leaf.id);
@@ -181,100 +167,7 @@ Result<void> PageTransaction::finish_write() {
     unposted_splits_.pop_back();
     TRY(post_separator(*this, split));
   }
-  if (buffer_.get_page_count() >= next_spill_page_count_) {
-    TRY(spill_private_pages([](PageId) { return true; }));
-    next_spill_page_count_ = buffer_.get_page_count() + spills_.get_spill_page_count();
-  } else if (filled_leaves_.size() * kFilledLeafSpillRate >= spills_.get_spill_page_count()) {
-    TRY(spill_private_pages([this](PageId page) { return filled_leaves_.contains(page); }));
-  }
-  return {};
-}
-
-// Commits the pages that this transaction allocated ahead of it. Nothing refers to them until it
-// commits, so that is invisible, and a bulk load needs neither much memory nor a huge log entry.
-Result<void> PageTransaction::spill_private_pages(absl::FunctionRef<bool(PageId)> is_selected) {
-  // A rollback makes the pages allocated since the last savepoint unreachable, but restores others.
-  const std::uint64_t generation = buffer_.get_savepoint_generation();
-  const auto witness = spill_witnesses_.find(generation);
-  std::vector<PageAccess> pages = buffer_.take_pages([&](PageId page) {
-    const auto allocation = private_pages_.find(page);
-    return allocation != private_pages_.end() &&
-           allocation->second.savepoint_generation == generation &&
-           (witness == spill_witnesses_.end() || witness->second != page) && is_selected(page);
-  });
-  filled_leaves_.clear();
-  is_long_ = true;
-  Result<void> result = register_spill(pages);
-  for (std::span rest = pages; result && !rest.empty();) {
-    const std::span batch = rest.first(std::min(rest.size(), kPagesPerSpillAttempt));
-    rest = rest.subspan(batch.size());
-    result = submit_spill(batch);
-  }
-  has_lost_pages_ |= !result;
-  return result;
-}
-
-Result<void> PageTransaction::register_spill(const std::vector<PageAccess>& pages) {
-  std::vector<PageId> new_pages;
-  for (const PageAccess& access : pages) {
-    if (!std::exchange(private_pages_[access.page].is_registered, true)) {
-      new_pages.push_back(access.page);
-    }
-  }
-  if (new_pages.empty()) return {};
-  TreeId& witness = spill_witnesses_[buffer_.get_savepoint_generation()];
-  if (witness == PageId::kNone) {
-    PageHandle root = allocate_page();
-    witness = root.id;
-    edit_page(std::move(root)).apply(FormatPage());
-    TRY(store_entry(*this, witness, "", "", OnExistingKey::kReplace));
-  }
-  // Doubles the pages of the transaction, so that a small one leaves few ids unused.
-  reserved_pages_.resize(std::min(private_pages_.size(), spills_.get_spill_page_count()));
-  for (PageId& page : std::views::reverse(reserved_pages_)) {
-    page = new_pages.emplace_back(writer_.allocate_page());
-  }
-  reservation_generation_ = buffer_.get_savepoint_generation();
-  if (!spills_.register_pages(witness, new_pages)) return make_spill_error();
-  return {};
-}
-
-Result<void> PageTransaction::submit_spill(std::span<PageAccess> pages) {
-  PROBE("txn.spilled_pages");
-  const auto attempt = std::make_shared<Attempt>();
-  for (PageAccess& access : pages) {
-    // Each byte is sent to every replica twice, and to every writer.
-    compress_redo(access.redo);
-    attempt->pages.push_back(std::move(access));
-  }
-  TRY(wait_for_spill());
-  if (writer_.get_recovery_count() != recovery_count_) return view_.request_restart();
-  pending_spill_ = attempt;
-  writer_.submit(attempt);
-  return {};
-}
-
-Result<void> PageTransaction::wait_for_spill() {
-  const AttemptRef attempt = std::exchange(pending_spill_, nullptr);
-  if (!attempt) return {};
-  fiber_.wait_until(attempt->on_settled, [&] { return attempt->is_settled(); });
-  if (attempt->state == AttemptState::kCommitted) return {};
-  has_lost_pages_ = true;
-  if (attempt->abort_reason && attempt->abort_reason->cause != AbortCause::kNoQuorum) {
-    return view_.request_restart();
-  }
-  return make_spill_error();
-}
-
-Result<PageHandle> PageTransaction::read_spilled_page(PageId id) {
-  TRY(wait_for_spill());
-  // A rollback to a savepoint ends the error of a spill, but not the loss of its earlier pages.
-  if (has_lost_pages_) return view_.request_restart();
-  PageHandle page = TRY(view_.read_newest_page(id));
-  // Once the epoch has ended, any writer may free the page.
-  if (writer_.get_recovery_count() != recovery_count_) return view_.request_restart();
-  page.is_committed = false;
-  return page;
+  return spiller_.spill_if_due(*this);
 }
 
 // --- PageSource ---
@@ -284,7 +177,7 @@ Result<PageHandle> PageTransaction::read_page(PageId id) {
   if (access != nullptr && access->kind == RecordKind::kWrite) {
     return PageHandle{.id = id, .version = access->base_version, .image = access->image};
   }
-  return private_pages_.contains(id) ? read_spilled_page(id) : view_.read_page(id);
+  return spiller_.is_private(id) ? spiller_.read_spilled_page(id) : view_.read_page(id);
 }
 
 void PageTransaction::prefetch_pages(std::span<const PageId> ids) {
@@ -295,7 +188,7 @@ void PageTransaction::prefetch_pages(std::span<const PageId> ids) {
 }
 
 void PageTransaction::lock_page(TreeId tree, const PageHandle& page) {
-  const bool is_private = private_pages_.contains(page.id);
+  const bool is_private = spiller_.is_private(page.id);
   if (buffer_.lock_page(tree, page, is_private) && !is_private) pin_page(page.id);
 }
 
@@ -313,26 +206,17 @@ PageEditor PageTransaction::edit_page(PageHandle handle) {
 }
 
 PageHandle PageTransaction::allocate_page() {
-  const std::uint64_t generation = buffer_.get_savepoint_generation();
-  const bool is_reserved = !reserved_pages_.empty() && reservation_generation_ == generation;
-  const PageId id = is_reserved ? reserved_pages_.back() : writer_.allocate_page();
-  if (is_reserved) reserved_pages_.pop_back();
-  private_pages_.emplace(id, Allocation{generation, is_reserved});
-  return {.id = id, .image = create_empty_page()};
+  return {.id = spiller_.allocate_page(), .image = create_empty_page()};
 }
 
 void PageTransaction::report_split(Separator separator) {
   const PageAccess* const root = buffer_.find_access(separator.tree);
-  if (private_pages_.contains(separator.tree) ||
+  if (spiller_.is_private(separator.tree) ||
       (root != nullptr && root->kind == RecordKind::kWrite)) {
     unposted_splits_.push_back(std::move(separator));
   } else {
     buffer_.add_split(std::move(separator));
   }
-}
-
-void PageTransaction::report_filled_leaf(PageId leaf) {
-  if (private_pages_.contains(leaf)) filled_leaves_.insert(leaf);
 }
 
 void PageTransaction::report_underfull_leaf(TreeId tree, PageId leaf, std::string_view key) {
@@ -342,8 +226,8 @@ void PageTransaction::report_underfull_leaf(TreeId tree, PageId leaf, std::strin
 // --- Binding ---
 
 Result<AttemptRef> PageTransaction::bind() {
-  // find_conflict reports a failure, as has_lost_pages_.
-  static_cast<void>(wait_for_spill());
+  // find_conflict reports a failure through has_lost_pages.
+  static_cast<void>(spiller_.wait_for_spill());
   auto attempt = std::make_shared<Attempt>();
   if (view_.is_speculative()) {
     std::ranges::copy_if(
@@ -365,7 +249,7 @@ Result<AttemptRef> PageTransaction::bind() {
 }
 
 std::optional<AbortReason> PageTransaction::find_conflict(const Attempt& attempt) const {
-  if (writer_.get_recovery_count() != recovery_count_ || has_lost_pages_) {
+  if (writer_.get_recovery_count() != recovery_count_ || spiller_.has_lost_pages()) {
     return AbortReason{.cause = AbortCause::kWriterRecovered};
   }
   const auto is_aborted = [](const AttemptRef& other) {

@@ -1,13 +1,8 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
-
-#include <map>
-
 #include "txn/maintenance_queue.h"
+#include "txn/page_spiller.h"
 #include "txn/read_view.h"
-#include "txn/spill_registry.h"
 #include "txn/write_buffer.h"
 
 namespace quorate {
@@ -45,7 +40,7 @@ class PageTransaction final : public Transaction, private PageSource {
   // Keeps other transactions from reading this one's pages while it is undecided.
   void hide_until_committed() { is_hidden_ = true; }
 
-  void disable_spilling() { next_spill_page_count_ = std::numeric_limits<std::size_t>::max(); }
+  void disable_spilling() { spiller_.disable_spilling(); }
 
   [[nodiscard]] ReadView& get_view() { return view_; }
   [[nodiscard]] const std::vector<Separator>& get_splits() const { return buffer_.get_splits(); }
@@ -53,8 +48,8 @@ class PageTransaction final : public Transaction, private PageSource {
 
   [[nodiscard]] bool has_pages() const { return !buffer_.is_empty(); }
 
-  // Returns whether the execution outlasted a time slice.
-  [[nodiscard]] bool is_long() const { return is_long_; }
+  // Returns whether the execution outlasted a time slice or spilled pages.
+  [[nodiscard]] bool is_long() const { return has_yielded_ || spiller_.has_spilled(); }
 
   // Ends the execution. Returns its attempt, with abort_reason set if it cannot be submitted (W1,
   // C1). Fails with kProgramLimitExceeded.
@@ -63,18 +58,12 @@ class PageTransaction final : public Transaction, private PageSource {
  private:
   class RangeCursor;
 
-  struct Allocation {
-    std::uint64_t savepoint_generation = 0;
-    // The SpillRegistry lists the page.
-    bool is_registered = false;
-  };
-
   Result<PageHandle> read_page(PageId id) override;
   void prefetch_pages(std::span<const PageId> ids) override;
   PageEditor edit_page(PageHandle handle) override;
   PageHandle allocate_page() override;
   void report_split(Separator separator) override;
-  void report_filled_leaf(PageId leaf) override;
+  void report_filled_leaf(PageId leaf) override { spiller_.record_filled_leaf(leaf); }
   void report_missing_separator(Separator separator) override {
     buffer_.add_shortcut(separator);
     // An undecided leaf can lead to spilled pages, which are committed but not part of the tree.
@@ -88,11 +77,6 @@ class PageTransaction final : public Transaction, private PageSource {
 
   Result<void> begin_operation(TreeId tree);
   Result<void> finish_write();
-  Result<void> spill_private_pages(absl::FunctionRef<bool(PageId)> is_selected);
-  Result<void> register_spill(const std::vector<PageAccess>& pages);
-  Result<void> submit_spill(std::span<PageAccess> pages);
-  Result<void> wait_for_spill();
-  Result<PageHandle> read_spilled_page(PageId id);
   void observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode mode);
   Result<void> observe_key(TreeId tree, std::string_view key);
   void lock_page(TreeId tree, const PageHandle& page);
@@ -102,7 +86,6 @@ class PageTransaction final : public Transaction, private PageSource {
   Writer& writer_;
   ClientFiber& fiber_;
   MaintenanceQueue& maintenance_;
-  SpillRegistry& spills_;
   bool is_serializable_;
   MonotonicTime start_time_;
   std::uint64_t recovery_count_;
@@ -110,32 +93,18 @@ class PageTransaction final : public Transaction, private PageSource {
   std::uint64_t schema_version_;
   ReadView view_;
   WriteBuffer buffer_;
+  PageSpiller spiller_;
 
   // The tree of the running operation.
   TreeId tree_ = PageId::kNone;
   // Keeps the result of get valid.
   PageRef last_leaf_;
   absl::InlinedVector<PageId, 4> pinned_pages_;
-  // The pages that this transaction allocated.
-  absl::flat_hash_map<PageId, Allocation> private_pages_;
-  // Unused ids that are listed with the witness of reservation_generation_, so that spilling their
-  // pages need not wait for another commit. The last one is used first.
-  std::vector<PageId> reserved_pages_;
-  std::uint64_t reservation_generation_ = 0;
   // Splits in trees whose root this transaction has written, to be added to their parents by
   // itself.
   std::vector<Separator> unposted_splits_;
-  // By savepoint generation, because a rollback undoes whole generations. See SpillRegistry.
-  std::map<std::uint64_t, TreeId> spill_witnesses_;
-  std::size_t next_spill_page_count_;
-  // The private leaves that report_filled_leaf has named since the last spill.
-  absl::flat_hash_set<PageId> filled_leaves_;
-  // The spill that is being committed while this transaction continues.
-  AttemptRef pending_spill_;
-  bool is_long_ = false;
+  bool has_yielded_ = false;
   bool is_hidden_ = false;
-  // A spill failed, so the transaction cannot commit even after a rollback to a savepoint.
-  bool has_lost_pages_ = false;
 };
 
 }  // namespace quorate

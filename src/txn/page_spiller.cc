@@ -1,0 +1,142 @@
+#include "txn/page_spiller.h"
+
+#include <ranges>
+
+#include "base/probe.h"
+#include "btree/update.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kPagesPerSpillAttempt = 256;
+// Filled leaves are spilled this many times as often as other pages, which may change again.
+constexpr std::size_t kFilledLeafSpillRate = 16;
+
+Failure make_spill_error() {
+  return make_error(ErrorCode::kUnavailable, "could not store the pages of a large transaction");
+}
+
+}  // namespace
+
+PageSpiller::PageSpiller(Writer& writer, ClientFiber& fiber, ReadView& view, WriteBuffer& buffer,
+                         SpillRegistry& registry)
+    : writer_(writer),
+      fiber_(fiber),
+      view_(view),
+      buffer_(buffer),
+      registry_(registry),
+      recovery_count_(writer.get_recovery_count()),
+      next_spill_page_count_(registry.get_spill_page_count()) {}
+
+PageSpiller::~PageSpiller() {
+  for (const auto& [generation, witness] : witnesses_) {
+    registry_.release_witness(witness);
+  }
+}
+
+PageId PageSpiller::allocate_page() {
+  const std::uint64_t generation = buffer_.get_savepoint_generation();
+  const bool is_reserved = !reserved_pages_.empty() && reservation_generation_ == generation;
+  const PageId id = is_reserved ? reserved_pages_.back() : writer_.allocate_page();
+  if (is_reserved) reserved_pages_.pop_back();
+  allocations_.emplace(id, Allocation{generation, is_reserved});
+  return id;
+}
+
+Result<void> PageSpiller::spill_if_due(PageSource& source) {
+  if (buffer_.get_page_count() >= next_spill_page_count_) {
+    TRY(spill_pages(source, [](PageId) { return true; }));
+    next_spill_page_count_ = buffer_.get_page_count() + registry_.get_spill_page_count();
+  } else if (filled_leaves_.size() * kFilledLeafSpillRate >= registry_.get_spill_page_count()) {
+    TRY(spill_pages(source, [this](PageId page) { return filled_leaves_.contains(page); }));
+  }
+  return {};
+}
+
+Result<void> PageSpiller::spill_pages(PageSource& source,
+                                      absl::FunctionRef<bool(PageId)> is_selected) {
+  // A rollback makes the pages allocated since the last savepoint unreachable, but restores others.
+  const std::uint64_t generation = buffer_.get_savepoint_generation();
+  const auto witness = witnesses_.find(generation);
+  std::vector<PageAccess> pages = buffer_.take_pages([&](PageId page) {
+    const auto allocation = allocations_.find(page);
+    return allocation != allocations_.end() &&
+           allocation->second.savepoint_generation == generation &&
+           (witness == witnesses_.end() || witness->second != page) && is_selected(page);
+  });
+  filled_leaves_.clear();
+  has_spilled_ = true;
+  Result<void> result = register_pages(source, pages);
+  for (std::span rest = pages; result && !rest.empty();) {
+    const std::span batch = rest.first(std::min(rest.size(), kPagesPerSpillAttempt));
+    rest = rest.subspan(batch.size());
+    result = submit_pages(batch);
+  }
+  has_lost_pages_ |= !result;
+  return result;
+}
+
+Result<void> PageSpiller::register_pages(PageSource& source, const std::vector<PageAccess>& pages) {
+  std::vector<PageId> new_pages;
+  for (const PageAccess& access : pages) {
+    if (!std::exchange(allocations_[access.page].is_registered, true)) {
+      new_pages.push_back(access.page);
+    }
+  }
+  if (new_pages.empty()) return {};
+  TreeId& witness = witnesses_[buffer_.get_savepoint_generation()];
+  if (witness == PageId::kNone) {
+    PageHandle root = source.allocate_page();
+    witness = root.id;
+    source.edit_page(std::move(root)).apply(FormatPage());
+    TRY(store_entry(source, witness, "", "", OnExistingKey::kReplace));
+  }
+  // Doubles the pages of the transaction, so that a small one leaves few ids unused.
+  reserved_pages_.resize(std::min(allocations_.size(), registry_.get_spill_page_count()));
+  for (PageId& page : std::views::reverse(reserved_pages_)) {
+    page = new_pages.emplace_back(writer_.allocate_page());
+  }
+  reservation_generation_ = buffer_.get_savepoint_generation();
+  if (!registry_.register_pages(witness, new_pages)) return make_spill_error();
+  return {};
+}
+
+Result<void> PageSpiller::submit_pages(std::span<PageAccess> pages) {
+  PROBE("txn.spilled_pages");
+  const auto attempt = std::make_shared<Attempt>();
+  for (PageAccess& access : pages) {
+    // Each byte is sent to every replica twice, and to every writer.
+    compress_redo(access.redo);
+    attempt->pages.push_back(std::move(access));
+  }
+  TRY(wait_for_spill());
+  if (writer_.get_recovery_count() != recovery_count_) return view_.request_restart();
+  pending_spill_ = attempt;
+  writer_.submit(attempt);
+  return {};
+}
+
+Result<void> PageSpiller::wait_for_spill() {
+  const AttemptRef attempt = std::exchange(pending_spill_, nullptr);
+  if (!attempt) return {};
+  fiber_.wait_until(attempt->on_settled, [&] { return attempt->is_settled(); });
+  if (attempt->state == AttemptState::kCommitted) return {};
+  has_lost_pages_ = true;
+  if (attempt->abort_reason && attempt->abort_reason->cause != AbortCause::kNoQuorum) {
+    return view_.request_restart();
+  }
+  return make_spill_error();
+}
+
+Result<PageHandle> PageSpiller::read_spilled_page(PageId id) {
+  TRY(wait_for_spill());
+  // A rollback to a savepoint ends the error of a spill, but not the loss of its earlier pages.
+  if (has_lost_pages_) return view_.request_restart();
+  PageHandle page = TRY(view_.read_newest_page(id));
+  // Once the epoch has ended, any writer may free the page.
+  if (writer_.get_recovery_count() != recovery_count_) return view_.request_restart();
+  page.is_committed = false;
+  return page;
+}
+
+}  // namespace quorate

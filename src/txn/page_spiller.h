@@ -1,0 +1,87 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <limits>
+#include <map>
+
+#include "txn/read_view.h"
+#include "txn/spill_registry.h"
+#include "txn/write_buffer.h"
+
+namespace quorate {
+
+// Allocates the new pages of one execution, and commits them ahead of it once there are many.
+// Nothing refers to them until the transaction commits, so that is invisible, and a bulk load needs
+// neither much memory nor a huge log entry.
+class PageSpiller {
+ public:
+  PageSpiller(Writer& writer, ClientFiber& fiber, ReadView& view, WriteBuffer& buffer,
+              SpillRegistry& registry);
+  PageSpiller(const PageSpiller&) = delete;
+  PageSpiller& operator=(const PageSpiller&) = delete;
+  ~PageSpiller();
+
+  PageId allocate_page();
+
+  // Returns whether page was allocated by this execution.
+  [[nodiscard]] bool is_private(PageId page) const { return allocations_.contains(page); }
+
+  // See PageSource::report_filled_leaf.
+  void record_filled_leaf(PageId leaf) {
+    if (is_private(leaf)) filled_leaves_.insert(leaf);
+  }
+
+  void disable_spilling() { next_spill_page_count_ = std::numeric_limits<std::size_t>::max(); }
+
+  // Call after each write. source is the transaction, through which a witness is written.
+  Result<void> spill_if_due(PageSource& source);
+
+  // Suspends until the last spill is settled. Fails unless it has committed.
+  Result<void> wait_for_spill();
+
+  // Requires a private page that is not in the write buffer.
+  Result<PageHandle> read_spilled_page(PageId id);
+
+  [[nodiscard]] bool has_spilled() const { return has_spilled_; }
+
+  // Returns whether a spill failed. The transaction then cannot commit, even after a rollback to a
+  // savepoint.
+  [[nodiscard]] bool has_lost_pages() const { return has_lost_pages_; }
+
+ private:
+  struct Allocation {
+    std::uint64_t savepoint_generation = 0;
+    // The SpillRegistry lists the page.
+    bool is_registered = false;
+  };
+
+  Result<void> spill_pages(PageSource& source, absl::FunctionRef<bool(PageId)> is_selected);
+  Result<void> register_pages(PageSource& source, const std::vector<PageAccess>& pages);
+  Result<void> submit_pages(std::span<PageAccess> pages);
+
+  Writer& writer_;
+  ClientFiber& fiber_;
+  ReadView& view_;
+  WriteBuffer& buffer_;
+  SpillRegistry& registry_;
+  std::uint64_t recovery_count_;
+
+  absl::flat_hash_map<PageId, Allocation> allocations_;
+  // Unused ids that are listed with the witness of reservation_generation_, so that spilling their
+  // pages need not wait for another commit. The last one is used first.
+  std::vector<PageId> reserved_pages_;
+  std::uint64_t reservation_generation_ = 0;
+  // By savepoint generation, because a rollback undoes whole generations. See SpillRegistry.
+  std::map<std::uint64_t, TreeId> witnesses_;
+  std::size_t next_spill_page_count_;
+  // Recorded since the last spill.
+  absl::flat_hash_set<PageId> filled_leaves_;
+  // The spill that is being committed while the execution continues.
+  AttemptRef pending_spill_;
+  bool has_spilled_ = false;
+  bool has_lost_pages_ = false;
+};
+
+}  // namespace quorate
