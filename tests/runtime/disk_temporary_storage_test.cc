@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "runtime/fiber.h"
-#include "tests/runtime/real_loop.h"
 #include "tests/support/temporary_directory.h"
 
 namespace quorate {
@@ -11,23 +9,13 @@ namespace {
 
 class DiskTemporaryStorageTest : public testing::Test {
  protected:
-  void run_on_fiber(absl::FunctionRef<void()> body) {
-    bool is_finished = false;
-    FiberGroup fibers(loop_, std::size_t{1} << 20U);
-    fibers.spawn([&] {
-      body();
-      is_finished = true;
-    });
-    ASSERT_TRUE(run_with_timeout(loop_, [&] { return is_finished; }));
-  }
-
   EpollEventLoop loop_;
   TemporaryDirectory directory_;
 };
 
 TEST_F(DiskTemporaryStorageTest, FileKeepsItsBytesAndHasNoName) {
   const auto storage = create_disk_temporary_storage(loop_, directory_.get_path());
-  run_on_fiber([&] {
+  loop_.run_on_fiber([&] {
     const std::unique_ptr<TemporaryFile> file = storage->create_file().value();
     EXPECT_TRUE(std::filesystem::is_empty(directory_.get_path()));
     ASSERT_TRUE(file->write_bytes(0, "abc"));
@@ -40,7 +28,7 @@ TEST_F(DiskTemporaryStorageTest, FileKeepsItsBytesAndHasNoName) {
 TEST_F(DiskTemporaryStorageTest, ErrorNamesAMissingDirectory) {
   const std::filesystem::path missing_directory = directory_.get_path() / "missing";
   const auto storage = create_disk_temporary_storage(loop_, missing_directory);
-  run_on_fiber([&] {
+  loop_.run_on_fiber([&] {
     EXPECT_THAT(storage->create_file().error()->message,
                 testing::HasSubstr(missing_directory.native()));
   });
