@@ -13,11 +13,10 @@ reviewer who had written none of it read the changes, and tested each suspicion 
 | A spill is awaited late, possibly after a savepoint. If it had failed, a rollback to the savepoint cleared the error, and reads then succeeded without the lost pages. The commit did fail | `RollbackToASavepointDoesNotHideAnEarlierSpillThatFailed` | Reading a spilled page fails once any is lost |
 | A page copy never ended if each reply took more than 500 ms, because a repeated request had a new nonce | `CopyEndsThoughEveryReplyComesAfterTheTimeout` | A repetition keeps the nonce, and the timeout follows the previous delay |
 | A local cluster could not reuse a writer's name in another zone | `replace_writers` | `remove-node` deletes the directory |
+| A repair did not check free space, so it could fill the zone's other nodes | Reading the code only | `disk_reserve_mb`. With a reserve above the free space, no move started |
 
 Not fixed:
 
-- A repair does not check free space, so it can fill the zone's other nodes. This was read from the
-  code, not tested. `docs/membership.md` had claimed that the segments stay at five replicas.
 - `ntile` returns NULL for a whole partition if its argument is NULL in the first row. PostgreSQL
   starts the buckets at the first row whose argument is not.
 - A prepared statement reads a date literal again, with the current `DateStyle`, after any schema
@@ -53,3 +52,8 @@ Not fixed:
 | `SendThreadTest` became `TcpStreamTest` | All five tests remain |
 | `OnlineIndexTest` needs 6 commits instead of 7; the rewrite test adds a column instead of dropping the key | The count only shows that the build had several steps. The rewrite hits three stages, but no longer changed the row keys, so that case is a test again |
 | `ContentionSplitTest` | Tests a new policy, so not comparable |
+
+## Last run
+
+At 757c9da, one round of each of the 31 scenarios of the promise check passed, with 3 writers and
+300 freight transactions per second. Two rounds of each had passed ten minutes earlier.
