@@ -57,7 +57,7 @@ Result<void> kill_nodes_or_cluster(FaultInjector& faults, const NodeNames& names
 // Drains a random node and cancels the drain. Returns the node once it is a learner.
 Result<std::string> start_moves(FaultInjector& faults) {
   TRY(wait_for_balance(faults));
-  const std::string learner = draw_storage_node(faults);
+  std::string learner = draw_storage_node(faults);
   TRY(faults.change_membership("drain", {learner}));
   // Until they have recovered, the promoted replicas count towards the limit of three.
   faults.hold_faults(1000, 1500);
