@@ -76,7 +76,14 @@ Result<void> check_fixed_options(const ClusterConfig& config, const ClusterStart
   TRY(check("--writers", options.writer_count, get_nodes(config, NodeRole::kWriter).size()));
   TRY(check("--storage-nodes", options.storage_node_count,
             get_nodes(config, NodeRole::kStorage).size()));
-  TRY(check("--base-port", options.base_port, get_base_port(config)));
+  // The node on the first port may have been removed, so any range with every node in it matches.
+  const auto is_outside_range = [&](const NodeConfig& node) {
+    return node.sql_address.value_or(node.address).port <= options.base_port ||
+           node.address.port >= options.base_port.value_or(0) + kMaxPortCount;
+  };
+  if (std::ranges::any_of(config.nodes, is_outside_range)) {
+    TRY(check("--base-port", options.base_port, get_base_port(config)));
+  }
   TRY(check("--replace-after-s", options.replace_after_s,
             config.replace_after_s.value_or(kDefaultReplaceAfterSeconds)));
   TRY(check("--segments", options.segment_count, config.segment_count));
