@@ -15,14 +15,9 @@ reviewer who had written none of it read the changes, and tested each suspicion 
 | A local cluster could not reuse a writer's name in another zone | `replace_writers` | `remove-node` deletes the directory |
 | A repair did not check free space, so it could fill the zone's other nodes | Reading the code only | `disk_reserve_mb`. With a reserve above the free space, no move started |
 
-Not fixed:
-
-- `ntile` returns NULL for a whole partition if its argument is NULL in the first row. PostgreSQL
-  starts the buckets at the first row whose argument is not.
-- A prepared statement reads a date literal again, with the current `DateStyle`, after any schema
-  change. PostgreSQL does so only after a change of something that the statement uses.
-- A cascading foreign key on a generated column is accepted, and the cascade then fails. PostgreSQL
-  refuses the definition.
+Two more were fixed after the review: `ntile` with a NULL argument in a partition's first row, and a
+cascading foreign key on a generated column. One stays, as a documented difference: a prepared
+statement reads a date literal again after any schema change.
 
 ## Suspicions that were wrong
 

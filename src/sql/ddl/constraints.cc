@@ -151,6 +151,23 @@ Result<const IndexSchema*> find_referenced_index(const TableSchema& parent,
       parent.name);
 }
 
+// Fails if an action would assign to a generated column.
+Result<void> check_actions(const TableSchema& table, const ForeignKey& foreign_key) {
+  const auto sets_columns = [](ReferentialAction action) {
+    return action == ReferentialAction::kSetNull || action == ReferentialAction::kSetDefault;
+  };
+  const bool updates_columns =
+      sets_columns(foreign_key.on_update) || foreign_key.on_update == ReferentialAction::kCascade;
+  if (!updates_columns && !sets_columns(foreign_key.on_delete)) return {};
+  for (const std::uint16_t index : foreign_key.column_indexes) {
+    if (!table.columns[index].is_generated()) continue;
+    return make_error(ErrorCode::kSyntaxError,
+                      R"(the {} action would assign to generated column "{}")",
+                      updates_columns ? "ON UPDATE" : "ON DELETE", table.columns[index].name);
+  }
+  return {};
+}
+
 // Returns the foreign key that definition describes, without an id or a generated name.
 Result<ForeignKey> define_foreign_key(const TableSchema& table, const TableSchema& parent,
                                       const ast::ForeignKeyDefinition& definition) {
@@ -179,6 +196,7 @@ Result<ForeignKey> define_foreign_key(const TableSchema& table, const TableSchem
     foreign_key.column_indexes.push_back(columns[position - parent_columns.begin()]);
   }
   TRY(check_key_types(table, foreign_key, {&parent, &index}));
+  TRY(check_actions(table, foreign_key));
   return foreign_key;
 }
 

@@ -48,6 +48,8 @@ struct WindowFunction {
   std::unique_ptr<Aggregator> aggregator;
   // The rows that aggregator holds, if it has a group.
   std::optional<RowRange> aggregated_rows;
+  // For ntile, the latest row that started the buckets: its partition's first with an argument.
+  std::int64_t first_bucket_row = -1;
 };
 
 // Reads its input only as far as the current row needs, so that a LIMIT ends it early.
@@ -101,6 +103,7 @@ class WindowOperator final : public Operator {
     for (WindowFunction& function : functions_) {
       if (function.aggregator) function.aggregator->clear();
       function.aggregated_rows.reset();
+      function.first_bucket_row = -1;
     }
   }
 
@@ -213,7 +216,7 @@ class WindowOperator final : public Operator {
       case Kind::kNthValue:
         return compute_nth_value(call.call.arguments, TRY(find_frame_rows(function)));
       case Kind::kNtile:
-        return compute_bucket(call.call.arguments[0]);
+        return compute_bucket(call.call.arguments[0], function.first_bucket_row);
       case Kind::kPercentRank:
         return compute_fraction(peers_.begin - partition_.begin,
                                 std::max<std::int64_t>(TRY(count_partition_rows()) - 1, 1));
@@ -237,16 +240,18 @@ class WindowOperator final : public Operator {
   }
 
   // The first buckets have one row more than the others.
-  Result<Value> compute_bucket(const Expression& argument) {
-    const Value bucket_count = TRY(evaluate_at(partition_.begin, argument));
+  Result<Value> compute_bucket(const Expression& argument, std::int64_t& first_row) {
+    const std::int64_t argument_row = first_row < partition_.begin ? current_ : first_row;
+    const Value bucket_count = TRY(evaluate_at(argument_row, argument));
     if (bucket_count.is_null()) return Value();
+    first_row = argument_row;
     if (bucket_count.get_integer() <= 0) {
       return make_error(ErrorCode::kInvalidNtileArgument,
                         "argument of ntile must be greater than zero");
     }
     const auto [bucket_size, large_count] =
         std::div(TRY(count_partition_rows()), bucket_count.get_integer());
-    const std::int64_t index = current_ - partition_.begin;
+    const std::int64_t index = current_ - first_row;
     return Value::from_integer(1 + (index < large_count * (bucket_size + 1)
                                         ? index / (bucket_size + 1)
                                         : (index - large_count) / bucket_size));

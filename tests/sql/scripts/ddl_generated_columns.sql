@@ -47,3 +47,10 @@ ALTER TABLE lines ALTER note RESTART;
 ALTER TABLE lines ALTER id DROP IDENTITY;
 ALTER TABLE lines ALTER id DROP IDENTITY IF EXISTS;
 INSERT INTO lines (id) VALUES (300) RETURNING to_regclass('lines_id_seq')::text;
+
+CREATE TABLE tariff_zones (id integer PRIMARY KEY);
+CREATE TABLE zoned (n integer, zone integer GENERATED ALWAYS AS (n / 10) STORED REFERENCES tariff_zones ON DELETE CASCADE);
+
+-- errors
+CREATE TABLE cascaded (n integer, zone integer GENERATED ALWAYS AS (n / 10) STORED REFERENCES tariff_zones ON UPDATE CASCADE);
+CREATE TABLE nulled (n integer, zone integer GENERATED ALWAYS AS (n / 10) STORED REFERENCES tariff_zones ON DELETE SET NULL);

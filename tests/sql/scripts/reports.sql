@@ -34,6 +34,7 @@ SELECT ntile(0) OVER () FROM charges;
 SELECT nth_value(id, 0) OVER () FROM charges;
 
 -- Windows.
+SELECT n, ntile(CASE WHEN n % 10 > 2 THEN n % 10 END) OVER (PARTITION BY n / 10 ORDER BY n) FROM generate_series(1, 27) n ORDER BY n;
 SELECT id, ntile(5) OVER by_id, ntile(100) OVER by_id, ntile(NULL) OVER by_id, nth_value(amount, 3) OVER by_id,
   percent_rank() OVER by_amount, cume_dist() OVER by_amount, percent_rank() OVER (PARTITION BY id)
   FROM charges WINDOW by_id AS (PARTITION BY region ORDER BY id), by_amount AS (ORDER BY amount);
