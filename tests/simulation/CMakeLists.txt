@@ -10,7 +10,8 @@ target_link_libraries(quorate_simulation PUBLIC quorate_storage quorate_txn)
 add_executable(quorate_simulator main.cc)
 target_link_libraries(quorate_simulator PRIVATE quorate_simulation CLI11::CLI11)
 add_test(NAME Simulator.QuickSeeds COMMAND quorate_simulator --seeds 200 --jobs 2)
-set_tests_properties(Simulator.QuickSeeds PROPERTIES LABELS simulation PROCESSORS 2)
+# COST starts it early, because it is the longest test under the sanitizers.
+set_tests_properties(Simulator.QuickSeeds PROPERTIES LABELS simulation PROCESSORS 2 COST 900)
 
 add_executable(simulation_test ${test_sources})
 add_dependencies(simulation_test quorate_simulator)

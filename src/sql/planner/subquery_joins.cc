@@ -16,6 +16,8 @@ using SubqueryKind = plan::SubqueryReference::Kind;
 constexpr double kInSubqueryBias = 2;
 // The cost of a few searches for whole keys.
 constexpr double kMaxSelectiveCost = 1000;
+// An estimate passes every filter through every earlier join, so planning time is cubic in this.
+constexpr std::size_t kMaxEstimatedJoinCount = 16;
 
 // Keeps the outer rows for which a row of inner satisfies conjuncts, or for kAnti none does.
 struct Semijoin {
@@ -94,6 +96,10 @@ class SubqueryJoiner {
 
   // filters are the other conditions on the outer input.
   void join_exists(Semijoin join, const ConjunctList& filters) {
+    if (join_count_ >= kMaxEstimatedJoinCount) {
+      add_semijoin(std::move(join));
+      return;
+    }
     const SemijoinCosts costs = estimate_costs(join, filters);
     const bool starts_from_inner =
         costs.is_inner_selective && costs.from_inner && *costs.from_inner < costs.from_outer;
@@ -103,6 +109,7 @@ class SubqueryJoiner {
   // Returns false if the test is better left as it is: an index can search for the values of one
   // column, and a filter hashes them once however often it is restarted.
   bool join_in(Semijoin join, const ConjunctList& filters) {
+    if (join_count_ >= kMaxEstimatedJoinCount) return false;
     const SemijoinCosts costs = estimate_costs(join, filters);
     // The estimate of a join does not show which of its tables could search for the values.
     if (outer_.get_if<plan::TableScan>() == nullptr && costs.from_outer >= kMaxSelectiveCost) {
@@ -146,6 +153,7 @@ class SubqueryJoiner {
   }
 
   void add_semijoin(Semijoin join) {
+    ++join_count_;
     outer_ = make_node(plan::Join{.kind = join.kind, .conjuncts = std::move(join.conjuncts)},
                        std::move(outer_), std::move(join.inner));
   }
@@ -164,11 +172,13 @@ class SubqueryJoiner {
                            add_filter(std::move(join.inner), std::move(inner_filters)));
     outer_ = make_node(plan::Join{.conjuncts = std::move(join.conjuncts)}, std::move(inner),
                        std::move(outer_));
+    ++join_count_;
     return true;
   }
 
   Node outer_;
   const OrderRequest& order_;
+  std::size_t join_count_ = 0;
 };
 
 }  // namespace
