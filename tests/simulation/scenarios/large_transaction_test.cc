@@ -127,6 +127,8 @@ TEST_F(LargeTransactionTest, TransactionThatOutlivesItsEpochDoesNotReadItsFreedP
   Result<std::optional<std::string_view>> late_read;
   const auto load_and_read_later = [&](RecordingTransaction& recording) -> Result<void> {
     const TreeId tree = TRY(fill_new_tree(recording.get_transaction()));
+    // Waits for the last spill, whose loss would fail the late read too.
+    TRY(recording.get_transaction().get(tree, "00002000", ReadMode::kSnapshot));
     set_paused(kWriterA, true);
     sleep_fiber(5s);
     late_read = recording.get_transaction().get(tree, "00001000", ReadMode::kSnapshot);
