@@ -58,3 +58,10 @@ The guess was that under steady load each fetch therefore ends in a new gap, for
 those notices was written, with a script that loses notices under an entry every millisecond. The
 old code passed the script too, in six runs of six: two fetches overlap, and it was back on notices
 after about 15 ms. The buffer was dropped.
+
+## A version that nobody heard of
+
+The controller first read the committed membership only when it had a change to make. The reasoning
+was that a version whose author crashed before announcing it would be planned again. A drain is not,
+and neither is the cancellation of a move. A sweep of 100,000 seeds found this in 4: the drain had been
+acknowledged, and nothing moved. The controller now also reads the tree whenever entries were applied.

@@ -32,6 +32,7 @@ void MembershipController::handle(NodeId sender, MemberStatus status) {
 }
 
 void MembershipController::run() {
+  Snapshot checked_snapshot;
   while (true) {
     sleep_fiber(options_.change_interval);
     if (!services_.writer.is_available()) {
@@ -43,12 +44,19 @@ void MembershipController::run() {
     }
     if (!is_responsible()) continue;
     const Membership planned = plan_membership();
-    if (planned == context_.get_placement().get_membership()) continue;
+    // Any new entry may hold a version whose author crashed before it told anyone.
+    const Snapshot applied = services_.writer.get_applier().get_snapshot();
+    if (planned == context_.get_placement().get_membership() && applied == checked_snapshot)
+      continue;
     const Result<bool> result = try_change([&](Membership& membership) -> Result<void> {
       if (membership.version == planned.version) membership = planned;
       return {};
     });
-    if (!result) PROBE("membership.failed_change");
+    if (result) {
+      checked_snapshot = applied;
+    } else {
+      PROBE("membership.failed_change");
+    }
   }
 }
 
@@ -109,7 +117,6 @@ Result<bool> MembershipController::try_change(Change change) {
         const std::optional<Membership> stored = TRY(read_membership(transaction));
         is_current = result.version == (stored ? stored->version : kInitialMembershipVersion);
         if (!is_current) {
-          // Its author may have crashed before it told anyone.
           if (stored) result = *stored;
           return {};
         }

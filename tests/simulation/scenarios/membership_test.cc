@@ -63,6 +63,21 @@ class MembershipTest : public Scenario {
   }
 };
 
+TEST_F(MembershipTest, VersionThatNobodyHeardOfTakesEffect) {
+  const NodeId node = get_cluster().add_storage_node();
+  run_for(20s);
+  ASSERT_TRUE(is_promoted(node));
+
+  const RuleId no_notices = drop<MembershipNotice>({kWriterA}, kAnyNode);
+  get_cluster().set_draining(kWriterA, node, true);
+  wait_for_message<MembershipNotice>({kWriterA});
+  crash({kWriterA});
+  remove_rule(no_notices);
+  run_for(20s);
+
+  EXPECT_FALSE(is_promoted(node));
+}
+
 TEST_F(MembershipTest, CopyEndsThoughEveryReplyComesAfterTheTimeout) {
   remove_rule(start_replacement());
   const RuleId slow_pages = delay<CopyPagesReply>(kAnyNode, kAnyNode, 700ms);
