@@ -126,7 +126,9 @@ after 17 minutes and 45% of the data. It found two faults that no smaller load h
 The second attempt had 4,096 separators per transaction, such timeouts, I/O threads, 8 cores per
 writer instead of 4, and two connections per region. It took 1,189 s with TLS and lost no epoch in
 the first minutes, which is when they were counted. The changes were not measured one by one, and the
-first two were later replaced by other code, with which the load was not repeated at this size.
+first two were later replaced by other code, with which 19 GB loaded in 215 s on 12
+storage nodes, with no lost epoch and under 700 right links a second. 100 GB was not loaded again.
+The later runs on that data used a build that was patched to read its older catalog format.
 
 Regions that start on one empty table wait for each other. The first batch of each conflicts with
 the region before it, which keeps splitting their common leaf. Twelve regions of 100,000 rows took
@@ -166,3 +168,7 @@ trip.
   enough.
 - **An idle storage node** sent 218, 571 and 2,119 frames a second among 6, 24 and 102, all progress
   reports and probes. Gossip now slows with the node count, and the last figure is 581.
+- **Clients time out after 5 s** in the first seconds of some runs: a few on cold writers, and hundreds
+  with 12 writers on empty tables. The cause was not found.
+- **`cluster verify` once reported a storage node as not responding**, half a minute after a power
+  loss of all nodes. The node had not restarted again, logged no error, and was up when next asked.
