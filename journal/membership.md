@@ -63,5 +63,5 @@ after about 15 ms. The buffer was dropped.
 
 The controller first read the committed membership only when it had a change to make. The reasoning
 was that a version whose author crashed before announcing it would be planned again. A drain is not,
-and neither is the cancellation of a move. A sweep of 100,000 seeds found this in 4: the drain had been
+and neither is the cancellation of a move. A sweep of 100,000 seeds found this in 5: the drain had been
 acknowledged, and nothing moved. The controller now also reads the tree whenever entries were applied.

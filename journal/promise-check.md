@@ -83,3 +83,10 @@ and could then not start a new writer of that name in another zone. See also [th
 
 Still without a recorded history: `move-node`, transactions large enough to spill, schema changes,
 and cancelled commits. Tests in `tests/cluster` or the simulator cover each.
+
+## The run at bba6d44
+
+Each of the 31 scenarios ran with the default settings and `--seed 11` on a machine of 8 cores. Thirty
+passed, with 4.6 million recorded transactions and 5.9 million freight commits. `add_and_remove_storage`
+stopped when a new node found its port, 16438, in use; those machines reserve the ports from 16384 up.
+It passed with the same seed on the development machine.
