@@ -18,3 +18,14 @@ default settings, all nodes and clients on the same cores:
 In the closed loop the writers used about 68 µs of CPU per commit and were 90% busy, and the storage
 nodes together 66 to 99 µs. Half of the cores were idle. By the main number, commits/s at a p99 of
 25 ms, the baseline lies between 40,000 and 77,000.
+
+## Ratio to the baseline
+
+Three alternating runs on 28 idle cores, one-shot freight through pgbench, 8 s after a 4 s warm-up:
+
+| Commit | Commits/s | p99 ms | Server CPU µs/commit |
+|---|---|---|---|
+| `baseline` | 87,889; 87,360; 79,947 | 53.0; 51.8; 57.5 | 126; 128; 144 |
+| `63eddc5` | 135,191; 135,942; 143,050 | 18.5; 18.2; 17.0 | 118; 119; 114 |
+
+That is 1.54, 1.56 and 1.79 times the throughput, at about a third of the p99.
