@@ -94,6 +94,13 @@ On a separate machine at `18de8a1`, scale 20, zones 1 ms apart, all five feature
 | Then in a closed loop, after 6 s | 41,650 | 49.9 | 4.8% | 184,693 |
 | Then one-shot freight, closed loop | 52,724 | 54.3 | 1.7% aborts of all kinds | 59,489 |
 
+**A longer closed loop.** On the development machine at `548e4fc`, the share of retries fell from 17% in
+second 5 to 3.3% in second 20, and stayed at 2.5 to 2.7% from second 30 to 45, at 30,000 to 40,000/s. Of
+the twelve hottest leaves by then, eight held one row, so no split can help them, and four belonged to
+the unique index on random keys. Every new run also starts slowly: 3,900 and 6,600 commits in its first
+two seconds at an offered 20,000/s, with 253 expired turns on one writer, and a backlog until second 7.
+Its new insertion points probably have to split first; that was not confirmed.
+
 **Growth.** A request adds at most one leaf, so these are at most 320 MiB, 1.4 GiB and 460 MiB of
 cache over six writers. Plain freight requests 5,000 to 8,000 at 40,000/s and 20,000 in a closed loop,
 against 340 and 1,700 before. Without a limit, a tree on which splits do not help would grow for
