@@ -46,8 +46,9 @@ void MembershipController::run() {
     const Membership planned = plan_membership();
     // Any new entry may hold a version whose author crashed before it told anyone.
     const Snapshot applied = services_.writer.get_applier().get_snapshot();
-    if (planned == context_.get_placement().get_membership() && applied == checked_snapshot)
+    if (planned == context_.get_placement().get_membership() && applied == checked_snapshot) {
       continue;
+    }
     const Result<bool> result = try_change([&](Membership& membership) -> Result<void> {
       if (membership.version == planned.version) membership = planned;
       return {};

@@ -16,8 +16,7 @@ void CommitWatcher::watch_attempt(Slot slot, AttemptId attempt) {
 
 void CommitWatcher::handle(NodeId sender, WatchReply reply) {
   const Slot slot = reply.status.slot;
-  const auto replica_index =
-      find_replica_index(context_.get_placement().get_log_replicas(slot), sender);
+  const auto replica_index = context_.get_placement().find_log_replica(slot, sender);
   if (!replica_index) return;
   ChosenTracker& tracker = logs_.at(slot).tracker;
   tracker.record(*replica_index, reply.status);
