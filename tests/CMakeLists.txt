@@ -31,10 +31,10 @@ target_link_libraries(postgres_server PUBLIC quorate_base PostgreSQL::PostgreSQL
 
 add_layer_test(types postgres_server)
 
-add_library(quorate_sql_test_support STATIC support/memory_transaction_manager.cc
-            support/test_session.cc)
+add_library(quorate_sql_test_support STATIC support/engine/test_volume.cc
+            support/engine/test_writer.cc support/test_session.cc)
 target_include_directories(quorate_sql_test_support PUBLIC ${PROJECT_SOURCE_DIR})
-target_link_libraries(quorate_sql_test_support PUBLIC quorate_sql)
+target_link_libraries(quorate_sql_test_support PUBLIC quorate_sql quorate_simulated_cluster)
 add_layer_test(sql postgres_server quorate_sql_test_support)
 
 add_layer_test(pgwire quorate_sql_test_support postgres_server)

@@ -9,8 +9,8 @@
 #include "sql/session/database.h"
 #include "tests/pgwire/memory_stream.h"
 #include "tests/pgwire/wire_messages.h"
+#include "tests/support/engine/test_writer.h"
 #include "tests/support/manual_event_loop.h"
-#include "tests/support/memory_transaction_manager.h"
 
 namespace quorate::pgwire {
 
@@ -60,7 +60,7 @@ struct TestServer {
 
   ManualEventLoop loop;
   MemoryListener listener;
-  MemoryTransactionManager transactions;
+  TestWriter transactions;
   Database database{loop, transactions};
   Server server;
 };

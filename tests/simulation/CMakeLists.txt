@@ -1,11 +1,17 @@
 file(GLOB_RECURSE library_sources CONFIGURE_DEPENDS *.cc)
 set(test_sources ${library_sources})
 list(FILTER test_sources INCLUDE REGEX "(scenario|_test)\\.cc$")
-list(REMOVE_ITEM library_sources ${test_sources} ${CMAKE_CURRENT_SOURCE_DIR}/main.cc)
+file(GLOB cluster_sources CONFIGURE_DEPENDS cluster/*.cc runtime/*.cc)
+list(REMOVE_ITEM library_sources ${test_sources} ${cluster_sources}
+     ${CMAKE_CURRENT_SOURCE_DIR}/main.cc)
+
+add_library(quorate_simulated_cluster STATIC ${cluster_sources})
+target_include_directories(quorate_simulated_cluster PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(quorate_simulated_cluster PUBLIC quorate_storage quorate_txn)
 
 add_library(quorate_simulation STATIC ${library_sources})
 target_include_directories(quorate_simulation PUBLIC ${PROJECT_SOURCE_DIR})
-target_link_libraries(quorate_simulation PUBLIC quorate_storage quorate_txn)
+target_link_libraries(quorate_simulation PUBLIC quorate_simulated_cluster)
 
 add_executable(quorate_simulator main.cc)
 target_link_libraries(quorate_simulator PRIVATE quorate_simulation CLI11::CLI11)

@@ -4,7 +4,7 @@
 
 #include "sql/parser/parser.h"
 #include "sql/planner/planner.h"
-#include "tests/support/memory_transaction_manager.h"
+#include "tests/support/engine/test_writer.h"
 #include "tests/support/result_assertions.h"
 
 namespace quorate {
@@ -36,7 +36,7 @@ class ExecutionTest : public testing::Test, private StatementContext {
     return get_result_sqlstate(has_row);
   }
 
-  MemoryTransactionManager manager_;
+  TestWriter manager_;
   std::unique_ptr<TransactionRunner> runner_ = manager_.create_runner();
 
  private:

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "tests/support/engine/test_writer.h"
 #include "tests/support/manual_event_loop.h"
-#include "tests/support/memory_transaction_manager.h"
 #include "tests/support/test_session.h"
 
 namespace quorate {
@@ -10,7 +10,7 @@ namespace {
 // Returns whether a transaction that ran query can commit after another has run statement.
 bool can_commit_after(const std::string& query, const std::string& statement) {
   ManualEventLoop loop;
-  MemoryTransactionManager manager;
+  TestWriter manager;
   Database database(loop, manager);
   return loop.run_on_fiber([&] {
     TestSession first(database);
@@ -18,6 +18,7 @@ bool can_commit_after(const std::string& query, const std::string& statement) {
     first.run_statements(
         "CREATE TABLE t (id integer PRIMARY KEY, rank integer); CREATE TABLE log (id integer);"
         "INSERT INTO t VALUES (1, 30), (2, 10), (3, 20)");
+    manager.split_leaves();
     first.run_statements("BEGIN; INSERT INTO log VALUES (1); " + query);
     second.run_statements(statement);
     return first.execute_query("COMMIT") == Transcript{"COMMIT"};

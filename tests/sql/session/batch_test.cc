@@ -112,6 +112,7 @@ TEST_F(BatchTest, ReadOnlyQueryStreamsUnlessSerializable) {
 }
 
 TEST_F(BatchTest, WriteSkewFailsOnlyUnderSerializable) {
+  writer_.split_leaves();
   const auto commit_skewed = [&](std::string_view level) {
     const std::string start =
         fmt::format("BEGIN ISOLATION LEVEL {}; SELECT sum(total) FROM counters;", level);

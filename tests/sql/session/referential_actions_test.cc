@@ -18,6 +18,12 @@ class ForeignKeyRaceTest : public SessionFixture {
     return session_.execute_query("COMMIT");
   }
 
+  // Puts the children from id 10 on in another leaf than the lower ones.
+  void split_children() {
+    session_.run_statements("INSERT INTO children VALUES (0, NULL), (10, NULL)");
+    writer_.split_leaves();
+  }
+
   static constexpr std::string_view kCreateChildren =
       "CREATE TABLE children (id int PRIMARY KEY, parent_id int REFERENCES parents)";
   static constexpr std::string_view kInsertChild = "INSERT INTO children VALUES (1, 1)";
@@ -26,7 +32,8 @@ class ForeignKeyRaceTest : public SessionFixture {
 
 TEST_F(ForeignKeyRaceTest, ChildrenOfOneParentDoNotConflict) {
   session_.run_statements(kCreateChildren);
-  EXPECT_THAT(race(kInsertChild, "INSERT INTO children VALUES (2, 1)"), has_responses("COMMIT"));
+  split_children();
+  EXPECT_THAT(race(kInsertChild, "INSERT INTO children VALUES (12, 1)"), has_responses("COMMIT"));
 }
 
 TEST_F(ForeignKeyRaceTest, ChildInsertLosesToParentDelete) {
@@ -59,11 +66,12 @@ TEST_F(ForeignKeyRaceTest, ChildrenLockTheParentUntilTheConstraintIsPropagated) 
   // The second commit of the statement marks the constraint as propagated.
   run_before_commit([this] { writer_.forced_conflict_count = 101; }, /*skipped_count=*/1);
   session_.run_statements(kCreateChildren);
-  EXPECT_THAT(race(kInsertChild, "INSERT INTO children VALUES (2, 1)"),
+  split_children();
+  EXPECT_THAT(race(kInsertChild, "INSERT INTO children VALUES (12, 1)"),
               has_responses("ERROR 40001"));
 
   session_.run_statements("ALTER TABLE children VALIDATE CONSTRAINT children_parent_id_fkey");
-  EXPECT_THAT(race(kInsertChild, "INSERT INTO children VALUES (3, 1)"), has_responses("COMMIT"));
+  EXPECT_THAT(race(kInsertChild, "INSERT INTO children VALUES (13, 1)"), has_responses("COMMIT"));
 }
 
 TEST_F(ForeignKeyRaceTest, DeepCascadeNeedsNoRecursion) {

@@ -5,8 +5,8 @@
 #include <functional>
 #include <utility>
 
+#include "tests/support/engine/test_writer.h"
 #include "tests/support/manual_event_loop.h"
-#include "tests/support/memory_transaction_manager.h"
 #include "tests/support/test_session.h"
 
 namespace quorate {
@@ -27,8 +27,8 @@ class SessionFixture : public testing::Test {
   }
 
   ManualEventLoop loop_;
-  MemoryTransactionManager writer_;
-  MemoryTransactionManager peer_writer_{writer_, /*slot=*/1};
+  TestWriter writer_;
+  TestWriter peer_writer_{writer_, /*slot=*/1};
   Database database_{loop_, writer_};
   Database peer_database_{loop_, peer_writer_};
   TestSession session_{database_};

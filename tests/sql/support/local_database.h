@@ -8,9 +8,9 @@
 
 #include "sql/session/database.h"
 #include "sql/session/session.h"
+#include "tests/support/engine/test_writer.h"
 #include "tests/support/manual_event_loop.h"
 #include "tests/support/memory_temporary_storage.h"
-#include "tests/support/memory_transaction_manager.h"
 #include "tests/support/postgres_server.h"
 
 namespace quorate {
@@ -36,7 +36,7 @@ class LocalDatabase {
   void cancel_statement() { session_->interrupt(Error({.code = ErrorCode::kQueryCanceled})); }
 
   [[nodiscard]] MemoryTemporaryStorage& get_temporary_storage() { return temporary_storage_; }
-  [[nodiscard]] MemoryTransactionManager& get_transaction_manager() { return transaction_manager_; }
+  [[nodiscard]] TestWriter& get_transaction_manager() { return transaction_manager_; }
 
  private:
   class Sink;
@@ -45,7 +45,7 @@ class LocalDatabase {
   PostgresResult run_request(absl::FunctionRef<Result<void>()> request);
 
   ManualEventLoop loop_;
-  MemoryTransactionManager transaction_manager_;
+  TestWriter transaction_manager_;
   MemoryTemporaryStorage temporary_storage_;
   Database database_{loop_, transaction_manager_, &temporary_storage_};
   std::unique_ptr<Sink> sink_;

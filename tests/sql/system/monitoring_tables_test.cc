@@ -4,8 +4,8 @@
 #include "base/probe.h"
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/system_trees.h"
+#include "tests/support/engine/test_writer.h"
 #include "tests/support/manual_event_loop.h"
-#include "tests/support/memory_transaction_manager.h"
 #include "tests/support/test_session.h"
 
 namespace quorate {
@@ -33,7 +33,7 @@ class MonitoringTablesTest : public testing::Test {
   }
 
   ManualEventLoop loop_;
-  MemoryTransactionManager transactions_;
+  TestWriter transactions_;
   Database database_{loop_, transactions_};
   TestSession session_{database_};
 };
@@ -61,7 +61,7 @@ TEST_F(MonitoringTablesTest, CountersListProbesAndTheCacheLag) {
   PROBE("test.monitoring_tables");
   EXPECT_THAT(session_.select_rows("SELECT name, value > 0 FROM quorate_counters WHERE name IN "
                                    "('cache_lag_us', 'test.monitoring_tables')"),
-              ElementsAre("cache_lag_us|f", "test.monitoring_tables|t"));
+              ElementsAre("cache_lag_us|t", "test.monitoring_tables|t"));
 }
 
 }  // namespace

@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "tests/support/engine/test_writer.h"
 #include "tests/support/manual_event_loop.h"
-#include "tests/support/memory_transaction_manager.h"
 #include "tests/support/postgres_server.h"
 #include "tests/support/test_session.h"
 
@@ -75,7 +75,7 @@ Transcript format_rows(const PostgresResult& result) {
 
 TEST(SystemCatalogTest, DescribesASchemaAsPostgresDoes) {
   ManualEventLoop loop;
-  MemoryTransactionManager transactions;
+  TestWriter transactions;
   Database database(loop, transactions);
   TestSession session(database);
   const PostgresServer server;

@@ -35,7 +35,7 @@ TEST_F(IndexShardsTest, LeadingColumnTypeDecidesUnlessTheOptionIsGiven) {
 }
 
 TEST_F(IndexShardsTest, ScansMatchTheTableAfterChangesFromEveryWriter) {
-  MemoryTransactionManager last_writer(writer_, /*slot=*/255);
+  TestWriter last_writer(writer_, TestWriter::kLastSlot);
   Database last_database(loop_, last_writer);
   TestSession last_session(last_database);
   const std::array sessions = {&session_, &peer_, &last_session};

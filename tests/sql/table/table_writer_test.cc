@@ -69,6 +69,8 @@ TEST_F(TableWriterTest, HiddenRowIdsOfConcurrentSessionsAreDistinct) {
   session_.run_statements("CREATE TABLE log (note text)");
   TestSession neighbor(database_);
   for (TestSession* session : {&session_, &neighbor, &peer_}) {
+    // They all write one leaf.
+    session->run_statements("SET quorate.on_conflict = replay");
     session->run_statements("BEGIN; INSERT INTO log VALUES ('a'), ('a')");
   }
   for (TestSession* session : {&session_, &neighbor, &peer_}) {

@@ -1,0 +1,140 @@
+#pragma once
+
+#include <map>
+
+#include "tests/support/engine/test_volume.h"
+#include "tests/support/engine/test_writer.h"
+
+namespace quorate {
+
+// Forwards to a transaction of the Engine through a BlockingCaller, and lists what it changes.
+class BlockingTransaction final : public Transaction {
+ public:
+  struct Change {
+    enum class Kind : std::uint8_t { kWrite, kLock, kDrop };
+    Kind kind = Kind::kWrite;
+    TreeId tree{};
+    std::string key;
+  };
+
+  BlockingTransaction(const TestWriter& writer, BlockingCaller& caller, Transaction& target)
+      : writer_(writer), caller_(caller), target_(target) {}
+  BlockingTransaction(const TestWriter& writer, BlockingCaller& caller,
+                      std::unique_ptr<Transaction> target)
+      : writer_(writer), caller_(caller), target_(*target), owned_target_(std::move(target)) {}
+  ~BlockingTransaction() override {
+    CHECK(cursor_count_ == 0, "a cursor outlived its transaction");
+  }
+
+  Result<std::optional<std::string_view>> get(TreeId tree, std::string_view key,
+                                              ReadMode mode) override {
+    record_read(tree, mode);
+    return run_operation([&] { return target_.get(tree, key, mode); });
+  }
+
+  std::unique_ptr<Cursor> scan(TreeId tree, KeyRange range, ScanDirection direction,
+                               ReadMode mode) override {
+    record_read(tree, mode);
+    return std::make_unique<BlockingCursor>(*this,
+                                            target_.scan(tree, std::move(range), direction, mode));
+  }
+
+  Result<void> prefetch_keys(TreeId tree, std::span<const std::string_view> keys) override {
+    return caller_.run_call([&] { return target_.prefetch_keys(tree, keys); });
+  }
+
+  Result<bool> insert(TreeId tree, std::string_view key, std::string_view value) override {
+    const bool is_inserted = TRY(run_operation([&] { return target_.insert(tree, key, value); }));
+    if (is_inserted) record_write(tree, key);
+    return is_inserted;
+  }
+
+  Result<void> put(TreeId tree, std::string_view key, std::string_view value) override {
+    record_write(tree, key);
+    return run_operation([&] { return target_.put(tree, key, value); });
+  }
+
+  Result<bool> erase(TreeId tree, std::string_view key) override {
+    const bool is_erased = TRY(run_operation([&] { return target_.erase(tree, key); }));
+    if (is_erased) record_write(tree, key);
+    return is_erased;
+  }
+
+  Result<TreeId> create_tree() override {
+    return caller_.run_call([&] { return target_.create_tree(); });
+  }
+
+  Result<void> drop_tree(TreeId tree) override {
+    changes_.push_back({.kind = Change::Kind::kDrop, .tree = tree});
+    return caller_.run_call([&] { return target_.drop_tree(tree); });
+  }
+
+  SavepointId create_savepoint() override {
+    const SavepointId savepoint = target_.create_savepoint();
+    change_counts_[savepoint] = changes_.size();
+    return savepoint;
+  }
+
+  void roll_back_to(SavepointId savepoint) override {
+    changes_.resize(change_counts_.at(savepoint));
+    target_.roll_back_to(savepoint);
+  }
+
+  void release_savepoint(SavepointId savepoint) override { target_.release_savepoint(savepoint); }
+  void mark_schema_change(TreeId tree) override { target_.mark_schema_change(tree); }
+  [[nodiscard]] std::uint64_t get_schema_version() const override {
+    return target_.get_schema_version();
+  }
+
+  Result<void> check_for_interrupt() override {
+    return run_operation([&] { return target_.check_for_interrupt(); });
+  }
+
+  [[nodiscard]] std::vector<Change> take_changes() { return std::move(changes_); }
+  [[nodiscard]] std::unique_ptr<Transaction> release_target() { return std::move(owned_target_); }
+
+ private:
+  class BlockingCursor final : public Cursor {
+   public:
+    BlockingCursor(BlockingTransaction& transaction, std::unique_ptr<Cursor> target)
+        : transaction_(transaction), target_(std::move(target)) {
+      ++transaction_.cursor_count_;
+    }
+    ~BlockingCursor() override { --transaction_.cursor_count_; }
+
+    Result<bool> advance() override {
+      return transaction_.run_operation([&] { return target_->advance(); });
+    }
+    [[nodiscard]] std::string_view get_key() const override { return target_->get_key(); }
+    [[nodiscard]] std::string_view get_value() const override { return target_->get_value(); }
+
+   private:
+    BlockingTransaction& transaction_;
+    std::unique_ptr<Cursor> target_;
+  };
+
+  template <typename Function>
+  std::invoke_result_t<Function&> run_operation(Function function) {
+    if (writer_.on_interrupt_check) writer_.on_interrupt_check();
+    return caller_.run_call(function);
+  }
+
+  void record_read(TreeId tree, ReadMode mode) {
+    if (mode == ReadMode::kExclusive)
+      changes_.push_back({.kind = Change::Kind::kLock, .tree = tree});
+  }
+
+  void record_write(TreeId tree, std::string_view key) {
+    changes_.push_back({.tree = tree, .key = std::string(key)});
+  }
+
+  const TestWriter& writer_;
+  BlockingCaller& caller_;
+  Transaction& target_;
+  std::unique_ptr<Transaction> owned_target_;
+  std::vector<Change> changes_;
+  std::map<SavepointId, std::size_t> change_counts_;
+  std::size_t cursor_count_ = 0;
+};
+
+}  // namespace quorate

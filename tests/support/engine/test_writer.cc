@@ -1,0 +1,187 @@
+#include "tests/support/engine/test_writer.h"
+
+#include "btree/split.h"
+#include "tests/support/engine/blocking_transaction.h"
+
+namespace quorate {
+namespace {
+
+using Change = BlockingTransaction::Change;
+
+static_assert(TestWriter::kLastSlot == simulation::kMaxWriterCount - 1);
+
+// A system tree that the SQL layer does not use.
+constexpr TreeId kForcedConflictTree = get_system_tree(1023);
+
+class BlockingRunner final : public TransactionRunner {
+ public:
+  BlockingRunner(TestWriter& writer, TransactionManager& engine)
+      : writer_(writer), engine_(engine), target_(engine.create_runner()), caller_(volume_) {}
+
+  Result<std::unique_ptr<Transaction>> begin(const TransactionOptions& options) override {
+    ++writer_.interactive_count;
+    TRY(check_availability());
+    return std::make_unique<BlockingTransaction>(
+        writer_, caller_, TRY(caller_.run_call([&] { return target_->begin(options); })));
+  }
+
+  Result<void> commit(std::unique_ptr<Transaction> transaction) override {
+    auto& blocking_transaction = dynamic_cast<BlockingTransaction&>(*transaction);
+    const std::vector<Change> changes = blocking_transaction.take_changes();
+    std::unique_ptr<Transaction> target = blocking_transaction.release_target();
+    if (!changes.empty()) TRY(run_commit_hooks(*target));
+    TRY(caller_.run_call([&] { return target_->commit(std::move(target)); }));
+    record_commit(changes);
+    return {};
+  }
+
+  Result<void> run_one_shot(const TransactionOptions& options, Body body) override {
+    ++writer_.one_shot_count;
+    TRY(check_availability());
+    if (writer_.repeats_one_shot_bodies) {
+      BlockingTransaction discarded(writer_, caller_,
+                                    TRY(caller_.run_call([&] { return target_->begin(options); })));
+      static_cast<void>(body(discarded));
+    }
+    std::vector<Change> changes;
+    TRY(run_body_on_this_stack(options, [&](Transaction& target) -> Result<void> {
+      BlockingTransaction transaction(writer_, caller_, target);
+      TRY(body(transaction));
+      changes = transaction.take_changes();
+      return changes.empty() ? Result<void>() : run_commit_hooks(target);
+    }));
+    record_commit(changes);
+    return {};
+  }
+
+  Result<void> synchronize() override {
+    TRY(check_availability());
+    return caller_.run_call([&] { return target_->synchronize(); });
+  }
+
+  void set_interrupt(std::optional<Error> error) override {
+    target_->set_interrupt(std::move(error));
+  }
+
+ private:
+  [[nodiscard]] Result<void> check_availability() const {
+    if (writer_.is_unavailable) return make_error(ErrorCode::kUnavailable, "no quorum");
+    return {};
+  }
+
+  // The Engine's fiber passes each execution back to the caller, so that body can suspend the
+  // caller's fiber, for example on a client's socket.
+  Result<void> run_body_on_this_stack(const TransactionOptions& options, Body body) {
+    Transaction* execution = nullptr;
+    Result<void> body_result;
+    Waiter body_end;
+    std::optional<Result<void>> result;
+    caller_.start_call([&] {
+      result = target_->run_one_shot(options, [&](Transaction& transaction) {
+        execution = &transaction;
+        body_end.wait();
+        return body_result;
+      });
+    });
+    while (true) {
+      volume_.run_until([&] { return result || execution != nullptr; });
+      if (result) return *result;
+      body_result = body(*std::exchange(execution, nullptr));
+      body_end.notify();
+    }
+  }
+
+  Result<void> run_commit_hooks(Transaction& transaction) {
+    // A copy, because the hook may replace itself.
+    if (const std::function<void()> hook = writer_.before_commit) hook();
+    if (writer_.forced_conflict_count == 0) return {};
+    const auto write_key =
+        [value = std::to_string(--writer_.forced_conflict_count)](Transaction& rival) {
+          return rival.put(kForcedConflictTree, "key", value);
+        };
+    return caller_.run_call([&]() -> Result<void> {
+      TRY(write_key(transaction));
+      return engine_.create_runner()->run_one_shot({}, write_key);
+    });
+  }
+
+  void record_commit(const std::vector<Change>& changes) {
+    std::set<std::pair<TreeId, std::string_view>> written_keys;
+    for (const Change& change : changes) {
+      if (change.kind == Change::Kind::kDrop) volume_.get_written_trees().erase(change.tree);
+      if (change.kind != Change::Kind::kWrite) continue;
+      volume_.get_written_trees().insert(change.tree);
+      written_keys.emplace(change.tree, change.key);
+    }
+    writer_.written_key_count += written_keys.size();
+    if (writer_.waits_for_replication && !changes.empty()) {
+      volume_.replicate_commits(writer_.get_tenure().slot);
+    }
+  }
+
+  TestWriter& writer_;
+  TestVolume& volume_ = writer_.get_volume();
+  TransactionManager& engine_;
+  std::unique_ptr<TransactionRunner> target_;
+  // Last, so that an unfinished call is unwound first.
+  BlockingCaller caller_;
+};
+
+void run_transaction(TestVolume& volume, TransactionManager& engine, TransactionRunner::Body body) {
+  const Result<void> result = BlockingCaller(volume).run_call(
+      [&] { return engine.create_runner()->run_one_shot({.is_strong = true}, body); });
+  CHECK(result, "{}", result.error()->message);
+}
+
+std::vector<TreeKey> list_keys(TestVolume& volume, TransactionManager& engine) {
+  std::vector<TreeKey> keys;
+  run_transaction(volume, engine, [&](Transaction& transaction) -> Result<void> {
+    keys.clear();
+    for (const TreeId tree : volume.get_written_trees()) {
+      const auto cursor = transaction.scan(tree, {}, ScanDirection::kForward, ReadMode::kSnapshot);
+      while (TRY(cursor->advance())) {
+        keys.push_back({tree, std::string(cursor->get_key())});
+      }
+    }
+    return {};
+  });
+  return keys;
+}
+
+}  // namespace
+
+TestWriter::TestWriter()
+    : volume_(std::make_shared<TestVolume>()), engine_(volume_->start_writer(0)) {}
+
+TestWriter::TestWriter(const TestWriter& peer, std::uint8_t slot)
+    : volume_(peer.volume_), engine_(volume_->start_writer(slot)) {}
+
+TestWriter::~TestWriter() {
+  volume_->stop_writer(engine_.get_tenure().slot);
+}
+
+std::unique_ptr<TransactionRunner> TestWriter::create_runner() {
+  return std::make_unique<BlockingRunner>(*this, engine_);
+}
+
+void TestWriter::end_tenure() {
+  volume_->end_epoch(get_tenure().slot);
+}
+
+std::size_t TestWriter::count_entries() const {
+  return list_keys(*volume_, engine_).size();
+}
+
+void TestWriter::split_leaves() {
+  for (const TreeKey& split : list_keys(*volume_, engine_)) {
+    run_transaction(*volume_, engine_, [&](Transaction& transaction) {
+      return dynamic_cast<PageTransaction&>(transaction)
+          .restructure(split.tree, [&](PageSource& source) {
+            return split_at_key(source, split.tree, split.key);
+          });
+    });
+  }
+  volume_->replicate_commits(get_tenure().slot);
+}
+
+}  // namespace quorate
