@@ -10,6 +10,7 @@
 #include <optional>
 #include <random>
 #include <tuple>
+#include <variant>
 #include <vector>
 
 #include "runtime/fiber.h"
@@ -230,6 +231,17 @@ void EpollEventLoop::schedule(Duration delay, Task task) {
   const MonotonicTime now = get_time();
   state_->add_timer(now + std::clamp(delay, Duration::zero(), MonotonicTime::max() - now),
                     std::move(task));
+}
+
+void EpollEventLoop::run_in_background(Task job, Task completion) {
+  get_io_scheduler()
+      .get_worker_pool(IoScheduler::JobKind::kComputation)
+      .submit(
+          [job = std::move(job)]() mutable {
+            job();
+            return std::monostate();
+          },
+          [completion = std::move(completion)](std::monostate) mutable { completion(); });
 }
 
 void EpollEventLoop::defer_output(Task task) {

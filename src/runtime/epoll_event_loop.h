@@ -33,6 +33,7 @@ class EpollEventLoop final : public EventLoop {
   void defer(Task task) override;
   void defer_until_idle(Task task) override;
   void schedule(Duration delay, Task task) override;
+  void run_in_background(Task job, Task completion) override;
 
   // Runs task in the current iteration, once no posted or deferred task is left.
   void defer_output(Task task);

@@ -46,6 +46,12 @@ class EventLoop {
   // Runs task in a later iteration, at least delay from now. With a zero delay, pending input is
   // handled first.
   virtual void schedule(Duration delay, Task task) = 0;
+
+  // Runs job, a long computation, on another thread if the loop has any. Then posts completion.
+  virtual void run_in_background(Task job, Task completion) {
+    job();
+    post(std::move(completion));
+  }
 };
 
 }  // namespace quorate

@@ -87,4 +87,11 @@ void ExecutionContext::finish_switch_from_caller(transfer_t transfer) {
       own_state_.fake_stack, &caller_state_.stack_bottom, &caller_state_.stack_bytes));
 }
 
+void call_on_new_stack(std::size_t stack_bytes, absl::FunctionRef<void()> function) {
+  ExecutionContext context(stack_bytes);
+  context.prepare([](void* argument) { (*static_cast<absl::FunctionRef<void()>*>(argument))(); },
+                  &function);
+  context.resume();
+}
+
 }  // namespace quorate

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <boost/context/detail/fcontext.hpp>
 #include <boost/context/stack_context.hpp>
 #include <cstddef>
@@ -50,5 +52,8 @@ class ExecutionContext {
   SanitizerState own_state_;
   [[maybe_unused]] SanitizerState caller_state_;
 };
+
+// Calls function, which must not suspend, on a stack of its own.
+void call_on_new_stack(std::size_t stack_bytes, absl::FunctionRef<void()> function);
 
 }  // namespace quorate

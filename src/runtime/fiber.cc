@@ -44,6 +44,8 @@ class Fiber : public std::enable_shared_from_this<Fiber> {
     group_->loop.post(create_wake_up());
   }
 
+  [[nodiscard]] EventLoop& get_loop() const { return group_->loop; }
+
   void sleep(Duration duration) {
     group_->loop.schedule(duration, create_wake_up());
     suspend();
@@ -170,6 +172,10 @@ void Waiter::notify() {
 
 void sleep_fiber(Duration duration) {
   get_current_fiber().sleep(duration);
+}
+
+EventLoop* find_current_loop() {
+  return current_fiber == nullptr ? nullptr : &current_fiber->get_loop();
 }
 
 }  // namespace quorate

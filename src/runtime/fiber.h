@@ -64,4 +64,7 @@ class Waiter {
 // other fibers run.
 void sleep_fiber(Duration duration);
 
+// Returns the loop of the current fiber, or nullptr outside a fiber.
+[[nodiscard]] EventLoop* find_current_loop();
+
 }  // namespace quorate

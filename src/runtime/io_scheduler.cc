@@ -160,6 +160,10 @@ WaitStrategy IoScheduler::get_loop_wait_strategy() const {
 WorkerPool& IoScheduler::get_worker_pool(JobKind kind) {
   std::optional<WorkerPool>& pool = worker_pools_.at(static_cast<std::size_t>(kind));
   if (pool) return *pool;
+  // With more than one thread, a single long job does not delay the others.
+  if (kind == JobKind::kComputation) {
+    return pool.emplace(loop_, std::clamp<std::size_t>(core_count_ / 2, 2, 4), "background");
+  }
   const std::size_t thread_count =
       kind == JobKind::kClientHandshake ? std::clamp<std::size_t>(core_count_ * 3 / 4, 1, 8) : 1;
   return pool.emplace(loop_, thread_count,

@@ -29,6 +29,13 @@ Result<void> check_depth(int depth) {
                     "statement exceeds the nesting depth limit of {}", kMaxNestingDepth);
 }
 
+Result<void> reject_parameter(const Node* node) {
+  if (node == nullptr || get_tag(node) != T_ParamRef) return {};
+  const auto& parameter = cast_node<ParamRef>(node);
+  return make_syntax_error(fmt::format(R"(syntax error at or near "${}")", parameter.number),
+                           parameter.location);
+}
+
 std::vector<std::string> convert_strings(const List* list) {
   std::vector<std::string> strings;
   for (const Node* node : get_elements(list)) {

@@ -22,6 +22,10 @@ Failure make_syntax_error(std::string_view message, int location = -1);
 
 Result<void> check_depth(int depth);
 
+// Fails if node, which may be null, is a parameter. libpg_query extends PostgreSQL's grammar to
+// accept one in place of the literal of SET, PASSWORD, EXTRACT and `type 'literal'`.
+Result<void> reject_parameter(const Node* node);
+
 // Converts a list of String nodes.
 std::vector<std::string> convert_strings(const List* list);
 

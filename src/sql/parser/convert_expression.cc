@@ -176,6 +176,9 @@ Result<Expression> convert_function_call(const FuncCall& node, int depth) {
   if (node.func_variadic) return make_unsupported_error("VARIADIC", node.location);
   ast::FunctionCall call;
   call.name = TRY(convert_qualified_name(node.funcname, node.location));
+  if (node.funcformat == COERCE_SQL_SYNTAX && call.name.name == "extract") {
+    TRY(reject_parameter(get_elements(node.args)[0]));
+  }
   call.has_star = node.agg_star;
   call.is_distinct = node.agg_distinct;
   call.is_within_group = node.agg_within_group;
@@ -280,6 +283,8 @@ Result<Expression> convert_indirection(const A_Indirection& node, int depth) {
 }
 
 Result<Expression> convert_cast(const TypeCast& cast, int depth) {
+  // Only the syntax `type 'literal'` has no location.
+  if (cast.location < 0) TRY(reject_parameter(cast.arg));
   return convert_node(ast::Cast{TRY(convert_type_name(*cast.typeName))}, cast.location, {cast.arg},
                       depth);
 }

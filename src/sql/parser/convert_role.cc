@@ -33,6 +33,7 @@ Result<ast::DdlStatement> convert_role_definition(ast::DefineRole role, const Li
     } else if (name == "superuser") {
       role.is_superuser = TRY(convert_boolean_option(*option));
     } else if (name == "password") {
+      TRY(reject_parameter(option->arg));
       role.password = option->arg == nullptr ? "" : get_string(option->arg);
     } else if (!is_default_role_option(*option)) {
       return make_unsupported_error("the role option " + absl::AsciiStrToUpper(name),

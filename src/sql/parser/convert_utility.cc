@@ -18,6 +18,7 @@ Result<ast::UtilityStatement> wrap_statement(Result<Body> body) {
 }
 
 Result<std::string> convert_setting_argument(const Node* argument) {
+  TRY(reject_parameter(argument));
   if (get_tag(argument) != T_A_Const) return make_unsupported_error("an INTERVAL setting value");
   return convert_value_to_text(&cast_node<A_Const>(argument).val.node);
 }

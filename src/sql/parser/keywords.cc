@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "sql/parser/preprocessor.h"
 
 namespace quorate {
 namespace {
@@ -20,16 +21,15 @@ struct Token {
 
 // Omits comments.
 std::vector<Token> scan_tokens(std::string_view statement) {
-  const PgQueryScanResult scan = pg_query_scan(std::string(statement).c_str());
+  const Result<PreprocessedText> preprocessed = preprocess_text(statement);
+  CHECK(preprocessed.has_value());
+  const PgQueryScanResult scan = pg_query_scan(preprocessed->text.c_str());
   CHECK(scan.error == nullptr);
   PgQuery__ScanResult* result = pg_query__scan_result__unpack(
       nullptr, scan.pbuf.len, reinterpret_cast<const std::uint8_t*>(scan.pbuf.data));
   std::vector<Token> tokens;
   for (const PgQuery__ScanToken* token : std::span(result->tokens, result->n_tokens)) {
-    if (token->token != PG_QUERY__TOKEN__SQL_COMMENT &&
-        token->token != PG_QUERY__TOKEN__C_COMMENT) {
-      tokens.push_back({token->token, statement.substr(token->start, token->end - token->start)});
-    }
+    tokens.push_back({token->token, statement.substr(token->start, token->end - token->start)});
   }
   pg_query__scan_result__free_unpacked(result, nullptr);
   pg_query_free_scan_result(scan);

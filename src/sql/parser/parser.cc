@@ -4,10 +4,22 @@
 
 #include <cstdlib>
 
+#include "runtime/background.h"
+#include "runtime/execution_context.h"
 #include "sql/parser/convert.h"
+#include "sql/parser/preprocessor.h"
 
 namespace quorate {
 namespace {
+
+// A text of this size takes a few milliseconds to parse.
+constexpr std::size_t kMaxForegroundTextBytes = std::size_t{64} << 10U;
+
+// To locate an error, the grammar descends a chain such as 1+1+... without a limit on the depth.
+// A level takes one frame, and at least one token.
+constexpr std::size_t kStackBytesPerToken = 64;
+constexpr std::size_t kMaxTokenCountOnCurrentStack = 16'384;
+constexpr std::size_t kConversionStackBytes = std::size_t{8} << 20U;
 
 Result<ast::Explain> convert_explain(const ExplainStmt& statement) {
   ast::Explain explain;
@@ -74,6 +86,8 @@ Failure convert_error(const PgQueryError& error, std::string_view text) {
   ErrorCode code = ErrorCode::kSyntaxError;
   if (message.starts_with("memory exhausted")) {
     code = ErrorCode::kStatementTooComplex;
+  } else if (message.starts_with("out of memory")) {
+    code = ErrorCode::kOutOfMemory;
   } else if (message.starts_with("invalid byte sequence")) {
     code = ErrorCode::kCharacterNotInRepertoire;
   }
@@ -82,13 +96,11 @@ Failure convert_error(const PgQueryError& error, std::string_view text) {
                         .position = get_byte_position(text, error.cursorpos)}));
 }
 
-}  // namespace
-
-Result<std::vector<ast::Statement>> parse_statements(std::string_view text) {
-  const std::string terminated_text(text);
+Result<std::vector<ast::Statement>> parse_preprocessed_text(const PreprocessedText& preprocessed,
+                                                            std::string_view text) {
   // The memory context is per thread, so nothing below may suspend the fiber.
   MemoryContext context = pg_query_enter_memory_context();
-  const PgQueryInternalParsetreeAndError parsed = pg_query_raw_parse(terminated_text.c_str());
+  const PgQueryInternalParsetreeAndError parsed = pg_query_raw_parse(preprocessed.text.c_str());
   const absl::Cleanup cleanup = [&] {
     if (parsed.error != nullptr) pg_query_free_error(parsed.error);
     std::free(parsed.stderr_buffer);  // NOLINT(cppcoreguidelines-no-malloc)
@@ -100,6 +112,26 @@ Result<std::vector<ast::Statement>> parse_statements(std::string_view text) {
   for (const RawStmt* raw : get_elements<RawStmt>(parsed.tree)) {
     statements.push_back(TRY(convert_statement(*raw, text)));
   }
+  return statements;
+}
+
+Result<std::vector<ast::Statement>> parse_on_current_thread(std::string_view text) {
+  const PreprocessedText preprocessed = TRY(preprocess_text(text));
+  if (preprocessed.token_count <= kMaxTokenCountOnCurrentStack) {
+    return parse_preprocessed_text(preprocessed, text);
+  }
+  Result<std::vector<ast::Statement>> statements;
+  call_on_new_stack(kConversionStackBytes + (preprocessed.token_count * kStackBytesPerToken),
+                    [&] { statements = parse_preprocessed_text(preprocessed, text); });
+  return statements;
+}
+
+}  // namespace
+
+Result<std::vector<ast::Statement>> parse_statements(std::string_view text) {
+  if (text.size() <= kMaxForegroundTextBytes) return parse_on_current_thread(text);
+  Result<std::vector<ast::Statement>> statements;
+  call_in_background([&] { statements = parse_on_current_thread(text); });
   return statements;
 }
 

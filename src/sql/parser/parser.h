@@ -29,6 +29,7 @@ struct Statement {
 
 // Parses zero or more statements separated by semicolons. Requires valid UTF-8 without zero bytes.
 // Fails with kFeatureNotSupported if any statement uses syntax that has no counterpart in ast.
+// A long text is parsed on another thread, so this function and those below can suspend.
 Result<std::vector<ast::Statement>> parse_statements(std::string_view text);
 
 // Parses exactly one SELECT, VALUES, INSERT, UPDATE or DELETE statement.

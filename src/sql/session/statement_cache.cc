@@ -145,13 +145,15 @@ Result<std::shared_ptr<ParsedStatement>> StatementCache::get_statement(
   key_.append(sql);
   if (const auto entry = statements_.find(key_); entry != statements_.end()) return entry->second;
 
+  // Parsing can suspend, and other sessions then overwrite key_.
+  std::string key = key_;
   std::shared_ptr<ParsedStatement> statement = TRY(parse_statement(sql, parameter_type_oids));
   if (statements_.size() == kMaxCachedStatements || total_key_bytes_ > kMaxCachedBytes) {
     statements_.clear();
     total_key_bytes_ = 0;
   }
-  total_key_bytes_ += key_.size();
-  statements_.emplace(key_, statement);
+  total_key_bytes_ += key.size();
+  statements_.emplace(std::move(key), statement);
   return statement;
 }
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "sql/parser/format.h"
+#include "sql/parser/preprocessor.h"
 #include "tests/support/result_assertions.h"
 
 namespace quorate {
@@ -41,6 +42,47 @@ TEST(ParserTest, ParseExpressionRejectsAnythingMore) {
   for (const char* text : {"1), (2", "1); SELECT (2", "1) FROM (SELECT 1", "1) WHERE (false", ""}) {
     EXPECT_EQ(get_result_sqlstate(parse_expression(text)), "42601") << text;
   }
+}
+
+std::string repeat_text(std::string_view text, std::size_t count) {
+  std::string result;
+  for (std::size_t index = 0; index < count; ++index) {
+    result += text;
+  }
+  return result;
+}
+
+// In quadratic time, each of these would take more than an hour.
+TEST(ParserTest, AdjacentAndNestedCommentsTakeLinearTime) {
+  constexpr std::size_t kCount = 1'000'000;
+  EXPECT_TRUE(is_success(parse_query("SELECT 1 +" + repeat_text("/**/", kCount) + "1")));
+  EXPECT_TRUE(
+      is_success(parse_query("SELECT " + repeat_text("/*", kCount) + repeat_text("*/", kCount))));
+}
+
+TEST(ParserTest, RefusesTextThatNeedsExcessiveTimeOrMemory) {
+  for (const std::string& text : {
+           "SELECT 1 " + repeat_text("+-", 1'000'000) + " 1",
+           "SET a" + repeat_text(".a", 1'000'000) + " = 1",
+           "SHOW a" + repeat_text(R"( . /**/ "a""b")", 100'000),
+           "RESET a" + repeat_text(R"(.U&"a" UESCAPE '!')", 100'000),
+           "VALUES (1" + repeat_text(",1", kMaxTokenCount / 2) + ")",
+       }) {
+    EXPECT_EQ(get_result_sqlstate(parse_statements(text)), "54001") << text.substr(0, 40);
+  }
+}
+
+TEST(ParserTest, GrammarErrorLocatesADeepExpression) {
+  for (const std::string_view term : {"+1", "::int", " ISNULL"}) {
+    for (const char* prefix : {"(SELECT 1 ORDER BY 1) ORDER BY 1", "(SELECT LIMIT 1) LIMIT 1"}) {
+      EXPECT_EQ(get_result_sqlstate(parse_statements(prefix + repeat_text(term, 400'000))), "42601")
+          << prefix << term;
+    }
+  }
+}
+
+TEST(ParserTest, ParameterNumberDoesNotWrapAround) {
+  EXPECT_EQ(get_result_sqlstate(parse_statements("SELECT $4294967297")), "42P02");
 }
 
 TEST(FormatTest, MakesPrecedenceAndQuotingExplicit) {

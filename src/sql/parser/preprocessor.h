@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace quorate {
+
+// Bounds the memory of the syntax trees and the plan, which need about 150 bytes for each token.
+inline constexpr std::size_t kMaxTokenCount = 25'000'000;
+
+struct PreprocessedText {
+  // The input with spaces in place of its comments, so every position is unchanged.
+  std::string text;
+  // Approximate: the parts of a number count separately, and adjacent operators as one.
+  std::size_t token_count = 0;
+};
+
+// Prepares text for libpg_query, in linear time. That library takes quadratic time or memory for
+// adjacent comments, adjacent operators and dotted names. Unlike PostgreSQL, it also treats a
+// comment as a token, and so rejects one within NOT IN, NULLS FIRST or a continued string.
+// Fails with kStatementTooComplex beyond a limit. Most syntax errors are left to the library.
+Result<PreprocessedText> preprocess_text(std::string_view text);
+
+}  // namespace quorate
