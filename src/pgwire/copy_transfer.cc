@@ -39,6 +39,10 @@ Result<std::optional<std::string_view>> CopyTransfer::read_chunk() {
   }
 }
 
+Result<bool> CopyTransfer::is_followed_by_sync() {
+  return TRY(reader_.peek_message(0)).type == FrontendType::kSync;
+}
+
 void CopyTransfer::begin_copy_out(ValueFormat format, std::size_t column_count) {
   add_copy_response(BackendType::kCopyOutResponse, format, column_count);
 }

@@ -18,6 +18,7 @@ class CopyTransfer final : public CopyChannel {
 
   Result<void> begin_copy_in(ValueFormat format, std::size_t column_count) override;
   Result<std::optional<std::string_view>> read_chunk() override;
+  Result<bool> is_followed_by_sync() override;
 
   void begin_copy_out(ValueFormat format, std::size_t column_count) override;
   Result<void> write_chunk(std::string_view chunk) override;

@@ -72,5 +72,26 @@ TEST_F(CopyTransferTest, RefusesFilesAndProgramsOnTheServer) {
   EXPECT_EQ(client_.run_query("COPY parcels FROM PROGRAM 'true'"), "E(0A000) Z(I)");
 }
 
+TEST_F(CopyTransferTest, AnExtendedCopyCommitsOnlyAtTheSyncAfterItsData) {
+  const std::string data = encode_message('d', "1\ta\n") + kCopyDone;
+  for (const std::string& early_message : {kSync, kFlush}) {
+    EXPECT_EQ(client_.exchange(encode_statement(kCopyIn) + early_message), "1 2 G(text 2)");
+    EXPECT_EQ(client_.exchange(data + encode_statement("INSERT INTO parcels VALUES (1)") + kSync),
+              "C(COPY 1) 1 2 E(23505) Z(I)");
+  }
+  client_.exchange(encode_statement(kCopyIn) + kSync);
+  EXPECT_EQ(client_.exchange(data + kFlush), "C(COPY 1)");
+  TestClient observer = server_.connect();
+  EXPECT_THAT(observer.run_query("TABLE parcels"), HasSubstr("C(SELECT 0)"));
+  EXPECT_EQ(client_.exchange(kSync), "Z(I)");
+  EXPECT_THAT(observer.run_query("TABLE parcels"), HasSubstr("C(SELECT 1)"));
+}
+
+TEST_F(CopyTransferTest, DataIsNotStoredInOtherColumnsAfterASchemaChange) {
+  EXPECT_EQ(client_.run_query(kCopyIn), "G(text 2)");
+  server_.connect().run_query("ALTER TABLE parcels DROP label, ADD sender text");
+  EXPECT_EQ(client_.exchange(encode_message('d', "1\ta\n") + kCopyDone), "E(40001) Z(I)");
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

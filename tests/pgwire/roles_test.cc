@@ -167,5 +167,18 @@ TEST_F(RolesTest, TheCatalogShowsRolesAndPrivileges) {
               HasSubstr("D({clerk=ar/depot},t,f)"));
 }
 
+TEST_F(RolesTest, AReplayCannotUseALostPrivilege) {
+  for (const char* change : {"DROP TABLE notes; CREATE TABLE notes AS SELECT 0 AS id",
+                             "REVOKE ALL ON notes FROM clerk; UPDATE notes SET id = 2"}) {
+    run_as_superuser(
+        "DROP TABLE IF EXISTS notes; CREATE TABLE notes AS SELECT 0 AS id;"
+        "GRANT ALL ON notes TO clerk");
+    clerk_.run_query("SET quorate.on_conflict = replay");
+    clerk_.run_query("BEGIN; UPDATE notes SET id = 1; INSERT INTO notes VALUES (1)");
+    run_as_superuser(change);
+    EXPECT_EQ(clerk_.run_query("COMMIT"), "E(40001) Z(I)") << change;
+  }
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -1,5 +1,7 @@
 #include "sql/catalog/catalog.h"
 
+#include <absl/strings/numbers.h>
+
 #include <utility>
 
 #include "base/overloaded.h"
@@ -34,12 +36,14 @@ Catalog::Catalog(const SystemObjects& system_objects, ObjectMap objects)
     : system_objects_(&system_objects), objects_(std::move(objects)) {
   for (const auto& [id, object] : objects_) {
     std::visit(
-        Overloaded{[&](const RoleSchema& role) { roles_by_name_.emplace(role.name, &role); },
-                   [&](const EnumSchema& schema) {
-                     enums_by_name_.emplace(schema.name, &schema);
-                     enums_by_type_.emplace(schema.type, &schema);
-                   },
-                   [&](const auto& schema) { relations_by_name_.emplace(schema.name, &schema); }},
+        Overloaded{
+            [&](const RoleSchema& role) { roles_by_name_.emplace(role.name, &role); },
+            [&](const EnumSchema& schema) {
+              enums_by_name_.emplace(schema.name, &schema);
+              enums_by_type_.emplace(schema.type, &schema);
+            },
+            [&](const ObjectOption& option) { options_by_owner_[option.owner].push_back(&option); },
+            [&](const auto& schema) { relations_by_name_.emplace(schema.name, &schema); }},
         *object);
     if (const auto* table = std::get_if<TableSchema>(object.get())) add_table(*table);
   }
@@ -121,6 +125,26 @@ std::span<const ForeignKeyReference> Catalog::get_referencing_keys(ObjectId tabl
   const auto entry = referencing_keys_.find(table_id);
   if (entry == referencing_keys_.end()) return {};
   return entry->second;
+}
+
+std::span<const ObjectOption* const> Catalog::list_options(OptionOwner owner) const {
+  const auto entry = options_by_owner_.find(owner);
+  if (entry == options_by_owner_.end()) return {};
+  return entry->second;
+}
+
+const ObjectOption* Catalog::find_option(OptionOwner owner, std::string_view name) const {
+  for (const ObjectOption* option : list_options(owner)) {
+    if (option->name == name) return option;
+  }
+  return nullptr;
+}
+
+std::optional<std::int64_t> Catalog::find_cache_size(const SequenceSchema& sequence) const {
+  const ObjectOption* option = find_option({sequence.id}, kCacheOptionName);
+  std::int64_t size = 0;
+  if (option == nullptr || !absl::SimpleAtoi(option->value, &size)) return std::nullopt;
+  return size;
 }
 
 }  // namespace quorate

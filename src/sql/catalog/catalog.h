@@ -12,13 +12,15 @@
 #include <vector>
 
 #include "base/result.h"
+#include "sql/catalog/object_option.h"
 #include "sql/catalog/role.h"
 #include "sql/catalog/schema.h"
 #include "sql/catalog/system_objects.h"
 
 namespace quorate {
 
-using CatalogObject = std::variant<TableSchema, ViewSchema, SequenceSchema, RoleSchema, EnumSchema>;
+using CatalogObject =
+    std::variant<TableSchema, ViewSchema, SequenceSchema, RoleSchema, EnumSchema, ObjectOption>;
 
 struct IndexReference {
   const TableSchema* table = nullptr;
@@ -92,6 +94,14 @@ class Catalog {
   // Returns the foreign keys whose parent is table_id.
   [[nodiscard]] std::span<const ForeignKeyReference> get_referencing_keys(ObjectId table_id) const;
 
+  // Returns the options of owner in creation order.
+  [[nodiscard]] std::span<const ObjectOption* const> list_options(OptionOwner owner) const;
+  // Returns nullptr if owner has no option called name.
+  [[nodiscard]] const ObjectOption* find_option(OptionOwner owner, std::string_view name) const;
+
+  // Returns nullopt if sequence has no explicit CACHE.
+  [[nodiscard]] std::optional<std::int64_t> find_cache_size(const SequenceSchema& sequence) const;
+
   [[nodiscard]] const ObjectMap& get_objects() const { return objects_; }
   [[nodiscard]] const SystemObjects& get_system_objects() const { return *system_objects_; }
 
@@ -105,6 +115,7 @@ class Catalog {
   std::map<std::string_view, const EnumSchema*> enums_by_name_;
   std::map<TypeId, const EnumSchema*> enums_by_type_;
   absl::flat_hash_map<ObjectId, std::vector<ForeignKeyReference>> referencing_keys_;
+  std::map<OptionOwner, std::vector<const ObjectOption*>> options_by_owner_;
 };
 
 }  // namespace quorate

@@ -28,6 +28,12 @@ struct ForeignKeyEvent {
   std::vector<Value> new_key;
 };
 
+// A row that FOR UPDATE or FOR SHARE has read.
+struct LockedRow {
+  TreeId tree = TreeId::kNone;
+  std::string key;
+};
+
 enum class MemoryUse : std::uint8_t { kQuery, kSchemaChange };
 
 // Everything that a running statement can reach. One object serves a whole session, and its
@@ -40,6 +46,12 @@ class StatementContext {
   virtual UniqueId generate_unique_id() = 0;
 
   [[nodiscard]] virtual MemoryLimits get_memory_limits(MemoryUse use) const = 0;
+
+  // Gives back the values of sequence that this session has reserved but not used, if it can.
+  // Returns the last value that any session has reserved, or else the first that one will.
+  virtual Result<std::int64_t> prepare_sequence_change(const SequenceSchema& sequence) {
+    return sequence.initial_value;
+  }
 
   Transaction* transaction = nullptr;
   // The catalog that the statement was planned with.
@@ -56,6 +68,8 @@ class StatementContext {
   ReadMode minimum_read_mode = ReadMode::kSnapshot;
   // Filled by TableWriter and drained by the session.
   std::vector<ForeignKeyEvent> foreign_key_events;
+  // Unless null, receives each row that a query locks.
+  std::vector<LockedRow>* locked_rows = nullptr;
 };
 
 }  // namespace quorate

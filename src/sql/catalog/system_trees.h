@@ -8,6 +8,9 @@ namespace quorate {
 
 inline constexpr TreeId kCatalogTree = get_system_tree(0);
 inline constexpr TreeId kSequenceTree = get_system_tree(1);
+// Always empty. A commit that marks a schema change of it waits for every writer, and aborts
+// nothing.
+inline constexpr TreeId kBarrierTree = get_system_tree(2);
 
 // The system trees from this index on record the outcomes of transactions.
 inline constexpr std::uint64_t kFirstOutcomeTreeIndex = 1024;

@@ -25,6 +25,8 @@ class CopyChannel : public ChunkSource {
  public:
   // Asks the client for the data that read_chunk then returns.
   virtual Result<void> begin_copy_in(ValueFormat format, std::size_t column_count) = 0;
+  // Waits for the message after the end of the data, and returns whether it is a Sync.
+  virtual Result<bool> is_followed_by_sync() = 0;
 
   virtual void begin_copy_out(ValueFormat format, std::size_t column_count) = 0;
   // Clients expect one row in each chunk.

@@ -87,7 +87,23 @@ Result<void> CatalogEditor::put_object(CatalogObject object) {
 }
 
 Result<void> CatalogEditor::erase_object(ObjectId id) {
+  using enum OptionOwner::Scope;
+  for (const OptionOwner::Scope scope : {kDefinition, kSettings, kDatabaseSettings}) {
+    for (const ObjectOption* option : get_catalog().list_options({id, scope})) {
+      TRY(write_object(option->id, nullptr));
+    }
+  }
   return write_object(id, nullptr);
+}
+
+Result<void> CatalogEditor::set_option(OptionOwner owner, std::string_view name,
+                                       std::optional<std::string> value) {
+  const ObjectOption* option = get_catalog().find_option(owner, name);
+  if (!value) return option == nullptr ? Result<void>() : erase_object(option->id);
+  return put_object(ObjectOption{.id = option == nullptr ? allocate_id() : option->id,
+                                 .name = std::string(name),
+                                 .value = std::move(*value),
+                                 .owner = owner});
 }
 
 DdlResult CatalogEditor::take_result() {

@@ -50,7 +50,11 @@ class CatalogEditor {
 
   // Inserts or replaces.
   Result<void> put_object(CatalogObject object);
+  // Also erases the options of the object.
   Result<void> erase_object(ObjectId id);
+  // Without a value, erases the option if it exists.
+  Result<void> set_option(OptionOwner owner, std::string_view name,
+                          std::optional<std::string> value);
 
   template <typename... Arguments>
   void add_notice(ErrorCode code, fmt::format_string<Arguments...> format,

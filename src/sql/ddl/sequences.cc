@@ -68,6 +68,18 @@ Result<void> set_owner(CatalogEditor& editor, const ast::SequenceOptions::Owner&
   return {};
 }
 
+Result<void> set_cache_size(CatalogEditor& editor, const SequenceSchema& sequence,
+                            std::int64_t size) {
+  TRY(check_within("CACHE", size, {1, kRangeOf<std::int64_t>.maximum}));
+  if (size == 1) {
+    editor.add_notice(ErrorCode::kSuccessfulCompletion,
+                      R"(CACHE 1 orders the values of sequence "{}" across connections, with one )"
+                      "commit for each value; a larger cache is faster",
+                      sequence.name);
+  }
+  return editor.set_option({sequence.id}, kCacheOptionName, std::to_string(size));
+}
+
 }  // namespace
 
 Result<void> create_sequence(CatalogEditor& editor, const ast::CreateSequence& statement) {
@@ -108,11 +120,17 @@ Result<void> update_sequence(CatalogEditor& editor, SequenceSchema sequence,
     return make_error(ErrorCode::kSyntaxError, "invalid sequence option SEQUENCE NAME");
   }
   const bool is_new = sequence.counter_key.empty();
+  std::optional<std::int64_t> last_value;
+  if (!is_new && !options.restart) {
+    last_value = TRY(editor.get_context().prepare_sequence_change(sequence));
+  }
   TRY(apply_range_options(options, is_new, sequence));
   const IntegerRange bounds{sequence.minimum, sequence.maximum};
   if (is_new) sequence.start = sequence.increment > 0 ? sequence.minimum : sequence.maximum;
   sequence.start = options.start.value_or(sequence.start);
   TRY(check_within("START", sequence.start, bounds));
+  if (last_value) TRY(check_within("the current value", *last_value, bounds));
+  if (options.cache_size) TRY(set_cache_size(editor, sequence, *options.cache_size));
   sequence.is_cyclic = options.is_cyclic.value_or(sequence.is_cyclic);
   if (options.owner) TRY(set_owner(editor, *options.owner, sequence));
 

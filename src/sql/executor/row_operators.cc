@@ -136,6 +136,9 @@ class LockOperator final : public Operator {
       const Value& key = get_frame().slots[locked.key_slot];
       TRY(get_frame().context->transaction->get(locked.table->get_clustered_index().tree,
                                                 key.get_string(), locked.mode));
+      if (std::vector<LockedRow>* rows = get_frame().context->locked_rows) {
+        rows->push_back({locked.table->get_clustered_index().tree, std::string(key.get_string())});
+      }
     }
     return true;
   }

@@ -224,7 +224,8 @@ struct SelectItem {
 struct LockingClause {
   // FOR [NO KEY] UPDATE rather than FOR [KEY] SHARE.
   bool is_exclusive = false;
-  bool skips_locked_rows = false;
+  // SKIP LOCKED or NOWAIT.
+  bool tests_locks = false;
   // Empty to lock every table of the FROM clause.
   std::vector<QualifiedName> tables;
 };

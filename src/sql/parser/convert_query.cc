@@ -95,9 +95,8 @@ Result<void> convert_with_clause(const WithClause* clause, ast::Query& query, in
 }
 
 Result<ast::LockingClause> convert_locking_clause(const LockingClause& clause) {
-  // NOWAIT is always satisfied, because conflicts are detected at commit and nothing waits.
   ast::LockingClause result{.is_exclusive = clause.strength >= LCS_FORNOKEYUPDATE,
-                            .skips_locked_rows = clause.waitPolicy == LockWaitSkip};
+                            .tests_locks = clause.waitPolicy != LockWaitBlock};
   for (const RangeVar* relation : get_elements<RangeVar>(clause.lockedRels)) {
     result.tables.push_back(TRY(convert_table_name(*relation)));
   }

@@ -50,7 +50,9 @@ Result<void> convert_sequence_option(const DefElem& option, ast::SequenceOptions
     TRY(reject_unsupported({{parts.size() > 2 || (parts.size() == 2 && parts[0] != kUserNamespace),
                              "a sequence outside the schema public"}}));
     options.name = parts.back();
-  } else if (name != "cache") {  // Sessions size their cached ranges themselves.
+  } else if (name == "cache") {
+    options.cache_size = TRY(convert_integer_option(option));
+  } else {
     return make_unsupported_error(fmt::format("sequence option {}", name), option.location);
   }
   return {};

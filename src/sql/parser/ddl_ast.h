@@ -28,6 +28,7 @@ struct SequenceOptions {
   std::optional<std::optional<std::int64_t>> maximum;
   std::optional<std::optional<std::int64_t>> restart;
   std::optional<bool> is_cyclic;
+  std::optional<std::int64_t> cache_size;
   // An empty column stands for OWNED BY NONE.
   struct Owner {
     QualifiedName table;

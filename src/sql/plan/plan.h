@@ -53,8 +53,8 @@ struct Plan {
   bool is_modifying = false;
   // Modifies, locks rows or calls a SystemFunction that writes.
   bool is_writing = false;
-  // Has SKIP LOCKED.
-  bool skips_locked_rows = false;
+  // Has SKIP LOCKED or NOWAIT.
+  bool tests_locks = false;
   std::vector<RelationAccess> accesses;
 
   plan::Query query;

@@ -62,6 +62,7 @@ Batch::Segment Batch::find_segment(std::size_t begin) {
     needs_commit = needs_commit || effect == StatementEffect::kWrite;
     switch (effect) {
       case StatementEffect::kNone:
+      case StatementEffect::kPrepare:
         continue;
       case StatementEffect::kRead:
       case StatementEffect::kWrite:

@@ -35,6 +35,9 @@ class Batch {
   // Does nothing inside a transaction block, or if the batch does not end its transaction.
   Result<void> commit_implicit_transaction();
 
+  // Leaves an implicit transaction open after the last step.
+  void keep_transaction_open() { ends_transaction_ = false; }
+
   SessionState& session_;
 
  private:

@@ -28,6 +28,12 @@ class EffectMap {
   std::map<std::string_view, std::optional<StatementEffect>> named_;
 };
 
+bool is_copy_from(const ParsedStatement& statement) {
+  const std::optional<ast::Statement>& syntax = statement.get_syntax();
+  const auto* copy = syntax ? std::get_if<ast::CopyStatement>(&syntax->body) : nullptr;
+  return copy != nullptr && copy->is_from;
+}
+
 class ExtendedQuery final : public Batch {
  public:
   ExtendedQuery(SessionState& session, std::span<const Request> requests, BatchEnd end)
@@ -38,7 +44,10 @@ class ExtendedQuery final : public Batch {
 
  private:
   StatementEffect inspect_step(std::size_t step_index, bool is_first) override {
-    if (is_first) statement_effects_ = portal_effects_ = {};
+    if (is_first) {
+      statement_effects_ = portal_effects_ = {};
+      has_inspected_prepare_ = false;
+    }
     return std::visit([this](const auto& request) { return inspect_request(request); },
                       requests_[step_index]);
   }
@@ -65,16 +74,30 @@ class ExtendedQuery final : public Batch {
       if (statement == nullptr) return StatementEffect::kInteractive;
       effect = get_effect((*statement)->get_parsed());
     }
+    // A one-shot transaction commits ahead of its COMMIT, so the prediction has to be certain.
+    if (has_inspected_prepare_ && !request.statement_name.empty()) {
+      return StatementEffect::kInteractive;
+    }
     portal_effects_.set_effect(request.portal_name, *effect);
     return StatementEffect::kNone;
   }
 
   StatementEffect inspect_request(const ExecuteRequest& request) {
-    return portal_effects_.find_effect(request.portal_name).value_or(StatementEffect::kInteractive);
+    const StatementEffect effect =
+        portal_effects_.find_effect(request.portal_name).value_or(StatementEffect::kInteractive);
+    has_inspected_prepare_ = has_inspected_prepare_ || effect == StatementEffect::kPrepare;
+    return effect;
   }
 
-  // For DescribeRequest and CloseRequest.
-  StatementEffect inspect_request(const auto& request) {
+  StatementEffect inspect_request(const CloseRequest& request) {
+    const StatementEffect effect = inspect_request(DescribeRequest{request.target, request.name});
+    if (request.target == RequestTarget::kPortal) {
+      portal_effects_.set_effect(request.name, StatementEffect::kInteractive);
+    }
+    return effect;
+  }
+
+  StatementEffect inspect_request(const DescribeRequest& request) {
     return request.target == RequestTarget::kStatement || portal_effects_.find_effect(request.name)
                ? StatementEffect::kNone
                : StatementEffect::kInteractive;
@@ -103,6 +126,7 @@ class ExtendedQuery final : public Batch {
     }
     const std::shared_ptr<Portal> portal =
         TRY(session_.portals.create_portal(request.portal_name, std::move(statement)));
+    portal->commits_at_sync = true;
     portal->result_formats.assign(request.result_formats.begin(), request.result_formats.end());
     if (Result<void> result = bind_parameters(request, types, *portal); !result) {
       session_.portals.close_portal(request.portal_name);
@@ -139,6 +163,8 @@ class ExtendedQuery final : public Batch {
     const ParsedStatement& statement = portal->statement->get_parsed();
     if (!portal->tag) {
       TRY(locate_failure(start_portal(*portal), *statement.get_source()));
+      // The Sync of this batch has arrived in copy-in mode, which ignores it.
+      if (is_copy_from(statement)) keep_transaction_open();
     } else if (portal->columns) {
       TRY(session_.executor.check_allowed(statement));
       session_.timer.start(context_.settings.get_values().statement_timeout);
@@ -213,6 +239,7 @@ class ExtendedQuery final : public Batch {
   std::span<const Request> requests_;
   EffectMap statement_effects_;
   EffectMap portal_effects_;
+  bool has_inspected_prepare_ = false;
 };
 
 }  // namespace

@@ -9,6 +9,7 @@ Result<std::shared_ptr<Portal>> PortalSet::create_portal(
     unnamed_.statement = std::move(statement);
     unnamed_.parameters.clear();
     unnamed_.result_formats.clear();
+    unnamed_.commits_at_sync = false;
     unnamed_.tag.reset();
     unnamed_.columns.reset();
     has_unnamed_ = true;

@@ -28,6 +28,8 @@ struct Portal {
   std::shared_ptr<PreparedStatement> statement;
   absl::InlinedVector<Value, 8> parameters;
   absl::InlinedVector<ValueFormat, 16> result_formats;
+  // Bound by the extended protocol, whose implicit transaction lasts until the next Sync.
+  bool commits_at_sync = false;
   // Outlives its transaction, if that commits.
   bool is_holdable = false;
   // The number of named portals that the session created before this one.

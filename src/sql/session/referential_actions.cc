@@ -148,8 +148,8 @@ Result<void> enforce_foreign_keys(SessionContext& context) {
   }
   for (ForeignKeyEvent& event : unchecked_events) {
     const auto [table, foreign_key] = event.constraint;
-    if (context.constraint_modes.is_deferred(*foreign_key)) {
-      context.deferred_checks.push_back(
+    if (context.transaction_state.constraint_modes.is_deferred(*foreign_key)) {
+      context.transaction_state.execution.deferred_checks.push_back(
           {event.kind, table->id, foreign_key->id, std::move(event.key)});
     } else {
       TRY(check_key(context, event));
@@ -160,10 +160,10 @@ Result<void> enforce_foreign_keys(SessionContext& context) {
 
 Result<void> run_deferred_checks(SessionContext& context, bool is_commit) {
   const auto restore_mode = validate_reads(context);
-  for (const DeferredCheck& check : context.deferred_checks) {
+  for (const DeferredCheck& check : context.transaction_state.execution.deferred_checks) {
     const std::optional<ForeignKeyReference> constraint = find_constraint(*context.catalog, check);
-    if (!constraint ||
-        (!is_commit && context.constraint_modes.is_deferred(*constraint->foreign_key))) {
+    if (!constraint || (!is_commit && context.transaction_state.constraint_modes.is_deferred(
+                                          *constraint->foreign_key))) {
       continue;
     }
     TRY(check_key(context, {.kind = check.kind, .constraint = *constraint, .key = check.key}));
@@ -179,7 +179,7 @@ Result<void> check_no_deferred_keys(const SessionContext& context,
   const auto* alteration = std::get_if<ast::AlterTable>(&statement.body);
   if (alteration == nullptr || std::ranges::none_of(alteration->actions, changes_type)) return {};
   const std::string& name = alteration->table.name;
-  for (const DeferredCheck& check : context.deferred_checks) {
+  for (const DeferredCheck& check : context.transaction_state.execution.deferred_checks) {
     const std::optional<ForeignKeyReference> constraint = find_constraint(*context.catalog, check);
     if (constraint &&
         (constraint->table->name == name ||

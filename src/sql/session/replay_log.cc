@@ -2,6 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "sql/session/prepared_statement.h"
+#include "sql/session/row_stream.h"
+
 namespace quorate {
 
 void ReplayLog::stop_recording() {

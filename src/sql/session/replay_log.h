@@ -4,13 +4,28 @@
 #include <span>
 #include <vector>
 
-#include "sql/session/prepared_statement.h"
-#include "sql/session/row_stream.h"
+#include "sql/session/settings.h"
+#include "types/value.h"
 
 namespace quorate {
 
+class PreparedStatement;
+class SessionContext;
+
 // A transaction whose log would be larger is not replayed.
 inline constexpr std::size_t kMaxReplayLogBytes = std::size_t{1} << 20U;
+
+// Summarizes what one query has passed on to the client and to later statements.
+struct ResultDigest {
+  std::uint64_t changed_row_count = 0;
+  std::uint64_t read_row_count = 0;
+  std::uint64_t row_hash = 0;
+  // Of the settings after each change by set_config.
+  std::uint64_t settings_hash = 0;
+  bool has_reached_end = false;
+
+  bool operator==(const ResultDigest&) const = default;
+};
 
 // The queries of an interactive transaction under quorate.on_conflict = replay, with digests of
 // the results that the client has seen.
@@ -30,6 +45,7 @@ class ReplayLog {
                                              std::span<const Value> parameters);
 
   // Executes the queries in context.transaction. Returns whether all their results are unchanged.
+  // Requires the catalog of the first execution, with which their privileges were checked.
   Result<bool> replay_queries(SessionContext& context) const;
 
  private:

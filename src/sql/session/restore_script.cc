@@ -26,10 +26,12 @@ std::string format_relation_name(std::string_view name) {
   return fmt::format("{}.{}", kUserNamespace, quote_identifier(name));
 }
 
-std::string format_sequence_options(const SequenceSchema& sequence) {
-  return fmt::format("AS {} INCREMENT {} MINVALUE {} MAXVALUE {} START {} {}CYCLE",
+std::string format_sequence_options(const Catalog& catalog, const SequenceSchema& sequence) {
+  const std::optional<std::int64_t> cache_size = catalog.find_cache_size(sequence);
+  return fmt::format("AS {} INCREMENT {} MINVALUE {} MAXVALUE {} START {} {}CYCLE{}",
                      format_type(sequence.type), sequence.increment, sequence.minimum,
-                     sequence.maximum, sequence.start, sequence.is_cyclic ? "" : "NO ");
+                     sequence.maximum, sequence.start, sequence.is_cyclic ? "" : "NO ",
+                     cache_size ? fmt::format(" CACHE {}", *cache_size) : "");
 }
 
 std::string format_constraint(const ConstraintEntry& constraint) {
@@ -118,12 +120,12 @@ class ScriptBuilder {
     for (const SequenceSchema* sequence : list_schemas<SequenceSchema>(context_)) {
       const std::string name = format_relation_name(sequence->name);
       if (!identity_sequence_ids_.contains(sequence->id)) {
-        add_step(fmt::format("CREATE SEQUENCE {} {}", name, format_sequence_options(*sequence)));
+        add_step(fmt::format("CREATE SEQUENCE {} {}", name,
+                             format_sequence_options(catalog_, *sequence)));
       } else if (sequence->owner_table_id == 0) {
         add_step(fmt::format("ALTER SEQUENCE {} OWNED BY NONE", name));
       }
-      const SequencePosition position =
-          TRY(context_.sequences.read_position(*context_.transaction, *sequence));
+      const SequencePosition position = TRY(context_.sequences.read_position(*sequence));
       add_step(fmt::format("SELECT setval({}, {}, {})", quote_literal(name), position.last_value,
                            position.is_called));
     }
@@ -163,7 +165,8 @@ class ScriptBuilder {
     identity_sequence_ids_.insert(sequence->id);
     return fmt::format(" GENERATED {} AS IDENTITY (SEQUENCE NAME {} {})",
                        column.identity == IdentityKind::kAlways ? "ALWAYS" : "BY DEFAULT",
-                       quote_identifier(sequence->name), format_sequence_options(*sequence));
+                       quote_identifier(sequence->name),
+                       format_sequence_options(catalog_, *sequence));
   }
 
   void add_rows(bool with_relation_names) {

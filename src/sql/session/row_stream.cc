@@ -1,5 +1,8 @@
 #include "sql/session/row_stream.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <absl/hash/hash.h>
+
 #include <functional>
 #include <string>
 
@@ -8,6 +11,19 @@
 #include "types/wire_format.h"
 
 namespace quorate {
+namespace {
+
+// Returns the number of tables that the last operation of a query locks, ignoring projections.
+std::size_t count_final_locks(const plan::Node& root) {
+  const plan::Node* node = &root;
+  while (node->get_if<plan::Project>() != nullptr || node->get_if<plan::With>() != nullptr) {
+    node = &node->inputs.front();
+  }
+  const auto* lock = node->get_if<plan::Lock>();
+  return lock == nullptr ? 0 : lock->tables.size();
+}
+
+}  // namespace
 
 Result<void> RowStream::open(SessionContext& context, std::shared_ptr<CachedPlan> plan,
                              std::span<const Value> parameters,
@@ -15,12 +31,16 @@ Result<void> RowStream::open(SessionContext& context, std::shared_ptr<CachedPlan
   close();
   const Plan& query = *plan->plan;
   const ExecutionLease& execution = execution_.emplace(std::move(plan));
+  context_ = &context;
+  const Settings::Snapshot settings =
+      digest ? context.settings.get_snapshot() : Settings::Snapshot();
   TRY(execution->open(context, parameters));
   if (query.is_modifying) TRY(enforce_foreign_keys(context));
   if (query.command != QueryCommand::kSelect) changed_row_count_ = execution->get_row_count();
   if (digest) {
     digest_ = std::move(digest);
     digest_->changed_row_count = changed_row_count_;
+    add_settings_to_digest(settings);
     column_types_.clear();
     for (const ResultColumn& column : query.columns) {
       column_types_.push_back(column.type.id);
@@ -30,15 +50,11 @@ Result<void> RowStream::open(SessionContext& context, std::shared_ptr<CachedPlan
 }
 
 Result<void> RowStream::add_row(std::span<const Value> row) {
-  buffered_bytes_ += sizeof(std::vector<Value>) + row.size_bytes();
+  std::size_t byte_count = sizeof(std::vector<Value>) + row.size_bytes();
   for (const Value& value : row) {
-    buffered_bytes_ += value.get_heap_size();
+    byte_count += value.get_heap_size();
   }
-  if (buffered_bytes_ > kMaxBufferedRowBytes) {
-    return make_error(ErrorCode::kProgramLimitExceeded,
-                      "the unread rows of a cursor or portal exceed the limit of {} bytes",
-                      kMaxBufferedRowBytes);
-  }
+  TRY(count_buffered_bytes(byte_count));
   buffered_rows_.emplace_back(row.begin(), row.end());
   return {};
 }
@@ -46,9 +62,9 @@ Result<void> RowStream::add_row(std::span<const Value> row) {
 Result<std::optional<std::span<const Value>>> RowStream::read_row() {
   std::optional<std::span<const Value>> row;
   if (!execution_) {
-    if (next_row_index_ < buffered_rows_.size()) row = buffered_rows_[next_row_index_++];
-  } else if (TRY((*execution_)->advance())) {
-    row = (*execution_)->get_row();
+    row = TRY(read_buffered_row());
+  } else if (const ExecutionLease& execution = *execution_; TRY(advance_execution(execution))) {
+    row = execution->get_row();
   } else {
     execution_.reset();
   }
@@ -58,10 +74,31 @@ Result<std::optional<std::span<const Value>>> RowStream::read_row() {
 
 Result<void> RowStream::buffer_remaining_rows() {
   if (!execution_) return {};
-  while (TRY((*execution_)->advance())) {
-    TRY(add_row((*execution_)->get_row()));
+  const ExecutionLease& execution = *execution_;
+  const std::size_t final_lock_count = count_final_locks(execution.get_plan().query.root);
+  std::vector<LockedRow> locked_rows;
+  context_->locked_rows = &locked_rows;
+  const absl::Cleanup stop_collecting = [&] { context_->locked_rows = nullptr; };
+  while (TRY(advance_execution(execution))) {
+    for (std::size_t index = 0; index < locked_rows.size(); ++index) {
+      LockedRow& row = locked_rows[index];
+      const std::optional<std::string_view> value = TRY(read_stored_value(row));
+      TRY(count_buffered_bytes(sizeof(BufferedLock) + row.key.size() + value.value_or("").size()));
+      buffered_locks_.push_back({.row_index = buffered_rows_.size(),
+                                 .row = std::move(row),
+                                 .stored_value = std::optional<std::string>(value),
+                                 .is_skippable = index + final_lock_count >= locked_rows.size()});
+    }
+    locked_rows.clear();
+    TRY(add_row(execution->get_row()));
   }
   execution_.reset();
+  return {};
+}
+
+Result<void> RowStream::hold_remaining_rows() {
+  TRY(buffer_remaining_rows());
+  buffered_locks_.clear();
   return {};
 }
 
@@ -72,6 +109,58 @@ void RowStream::close() {
   buffered_rows_ = std::vector<std::vector<Value>>();
   next_row_index_ = 0;
   buffered_bytes_ = 0;
+  buffered_locks_ = std::vector<BufferedLock>();
+}
+
+Result<void> RowStream::count_buffered_bytes(std::size_t byte_count) {
+  buffered_bytes_ += byte_count;
+  if (buffered_bytes_ <= kMaxBufferedRowBytes) return {};
+  return make_error(ErrorCode::kProgramLimitExceeded,
+                    "the unread rows of a cursor or portal exceed the limit of {} bytes",
+                    kMaxBufferedRowBytes);
+}
+
+Result<bool> RowStream::advance_execution(const ExecutionLease& execution) {
+  if (!digest_) return execution->advance();
+  const Settings::Snapshot settings = context_->settings.get_snapshot();
+  const bool has_row = TRY(execution->advance());
+  add_settings_to_digest(settings);
+  return has_row;
+}
+
+// PostgreSQL locks a row when it is fetched, and skips it if the transaction has changed it by
+// then.
+Result<std::optional<std::span<const Value>>> RowStream::read_buffered_row() {
+  while (next_row_index_ < buffered_rows_.size()) {
+    bool is_skipped = false;
+    for (const BufferedLock& lock :
+         std::ranges::equal_range(buffered_locks_, next_row_index_, {}, &BufferedLock::row_index)) {
+      if (TRY(read_stored_value(lock.row)) == lock.stored_value) continue;
+      if (!lock.is_skippable) {
+        return make_error(
+            ErrorCode::kFeatureNotSupported,
+            "fetching a row that the transaction has changed since DECLARE is not "
+            "supported if the cursor locks it under LIMIT or OFFSET, or in a subquery");
+      }
+      is_skipped = true;
+    }
+    const std::size_t row_index = next_row_index_++;
+    if (!is_skipped) return buffered_rows_[row_index];
+  }
+  return std::nullopt;
+}
+
+Result<std::optional<std::string_view>> RowStream::read_stored_value(const LockedRow& row) {
+  return context_->transaction->get(row.tree, row.key, ReadMode::kSnapshot);
+}
+
+// A replay gives each query the settings of its first execution. That is right only if every
+// earlier set_config has had the same effect.
+void RowStream::add_settings_to_digest(const Settings::Snapshot& previous_settings) {
+  const Settings::Snapshot& settings = context_->settings.get_snapshot();
+  if (settings.current == previous_settings.current) return;
+  digest_->settings_hash =
+      absl::HashOf(digest_->settings_hash, settings.current->texts, settings.persistent->texts);
 }
 
 void RowStream::add_to_digest(std::optional<std::span<const Value>> row) {

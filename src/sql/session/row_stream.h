@@ -13,16 +13,6 @@ namespace quorate {
 // The limit on the rows that one portal or cursor holds in memory.
 inline constexpr std::size_t kMaxBufferedRowBytes = std::size_t{512} << 20U;
 
-// Summarizes what a client has learned from one query.
-struct ResultDigest {
-  std::uint64_t changed_row_count = 0;
-  std::uint64_t read_row_count = 0;
-  std::uint64_t row_hash = 0;
-  bool has_reached_end = false;
-
-  bool operator==(const ResultDigest&) const = default;
-};
-
 // The result rows of a statement: from a running query, or from memory.
 class RowStream {
  public:
@@ -37,8 +27,11 @@ class RowStream {
   // Returns nullopt at the end. The row is valid until the next call.
   Result<std::optional<std::span<const Value>>> read_row();
 
-  // Reads the rest of the query into memory, so that the transaction can change or end.
+  // Reads the rest of the query into memory, so that the transaction can change.
   Result<void> buffer_remaining_rows();
+
+  // Like buffer_remaining_rows, for rows that stay readable after the transaction has ended.
+  Result<void> hold_remaining_rows();
 
   // Returns whether the stream depends on the transaction.
   [[nodiscard]] bool is_running() const { return execution_.has_value(); }
@@ -50,14 +43,31 @@ class RowStream {
   void close();
 
  private:
-  void add_to_digest(std::optional<std::span<const Value>> row);
+  // A table row that the query locked to produce a buffered row.
+  struct BufferedLock {
+    std::size_t row_index = 0;
+    LockedRow row;
+    std::optional<std::string> stored_value;
+    // Whether the result without the table row is the result without the buffered row.
+    bool is_skippable = false;
+  };
 
+  Result<void> count_buffered_bytes(std::size_t byte_count);
+  Result<bool> advance_execution(const ExecutionLease& execution);
+  Result<std::optional<std::span<const Value>>> read_buffered_row();
+  Result<std::optional<std::string_view>> read_stored_value(const LockedRow& row);
+  void add_to_digest(std::optional<std::span<const Value>> row);
+  void add_settings_to_digest(const Settings::Snapshot& previous_settings);
+
+  SessionContext* context_ = nullptr;
   std::optional<ExecutionLease> execution_;
   std::uint64_t changed_row_count_ = 0;
 
   std::vector<std::vector<Value>> buffered_rows_;
   std::size_t next_row_index_ = 0;
   std::size_t buffered_bytes_ = 0;
+  // In the order of row_index.
+  std::vector<BufferedLock> buffered_locks_;
 
   std::shared_ptr<ResultDigest> digest_;
   // Set with digest_.

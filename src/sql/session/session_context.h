@@ -9,13 +9,13 @@
 
 #include "sql/catalog/catalog_cache.h"
 #include "sql/catalog/statement_context.h"
-#include "sql/session/deferred_constraints.h"
 #include "sql/session/name_resolver.h"
 #include "sql/session/outcome_log.h"
 #include "sql/session/result_sink.h"
 #include "sql/session/sequence_cache.h"
 #include "sql/session/settings.h"
 #include "sql/session/statement_cache.h"
+#include "sql/session/transaction_state.h"
 
 namespace quorate {
 
@@ -48,6 +48,9 @@ class SessionContext final : public StatementContext {
 
   UniqueId generate_unique_id() override;
   [[nodiscard]] MemoryLimits get_memory_limits(MemoryUse use) const override;
+  Result<std::int64_t> prepare_sequence_change(const SequenceSchema& sequence) override {
+    return sequences.prepare_change(sequence);
+  }
 
   // Returns the owner of catalog.
   [[nodiscard]] const std::shared_ptr<const Catalog>& get_catalog() const { return catalog_; }
@@ -74,16 +77,8 @@ class SessionContext final : public StatementContext {
   // Runs the transactions that nextval and pg_xact_status need in the middle of those.
   const std::unique_ptr<TransactionRunner> independent_runner;
   Settings settings{evaluation};
-  SequenceCache sequences{shared.loop, *independent_runner};
-
-  ConstraintModes constraint_modes;
-  // Kept until the transaction ends, even once checked, so that a savepoint needs only a count.
-  std::vector<DeferredCheck> deferred_checks;
-
-  // Set once the current transaction has asked for its id.
-  std::optional<TransactionId> transaction_id;
-  // OutcomeLog::get_release_count before the snapshot of the current transaction.
-  std::uint64_t release_count_at_start = 0;
+  SequenceCache sequences{*this};
+  TransactionState transaction_state;
 
  private:
   std::shared_ptr<const Catalog> catalog_;

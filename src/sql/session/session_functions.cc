@@ -31,17 +31,26 @@ Result<Value> get_process_id(SessionContext& context, Arguments /*arguments*/) {
   return Value::from_integer(context.process_id);
 }
 
-Result<Value> get_search_path(SessionContext& /*context*/, Arguments arguments) {
+Result<Value> get_current_schema(SessionContext& context, Arguments /*arguments*/) {
+  return make_text(context.settings.get_values().search_path.front());
+}
+
+Result<Value> get_search_path(SessionContext& context, Arguments arguments) {
+  const std::vector<std::string_view>& path = context.settings.get_values().search_path;
   std::vector<Value> names;
-  if (arguments[0].get_bool()) names.push_back(make_text(kSystemNamespace));
-  names.push_back(make_text(kUserNamespace));
+  if (arguments[0].get_bool() && std::ranges::count(path, kSystemNamespace) == 0) {
+    names.push_back(make_text(kSystemNamespace));
+  }
+  std::ranges::transform(path, std::back_inserter(names), make_text);
   return Value::from_array(std::move(names));
 }
 
 Result<Value> get_setting(SessionContext& context, Arguments arguments) {
   Result<SettingValue> setting = context.settings.get_setting(arguments[0].get_string());
   const bool allows_missing = arguments.size() == 2 && arguments[1].get_bool();
-  if (!setting && allows_missing) return Value();
+  if (!setting && allows_missing && setting.error()->code == ErrorCode::kUndefinedObject) {
+    return Value();
+  }
   return make_text(TRY(std::move(setting)).value);
 }
 
@@ -86,36 +95,42 @@ Result<const SequenceSchema*> resolve_sequence(const SessionContext& context, co
 Result<Value> generate_sequence_value(SessionContext& context, Arguments arguments) {
   const SequenceSchema& sequence = *TRY(resolve_sequence(context, arguments[0]));
   TRY(check_sequence_usage(context, sequence));
-  return context.sequences.generate_value(sequence, context.transaction->get_schema_version())
-      .map(Value::from_integer);
+  return context.sequences.generate_value(sequence).map(Value::from_integer);
+}
+
+Result<Value> get_current_value(SessionContext& context, const SequenceSchema& sequence) {
+  if (!has_privilege(*context.catalog, context.role_id, {sequence.id, Privilege::kSelect})) {
+    TRY(check_sequence_usage(context, sequence));
+  }
+  return context.sequences.get_current_value(sequence).map(Value::from_integer);
 }
 
 Result<Value> get_sequence_value(SessionContext& context, Arguments arguments) {
-  return context.sequences.get_current_value(*TRY(resolve_sequence(context, arguments[0])))
-      .map(Value::from_integer);
+  return get_current_value(context, *TRY(resolve_sequence(context, arguments[0])));
 }
 
 Result<Value> get_last_sequence_value(SessionContext& context, Arguments /*arguments*/) {
-  return context.sequences.get_last_value().map(Value::from_integer);
+  return get_current_value(context, *TRY(context.sequences.get_last_sequence()));
 }
 
 Result<Value> set_sequence_value(SessionContext& context, Arguments arguments) {
   const bool is_called = arguments.size() == 2 || arguments[2].get_bool();
   const SequenceSchema& sequence = *TRY(resolve_sequence(context, arguments[0]));
   TRY(check_privilege(context, {sequence.id, Privilege::kUpdate}));
-  TRY(context.sequences.set_value(sequence, arguments[1].get_integer(), is_called));
+  TRY(context.sequences.set_position(sequence, {arguments[1].get_integer(), is_called}));
   return arguments[1];
 }
 
 Result<Value> find_transaction_id(SessionContext& context, Arguments /*arguments*/) {
-  return context.transaction_id ? Value::from_integer(context.transaction_id->pack()) : Value();
+  const TransactionState& state = context.transaction_state;
+  return state.id && state.execution.has_requested_id ? Value::from_integer(state.id->pack())
+                                                      : Value();
 }
 
 Result<Value> assign_transaction_id(SessionContext& context, Arguments arguments) {
-  if (!context.transaction_id) {
-    context.transaction_id =
-        TRY(context.shared.outcomes.allocate_id(context.release_count_at_start));
-  }
+  TransactionState& state = context.transaction_state;
+  if (!state.id) state.id = TRY(context.shared.outcomes.allocate_id(state.release_count_at_start));
+  state.execution.has_requested_id = true;
   return find_transaction_id(context, arguments);
 }
 
@@ -177,7 +192,7 @@ void add_session_objects(SystemObjects& objects) {
            make_function("current_user", {}, kName, get_user_name),
            make_function("session_user", {}, kName, get_user_name),
            make_function("current_database", {}, kName, get_database_name),
-           make_function("current_schema", {}, kName, make_constant(make_text(kUserNamespace))),
+           make_function("current_schema", {}, kName, get_current_schema),
            make_function("current_schemas", {kBool}, *find_array_type(kName), get_search_path),
            make_function("pg_backend_pid", {}, kInt4, get_process_id),
            // Every node that accepts connections is a writer.

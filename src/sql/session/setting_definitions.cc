@@ -185,6 +185,32 @@ Result<std::string> store_conflict_policy(std::string_view text, SettingValues& 
   return choice;
 }
 
+// Every other level asks for no more than each commit does.
+Result<std::string> store_commit_level(std::string_view text, SettingValues& values) {
+  Result<std::string> level = parse_choice(text, {"local", "remote_write", "remote_apply"});
+  if (!level) level = TRY(parse_boolean(text)) ? "on" : "off";
+  values.waits_for_remote_apply = *level == "remote_apply";
+  return level;
+}
+
+// No user object can have the name of a system object, so the order does not affect lookups.
+Result<std::string> store_search_path(std::string_view text, SettingValues& values) {
+  const std::vector<std::string> names = split_list(text);
+  if (std::ranges::count(names, kUserNamespace) == 0 ||
+      std::ranges::count(names, "information_schema") > 0) {
+    return make_unsupported_value_error("a path with public and without information_schema");
+  }
+  values.search_path.clear();
+  for (const std::string& name : names) {
+    for (const std::string_view schema : {kUserNamespace, kSystemNamespace}) {
+      if (name == schema && std::ranges::count(values.search_path, schema) == 0) {
+        values.search_path.push_back(schema);
+      }
+    }
+  }
+  return std::string(text);
+}
+
 // The accept_ parsers are for settings whose accepted values cannot change a result.
 
 Result<std::string> accept_name(std::string_view text, SettingValues& /*values*/) {
@@ -204,15 +230,20 @@ Result<std::string> accept_on(std::string_view text, SettingValues& /*values*/) 
   return make_unsupported_value_error("on");
 }
 
-Result<std::string> accept_bytea_output(std::string_view text, SettingValues& /*values*/) {
-  if (to_lower(text) == "hex") return "hex";
-  return make_unsupported_value_error("hex");
+// Accepts only the value that describes what Quorate does.
+template <const std::string_view& Supported>
+Result<std::string> accept_only(std::string_view text, SettingValues& /*values*/) {
+  if (to_lower(text) == Supported) return std::string(Supported);
+  return make_unsupported_value_error(fmt::format(R"("{}")", Supported));
 }
 
-Result<std::string> accept_interval_style(std::string_view text, SettingValues& /*values*/) {
-  if (to_lower(text) == "postgres") return "postgres";
-  return make_unsupported_value_error("postgres");
-}
+constexpr std::string_view kContent = "content";
+constexpr std::string_view kEmpty;
+constexpr std::string_view kHeap = "heap";
+constexpr std::string_view kHex = "hex";
+constexpr std::string_view kNoRole = "none";
+constexpr std::string_view kPostgres = "postgres";
+constexpr std::string_view kScram = "scram-sha-256";
 
 Result<std::string> accept_encoding(std::string_view text, SettingValues& /*values*/) {
   std::string name = to_lower(text);
@@ -223,32 +254,19 @@ Result<std::string> accept_encoding(std::string_view text, SettingValues& /*valu
   return make_unsupported_value_error("UTF8");
 }
 
-Result<std::string> accept_search_path(std::string_view text, SettingValues& /*values*/) {
-  const std::vector<std::string> names = split_list(text);
-  if (std::ranges::count(names, kUserNamespace) > 0 &&
-      std::ranges::count(names, "information_schema") == 0) {
-    return std::string(text);
-  }
-  return make_unsupported_value_error("a path with public and without information_schema");
-}
-
-Result<std::string> accept_commit_level(std::string_view text, SettingValues& values) {
-  Result<std::string> level = parse_choice(text, {"local", "remote_write", "remote_apply"});
-  return level ? level : accept_boolean(text, values);
-}
-
 using enum SettingKind;
 using Values = SettingValues;
 
 constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"application_name", "", accept_name, kReported},
-    {"bytea_output", "hex", accept_bytea_output},
+    {"bytea_output", kHex, accept_only<kHex>},
     {"check_function_bodies", "on", accept_boolean},
     {"client_encoding", "UTF8", accept_encoding, kReported},
     {"client_min_messages", "notice", store_message_level},
     {"DateStyle", "ISO, MDY", store_date_style, kReported},
-    {"default_table_access_method", "heap"},
-    {"default_transaction_deferrable", "off", accept_boolean},
+    {"default_table_access_method", kHeap, accept_only<kHeap>},
+    {"default_tablespace", kEmpty, accept_only<kEmpty>},
+    {"default_transaction_deferrable", "off", store_boolean<&Values::is_deferrable_by_default>},
     {"default_transaction_isolation", "repeatable read",
      store_isolation<&Values::is_serializable_by_default>},
     {"default_transaction_read_only", "off", store_boolean<&Values::is_read_only_by_default>,
@@ -260,7 +278,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"idle_session_timeout", "0", store_timeout<&Values::idle_session_timeout>},
     {"in_hot_standby", "off", nullptr, kReported},
     {"integer_datetimes", "on", nullptr, kReported},
-    {"IntervalStyle", "postgres", accept_interval_style, kReported},
+    {"IntervalStyle", kPostgres, accept_only<kPostgres>, kReported},
     {"is_superuser", "on", nullptr, kReported},
     {"jit", "off", accept_boolean},
     {"lc_collate", "C"},
@@ -269,12 +287,13 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"maintenance_work_mem", "256MB", store_memory_size<&Values::maintenance_memory_bytes>},
     {"max_identifier_length", "63"},
     {"max_index_keys", "32"},
-    {"password_encryption", "scram-sha-256"},
+    {"password_encryption", kScram, accept_only<kScram>},
     {"quorate.max_retries", "100", store_integer<&Values::max_retries, 0, kMaxInteger>},
     {"quorate.on_conflict", "error", store_conflict_policy},
     {"quorate.read_consistency", "session", store_read_consistency},
+    {"role", kNoRole, accept_only<kNoRole>},
     {"row_security", "on", accept_boolean},
-    {"search_path", R"("$user", public)", accept_search_path},
+    {"search_path", R"("$user", public)", store_search_path},
     {"server_encoding", "UTF8", nullptr, kReported},
     {"server_version", kServerVersion, nullptr, kReported},
     {"server_version_num", "150000"},
@@ -282,12 +301,13 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"standard_conforming_strings", "on", accept_on, kReported},
     {"statement_timeout", "0", store_timeout<&Values::statement_timeout>},
     {"synchronize_seqscans", "off", accept_boolean},
-    {"synchronous_commit", "on", accept_commit_level},
+    {"synchronous_commit", "on", store_commit_level},
     {"TimeZone", "UTC", store_time_zone, kReported},
-    {"transaction_deferrable", "", accept_boolean, kTransactionMode},
+    {"transaction_deferrable", "", store_boolean<&Values::is_deferrable>, kTransactionMode},
     {"transaction_isolation", "", store_isolation<&Values::is_serializable>, kTransactionMode},
     {"transaction_read_only", "", store_boolean<&Values::is_read_only>, kTransactionMode},
     {"work_mem", "64MB", store_memory_size<&Values::work_memory_bytes>},
+    {"xmloption", kContent, accept_only<kContent>},
 });
 
 }  // namespace

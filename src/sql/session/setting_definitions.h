@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "runtime/event_loop.h"
@@ -19,6 +20,8 @@ struct SettingValues {
   // By canonical name.
   std::map<std::string, std::string, std::less<>> texts;
 
+  // The schemas of the path that exist. One of them is kUserNamespace.
+  std::vector<std::string_view> search_path;
   TimeZone time_zone;
   DateOrder date_order = DateOrder::kDefault;
   int extra_float_digits = 0;
@@ -32,12 +35,15 @@ struct SettingValues {
   std::size_t maintenance_memory_bytes = 0;
   bool is_strong = false;
   bool replays_on_conflict = false;
+  bool waits_for_remote_apply = false;
   std::uint32_t max_retries = 0;
   bool is_serializable_by_default = false;
   bool is_read_only_by_default = false;
+  bool is_deferrable_by_default = false;
   // Absent unless the current transaction has set them.
   std::optional<bool> is_serializable;
   std::optional<bool> is_read_only;
+  std::optional<bool> is_deferrable;
 };
 
 enum class SettingKind : std::uint8_t {

@@ -2,37 +2,13 @@
 
 #include <absl/strings/ascii.h>
 
-#include <algorithm>
-#include <array>
+#include "sql/session/postgres_settings.h"
 
 namespace quorate {
 namespace {
 
-// The parameters of PostgreSQL that applications and tools commonly use, or their prefixes.
-constexpr auto kUnsupportedPrefixes = std::to_array<std::string_view>({"array_nulls",
-                                                                       "backslash_quote",
-                                                                       "cpu_",
-                                                                       "deadlock_timeout",
-                                                                       "default_table",
-                                                                       "default_text_",
-                                                                       "effective_",
-                                                                       "enable_",
-                                                                       "escape_string_warning",
-                                                                       "lc_",
-                                                                       "log_",
-                                                                       "max_",
-                                                                       "plan_cache_mode",
-                                                                       "random_page_cost",
-                                                                       "role",
-                                                                       "session_replication_role",
-                                                                       "shared_",
-                                                                       "tcp_",
-                                                                       "temp_",
-                                                                       "xml"});
-
 Failure make_unknown_setting_error(std::string_view name) {
-  if (std::ranges::any_of(kUnsupportedPrefixes,
-                          [&](std::string_view prefix) { return name.starts_with(prefix); })) {
+  if (is_postgres_setting(name)) {
     return make_error(ErrorCode::kFeatureNotSupported,
                       R"(configuration parameter "{}" is not supported)", name);
   }
@@ -143,6 +119,7 @@ void Settings::reset_all() {
   auto values = std::make_shared<SettingValues>(*initial_);
   values->is_serializable = state_.current->is_serializable;
   values->is_read_only = state_.current->is_read_only;
+  values->is_deferrable = state_.current->is_deferrable;
   for (const auto& [name, text] : state_.current->texts) {
     if (is_transaction_mode(name)) values->texts.emplace(name, text);
   }
@@ -155,6 +132,28 @@ void Settings::restore_snapshot(const Snapshot& snapshot) {
   evaluation_.time_zone = state_.current->time_zone;
   evaluation_.date_order = state_.current->date_order;
   evaluation_.extra_float_digits = state_.current->extra_float_digits;
+}
+
+Result<void> Settings::restore_access_mode(const Snapshot& snapshot) {
+  const bool was_read_only =
+      snapshot.current->is_read_only.value_or(committed_->is_read_only_by_default);
+  if (was_read_only == is_read_only()) return {};
+  return set_value("transaction_read_only", was_read_only ? "on" : "off", /*is_local=*/true,
+                   /*has_snapshot=*/false);
+}
+
+// PostgreSQL waits for a snapshot with which the transaction cannot fail. Here, only the validation
+// at its commit shows that a snapshot is serializable.
+Result<void> Settings::check_interactive_modes() const {
+  if (!state_.current->is_deferrable.value_or(committed_->is_deferrable_by_default) ||
+      !is_serializable() || !is_read_only()) {
+    return {};
+  }
+  Failure failure =
+      make_error(ErrorCode::kFeatureNotSupported,
+                 "a SERIALIZABLE READ ONLY DEFERRABLE transaction block is not supported");
+  failure.value()->hint = "Omit DEFERRABLE and retry after 40001, or use REPEATABLE READ.";
+  return failure;
 }
 
 void Settings::commit() {

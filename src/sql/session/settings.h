@@ -39,7 +39,10 @@ class Settings {
     return state_.current->is_read_only.value_or(committed_->is_read_only_by_default);
   }
 
-  // Returns the canonical name and the value. Fails with kUndefinedObject.
+  // Fails with kFeatureNotSupported if the modes promise what an interactive transaction lacks.
+  [[nodiscard]] Result<void> check_interactive_modes() const;
+
+  // Returns the canonical name and the value. Fails with kUndefinedObject or kFeatureNotSupported.
   [[nodiscard]] Result<SettingValue> get_setting(std::string_view name) const;
 
   // Without text, restores the value that the session started with. has_snapshot says that the
@@ -50,6 +53,8 @@ class Settings {
 
   [[nodiscard]] const Snapshot& get_snapshot() const { return state_; }
   void restore_snapshot(const Snapshot& snapshot);
+  // Restores only transaction_read_only, as the release of a savepoint does.
+  Result<void> restore_access_mode(const Snapshot& snapshot);
   void commit();
   void roll_back();
 

@@ -37,7 +37,7 @@ StatementEffect classify_utility(const ast::UtilityStatement& statement) {
                         },
                         [](const ast::SetSettings&) { return kSetting; },
                         [](const ast::ShowSetting&) { return kNone; },
-                        [](const ast::Prepare&) { return kNone; },
+                        [](const ast::Prepare&) { return kPrepare; },
                         [](const ast::Deallocate&) { return kNone; },
                         [](const ast::NoOperation&) { return kNone; },
                         [](const auto&) { return kInteractive; },
@@ -55,6 +55,11 @@ StatementEffect classify_statement(const ast::Statement& statement) {
           [](const ast::UtilityStatement& utility) { return classify_utility(utility); },
       },
       statement.body);
+}
+
+template <typename... Bodies>
+bool is_any_utility(const ParsedStatement& statement) {
+  return ((statement.find_utility<Bodies>() != nullptr) || ...);
 }
 
 Result<std::shared_ptr<ParsedStatement>> parse_statement(
@@ -105,6 +110,20 @@ ParsedStatement::ParsedStatement(std::shared_ptr<const std::string> source,
       syntax_(std::move(syntax)),
       declared_types_(std::move(declared_types)),
       effect_(syntax_ ? classify_statement(*syntax_) : StatementEffect::kNone) {}
+
+// A replay executes only the queries, each with the settings that it first had. A statement is
+// listed here if that reproduces its effect, or if it has none on the transaction's data.
+bool ParsedStatement::is_replayable() const {
+  if (!syntax_) return true;
+  // The rows of a holdable cursor are sent after the commit, too late for a comparison.
+  if (const auto* cursor = find_utility<ast::DeclareCursor>()) return !cursor->is_holdable;
+  if (const auto* savepoint = find_utility<ast::SavepointCommand>()) {
+    return savepoint->kind != ast::SavepointCommand::Kind::kRollBack;
+  }
+  return has_plan() || is_any_utility<ast::BeginTransaction, ast::EndTransaction, ast::SetSettings,
+                                      ast::ShowSetting, ast::Prepare, ast::Execute, ast::Deallocate,
+                                      ast::Fetch, ast::CloseCursor, ast::NoOperation>(*this);
+}
 
 bool ParsedStatement::has_plan() const {
   return syntax_ && (std::holds_alternative<ast::QueryPointer>(syntax_->body) ||

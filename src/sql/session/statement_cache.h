@@ -19,6 +19,8 @@ namespace quorate {
 enum class StatementEffect : std::uint8_t {
   // Needs no snapshot, and can be re-executed.
   kNone,
+  // Like kNone, but can give a name to another prepared statement.
+  kPrepare,
   // Can change the options of a transaction that has no snapshot yet.
   kSetting,
   kBegin,
@@ -47,6 +49,7 @@ class ExecutionLease {
   ~ExecutionLease();
 
   Execution* operator->() const { return execution_.get(); }
+  [[nodiscard]] const Plan& get_plan() const { return *plan_->plan; }
 
  private:
   std::shared_ptr<CachedPlan> plan_;
@@ -74,6 +77,9 @@ class ParsedStatement {
     const auto* utility = syntax_ ? std::get_if<ast::UtilityStatement>(&syntax_->body) : nullptr;
     return utility == nullptr ? nullptr : std::get_if<Body>(&utility->body);
   }
+
+  // Returns whether a transaction can be replayed after this statement has succeeded.
+  [[nodiscard]] bool is_replayable() const;
 
   // True for queries, EXPLAIN and DECLARE CURSOR.
   [[nodiscard]] bool has_plan() const;

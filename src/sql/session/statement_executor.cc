@@ -88,7 +88,7 @@ Result<void> StatementExecutor::start_portal(Portal& portal, bool is_standalone)
   }
   portal.tag = TRY(std::visit(
       Overloaded{
-          [&](const ast::CopyStatement& copy) { return execute_copy(copy); },
+          [&](const ast::CopyStatement& copy) { return execute_copy(copy, portal); },
           [&](const ast::UtilityStatement& utility) {
             portal.columns = describe_result(*portal.statement);
             return std::visit([&](const auto& body) { return this->execute_utility(body, portal); },
@@ -97,6 +97,9 @@ Result<void> StatementExecutor::start_portal(Portal& portal, bool is_standalone)
           [&](const auto&) { return start_query(portal.statement, portal.parameters, portal); },
       },
       statement.get_syntax()->body));
+  // A failed statement needs no such test: only ROLLBACK TO continues its transaction.
+  ReplayLog& replay_log = context_.transaction_state.replay_log;
+  if (replay_log.is_recording() && !statement.is_replayable()) replay_log.stop_recording();
   return {};
 }
 
@@ -130,13 +133,14 @@ Result<CommandTag> StatementExecutor::start_query(
   TRY(check_plan_privileges(context_, plan));
   if (plan.is_writing && plan.explain_mode != ExplainMode::kPlan) {
     if (context_.settings.is_read_only()) TRY(context_.check_writable(get_command_name(plan)));
-    if (plan.skips_locked_rows) TRY(check_rows_are_withheld());
+    if (plan.tests_locks) TRY(check_rows_are_withheld());
     if (plan.is_modifying) TRY(portals_.buffer_running_portals());
+    context_.transaction_state.execution.has_writing_statement = true;
   }
   portal.columns = get_result_columns(cached_plan->plan);
   TRY(portal.rows.open(
       context_, std::move(cached_plan), parameters,
-      transactions_.get_replay_log().record_query(context_, statement, parameters)));
+      context_.transaction_state.replay_log.record_query(context_, statement, parameters)));
   if (plan.explain_mode != ExplainMode::kNone) return CommandTag{.name = "EXPLAIN"};
   return CommandTag{.name = kQueryTags[static_cast<std::size_t>(plan.command)],
                     .count = plan.command == QueryCommand::kSelect ? CommandTag::Count::kSentRows
@@ -144,25 +148,28 @@ Result<CommandTag> StatementExecutor::start_query(
                     .fixed_count = portal.rows.get_changed_row_count()};
 }
 
-Result<CommandTag> StatementExecutor::execute_copy(const ast::CopyStatement& statement) {
+Result<CommandTag> StatementExecutor::execute_copy(const ast::CopyStatement& statement,
+                                                   const Portal& portal) {
   CommandTag tag{.name = "COPY", .count = CommandTag::Count::kFixed};
   if (statement.is_from) {
-    tag.fixed_count = TRY(execute_copy_in(statement));
+    tag.fixed_count = TRY(execute_copy_in(statement, portal));
     return tag;
   }
   TRY(transactions_.acquire_snapshot());
-  transactions_.get_replay_log().stop_recording();
   const CopyPlan plan = TRY(plan_copy(statement, context_));
   if (plan.query->is_writing) TRY(prepare_write("COPY"));
-  if (plan.query->skips_locked_rows) TRY(check_rows_are_withheld());
+  if (plan.query->tests_locks) TRY(check_rows_are_withheld());
   tag.fixed_count = TRY(execute_copy_to(plan, context_, context_.sink.get_copy_channel()));
   TRY(enforce_foreign_keys(context_));
   return tag;
 }
 
-Result<std::uint64_t> StatementExecutor::execute_copy_in(const ast::CopyStatement& statement) {
+Result<std::uint64_t> StatementExecutor::execute_copy_in(const ast::CopyStatement& statement,
+                                                         const Portal& portal) {
   TRY(context_.check_writable("COPY FROM"));
   TRY(transactions_.refresh_catalog());
+  // The plan points into the catalog.
+  const std::shared_ptr<const Catalog> initial_catalog = context_.get_catalog();
   const CopyPlan initial_plan = TRY(plan_copy(statement, context_));
   CopyChannel& channel = context_.sink.get_copy_channel();
   TRY(channel.begin_copy_in(initial_plan.options.get_value_format(),
@@ -172,31 +179,39 @@ Result<std::uint64_t> StatementExecutor::execute_copy_in(const ast::CopyStatemen
   const auto insert_rows = [&]() -> Result<void> {
     input.rewind();
     TRY(prepare_write("COPY FROM"));
-    row_count = TRY(execute_copy_from(TRY(plan_copy(statement, context_)), context_, input));
+    const CopyPlan plan = TRY(plan_copy(statement, context_));
+    // The client has sent its data for the columns that the table had at the start.
+    if (plan.layout.column_names != initial_plan.layout.column_names) {
+      return make_error(ErrorCode::kSerializationFailure,
+                        "could not serialize access due to a change of the columns during COPY");
+    }
+    row_count = TRY(execute_copy_from(plan, context_, input));
     return enforce_foreign_keys(context_);
   };
-  const bool is_one_shot = is_standalone_ && TRY(input.buffer_input());
+  const bool is_one_shot = is_standalone_ && TRY(input.buffer_input()) &&
+                           (!portal.commits_at_sync || TRY(channel.is_followed_by_sync()));
   TRY(is_one_shot ? transactions_.run_one_shot(insert_rows) : insert_rows());
   return row_count;
 }
 
-// No row is ever locked, so SKIP LOCKED keeps two clients from getting the same row only if they
-// get it after their commit.
+// No row is ever locked, so SKIP LOCKED and NOWAIT keep two clients from getting the same row only
+// if they get it after their commit.
 Result<void> StatementExecutor::check_rows_are_withheld() const {
   if (!transactions_.is_interactive()) return {};
-  Failure failure = make_error(ErrorCode::kFeatureNotSupported,
-                               "SKIP LOCKED is not supported in an interactive transaction");
+  Failure failure =
+      make_error(ErrorCode::kFeatureNotSupported,
+                 "SKIP LOCKED and NOWAIT are not supported in an interactive transaction");
   failure.value()->hint =
       "Claim rows in one autocommit statement: UPDATE ... WHERE id IN (SELECT ... FOR UPDATE SKIP "
       "LOCKED) RETURNING ...";
   return failure;
 }
 
-// For writes that the replay log does not record.
+// For the writes that are not queries.
 Result<void> StatementExecutor::prepare_write(std::string_view command) {
   TRY(context_.check_writable(command));
   TRY(transactions_.acquire_snapshot());
-  transactions_.get_replay_log().stop_recording();
+  context_.transaction_state.execution.has_writing_statement = true;
   return portals_.buffer_running_portals();
 }
 

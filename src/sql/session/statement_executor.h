@@ -42,8 +42,8 @@ class StatementExecutor {
  private:
   Result<CommandTag> start_query(const std::shared_ptr<PreparedStatement>& statement,
                                  std::span<const Value> parameters, Portal& portal);
-  Result<CommandTag> execute_copy(const ast::CopyStatement& statement);
-  Result<std::uint64_t> execute_copy_in(const ast::CopyStatement& statement);
+  Result<CommandTag> execute_copy(const ast::CopyStatement& statement, const Portal& portal);
+  Result<std::uint64_t> execute_copy_in(const ast::CopyStatement& statement, const Portal& portal);
   [[nodiscard]] Result<void> check_rows_are_withheld() const;
   Result<void> prepare_write(std::string_view command);
 

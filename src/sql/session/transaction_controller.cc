@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/catalog/system_trees.h"
 #include "sql/ddl/post_commit.h"
 #include "sql/session/referential_actions.h"
 
@@ -37,20 +38,22 @@ TransactionController::~TransactionController() {
 
 void TransactionController::update_timestamps() {
   context_.evaluation.statement_timestamp = context_.read_clock();
-  if (std::exchange(has_timestamp_, true)) return;
+  state_.execution.newest_catalog.reset();
+  if (std::exchange(state_.has_timestamp, true)) return;
   context_.evaluation.transaction_timestamp = context_.evaluation.statement_timestamp;
 }
 
 Result<void> TransactionController::acquire_snapshot() {
   if (has_snapshot()) return {};
+  TRY(context_.settings.check_interactive_modes());
   TransactionOptions options = get_options();
   options.includes_pending_commits =
-      status_ == TransactionStatus::kInBlock && !context_.settings.is_read_only();
+      state_.status == TransactionStatus::kInBlock && !context_.settings.is_read_only();
   if (context_.settings.get_values().replays_on_conflict) {
     options.delays_conflict_error = false;
-    replay_log_.start_recording();
+    state_.replay_log.start_recording();
   }
-  context_.release_count_at_start = context_.shared.outcomes.get_release_count();
+  state_.release_count_at_start = context_.shared.outcomes.get_release_count();
   interactive_transaction_ = TRY(context_.runner->begin(options));
   return attach_transaction(*interactive_transaction_);
 }
@@ -64,58 +67,67 @@ Result<void> TransactionController::refresh_catalog() {
 
 Result<void> TransactionController::run_one_shot(absl::FunctionRef<Result<void>()> body) {
   const Settings::Snapshot settings = context_.settings.get_snapshot();
-  const TransactionStatus status = status_;
-  context_.release_count_at_start = context_.shared.outcomes.get_release_count();
-  Result<void> result =
-      context_.runner->run_one_shot(get_options(), [&](Transaction& transaction) -> Result<void> {
-        context_.settings.restore_snapshot(settings);
-        context_.sequences.rewind_transaction();
-        context_.evaluation.random.counter = 0;
-        status_ = status;
-        post_commit_tasks_.clear();
-        if (context_.transaction_id &&
-            !context_.shared.outcomes.is_current(*context_.transaction_id)) {
-          context_.transaction_id.reset();
-        }
-        const absl::Cleanup detach = [&] { detach_transaction(); };
-        TRY(attach_transaction(transaction));
-        TRY(body());
-        return prepare_commit();
-      });
+  const TransactionStatus status = state_.status;
+  const auto execute_body = [&](Transaction& transaction) -> Result<void> {
+    context_.settings.restore_snapshot(settings);
+    context_.sequences.rewind_transaction();
+    context_.evaluation.random.counter = 0;
+    state_.status = status;
+    state_.execution = {};
+    if (state_.id && !context_.shared.outcomes.is_current(*state_.id)) state_.id.reset();
+    const absl::Cleanup detach = [&] { detach_transaction(); };
+    TRY(attach_transaction(transaction));
+    TRY(body());
+    return prepare_commit();
+  };
+  state_.release_count_at_start = context_.shared.outcomes.get_release_count();
+  const TransactionOptions options = get_options();
+  Result<void> result = context_.runner->run_one_shot(options, execute_body);
+  // The runner does not know of the conflict with a transaction that has dropped a sequence.
+  for (std::uint32_t retry_count = 0;
+       !result && std::exchange(state_.execution.has_used_dropped_sequence, false) &&
+       retry_count < options.max_retries;
+       ++retry_count) {
+    result = context_.runner->run_one_shot(options, execute_body);
+  }
   release_transaction_id(get_outcome(result));
   return result;
 }
 
 void TransactionController::apply_schema_change(DdlResult result) {
   context_.set_catalog(std::move(result.catalog));
-  post_commit_tasks_.insert(post_commit_tasks_.end(), result.tasks.begin(), result.tasks.end());
+  state_.execution.post_commit_tasks.insert(state_.execution.post_commit_tasks.end(),
+                                            result.tasks.begin(), result.tasks.end());
 }
 
 Result<void> TransactionController::begin_block(const ast::BeginTransaction& statement) {
-  if (status_ == TransactionStatus::kInBlock) {
+  if (state_.status == TransactionStatus::kInBlock) {
     context_.add_warning(ErrorCode::kActiveSqlTransaction,
                          "there is already a transaction in progress");
   }
-  status_ = TransactionStatus::kInBlock;
   for (const auto& [name, value] : statement.modes) {
     TRY(context_.settings.set_value(name, value, /*is_local=*/true, has_snapshot()));
   }
+  if (!statement.modes.empty()) TRY(context_.settings.check_interactive_modes());
+  state_.status = TransactionStatus::kInBlock;
   return {};
 }
 
 Result<bool> TransactionController::end_block(const ast::EndTransaction& statement) {
-  if (status_ == TransactionStatus::kIdle) {
+  if (state_.status == TransactionStatus::kIdle) {
     if (statement.chains) return make_no_block_error("AND CHAIN");
     context_.add_warning(ErrorCode::kNoActiveSqlTransaction, "there is no transaction in progress");
   }
   ast::BeginTransaction chained;
   // As in PostgreSQL, a failure outside any savepoint has already undone the modes.
-  if (statement.chains && (status_ != TransactionStatus::kFailed || !savepoints_.empty())) {
-    for (const char* name : {"transaction_isolation", "transaction_read_only"}) {
+  if (statement.chains &&
+      (state_.status != TransactionStatus::kFailed || !state_.execution.savepoints.empty())) {
+    for (const char* name :
+         {"transaction_isolation", "transaction_read_only", "transaction_deferrable"}) {
       chained.modes.push_back({name, TRY(context_.settings.get_setting(name)).value});
     }
   }
-  const bool commits = statement.commits && status_ != TransactionStatus::kFailed;
+  const bool commits = statement.commits && state_.status != TransactionStatus::kFailed;
   if (commits) {
     TRY(commit());
   } else {
@@ -128,66 +140,69 @@ Result<bool> TransactionController::end_block(const ast::EndTransaction& stateme
 Result<void> TransactionController::execute_savepoint_command(
     const ast::SavepointCommand& statement) {
   using Kind = ast::SavepointCommand::Kind;
-  if (status_ == TransactionStatus::kIdle) return make_no_block_error("a savepoint");
+  if (state_.status == TransactionStatus::kIdle) return make_no_block_error("a savepoint");
+  std::vector<Savepoint>& savepoints = state_.execution.savepoints;
   if (statement.kind == Kind::kCreate) {
     TRY(acquire_snapshot());
     // A rollback invalidates tree cursors that running portals could open from now on.
     TRY(portals_.buffer_running_portals());
-    savepoints_.push_back({.name = statement.name,
-                           .id = context_.transaction->create_savepoint(),
-                           .settings = context_.settings.get_snapshot(),
-                           .catalog = context_.get_catalog(),
-                           .task_count = post_commit_tasks_.size(),
-                           .constraint_modes = context_.constraint_modes,
-                           .deferred_check_count = context_.deferred_checks.size(),
-                           .portal_creation_count = portals_.get_creation_count()});
+    savepoints.push_back({.name = statement.name,
+                          .id = context_.transaction->create_savepoint(),
+                          .settings = context_.settings.get_snapshot(),
+                          .catalog = context_.get_catalog(),
+                          .task_count = state_.execution.post_commit_tasks.size(),
+                          .constraint_modes = state_.constraint_modes,
+                          .deferred_check_count = state_.execution.deferred_checks.size(),
+                          .portal_creation_count = portals_.get_creation_count()});
     return {};
   }
   const auto savepoint =
-      std::ranges::find(savepoints_.rbegin(), savepoints_.rend(), statement.name, &Savepoint::name);
-  if (savepoint == savepoints_.rend()) {
+      std::ranges::find(savepoints.rbegin(), savepoints.rend(), statement.name, &Savepoint::name);
+  if (savepoint == savepoints.rend()) {
     return make_error(ErrorCode::kInvalidSavepoint, R"(savepoint "{}" does not exist)",
                       statement.name);
   }
   if (statement.kind == Kind::kRelease) {
     context_.transaction->release_savepoint(savepoint->id);
-    savepoints_.erase(std::prev(savepoint.base()), savepoints_.end());
+    TRY(context_.settings.restore_access_mode(savepoint->settings));
+    savepoints.erase(std::prev(savepoint.base()), savepoints.end());
     return {};
   }
   portals_.close_running_portals();
   portals_.close_portals_since(savepoint->portal_creation_count);
-  replay_log_.stop_recording();
   context_.transaction->roll_back_to(savepoint->id);
   context_.settings.restore_snapshot(savepoint->settings);
-  context_.set_catalog(savepoint->catalog);
+  restore_catalog(savepoint->catalog);
   context_.foreign_key_events.clear();
-  context_.constraint_modes = savepoint->constraint_modes;
-  context_.deferred_checks.resize(savepoint->deferred_check_count);
-  post_commit_tasks_.resize(savepoint->task_count);
-  savepoints_.erase(savepoint.base(), savepoints_.end());
-  status_ = TransactionStatus::kInBlock;
+  state_.constraint_modes = savepoint->constraint_modes;
+  state_.execution.deferred_checks.resize(savepoint->deferred_check_count);
+  state_.execution.post_commit_tasks.resize(savepoint->task_count);
+  savepoints.erase(savepoint.base(), savepoints.end());
+  state_.status = TransactionStatus::kInBlock;
   return {};
 }
 
 Result<void> TransactionController::commit() {
   Result<void> result = interactive_transaction_ ? commit_interactive() : Result<void>();
-  const std::vector<PostCommitTask> tasks = std::exchange(post_commit_tasks_, {});
+  const std::vector<PostCommitTask> tasks = std::exchange(state_.execution.post_commit_tasks, {});
   end_transaction(result.has_value());
   for (const PostCommitTask& task : tasks) {
     if (!result) break;
     result = run_post_commit_task(task, *context_.runner, context_.shared.catalogs, context_);
   }
+  // The expressions that a task evaluates can change the state, as those of a statement do.
+  if (!tasks.empty()) end_transaction(result.has_value());
   return result;
 }
 
 void TransactionController::fail() {
-  if (status_ == TransactionStatus::kIdle) {
+  if (state_.status == TransactionStatus::kIdle) {
     end_transaction(/*is_committed=*/false);
     return;
   }
-  status_ = TransactionStatus::kFailed;
+  state_.status = TransactionStatus::kFailed;
   // Without a savepoint to return to, nothing needs the snapshot any more.
-  if (savepoints_.empty()) discard_transaction();
+  if (state_.execution.savepoints.empty()) discard_transaction();
 }
 
 TransactionOptions TransactionController::get_options() const {
@@ -200,24 +215,37 @@ TransactionOptions TransactionController::get_options() const {
 Result<void> TransactionController::attach_transaction(Transaction& transaction) {
   context_.transaction = &transaction;
   context_.set_catalog(TRY(context_.shared.catalogs.get_catalog(transaction)));
+  state_.execution.snapshot_catalog = context_.get_catalog();
+  state_.execution.newest_catalog = {context_.get_catalog(), transaction.get_schema_version()};
   return {};
+}
+
+void TransactionController::restore_catalog(const std::shared_ptr<const Catalog>& catalog) {
+  if (context_.get_catalog() == catalog) return;
+  context_.set_catalog(catalog);
+  context_.sequences.forget_missing_sequences();
 }
 
 void TransactionController::detach_transaction() {
   portals_.close_running_portals();
   context_.foreign_key_events.clear();
-  context_.deferred_checks.clear();
   context_.transaction = nullptr;
 }
 
 Result<void> TransactionController::prepare_commit() {
-  if (!context_.deferred_checks.empty()) TRY(run_deferred_checks(context_, /*is_commit=*/true));
-  if (!context_.transaction_id) return {};
-  return context_.shared.outcomes.record_commit(*context_.transaction, *context_.transaction_id);
+  TRY(state_.sequence_log.check_assignments_are_repeated(*context_.catalog));
+  if (!state_.execution.deferred_checks.empty())
+    TRY(run_deferred_checks(context_, /*is_commit=*/true));
+  if (context_.settings.get_values().waits_for_remote_apply &&
+      state_.execution.has_writing_statement) {
+    context_.transaction->mark_schema_change(kBarrierTree);
+  }
+  if (!state_.id) return {};
+  return context_.shared.outcomes.record_commit(*context_.transaction, *state_.id);
 }
 
 void TransactionController::release_transaction_id(TransactionOutcome outcome) {
-  if (const std::optional<TransactionId> id = std::exchange(context_.transaction_id, {})) {
+  if (const std::optional<TransactionId> id = std::exchange(state_.id, {})) {
     context_.shared.outcomes.release_id(*id, outcome);
   }
 }
@@ -229,7 +257,7 @@ Result<void> TransactionController::commit_interactive() {
   if (result) result = context_.runner->commit(std::move(transaction));
   transaction.reset();
   if (!result && result.error()->code == ErrorCode::kSerializationFailure &&
-      replay_log_.is_recording()) {
+      state_.replay_log.is_recording()) {
     return replay_transaction(std::move(result.error()));
   }
   release_transaction_id(get_outcome(result));
@@ -237,17 +265,31 @@ Result<void> TransactionController::commit_interactive() {
 }
 
 Result<void> TransactionController::replay_transaction(Error conflict) {
-  // A changed result must end the one-shot transaction, which kSerializationFailure would not.
+  const std::shared_ptr<const Catalog> catalog = state_.execution.snapshot_catalog;
+  const bool has_id = state_.id.has_value();
+  // A refusal must end the one-shot transaction, which kSerializationFailure would not.
+  constexpr ErrorCode kRefused = ErrorCode::kTransactionRollback;
   Result<void> result = run_one_shot([&]() -> Result<void> {
-    Result<bool> is_unchanged = replay_log_.replay_queries(context_);
+    // The statements have already succeeded with the old names, columns and privileges.
+    if (context_.get_catalog() != catalog) {
+      return make_error(
+          kRefused,
+          "The transaction was not replayed, because the schema or a privilege has changed.");
+    }
+    if (has_id && !state_.id) {
+      return make_error(kRefused,
+                        "The transaction was not replayed, because its id has been aborted.");
+    }
+    Result<bool> is_unchanged = state_.replay_log.replay_queries(context_);
     if (!is_unchanged && !is_data_error(is_unchanged.error()->code)) {
       return Failure(std::move(is_unchanged.error()));
     }
     if (is_unchanged.value_or(false)) return {};
-    return make_error(ErrorCode::kTransactionRollback, "a result changed");
+    return make_error(kRefused,
+                      "The transaction was replayed, but a result already sent has changed.");
   });
-  if (result || result.error()->code != ErrorCode::kTransactionRollback) return result;
-  conflict->detail = "The transaction was replayed, but a result already sent has changed.";
+  if (result || result.error()->code != kRefused) return result;
+  conflict->detail = result.error()->message;
   return Failure(std::move(conflict));
 }
 
@@ -264,17 +306,13 @@ void TransactionController::end_transaction(bool is_committed) {
     context_.settings.commit();
   } else {
     context_.settings.roll_back();
+    if (state_.execution.snapshot_catalog) restore_catalog(state_.execution.snapshot_catalog);
   }
   context_.sequences.end_transaction();
-  context_.constraint_modes = {};
   // Each transaction has its own seed, so that a re-execution only has to reset the counter.
   ++context_.evaluation.random.seed_low;
   context_.evaluation.random.counter = 0;
-  status_ = TransactionStatus::kIdle;
-  has_timestamp_ = false;
-  savepoints_.clear();
-  post_commit_tasks_.clear();
-  replay_log_.stop_recording();
+  state_ = {};
 }
 
 }  // namespace quorate

@@ -3,13 +3,10 @@
 #include <absl/functional/function_ref.h>
 
 #include <memory>
-#include <string>
-#include <vector>
 
 #include "sql/ddl/ddl.h"
 #include "sql/parser/utility_ast.h"
 #include "sql/session/portal.h"
-#include "sql/session/replay_log.h"
 
 namespace quorate {
 
@@ -23,10 +20,9 @@ class TransactionController {
   TransactionController& operator=(const TransactionController&) = delete;
   ~TransactionController();
 
-  [[nodiscard]] TransactionStatus get_status() const { return status_; }
+  [[nodiscard]] TransactionStatus get_status() const { return state_.status; }
   [[nodiscard]] bool has_snapshot() const { return context_.transaction != nullptr; }
   [[nodiscard]] bool is_interactive() const { return interactive_transaction_ != nullptr; }
-  ReplayLog& get_replay_log() { return replay_log_; }
 
   // Sets the statement timestamp, and for a new transaction the transaction timestamp.
   void update_timestamps();
@@ -56,20 +52,11 @@ class TransactionController {
   void fail();
 
  private:
-  struct Savepoint {
-    std::string name;
-    SavepointId id;
-    Settings::Snapshot settings;
-    std::shared_ptr<const Catalog> catalog;
-    std::size_t task_count = 0;
-    ConstraintModes constraint_modes;
-    std::size_t deferred_check_count = 0;
-    std::uint64_t portal_creation_count = 0;
-  };
-
   [[nodiscard]] TransactionOptions get_options() const;
   Result<void> attach_transaction(Transaction& transaction);
   void detach_transaction();
+  // Returns to the catalog of an earlier point of the transaction.
+  void restore_catalog(const std::shared_ptr<const Catalog>& catalog);
   // Checks deferred constraints, and records the outcome if the transaction has an id.
   Result<void> prepare_commit();
   void release_transaction_id(TransactionOutcome outcome);
@@ -81,13 +68,9 @@ class TransactionController {
 
   SessionContext& context_;
   PortalSet& portals_;
-  TransactionStatus status_ = TransactionStatus::kIdle;
-  bool has_timestamp_ = false;
+  TransactionState& state_ = context_.transaction_state;
   // Null in a one-shot transaction, whose runner owns context_.transaction.
   std::unique_ptr<Transaction> interactive_transaction_;
-  std::vector<Savepoint> savepoints_;
-  std::vector<PostCommitTask> post_commit_tasks_;
-  ReplayLog replay_log_;
 };
 
 }  // namespace quorate

@@ -61,6 +61,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::SetSettings& st
                                       transactions_.has_snapshot()));
     }
   }
+  if (statement.is_local) TRY(context_.settings.check_interactive_modes());
   return CommandTag{statement.tag};
 }
 
@@ -71,8 +72,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::SetConstraints&
                          "SET CONSTRAINTS can only be used in transaction blocks");
   }
   TRY(transactions_.refresh_catalog());
-  transactions_.get_replay_log().stop_recording();
-  TRY(context_.constraint_modes.set_modes(*context_.catalog, statement));
+  TRY(context_.transaction_state.constraint_modes.set_modes(*context_.catalog, statement));
   TRY(run_deferred_checks(context_, /*is_commit=*/false));
   return CommandTag{"SET CONSTRAINTS"};
 }
@@ -128,7 +128,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Execute& statem
     const RowExpression expression = TRY(RowExpression::create(
         argument, context_, nullptr, types[parameters.size()], "EXECUTE parameters"));
     // A replay would not evaluate the argument, and so give its values to later calls.
-    if (expression.is_volatile()) transactions_.get_replay_log().stop_recording();
+    if (expression.is_volatile()) context_.transaction_state.replay_log.stop_recording();
     parameters.push_back(TRY(expression.evaluate(context_)));
   }
   return start_query(target, parameters, portal);
@@ -183,10 +183,8 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DeclareCursor& 
       TRY(portals_.create_portal(statement.name, portal.statement));
   cursor->tag = TRY(start_query(portal.statement, portal.parameters, *cursor));
   if (statement.is_holdable) {
-    TRY(cursor->rows.buffer_remaining_rows());
+    TRY(cursor->rows.hold_remaining_rows());
     cursor->is_holdable = true;
-    // Its rows are sent after the commit, when a replay could no longer compare them.
-    transactions_.get_replay_log().stop_recording();
   }
   return CommandTag{"DECLARE CURSOR"};
 }

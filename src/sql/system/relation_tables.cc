@@ -277,7 +277,10 @@ void add_pg_sequence(SystemObjects& objects) {
                            {"seqincrement", kInt8, &SequenceSchema::increment},
                            {"seqmax", kInt8, &SequenceSchema::maximum},
                            {"seqmin", kInt8, &SequenceSchema::minimum},
-                           {"seqcache", kInt8, 1},
+                           {"seqcache", kInt8,
+                            [](Item item, const StatementContext& context) {
+                              return context.catalog->find_cache_size(*item).value_or(1);
+                            }},
                            {"seqcycle", kBool, &SequenceSchema::is_cyclic}});
 }
 

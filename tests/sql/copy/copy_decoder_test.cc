@@ -33,6 +33,7 @@ struct StringChannel final : CopyChannel {
     return {};
   }
   Result<void> begin_copy_in(ValueFormat /*format*/, std::size_t /*count*/) override { return {}; }
+  Result<bool> is_followed_by_sync() override { return false; }
   void begin_copy_out(ValueFormat /*format*/, std::size_t /*count*/) override {}
   void end_copy_out() override {}
 

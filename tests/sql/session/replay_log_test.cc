@@ -76,5 +76,64 @@ TEST_F(ReplayTest, IsNotAttemptedAboveTheLogLimit) {
   EXPECT_THAT(commit_after_peer(), has_responses("ERROR 40001"));
 }
 
+TEST_F(ReplayTest, FailsIfAQueryStoresAnotherSetting) {
+  const std::string query =
+      "SELECT set_config('app.balance', balance::text, true) IS NULL FROM accounts WHERE id = 2";
+  for (const std::string& sql :
+       {query, fmt::format("DECLARE c CURSOR FOR {}; SELECT 1; FETCH c", query),
+        fmt::format("INSERT INTO events (note) {}", query)}) {
+    session_.run_statements("ROLLBACK; BEGIN; " + sql);
+    session_.run_statements("UPDATE accounts SET balance = current_setting('app.balance')::int");
+    EXPECT_THAT(commit_after_peer("UPDATE accounts SET balance = balance + 50"),
+                has_responses("ERROR 40001"))
+        << sql;
+  }
+  EXPECT_THAT(get_balance(), has_responses("250"));
+}
+
+TEST_F(ReplayTest, CommitsIfAQueryStoresTheSameSetting) {
+  session_.run_statements("SELECT set_config('app.fee', '5', false)");
+  session_.run_statements(
+      "UPDATE accounts SET balance = balance - current_setting('app.fee')::int");
+  EXPECT_THAT(commit_after_peer(), has_responses("COMMIT"));
+  EXPECT_THAT(get_balance(), has_responses("35"));
+  EXPECT_THAT(session_.select_rows("SHOW app.fee"), has_responses("5"));
+}
+
+TEST_F(ReplayTest, DoesNotRunSetvalAgain) {
+  session_.run_statements(
+      "INSERT INTO events DEFAULT VALUES; SELECT setval('events_id_seq', 100);"
+      "INSERT INTO events DEFAULT VALUES");
+  peer_.run_statements("INSERT INTO events DEFAULT VALUES");
+  EXPECT_THAT(commit_after_peer(), has_responses("COMMIT"));
+  session_.run_statements("INSERT INTO events DEFAULT VALUES");
+  EXPECT_THAT(session_.select_rows("SELECT id FROM events ORDER BY id"),
+              has_responses("1", "101", "102", "103"));
+}
+
+TEST_F(ReplayTest, IsNotAttemptedAfterASchemaChange) {
+  for (const char* change :
+       {"ALTER TABLE pairs DROP COLUMN a", "DROP TABLE pairs; CREATE TABLE pairs (b int)",
+        "ALTER TABLE pairs ALTER b SET DEFAULT 7",
+        "ALTER TABLE pairs RENAME TO old_pairs; CREATE TABLE pairs (b int)"}) {
+    session_.run_statements(
+        "ROLLBACK; DROP TABLE IF EXISTS pairs; CREATE TABLE pairs (a int, b int)");
+    session_.run_statements("BEGIN; INSERT INTO pairs VALUES (1)");
+    EXPECT_THAT(commit_after_peer(change), has_responses("ERROR 40001")) << change;
+    EXPECT_THAT(peer_.select_rows("TABLE pairs"), has_responses()) << change;
+  }
+}
+
+TEST_F(ReplayTest, IsNotAttemptedAfterAStatementThatItWouldOmit) {
+  for (const char* sql : {"CREATE TABLE other ()", "SET CONSTRAINTS ALL DEFERRED",
+                          "DECLARE c CURSOR WITH HOLD FOR SELECT 1", "DISCARD SEQUENCES",
+                          "PREPARE p (float8) AS SELECT $1; EXECUTE p (random())"}) {
+    session_.run_statements(fmt::format("BEGIN; UPDATE accounts SET balance = 0; {}", sql));
+    EXPECT_THAT(commit_after_peer("UPDATE accounts SET balance = balance + 1"),
+                has_responses("ERROR 40001"))
+        << sql;
+  }
+}
+
 }  // namespace
 }  // namespace quorate

@@ -72,5 +72,95 @@ TEST_F(SequenceCacheTest, RolledBackSequenceLeavesNoStateForItsSuccessor) {
   EXPECT_THAT(session_.select_rows("SELECT nextval('other')"), has_responses("1"));
 }
 
+TEST_F(SequenceCacheTest, ReexecutionDoesNotRunSetvalAgain) {
+  session_.run_statements("CREATE TABLE tickets (number bigint DEFAULT nextval('ids'))");
+  session_.run_statements("CREATE TABLE tally AS SELECT 0 AS total");
+  // The commits of nextval, setval and nextval precede that of the transaction.
+  run_before_commit([&] { peer_.run_statements("UPDATE tally SET total = nextval('ids')"); }, 3);
+  session_.run_statements(
+      "INSERT INTO tickets DEFAULT VALUES; SELECT setval('ids', 100);"
+      "INSERT INTO tickets DEFAULT VALUES; UPDATE tally SET total = -total");
+  EXPECT_THAT(session_.select_rows("TABLE tickets UNION ALL TABLE tally ORDER BY 1"),
+              has_responses("-102", "1", "101"));
+  EXPECT_THAT(generate_values(session_, 1), has_responses("103"));
+}
+
+TEST_F(SequenceCacheTest, ReexecutionFailsIfItsSetvalDiffers) {
+  for (const char* query :
+       {"SELECT setval('ids', total) FROM tally",
+        "SELECT setval('ids', 5) FROM tally WHERE total = 1",
+        "SELECT CASE total WHEN 2 THEN nextval('ids') END, setval('ids', 5) FROM tally"}) {
+    session_.run_statements("DROP TABLE IF EXISTS tally; CREATE TABLE tally AS SELECT 1 AS total");
+    run_before_commit([&] { peer_.run_statements("UPDATE tally SET total = 2"); }, 1);
+    EXPECT_THAT(session_.execute_query(fmt::format("{}; UPDATE tally SET total = 3", query)),
+                has_responses("ERROR 40001"))
+        << query;
+  }
+}
+
+TEST_F(SequenceCacheTest, OpenTransactionFollowsTheNewestDefinition) {
+  // After 3 values the session has no cached value left, and after 4 it has 3.
+  for (const int used_count : {3, 4}) {
+    for (const char* change : {"ALTER SEQUENCE ids RESTART WITH 5000", "SELECT setval('ids', 4999)",
+                               "ALTER SEQUENCE ids INCREMENT 1000; SELECT setval('ids', 4000)"}) {
+      session_.run_statements("DROP SEQUENCE ids; CREATE SEQUENCE ids");
+      generate_values(session_, used_count);
+      session_.run_statements("BEGIN; SELECT 1");
+      peer_.run_statements(change);
+      EXPECT_THAT(generate_values(session_, 1), has_responses("5000")) << change;
+      session_.run_statements("COMMIT");
+    }
+  }
+}
+
+TEST_F(SequenceCacheTest, SetvalInAnOpenTransactionMovesTheRestartedCounter) {
+  session_.run_statements("BEGIN; SELECT 1");
+  peer_.run_statements("ALTER SEQUENCE ids RESTART WITH 50");
+  session_.run_statements("SELECT setval('ids', 70); COMMIT");
+  EXPECT_THAT(generate_values(peer_, 1), has_responses("71"));
+}
+
+TEST_F(SequenceCacheTest, OpenTransactionGetsNoValueOfADroppedSequence) {
+  generate_values(session_, 1);
+  session_.run_statements("BEGIN; SELECT 1");
+  peer_.run_statements("DROP SEQUENCE ids");
+  EXPECT_THAT(session_.execute_query("SELECT nextval('ids')"), has_responses("ERROR 40001"));
+}
+
+TEST_F(SequenceCacheTest, OneShotTransactionIsReexecutedIfItsSequenceIsReplaced) {
+  session_.run_statements("CREATE TABLE tickets (number bigint); SELECT nextval('ids')");
+  run_before_commit(
+      [&] { peer_.run_statements("DROP SEQUENCE ids; CREATE SEQUENCE ids START 9"); });
+  EXPECT_THAT(session_.select_rows("INSERT INTO tickets VALUES (nextval('ids')) RETURNING *"),
+              has_responses("9"));
+}
+
+TEST_F(SequenceCacheTest, UncommittedDefinitionCannotMoveTheCounterBackward) {
+  generate_values(session_, 3);
+  for (const char* options : {"INCREMENT -1", "MAXVALUE 3 CYCLE"}) {
+    session_.run_statements(fmt::format("BEGIN; ALTER SEQUENCE ids {}", options));
+    EXPECT_THAT(session_.execute_query("SELECT nextval('ids')"), has_responses("ERROR 0A000"));
+    session_.run_statements("ROLLBACK");
+  }
+  EXPECT_THAT(generate_values(peer_, 1), has_responses("4"));
+}
+
+TEST_F(SequenceCacheTest, CacheOfOneOrdersValuesAcrossWriters) {
+  generate_values(peer_, 2);
+  EXPECT_THAT(session_.execute_query("ALTER SEQUENCE ids CACHE 1"),
+              has_responses("NOTICE 00000", "ALTER SEQUENCE"));
+  for (int value = 4; value <= 40; ++value) {
+    EXPECT_THAT(generate_values(value % 3 == 0 ? session_ : peer_, 1),
+                has_responses(std::to_string(value)));
+  }
+}
+
+TEST_F(SequenceCacheTest, RestoreScriptHasOnlyAnExplicitCache) {
+  session_.run_statements("CREATE TABLE tickets (id int GENERATED ALWAYS AS IDENTITY (CACHE 1))");
+  EXPECT_THAT(session_.select_rows(
+                  "SELECT statement FROM quorate_restore_script WHERE statement ~ 'CACHE'"),
+              testing::ElementsAre(testing::ContainsRegex("tickets.* CACHE 1")));
+}
+
 }  // namespace
 }  // namespace quorate

@@ -1,4 +1,5 @@
 #include "tests/sql/session/session_fixture.h"
+#include "tests/support/postgres_server.h"
 
 namespace quorate {
 namespace {
@@ -56,6 +57,57 @@ TEST_F(SettingsTest, IdleTimeoutDependsOnTransactionStatus) {
   ASSERT_TRUE(timeout);
   EXPECT_EQ(timeout->duration, 2s);
   EXPECT_EQ(timeout->error->code, ErrorCode::kIdleInTransactionTimeout);
+}
+
+TEST_F(SettingsTest, NoSettingOfPostgresIsUnrecognized) {
+  const PostgresResult settings =
+      PostgresServer::get_shared().connect().execute("SELECT upper(name) FROM pg_settings");
+  ASSERT_GT(settings.rows.size(), 300);
+  for (const PostgresResult::Row& row : settings.rows) {
+    const std::string name = row.at(0).value_or("");
+    EXPECT_NE(session_.execute_query(fmt::format(R"(RESET "{}")", name)).front(), "ERROR 42704")
+        << name;
+    EXPECT_NE(
+        session_.execute_query(fmt::format("SELECT current_setting('{}', true)", name)).front(),
+        "NULL")
+        << name;
+  }
+}
+
+TEST_F(SettingsTest, RefusesDeferrableOnlyWhereItWouldPreventAFailure) {
+  for (const char* sql :
+       {"BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY, DEFERRABLE",
+        "BEGIN READ ONLY, DEFERRABLE; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+        "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ ONLY, "
+        "DEFERRABLE; COMMIT; BEGIN; SELECT 1"}) {
+    EXPECT_EQ(session_.execute_query(sql).back(), "ERROR 0A000") << sql;
+    session_.run_statements("ROLLBACK");
+  }
+  EXPECT_THAT(session_.select_rows("SELECT 1"), has_responses("1"));
+  EXPECT_EQ(session_.execute_query("BEGIN READ WRITE; SELECT 1").back(), "SELECT 1");
+}
+
+TEST_F(SettingsTest, RefusesNowaitOnlyInAnInteractiveTransaction) {
+  session_.run_statements("CREATE TABLE jobs AS SELECT 1 AS id");
+  EXPECT_THAT(session_.select_rows("SELECT id FROM jobs FOR UPDATE NOWAIT"), has_responses("1"));
+  for (const char* sql : {"SELECT id FROM jobs FOR UPDATE NOWAIT",
+                          "DELETE FROM jobs WHERE id IN (SELECT id FROM jobs FOR SHARE NOWAIT)"}) {
+    session_.run_statements("ROLLBACK; BEGIN");
+    EXPECT_THAT(session_.execute_query(sql), has_responses("ERROR 0A000")) << sql;
+  }
+}
+
+TEST_F(SettingsTest, RemoteApplyMakesACommitVisibleOnEveryWriter) {
+  session_.run_statements("CREATE TABLE parcels (id int)");
+  peer_.run_statements("TABLE parcels");
+  writer_.waits_for_replication = false;
+  session_.run_statements("INSERT INTO parcels VALUES (1)");
+  EXPECT_THAT(peer_.select_rows("TABLE parcels"), has_responses());
+  session_.run_statements("BEGIN; INSERT INTO parcels VALUES (2)");
+  session_.run_statements("SET LOCAL synchronous_commit = remote_apply; COMMIT");
+  EXPECT_THAT(peer_.select_rows("TABLE parcels"), has_responses("1", "2"));
+  session_.run_statements("SET synchronous_commit = remote_apply; DELETE FROM parcels");
+  EXPECT_THAT(peer_.select_rows("TABLE parcels"), has_responses());
 }
 
 }  // namespace

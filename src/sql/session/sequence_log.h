@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "sql/catalog/catalog.h"
+
+namespace quorate {
+
+// The arguments of the setval call that reproduces the state of a sequence.
+struct SequencePosition {
+  std::int64_t last_value = 0;
+  bool is_called = false;
+
+  bool operator==(const SequencePosition&) const = default;
+};
+
+// The calls of nextval and setval that one transaction has made on one stored counter. They have
+// taken effect outside the transaction, so a re-execution repeats their results without making them
+// again: a second setval would give out values twice.
+class CounterLog {
+ public:
+  // Returns nullopt if this call of nextval is new. Fails with kSerializationFailure if it is new
+  // and precedes a setval that has taken effect.
+  Result<std::optional<std::int64_t>> repeat_value();
+  void record_value(std::int64_t value);
+
+  // Returns false if this call of setval is new. Fails with kSerializationFailure if it has taken
+  // effect with another position.
+  Result<bool> repeat_assignment(SequencePosition position);
+  void record_assignment(SequencePosition position);
+
+  [[nodiscard]] bool has_pending_assignment() const {
+    return next_assignment_index_ < assignments_.size();
+  }
+
+  void rewind() { next_value_index_ = next_assignment_index_ = 0; }
+
+ private:
+  struct Assignment {
+    SequencePosition position;
+    std::size_t preceding_value_count = 0;
+  };
+
+  std::vector<std::int64_t> values_;
+  std::vector<Assignment> assignments_;
+  std::size_t next_value_index_ = 0;
+  std::size_t next_assignment_index_ = 0;
+};
+
+// The CounterLogs of one transaction.
+class SequenceLog {
+ public:
+  // Creates the log on first use. The reference is valid until the next call.
+  CounterLog& get_counter_log(ObjectId sequence_id, std::string_view counter_key);
+
+  // Starts another execution.
+  void rewind();
+
+  // Fails with kSerializationFailure if the current execution has omitted a setval that an earlier
+  // one made on a counter of catalog.
+  [[nodiscard]] Result<void> check_assignments_are_repeated(const Catalog& catalog) const;
+
+ private:
+  struct Entry {
+    ObjectId sequence_id = 0;
+    std::string counter_key;
+    CounterLog log;
+  };
+
+  // Sorted by counter_key.
+  std::vector<Entry> entries_;
+};
+
+}  // namespace quorate
