@@ -32,10 +32,10 @@ struct Separator {
   auto operator<=>(const Separator&) const = default;
 };
 
-// Supplies one transaction's pages to the B-link tree algorithms.
-class PageSource {
+// Supplies the pages of one view to the B-link tree searches.
+class TreeReader {
  public:
-  virtual ~PageSource() = default;
+  virtual ~TreeReader() = default;
 
   // May suspend the calling fiber.
   virtual Result<PageHandle> read_page(PageId id) = 0;
@@ -43,30 +43,16 @@ class PageSource {
   // A hint that these pages will be read soon. Does not suspend.
   virtual void prefetch_pages(std::span<const PageId> ids) = 0;
 
-  // handle is the latest result of read_page for its page. The editor is valid until the next call
-  // on this source.
-  virtual PageEditor edit_page(PageHandle handle) = 0;
-
-  // Returns an empty leaf that nothing refers to.
-  virtual PageHandle allocate_page() = 0;
-
-  // Reports a split by this transaction. Its separator is added to the parent by a later one.
-  virtual void report_split(Separator separator) = 0;
-
-  // Reports that ascending insertions have filled leaf and moved on, so it is unlikely to change.
-  virtual void report_filled_leaf(PageId /*leaf*/) {}
-
   // Reports that a search followed the right link of a committed page, so the parent lacks
   // separator.
-  virtual void report_missing_separator(Separator separator) = 0;
-
-  // Reports that an erase has left the leaf that covers key worth merging.
-  virtual void report_underfull_leaf(TreeId tree, PageId leaf, std::string_view key) = 0;
+  virtual void report_missing_separator(const Separator& /*separator*/) {}
 
   // Returns the highest separator below key among those reported for the level, if any. Without it,
   // every search of a transaction would follow the same n right links again.
-  [[nodiscard]] virtual const Separator* find_shortcut(TreeId tree, std::uint8_t level,
-                                                       std::string_view key) const = 0;
+  [[nodiscard]] virtual const Separator* find_shortcut(TreeId /*tree*/, std::uint8_t /*level*/,
+                                                       std::string_view /*key*/) const {
+    return nullptr;
+  }
 
   // Returns the leaf at which the last search of tree ended, or PageId::kNone.
   [[nodiscard]] PageId get_leaf_hint(TreeId tree) const {
@@ -98,6 +84,26 @@ class PageSource {
   };
 
   absl::InlinedVector<LeafHint, kMaxLeafHintCount> leaf_hints_;
+};
+
+// Supplies one transaction's pages to the B-link tree algorithms that change them.
+class PageSource : public TreeReader {
+ public:
+  // handle is the latest result of read_page for its page. The editor is valid until the next call
+  // on this source.
+  virtual PageEditor edit_page(PageHandle handle) = 0;
+
+  // Returns an empty leaf that nothing refers to.
+  virtual PageHandle allocate_page() = 0;
+
+  // Reports a split by this transaction. Its separator is added to the parent by a later one.
+  virtual void report_split(Separator separator) = 0;
+
+  // Reports that ascending insertions have filled leaf and moved on, so it is unlikely to change.
+  virtual void report_filled_leaf(PageId /*leaf*/) {}
+
+  // Reports that an erase has left the leaf that covers key worth merging.
+  virtual void report_underfull_leaf(TreeId tree, PageId leaf, std::string_view key) = 0;
 };
 
 }  // namespace quorate

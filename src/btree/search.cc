@@ -33,7 +33,7 @@ struct Link {
   PageId page = PageId::kNone;
 };
 
-Link choose_right_link(PageSource& source, TreeId tree, const PageHandle& page, Target target) {
+Link choose_right_link(TreeReader& source, TreeId tree, const PageHandle& page, Target target) {
   const Page& image = *page.image;
   const Separator* const split = source.find_shortcut(tree, image.get_level(), target.key);
   if (split != nullptr && split->key >= image.get_high_key()) return {split->key, split->page};
@@ -54,7 +54,7 @@ std::size_t choose_child(const Page& page, std::size_t lower_bound, Target targe
   return is_exact ? lower_bound : std::max<std::size_t>(lower_bound, 1) - 1;
 }
 
-Result<EntryPosition> descend(PageSource& source, TreeId tree, Target target, std::uint8_t level,
+Result<EntryPosition> descend(TreeReader& source, TreeId tree, Target target, std::uint8_t level,
                               std::string* low_key) {
   PageHandle page = TRY(source.read_page(tree));
   while (true) {
@@ -80,7 +80,7 @@ Result<EntryPosition> descend(PageSource& source, TreeId tree, Target target, st
 }
 
 // A write usually follows a read of its key, and bulk operations stay on one leaf for many keys.
-Result<EntryPosition> find_leaf_position(PageSource& source, TreeId tree, Target target) {
+Result<EntryPosition> find_leaf_position(TreeReader& source, TreeId tree, Target target) {
   if (const PageId hint = source.get_leaf_hint(tree); hint != PageId::kNone) {
     PageHandle page = TRY(source.read_page(hint));
     const Page& image = *page.image;
@@ -105,13 +105,13 @@ Result<PageId> get_child(const Page& page, std::size_t index) {
   return decode<PageId>(page.get_value(index));
 }
 
-Result<EntryPosition> find_position(PageSource& source, TreeId tree, std::string_view key,
+Result<EntryPosition> find_position(TreeReader& source, TreeId tree, std::string_view key,
                                     std::uint8_t level) {
   return level == 0 ? find_leaf_position(source, tree, {.key = key})
                     : descend(source, tree, {.key = key}, level, nullptr);
 }
 
-Result<void> prefetch_leaves(PageSource& source, TreeId tree,
+Result<void> prefetch_leaves(TreeReader& source, TreeId tree,
                              std::span<const std::string_view> keys) {
   std::vector<PageId> leaves;
   leaves.reserve(keys.size());
@@ -135,7 +135,7 @@ Result<void> prefetch_leaves(PageSource& source, TreeId tree,
   return {};
 }
 
-Result<PageHandle> find_leaf_below(PageSource& source, TreeId tree,
+Result<PageHandle> find_leaf_below(TreeReader& source, TreeId tree,
                                    const std::optional<std::string>& end, std::string& low_key) {
   static const std::string kAboveEveryKey(kMaxKeyBytes + 1, '\xFF');
   low_key.clear();

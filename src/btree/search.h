@@ -32,16 +32,16 @@ Result<PageId> get_child(const Page& page, std::size_t index);
 
 // Searches the page at `level` whose key range contains key, or the root if that is lower. Fails
 // with kUndefinedObject in a tree that has been dropped.
-Result<EntryPosition> find_position(PageSource& source, TreeId tree, std::string_view key,
+Result<EntryPosition> find_position(TreeReader& source, TreeId tree, std::string_view key,
                                     std::uint8_t level = 0);
 
 // Prefetches the leaves that searches for keys, which are in ascending order, will end at.
-Result<void> prefetch_leaves(PageSource& source, TreeId tree,
+Result<void> prefetch_leaves(TreeReader& source, TreeId tree,
                              std::span<const std::string_view> keys);
 
 // Returns the leaf whose key range contains the keys just below end, or the rightmost leaf if end
 // is absent. Sets low_key to the start of that range.
-Result<PageHandle> find_leaf_below(PageSource& source, TreeId tree,
+Result<PageHandle> find_leaf_below(TreeReader& source, TreeId tree,
                                    const std::optional<std::string>& end, std::string& low_key);
 
 }  // namespace quorate

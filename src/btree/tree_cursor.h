@@ -17,7 +17,7 @@ class TreeCursor {
   // Receives every leaf whose key range overlaps the part of the range scanned so far.
   using LeafObserver = absl::FunctionRef<void(const PageHandle&)>;
 
-  TreeCursor(PageSource& source, TreeId tree, KeyRange range, ScanDirection direction)
+  TreeCursor(TreeReader& source, TreeId tree, KeyRange range, ScanDirection direction)
       : source_(source), tree_(tree), remaining_(std::move(range)), direction_(direction) {}
 
   // Moves to the first or next entry. Returns false at the end of the range.
@@ -36,7 +36,7 @@ class TreeCursor {
     return is_last_leaf_ || (remaining_.end && *remaining_.end <= remaining_.begin);
   }
 
-  PageSource& source_;
+  TreeReader& source_;
   TreeId tree_;
   KeyRange remaining_;
   ScanDirection direction_;

@@ -42,9 +42,8 @@ Result<void> ClientFiber::wait_until_available() {
   return {};
 }
 
-Result<void> ClientFiber::synchronize() {
-  LogSync& sync = writer_.get_sync();
-  const std::uint64_t round = sync.request_round();
+Result<void> ClientFiber::wait_for_round(std::uint64_t round) {
+  const LogSync& sync = writer_.get_sync();
   while (!sync.is_complete(round)) {
     TRY(wait_until_available());
     TRY(wait_interruptibly(writer_.get_progress_waiters(),

@@ -42,7 +42,8 @@ class ClientFiber {
   Result<void> wait_until_available();
 
   // Waits for a sync_logs round that starts after this call (S3). Fails with kUnavailable.
-  Result<void> synchronize();
+  Result<void> synchronize() { return wait_for_round(writer_.get_sync().request_round()); }
+  Result<void> wait_for_round(std::uint64_t round);
 
   void start_time_slice() { slice_end_.reset(); }
 

@@ -34,6 +34,7 @@ bool Engine::has_ended(WriterTenure tenure) const {
 void Engine::tick() {
   services_.scheduler.tick();
   services_.conflicts.tick();
+  services_.sync_policy.tick();
 }
 
 }  // namespace quorate

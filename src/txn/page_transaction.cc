@@ -12,6 +12,8 @@ namespace {
 // allocated are spilled.
 constexpr std::size_t kMaxPageCount = 262'144;
 constexpr std::size_t kMaxRedoBytes = std::size_t{96} << 20U;
+// Beyond these, reads that precede a transaction's first lock remain snapshot reads.
+constexpr std::size_t kMaxLaterReadCount = 4096;
 
 }  // namespace
 
@@ -40,18 +42,23 @@ class PageTransaction::RangeCursor final : public Cursor {
   TreeCursor cursor_;
 };
 
-PageTransaction::PageTransaction(Writer& writer, ClientFiber& fiber, MaintenanceQueue& maintenance,
-                                 Visibility visibility, bool is_serializable, SpillRegistry& spills)
-    : writer_(writer),
+PageTransaction::PageTransaction(TransactionServices& services, ClientFiber& fiber,
+                                 const TransactionOptions& options, Visibility visibility)
+    : writer_(services.writer),
       fiber_(fiber),
-      maintenance_(maintenance),
-      is_serializable_(is_serializable),
-      start_time_(writer.get_context().get_time()),
-      recovery_count_(writer.get_recovery_count()),
-      cache_generation_(writer.get_cache().get_generation()),
-      schema_version_(writer.get_schema().get_version()),
-      view_(writer, fiber, visibility),
-      spiller_(writer, fiber, view_, buffer_, spills) {
+      maintenance_(services.maintenance),
+      is_read_committed_(options.is_read_committed),
+      validates_all_reads_(options.is_serializable),
+      start_time_(writer_.get_context().get_time()),
+      recovery_count_(writer_.get_recovery_count()),
+      cache_generation_(writer_.get_cache().get_generation()),
+      schema_version_(writer_.get_schema().get_version()),
+      view_(writer_, fiber, visibility),
+      spiller_(writer_, fiber, view_, buffer_, services.spills),
+      freshness_(services, fiber, view_, options.requires_current_data && !options.is_strong) {
+  if (visibility == Visibility::kCommitted && options.includes_pending_commits) {
+    view_.include_commits(services.pending_commits);
+  }
   fiber.start_time_slice();
 }
 
@@ -75,7 +82,27 @@ Result<void> PageTransaction::begin_operation(TreeId tree) {
     return make_error(ErrorCode::kProgramLimitExceeded,
                       "transaction writes or validates more than {} pages", kMaxPageCount);
   }
+  if (freshness_.is_overfull()) [[unlikely]] {
+    if (!TRY(freshness_.confirm_leaves()) && observer_ == nullptr) return view_.request_restart();
+    buffer_.forget_committed_shortcuts();
+  }
   return check_for_interrupt();
+}
+
+Result<void> PageTransaction::begin_statement(StatementKind kind) {
+  has_locked_rows_ |=
+      kind == StatementKind::kLocking || (kind == StatementKind::kWrite && is_read_committed_);
+  if (++statement_count_ > 1 && has_locked_rows_ && !std::exchange(validates_all_reads_, true)) {
+    for (const LeafRead& read : std::exchange(later_reads_, {})) {
+      record_read(read, ReadMode::kValidated);
+    }
+  }
+  return {};
+}
+
+void PageTransaction::inherit_start(const PageTransaction& original) {
+  recovery_count_ = original.recovery_count_;
+  schema_version_ = original.schema_version_;
 }
 
 Result<std::optional<std::string_view>> PageTransaction::get(TreeId tree, std::string_view key,
@@ -147,17 +174,26 @@ Result<void> PageTransaction::restructure(TreeId tree,
 }
 
 void PageTransaction::observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode mode) {
+  const LeafRead read{tree, leaf.id, leaf.version};
+  if (observer_ != nullptr) observer_->handle_leaf(read);
   if (spiller_.is_private(leaf.id)) return;
-  if (mode == ReadMode::kExclusive) lock_page(tree, leaf);
-  if ((mode == ReadMode::kValidated || is_serializable_) && buffer_.validate_page(tree, leaf)) {
-    pin_page(leaf.id);
+  if (mode == ReadMode::kExclusive) add_to_write_set(tree, leaf);
+  record_read(read, mode);
+}
+
+void PageTransaction::record_read(const LeafRead& read, ReadMode mode) {
+  if (mode == ReadMode::kValidated || validates_all_reads_) {
+    if (buffer_.validate_page(read)) pin_page(read.page);
+  } else if (statement_count_ > 1 && later_reads_.size() < kMaxLaterReadCount &&
+             (later_reads_.empty() || later_reads_.back().page != read.page)) {
+    later_reads_.push_back(read);
   }
+  freshness_.record_read(read);
 }
 
 // A write that changed nothing has still told the caller whether key exists.
 Result<void> PageTransaction::observe_key(TreeId tree, std::string_view key) {
-  if (!is_serializable_) return {};
-  observe_leaf(tree, TRY(find_position(*this, tree, key)).page, ReadMode::kValidated);
+  observe_leaf(tree, TRY(find_position(*this, tree, key)).page, ReadMode::kSnapshot);
   return {};
 }
 
@@ -187,9 +223,9 @@ void PageTransaction::prefetch_pages(std::span<const PageId> ids) {
   view_.prefetch_pages(unbuffered_ids);
 }
 
-void PageTransaction::lock_page(TreeId tree, const PageHandle& page) {
+void PageTransaction::add_to_write_set(TreeId tree, const PageHandle& page) {
   const bool is_private = spiller_.is_private(page.id);
-  if (buffer_.lock_page(tree, page, is_private) && !is_private) pin_page(page.id);
+  if (buffer_.add_to_write_set(tree, page, is_private) && !is_private) pin_page(page.id);
 }
 
 void PageTransaction::pin_page(PageId page) {
@@ -198,8 +234,11 @@ void PageTransaction::pin_page(PageId page) {
 }
 
 PageEditor PageTransaction::edit_page(PageHandle handle) {
-  lock_page(tree_, handle);
-  if (is_serializable_) buffer_.validate_page(tree_, handle);
+  add_to_write_set(tree_, handle);
+  const LeafRead read{tree_, handle.id, handle.version};
+  if (observer_ != nullptr) observer_->handle_leaf(read);
+  if (validates_all_reads_) buffer_.validate_page(read);
+  if (!spiller_.is_private(handle.id)) freshness_.record_read(read);
   // Without this reference, a page that is already a private copy is changed in place.
   handle.image.reset();
   return buffer_.edit_page(handle.id);
@@ -223,12 +262,18 @@ void PageTransaction::report_underfull_leaf(TreeId tree, PageId leaf, std::strin
   maintenance_.add_underfull_leaf(leaf, {tree, std::string(key)}, writer_.get_context().get_time());
 }
 
-// --- Binding ---
+// --- Preparing the attempt ---
 
-Result<AttemptRef> PageTransaction::bind() {
+Result<PreparedAttempt> PageTransaction::prepare_attempt() {
+  // A stall of this process must not cost a transaction that has already done its work.
+  if (has_pages() && !writer_.is_available()) TRY(fiber_.wait_until_available());
   // find_conflict reports a failure through has_lost_pages.
   static_cast<void>(spiller_.wait_for_spill());
-  auto attempt = std::make_shared<Attempt>();
+  PreparedAttempt prepared{.attempt = std::make_shared<Attempt>(), .splits = buffer_.get_splits()};
+  const AttemptRef& attempt = prepared.attempt;
+  for (const LeafRead& read : freshness_.get_unconfirmed_reads()) {
+    if (has_pages() && buffer_.validate_page(read)) prepared.confirming_pages.push_back(read.page);
+  }
   if (view_.is_speculative()) {
     std::ranges::copy_if(
         view_.get_leaf_reads(), std::back_inserter(attempt->speculative_reads),
@@ -245,11 +290,11 @@ Result<AttemptRef> PageTransaction::bind() {
   if (!attempt->pages.empty() || !attempt->altered_trees.empty()) {
     attempt->abort_reason = find_conflict(*attempt);
   }
-  return attempt;
+  return prepared;
 }
 
 std::optional<AbortReason> PageTransaction::find_conflict(const Attempt& attempt) const {
-  if (writer_.get_recovery_count() != recovery_count_ || spiller_.has_lost_pages()) {
+  if (has_writer_recovered() || spiller_.has_lost_pages()) {
     return AbortReason{.cause = AbortCause::kWriterRecovered};
   }
   const auto is_aborted = [](const AttemptRef& other) {

@@ -1,24 +1,50 @@
 #pragma once
 
-#include "txn/maintenance_queue.h"
+#include "txn/freshness_check.h"
 #include "txn/page_spiller.h"
 #include "txn/read_view.h"
+#include "txn/transaction_manager.h"
+#include "txn/transaction_services.h"
 #include "txn/write_buffer.h"
 
 namespace quorate {
 
+// What an execution leaves to be committed.
+struct PreparedAttempt {
+  // Has an abort_reason if it cannot be submitted (W1, C1).
+  AttemptRef attempt;
+  // To be added to their parents once the attempt has committed.
+  std::vector<Separator> splits;
+  // The pages that are in the attempt only to confirm that its snapshot was fresh enough (W10).
+  absl::InlinedVector<PageId, 2> confirming_pages;
+};
+
 // One execution of a transaction: B-link tree operations over a read view and a write buffer.
 class PageTransaction final : public Transaction, private PageSource {
  public:
-  // Requires an available writer.
-  PageTransaction(Writer& writer, ClientFiber& fiber, MaintenanceQueue& maintenance,
-                  Visibility visibility, bool is_serializable, SpillRegistry& spills);
+  // Receives each leaf that an operation searches.
+  class LeafObserver {
+   public:
+    virtual ~LeafObserver() = default;
+    virtual void handle_leaf(const LeafRead& read) = 0;
+  };
+
+  // Requires an available writer. options.is_strong states that the writer has synchronized since
+  // the transaction arrived.
+  PageTransaction(TransactionServices& services, ClientFiber& fiber,
+                  const TransactionOptions& options, Visibility visibility);
   PageTransaction(const PageTransaction&) = delete;
   PageTransaction& operator=(const PageTransaction&) = delete;
   ~PageTransaction() override;
 
+  Result<void> begin_statement(StatementKind kind) override;
+  // The runner of a one-shot transaction confirms its results before they are sent.
+  Result<void> confirm_statement() override { return {}; }
   Result<std::optional<std::string_view>> get(TreeId tree, std::string_view key,
                                               ReadMode mode) override;
+  Result<bool> contains(TreeId tree, std::string_view key, ReadMode mode) override {
+    return TRY(get(tree, key, mode)).has_value();
+  }
   std::unique_ptr<Cursor> scan(TreeId tree, KeyRange range, ScanDirection direction,
                                ReadMode mode) override;
   Result<void> prefetch_keys(TreeId tree, std::span<const std::string_view> keys) override;
@@ -42,18 +68,32 @@ class PageTransaction final : public Transaction, private PageSource {
 
   void disable_spilling() { spiller_.disable_spilling(); }
 
+  // Declares that results have been sent, so the execution is never restarted for being stale.
+  void make_interactive(LeafObserver& observer) { observer_ = &observer; }
+
+  // Subjects this execution to the schema changes and recoveries since the start of original, whose
+  // writes it repeats.
+  void inherit_start(const PageTransaction& original);
+
+  [[nodiscard]] bool has_writer_recovered() const {
+    return writer_.get_recovery_count() != recovery_count_;
+  }
+  [[nodiscard]] bool validates_all_reads() const { return validates_all_reads_; }
+
   [[nodiscard]] ReadView& get_view() { return view_; }
-  [[nodiscard]] const std::vector<Separator>& get_splits() const { return buffer_.get_splits(); }
+  [[nodiscard]] FreshnessCheck& get_freshness() { return freshness_; }
   [[nodiscard]] MonotonicTime get_start_time() const { return start_time_; }
 
   [[nodiscard]] bool has_pages() const { return !buffer_.is_empty(); }
 
+  [[nodiscard]] bool has_spilled() const { return spiller_.has_spilled(); }
+
   // Returns whether the execution outlasted a time slice or spilled pages.
   [[nodiscard]] bool is_long() const { return has_yielded_ || spiller_.has_spilled(); }
 
-  // Ends the execution. Returns its attempt, with abort_reason set if it cannot be submitted (W1,
-  // C1). Fails with kProgramLimitExceeded.
-  Result<AttemptRef> bind();
+  // Ends the execution. The result is valid until the fiber is suspended. Fails with
+  // kProgramLimitExceeded or kUnavailable.
+  Result<PreparedAttempt> prepare_attempt();
 
  private:
   class RangeCursor;
@@ -64,10 +104,10 @@ class PageTransaction final : public Transaction, private PageSource {
   PageHandle allocate_page() override;
   void report_split(Separator separator) override;
   void report_filled_leaf(PageId leaf) override { spiller_.record_filled_leaf(leaf); }
-  void report_missing_separator(Separator separator) override {
+  void report_missing_separator(const Separator& separator) override {
     buffer_.add_shortcut(separator);
     // An undecided leaf can lead to spilled pages, which are committed but not part of the tree.
-    if (view_.get_predecessors().empty()) maintenance_.add_separator(std::move(separator));
+    if (view_.get_predecessors().empty()) maintenance_.add_separator(separator);
   }
   void report_underfull_leaf(TreeId tree, PageId leaf, std::string_view key) override;
   [[nodiscard]] const Separator* find_shortcut(TreeId tree, std::uint8_t level,
@@ -78,15 +118,17 @@ class PageTransaction final : public Transaction, private PageSource {
   Result<void> begin_operation(TreeId tree);
   Result<void> finish_write();
   void observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode mode);
+  void record_read(const LeafRead& read, ReadMode mode);
   Result<void> observe_key(TreeId tree, std::string_view key);
-  void lock_page(TreeId tree, const PageHandle& page);
+  void add_to_write_set(TreeId tree, const PageHandle& page);
   void pin_page(PageId page);
   [[nodiscard]] std::optional<AbortReason> find_conflict(const Attempt& attempt) const;
 
   Writer& writer_;
   ClientFiber& fiber_;
   MaintenanceQueue& maintenance_;
-  bool is_serializable_;
+  bool is_read_committed_;
+  bool validates_all_reads_;
   MonotonicTime start_time_;
   std::uint64_t recovery_count_;
   std::uint64_t cache_generation_;
@@ -94,6 +136,13 @@ class PageTransaction final : public Transaction, private PageSource {
   ReadView view_;
   WriteBuffer buffer_;
   PageSpiller spiller_;
+  FreshnessCheck freshness_;
+  LeafObserver* observer_ = nullptr;
+
+  std::size_t statement_count_ = 0;
+  bool has_locked_rows_ = false;
+  // Of the statements after the first, to be validated if the transaction goes on to lock rows.
+  absl::InlinedVector<LeafRead, 4> later_reads_;
 
   // The tree of the running operation.
   TreeId tree_ = PageId::kNone;

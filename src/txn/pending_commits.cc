@@ -82,6 +82,13 @@ std::optional<PageHandle> IncludedCommits::read_page(const Writer& writer, Clien
   }
 }
 
+void IncludedCommits::remove_applied(const Writer& writer, const Snapshot& snapshot) {
+  std::erase_if(attempts_, [&](const AttemptRef& attempt) {
+    return attempt->state == AttemptState::kCommitted &&
+           snapshot.includes({.slot = writer.get_slot(), .index = attempt->log_index});
+  });
+}
+
 void IncludedCommits::exclude_uncommitted() {
   std::erase_if(attempts_, [](const AttemptRef& attempt) {
     return attempt->state != AttemptState::kCommitted;

@@ -38,6 +38,9 @@ class IncludedCommits {
   std::optional<PageHandle> read_page(const Writer& writer, ClientFiber& fiber,
                                       const Snapshot& snapshot, PageId page);
 
+  // Call when the view moves to snapshot, which may have later versions of their pages.
+  void remove_applied(const Writer& writer, const Snapshot& snapshot);
+
   [[nodiscard]] bool is_empty() const { return attempts_.empty(); }
 
  private:

@@ -19,12 +19,28 @@ PageHandle make_handle(PageId id, const CommittedPage& page) {
 ReadView::ReadView(Writer& writer, ClientFiber& fiber, Visibility visibility)
     : writer_(writer),
       fiber_(fiber),
-      snapshot_(writer.get_snapshots(), writer.get_applier().get_snapshot(),
-                writer.get_context().get_time()),
+      initial_snapshot_(writer.get_snapshots(), writer.get_applier().get_snapshot(),
+                        writer.get_context().get_time()),
       visibility_(visibility),
       change_count_(writer.get_change_count()),
       may_speculate_(visibility != Visibility::kCommitted &&
                      !writer.get_speculations().is_empty()) {}
+
+void ReadView::move_to(SyncPointRef point) {
+  CHECK(predecessors_.empty());
+  sync_point_ = std::move(point);
+  snapshot_ = &sync_point_->snapshot->get_snapshot();
+  visibility_ = Visibility::kCommitted;
+  may_speculate_ = false;
+  included_commits_.remove_applied(writer_, *snapshot_);
+  old_pages_.clear();
+}
+
+bool ReadView::has_version(PageRead read) {
+  if (writer_.find_newest_version(read.page) != read.version) return false;
+  if (may_speculate_) leaf_reads_.push_back(read);
+  return true;
+}
 
 Result<void> ReadView::check_for_changes() {
   if (!is_outdated()) return {};
@@ -72,7 +88,7 @@ Result<PageHandle> ReadView::find_page_version(PageId page) {
     if (std::optional<PageHandle> handle = find_undecided(page)) return std::move(*handle);
   }
   PageCache& cache = writer_.get_cache();
-  const Snapshot& snapshot = snapshot_.get_snapshot();
+  const Snapshot& snapshot = *snapshot_;
   if (!included_commits_.is_empty()) {
     if (auto handle = included_commits_.read_page(writer_, fiber_, snapshot, page)) {
       return std::move(*handle);

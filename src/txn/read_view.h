@@ -5,6 +5,7 @@
 #include "btree/page_source.h"
 #include "txn/client_fiber.h"
 #include "txn/pending_commits.h"
+#include "txn/sync_points.h"
 
 namespace quorate {
 
@@ -21,7 +22,7 @@ enum class Visibility : std::uint8_t {
 // Undecided versions are consistent only while nothing changes, which holds until the fiber is
 // first suspended. After that, a view that has seen none continues at its snapshot, and one that
 // has must be restarted.
-class ReadView {
+class ReadView final : public TreeReader {
  public:
   // Requires an available writer.
   ReadView(Writer& writer, ClientFiber& fiber, Visibility visibility);
@@ -29,11 +30,20 @@ class ReadView {
   // Requires Visibility::kCommitted, and no read or suspension since construction.
   void include_commits(const PendingCommits& pending) { included_commits_ = {writer_, pending}; }
 
+  void include_commits_of(const ReadView& other) { included_commits_ = other.included_commits_; }
+
+  // Continues at the snapshot of point, whose round is complete. Requires no predecessors.
+  void move_to(SyncPointRef point);
+
   // Fails with kSerializationFailure if the execution must be restarted.
-  Result<PageHandle> read_page(PageId page);
+  Result<PageHandle> read_page(PageId page) override;
+
+  // Returns true if the view certainly has this version, without loading the page. Requires that
+  // the view has no earlier one.
+  bool has_version(PageRead read);
 
   // Starts loading pages from storage, or from the page cache into the processor's.
-  void prefetch_pages(std::span<const PageId> pages);
+  void prefetch_pages(std::span<const PageId> pages) override;
 
   // Returns the newest committed version, whatever the snapshot.
   Result<PageHandle> read_newest_page(PageId page);
@@ -64,7 +74,9 @@ class ReadView {
 
   Writer& writer_;
   ClientFiber& fiber_;
-  SnapshotRegistry::Pin snapshot_;
+  SnapshotRegistry::Pin initial_snapshot_;
+  SyncPointRef sync_point_;
+  const Snapshot* snapshot_ = &initial_snapshot_.get_snapshot();
   Visibility visibility_;
   std::uint64_t change_count_;
   bool may_speculate_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "txn/conflict_error.h"
+#include "txn/row_placer.h"
 
 namespace quorate {
 namespace {
@@ -32,6 +34,12 @@ Failure make_unknown_outcome_error(std::string_view cause) {
   return make_error(ErrorCode::kOutcomeUnknown, "the outcome of the commit is unknown: {}", cause);
 }
 
+// Returns whether result, of a one-shot body, tells the client something about the data.
+bool depends_on_data(const Result<void>& result) {
+  return result || (result.error()->code != ErrorCode::kSerializationFailure &&
+                    result.error()->code != ErrorCode::kUnavailable);
+}
+
 }  // namespace
 
 Runner::Contender Runner::take_contender(TurnKind kind) {
@@ -44,34 +52,62 @@ Runner::Contender Runner::take_contender(TurnKind kind) {
   return contender;
 }
 
-std::unique_ptr<PageTransaction> Runner::start_execution(const TransactionOptions& options,
-                                                         Visibility visibility) {
-  auto transaction =
-      std::make_unique<PageTransaction>(writer_, fiber_, services_.maintenance, visibility,
-                                        options.is_serializable, services_.spills);
-  if (visibility == Visibility::kCommitted && options.includes_pending_commits) {
-    transaction->get_view().include_commits(services_.pending_commits);
-  }
-  return transaction;
-}
-
 // --- Interactive transactions ---
 
 Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& options) {
-  if (options.is_strong) TRY(fiber_.synchronize());
+  TransactionOptions effective_options = options;
+  effective_options.is_strong |=
+      options.requires_current_data && services_.sync_policy.should_synchronize();
+  if (effective_options.is_strong) TRY(fiber_.synchronize());
   Contender contender = take_contender(TurnKind::kExclusive);
   TRY(wait_for_turn(contender));
   TRY(fiber_.wait_until_available());
-  delays_conflict_error_ = options.delays_conflict_error;
   contender_ = std::move(contender);
-  return start_execution(options, Visibility::kCommitted);
+  return std::make_unique<RowTransaction>(services_, fiber_, effective_options);
+}
+
+// The first attempt has the pages of the execution. Later ones place its rows on newer pages.
+Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, Contender& contender) {
+  TRY(transaction.finish_execution());
+  PageTransaction& pages = transaction.get_pages();
+  contender.duration = writer_.get_context().get_time() - pages.get_start_time();
+  PreparedAttempt prepared = TRY(pages.prepare_attempt());
+  const bool is_outdated = prepared.attempt->abort_reason.has_value();
+  Outcome outcome{.kind = Outcome::Kind::kAborted, .attempt = prepared.attempt};
+  if (!is_outdated) {
+    outcome = TRY(try_commit(std::move(prepared), contender, transaction.is_placeable()));
+  }
+  const std::uint32_t loss_count = outcome.kind == Outcome::Kind::kAborted && !is_outdated ? 1 : 0;
+  const std::uint32_t max_retries = transaction.get_options().max_retries;
+  if (outcome.kind == Outcome::Kind::kCommitted || !transaction.is_placeable() ||
+      loss_count > max_retries || outcome.get_cause() == AbortCause::kNoQuorum) {
+    return outcome;
+  }
+
+  Contender placement{.priority = contender.priority, .ticket = std::move(contender.ticket)};
+  if (!is_outdated) enqueue(placement, outcome, kOneShotWaitTimeout);
+  RowPlacer placer(writer_, transaction, *outcome.attempt);
+  Result<void> result = run_with_retries(
+      {.requires_current_data = pages.get_freshness().is_unconfirmed(),
+       .max_retries = max_retries - loss_count},
+      placement, [&](PageTransaction& target) { return placer.place_rows(target); });
+  if (result) return Outcome{.kind = Outcome::Kind::kCommitted};
+  if (!placer.get_conflict() || result.error()->code != ErrorCode::kSerializationFailure) {
+    return Failure(std::move(result.error()));
+  }
+  outcome.attempt->abort_reason = placer.get_conflict();
+  return Outcome{.kind = Outcome::Kind::kAborted,
+                 .attempt = outcome.attempt,
+                 .lost_tree = placer.get_conflicting_tree()};
 }
 
 Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
   Contender contender = std::exchange(contender_, {});
-  const Outcome outcome = TRY(try_commit(
-      std::unique_ptr<PageTransaction>(&dynamic_cast<PageTransaction&>(*transaction.release())),
-      contender, false));
+  auto& rows = dynamic_cast<RowTransaction&>(*transaction);
+  const bool delays_conflict_error = rows.get_options().delays_conflict_error;
+  const Outcome outcome = TRY(commit_rows(rows, contender));
+  transaction.reset();
+  contender.ticket.reset();
   if (outcome.kind == Outcome::Kind::kCommitted) return {};
   PROBE("txn.interactive_loss");
   if (const std::vector<PageId> pages = outcome.get_lost_pages(); !pages.empty()) {
@@ -79,7 +115,7 @@ Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
                                                 outcome.get_reason().rival);
   }
   Failure error = make_loss_error(outcome);
-  if (delays_conflict_error_) {
+  if (delays_conflict_error) {
     enqueue(contender, outcome, kInteractiveWaitTimeout);
     // The round trips to the first statement of the retry overlap the commit of the previous turn.
     if (const auto& ticket = contender.ticket) {
@@ -95,7 +131,8 @@ Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
 // --- One-shot transactions ---
 
 Result<void> Runner::run_one_shot(const TransactionOptions& options, Body body) {
-  return run_with_retries(options, take_contender(TurnKind::kShared),
+  Contender contender = take_contender(TurnKind::kShared);
+  return run_with_retries(options, contender,
                           [&](PageTransaction& transaction) { return body(transaction); });
 }
 
@@ -108,14 +145,15 @@ Result<void> Runner::run_with_precedence(PageBody body) {
 // A spill is registered by another transaction, which might queue behind this one.
 Result<void> Runner::run_without_spilling(const TransactionOptions& options, Contender contender,
                                           PageBody body) {
-  return run_with_retries(options, std::move(contender), [&](PageTransaction& transaction) {
+  return run_with_retries(options, contender, [&](PageTransaction& transaction) {
     transaction.disable_spilling();
     return body(transaction);
   });
 }
 
-Result<void> Runner::run_with_retries(TransactionOptions options, Contender contender,
+Result<void> Runner::run_with_retries(TransactionOptions options, Contender& contender,
                                       PageBody body) {
+  const std::uint64_t arrival_round = writer_.get_sync().get_next_round();
   if (options.is_strong) TRY(fiber_.synchronize());
   options.includes_pending_commits = true;
   std::uint32_t retry_count = 0;
@@ -123,9 +161,11 @@ Result<void> Runner::run_with_retries(TransactionOptions options, Contender cont
   while (true) {
     TRY(wait_for_turn(contender));
     TRY(fiber_.wait_until_available());
-    auto transaction =
-        start_execution(options, contender.kind == TurnKind::kShared ? Visibility::kUndecidedLeaves
-                                                                     : Visibility::kCommitted);
+    options.is_strong = writer_.get_sync().is_complete(arrival_round);
+    std::optional<PageTransaction> transaction(std::in_place, services_, fiber_, options,
+                                               contender.kind == TurnKind::kShared
+                                                   ? Visibility::kUndecidedLeaves
+                                                   : Visibility::kCommitted);
     Result<void> result = body(*transaction);
     const bool needs_restart = transaction->get_view().needs_restart();
     if (transaction->is_long() || (needs_restart && ++restart_count == kMaxRestartCount)) {
@@ -138,6 +178,12 @@ Result<void> Runner::run_with_retries(TransactionOptions options, Contender cont
       continue;
     }
 
+    if (FreshnessCheck& freshness = transaction->get_freshness();
+        (!result || !transaction->has_pages()) && !freshness.get_unconfirmed_reads().empty() &&
+        depends_on_data(result)) {
+      contender.ticket.reset();
+      if (!TRY(freshness.confirm_leaves())) continue;
+    }
     if (!result) {
       const auto predecessors = transaction->get_view().get_predecessors();
       transaction.reset();
@@ -148,8 +194,16 @@ Result<void> Runner::run_with_retries(TransactionOptions options, Contender cont
       continue;
     }
 
-    const Outcome outcome = TRY(try_commit(std::move(transaction), contender, true));
+    contender.duration = writer_.get_context().get_time() - transaction->get_start_time();
+    PreparedAttempt prepared = TRY(transaction->prepare_attempt());
+    // Its snapshot is not retained during the commit.
+    transaction.reset();
+    const Outcome outcome = TRY(try_commit(std::move(prepared), contender, /*can_retry=*/true));
     if (outcome.kind == Outcome::Kind::kCommitted) return {};
+    if (outcome.kind == Outcome::Kind::kUnconfirmed) {
+      TRY(fiber_.synchronize());
+      continue;
+    }
     if (outcome.kind == Outcome::Kind::kAborted) {
       if (outcome.get_cause() == AbortCause::kNoQuorum || retry_count++ == options.max_retries) {
         return make_loss_error(outcome);
@@ -169,23 +223,44 @@ Result<void> Runner::run_with_retries(TransactionOptions options, Contender cont
 
 // --- Committing ---
 
-Result<Runner::Outcome> Runner::try_commit(std::unique_ptr<PageTransaction> transaction,
-                                           Contender& contender, bool is_one_shot) {
-  auto ticket = std::move(contender.ticket);
-  // A stall of this process must not cost a transaction that has already done its work.
-  if (transaction->has_pages() && !writer_.is_available()) TRY(fiber_.wait_until_available());
-  contender.duration = writer_.get_context().get_time() - transaction->get_start_time();
-  Outcome outcome{.kind = Outcome::Kind::kAborted, .attempt = TRY(transaction->bind())};
+Result<Runner::Outcome> Runner::try_commit(PreparedAttempt prepared, Contender& contender,
+                                           bool can_retry) {
+  SyncPolicy& policy = services_.sync_policy;
+  if (std::ranges::any_of(prepared.confirming_pages,
+                          [&](PageId page) { return policy.is_contended(page); })) {
+    contender.ticket.reset();
+    return Outcome{.kind = Outcome::Kind::kUnconfirmed, .attempt = prepared.attempt};
+  }
+  Outcome outcome = TRY(submit(prepared, contender, can_retry));
+  if (outcome.kind == Outcome::Kind::kCommitted) {
+    for (Separator& split : prepared.splits) {
+      services_.maintenance.add_separator(std::move(split));
+    }
+  } else if (!prepared.confirming_pages.empty()) {
+    // The next execution then needs no confirmation.
+    services_.sync_points.request_point();
+    for (const PageId page : outcome.get_lost_pages()) {
+      if (std::ranges::count(prepared.confirming_pages, page) == 0) continue;
+      PROBE("txn.lost_confirmation");
+      policy.record_lost_confirmation(page);
+      outcome.kind = Outcome::Kind::kUnconfirmed;
+    }
+  }
+  return outcome;
+}
+
+Result<Runner::Outcome> Runner::submit(const PreparedAttempt& prepared, Contender& contender,
+                                       bool can_retry) {
+  Outcome outcome{.kind = Outcome::Kind::kAborted, .attempt = prepared.attempt};
   Attempt& attempt = *outcome.attempt;
   attempt.priority = contender.priority;
-  std::vector<Separator> splits = transaction->get_splits();
-  transaction.reset();
+  auto ticket = std::move(contender.ticket);
   if (attempt.abort_reason) return outcome;
 
   const auto predecessors = attempt.predecessors;
   if (!attempt.pages.empty() || !attempt.altered_trees.empty()) {
-    if (!is_one_shot || !ticket || !ticket->has_timed_out()) {
-      outcome.blocked_pages = services_.scheduler.find_blocked_pages(attempt, is_one_shot);
+    if (!can_retry || !ticket || !ticket->has_timed_out()) {
+      outcome.blocked_pages = services_.scheduler.find_blocked_pages(attempt, can_retry);
     }
     if (!outcome.blocked_pages.empty()) {
       outcome.kind = Outcome::Kind::kBlocked;
@@ -204,9 +279,6 @@ Result<Runner::Outcome> Runner::try_commit(std::unique_ptr<PageTransaction> tran
     return outcome;
   }
   if (!attempt.pages.empty()) services_.conflicts.record_commit();
-  for (Separator& split : splits) {
-    services_.maintenance.add_separator(std::move(split));
-  }
   if (!attempt.altered_trees.empty()) TRY(wait_for_schema_change(attempt));
   return Outcome{.kind = Outcome::Kind::kCommitted};
 }
@@ -295,12 +367,6 @@ Failure Runner::make_loss_error(const Outcome& outcome) const {
       outcome.kind == Outcome::Kind::kBlocked
           ? AbortReason{.page = outcome.blocked_pages.front(), .rival = writer_.get_slot()}
           : outcome.get_reason();
-  const auto make_conflict_error = [](std::string_view cause) {
-    Failure error =
-        make_error(ErrorCode::kSerializationFailure, "could not serialize access due to {}", cause);
-    error.value()->hint = "Nothing was written. Retry the transaction.";
-    return error;
-  };
   switch (reason.cause) {
     case AbortCause::kNoQuorum:
       return make_error(ErrorCode::kUnavailable, "no write quorum; nothing was written");
@@ -317,17 +383,18 @@ Failure Runner::make_loss_error(const Outcome& outcome) const {
       break;
   }
   const PageAccess* const access = outcome.find_lost_access();
+  const TreeId tree = access != nullptr ? access->tree : outcome.lost_tree;
   const std::string rival = writer_.get_writer_name(reason.rival);
-  return make_conflict_error(fmt::format("concurrent update of {} on {}",
-                                         access != nullptr && services_.describe_tree
-                                             ? services_.describe_tree(access->tree)
-                                             : "a page",
-                                         rival.empty() ? "an unknown writer" : rival));
+  return make_conflict_error(fmt::format(
+      "concurrent update of {} on {}",
+      tree != PageId::kNone && services_.describe_tree ? services_.describe_tree(tree) : "a page",
+      rival.empty() ? "an unknown writer" : rival));
 }
 
 std::vector<PageId> Runner::Outcome::get_lost_pages() const {
   if (kind == Kind::kBlocked) return blocked_pages;
-  if (get_cause() == AbortCause::kPageConflict) return {get_reason().page};
+  if (kind == Kind::kAborted && get_cause() == AbortCause::kPageConflict)
+    return {get_reason().page};
   return {};
 }
 

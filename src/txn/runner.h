@@ -1,30 +1,10 @@
 #pragma once
 
-#include <functional>
-
-#include "txn/conflict_tracker.h"
-#include "txn/contention_scheduler.h"
-#include "txn/page_transaction.h"
+#include "txn/row_transaction.h"
 #include "txn/transaction_manager.h"
+#include "txn/transaction_services.h"
 
 namespace quorate {
-
-// What the transactions of one writer share.
-struct TransactionServices {
-  TransactionServices(Writer& page_writer, std::size_t pages_per_spill)
-      : writer(page_writer),
-        spills(*this, pages_per_spill),
-        scheduler(page_writer),
-        conflicts(page_writer, maintenance) {}
-
-  Writer& writer;
-  SpillRegistry spills;
-  PendingCommits pending_commits;
-  ContentionScheduler scheduler;
-  MaintenanceQueue maintenance;
-  ConflictTracker conflicts;
-  std::function<std::string(TreeId)> describe_tree;
-};
 
 // Executes, commits and re-executes the transactions of one client.
 class Runner final : public TransactionRunner {
@@ -71,11 +51,15 @@ class Runner final : public TransactionRunner {
       kCommitted,
       // Not submitted, because older transactions are waiting for blocked_pages.
       kBlocked,
+      // The vote round did not confirm that its reads were fresh (W10).
+      kUnconfirmed,
       kAborted,
     };
     Kind kind = Kind::kCommitted;
     AttemptRef attempt;
     std::vector<PageId> blocked_pages;
+    // Of the lost page, if the attempt does not have that page.
+    TreeId lost_tree = PageId::kNone;
 
     // Returns blocked_pages, or the page of a conflict. Empty after any other abort.
     [[nodiscard]] std::vector<PageId> get_lost_pages() const;
@@ -91,15 +75,14 @@ class Runner final : public TransactionRunner {
 
   Result<void> run_without_spilling(const TransactionOptions& options, Contender contender,
                                     PageBody body);
-  Result<void> run_with_retries(TransactionOptions options, Contender contender, PageBody body);
+  Result<void> run_with_retries(TransactionOptions options, Contender& contender, PageBody body);
+  Result<Outcome> commit_rows(RowTransaction& transaction, Contender& contender);
 
   Contender take_contender(TurnKind kind);
-  std::unique_ptr<PageTransaction> start_execution(const TransactionOptions& options,
-                                                   Visibility visibility);
 
-  // Destroys the transaction before it waits, so that its snapshot is not retained meanwhile.
-  Result<Outcome> try_commit(std::unique_ptr<PageTransaction> transaction, Contender& contender,
-                             bool is_one_shot);
+  // can_retry states that the caller queues and tries again after Outcome::Kind::kBlocked.
+  Result<Outcome> try_commit(PreparedAttempt prepared, Contender& contender, bool can_retry);
+  Result<Outcome> submit(const PreparedAttempt& prepared, Contender& contender, bool can_retry);
 
   // Fails unless the submitted attempt is then committed or aborted.
   Result<void> wait_for_commit(Attempt& attempt);
@@ -115,8 +98,6 @@ class Runner final : public TransactionRunner {
   Writer& writer_;
   ClientFiber fiber_;
 
-  // Of the open interactive transaction.
-  bool delays_conflict_error_ = true;
   // Of the open interactive transaction, or left by a loser for the client's retry until the
   // deadline.
   Contender contender_;

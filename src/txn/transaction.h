@@ -30,11 +30,18 @@ class Cursor {
 enum class ReadMode : std::uint8_t {
   // Reads the snapshot. Under SERIALIZABLE this is the same as kValidated.
   kSnapshot,
-  // The commit fails if a leaf that was read has changed since the snapshot. Validated readers do
-  // not conflict with each other.
+  // The commit fails if what was read has changed since the snapshot. Validated readers do not
+  // conflict with each other.
   kValidated,
   // Counts as a write to each leaf that was read (FOR UPDATE).
   kExclusive,
+};
+
+enum class StatementKind : std::uint8_t {
+  kRead,
+  kWrite,
+  // Has a locking clause, such as FOR UPDATE, and may also write.
+  kLocking,
 };
 
 enum class SavepointId : std::uint64_t {};
@@ -49,9 +56,23 @@ class Transaction {
  public:
   virtual ~Transaction() = default;
 
+  // Call before each statement. PostgreSQL would block a statement that locks a row, and under READ
+  // COMMITTED show the later ones what the other transaction wrote. So once a transaction locks
+  // rows, the reads of all its statements but the first are validated. Until then, a READ COMMITTED
+  // transaction starts over at a new snapshot here, which requires that it has no cursor.
+  virtual Result<void> begin_statement(StatementKind kind) = 0;
+
+  // Fails with kSerializationFailure if the current statement has missed a commit that it must see
+  // (see TransactionOptions::requires_current_data). Call before sending a result after which the
+  // client may not commit, such as a constraint violation. May take a round trip.
+  virtual Result<void> confirm_statement() = 0;
+
   // The returned value is valid until the next call on this transaction.
   virtual Result<std::optional<std::string_view>> get(TreeId tree, std::string_view key,
                                                       ReadMode mode) = 0;
+
+  // Like get, but does not depend on the value.
+  virtual Result<bool> contains(TreeId tree, std::string_view key, ReadMode mode) = 0;
 
   virtual std::unique_ptr<Cursor> scan(TreeId tree, KeyRange range, ScanDirection direction,
                                        ReadMode mode) = 0;

@@ -16,6 +16,13 @@ namespace quorate {
 
 struct TransactionOptions {
   bool is_serializable = false;
+  // See Transaction::begin_statement.
+  bool is_read_committed = false;
+  // If the transaction writes or tries to, it ends as if its snapshot had been strong, or fails
+  // with kSerializationFailure (W10). Unlike is_strong, that normally costs no round trip. An
+  // interactive one also keeps its reads and writes by key, so that it can be placed on newer pages
+  // (W11).
+  bool requires_current_data = false;
   // The snapshot includes every commit acknowledged, by any writer, before the transaction began.
   bool is_strong = false;
   // The snapshot of an interactive transaction includes this writer's commits that are in progress,

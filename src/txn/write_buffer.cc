@@ -15,14 +15,14 @@ const PageAccess* WriteBuffer::find_access(PageId page) const {
 }
 
 // A rollback does not undo this, because the client may have seen what was read.
-bool WriteBuffer::validate_page(TreeId tree, const PageHandle& handle) {
-  const auto [entry, is_new] = pages_.try_emplace(handle.id);
-  if (is_new) entry->second.access = make_read(handle.id, tree, handle.version);
+bool WriteBuffer::validate_page(const LeafRead& read) {
+  const auto [entry, is_new] = pages_.try_emplace(read.page);
+  if (is_new) entry->second.access = make_read(read.page, read.tree, read.version);
   entry->second.was_read = true;
   return is_new;
 }
 
-bool WriteBuffer::lock_page(TreeId tree, const PageHandle& handle, bool is_private) {
+bool WriteBuffer::add_to_write_set(TreeId tree, const PageHandle& handle, bool is_private) {
   const auto [entry, is_new] = pages_.try_emplace(handle.id);
   BufferedPage& page = entry->second;
   if (!savepoints_.empty() && (is_new || page.generation != generation_)) {

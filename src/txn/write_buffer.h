@@ -12,6 +12,13 @@
 
 namespace quorate {
 
+// A version of a leaf that a transaction has read.
+struct LeafRead {
+  TreeId tree = PageId::kNone;
+  PageId page = PageId::kNone;
+  PageVersion version = 0;
+};
+
 // A transaction's private copies of the pages that it writes, the versions that it must validate,
 // and its savepoints.
 class WriteBuffer {
@@ -22,16 +29,17 @@ class WriteBuffer {
   // Includes the copies kept for savepoints.
   [[nodiscard]] std::size_t get_page_count() const { return pages_.size() + undo_log_.size(); }
 
-  // handle is the version that the transaction sees. Each returns whether the page was absent.
-  bool validate_page(TreeId tree, const PageHandle& handle);
-  bool lock_page(TreeId tree, const PageHandle& handle, bool is_private);
+  // Each takes the version that the transaction sees, and returns whether the page was absent.
+  bool validate_page(const LeafRead& read);
+  bool add_to_write_set(TreeId tree, const PageHandle& handle, bool is_private);
 
-  // Requires a preceding lock_page with no savepoint in between.
+  // Requires a preceding add_to_write_set with no savepoint in between.
   PageEditor edit_page(PageId page);
 
   // A split is also a shortcut, until it is rolled back.
   void add_split(Separator separator);
   void add_shortcut(Separator separator) { shortcuts_.insert(std::move(separator)); }
+  void forget_committed_shortcuts() { shortcuts_ = {splits_.begin(), splits_.end()}; }
   [[nodiscard]] const Separator* find_shortcut(TreeId tree, std::uint8_t level,
                                                std::string_view key) const;
   [[nodiscard]] const std::vector<Separator>& get_splits() const { return splits_; }

@@ -15,6 +15,8 @@ class LogSync {
 
   // Returns the number of a round that starts after this call.
   std::uint64_t request_round();
+  // Like request_round, but leaves it to other callers or the next heartbeat to start the round.
+  [[nodiscard]] std::uint64_t get_next_round() const { return prober_.get_next_round(); }
   [[nodiscard]] bool is_complete(std::uint64_t round) const { return completed_round_ >= round; }
 
   // Returns how long ago the last completed round started, which bounds the writer's staleness.

@@ -182,6 +182,7 @@ void Writer::handle_sync_completion() {
     needs_entry_ = true;
     append_winners_.request(/*is_urgent=*/true);
   }
+  observer_.handle_sync_completion();
   progress_waiters_.notify_all();
 }
 

@@ -22,6 +22,8 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
     virtual ~Observer() = default;
     // Entries were applied or attempts aborted.
     virtual void handle_page_changes() = 0;
+    // A sync_logs round has completed.
+    virtual void handle_sync_completion() = 0;
     virtual void handle(NodeId sender, const TurnNotice& notice) = 0;
     virtual void handle(NodeId sender, MemberStatus status) = 0;
     virtual void tick() = 0;
@@ -77,6 +79,13 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
     }
     const CommittedPage* const committed = cache_.find_version(page);
     return committed == nullptr ? std::nullopt : std::optional(committed->version);
+  }
+
+  // Returns the slot that wrote that version, if it is known.
+  [[nodiscard]] std::optional<Slot> find_last_writer(PageId page) const {
+    if (undecided_.find_newest_write(page) != nullptr) return slot_;
+    const CommittedPage* const committed = cache_.find_version(page);
+    return committed == nullptr ? std::nullopt : std::optional(committed->origin.slot);
   }
 
   // Changes whenever the newest version of any page, committed or undecided, may have changed.

@@ -35,9 +35,7 @@ class MemoryPageSource final : public PageSource {
 
   PageHandle allocate_page() override { return read_page(PageId{pages.size() + 1}).value(); }
   void report_split(Separator separator) override { splits.insert(std::move(separator)); }
-  void report_missing_separator(Separator separator) override {
-    missing.insert(std::move(separator));
-  }
+  void report_missing_separator(const Separator& separator) override { missing.insert(separator); }
 
   void report_underfull_leaf(TreeId /*tree*/, PageId leaf, std::string_view key) override {
     underfull_keys[leaf] = key;

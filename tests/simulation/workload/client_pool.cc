@@ -99,6 +99,7 @@ TransactionPlan ClientPool::draw_plan(const Program& program, Random& random) co
   plan.is_one_shot = random.draw_bool(one_shot_probability_);
   plan.options.is_serializable = random.draw_bool(serializable_probability_);
   plan.options.is_strong = random.draw_bool(strong_probability_);
+  plan.options.requires_current_data = random.draw_bool(0.7);
   plan.options.includes_pending_commits = random.draw_bool(0.7);
   plan.options.delays_conflict_error = random.draw_bool(0.8);
   if (random.draw_bool(0.1)) plan.options.max_retries = random.draw_one_of({0U, 1U, 3U});

@@ -172,6 +172,11 @@ class HistoryChecker {
     if (transaction.options.is_strong) {
       TRY(check_reads_include(id, get_acknowledged_before(transaction.start_time), "strong read"));
     }
+    if (transaction.options.requires_current_data &&
+        (transaction.is_one_shot || order_.has_committed_write(id))) {
+      TRY(check_reads_include(id, get_acknowledged_before(transaction.start_time),
+                              "writes on current data"));
+    }
     if (transaction.ended_tenure) {
       TRY(check_reads_include(id, commits_by_tenure_[*transaction.ended_tenure], "has_ended"));
     }

@@ -26,10 +26,23 @@ class BlockingTransaction final : public Transaction {
     CHECK(cursor_count_ == 0, "a cursor outlived its transaction");
   }
 
+  Result<void> begin_statement(StatementKind kind) override {
+    return caller_.run_call([&] { return target_.begin_statement(kind); });
+  }
+
+  Result<void> confirm_statement() override {
+    return caller_.run_call([&] { return target_.confirm_statement(); });
+  }
+
   Result<std::optional<std::string_view>> get(TreeId tree, std::string_view key,
                                               ReadMode mode) override {
     record_read(tree, mode);
     return run_operation([&] { return target_.get(tree, key, mode); });
+  }
+
+  Result<bool> contains(TreeId tree, std::string_view key, ReadMode mode) override {
+    record_read(tree, mode);
+    return run_operation([&] { return target_.contains(tree, key, mode); });
   }
 
   std::unique_ptr<Cursor> scan(TreeId tree, KeyRange range, ScanDirection direction,

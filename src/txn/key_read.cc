@@ -1,0 +1,28 @@
+#include "txn/key_read.h"
+
+#include "btree/range_comparison.h"
+#include "btree/search.h"
+
+namespace quorate {
+
+bool KeyRead::has_same_leaves(ReadView& later_view) const {
+  return !leaves.empty() &&
+         std::ranges::all_of(leaves, [&](PageRead leaf) { return later_view.has_version(leaf); });
+}
+
+Result<std::optional<std::string>> KeyRead::find_changed_key(ReadView& view,
+                                                             ReadView& later_view) const {
+  if (kind == Kind::kRange) return find_first_difference(view, later_view, tree, range);
+  const std::string& key = range.begin;
+  const EntryPosition before = TRY(find_position(view, tree, key));
+  const EntryPosition after = TRY(find_position(later_view, tree, key));
+  const bool existed = before.has_key(key);
+  if (existed != after.has_key(key)) return key;
+  if (existed && kind == Kind::kValue &&
+      before.page.image->get_value(before.index) != after.page.image->get_value(after.index)) {
+    return key;
+  }
+  return std::nullopt;
+}
+
+}  // namespace quorate

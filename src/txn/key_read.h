@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <string>
+
+#include "txn/read_view.h"
+#include "txn/transaction.h"
+
+namespace quorate {
+
+// What one operation of a transaction depends on, in terms that hold on any version of the tree.
+struct KeyRead {
+  enum class Kind : std::uint8_t {
+    // Whether the key range.begin exists.
+    kPresence,
+    // Also its value.
+    kValue,
+    // Every entry in range.
+    kRange,
+  };
+
+  TreeId tree = PageId::kNone;
+  Kind kind = Kind::kValue;
+  ReadMode mode = ReadMode::kSnapshot;
+  KeyRange range;
+  // The leaves that were searched. While they are unchanged, no entries have to be compared.
+  absl::InlinedVector<PageRead, 1> leaves;
+
+  [[nodiscard]] bool has_same_leaves(ReadView& later_view) const;
+
+  // Returns a key for which later_view gives another result than view, in which the read was made.
+  Result<std::optional<std::string>> find_changed_key(ReadView& view, ReadView& later_view) const;
+};
+
+}  // namespace quorate

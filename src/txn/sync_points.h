@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "writer/writer.h"
+
+namespace quorate {
+
+// The applied snapshot at the completion of a sync_logs round. It includes every commit that was
+// acknowledged before the point was requested, and few later ones.
+struct SyncPoint {
+  std::uint64_t round = 0;
+  // Both are set when the round completes.
+  std::optional<SnapshotRegistry::Pin> snapshot;
+  std::uint64_t schema_version = 0;
+};
+
+using SyncPointRef = std::shared_ptr<const SyncPoint>;
+
+class SyncPoints {
+ public:
+  explicit SyncPoints(Writer& writer);
+
+  // Does not wait. The round starts when the writer's batch closes, so it shares frames with votes.
+  SyncPointRef request_point();
+
+  void handle_sync_completion();
+
+ private:
+  Writer& writer_;
+  BatchedCall start_round_;
+  std::uint64_t requested_round_ = 0;
+  // The points whose rounds are not complete, in round order.
+  std::deque<std::weak_ptr<SyncPoint>> points_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "txn/conflict_tracker.h"
+#include "txn/contention_scheduler.h"
+#include "txn/pending_commits.h"
+#include "txn/spill_registry.h"
+#include "txn/sync_points.h"
+#include "txn/sync_policy.h"
+
+namespace quorate {
+
+// What the transactions of one writer share.
+struct TransactionServices {
+  TransactionServices(Writer& page_writer, std::size_t pages_per_spill)
+      : writer(page_writer),
+        spills(*this, pages_per_spill),
+        sync_points(page_writer),
+        sync_policy(page_writer.get_context()),
+        scheduler(page_writer),
+        conflicts(page_writer, maintenance) {}
+
+  Writer& writer;
+  SpillRegistry spills;
+  PendingCommits pending_commits;
+  SyncPoints sync_points;
+  SyncPolicy sync_policy;
+  ContentionScheduler scheduler;
+  MaintenanceQueue maintenance;
+  ConflictTracker conflicts;
+  std::function<std::string(TreeId)> describe_tree;
+};
+
+}  // namespace quorate
