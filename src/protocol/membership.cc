@@ -16,6 +16,12 @@ auto* find_by_id(Members& members, NodeId node) {
 
 }  // namespace
 
+std::optional<NodeId> ReplicaGroup::find_non_voter() const {
+  if (const ReplicaMove* const move = find_move()) return move->learner;
+  if (const Retirement* const retirement = find_retirement()) return retirement->predecessor.node;
+  return std::nullopt;
+}
+
 const Member* Membership::find_member(NodeId node) const {
   return find_by_id(members, node);
 }
@@ -27,7 +33,7 @@ Member* Membership::find_member(NodeId node) {
 std::size_t Membership::count_groups(NodeId node) const {
   return std::ranges::count_if(groups, [&](const ReplicaGroup& group) {
     return std::ranges::count(group.replicas, node, &Assignment::node) > 0 ||
-           (group.move && group.move->learner == node);
+           group.find_non_voter() == node;
   });
 }
 

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <variant>
 #include <vector>
 
 #include "protocol/topology.h"
@@ -39,10 +40,31 @@ struct ReplicaMove {
   bool operator==(const ReplicaMove&) const = default;
 };
 
+// The node that a promotion has replaced at replica_index counts in no quorum, but keeps the log
+// and the segment until its successor has recovered (M8).
+struct Retirement {
+  std::uint8_t replica_index = 0;
+  Assignment predecessor;
+
+  bool operator==(const Retirement&) const = default;
+};
+
 // Group i holds segment i and log i, where those exist. Replicas 2z and 2z + 1 are in zone z.
 struct ReplicaGroup {
   std::array<Assignment, kReplicaCount> replicas{};
-  std::optional<ReplicaMove> move;
+  // The order of the alternatives is part of the storage format.
+  std::variant<std::monostate, ReplicaMove, Retirement> transition;
+
+  // These return nullptr unless the group is in that step of a move.
+  [[nodiscard]] const ReplicaMove* find_move() const {
+    return std::get_if<ReplicaMove>(&transition);
+  }
+  [[nodiscard]] const Retirement* find_retirement() const {
+    return std::get_if<Retirement>(&transition);
+  }
+
+  // Returns the learner or the retired node.
+  [[nodiscard]] std::optional<NodeId> find_non_voter() const;
 
   bool operator==(const ReplicaGroup&) const = default;
 };
@@ -59,7 +81,7 @@ struct Membership {
   [[nodiscard]] const Member* find_member(NodeId node) const;
   [[nodiscard]] Member* find_member(NodeId node);
 
-  // Returns the number of groups of which node is a replica or the learner.
+  // Returns the number of groups of which node is a replica, the learner or the retired node.
   [[nodiscard]] std::size_t count_groups(NodeId node) const;
 
   bool operator==(const Membership&) const = default;

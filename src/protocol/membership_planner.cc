@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <functional>
 #include <span>
+#include <utility>
 
 #include "base/probe.h"
 
@@ -36,7 +37,9 @@ class Planner {
       for (const Assignment& replica : group.replicas) {
         ++loads_[replica.node];
       }
-      if (group.move) shift_load(get_source(group, *group.move), group.move->learner);
+      if (const ReplicaMove* const move = group.find_move()) {
+        shift_load(get_source(group, *move), move->learner);
+      }
     }
     for (std::size_t zone = 0; zone < kZoneCount; ++zone) {
       sort_targets(zone);
@@ -58,12 +61,28 @@ class Planner {
     std::optional<NodeId> promoted;
     for (std::size_t index = 0; index < membership_.groups.size(); ++index) {
       ReplicaGroup& group = membership_.groups[index];
-      const std::optional<ReplicaMove> move = group.move;
-      if (!move || (promoted && promoted != move->learner) || !can_promote(index, *move)) continue;
+      const ReplicaMove* const move = group.find_move();
+      if (move == nullptr || (promoted && promoted != move->learner)) continue;
+      if (!can_promote(index, *move)) continue;
       PROBE("membership.promoted_learner");
       promoted = move->learner;
-      group.replicas.at(move->replica_index) = {move->learner, membership_.version + 1};
-      group.move.reset();
+      const Assignment predecessor = std::exchange(group.replicas.at(move->replica_index),
+                                                   {move->learner, membership_.version + 1});
+      group.transition = Retirement{move->replica_index, predecessor};
+    }
+  }
+
+  // M8. A successor that has failed must be replaced in turn, and a group has one move at a time.
+  void release_retired_nodes() {
+    for (ReplicaGroup& group : membership_.groups) {
+      const Retirement* const retirement = group.find_retirement();
+      if (retirement == nullptr) continue;
+      const State successor_state = get_state(group.replicas.at(retirement->replica_index).node);
+      if (successor_state == State::kReady ||
+          (successor_state == State::kFailed && count_ready_replicas(group) >= kQuorum)) {
+        PROBE("membership.released_retired_node");
+        group.transition = {};
+      }
     }
   }
 
@@ -103,9 +122,10 @@ class Planner {
   }
 
   void cancel_needless_move(ReplicaGroup& group) {
-    if (!group.move) return;
-    const NodeId source = get_source(group, *group.move);
-    const NodeId learner = group.move->learner;
+    const ReplicaMove* const move = group.find_move();
+    if (move == nullptr) return;
+    const NodeId source = get_source(group, *move);
+    const NodeId learner = move->learner;
     const bool is_source_back =
         get_state(source) == State::kReady && !is_leaving(source) && is_overloaded(learner, source);
     if (!is_leaving(learner) && !is_out_of_space(learner) && !is_source_back &&
@@ -114,8 +134,8 @@ class Planner {
     }
     PROBE("membership.cancelled_move");
     shift_load(learner, source);
-    sort_targets(group.move->replica_index / kReplicasPerZone);
-    group.move.reset();
+    sort_targets(move->replica_index / kReplicasPerZone);
+    group.transition = {};
   }
 
   // A group has one move at a time, and that of a working replica waits for the failed ones.
@@ -137,18 +157,20 @@ class Planner {
 
   template <typename Predicate>
   void start_move(ReplicaGroup& group, Predicate should_move) {
-    for (std::uint8_t index = 0; index < std::uint8_t{kReplicaCount} && !group.move; ++index) {
+    if (group.find_non_voter()) return;
+    for (std::uint8_t index = 0; index < std::uint8_t{kReplicaCount}; ++index) {
       const NodeId source = group.replicas.at(index).node;
       const std::optional<NodeId> target = find_target(group, index / kReplicasPerZone);
       if (!target || !should_move(source, *target) || is_blocking_repair(group, source)) continue;
-      group.move = {.replica_index = index, .learner = *target};
+      group.transition = ReplicaMove{.replica_index = index, .learner = *target};
       shift_load(source, *target);
       sort_targets(index / kReplicasPerZone);
+      return;
     }
   }
 
-  // The new log replica needs four active peers (M3), and counts as failed until it has them. A
-  // replica that has not failed is therefore replaced only while its five peers are ready.
+  // Without its predecessor, the new log replica needs four active peers (M3). It also votes only
+  // after a delay (M4), so a replica that has not failed is replaced only with five ready peers.
   [[nodiscard]] bool can_promote(std::size_t group_index, ReplicaMove move) const {
     const ReplicaGroup& group = membership_.groups[group_index];
     const State source_state = get_state(get_source(group, move));
@@ -172,6 +194,7 @@ class Planner {
 
 Membership plan_replica_moves(Membership membership, const std::map<NodeId, NodeHealth>& health) {
   Planner planner(membership, health);
+  planner.release_retired_nodes();
   const std::vector<ReplicaGroup> initial_groups = membership.groups;
   // The groups that have a log cost more than the others, so they are balanced by themselves.
   planner.plan_moves(std::span(membership.groups).first(kSlotCount));

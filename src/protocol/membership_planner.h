@@ -25,10 +25,7 @@ struct NodeHealth {
 
 // Returns membership, with its version unchanged, after the next step towards six replicas of each
 // group on working nodes that are evenly loaded and not draining. Promotions are assigned to the
-// next version. A node that is absent from health is unready.
-//
-// A promoted replica counts as failed until it has recovered, so this policy is what keeps moves
-// within the limit of three failed replicas (M7).
+// next version. A node that is absent from health is unready. Implements M7 and M8.
 [[nodiscard]] Membership plan_replica_moves(Membership membership,
                                             const std::map<NodeId, NodeHealth>& health);
 

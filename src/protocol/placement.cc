@@ -37,7 +37,7 @@ Placement::Placement(Membership membership)
       nodes.voters.set(get_node_index(node));
     }
     nodes.holders = nodes.voters;
-    if (group.move) nodes.holders.set(get_node_index(group.move->learner));
+    if (const auto node = group.find_non_voter()) nodes.holders.set(get_node_index(*node));
     holders |= nodes.holders;
   }
 
@@ -71,6 +71,15 @@ MembershipVersion Placement::get_promotion_version(NodeId node) const {
     }
   }
   return version;
+}
+
+std::vector<NodeId> Placement::get_segment_sources(SegmentId segment) const {
+  const ReplicaSet& replicas = get_segment_replicas(segment);
+  std::vector<NodeId> sources(replicas.begin(), replicas.end());
+  if (const Retirement* const retirement = find_retirement(segment)) {
+    sources.push_back(retirement->predecessor.node);
+  }
+  return sources;
 }
 
 std::vector<SegmentId> Placement::get_stored_segments(NodeId node) const {

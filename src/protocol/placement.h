@@ -78,6 +78,14 @@ class Placement {
     return groups_.at(segment).replicas;
   }
 
+  // Returns the nodes from which the segment can be copied: its replicas and any retired node.
+  [[nodiscard]] std::vector<NodeId> get_segment_sources(SegmentId segment) const;
+
+  // Returns nullptr unless the group of that segment or log has a retired node.
+  [[nodiscard]] const Retirement* find_retirement(std::size_t group_index) const {
+    return membership_.groups.at(group_index).find_retirement();
+  }
+
   [[nodiscard]] const ReplicaSet& get_page_replicas(PageId page) const {
     return get_segment_replicas(get_segment(page));
   }
@@ -87,12 +95,12 @@ class Placement {
     return groups_.at(get_segment(page)).voters;
   }
 
-  // Holds for the replicas and the learner.
+  // Holds for the replicas, the learner and the retired node.
   [[nodiscard]] bool stores_page(NodeId node, PageId page) const {
     return groups_.at(get_segment(page)).holders.test(get_node_index(node));
   }
 
-  // Returns, in ascending order, the segments of which node is a replica or the learner.
+  // Returns, in ascending order, the segments whose pages node stores.
   [[nodiscard]] std::vector<SegmentId> get_stored_segments(NodeId node) const;
 
   // Partitions the nodes that hold any group into classes whose members store the same segments, so
@@ -105,7 +113,7 @@ class Placement {
   [[nodiscard]] const std::vector<std::size_t>& get_page_classes(PageId page) const {
     return groups_.at(get_segment(page)).class_indexes;
   }
-  // Returns the indexes of the classes that include a replica of the log, or its learner.
+  // Returns the indexes of the classes that include a replica of the log, or its non-voter.
   [[nodiscard]] const std::vector<std::size_t>& get_log_classes(Slot slot) const {
     return groups_.at(slot).class_indexes;
   }

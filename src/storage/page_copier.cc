@@ -47,7 +47,7 @@ void PageCopier::start_sweep() {
 std::optional<NodeId> PageCopier::choose_source(const Sweep& sweep) const {
   const SegmentId segment = sweep.gap.segment;
   absl::InlinedVector<NodeId, kReplicaCount> sources;
-  for (const NodeId node : context_.get_placement().get_segment_replicas(segment)) {
+  for (const NodeId node : context_.get_placement().get_segment_sources(segment)) {
     const SlotSet slots = get_filled_slots(sweep.gap, progress_.get_held(node, segment));
     if (node != context_.get_self() && (slots & sweep.slots).any()) sources.push_back(node);
   }

@@ -55,8 +55,8 @@ class MembershipPlannerTest : public testing::Test {
   }
 
   [[nodiscard]] std::size_t count_moves() const {
-    return std::ranges::count_if(membership_.groups,
-                                 [](const ReplicaGroup& group) { return group.move.has_value(); });
+    return std::ranges::count_if(
+        membership_.groups, [](const ReplicaGroup& group) { return group.find_move() != nullptr; });
   }
 
   Membership membership_;
@@ -145,8 +145,46 @@ TEST_F(MembershipPlannerTest, LearnerIsPromotedOnlyWhereItIsCompleteAndItsPeersA
   set_state(1, State::kReady);
   health_[NodeId{6}].incomplete_segments = {3};
   ASSERT_TRUE(run_step());
-  EXPECT_THAT(count_groups({0, 6}), ElementsAre(1, 16));
   EXPECT_EQ(membership_.groups[0].replicas[0], (Assignment{NodeId{6}, membership_.version}));
+  run_to_completion();
+  EXPECT_THAT(count_groups({0, 6}), ElementsAre(1, 16));
+}
+
+// Node 6 has just replaced node 0 in every group.
+class RetirementPlannerTest : public MembershipPlannerTest {
+ protected:
+  void SetUp() override {
+    create_volume(6, 16);
+    add_node(6);
+    membership_.find_member(NodeId{0})->is_draining = true;
+    ASSERT_TRUE(run_step());
+    ASSERT_TRUE(run_step());
+    ASSERT_EQ(count_moves(), 0);
+  }
+};
+
+TEST_F(RetirementPlannerTest, RetiredNodeKeepsItsGroupsUntilItsSuccessorIsReady) {
+  set_state(6, State::kUnready);
+  EXPECT_FALSE(run_step());
+  set_state(0, State::kFailed);
+  EXPECT_FALSE(run_step());
+  EXPECT_THAT(count_groups({0, 6}), Each(16));
+
+  set_state(6, State::kReady);
+  ASSERT_TRUE(run_step());
+  EXPECT_THAT(count_groups({0, 6}), ElementsAre(0, 16));
+}
+
+TEST_F(RetirementPlannerTest, FailedSuccessorIsReplacedOnlyWithFourReadyPeers) {
+  add_node(9);
+  set_state(6, State::kFailed);
+  set_state(1, State::kUnready);
+  set_state(2, State::kUnready);
+  EXPECT_FALSE(run_step());
+
+  set_state(2, State::kReady);
+  run_to_completion();
+  EXPECT_THAT(count_groups({0, 6, 9}), ElementsAre(0, 0, 16));
 }
 
 }  // namespace

@@ -50,10 +50,16 @@ void count_segments(ClusterStatus& status) {
 std::map<std::pair<std::string, std::string>, std::size_t> count_moves(
     const Membership& membership) {
   std::map<std::pair<std::string, std::string>, std::size_t> counts;
-  for (const auto& [replicas, move] : membership.groups) {
-    if (!move) continue;
-    ++counts[{membership.find_member(replicas.at(move->replica_index).node)->info.name,
-              membership.find_member(move->learner)->info.name}];
+  const auto count_move = [&](NodeId source, NodeId target) {
+    ++counts[{membership.find_member(source)->info.name,
+              membership.find_member(target)->info.name}];
+  };
+  for (const ReplicaGroup& group : membership.groups) {
+    if (const ReplicaMove* const move = group.find_move()) {
+      count_move(group.replicas.at(move->replica_index).node, move->learner);
+    } else if (const Retirement* const retirement = group.find_retirement()) {
+      count_move(retirement->predecessor.node, group.replicas.at(retirement->replica_index).node);
+    }
   }
   return counts;
 }

@@ -47,6 +47,8 @@ std::string describe(const T& value) {
     return describe(value.indexes);
   } else if constexpr (kIsInstanceOf<T, std::optional>) {
     return value ? describe(*value) : "-";
+  } else if constexpr (kIsInstanceOf<T, std::variant>) {
+    return std::visit([](const auto& alternative) { return describe(alternative); }, value);
   } else if constexpr (requires { value.begin(); }) {
     return describe_elements(value);
   } else {

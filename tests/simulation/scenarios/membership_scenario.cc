@@ -32,15 +32,29 @@ void MembershipScenario::edit_replicas(NodeId source, std::optional<std::size_t>
 void MembershipScenario::add_learner(NodeId source, NodeId learner,
                                      std::optional<std::size_t> group) {
   edit_replicas(source, group, [&](ReplicaGroup& edited, std::uint8_t replica_index) {
-    edited.move = {.replica_index = replica_index, .learner = learner};
+    edited.transition = ReplicaMove{.replica_index = replica_index, .learner = learner};
   });
 }
 
 void MembershipScenario::promote(NodeId source, NodeId learner, std::optional<std::size_t> group) {
   edit_replicas(source, group, [&](ReplicaGroup& edited, std::uint8_t replica_index) {
     edited.replicas.at(replica_index) = {.node = learner, .version = membership_.version + 1};
-    edited.move.reset();
+    edited.transition = {};
   });
+}
+
+void MembershipScenario::promote_and_retain(NodeId source, NodeId learner) {
+  edit_replicas(source, std::nullopt, [&](ReplicaGroup& edited, std::uint8_t replica_index) {
+    const Assignment successor{.node = learner, .version = membership_.version + 1};
+    edited.transition =
+        Retirement{replica_index, std::exchange(edited.replicas.at(replica_index), successor)};
+  });
+}
+
+void MembershipScenario::release_retired_nodes() {
+  for (ReplicaGroup& group : membership_.groups) {
+    if (group.find_retirement() != nullptr) group.transition = {};
+  }
 }
 
 void MembershipScenario::publish(const Nodes& nodes) {

@@ -21,6 +21,9 @@ class MembershipScenario : public Scenario {
   // These edit the next version. Without a group, they change every group that source is in.
   void add_learner(NodeId source, NodeId learner, std::optional<std::size_t> group = {});
   void promote(NodeId source, NodeId learner, std::optional<std::size_t> group = {});
+  // Unlike promote, lists source as the retired node (M8), as the planner does.
+  void promote_and_retain(NodeId source, NodeId learner);
+  void release_retired_nodes();
 
   // Sends the next version to those of nodes that are running, and returns once they have it.
   void publish(const Nodes& nodes);

@@ -21,8 +21,9 @@ class MembershipTest : public Scenario {
       get_cluster().set_draining(kWriterA, node, true);
     }
     run_for(10s);
-    const auto& move = get_cluster().get_placement().get_membership().groups.front().move;
-    CHECK(move && move->learner == kLearner);
+    const auto* const move =
+        get_cluster().get_placement().get_membership().groups.front().find_move();
+    CHECK(move != nullptr && move->learner == kLearner);
     return no_pages;
   }
 
@@ -151,11 +152,11 @@ TEST_F(SecondSegmentTest, LearnerAppliesRecordsThatWereNotRoutedToIt) {
   run_for(10ms);
   get_cluster().set_draining(kWriterA, get_storage_id(0), true);
   const auto get_group = [&] { return get_cluster().get_placement().get_membership().groups[0]; };
-  wait_until([&] { return get_group().move.has_value(); });
+  wait_until([&] { return get_group().find_move() != nullptr; });
   run_for(200ms);
   remove_rule(no_appends);
   ASSERT_EQ(wait_for_outcome(transaction), Outcome::kCommitted);
-  wait_until([&] { return !get_group().move; });
+  wait_until([&] { return get_group().find_move() == nullptr; });
 
   drop<PageRequest>({kWriterB}, get_other_storage(learner));
   wait_until_ready(learner);
