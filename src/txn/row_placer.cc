@@ -108,13 +108,12 @@ Result<bool> RowPlacer::is_only_restructured(const PageAccess& access, ReadView&
 // Reads that are unchanged in target are confirmed with it. Otherwise the sync point tells whether
 // the change came before the transaction or after it.
 Result<void> RowPlacer::confirm_plain_reads(PageTransaction& target) {
-  FreshnessCheck& freshness = transaction_.get_pages().get_freshness();
+  const FreshnessCheck& freshness = transaction_.get_pages().get_freshness();
   for (const KeyRead& read : transaction_.get_log().reads) {
     if (!freshness.is_unconfirmed()) break;
     if (read.mode != ReadMode::kSnapshot) continue;
     if (freshness.has_sync_point() || TRY(repeat_read(read, target))) {
-      TRY(freshness.wait_for_sync_point());
-      TRY(transaction_.finish_execution());
+      TRY(transaction_.confirm_execution());
     }
   }
   if (!freshness.is_unconfirmed()) target.get_freshness().set_fresh();

@@ -136,13 +136,16 @@ Result<void> RowTransaction::finish_execution() {
     }
   }
   if (!has_tried_to_write_ && !pages_->has_pages()) return {};
-  FreshnessCheck& freshness = pages_->get_freshness();
+  const FreshnessCheck& freshness = pages_->get_freshness();
   const bool can_vote = pages_->has_pages() && is_placeable() && freshness.has_all_reads();
-  if (!can_vote || freshness.has_sync_point()) {
-    TRY(confirm_reads(0));
-    freshness.set_fresh();
-  }
+  if (can_vote && !is_stale_ && !freshness.has_sync_point()) return {};
+  return confirm_execution();
+}
+
+Result<void> RowTransaction::confirm_execution() {
+  TRY(confirm_reads(0));
   if (is_stale_) return make_stale_error();
+  pages_->get_freshness().set_fresh();
   return {};
 }
 

@@ -44,6 +44,9 @@ class RowTransaction final : public Transaction, private PageTransaction::LeafOb
   // unconfirmed afterwards, the vote round can confirm it.
   Result<void> finish_execution();
 
+  // Waits for the sync point, and fails with kSerializationFailure if the execution was stale.
+  Result<void> confirm_execution();
+
   [[nodiscard]] const TransactionOptions& get_options() const { return options_; }
   [[nodiscard]] PageTransaction& get_pages() { return *pages_; }
 
