@@ -125,6 +125,9 @@ Result<void> Batch::execute_one_shot(std::size_t begin, std::size_t end) {
   if (!result && (step_failure != result.error()->code || invalidates_output(*step_failure))) {
     discard_execution();
   }
+  // A failed COMMIT ends its block.
+  if (!result && has_executed && !step_failure && end < step_count_)
+    session_.transactions.roll_back();
   sink.end_withholding();
   return result;
 }

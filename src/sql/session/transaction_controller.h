@@ -48,6 +48,8 @@ class TransactionController {
   // Ends the transaction, also on failure.
   Result<void> commit();
 
+  void roll_back() { end_transaction(/*is_committed=*/false); }
+
   // Reacts to a failed statement: leaves a block in the failed state, or rolls back.
   void fail();
 

@@ -252,3 +252,10 @@ SELECT id FROM jobs FOR UPDATE SKIP LOCKED;
 
 ROLLBACK;
 SELECT pg_typeof('a'), pg_typeof(NULL);
+
+-- A failed COMMIT ends its block, also if it arrives with the block's other statements.
+CREATE TABLE depot (id int PRIMARY KEY, parent_id int REFERENCES depot INITIALLY DEFERRED);
+-- errors
+BEGIN; INSERT INTO depot VALUES (1, 404); COMMIT;
+
+TABLE depot;
