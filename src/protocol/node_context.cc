@@ -9,6 +9,9 @@ namespace {
 
 constexpr std::size_t kRetainedBufferBytes = std::size_t{4} << 20U;
 constexpr std::size_t kLargePacketBytes = std::size_t{16} << 20U;
+// Only the history of a page that a long snapshot retains can exceed this. The repair that
+// requested it completes once the snapshot has ended.
+constexpr std::size_t kMaxPacketBytes = kMaxMessageBytes - 1024;
 constexpr Duration kLargePacketInterval = std::chrono::milliseconds(1);
 constexpr std::uint64_t kErrorIntervalTicks = 500;
 constexpr Duration kMinReportedStall = std::chrono::milliseconds(50);
@@ -64,6 +67,11 @@ void NodeContext::send(std::span<const NodeId> destinations, const Message& mess
   buffer_.clear();
   encode_to(buffer_, placement_.get_id());
   encode_to(buffer_, message);
+  if (buffer_.size() > kMaxPacketBytes) {
+    spdlog::error("dropped a message of type {} with {} bytes, more than the maximum of {}",
+                  message.index(), std::exchange(buffer_, {}).size(), kMaxPacketBytes);
+    return;
+  }
   if (buffer_.size() > kLargePacketBytes) {
     send_one_by_one({destinations.begin(), destinations.end()}, std::exchange(buffer_, {}));
     return;

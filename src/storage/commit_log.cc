@@ -25,8 +25,7 @@ CommitLog::Range CommitLog::find_range(LogIndex after_index, std::size_t byte_li
                                        bool includes_unchosen) const {
   Range range{.last_index = after_index};
   const LogIndex end_index = includes_unchosen ? get_last().index : chosen_index_;
-  while (range.last_index < end_index &&
-         (range.bytes < byte_limit || range.last_index > chosen_index_)) {
+  while (range.last_index < end_index && range.bytes < byte_limit) {
     range.bytes += get_entry(++range.last_index).get_bytes();
   }
   return range;

@@ -28,8 +28,7 @@ class CommitLog {
   // Returns false for a position before the base.
   [[nodiscard]] bool contains(LogPosition position) const;
 
-  // Returns the chosen entries that follow after_index, up to about byte_limit. With
-  // includes_unchosen, if those are all of them, the rest of the log follows.
+  // Returns the entries that follow after_index, up to the first one that reaches byte_limit.
   [[nodiscard]] std::vector<LogEntry> read_entries(LogIndex after_index, std::size_t byte_limit,
                                                    bool includes_unchosen) const;
   // Returns the size of what read_entries would return.

@@ -11,12 +11,13 @@ constexpr std::uint64_t kRequestTimeoutTicks = 3;
 
 void LogCopier::tick() {
   const LogPosition last = log_.get_entries().get_last();
+  if (received_index_ > 0 && last >= held_reply_.last) forget_partial_copy();
   if (std::exchange(position_at_last_tick_, last) == last) request_copy();
 }
 
 void LogCopier::request_copy() {
   if (context_.get_tick_count() < next_request_tick_ ||
-      pacer_.is_waiting(log_.get_entries().get_chosen().index, context_.get_time())) {
+      pacer_.is_waiting(get_request_index(), context_.get_time())) {
     return;
   }
   absl::InlinedVector<std::size_t, kReplicaCount> source_indexes;
@@ -32,7 +33,7 @@ void LogCopier::request_copy() {
 
 void LogCopier::send_request(NodeId source) {
   next_request_tick_ = context_.get_tick_count() + kRequestTimeoutTicks;
-  const LogIndex after_index = log_.get_entries().get_chosen().index;
+  const LogIndex after_index = get_request_index();
   context_.send(source, CopyLogRequest{.slot = slot_,
                                        .after_index = after_index,
                                        .announced_bytes =
@@ -41,8 +42,8 @@ void LogCopier::send_request(NodeId source) {
 
 void LogCopier::handle(NodeId sender, const CopyLogRequest& request) {
   const CommitLog& entries = log_.get_entries();
-  const LogIndex previous_index = std::max(request.after_index, entries.get_base().position.index);
-  if (previous_index > entries.get_last().index) return;
+  const LogIndex previous_index =
+      std::clamp(request.after_index, entries.get_base().position.index, entries.get_last().index);
   CopyLogReply reply{.slot = slot_,
                      .previous = entries.get_header(previous_index),
                      .is_truncated = previous_index > request.after_index,
@@ -66,9 +67,42 @@ void LogCopier::handle(NodeId sender, CopyLogReply reply) {
     }
   }
   const CommitLog& entries = log_.get_entries();
-  const LogPosition initial_chosen = entries.get_chosen();
+  const LogIndex initial_index = get_request_index();
+  const LogPosition end =
+      reply.entries.empty() ? reply.previous.position : reply.entries.back().header.position;
+  prepend_held_entries(reply);
+  store_entries(reply);
+  if (reply.announcement) return;
+
+  const bool is_complete = reply.last <= entries.get_last();
+  if (is_complete || !entries.contains(reply.previous.position)) {
+    forget_partial_copy();
+  } else if (end.index > received_index_) {
+    received_index_ = end.index;
+    held_reply_ = std::move(reply);
+  }
+  if (get_request_index() <= initial_index) return;
+  next_request_tick_ = 0;
+  if (!is_complete) send_request(sender);
+}
+
+void LogCopier::prepend_held_entries(CopyLogReply& reply) {
+  std::vector<LogEntry>& held = held_reply_.entries;
+  if (held.empty() || reply.entries.empty() || reply.is_truncated ||
+      held.back().header.position != reply.previous.position) {
+    return;
+  }
+  PROBE("log.continued_held_copy");
+  std::ranges::move(reply.entries, std::back_inserter(held));
+  reply.entries = std::exchange(held, {});
+  reply.previous = held_reply_.previous;
+}
+
+void LogCopier::store_entries(CopyLogReply& reply) {
+  const CommitLog& entries = log_.get_entries();
   LogPosition previous = reply.previous.position;
-  if (reply.is_truncated && previous.index > initial_chosen.index && !entries.contains(previous)) {
+  if (reply.is_truncated && previous.index > entries.get_chosen().index &&
+      !entries.contains(previous)) {
     PROBE("log.skipped_truncated_entries");
     log_.skip_through(reply.previous);
   }
@@ -76,6 +110,7 @@ void LogCopier::handle(NodeId sender, CopyLogReply reply) {
 
   const bool is_ahead =
       !reply.entries.empty() && reply.entries.back().header.position > entries.get_last();
+  std::ptrdiff_t stored_count = 0;
   for (LogEntry& entry : reply.entries) {
     const LogPosition position = entry.header.position;
     const bool is_chosen = position.index <= reply.chosen_index;
@@ -85,11 +120,12 @@ void LogCopier::handle(NodeId sender, CopyLogReply reply) {
       log_.append(std::move(entry));
     }
     if (is_chosen) log_.mark_chosen(position);
+    if (entries.contains(position)) stored_count = &entry - reply.entries.data() + 1;
     previous = position;
   }
-  if (entries.get_chosen() == initial_chosen) return;
-  next_request_tick_ = 0;
-  if (reply.last > entries.get_last()) send_request(sender);
+  if (stored_count == 0) return;
+  reply.previous = entries.get_header(reply.previous.position.index + stored_count);
+  reply.entries.erase(reply.entries.begin(), reply.entries.begin() + stored_count);
 }
 
 }  // namespace quorate

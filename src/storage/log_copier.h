@@ -25,7 +25,18 @@ class LogCopier {
   void handle(NodeId sender, CopyLogReply reply);
 
  private:
+  [[nodiscard]] LogIndex get_request_index() const {
+    return std::max(log_.get_entries().get_chosen().index, received_index_);
+  }
   void send_request(NodeId source);
+  void forget_partial_copy() {
+    received_index_ = 0;
+    held_reply_ = {};
+  }
+  // Puts the entries of held_reply_ before those of reply, if reply continues them.
+  void prepend_held_entries(CopyLogReply& reply);
+  // Leaves in reply the entries that were not stored.
+  void store_entries(CopyLogReply& reply);
 
   NodeContext& context_;
   Slot slot_;
@@ -36,6 +47,10 @@ class LogCopier {
   LogPosition position_at_last_tick_;
   std::uint64_t next_request_tick_ = 0;
   TransferPacer pacer_;
+  // The last index received of a peer's log that takes several replies, or zero.
+  LogIndex received_index_ = 0;
+  // The received entries that L5 does not permit storing until a later reply ends above this log.
+  CopyLogReply held_reply_;
 };
 
 }  // namespace quorate

@@ -247,7 +247,7 @@ void LogReplica::answer_watches() {
     const auto& [requester, request] = open_watch;
     if (request.attempt >= first_undecided) return false;
     if (request.after_index >= entries.get_base().position.index &&
-        entries.get_bytes() - entries.get_chosen_bytes() <= kMaxWatchedBytes) {
+        entries.measure_entries(request.after_index, kMaxWatchedBytes, true) < kMaxWatchedBytes) {
       context_.send(requester,
                     WatchReply{*durable_status_,
                                entries.read_entries(request.after_index, kMaxWatchedBytes, true)});

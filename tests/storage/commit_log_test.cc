@@ -33,11 +33,12 @@ TEST(CommitLogTest, AppendReplacesTheSuffix) {
   EXPECT_EQ(log.get_bytes(), make_log({1, 2}).get_bytes());
 }
 
-TEST(CommitLogTest, UnchosenEntriesAreReadAllTogetherOrNotAtAll) {
+TEST(CommitLogTest, ByteLimitAppliesToChosenAndUnchosenEntries) {
   CommitLog log = make_log({1, 1, 1, 1, 1});
   log.mark_chosen({.epoch = 1, .index = 2});
   EXPECT_EQ(log.read_entries(0, 1, true).size(), 1);
-  EXPECT_EQ(log.read_entries(2, 1, true).size(), 3);
+  EXPECT_EQ(log.read_entries(2, 1, true).size(), 1);
+  EXPECT_EQ(log.read_entries(0, 1'000'000, true).size(), 5);
   EXPECT_EQ(log.read_entries(0, 1'000'000, false).size(), 2);
 }
 
