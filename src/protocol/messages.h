@@ -198,10 +198,22 @@ struct RestartRequest {
   Incarnation incarnation;
 };
 
+// What a replica knows about its disk (R4). A disk that was rolled back looks intact.
+enum class DiskState : std::uint8_t {
+  kIntact,
+  // Wiped or damaged, and not recovered since.
+  kLost,
+  // Empty, and declared to be part of a new volume.
+  kNew,
+};
+
 struct RestartReply {
   Nonce nonce = 0;
+  ProcessId sender = ProcessId::kNone;
   bool is_active = false;
-  bool is_empty = false;
+  DiskState disk_state = DiskState::kLost;
+  // The last entry of the log in the sender's page store (E1).
+  LogPosition checkpointed;
   LogStatus status;
 };
 
@@ -247,6 +259,8 @@ struct WatchReply {
 // S2
 struct SyncRequest {
   Nonce nonce = 0;
+  // The last entries that the sender has applied. Only set while it lacks a quorum (E1).
+  std::optional<LogPositions> applied;
 };
 
 struct SyncReply {

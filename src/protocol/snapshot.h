@@ -21,6 +21,9 @@ struct LogPosition {
   auto operator<=>(const LogPosition&) const = default;
 };
 
+// One position per slot.
+using LogPositions = std::array<LogPosition, kSlotCount>;
+
 // Identifies a chosen entry. The default value is in every snapshot.
 struct EntryId {
   Slot slot = 0;

@@ -27,6 +27,12 @@ inline Snapshot get_indexes(const AppliedLogs& logs) {
   return indexes;
 }
 
+inline LogPositions get_positions(const AppliedLogs& logs) {
+  LogPositions positions;
+  std::ranges::transform(logs, positions.begin(), &LogProgress::position);
+  return positions;
+}
+
 // The records that a segment lacks, because the node skipped entries, lost its page store or has
 // only begun to store the segment.
 struct SegmentGap {

@@ -19,6 +19,8 @@ class LogReplica {
 
   [[nodiscard]] DurableLog& get_log() { return log_; }
   [[nodiscard]] const DurableLog& get_log() const { return log_; }
+  [[nodiscard]] LogRestart& get_restart() { return restart_; }
+  [[nodiscard]] const LogRestart& get_restart() const { return restart_; }
 
   // Returns the last durable position, or nothing until the replica is active.
   [[nodiscard]] std::optional<LogPosition> get_durable_position() const;

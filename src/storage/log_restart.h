@@ -6,8 +6,25 @@
 
 namespace quorate {
 
+// Proves that position is chosen: witness has applied it.
+struct AppliedEntry {
+  NodeId witness{};
+  Slot slot = 0;
+  LogPosition position;
+};
+
+// Why log replicas do not become active.
+struct RestartObstacles {
+  // The peers whose replies are needed, and have not arrived recently.
+  NodeSet missing_nodes;
+  // All six replicas answer, but more than three have lost their disks.
+  bool lacks_intact_disks = false;
+  // No replica holds this entry (E1).
+  std::optional<AppliedEntry> lost_entry;
+};
+
 // Brings a log replica from an old or empty disk to the point where it may take part in quorums
-// (R1 to R4, M3), and answers the peers that are doing the same.
+// (R1 to R4, E1, M3), and answers the peers that are doing the same.
 class LogRestart {
  public:
   LogRestart(NodeContext& context, Slot slot, std::size_t replica_index, DurableLog& log,
@@ -15,6 +32,14 @@ class LogRestart {
 
   // A replica that learns of a higher incarnation of itself is no longer active.
   [[nodiscard]] bool is_active() const { return phase_ == Phase::kActive && !is_superseded(); }
+
+  void add_obstacles(RestartObstacles& obstacles) const;
+
+  // checkpointed is the last entry of the log in this node's page store. With is_new_volume, an
+  // empty disk counts as intact unless a replica shows that the log has been used.
+  void start(LogPosition checkpointed, bool is_new_volume);
+  // E1: the replica does not become active with a log that ends before position.
+  void record_applied(NodeId witness, LogPosition position);
 
   void tick();
   // Replies from a node that has left the group must not count.
@@ -35,11 +60,18 @@ class LogRestart {
     kActive
   };
 
+  using Processes = std::array<ProcessId, kReplicaCount>;
+
   [[nodiscard]] bool is_superseded() const {
     return log_.get_incarnations().at(replica_index_) > incarnation_;
   }
   [[nodiscard]] bool has_taken_over() const;
-  [[nodiscard]] bool has_quorum() const;
+  [[nodiscard]] DiskState get_disk_state() const;
+  [[nodiscard]] bool has_active_quorum() const;
+  // Returns the processes that have replied, once every peer has.
+  [[nodiscard]] std::optional<Processes> find_all_repliers() const;
+  [[nodiscard]] bool has_enough_intact_disks() const;
+  [[nodiscard]] bool is_required_entry_lost() const;
   void start_exchange(Phase phase);
   void send_requests();
   void check_quorum();
@@ -58,7 +90,18 @@ class LogRestart {
   Incarnation incarnation_;
   Nonce nonce_ = 0;
   ReplySet<RestartReply> active_replies_;
-  std::array<std::optional<RestartReply>, kReplicaCount> restarting_replies_;
+  // The latest reply of each peer, active or not.
+  std::array<std::optional<RestartReply>, kReplicaCount> replies_;
+  // Set if this exchange repeats one that every peer answered.
+  std::optional<Processes> previous_repliers_;
+  // Only for add_obstacles.
+  std::array<std::uint64_t, kReplicaCount> last_reply_ticks_{};
+  bool is_new_volume_ = false;
+  // Set by start.
+  std::optional<LogPosition> checkpointed_;
+  // The highest known now, and the highest known when the exchange started.
+  AppliedEntry applied_entry_;
+  AppliedEntry required_entry_;
   // The highest last position in the registration replies.
   LogPosition merge_target_;
   // The last position at the previous check_merge.

@@ -26,12 +26,7 @@ Result<Membership> LogStore::open(const Topology& topology) {
     }
     return {};
   }));
-  if (options_.creates_volume && is_disk_empty) {
-    for (ReplayedLog& log : replayed_logs_) {
-      log.state = {.assignment_version = kInitialMembershipVersion, .is_empty = false};
-    }
-    return create_initial_membership(topology);
-  }
+  if (options_.creates_volume && is_disk_empty) return create_initial_membership(topology);
   // M5: damage took a membership record. The logs must not be served under an earlier version.
   if (std::ranges::any_of(replayed_logs_, [&](const ReplayedLog& log) {
         return log.get_latest_version() > membership.version;
@@ -57,8 +52,16 @@ void LogStore::handle_membership_change() {
     if (version == 0) continue;
     if (log.state.assignment_version != version) log = {.state = {.assignment_version = version}};
     replicas_.try_emplace(slot, context_, slot, wal_, std::move(log), options_.transfer_bytes);
+    if (are_replicas_started_) replicas_.at(slot).get_restart().start({}, /*is_new_volume=*/false);
   }
   write_state();
+}
+
+void LogStore::start_replicas(const LogPositions& checkpointed) {
+  are_replicas_started_ = true;
+  for (auto& [slot, replica] : replicas_) {
+    replica.get_restart().start(checkpointed.at(slot), options_.creates_volume);
+  }
 }
 
 void LogStore::drop_replica(Slot slot) {
@@ -116,6 +119,20 @@ std::array<std::optional<LogPosition>, kSlotCount> LogStore::get_durable_positio
     positions.at(slot) = replica.get_durable_position();
   }
   return positions;
+}
+
+RestartObstacles LogStore::get_restart_obstacles() const {
+  RestartObstacles obstacles;
+  for (const auto& [slot, replica] : replicas_) {
+    replica.get_restart().add_obstacles(obstacles);
+  }
+  return obstacles;
+}
+
+void LogStore::record_applied(NodeId witness, const LogPositions& applied) {
+  for (auto& [slot, replica] : replicas_) {
+    replica.get_restart().record_applied(witness, applied.at(slot));
+  }
 }
 
 void LogStore::handle_long_transfer(NodeId peer) {

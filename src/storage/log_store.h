@@ -26,6 +26,10 @@ class LogStore {
   // Logs the membership, drops the replicas that it takes away, and starts those that it assigns.
   void handle_membership_change();
 
+  // No replica restarts before this call, because the checkpoint of the page store may prove that
+  // the logs were rolled back (E1).
+  void start_replicas(const LogPositions& checkpointed);
+
   // Returns nullptr if this node does not hold the log.
   [[nodiscard]] LogReplica* find_replica(Slot slot);
 
@@ -36,6 +40,10 @@ class LogStore {
   [[nodiscard]] std::size_t get_bytes() const;
   [[nodiscard]] bool is_active() const;
   [[nodiscard]] std::array<std::optional<LogPosition>, kSlotCount> get_durable_positions() const;
+  [[nodiscard]] RestartObstacles get_restart_obstacles() const;
+
+  // See LogRestart::record_applied.
+  void record_applied(NodeId witness, const LogPositions& applied);
 
   void tick();
   void handle_disconnect(NodeId peer);
@@ -62,6 +70,7 @@ class LogStore {
   // Consumed by the first membership.
   std::array<ReplayedLog, kSlotCount> replayed_logs_;
   std::map<Slot, LogReplica> replicas_;
+  bool are_replicas_started_ = false;
   std::deque<FileBoundary> file_boundaries_;
   WriteAheadLog::FileSequence last_seen_file_ = 0;
 };

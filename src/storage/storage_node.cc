@@ -55,6 +55,7 @@ void StorageNode::handle_membership_change() {
 
 void StorageNode::start_segments() {
   if (segments_ || !database_.is_open() || get_placement().get_version() == 0) return;
+  logs_.start_replicas(get_positions(database_.get_checkpoint().logs));
   segments_.emplace(context_, options_, database_, progress_);
 }
 
@@ -79,8 +80,10 @@ StorageStatus StorageNode::get_status() const {
                        .log_bytes = logs_.get_bytes(),
                        .checkpointed = get_indexes(database_.get_checkpoint().logs)};
   if (segments_) {
-    status.is_ready = logs_.is_active() && segments_->has_recovered();
+    status.are_logs_active = logs_.is_active();
+    status.is_ready = status.are_logs_active && segments_->has_recovered();
     status.is_disk_stalled |= is_stalled(segments_->get_pages().get_write_start_time());
+    status.restart_obstacles = logs_.get_restart_obstacles();
     status.held_attempt_bytes = segments_->get_held_bytes();
     status.applied = segments_->get_applied();
     status.incomplete_segments = segments_->get_incomplete_segments();
@@ -124,6 +127,7 @@ void StorageNode::dispatch(NodeId sender, T& message) {
 }
 
 void StorageNode::dispatch(NodeId sender, SyncRequest& request) {
+  if (request.applied) logs_.record_applied(sender, *request.applied);
   context_.send(sender, SyncReply{.nonce = request.nonce,
                                   .is_serving_pages = segments_ && segments_->is_serving_pages(),
                                   .last_positions = logs_.get_durable_positions()});

@@ -23,6 +23,9 @@ struct StorageStatus {
   // The stored segments whose pages are still being copied, and the size of those copied so far.
   std::vector<SegmentId> incomplete_segments;
   std::uint64_t copied_bytes = 0;
+  // Every log replica has completed its restart.
+  bool are_logs_active = false;
+  RestartObstacles restart_obstacles;
 };
 
 // One storage process: replicas of commit logs and of segments.

@@ -1,5 +1,7 @@
 #include "tests/simulation/random_run.h"
 
+#include <ranges>
+
 #include "tests/simulation/faults/fault_injector.h"
 #include "tests/simulation/simulation.h"
 #include "tests/simulation/workload/client_pool.h"
@@ -10,6 +12,7 @@ namespace {
 
 // Counts only the time during which no transaction is pausing, spilling or receiving pages.
 constexpr Duration kClientDrainTimeout = 5s;
+constexpr Duration kColdStartBound = 2s;
 
 ClusterOptions draw_cluster_options(FaultProfile profile, Random& random) {
   ClusterOptions options = {
@@ -63,6 +66,20 @@ Result<void> check_progress_of_survivors(Simulation& simulation,
     failed_nodes.set(get_node_index(crashed_nodes.back()));
   }
   std::ranges::remove_copy(cluster.get_writers(), std::back_inserter(crashed_nodes), survivor);
+  // By R4, a log with fewer than three active replicas would wait for the crashed nodes.
+  const auto has_three_active_survivors = [&](Slot slot) {
+    return std::ranges::count_if(cluster.get_placement().get_log_replicas(slot), [&](NodeId node) {
+             return std::ranges::count(crashed_nodes, node) == 0 &&
+                    cluster.find_storage(node)->storage_node.get_status().are_logs_active;
+           }) >= 3;
+  };
+  const auto can_restart = [&] {
+    return std::ranges::all_of(std::views::iota(Slot{0}, Slot{kSlotCount}),
+                               has_three_active_survivors);
+  };
+  if (!simulation.poll_until(can_restart, kColdStartBound, [] { return false; })) {
+    return make_violation("the logs do not restart although every node is running");
+  }
   for (const NodeId node : crashed_nodes) {
     cluster.crash_node(node, CrashKind::kPowerLoss);
   }

@@ -26,7 +26,7 @@ void corrupt_file(DeviceImage& image, Random& random) {
 void corrupt_store_key(FaultContext& context, NodeId target) {
   const NodeId node = context.draw_storage_nodes(target, 1).front();
   DeviceImage& image = context.cluster.get_device(node).image;
-  if (image.store_entries.empty() || !context.budget.record_loss(node, DataLoss::kSilent)) return;
+  if (image.store_entries.empty() || !context.budget.record_loss(node)) return;
   image.corrupt_keys.insert(context.random.draw_element(image.store_entries).first);
 }
 
@@ -35,7 +35,7 @@ void disable_devices(FaultContext& context, NodeId target) {
   for (const NodeId node : context.draw_storage_nodes(target, 3)) {
     DeviceConditions& conditions = context.cluster.get_device(node).conditions;
     const Duration duration = context.draw_duration();
-    if (conditions.*kCondition || !context.reserve_outage({node}, duration)) continue;
+    if (conditions.*kCondition) continue;
     conditions.*kCondition = true;
     context.schedule_repair(duration, [&conditions] { conditions.*kCondition = false; });
   }
@@ -45,9 +45,7 @@ template <Duration DeviceConditions::* kLatency>
 void slow_devices(FaultContext& context, NodeId target) {
   const Duration extra_latency = context.random.draw_duration(1ms, 200ms);
   const Duration duration = context.draw_duration();
-  const std::vector<NodeId> nodes = context.draw_storage_nodes(target, kReplicaCount);
-  if (!context.reserve_outage(nodes, duration)) return;
-  for (const NodeId node : nodes) {
+  for (const NodeId node : context.draw_storage_nodes(target, kReplicaCount)) {
     Duration& latency = context.cluster.get_device(node).conditions.*kLatency;
     latency += extra_latency;
     context.schedule_repair(duration, [&latency, extra_latency] { latency -= extra_latency; });
@@ -58,12 +56,11 @@ void slow_devices(FaultContext& context, NodeId target) {
 
 void damage_device(FaultContext& context, NodeId node) {
   Random& random = context.random;
-  const DataLoss loss = random.draw_bool(0.4) ? DataLoss::kWipe : DataLoss::kSilent;
-  if (!context.budget.record_loss(node, loss)) return;
+  if (!context.budget.record_loss(node)) return;
   DeviceImage& image = context.cluster.get_device(node).image;
   const std::vector<DeviceImage>& old_images = context.old_images[node];
   std::string_view damage;
-  if (loss == DataLoss::kWipe) {
+  if (random.draw_bool(0.4)) {
     damage = "wiped";
     image = {};
   } else if (!old_images.empty() && random.draw_bool(0.7)) {

@@ -15,12 +15,6 @@ void FaultContext::repair_all() {
   }
 }
 
-bool FaultContext::reserve_outage(const std::vector<NodeId>& nodes, Duration duration) {
-  if (!budget.begin_outage(nodes)) return false;
-  schedule_repair(duration, [this, nodes] { budget.end_outage(nodes); });
-  return true;
-}
-
 std::vector<NodeId> FaultContext::draw_storage_nodes(NodeId target, std::size_t max_count) {
   std::vector<NodeId> nodes = cluster.get_storage_nodes();
   random.shuffle(nodes);

@@ -20,9 +20,6 @@ class FaultContext {
   void schedule_repair(Duration duration, Task repair);
   void repair_all();
 
-  // Counts nodes as unreachable for duration. Returns false if the budget does not permit that.
-  bool reserve_outage(const std::vector<NodeId>& nodes, Duration duration);
-
   // Returns how long a fault lasts.
   Duration draw_duration() { return random.draw_duration(max_duration_ / 200, max_duration_); }
 

@@ -28,7 +28,6 @@ void isolate_until_replaced(FaultContext& context, NodeId target) {
   if (context.random.draw_bool()) nodes.push_back(context.draw_writer(target));
   const Duration duration = context.cluster.get_options().engine.membership.replacement_delay +
                             context.random.draw_duration(500ms, 4s);
-  if (!context.reserve_outage(nodes, duration)) return;
   const auto filter = context.cluster.add_filter([nodes](const Envelope& envelope) {
     return std::ranges::count(nodes, envelope.sender) ==
            std::ranges::count(nodes, envelope.destination);

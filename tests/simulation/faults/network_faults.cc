@@ -25,7 +25,6 @@ void block_links(FaultContext& context, std::vector<Link> links, Duration durati
 // Separates side from the other nodes, in one direction or in both.
 void isolate_nodes(FaultContext& context, const std::vector<NodeId>& side) {
   const Duration duration = context.draw_duration();
-  if (!context.reserve_outage(side, duration)) return;
   const bool blocks_output = context.random.draw_bool(0.7);
   const bool blocks_input = !blocks_output || context.random.draw_bool(0.6);
   std::vector<Link> links;
@@ -62,7 +61,6 @@ void separate_writer_from_replicas(FaultContext& context, NodeId target) {
 void block_random_links(FaultContext& context, NodeId /*target*/) {
   const std::vector<NodeId>& nodes = context.cluster.get_all_nodes();
   const Duration duration = context.draw_duration();
-  if (!context.reserve_outage(nodes, duration)) return;
   std::vector<Link> links(context.random.draw_size(1, nodes.size() * nodes.size() / 2));
   for (Link& link : links) {
     link = {context.random.draw_element(nodes), context.random.draw_element(nodes)};
@@ -96,11 +94,6 @@ void delay_node(FaultContext& context, NodeId target) {
                           [&network, target] { network.set_node_delay(target, {}); });
 }
 
-bool is_restart_message(std::size_t type_index) {
-  return type_index == Message(RestartRequest()).index() ||
-         type_index == Message(RestartReply()).index();
-}
-
 // For duration, drops the selected messages, or holds them back until it has elapsed.
 void block_messages(FaultContext& context, Duration duration,
                     SimulatedCluster::Filter is_selected) {
@@ -124,10 +117,6 @@ void block_messages(FaultContext& context, Duration duration,
 void block_message_type(FaultContext& context, NodeId target) {
   const std::size_t type_index = context.random.draw_index(std::variant_size_v<Message>);
   const Duration duration = context.draw_duration();
-  if (is_restart_message(type_index) &&
-      !context.reserve_outage(context.cluster.get_storage_nodes(), duration)) {
-    return;
-  }
   std::vector<NodeId> nodes = context.draw_storage_nodes(target, kReplicaCount);
   if (context.random.draw_bool(0.3)) nodes = {context.draw_writer(target)};
   context.cluster.get_scheduler().print_trace("{} is blocked for {:.3f} s",
@@ -150,8 +139,7 @@ void block_types_per_link(FaultContext& context, NodeId /*target*/) {
                   is_blocked = std::map<Channel, bool>()](const Envelope& envelope) mutable {
                    const Channel channel = {envelope.message.index(), envelope.sender,
                                             envelope.destination};
-                   return !is_restart_message(envelope.message.index()) &&
-                          is_blocked.try_emplace(channel, random.draw_bool(share)).first->second;
+                   return is_blocked.try_emplace(channel, random.draw_bool(share)).first->second;
                  });
 }
 

@@ -5,18 +5,16 @@
 namespace quorate::simulation {
 namespace {
 
-// A node that restarts this quickly is back well within the grace period of a cold start, and does
-// not count as unreachable.
 constexpr Duration kBriefDowntime = 100ms;
 
-Duration draw_downtime(FaultContext& context, NodeId node) {
-  const Duration downtime = context.draw_duration();
-  return context.reserve_outage({node}, downtime) ? downtime
-                                                  : context.random.draw_jitter(kBriefDowntime);
+// After a brief downtime, messages of the previous process are still in flight.
+Duration draw_downtime(FaultContext& context) {
+  return context.random.draw_bool(0.8) ? context.draw_duration()
+                                       : context.random.draw_jitter(kBriefDowntime);
 }
 
 void restart_target(FaultContext& context, NodeId target) {
-  restart_node(context, target, draw_downtime(context, target));
+  restart_node(context, target, draw_downtime(context));
 }
 
 void restart_writer(FaultContext& context, NodeId target) {
@@ -60,10 +58,7 @@ void cut_all_power(FaultContext& context, NodeId target) {
 void pause_process(FaultContext& context, NodeId target) {
   Process* const process = context.cluster.find_process(target);
   const Duration duration = context.draw_duration();
-  if (process == nullptr || process->loop.is_paused() ||
-      !context.reserve_outage({target}, duration)) {
-    return;
-  }
+  if (process == nullptr || process->loop.is_paused()) return;
   SimulatedEventLoop& loop = process->loop;
   loop.set_paused(true);
   context.schedule_repair(duration, loop.bind_to_lifetime([&loop] { loop.set_paused(false); }));

@@ -1,6 +1,6 @@
 // Interleavings of appends, elections and replica restarts that break simpler designs.
 
-#include "tests/simulation/scenarios/scenario.h"
+#include "tests/simulation/scenarios/log_scenario.h"
 
 namespace quorate::simulation {
 namespace {
@@ -9,41 +9,7 @@ bool is_poll(const Envelope& envelope) {
   return envelope.get_if<EpochRequest>()->epoch == 0;
 }
 
-class LogTest : public Scenario {
- protected:
-  // Commits an increment of kX whose entry is on nodes 0 to 3 only, and that only they and its
-  // writer know of. The returned rules keep it that way.
-  std::vector<RuleId> commit_on_four_replicas() {
-    const Nodes uninformed = {get_storage_id(4), get_storage_id(5), kWriterB, kWriterC};
-    std::vector<RuleId> rules = {
-        drop<AppendRequest>({kWriterA}, uninformed),
-        drop<CommitNotice>({kWriterA}, uninformed),
-        drop<ChosenEntry>({kWriterA}, uninformed),
-        drop<FetchReply>(kAnyNode, uninformed),
-        drop<CopyLogReply>(kAnyNode, uninformed),
-        drop<LogStatusReport>(select_storage({0, 1, 2, 3}), select_storage({4, 5}))};
-    commit(kWriterA, plan_increment({kX}));
-    return rules;
-  }
-
-  std::vector<RuleId> isolate(const Nodes& nodes) {
-    return {drop(nodes, kAnyNode), drop(kAnyNode, nodes)};
-  }
-
-  // Returns when node takes part in the quorums of the log of writer A.
-  void wait_until_active(NodeId node) {
-    wait_for_message<LogStatusReport>(
-        {node}, [](const LogStatusReport& report) { return report.status.slot == 0; });
-  }
-
-  void restart_empty(const Nodes& nodes) {
-    for (const NodeId node : nodes) {
-      wipe({node});
-      restart({node});
-      wait_until_active(node);
-    }
-  }
-};
+using LogTest = LogScenario;
 
 TEST_F(LogTest, CommitSurvivesEmptyRestartOfEveryReplicaInTurn) {
   remove_rules(commit_on_four_replicas());
@@ -79,26 +45,6 @@ TEST_F(LogTest, RolledBackReplicaDoesNotActivateWithTwoPeers) {
   EXPECT_EQ(read_number(kWriterB, kX), 1);
 }
 
-TEST_F(LogTest, ColdStartWaitsForTheOnlyReplicaThatWasNotRolledBack) {
-  const Nodes rolled_back = select_storage({0, 1, 2});
-  std::map<NodeId, DeviceImage> old_images;
-  for (const NodeId node : rolled_back) {
-    old_images[node] = get_cluster().get_device(node).image;
-  }
-  const std::vector<RuleId> rules = commit_on_four_replicas();
-  crash(get_cluster().get_all_nodes(), CrashKind::kPowerLoss);
-  remove_rules(rules);
-  for (const NodeId node : rolled_back) {
-    get_cluster().get_device(node).image = old_images[node];
-  }
-  restart(get_other_storage(select_storage({3})));
-  run_for(500ms);
-  restart({get_storage_id(3), kWriterB});
-
-  wait_until_ready({kWriterB});
-  EXPECT_EQ(read_number(kWriterB, kX), 1);
-}
-
 TEST_F(LogTest, CommitSurvivesPowerLossAtItsAcknowledgement) {
   for (const NodeId node : get_cluster().get_storage_nodes()) {
     get_device_conditions(node).file_latency = 50ms;
@@ -122,7 +68,7 @@ TEST_F(LogTest, WipedReplicasDoNotReplaceUnreachableHolders) {
   run_for(5s);
   EXPECT_EQ(read_number(kWriterB, kX), std::nullopt);
 
-  restart(select_storage({2}));
+  restart(select_storage({2, 3}));
   wait_until_ready({kWriterB});
   EXPECT_EQ(read_number(kWriterB, kX), 1);
 }
@@ -317,7 +263,7 @@ TEST_F(LogTest, TwoNodesThatCloseOneEpochAgreeOnItsEnd) {
 }
 
 TEST_F(LogTest, RestartingReplicasStopAskingAPeerThatHasGoneDown) {
-  const Nodes restarted = select_storage({1, 2, 4});
+  const Nodes restarted = select_storage({1, 2});
   const Nodes source = select_storage({0});
   // Only the source has the last entry, and the restarted replicas learn of it.
   drop<AppendRequest>({kWriterA}, get_other_storage(source));
@@ -326,7 +272,7 @@ TEST_F(LogTest, RestartingReplicasStopAskingAPeerThatHasGoneDown) {
   run_for(10ms);
   restart(restarted);
   run_for(100ms);
-  crash({kWriterA, get_storage_id(0), get_storage_id(3)});
+  crash({kWriterA, source.front()});
   const Time crash_time = get_time();
 
   wait_until_active(restarted.front());

@@ -106,9 +106,14 @@ TEST_F(MembershipLogTest, PeersKeepTheirVersionThroughAPowerLoss) {
   wait_until_ready({kNewNode});
   commit(kWriterB, plan_increment({kX}));
 
-  crash({kWriterB, kWriterC, kNewNode, kSecondNewNode});
-  crash(select_storage({1, 2, 3, 4, 5}), CrashKind::kPowerLoss);
-  restart(select_storage({1, 2, 3, 4, 5}));
+  // The peers need the new node to restart, but only their own WALs tell them the version.
+  const Nodes peers = select_storage({1, 2, 3, 4, 5});
+  drop<MembershipNotice>({kNewNode}, kAnyNode);
+  crash({kWriterB, kWriterC, kSecondNewNode});
+  crash(peers, CrashKind::kPowerLoss);
+  restart(peers);
+  wait_until_ready(peers);
+  crash({kNewNode});
   remove_rule(isolation);
   commit(kWriterA, plan_increment({kX}));
   EXPECT_EQ(read_number(kWriterA, kX), 2);

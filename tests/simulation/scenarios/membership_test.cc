@@ -118,8 +118,14 @@ TEST_F(MembershipTest, PromotedLogReplicaTakesNoPartWithOnlyThreePeers) {
   wait_until([&] { return is_promoted(kLearner); });
   EXPECT_FALSE(sends_status_within<LogStatusReport>(3s));
 
+  add_rule<RestartReply>({kLearner}, kAnyNode, [](const Envelope& envelope) {
+    const RestartReply& reply = *envelope.get_if<RestartReply>();
+    EXPECT_FALSE(reply.is_active);
+    EXPECT_EQ(reply.disk_state, DiskState::kLost);
+    return true;
+  });
   restart(select_storage({5}));
-  EXPECT_FALSE(sends_status_within<RestartReply>(1s));
+  EXPECT_FALSE(sends_status_within<LogStatusReport>(1s));
 }
 
 TEST_F(MembershipTest, LearnerIsPromotedOnlyWithItsPagesAndFiveReadyPeers) {
