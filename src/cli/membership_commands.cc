@@ -83,6 +83,7 @@ void add_remove_node_command(CLI::App& cluster) {
     const NodeConfig node = TRY(find_node(config, options->name));
     ClusterConfig remainder = config;
     std::erase(remainder.nodes, node);
+    if (node.role == NodeRole::kStorage) remainder.removed_ids.push_back(node.id);
     if (const Result<void> result = validate_cluster_config(remainder); !result) {
       return make_error(result.error()->code, "without {}: {}", node.name, result.error()->message);
     }

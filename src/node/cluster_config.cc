@@ -137,6 +137,10 @@ Result<void> validate_cluster_config(const ClusterConfig& config) {
       return make_error(ErrorCode::kConfigFileError, "id {} of {} is used twice",
                         get_node_index(node.id), node.name);
     }
+    if (std::ranges::count(config.removed_ids, node.id) > 0) {
+      return make_error(ErrorCode::kConfigFileError, "id {} of {} is in removed_ids",
+                        get_node_index(node.id), node.name);
+    }
     if (!names.insert(node.name).second) {
       return make_error(ErrorCode::kConfigFileError, "node name \"{}\" is used twice", node.name);
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <limits>
 #include <optional>
 #include <span>
 #include <string>
@@ -24,6 +25,10 @@ inline constexpr std::string_view kControlClientName = "admin";
 
 enum class NodeRole { kWriter, kStorage };
 
+// Rises whenever a node's id is given to another machine (M9).
+using NodeGeneration = std::uint32_t;
+inline constexpr NodeGeneration kMaxNodeGeneration = std::numeric_limits<NodeGeneration>::max() - 1;
+
 struct NodeConfig {
   NodeRole role = NodeRole::kWriter;
   NodeId id{};
@@ -34,6 +39,7 @@ struct NodeConfig {
   // Present exactly for writers.
   std::optional<SocketAddress> sql_address;
   std::optional<SocketAddress> metrics_address;
+  NodeGeneration generation = 0;
 
   bool operator==(const NodeConfig&) const = default;
 };
@@ -55,6 +61,8 @@ struct ClusterConfig {
   bool allows_plaintext = false;
   // A writer's id is its slot.
   std::vector<NodeConfig> nodes;
+  // Of storage nodes.
+  std::vector<NodeId> removed_ids;
 
   bool operator==(const ClusterConfig&) const = default;
 };

@@ -58,6 +58,23 @@ class TableReader {
     return *zone;
   }
 
+  Result<std::vector<NodeId>> read_storage_ids(std::string_view key) {
+    const toml::array* const array = TRY(find_value(key))->as_array();
+    const auto make_list_error = [&] {
+      return make_value_error(
+          key, fmt::format("an array of integers from {} to {}", kSlotCount, kMaxNodeCount - 1));
+    };
+    if (array == nullptr) return make_list_error();
+    std::vector<NodeId> ids;
+    for (const toml::node& element : *array) {
+      const std::int64_t id = element.value_exact<std::int64_t>().value_or(0);
+      if (id < std::int64_t{kSlotCount} || id >= std::int64_t{kMaxNodeCount})
+        return make_list_error();
+      ids.push_back(static_cast<NodeId>(id));
+    }
+    return ids;
+  }
+
   Result<const toml::array*> read_tables(std::string_view key) {
     const toml::node* value = TRY(find_value(key));
     if (!value->is_array_of_tables()) {
@@ -103,6 +120,9 @@ Result<NodeConfig> read_node(TableReader reader, NodeRole role) {
   if (reader.contains("metrics_address")) {
     node.metrics_address = TRY(reader.read_address("metrics_address"));
   }
+  if (reader.contains("generation")) {
+    node.generation = TRY(reader.read_integer("generation", 0, kMaxNodeGeneration));
+  }
   TRY(reader.reject_unknown_keys());
   return node;
 }
@@ -139,6 +159,9 @@ Result<ClusterConfig> read_cluster(TableReader reader, const std::filesystem::pa
   if (reader.contains("allow_plaintext")) {
     config.allows_plaintext = TRY(reader.read_boolean("allow_plaintext"));
   }
+  if (reader.contains("removed_ids")) {
+    config.removed_ids = TRY(reader.read_storage_ids("removed_ids"));
+  }
   for (const NodeRole role : {NodeRole::kWriter, NodeRole::kStorage}) {
     const toml::array* tables = TRY(reader.read_tables(get_role_name(role)));
     for (const toml::node& table : *tables) {
@@ -158,6 +181,7 @@ toml::table convert_node(const NodeConfig& node) {
   if (node.metrics_address) {
     table.insert("metrics_address", format_socket_address(*node.metrics_address));
   }
+  if (node.generation > 0) table.insert("generation", node.generation);
   return table;
 }
 
@@ -174,6 +198,11 @@ std::string format_cluster_file(const ClusterConfig& config) {
   }
   if (config.tls_directory) table.insert("tls_directory", config.tls_directory->native());
   if (config.allows_plaintext) table.insert("allow_plaintext", true);
+  for (const NodeId id : config.removed_ids) {
+    table.emplace<toml::array>("removed_ids")
+        .first->second.as_array()
+        ->push_back(static_cast<std::int64_t>(id));
+  }
   for (const NodeConfig& node : config.nodes) {
     table.emplace<toml::array>(get_role_name(node.role))
         .first->second.as_array()

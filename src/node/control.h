@@ -52,6 +52,7 @@ struct ControlRequest {
   std::optional<DigestRequest> digest;
   // Unless empty, replaces the addresses from the node's cluster file until it restarts.
   std::vector<NodeConfig> nodes;
+  std::vector<NodeId> removed_ids;
   // For a writer. Committed before the report is made.
   std::optional<MembershipChange> membership_change;
 };

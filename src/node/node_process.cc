@@ -11,6 +11,7 @@
 
 #include "base/codec.h"
 #include "node/cluster_file.h"
+#include "node/generation_registry.h"
 #include "node/metrics_server.h"
 #include "runtime/machine.h"
 #include "runtime/tcp.h"
@@ -49,13 +50,20 @@ class NodeProcess {
       : options_(std::move(options)),
         config_(std::move(config)),
         node_(std::move(node)),
-        network_(loop_, std::move(credentials), get_node_addresses(config_.nodes)) {}
+        network_(loop_, std::move(credentials), get_node_addresses(config_.nodes)),
+        generations_(node_, [this](NodeId peer) {
+          network_.disconnect_peer(peer, "one side was removed or declared dead");
+        }) {}
 
   Result<void> start() {
     loop_.handle_signals({SIGTERM, SIGINT}, [this] { begin_shutdown(); });
     if (options_.data_directory) {
       data_directory_ = TRY(DataDirectory::open(*options_.data_directory, config_, node_));
+      generations_.attach_file(data_directory_->get_path() / "generations");
     }
+    generations_.record_config(config_.nodes, config_.removed_ids);
+    TRY(generations_.check_self());
+    network_.set_admission(generations_);
     if (options_.enables_faults) faults_.emplace(loop_, network_, config_, node_, options_.delays);
     service_ = TRY(create_service());
     TRY(start_listeners());
@@ -105,7 +113,10 @@ class NodeProcess {
       spdlog::warn("injected fault: {}", describe_fault(fault));
       faults_->apply_fault(fault);
     }
-    if (!request->nodes.empty()) network_.set_peers(get_node_addresses(request->nodes));
+    if (!request->nodes.empty()) {
+      generations_.record_config(request->nodes, request->removed_ids);
+      network_.set_peers(get_node_addresses(request->nodes));
+    }
     if (request->membership_change) {
       const Result<void> result = service_->change_membership(*request->membership_change);
       if (!result) return {.error = result.error()->message};
@@ -121,6 +132,10 @@ class NodeProcess {
 
   [[nodiscard]] NodeReport get_report() const {
     NodeReport report = service_->get_report();
+    if (const Result<void> admission = generations_.check_self(); !admission) {
+      report.is_ready = false;
+      report.detail = admission.error()->message;
+    }
     if (is_draining_) {
       report.is_ready = false;
       report.detail = "shutting down";
@@ -141,6 +156,7 @@ class NodeProcess {
   EpollEventLoop loop_;
   std::optional<DataDirectory> data_directory_;
   TcpNetwork network_;
+  GenerationRegistry generations_;
   std::optional<FaultController> faults_;
   std::unique_ptr<NodeService> service_;
   std::optional<MetricsServer> metrics_server_;

@@ -22,6 +22,7 @@ constexpr Duration kConfirmationTimeout = std::chrono::seconds(5);
 constexpr Duration kRejectionLogInterval = std::chrono::seconds(10);
 constexpr Duration kControlTimeout = std::chrono::seconds(5);
 constexpr std::size_t kMaxControlBytes = std::size_t{16} << 20U;
+constexpr std::size_t kMaxGreetingBytes = std::size_t{64} << 10U;
 
 }  // namespace
 
@@ -46,6 +47,12 @@ void TcpNetwork::set_peers(const std::vector<NodeAddress>& nodes) {
     if (!std::exchange(peer.is_maintained, true)) {
       fibers_.spawn([this, &peer] { maintain_connection(peer); });
     }
+  }
+}
+
+void TcpNetwork::disconnect_peer(NodeId peer, std::string_view cause) {
+  if (const auto found = peers_.find(peer); found != peers_.end()) {
+    found->second->link.disconnect(cause);
   }
 }
 
@@ -108,12 +115,13 @@ void TcpNetwork::maintain_connection(Peer& peer) {
     const SocketAddress address = *peer.address;
     Result<FramedStream> stream = connect_to_node(loop_, credentials_, peer.id, address);
     if (peer.address != address) continue;
-    if (stream) {
-      serve_peer(peer, std::move(*stream));
+    const Result<void> result = stream.and_then(
+        [&](FramedStream& connected) { return serve_peer(peer, std::move(connected)); });
+    if (result) {
       logged_cause.clear();
       delay = {};
-    } else if (stream.error()->message != logged_cause) {
-      logged_cause = stream.error()->message;
+    } else if (result.error()->message != logged_cause) {
+      logged_cause = result.error()->message;
       spdlog::info("cannot connect to {} at {}: {}", peer.name, format_socket_address(address),
                    logged_cause);
     }
@@ -133,23 +141,37 @@ Result<void> TcpNetwork::handle_accepted_stream(FramedStream stream) {
     return make_error(ErrorCode::kConfigFileError, "peer has the local node's id {}",
                       static_cast<int>(sender));
   }
-  serve_peer(get_or_add_peer(sender), std::move(stream));
-  return {};
+  return serve_peer(get_or_add_peer(sender), std::move(stream));
+}
+
+Result<std::string> TcpNetwork::exchange_greetings(FramedStream& stream) {
+  if (admission_ == nullptr) return {};
+  TRY(stream.write_frame(admission_->create_greeting()));
+  return std::string(TRY(stream.read_frame(kMaxGreetingBytes, kConfirmationTimeout)));
+}
+
+Result<void> TcpNetwork::check_admission(const Peer& peer, std::string_view greeting) {
+  return admission_ == nullptr ? Result<void>() : admission_->admit_peer(peer.id, greeting);
 }
 
 // If both nodes connect at once, the one with the lower id chooses a connection, and confirms it
 // with an empty frame. The other connection then ends without a report of a disconnect, which would
 // cast suspicion on a healthy writer.
-void TcpNetwork::serve_peer(Peer& peer, FramedStream stream) {
+Result<void> TcpNetwork::serve_peer(Peer& peer, FramedStream stream) {
+  const std::string greeting = TRY(exchange_greetings(stream));
+  TRY(check_admission(peer, greeting));
   const bool is_confirmed = credentials_.local_id < peer.id
                                 ? !peer.link.is_connected() && stream.write_frame({})
                                 : stream.read_frame(0, kConfirmationTimeout).has_value();
-  if (!is_confirmed) return;
+  if (!is_confirmed) return {};
+  // disconnect_peer has no effect on a connection that is waiting for its confirmation.
+  TRY(check_admission(peer, greeting));
   spdlog::info("connected to {}", peer.name);
   const Error cause = peer.link.serve(std::move(stream), fibers_, *receiver_);
   spdlog::info("disconnected from {}: {}", peer.name, cause->message);
   peer.disconnect_time = loop_.get_time();
   receiver_->handle_disconnect(peer.id);
+  return {};
 }
 
 void TcpNetwork::tick() {

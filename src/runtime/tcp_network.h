@@ -19,10 +19,21 @@ struct NodeAddress {
   SocketAddress address;
 };
 
+// Decides which authenticated nodes may exchange messages with the local one. After the handshake,
+// each side of a connection sends one greeting.
+class PeerAdmission {
+ public:
+  virtual ~PeerAdmission() = default;
+
+  [[nodiscard]] virtual std::string create_greeting() const = 0;
+  // Can be called several times for one connection.
+  virtual Result<void> admit_peer(NodeId peer, std::string_view greeting) = 0;
+};
+
 // A Network with one TCP connection for each pair of nodes. The node with the lower id opens and
 // reopens it. The other node does so only after a delay, which suffices for a pair of which only
-// one knows the other's address. Any node with valid credentials may connect and be replied to.
-// The same port serves control requests.
+// one knows the other's address. Any node with valid credentials may connect and be replied to,
+// unless a PeerAdmission refuses it. The same port serves control requests.
 class TcpNetwork final : public Network {
  public:
   // Returns the reply to one request. Runs on a fiber of its own, which it may suspend.
@@ -34,6 +45,11 @@ class TcpNetwork final : public Network {
   // Replaces the set of nodes to which this node opens connections. Closes the connection of a
   // node that is no longer listed or has another address. nodes may include the local node.
   void set_peers(const std::vector<NodeAddress>& nodes);
+
+  // Call before the loop runs, on all nodes or on none.
+  void set_admission(PeerAdmission& admission) { admission_ = &admission; }
+  // Closes any connection to peer. It is opened again if the peer is still admitted.
+  void disconnect_peer(NodeId peer, std::string_view cause);
 
   // Listens and starts connecting. Requires a receiver by the time the loop runs.
   Result<void> start(const SocketAddress& listen_address, ControlHandler control_handler);
@@ -57,7 +73,9 @@ class TcpNetwork final : public Network {
   void send_to_self(std::string_view message);
   void maintain_connection(Peer& peer);
   Result<void> handle_accepted_stream(FramedStream stream);
-  void serve_peer(Peer& peer, FramedStream stream);
+  Result<std::string> exchange_greetings(FramedStream& stream);
+  Result<void> check_admission(const Peer& peer, std::string_view greeting);
+  Result<void> serve_peer(Peer& peer, FramedStream stream);
   void tick();
 
   EpollEventLoop& loop_;
@@ -65,6 +83,7 @@ class TcpNetwork final : public Network {
   // Entries are never erased, because fibers refer to them.
   absl::flat_hash_map<NodeId, std::unique_ptr<Peer>> peers_;
   MessageReceiver* receiver_ = nullptr;
+  PeerAdmission* admission_ = nullptr;
   ControlHandler control_handler_;
   FrameBuilder local_queue_;
   std::size_t handshake_count_ = 0;

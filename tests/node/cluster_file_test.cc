@@ -59,6 +59,9 @@ TEST(ClusterFileTest, ErrorsNameLocationAndCause) {
            {"\"s1\"", "\"ca\"", "is reserved"},
            {"id = 17", "id = 16", "id 16 of s1 is used twice"},
            {"id = 17", "id = 3", "invalid value of id: expected an integer from 16 to 255"},
+           {"segments = 4", "segments = 4\nremoved_ids = [17]", "id 17 of s1 is in removed_ids"},
+           {"segments = 4", "segments = 4\nremoved_ids = [3]", "c.toml:5:15: invalid value"},
+           {"segments = 4", "segments = 4\nremoved_ids = 30", "expected an array of integers"},
            {"a secret of 25 characters", "short", "secret has 5 characters"},
            {"localhost", "db.example.test", "requires TLS"}}) {
     EXPECT_THAT(get_error_after_edit(original, replacement), HasSubstr(expected_message));
@@ -73,6 +76,8 @@ TEST(ClusterFileTest, CreatedFileIsPrivateAndLoadsUnchanged) {
   config.tls_directory = directory.get_path() / "tls";
   config.writer_cache_mb = 64;
   config.nodes[0].metrics_address = {"::1", 9000};
+  config.nodes[2].generation = 7;
+  config.removed_ids = {NodeId{30}, NodeId{31}};
   ASSERT_TRUE(is_success(create_cluster_file(config, path)));
 
   EXPECT_EQ(load_cluster_file(path).value(), config);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ctime>
 #include <thread>
 
 #include "cli/cluster/init.h"
@@ -36,19 +37,31 @@ Result<void> check_is_down(const ClusterStatus& status, const NodeConfig& node) 
                     node.name);
 }
 
-// A storage node's id is never reused, because its old process or disk may reappear.
+// A storage node's id is never reused, because its old process or disk may reappear. A new one is
+// above all earlier ones, because nodes treat a gap in the cluster file's ids as a removal.
 Result<std::size_t> find_free_index(const ClusterConfig& config, const Membership& membership,
                                     NodeRole role) {
   const std::size_t limit = role == NodeRole::kWriter ? kSlotCount : kMaxStorageNodeCount;
+  std::optional<std::size_t> free_index;
   for (std::size_t index = 0; index < limit; ++index) {
     const NodeId id = get_node_id(role, index);
-    if (std::ranges::count(config.nodes, id, &NodeConfig::id) == 0 &&
-        membership.find_member(id) == nullptr) {
-      return index;
-    }
+    const bool is_taken = std::ranges::count(config.nodes, id, &NodeConfig::id) > 0 ||
+                          std::ranges::count(config.removed_ids, id) > 0 ||
+                          membership.find_member(id) != nullptr;
+    if (!is_taken && !free_index) free_index = index;
+    if (is_taken && role == NodeRole::kStorage) free_index.reset();
   }
+  if (free_index) return *free_index;
   return make_error(ErrorCode::kProgramLimitExceeded, "all {} {} ids are taken", limit,
                     get_role_name(role));
+}
+
+// The Unix time also exceeds the generations that the cluster file does not show: that of a removed
+// writer with the same id, and one that was set in another copy of the file.
+NodeGeneration get_next_generation(const NodeConfig& node) {
+  const std::int64_t unix_time = std::time(nullptr);
+  return std::min<std::int64_t>(std::max<std::int64_t>(node.generation + 1, unix_time),
+                                kMaxNodeGeneration);
 }
 
 std::uint8_t find_smallest_zone(const std::vector<NodeConfig>& nodes) {
@@ -67,7 +80,8 @@ Result<void> publish_nodes(const ClusterConfig& config, const std::filesystem::p
   std::vector<ControlCall> calls;
   calls.reserve(config.nodes.size());
   for (const NodeConfig& node : config.nodes) {
-    calls.push_back({.node = node, .request = {.nodes = config.nodes}});
+    calls.push_back(
+        {.node = node, .request = {.nodes = config.nodes, .removed_ids = config.removed_ids}});
   }
   // A node that misses this still accepts the connections of those that have the new file.
   TRY(call_nodes(config, calls, kPublishTimeout));
@@ -80,6 +94,7 @@ Result<NodeConfig> add_node(const std::filesystem::path& cluster_file, const New
   NodeConfig node = make_node_config(
       request.role, TRY(find_free_index(config, membership, request.role)), request.host);
   node.zone = request.zone.value_or(find_smallest_zone(get_nodes(config, request.role)));
+  if (request.role == NodeRole::kWriter) node.generation = get_next_generation(node);
   TRY(assign_free_ports(config, node));
   config.nodes.push_back(node);
   TRY(publish_nodes(config, cluster_file, {&node, 1}));
@@ -123,6 +138,7 @@ Result<void> move_node(const std::filesystem::path& cluster_file, const std::str
   TRY(check_is_down(TRY(query_nodes(config)), node));
   const auto position = std::ranges::find(config.nodes, node);
   node.address.host = host;
+  node.generation = get_next_generation(node);
   TRY(assign_free_ports(config, node));
   *position = node;
   return publish_nodes(config, cluster_file, {&node, 1});

@@ -1,0 +1,144 @@
+#include "node/generation_registry.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "runtime/file.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::uint32_t kFormatVersion = 1;
+constexpr NodeGeneration kRemovedGeneration = kMaxNodeGeneration + 1;
+
+}  // namespace
+
+struct GenerationRegistry::Greeting {
+  NodeGeneration sender_generation = 0;
+  std::vector<Entry> entries;
+};
+
+struct GenerationRegistry::StoredEntries {
+  std::uint32_t format_version = kFormatVersion;
+  std::vector<Entry> entries;
+  // Of the encoded entries.
+  std::uint32_t checksum = 0;
+};
+
+void GenerationRegistry::attach_file(std::filesystem::path path) {
+  if (const Result<void> result = load_entries(path); !result) {
+    spdlog::warn("ignoring {}, which the peers will restore: {}", path.native(),
+                 result.error()->message);
+  }
+  path_ = std::move(path);
+}
+
+Result<void> GenerationRegistry::load_entries(const std::filesystem::path& path) {
+  if (!is_existing_path(path)) return {};
+  const std::string contents = TRY(read_whole_file(path));
+  const StoredEntries stored = TRY(decode<StoredEntries>(contents));
+  if (stored.format_version != kFormatVersion ||
+      stored.checksum != compute_checksum(encode(stored.entries))) {
+    return make_error(ErrorCode::kDataCorrupted, "wrong format version or checksum");
+  }
+  merge_entries(stored.entries);
+  return {};
+}
+
+void GenerationRegistry::store_entries() const {
+  if (!path_) return;
+  StoredEntries stored{.entries = get_entries()};
+  stored.checksum = compute_checksum(encode(stored.entries));
+  if (const Result<void> result = replace_file(*path_, encode(stored)); !result) {
+    spdlog::error("{}", result.error()->message);
+  }
+}
+
+void GenerationRegistry::record_config(const std::vector<NodeConfig>& nodes,
+                                       const std::vector<NodeId>& removed_ids) {
+  std::vector<Entry> entries;
+  listed_ids_.clear();
+  for (const NodeConfig& node : nodes) {
+    listed_ids_.push_back(node.id);
+    entries.push_back({node.id, node.generation});
+  }
+  for (const NodeId node : removed_ids) {
+    entries.push_back({node, kRemovedGeneration});
+  }
+  merge_entries(entries);
+}
+
+void GenerationRegistry::merge_entries(const std::vector<Entry>& entries) {
+  NodeSet excluded_nodes;
+  for (const auto& [node, generation] : entries) {
+    if (get_node_index(node) >= kMaxNodeCount || generation <= get_generation(node)) continue;
+    generations_[node] = generation;
+    excluded_nodes.set(get_node_index(node));
+  }
+  if (excluded_nodes.none()) return;
+  if (const Result<void> result = check_self(); !result) {
+    spdlog::error("this process takes no further part: {}", result.error()->message);
+    excluded_nodes.set();
+  }
+  for (std::size_t index = 0; index < kMaxNodeCount; ++index) {
+    if (excluded_nodes.test(index)) on_exclusion_(static_cast<NodeId>(index));
+  }
+  store_entries();
+}
+
+NodeGeneration GenerationRegistry::get_generation(NodeId node) const {
+  const auto entry = generations_.find(node);
+  return entry == generations_.end() ? 0 : entry->second;
+}
+
+std::vector<GenerationRegistry::Entry> GenerationRegistry::get_entries() const {
+  std::vector<Entry> entries;
+  entries.reserve(generations_.size());
+  for (const auto& [node, generation] : generations_) {
+    entries.push_back({node, generation});
+  }
+  return entries;
+}
+
+Result<void> GenerationRegistry::check_generation(Entry process) const {
+  const NodeGeneration generation = get_generation(process.node);
+  if (process.generation >= generation) return {};
+  if (generation == kRemovedGeneration) {
+    return make_error(ErrorCode::kConfigFileError, "node {} was removed from the cluster",
+                      get_node_index(process.node));
+  }
+  return make_error(
+      ErrorCode::kConfigFileError,
+      "node {} was declared dead at generation {}, and its id belongs to generation {}",
+      get_node_index(process.node), process.generation, generation);
+}
+
+// Storage ids are allocated in ascending order, so a gap is a removal, even in a cluster file that
+// predates removed_ids. A gap can also be an editing mistake, so it is neither stored nor sent.
+Result<void> GenerationRegistry::check_is_listed(NodeId node) const {
+  if (node < get_node_id(NodeRole::kStorage, 0) || std::ranges::count(listed_ids_, node) > 0 ||
+      std::ranges::all_of(listed_ids_, [&](NodeId listed) { return listed < node; })) {
+    return {};
+  }
+  return make_error(ErrorCode::kConfigFileError,
+                    "node {} counts as removed, because the cluster file omits it and lists a "
+                    "higher id",
+                    get_node_index(node));
+}
+
+std::string GenerationRegistry::create_greeting() const {
+  return encode(Greeting{self_.generation, get_entries()});
+}
+
+Result<void> GenerationRegistry::admit_peer(NodeId peer, std::string_view greeting) {
+  const Greeting decoded = TRY(decode<Greeting>(greeting));
+  merge_entries(decoded.entries);
+  TRY(check_self());
+  TRY(check_generation({peer, decoded.sender_generation}));
+  return check_is_listed(peer);
+}
+
+}  // namespace quorate
