@@ -10,10 +10,16 @@
 
 namespace quorate {
 
-TestSession::TestSession(Database& database, std::vector<SettingValue> settings) {
-  auto session = Session::create(
-      database, *this,
-      {.user_name = "quorate", .database_name = "quorate", .settings = std::move(settings)});
+TestSession::TestSession(Database& database, std::vector<SettingValue> settings,
+                         std::string user_name) {
+  const ObjectId role_id = user_name == "quorate"
+                               ? kSuperuserId
+                               : database.find_role(user_name).value().value_or(RoleSchema()).id;
+  auto session = Session::create(database, *this,
+                                 {.user_name = std::move(user_name),
+                                  .role_id = role_id,
+                                  .database_name = "quorate",
+                                  .settings = std::move(settings)});
   CHECK(session.has_value(), "{}", session.error()->message);
   session_ = std::move(*session);
 }

@@ -19,7 +19,8 @@ using Transcript = std::vector<std::string>;
 // A Session with a sink that records what a client would receive. It does not support COPY.
 class TestSession final : private ResultSink {
  public:
-  explicit TestSession(Database& database, std::vector<SettingValue> settings = {});
+  explicit TestSession(Database& database, std::vector<SettingValue> settings = {},
+                       std::string user_name = "quorate");
 
   Transcript execute_query(std::string_view sql);
   Transcript execute_batch(const std::vector<Request>& requests, BatchEnd end = BatchEnd::kSync);

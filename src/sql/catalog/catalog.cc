@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/overloaded.h"
@@ -55,8 +56,10 @@ void Catalog::add_table(const TableSchema& table) {
     relations_by_name_.emplace(index.name, IndexReference{.table = &table, .index = &index});
   }
   for (const ForeignKey& foreign_key : table.foreign_keys) {
-    referencing_keys_[foreign_key.parent_table_id].push_back(
-        {.table = &table, .foreign_key = &foreign_key});
+    std::vector<ForeignKeyReference>& keys = referencing_keys_[foreign_key.parent_table_id];
+    const auto get_id = [](ForeignKeyReference key) { return key.foreign_key->id; };
+    keys.insert(std::ranges::upper_bound(keys, foreign_key.id, {}, get_id),
+                {.table = &table, .foreign_key = &foreign_key});
   }
 }
 

@@ -91,7 +91,7 @@ class Catalog {
     return schemas;
   }
 
-  // Returns the foreign keys whose parent is table_id.
+  // Returns the foreign keys whose parent is table_id, in creation order.
   [[nodiscard]] std::span<const ForeignKeyReference> get_referencing_keys(ObjectId table_id) const;
 
   // Returns the options of owner in creation order.

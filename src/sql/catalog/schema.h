@@ -137,6 +137,11 @@ struct ForeignKey {
   // False until every writer is known to enforce the constraint when it changes a parent row.
   bool is_propagated = false;
   ConstraintTiming timing = ConstraintTiming::kNotDeferrable;
+
+  // Returns whether a child row can lack its parent when a statement starts.
+  [[nodiscard]] bool admits_orphans() const {
+    return !is_validated || timing != ConstraintTiming::kNotDeferrable;
+  }
 };
 
 struct TableSchema {

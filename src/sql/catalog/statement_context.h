@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/written_rows.h"
 #include "sql/spill/memory_account.h"
 #include "txn/transaction.h"
 #include "types/evaluation_context.h"
@@ -13,12 +14,20 @@
 
 namespace quorate {
 
+class TableWriter;
+
 // Distinct from every other in the volume. Consecutive ones of a session are adjacent in key order.
 using UniqueId = std::array<char, 13>;
 
 // A row change whose foreign key is enforced at the end of the statement.
 struct ForeignKeyEvent {
-  enum class Kind : std::uint8_t { kChildWrite, kParentDelete, kParentUpdate };
+  enum class Kind : std::uint8_t {
+    kChildWrite,
+    // An update that keeps the key of a child row which the transaction has already written.
+    kChildRewrite,
+    kParentDelete,
+    kParentUpdate,
+  };
 
   Kind kind;
   ForeignKeyReference constraint;
@@ -26,6 +35,12 @@ struct ForeignKeyEvent {
   std::vector<Value> key;
   // The referenced values after a kParentUpdate.
   std::vector<Value> new_key;
+  // The stored key of the child row that was written. If it is empty, every child row counts.
+  std::string child_row_key;
+  // Set for an update. It is only compared, to tell the parts of a statement apart.
+  const TableWriter* updater = nullptr;
+
+  [[nodiscard]] bool is_parent_change() const { return kind >= Kind::kParentDelete; }
 };
 
 // A row that FOR UPDATE or FOR SHARE has read.
@@ -70,6 +85,9 @@ class StatementContext {
   std::vector<ForeignKeyEvent> foreign_key_events;
   // Unless null, receives each row that a query locks.
   std::vector<LockedRow>* locked_rows = nullptr;
+  // Set while the session drains them.
+  bool is_enforcing_foreign_keys = false;
+  WrittenRows written_rows;
 };
 
 }  // namespace quorate

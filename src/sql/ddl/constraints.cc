@@ -81,8 +81,7 @@ Result<void> add_primary_key(CatalogEditor& editor, const TableSchema& old_table
   IndexSchema index = TRY(define_index(editor, table, definition));
   index.tree = old_table.get_clustered_index().tree;
   table.indexes.front() = std::move(index);
-  TRY(rewrite_table(editor.get_context(), old_table, table,
-                    [](std::vector<Value>&) { return Result<void>(); }));
+  TRY(rewrite_table(editor.get_context(), old_table, table));
   return editor.put_object(std::move(table));
 }
 

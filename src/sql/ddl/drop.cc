@@ -101,8 +101,7 @@ class ObjectDropper {
     TableSchema table = old_table;
     if (index.is_clustered()) {
       table.indexes.front() = {.id = editor_.allocate_id(), .tree = index.tree};
-      TRY(rewrite_table(editor_.get_context(), old_table, table,
-                        [](std::vector<Value>&) { return Result<void>(); }));
+      TRY(rewrite_table(editor_.get_context(), old_table, table));
     } else {
       TRY(editor_.get_transaction().drop_tree(old_table.find_index(index.id)->tree));
       std::erase_if(table.indexes, [&](const IndexSchema& other) { return other.id == index.id; });

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
 #include "sql/catalog/system_trees.h"
 #include "sql/ddl/catalog_editor.h"
@@ -11,6 +12,7 @@
 #include "sql/ddl/drop.h"
 #include "sql/ddl/index_build.h"
 #include "sql/ddl/table_scan.h"
+#include "sql/table/foreign_key.h"
 
 namespace quorate {
 namespace {
@@ -21,6 +23,9 @@ constexpr std::size_t kMinRepairsPerStep = 32;
 constexpr std::size_t kMaxRepairsPerStep = 4096;
 // Keeps the snapshot of a step recent.
 constexpr std::size_t kValidatedRowsPerStep = 16384;
+
+// The rows of a table, and the parent index of its foreign key.
+using ScannedTrees = std::array<TreeId, 2>;
 
 // Runs transactions on one index or constraint, each with the definition at its own snapshot.
 class ConstraintTask {
@@ -39,27 +44,36 @@ class ConstraintTask {
       return editor.put_object(table);
     }));
     TRY(repair_index(build));
-    return mark_complete();
+    return run_step(
+        [&](CatalogEditor& editor, TableSchema& table) { return mark_complete(editor, table); });
   }
 
-  // Checks the existing rows.
+  // Checks the existing rows. A rewrite changes rows without checking an incomplete constraint, so
+  // the scan starts again after one, even if it commits just before the last step.
   Result<void> validate_constraint() {
-    TreeId scanned_tree = TreeId::kNone;
-    for (NextKey first_key = ""; first_key;) {
-      NextKey next_key;
-      TreeId tree = TreeId::kNone;
-      TRY(run_step([&](CatalogEditor&, TableSchema& table) -> Result<void> {
-        // A rewrite changes the keys of the rows.
-        tree = table.get_clustered_index().tree;
-        next_key =
-            TRY(validate_rows(context_, table, constraint_.id, ReadMode::kSnapshot,
-                              {tree == scanned_tree ? *first_key : "", kValidatedRowsPerStep}));
+    struct Progress {
+      ScannedTrees trees{};
+      NextKey first_key = "";
+      bool is_complete = false;
+    };
+    for (Progress progress, next; !progress.is_complete; progress = next) {
+      TRY(run_step([&](CatalogEditor& editor, TableSchema& table) -> Result<void> {
+        const ScannedTrees trees = list_scanned_trees(table);
+        next = trees == progress.trees ? progress : Progress{.trees = trees};
+        if (!next.first_key) {
+          next.is_complete = true;
+          return mark_complete(editor, table);
+        }
+        ScanExtent extent{.first_key = *next.first_key};
+        // Every update evaluates a CHECK constraint, but one that only moves a row to another key
+        // does not check its foreign keys. So those must be validated at one snapshot.
+        if (find_foreign_key(table) == nullptr) extent.row_limit = kValidatedRowsPerStep;
+        next.first_key =
+            TRY(validate_rows(context_, table, constraint_.id, ReadMode::kSnapshot, extent));
         return {};
       }));
-      first_key = std::move(next_key);
-      scanned_tree = tree;
     }
-    return mark_complete();
+    return {};
   }
 
   Result<void> drop() {
@@ -97,11 +111,20 @@ class ConstraintTask {
     return {};
   }
 
-  Result<void> mark_complete() {
-    return run_step([&](CatalogEditor& editor, TableSchema& table) {
-      *find_completion_flag(table, constraint_.id) = true;
-      return editor.put_object(table);
-    });
+  Result<void> mark_complete(CatalogEditor& editor, TableSchema& table) const {
+    *find_completion_flag(table, constraint_.id) = true;
+    return editor.put_object(table);
+  }
+
+  [[nodiscard]] const ForeignKey* find_foreign_key(const TableSchema& table) const {
+    const auto key = std::ranges::find(table.foreign_keys, constraint_.id, &ForeignKey::id);
+    return key == table.foreign_keys.end() ? nullptr : &*key;
+  }
+
+  [[nodiscard]] ScannedTrees list_scanned_trees(const TableSchema& table) const {
+    const ForeignKey* key = find_foreign_key(table);
+    return {table.get_clustered_index().tree,
+            key == nullptr ? TreeId::kNone : get_parent_index(*context_.catalog, *key).index->tree};
   }
 
   // Commits step, which gets a copy of the table.

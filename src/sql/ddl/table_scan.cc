@@ -56,13 +56,14 @@ class OrderedRowWriter {
         writer_(*context.catalog, table),
         limits_(context.get_memory_limits(MemoryUse::kSchemaChange)) {}
 
-  Result<void> add_row(std::span<const Value> row) {
+  // is_written says that the row belongs in StatementContext::written_rows.
+  Result<void> add_row(std::span<const Value> row, bool is_written) {
     TRY(check_not_null(context_, table_, row));
     std::swap(key_, previous_key_);
     encode_key_columns(table_, table_.get_clustered_index(), row, key_);
     is_ordered_ = is_ordered_ && key_ >= previous_key_;
-    if (is_ordered_) return insert_row(row);
-    payload_.clear();
+    if (is_ordered_) return insert_row(row, is_written);
+    payload_.assign(1, static_cast<char>(is_written));
     for (const Value& value : row) {
       value.serialize(payload_);
     }
@@ -74,19 +75,25 @@ class OrderedRowWriter {
     std::vector<Value> row(table_.columns.size());
     while (TRY(sorter_.advance())) {
       std::string_view payload = sorter_.get_record().payload;
+      const bool is_written = payload.front() != 0;
+      payload.remove_prefix(1);
       for (Value& value : row) {
         value.deserialize(payload);
       }
-      TRY(insert_row(row));
+      TRY(insert_row(row, is_written));
     }
     sorter_.clear();
     return {};
   }
 
  private:
-  Result<void> insert_row(std::span<const Value> row) {
-    Result<void> result = writer_.insert_row(context_, row);
-    if (result || result.error()->code != ErrorCode::kUniqueViolation) return result;
+  Result<void> insert_row(std::span<const Value> row, bool is_written) {
+    const Result<std::string_view> row_key = writer_.store_row(context_, row);
+    if (row_key) {
+      if (is_written) context_.written_rows.add_row(table_.id, *row_key);
+      return {};
+    }
+    if (row_key.error()->code != ErrorCode::kUniqueViolation) return Failure(row_key.error());
     return report_duplicate(context_, table_, table_.get_clustered_index(), row);
   }
 
@@ -167,17 +174,15 @@ Result<void> drop_trees(Transaction& transaction, const TableSchema& table) {
 }
 
 Result<void> rewrite_table(StatementContext& context, const TableSchema& old_table,
-                           TableSchema& new_table,
-                           absl::FunctionRef<Result<void>(std::vector<Value>&)> convert_row) {
+                           TableSchema& new_table, const RowConverter& convert_row) {
   TRY(replace_trees(*context.transaction, new_table));
   // Secondary indexes are filled afterwards, each in its own key order.
   TableSchema bare_table = new_table;
   bare_table.indexes.resize(1);
-  bare_table.foreign_keys.clear();
   OrderedRowWriter writer(context, bare_table);
-  const auto collect_row = [&](std::string_view, std::vector<Value>& row) -> Result<void> {
-    TRY(convert_row(row));
-    return writer.add_row(row);
+  const auto collect_row = [&](std::string_view row_key, std::vector<Value>& row) -> Result<void> {
+    if (convert_row) TRY(convert_row(row));
+    return writer.add_row(row, convert_row || context.written_rows.has_row(old_table.id, row_key));
   };
   std::vector<std::uint16_t> all_columns(old_table.columns.size());
   std::iota(all_columns.begin(), all_columns.end(), 0);

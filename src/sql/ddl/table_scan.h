@@ -8,6 +8,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <limits>
 #include <optional>
 #include <span>
@@ -46,10 +47,11 @@ Result<void> validate_not_null(StatementContext& context, const TableSchema& tab
 Result<void> replace_trees(Transaction& transaction, TableSchema& table);
 Result<void> drop_trees(Transaction& transaction, const TableSchema& table);
 
+using RowConverter = std::function<Result<void>(std::vector<Value>&)>;
+
 // Copies the rows of old_table to new trees of new_table, which starts with the same trees.
-// convert_row turns a row of one into a row of the other.
+// convert_row, if given, turns a row of one into a row of the other.
 Result<void> rewrite_table(StatementContext& context, const TableSchema& old_table,
-                           TableSchema& new_table,
-                           absl::FunctionRef<Result<void>(std::vector<Value>&)> convert_row);
+                           TableSchema& new_table, const RowConverter& convert_row = {});
 
 }  // namespace quorate

@@ -63,15 +63,20 @@ class Execution::State {
 
   // A statement makes all its changes even if its result is never read.
   Result<void> run_to_end(executor::QueryReader& reader, bool keeps_rows) {
+    Result<void> result = run_operators(reader, keeps_rows);
+    // The violation of a deferred write precedes an error in a later row.
+    if (result || is_row_error(result.error())) TRY(flush_write_queues(frame_));
+    return result;
+  }
+
+  Result<void> run_operators(executor::QueryReader& reader, bool keeps_rows) {
     while (TRY(reader.advance())) {
       ++row_count_;
       if (keeps_rows) TRY(buffered_rows_.append_row(reader.get_row()));
     }
-    for (std::uint32_t index = 0; index < plan_->common_tables.size(); ++index) {
+    // As in PostgreSQL, the last common table is finished first.
+    for (auto index = static_cast<std::uint32_t>(plan_->common_tables.size()); index-- > 0;) {
       if (plan_->common_tables[index].is_modifying) TRY(frame_.get_common_table(index).finish());
-    }
-    for (executor::WriteQueue* queue : frame_.write_queues) {
-      TRY(queue->flush());
     }
     return {};
   }

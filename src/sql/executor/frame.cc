@@ -44,8 +44,8 @@ void Frame::reset() {
   parameters.clear();
   std::ranges::fill(cached_values, std::nullopt);
   if (statistics) statistics->clear();
-  write_queues.clear();
-  changed_rows.reset();
+  clear_and_trim(write_runs);
+  if (written_keys) written_keys->clear();
 }
 
 ColumnList::ColumnList(std::span<const plan::Column> columns) {

@@ -71,10 +71,15 @@ class Frame {
   // Set for EXPLAIN ANALYZE.
   std::unique_ptr<PlanStatistics> statistics;
 
-  // The queues that hold deferred writes, in the order of their first.
-  std::vector<WriteQueue*> write_queues;
-  // The table and stored key of each row with a deferred update or deletion.
-  std::optional<KeyTable> changed_rows;
+  // Consecutive deferred writes of one queue.
+  struct WriteRun {
+    WriteQueue* queue = nullptr;
+    std::size_t end_index = 0;
+  };
+  std::vector<WriteRun> write_runs;
+  // The table id and stored key of each row with a deferred update or deletion, and the index id
+  // and key of each row that was written to an arbiter of ON CONFLICT.
+  std::optional<KeyTable> written_keys;
 
  private:
   std::vector<std::unique_ptr<Subquery>> subqueries_;

@@ -1,5 +1,9 @@
 #include "sql/executor/write_queue.h"
 
+#include <algorithm>
+
+#include "sql/plan/traversal.h"
+
 namespace quorate::executor {
 namespace {
 
@@ -7,7 +11,34 @@ using Kind = plan::Modify::Kind;
 
 constexpr std::size_t kHeaderWidth = 3;
 
+std::array<Value, 2> make_written_key(ObjectId owner_id, std::string_view key) {
+  return {Value::from_integer(owner_id), Value::from_string(key)};
+}
+
+bool has_written_key(const Frame& frame, ObjectId owner_id, std::string_view key) {
+  return frame.written_keys && frame.written_keys->find_key(make_written_key(owner_id, key));
+}
+
+// Returns false if frame already had the key.
+Result<bool> add_written_key(Frame& frame, ObjectId owner_id, std::string_view key) {
+  if (!frame.written_keys) {
+    frame.written_keys.emplace(frame.memory, std::vector{TypeId::kInt8, TypeId::kBytea});
+  }
+  return TRY(frame.written_keys->insert_key(make_written_key(owner_id, key))).is_new;
+}
+
 }  // namespace
+
+bool is_row_changed(const Frame& frame, const TableSchema& table, std::string_view row_key) {
+  return has_written_key(frame, table.id, row_key);
+}
+
+Result<void> flush_write_queues(Frame& frame) {
+  for (const auto& [queue, end_index] : frame.write_runs) {
+    TRY(queue->flush_writes(end_index));
+  }
+  return {};
+}
 
 WriteQueue::WriteQueue(Frame& frame, const plan::Modify& modify)
     : frame_(frame),
@@ -15,33 +46,87 @@ WriteQueue::WriteQueue(Frame& frame, const plan::Modify& modify)
       writer_(*frame.context->catalog, *modify.table, modify.updated_columns),
       deferred_writes_(
           frame.memory,
-          kHeaderWidth + (modify.kind == Kind::kDelete ? 0 : modify.table->columns.size())) {}
-
-std::array<Value, 2> WriteQueue::make_row_identity(std::string_view row_key) const {
-  return {Value::from_integer(modify_.table->id), Value::from_string(row_key)};
+          kHeaderWidth + (modify.kind == Kind::kDelete ? 0 : modify.table->columns.size())) {
+  const auto register_node = [this](const plan::Node& node) {
+    if (const auto* other = node.get_if<plan::Modify>()) register_modify(*other);
+  };
+  visit_nodes(frame.plan.query.root, register_node);
+  for (const plan::CommonTable& table : frame.plan.common_tables) {
+    if (table.is_modifying) visit_nodes(table.query.root, register_node);
+  }
 }
 
-bool WriteQueue::is_row_changed(std::string_view row_key) const {
-  return frame_.changed_rows && frame_.changed_rows->find_key(make_row_identity(row_key));
+void WriteQueue::register_modify(const plan::Modify& other) {
+  const TableSchema& table = *modify_.table;
+  if (other.kind == Kind::kDelete) {
+    writer_.expect_changes(*other.table, ColumnMask(other.table->columns.size(), true));
+  } else if (!other.updated_columns.empty()) {
+    writer_.expect_changes(*other.table, other.updated_columns);
+  }
+  if (other.table != &table || !other.on_conflict) return;
+  // For DO NOTHING, the table itself shows the keys that were written at once.
+  if (!other.on_conflict->updated_row && !other.is_deferred) return;
+  for (const IndexSchema* index : other.on_conflict->arbiters) {
+    if (std::ranges::count(arbiters_, index->id, &Arbiter::index_id) > 0) continue;
+    arbiters_.push_back({index->id, IndexEncoder(table, *index),
+                         RowDecoder(table, make_column_mask(table, index->get_column_indexes()))});
+  }
 }
 
-Result<void> WriteQueue::write_row(Kind kind, StoredRow old_row, Row new_row) {
-  return modify_.is_deferred ? defer_write(kind, old_row, new_row)
-                             : apply_write(kind, old_row, new_row);
+Result<bool> WriteQueue::write_row(Kind kind, StoredRow old_row, Row new_row) {
+  if (modify_.is_deferred && kind != Kind::kInsert &&
+      !TRY(add_written_key(frame_, modify_.table->id, old_row.key))) {
+    // As in PostgreSQL, even an update that has no effect must satisfy NOT NULL.
+    if (kind == Kind::kUpdate) {
+      TRY(writer_.check_updated_columns(*frame_.context, old_row, new_row));
+    }
+    return false;
+  }
+  if (kind != Kind::kDelete && !arbiters_.empty()) TRY(record_arbiter_keys(old_row, new_row));
+  TRY(modify_.is_deferred ? defer_write(kind, old_row, new_row)
+                          : apply_write(kind, old_row, new_row));
+  return true;
+}
+
+Result<bool> WriteQueue::is_key_written(const IndexSchema& arbiter, Row row) {
+  if (!frame_.written_keys || frame_.written_keys->get_key_count() == 0) return false;
+  const auto entry = std::ranges::find(arbiters_, arbiter.id, &Arbiter::index_id);
+  return entry != arbiters_.end() &&
+         TRY(entry->encoder.encode_key(*frame_.context, row, scratch_key_)) ==
+             IndexEncoder::KeyKind::kNotNull &&
+         has_written_key(frame_, arbiter.id, scratch_key_);
+}
+
+Result<void> WriteQueue::record_arbiter_keys(StoredRow old_row, Row new_row) {
+  StatementContext& context = *frame_.context;
+  for (auto& [index_id, encoder, decoder] : arbiters_) {
+    Row row = new_row;
+    // An UPDATE computes only the columns that it assigns.
+    if (modify_.kind == Kind::kUpdate) {
+      scratch_row_.resize(new_row.size());
+      TRY(decoder.decode_row(context, old_row, scratch_row_));
+      for (std::size_t index = 0; index < new_row.size(); ++index) {
+        if (modify_.updated_columns[index]) scratch_row_[index] = new_row[index];
+      }
+      row = scratch_row_;
+    }
+    // A key with a NULL conflicts with none.
+    if (TRY(encoder.encode_key(context, row, scratch_key_)) == IndexEncoder::KeyKind::kNotNull) {
+      TRY(add_written_key(frame_, index_id, scratch_key_));
+    }
+  }
+  return {};
 }
 
 Result<void> WriteQueue::defer_write(Kind kind, StoredRow old_row, Row new_row) {
-  if (deferred_writes_.get_row_count() == 0) frame_.write_queues.push_back(this);
-  if (kind != Kind::kInsert) {
-    if (!frame_.changed_rows) {
-      frame_.changed_rows.emplace(frame_.memory, std::vector{TypeId::kInt8, TypeId::kBytea});
-    }
-    TRY(frame_.changed_rows->insert_key(make_row_identity(old_row.key)));
-  }
   scratch_row_ = {Value::from_integer(static_cast<std::int64_t>(kind)),
                   Value::from_string(old_row.key), Value::from_string(old_row.value)};
   scratch_row_.insert(scratch_row_.end(), new_row.begin(), new_row.end());
-  return deferred_writes_.append_row(scratch_row_);
+  TRY(deferred_writes_.append_row(scratch_row_));
+  std::vector<Frame::WriteRun>& runs = frame_.write_runs;
+  if (runs.empty() || runs.back().queue != this) runs.push_back({.queue = this});
+  runs.back().end_index = deferred_writes_.get_row_count();
+  return {};
 }
 
 Result<void> WriteQueue::apply_write(Kind kind, StoredRow old_row, Row new_row) {
@@ -51,13 +136,18 @@ Result<void> WriteQueue::apply_write(Kind kind, StoredRow old_row, Row new_row) 
   return writer_.delete_row(context, old_row);
 }
 
-Result<void> WriteQueue::flush() {
-  for (std::size_t index = 0; index < deferred_writes_.get_row_count(); ++index) {
-    const Row write = TRY(deferred_writes_.read_row(index));
+Result<void> WriteQueue::flush_writes(std::size_t end_index) {
+  for (; flushed_count_ < end_index; ++flushed_count_) {
+    const Row write = TRY(deferred_writes_.read_row(flushed_count_));
     TRY(apply_write(static_cast<Kind>(write[0].get_integer()),
                     {write[1].get_string(), write[2].get_string()}, write.subspan(kHeaderWidth)));
   }
   return {};
+}
+
+void WriteQueue::clear() {
+  deferred_writes_.clear();
+  flushed_count_ = 0;
 }
 
 }  // namespace quorate::executor

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "sql/executor/frame.h"
@@ -8,33 +9,56 @@
 
 namespace quorate::executor {
 
-// Carries out the writes of one Modify: at once, or in flush if they are deferred.
+// Returns whether the statement has a deferred update or deletion of the row.
+[[nodiscard]] bool is_row_changed(const Frame& frame, const TableSchema& table,
+                                  std::string_view row_key);
+
+// Carries out the deferred writes of all queues, in the order in which the statement made them.
+Result<void> flush_write_queues(Frame& frame);
+
+// Carries out the writes of one Modify: at once, or at the end of the statement if they are
+// deferred.
 class WriteQueue {
  public:
   WriteQueue(Frame& frame, const plan::Modify& modify);
 
-  // Returns whether the statement has a deferred update or deletion of the row.
-  [[nodiscard]] bool is_row_changed(std::string_view row_key) const;
+  // An insert ignores old_row, and a deletion ignores new_row. Returns false, and writes nothing,
+  // if any part of the statement has already changed old_row.
+  Result<bool> write_row(plan::Modify::Kind kind, StoredRow old_row, Row new_row);
 
-  // An insert ignores old_row, and a deletion ignores new_row. Requires !is_row_changed.
-  Result<void> write_row(plan::Modify::Kind kind, StoredRow old_row, Row new_row);
+  // Returns whether any part of the statement has written a row that has the key of row in arbiter,
+  // an index of an ON CONFLICT clause. Omits the rows that DO NOTHING can find in the table.
+  Result<bool> is_key_written(const IndexSchema& arbiter, Row row);
 
-  Result<void> flush();
-  void clear() { deferred_writes_.clear(); }
+  // Carries out the deferred writes that precede end_index.
+  Result<void> flush_writes(std::size_t end_index);
+  void clear();
 
   [[nodiscard]] TableWriter& get_writer() { return writer_; }
 
  private:
-  [[nodiscard]] std::array<Value, 2> make_row_identity(std::string_view row_key) const;
+  struct Arbiter {
+    ObjectId index_id;
+    IndexEncoder encoder;
+    RowDecoder decoder;
+  };
+
+  // Takes account of other, a Modify of the same statement.
+  void register_modify(const plan::Modify& other);
+  Result<void> record_arbiter_keys(StoredRow old_row, Row new_row);
   Result<void> defer_write(plan::Modify::Kind kind, StoredRow old_row, Row new_row);
   Result<void> apply_write(plan::Modify::Kind kind, StoredRow old_row, Row new_row);
 
   Frame& frame_;
   const plan::Modify& modify_;
   TableWriter writer_;
+  // The indexes for which some queue of the statement calls is_key_written.
+  std::vector<Arbiter> arbiters_;
   // The kind, the old key and the old value, followed by the new row.
   RowStore deferred_writes_;
+  std::size_t flushed_count_ = 0;
   std::vector<Value> scratch_row_;
+  std::string scratch_key_;
 };
 
 }  // namespace quorate::executor

@@ -40,8 +40,13 @@ class StatementPlanner {
       plan_one_query(*queries_[index++]);
     }
     if (!plan_.is_modifying) return;
+    // All writes are deferred or none, which keeps their order for the foreign key actions.
+    bool is_deferred = false;
     visit_planned_nodes([&](Node& node) {
-      if (auto* modify = node.get_if<Modify>()) modify->is_deferred = must_defer(*modify, node);
+      if (const auto* modify = node.get_if<Modify>()) is_deferred |= must_defer(*modify, node);
+    });
+    visit_planned_nodes([&](Node& node) {
+      if (auto* modify = node.get_if<Modify>()) modify->is_deferred = is_deferred;
     });
   }
 

@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <deque>
 #include <utility>
 
 #include "sql/parser/format.h"
@@ -55,9 +57,16 @@ std::string format_child_name(const ForeignKeyEvent& event) {
   return fmt::format("{}.{}", kUserNamespace, quote_identifier(event.constraint.table->name));
 }
 
+Result<bool> has_children(SessionContext& context, const ForeignKeyEvent& event) {
+  if (event.child_row_key.empty()) {
+    return run_on_children(context, event, "SELECT FROM " + format_child_name(event));
+  }
+  return has_child_row(context, event.constraint, event.child_row_key, event.key);
+}
+
 Result<void> check_no_children(SessionContext& context, const ForeignKeyEvent& event) {
-  if (!TRY(run_on_children(context, event, "SELECT FROM " + format_child_name(event)))) return {};
-  if (event.kind == Kind::kChildWrite) {
+  if (!TRY(has_children(context, event))) return {};
+  if (!event.is_parent_change()) {
     return make_missing_parent_violation(context, event.constraint, event.key);
   }
   const auto [child, foreign_key] = event.constraint;
@@ -67,7 +76,7 @@ Result<void> check_no_children(SessionContext& context, const ForeignKeyEvent& e
        .message = fmt::format(
            R"(update or delete on table "{}" violates foreign key constraint "{}" on table "{}")",
            parent->name, foreign_key->name, child->name),
-       .detail = fmt::format(R"(Key {} is still referenced from table "{}".)",
+       .detail = fmt::format(R"({} is still referenced from table "{}".)",
                              describe_key(context, *parent, index->get_column_indexes(), event.key),
                              child->name),
        .table_name = child->name,
@@ -83,14 +92,23 @@ Result<void> update_children(SessionContext& context, const ForeignKeyEvent& eve
   return {};
 }
 
-// Returns whether children of event.key may remain, so that the key needs a final check.
+Result<bool> has_parent(SessionContext& context, const ForeignKeyEvent& event) {
+  const ForeignKey& foreign_key = *event.constraint.foreign_key;
+  return has_parent_row(context, foreign_key, event.key, get_parent_read_mode(foreign_key));
+}
+
+Result<void> check_key(SessionContext& context, const ForeignKeyEvent& event) {
+  return TRY(has_parent(context, event)) ? Result<void>() : check_no_children(context, event);
+}
+
+// Returns false if event has no action, and needs a check that can be deferred.
 Result<bool> perform_action(SessionContext& context, const ForeignKeyEvent& event) {
-  if (event.kind == Kind::kChildWrite) return true;
+  if (!event.is_parent_change()) return false;
   const ForeignKey& foreign_key = *event.constraint.foreign_key;
   const bool is_delete = event.kind == Kind::kParentDelete;
   switch (is_delete ? foreign_key.on_delete : foreign_key.on_update) {
     case ReferentialAction::kNoAction:
-      return true;
+      return false;
     case ReferentialAction::kRestrict:
       TRY(check_no_children(context, event));
       break;
@@ -106,14 +124,50 @@ Result<bool> perform_action(SessionContext& context, const ForeignKeyEvent& even
       break;
     case ReferentialAction::kSetDefault:
       TRY(update_children(context, event, "DEFAULT"));
-      return true;
+      // The default can be the key that was removed.
+      TRY(check_key(context, event));
+      break;
   }
-  return false;
+  return true;
 }
 
-Result<void> check_key(SessionContext& context, const ForeignKeyEvent& event) {
-  const ForeignKey& foreign_key = *event.constraint.foreign_key;
-  if (TRY(has_parent_row(context, foreign_key, event.key, get_parent_read_mode(foreign_key)))) {
+using EventQueue = std::deque<ForeignKeyEvent>;
+
+// Moves the events of one statement or action to the end of queue.
+void enqueue_events(SessionContext& context, EventQueue& queue) {
+  std::vector<ForeignKeyEvent> events = std::exchange(context.foreign_key_events, {});
+  for (auto first = events.begin(); first != events.end();) {
+    const auto last = std::find_if(first, events.end(), [&](const ForeignKeyEvent& event) {
+      return event.updater != first->updater;
+    });
+    // An UPDATE of a table that references itself can reach a row before the parent that was
+    // inserted earlier. The unchanged key of that row is still checked after the parent's action.
+    for (const bool is_rewrite : {false, true}) {
+      for (ForeignKeyEvent& event : std::span(first, last)) {
+        if ((event.kind == Kind::kChildRewrite) == is_rewrite) queue.push_back(std::move(event));
+      }
+    }
+    first = last;
+  }
+}
+
+Result<void> check_or_defer_key(SessionContext& context, ForeignKeyEvent event,
+                                const EventQueue& later_events) {
+  const TableSchema& table = *event.constraint.table;
+  const ForeignKey* foreign_key = event.constraint.foreign_key;
+  if (TRY(has_parent(context, event))) return {};
+  if (context.transaction_state.constraint_modes.is_deferred(*foreign_key)) {
+    context.transaction_state.execution.deferred_checks.push_back(
+        {event.kind, table.id, foreign_key->id, std::move(event.key),
+         table.get_clustered_index().tree, std::move(event.child_row_key)});
+    return {};
+  }
+  const auto checks_newer_version = [&](const ForeignKeyEvent& later) {
+    return later.constraint.foreign_key == foreign_key &&
+           later.child_row_key == event.child_row_key;
+  };
+  if (!event.is_parent_change() && (!TRY(has_children(context, event)) ||
+                                    std::ranges::any_of(later_events, checks_newer_version))) {
     return {};
   }
   return check_no_children(context, event);
@@ -139,21 +193,16 @@ std::optional<ForeignKeyReference> find_constraint(const Catalog& catalog,
 Result<void> enforce_foreign_keys(SessionContext& context) {
   if (context.foreign_key_events.empty()) return {};
   const auto restore_mode = validate_reads(context);
-  // An action adds the events of its own changes, so a cascade of any depth needs no recursion.
-  std::vector<ForeignKeyEvent> unchecked_events;
-  while (!context.foreign_key_events.empty()) {
-    for (ForeignKeyEvent& event : std::exchange(context.foreign_key_events, {})) {
-      if (TRY(perform_action(context, event))) unchecked_events.push_back(std::move(event));
-    }
-  }
-  for (ForeignKeyEvent& event : unchecked_events) {
-    const auto [table, foreign_key] = event.constraint;
-    if (context.transaction_state.constraint_modes.is_deferred(*foreign_key)) {
-      context.transaction_state.execution.deferred_checks.push_back(
-          {event.kind, table->id, foreign_key->id, std::move(event.key)});
-    } else {
-      TRY(check_key(context, event));
-    }
+  context.is_enforcing_foreign_keys = true;
+  const absl::Cleanup end_enforcement = [&] { context.is_enforcing_foreign_keys = false; };
+  // Actions and checks run in the order of their events, as PostgreSQL's triggers do. An action
+  // appends the events of its own changes, so a cascade of any depth needs no recursion.
+  EventQueue queue;
+  for (enqueue_events(context, queue); !queue.empty(); enqueue_events(context, queue)) {
+    ForeignKeyEvent event = std::move(queue.front());
+    queue.pop_front();
+    if (TRY(perform_action(context, event))) continue;
+    TRY(check_or_defer_key(context, std::move(event), queue));
   }
   return {};
 }
@@ -166,7 +215,12 @@ Result<void> run_deferred_checks(SessionContext& context, bool is_commit) {
                                           *constraint->foreign_key))) {
       continue;
     }
-    TRY(check_key(context, {.kind = check.kind, .constraint = *constraint, .key = check.key}));
+    ForeignKeyEvent event{.kind = check.kind, .constraint = *constraint, .key = check.key};
+    // A rewrite of the table changes the keys of its rows.
+    if (check.child_tree == constraint->table->get_clustered_index().tree) {
+      event.child_row_key = check.child_row_key;
+    }
+    TRY(check_key(context, event));
   }
   return {};
 }

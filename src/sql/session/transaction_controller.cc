@@ -153,6 +153,7 @@ Result<void> TransactionController::execute_savepoint_command(
                           .task_count = state_.execution.post_commit_tasks.size(),
                           .constraint_modes = state_.constraint_modes,
                           .deferred_check_count = state_.execution.deferred_checks.size(),
+                          .write_count = context_.written_rows.get_write_count(),
                           .portal_creation_count = portals_.get_creation_count()});
     return {};
   }
@@ -174,6 +175,7 @@ Result<void> TransactionController::execute_savepoint_command(
   context_.settings.restore_snapshot(savepoint->settings);
   restore_catalog(savepoint->catalog);
   context_.foreign_key_events.clear();
+  context_.written_rows.roll_back_to(savepoint->write_count);
   state_.constraint_modes = savepoint->constraint_modes;
   state_.execution.deferred_checks.resize(savepoint->deferred_check_count);
   state_.execution.post_commit_tasks.resize(savepoint->task_count);
@@ -229,6 +231,7 @@ void TransactionController::restore_catalog(const std::shared_ptr<const Catalog>
 void TransactionController::detach_transaction() {
   portals_.close_running_portals();
   context_.foreign_key_events.clear();
+  context_.written_rows.roll_back_to(0);
   context_.transaction = nullptr;
 }
 

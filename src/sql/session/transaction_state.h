@@ -26,6 +26,7 @@ struct Savepoint {
   std::size_t task_count = 0;
   ConstraintModes constraint_modes;
   std::size_t deferred_check_count = 0;
+  std::size_t write_count = 0;
   std::uint64_t portal_creation_count = 0;
 };
 

@@ -4,15 +4,20 @@
 
 #include <vector>
 
-#include "sql/table/foreign_key.h"
+#include "sql/system/privileges.h"
 #include "types/utf8.h"
 #include "types/wire_format.h"
 
 namespace quorate {
 namespace {
 
+bool may_show_values(const StatementContext& context, const TableSchema& table) {
+  return has_privilege(*context.catalog, context.role_id, {table.id, Privilege::kSelect});
+}
+
 std::string describe_failing_row(StatementContext& context, const TableSchema& table,
                                  std::span<const Value> row) {
+  if (!may_show_values(context, table)) return "";
   constexpr std::size_t kMaxValueBytes = 64;
   std::vector<std::string> values;
   for (std::size_t column_index = 0; column_index < table.columns.size(); ++column_index) {
@@ -25,6 +30,12 @@ std::string describe_failing_row(StatementContext& context, const TableSchema& t
 }
 
 }  // namespace
+
+bool is_row_error(const Error& error) {
+  // Cardinality violations, data exceptions and integrity constraint violations.
+  const std::string error_class = get_sqlstate(error->code).substr(0, 2);
+  return error_class == "21" || error_class == "22" || error_class == "23";
+}
 
 Result<void> check_not_null(StatementContext& context, const TableSchema& table,
                             std::span<const Value> row) {
@@ -54,12 +65,12 @@ Failure make_check_violation(StatementContext& context, const TableSchema& table
              .constraint_name = check.name}));
 }
 
-Failure make_unique_violation(const TableSchema& table, const IndexSchema& index,
-                              std::string_view key) {
+Failure make_unique_violation(const StatementContext& context, const TableSchema& table,
+                              const IndexSchema& index, std::string_view key) {
   return Failure(Error(
       {.code = ErrorCode::kUniqueViolation,
        .message = fmt::format(R"(duplicate key value violates unique constraint "{}")", index.name),
-       .detail = fmt::format("Key {} already exists.", key),
+       .detail = may_show_values(context, table) ? fmt::format("Key {} already exists.", key) : "",
        .table_name = table.name,
        .constraint_name = index.name}));
 }
@@ -67,6 +78,7 @@ Failure make_unique_violation(const TableSchema& table, const IndexSchema& index
 std::string describe_key(StatementContext& context, const TableSchema& table,
                          std::span<const std::uint16_t> column_indexes,
                          std::span<const Value> key) {
+  if (!may_show_values(context, table)) return "Key";
   std::vector<std::string_view> names;
   std::vector<std::string> values;
   for (std::size_t position = 0; position < key.size(); ++position) {
@@ -74,7 +86,7 @@ std::string describe_key(StatementContext& context, const TableSchema& table,
     names.emplace_back(column.name);
     values.push_back(format_value(column.type.id, key[position], context.evaluation));
   }
-  return fmt::format("({})=({})", fmt::join(names, ", "), fmt::join(values, ", "));
+  return fmt::format("Key ({})=({})", fmt::join(names, ", "), fmt::join(values, ", "));
 }
 
 }  // namespace quorate

@@ -10,6 +10,8 @@
 namespace quorate {
 namespace {
 
+using Kind = ForeignKeyEvent::Kind;
+
 bool are_equal(Type type, const Value& left, const Value& right) {
   return std::is_eq(compare_values(type.id, left, right));
 }
@@ -24,16 +26,38 @@ bool are_identical(Type type, const Value& left, const Value& right) {
   return left_bytes == right_bytes;
 }
 
+bool has_null_column(std::span<const std::uint16_t> column_indexes, std::span<const Value> row) {
+  return std::ranges::any_of(
+      column_indexes, [&](std::uint16_t column_index) { return row[column_index].is_null(); });
+}
+
 // Returns whether a change between the rows adds or removes a reference to the key of row.
 bool is_key_affected(const TableSchema& table, std::span<const std::uint16_t> column_indexes,
                      std::span<const Value> row, std::span<const Value> other_row,
                      decltype(are_equal) are_same) {
-  const auto is_null = [&](std::uint16_t column_index) { return row[column_index].is_null(); };
   const auto differs = [&](std::uint16_t column_index) {
     return !are_same(table.columns[column_index].type, row[column_index], other_row[column_index]);
   };
-  return std::ranges::none_of(column_indexes, is_null) &&
+  return !has_null_column(column_indexes, row) &&
          (other_row.empty() || std::ranges::any_of(column_indexes, differs));
+}
+
+bool can_lose_parent(const StatementContext& context, const ChildWrite& write) {
+  return write.can_lose_parent || context.is_enforcing_foreign_keys;
+}
+
+// Returns nullopt if write needs no check of foreign_key.
+std::optional<Kind> choose_child_check(StatementContext& context, const TableSchema& table,
+                                       const ForeignKey& foreign_key, const ChildWrite& write) {
+  if (is_key_affected(table, foreign_key.column_indexes, write.row, write.old_row, are_equal)) {
+    return Kind::kChildWrite;
+  }
+  const bool can_be_orphan = foreign_key.admits_orphans() || can_lose_parent(context, write);
+  if (can_be_orphan && !has_null_column(foreign_key.column_indexes, write.row) &&
+      context.written_rows.has_row(table.id, write.old_row_key)) {
+    return Kind::kChildRewrite;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -63,6 +87,18 @@ Result<bool> has_parent_row(StatementContext& context, const ForeignKey& foreign
   return TRY(context.transaction->get(index->tree, encoded_key, mode)).has_value();
 }
 
+Result<bool> has_child_row(StatementContext& context, ForeignKeyReference constraint,
+                           std::string_view row_key, std::span<const Value> key) {
+  const TableSchema& table = *constraint.table;
+  const std::vector<std::uint16_t>& column_indexes = constraint.foreign_key->column_indexes;
+  const std::optional<std::vector<Value>> row =
+      TRY(fetch_row(context, table, column_indexes, row_key, ReadMode::kSnapshot));
+  return row &&
+         std::ranges::equal(column_indexes, key, [&](std::uint16_t index, const Value& value) {
+           return are_equal(table.columns[index].type, (*row)[index], value);
+         });
+}
+
 ReadMode get_parent_read_mode(const ForeignKey& foreign_key) {
   // A writer that has not yet applied the constraint would delete the parent without a search for
   // children. A write to the parent's leaf conflicts with that too.
@@ -77,7 +113,7 @@ Failure make_missing_parent_violation(StatementContext& context, ForeignKeyRefer
              .message = fmt::format(
                  R"(insert or update on table "{}" violates foreign key constraint "{}")",
                  child->name, foreign_key->name),
-             .detail = fmt::format(R"(Key {} is not present in table "{}".)",
+             .detail = fmt::format(R"({} is not present in table "{}".)",
                                    describe_key(context, *child, foreign_key->column_indexes, key),
                                    get_parent_index(*context.catalog, *foreign_key).table->name),
              .table_name = child->name,
@@ -85,17 +121,26 @@ Failure make_missing_parent_violation(StatementContext& context, ForeignKeyRefer
 }
 
 Result<void> record_child_write(StatementContext& context, const TableSchema& table,
-                                std::span<const Value> old_row, std::span<const Value> new_row) {
+                                const ChildWrite& write) {
+  bool has_pending_check = false;
   for (const ForeignKey& foreign_key : table.foreign_keys) {
-    if (!is_key_affected(table, foreign_key.column_indexes, new_row, old_row, are_equal)) continue;
-    std::vector<Value> key = select_values(new_row, foreign_key.column_indexes);
-    if (TRY(has_parent_row(context, foreign_key, key, get_parent_read_mode(foreign_key)))) continue;
-    // The statement may still insert the parent.
+    const std::optional<Kind> kind = choose_child_check(context, table, foreign_key, write);
+    if (!kind) continue;
+    std::vector<Value> key = select_values(write.row, foreign_key.column_indexes);
+    // The write that gave the row its key has validated the parent, or its check will.
+    const ReadMode mode =
+        kind == Kind::kChildRewrite ? ReadMode::kSnapshot : get_parent_read_mode(foreign_key);
+    if (!can_lose_parent(context, write) && TRY(has_parent_row(context, foreign_key, key, mode))) {
+      continue;
+    }
     context.foreign_key_events.push_back(
-        {.kind = ForeignKeyEvent::Kind::kChildWrite,
+        {.kind = *kind,
          .constraint = {.table = &table, .foreign_key = &foreign_key},
-         .key = std::move(key)});
+         .key = std::move(key),
+         .child_row_key = std::string(write.row_key)});
+    has_pending_check = true;
   }
+  context.written_rows.add_row(table.id, write.row_key, has_pending_check);
   return {};
 }
 
@@ -106,11 +151,11 @@ void record_parent_change(StatementContext& context,
     const auto [parent, index] = get_parent_index(*context.catalog, *constraint.foreign_key);
     const std::vector<std::uint16_t> column_indexes = index->get_column_indexes();
     if (!is_key_affected(*parent, column_indexes, old_row, new_row, are_identical)) continue;
-    ForeignKeyEvent event{.kind = ForeignKeyEvent::Kind::kParentDelete,
+    ForeignKeyEvent event{.kind = Kind::kParentDelete,
                           .constraint = constraint,
                           .key = select_values(old_row, column_indexes)};
     if (!new_row.empty()) {
-      event.kind = ForeignKeyEvent::Kind::kParentUpdate;
+      event.kind = Kind::kParentUpdate;
       event.new_key = select_values(new_row, column_indexes);
     }
     context.foreign_key_events.push_back(std::move(event));

@@ -11,14 +11,11 @@ namespace {
 Result<bool> does_row_have_key(StatementContext& context, const TableSchema& table,
                                const IndexSchema& index, const std::string& row_key,
                                std::string_view key) {
-  const std::optional<std::string_view> value = TRY(
-      context.transaction->get(table.get_clustered_index().tree, row_key, ReadMode::kExclusive));
-  if (!value) return false;
-  std::vector<Value> row(table.columns.size());
-  const RowDecoder decoder(table, make_column_mask(table, index.get_column_indexes()));
-  TRY(decoder.decode_row(context, {row_key, std::string(*value)}, row));
+  const std::optional<std::vector<Value>> row =
+      TRY(fetch_row(context, table, index.get_column_indexes(), row_key, ReadMode::kExclusive));
+  if (!row) return false;
   std::string actual_key;
-  TRY(IndexEncoder(table, index).encode_key(context, row, actual_key));
+  TRY(IndexEncoder(table, index).encode_key(context, *row, actual_key));
   return actual_key == key;
 }
 

@@ -70,4 +70,17 @@ Result<void> RowDecoder::decode_row(StatementContext& context, const StoredRow& 
   return {};
 }
 
+Result<std::optional<std::vector<Value>>> fetch_row(StatementContext& context,
+                                                    const TableSchema& table,
+                                                    std::span<const std::uint16_t> column_indexes,
+                                                    std::string_view row_key, ReadMode mode) {
+  const std::optional<std::string_view> value =
+      TRY(context.transaction->get(table.get_clustered_index().tree, row_key, mode));
+  if (!value) return std::nullopt;
+  std::vector<Value> row(table.columns.size());
+  const RowDecoder decoder(table, make_column_mask(table, column_indexes));
+  TRY(decoder.decode_row(context, {row_key, std::string(*value)}, row));
+  return row;
+}
+
 }  // namespace quorate

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -50,5 +51,11 @@ class RowDecoder {
   // The columns that are read from the value, in field order.
   std::vector<ValueColumn> value_columns_;
 };
+
+// Looks up one row and decodes the given columns. The others are NULL in the result.
+Result<std::optional<std::vector<Value>>> fetch_row(StatementContext& context,
+                                                    const TableSchema& table,
+                                                    std::span<const std::uint16_t> column_indexes,
+                                                    std::string_view row_key, ReadMode mode);
 
 }  // namespace quorate

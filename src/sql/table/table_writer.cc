@@ -52,7 +52,8 @@ Result<void> discard_fields(StatementContext& context, const TableSchema& table,
 
 TableWriter::TableWriter(const Catalog& catalog, const TableSchema& table,
                          const ColumnMask& updated_columns)
-    : table_(&table),
+    : catalog_(&catalog),
+      table_(&table),
       referencing_keys_(catalog.get_referencing_keys(table.id)),
       key_decoder_(table, get_key_columns(table)),
       old_values_(table.columns.size()) {
@@ -82,11 +83,30 @@ TableWriter::TableWriter(const Catalog& catalog, const TableSchema& table,
     }
   }
   for (const ForeignKey& foreign_key : table.foreign_keys) {
-    if (std::ranges::any_of(foreign_key.column_indexes, is_updated)) updates_foreign_keys_ = true;
+    updates_foreign_keys_ |=
+        foreign_key.admits_orphans() || std::ranges::any_of(foreign_key.column_indexes, is_updated);
   }
 }
 
+void TableWriter::expect_changes(const TableSchema& other_table, const ColumnMask& columns) {
+  if (table_->foreign_keys.empty()) return;
+  // A key of any table counts, because its cascade can reach a parent of this one.
+  for (const auto& [child, foreign_key] : catalog_->get_referencing_keys(other_table.id)) {
+    for (const IndexColumn& column : get_parent_index(*catalog_, *foreign_key).index->columns) {
+      if (columns[column.column_index]) can_lose_parent_ = true;
+    }
+  }
+  updates_foreign_keys_ |= can_lose_parent_;
+}
+
 Result<void> TableWriter::insert_row(StatementContext& context, std::span<const Value> row) {
+  TRY(store_row(context, row));
+  return record_child_write(context, *table_,
+                            {.row_key = row_key_, .row = row, .can_lose_parent = can_lose_parent_});
+}
+
+Result<std::string_view> TableWriter::store_row(StatementContext& context,
+                                                std::span<const Value> row) {
   TRY(check_not_null(context, *table_, row));
   if (const IndexSchema& index = table_->get_clustered_index(); index.columns.empty()) {
     const UniqueId row_id = context.generate_unique_id();
@@ -109,8 +129,7 @@ Result<void> TableWriter::insert_row(StatementContext& context, std::span<const 
   for (const IndexSchema& index : get_secondary_indexes(*table_)) {
     TRY(add_to_index(context, index, row));
   }
-  if (table_->foreign_keys.empty()) return {};
-  return record_child_write(context, *table_, {}, row);
+  return row_key_;
 }
 
 Result<void> TableWriter::update_row(StatementContext& context, StoredRow old_row,
@@ -139,13 +158,22 @@ Result<void> TableWriter::update_row(StatementContext& context, StoredRow old_ro
     TRY(fit_row(context));
     TRY(context.transaction->put(clustered_index.tree, row_key_, row_value_));
   }
-  if (!updates_keys) return {};
+  if (!updates_keys) {
+    context.written_rows.add_row(table_->id, row_key_);
+    return {};
+  }
 
   for (const IndexSchema* index : updated_indexes_) {
     TRY(update_index(context, *index, old_row.key));
   }
+  const std::size_t old_event_count = context.foreign_key_events.size();
   record_parent_change(context, referencing_keys_, old_values_, new_values_);
-  return record_child_write(context, *table_, old_values_, new_values_);
+  TRY(record_child_write(context, *table_,
+                         {old_row.key, old_values_, row_key_, new_values_, can_lose_parent_}));
+  for (ForeignKeyEvent& event : std::span(context.foreign_key_events).subspan(old_event_count)) {
+    event.updater = this;
+  }
+  return {};
 }
 
 Result<void> TableWriter::delete_row(StatementContext& context, StoredRow old_row) {
@@ -232,7 +260,8 @@ Result<void> TableWriter::insert_encoded_row(StatementContext& context,
   TRY(fit_row(context));
   const IndexSchema& index = table_->get_clustered_index();
   if (TRY(context.transaction->insert(index.tree, row_key_, row_value_))) return {};
-  return make_unique_violation(*table_, index, TRY(get_encoder(index).describe_key(context, row)));
+  return make_unique_violation(context, *table_, index,
+                               TRY(get_encoder(index).describe_key(context, row)));
 }
 
 Result<void> TableWriter::add_to_index(StatementContext& context, const IndexSchema& index,
@@ -245,7 +274,8 @@ Result<void> TableWriter::add_to_index(StatementContext& context, const IndexSch
                             : replace_index_entry(context, *table_, index, {index_key_, *value}))) {
     return {};
   }
-  return make_unique_violation(*table_, index, TRY(get_encoder(index).describe_key(context, row)));
+  return make_unique_violation(context, *table_, index,
+                               TRY(get_encoder(index).describe_key(context, row)));
 }
 
 Result<void> TableWriter::remove_from_index(StatementContext& context, const IndexSchema& index,

@@ -22,12 +22,23 @@ class TableWriter {
   TableWriter(const Catalog& catalog, const TableSchema& table,
               const ColumnMask& updated_columns = {});
 
+  // Declares that the statement can also change those columns of other_table, or delete its rows if
+  // all are selected. If they are referenced, this writer's rows are checked only at its end.
+  void expect_changes(const TableSchema& other_table, const ColumnMask& columns);
+
   Result<void> insert_row(StatementContext& context, std::span<const Value> row);
+
+  // Like insert_row, but ignores foreign keys. Returns the row's key, valid until the next write.
+  Result<std::string_view> store_row(StatementContext& context, std::span<const Value> row);
 
   // Reads only the updated columns of new_row. old_row must be the row's current version in the
   // transaction, so a statement must not change one row twice.
   Result<void> update_row(StatementContext& context, StoredRow old_row,
                           std::span<const Value> new_row);
+
+  // Fails with the kNotNullViolation that update_row would return.
+  Result<void> check_updated_columns(StatementContext& context, StoredRow old_row,
+                                     std::span<const Value> new_row);
 
   Result<void> delete_row(StatementContext& context, StoredRow old_row);
 
@@ -45,8 +56,6 @@ class TableWriter {
     return encoders_[&index - table_->indexes.data()];
   }
 
-  Result<void> check_updated_columns(StatementContext& context, StoredRow old_row,
-                                     std::span<const Value> new_row);
   Result<void> encode_updated_row(StatementContext& context, std::string_view old_fields,
                                   std::span<const Value> new_row);
   Result<void> fit_row(StatementContext& context);
@@ -58,6 +67,7 @@ class TableWriter {
   Result<void> update_index(StatementContext& context, const IndexSchema& index,
                             std::string_view old_row_key);
 
+  const Catalog* catalog_;
   const TableSchema* table_;
   std::span<const ForeignKeyReference> referencing_keys_;
   std::vector<IndexEncoder> encoders_;
@@ -69,6 +79,7 @@ class TableWriter {
   std::vector<const IndexSchema*> updated_indexes_;
   // Whether an update can affect a foreign key, as child or as parent.
   bool updates_foreign_keys_ = false;
+  bool can_lose_parent_ = false;
   // Reads the columns of all indexes and foreign keys into old_values_.
   RowDecoder key_decoder_;
 

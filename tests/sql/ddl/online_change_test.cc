@@ -1,0 +1,72 @@
+// Runs every kind of concurrent statement before every commit of every online schema change.
+
+#include <array>
+
+#include "tests/sql/session/session_fixture.h"
+
+namespace quorate {
+namespace {
+
+class OnlineChangeTest : public SessionFixture {
+ protected:
+  // The last parcel has depot 2, and the others have depot 1.
+  void create_tables(int parcel_count) {
+    session_.run_statements(
+        fmt::format("DROP TABLE IF EXISTS parcel, depot;"
+                    "CREATE TABLE depot (id int PRIMARY KEY); INSERT INTO depot VALUES (1), (2);"
+                    "CREATE TABLE parcel (id int PRIMARY KEY, depot_id int, code int);"
+                    "INSERT INTO parcel SELECT i, 1 + i / {0}, i FROM generate_series(1, {0}) i",
+                    parcel_count));
+  }
+
+  // Returns the responses to change, or nullopt if it made at most skipped_count commits.
+  std::optional<Transcript> run_interleaved(std::string_view change, std::string_view rival,
+                                            int skipped_count) {
+    run_before_commit([this, rival] { peer_.execute_query(rival); }, skipped_count);
+    Transcript responses = session_.execute_query(change);
+    if (std::exchange(writer_.before_commit, nullptr)) return std::nullopt;
+    return responses;
+  }
+
+  static constexpr std::string_view kAddForeignKey =
+      "ALTER TABLE parcel ADD CONSTRAINT added FOREIGN KEY (depot_id) REFERENCES depot";
+};
+
+TEST_F(OnlineChangeTest, OrphanCannotMoveBehindTheScan) {
+  create_tables(17'000);
+  session_.run_statements("DELETE FROM depot WHERE id = 2");
+  session_.run_statements(
+      "ALTER TABLE parcel ADD CONSTRAINT older FOREIGN KEY (depot_id) REFERENCES depot NOT VALID");
+  for (const std::string_view change :
+       {kAddForeignKey, std::string_view("ALTER TABLE parcel VALIDATE CONSTRAINT older")}) {
+    int operation_count = 0;
+    writer_.on_interrupt_check = [&] {
+      if (++operation_count == 5000)
+        peer_.run_statements("UPDATE parcel SET id = 0 WHERE id = 17000");
+    };
+    EXPECT_THAT(session_.execute_query(change), has_responses("ERROR 23503")) << change;
+    writer_.on_interrupt_check = nullptr;
+    EXPECT_THAT(peer_.execute_query("UPDATE parcel SET id = 17000 WHERE id = 0"),
+                has_responses("UPDATE 1"));
+  }
+}
+
+TEST_F(OnlineChangeTest, RewriteThatViolatesTheConstraintFailsItsValidation) {
+  for (const auto& [change, rewrite, error] : std::to_array<std::array<std::string_view, 3>>({
+           {kAddForeignKey, "ALTER TABLE depot ALTER id TYPE bigint USING id + 9", "ERROR 23503"},
+           {kAddForeignKey, "ALTER TABLE parcel ALTER depot_id TYPE int USING 9", "ERROR 23503"},
+           {"ALTER TABLE parcel ADD CHECK (code > 0)",
+            "ALTER TABLE parcel ALTER code TYPE int USING code - 1", "ERROR 23514"},
+       })) {
+    for (int skipped_count = 1;; ++skipped_count) {
+      SCOPED_TRACE(fmt::format("{} before commit {}", rewrite, skipped_count));
+      create_tables(1100);
+      const std::optional<Transcript> responses = run_interleaved(change, rewrite, skipped_count);
+      if (!responses && skipped_count > 1) break;
+      ASSERT_EQ(responses, Transcript{std::string(error)});
+    }
+  }
+}
+
+}  // namespace
+}  // namespace quorate
