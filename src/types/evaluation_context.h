@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "types/character_type.h"
 #include "types/time_zone.h"
 #include "types/type.h"
 
@@ -60,6 +61,8 @@ struct EvaluationContext {
   // date_order.
   mutable std::uint64_t session_dependent_input_count = 0;
   int extra_float_digits = 1;
+  // That of the database.
+  CharacterType character_type = CharacterType::kUnicode;
   // In the representation of timestamptz.
   std::int64_t transaction_timestamp = 0;
   std::int64_t statement_timestamp = 0;

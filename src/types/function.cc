@@ -29,6 +29,7 @@ Result<Routine> resolve_routine(const OverloadTable<Routine>& table, std::string
                                 CallSyntax syntax, std::span<const TypeId> argument_types) {
   Routine routine = TRY(table.resolve_call(name, syntax, argument_types));
   TRY(check_element_comparison(name, routine));
+  routine.has_c_collation = std::ranges::count(argument_types, TypeId::kName) > 0;
   return routine;
 }
 

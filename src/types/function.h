@@ -29,12 +29,18 @@ enum class Volatility : std::uint8_t {
 struct Signature {
   std::vector<TypeId> argument_types;
   Type result_type;
+  // An argument has the collation "C": by its type, which is name, or as the binder has found.
+  bool has_c_collation = false;
 };
 
 struct Call {
   std::span<const Value> arguments;
   const Signature& signature;
   EvaluationContext& context;
+
+  [[nodiscard]] CharacterType get_character_type() const {
+    return signature.has_c_collation ? CharacterType::kAscii : context.character_type;
+  }
 };
 
 using FunctionPointer = Result<Value> (*)(const Call& call);

@@ -6,10 +6,11 @@
 #include <vector>
 
 #include "base/result.h"
+#include "types/regex_alphabet.h"
 
 namespace quorate {
 
-// A PostgreSQL regular expression in the syntax of RE2.
+// A PostgreSQL regular expression in the syntax of RE2, over the symbols of a RegexAlphabet.
 //
 // The engines choose the same groups if quantifiers apply only to single characters and there is
 // no alternation. Otherwise PostgreSQL prefers the longest text for each part and RE2 the first
@@ -31,6 +32,7 @@ struct TranslatedRegex {
 
 // Fails with kFeatureNotSupported on what RE2 lacks or would read differently. Leaves most
 // syntax errors for RE2 to report.
-Result<TranslatedRegex> translate_regex(std::string_view pattern, bool ignores_case);
+Result<TranslatedRegex> translate_regex(std::string_view pattern, bool ignores_case,
+                                        RegexAlphabet& alphabet);
 
 }  // namespace quorate

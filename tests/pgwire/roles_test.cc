@@ -180,5 +180,22 @@ TEST_F(RolesTest, AReplayCannotUseALostPrivilege) {
   }
 }
 
+TEST_F(RolesTest, ARoleStoresOnlyItsOwnSettings) {
+  run_as_superuser("CREATE USER driver; ALTER ROLE clerk SET app.depot = 7");
+  EXPECT_TRUE(is_permitted("ALTER ROLE clerk SET timezone = 'Asia/Tokyo'"));
+  EXPECT_THAT(log_in("clerk", "first"), HasSubstr("TimeZone=Asia/Tokyo"));
+  for (const std::string& owner : {std::string("ROLE driver"), std::string("ROLE ALL"),
+                                   "DATABASE " + kTestOptions.database_name}) {
+    EXPECT_FALSE(is_permitted(fmt::format("ALTER {} SET work_mem = 64", owner))) << owner;
+    EXPECT_FALSE(is_permitted(fmt::format("ALTER {} RESET ALL", owner))) << owner;
+  }
+  EXPECT_FALSE(is_permitted("ALTER ROLE clerk RESET app.depot"));
+  EXPECT_TRUE(is_permitted("ALTER ROLE CURRENT_USER RESET ALL"));
+  const std::string sql = "SELECT setconfig FROM pg_db_role_setting";
+  EXPECT_THAT(superuser_.run_query(sql), HasSubstr("D({app.depot=7}) C(SELECT 1)"));
+  run_as_superuser("DROP ROLE clerk");
+  EXPECT_THAT(superuser_.run_query(sql), HasSubstr("C(SELECT 0)"));
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -84,7 +84,8 @@ PostgresServer::PostgresServer()
 
   int status = 0;
   waitpid(spawn_program({"initdb", "--pgdata=data", "--username=postgres", "--auth=trust",
-                         "--encoding=UTF8", "--locale=C", "--no-sync", "--wal-segsize=1"}),
+                         "--encoding=UTF8", "--locale=C", "--lc-ctype=C.utf8", "--no-sync",
+                         "--wal-segsize=1"}),
           &status, 0);
   CHECK(status == 0, "initdb failed: {}", read_log());
 

@@ -47,9 +47,10 @@ class PostgresConnection {
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection_;
 };
 
-// A temporary PostgreSQL 15 server, the reference of the differential tests: UTF-8, "C" locale,
-// time zone UTC, listening only on a Unix socket in its own temporary directory. Starting takes
-// about a second, and ctest runs each test in its own process, so prefer few large tests.
+// A temporary PostgreSQL 15 server, the reference of the differential tests: UTF-8, "C" locale with
+// the character type "C.utf8", time zone UTC, listening only on a Unix socket in its own temporary
+// directory. Starting takes about a second, and ctest runs each test in its own process, so prefer
+// few large tests.
 class PostgresServer {
  public:
   // Aborts if the server does not start.

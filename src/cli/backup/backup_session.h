@@ -19,6 +19,7 @@ inline Result<bench::Connection> open_backup_session(const std::string& dsn) {
   TRY(connection.execute(
       "SET quorate.read_consistency = strong; SET TimeZone = 'UTC'; SET extra_float_digits = 1;"
       "SET default_transaction_isolation = 'repeatable read'; SET statement_timeout = 0;"
+      "SET default_transaction_read_only = off;"
       "SET idle_in_transaction_session_timeout = 0; SET idle_session_timeout = 0"));
   return connection;
 }

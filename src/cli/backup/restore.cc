@@ -57,12 +57,19 @@ class RestoreJob {
     for (const std::string& dsn : dsns) {
       connections_.push_back(TRY(open_backup_session(dsn)));
     }
-    const bench::Rows steps =
-        TRY(connections_.front().execute("SELECT 1 FROM quorate_restore_script LIMIT 1"));
+    const bench::Rows steps = TRY(connections_.front().execute(
+        "SELECT 1 FROM quorate_restore_script WHERE stage NOT IN ('locale', 'settings') LIMIT 1"));
     if (steps.empty()) return {};
     return make_error(
         ErrorCode::kObjectNotInPrerequisiteState,
         "the target database is not empty: it has tables, views, sequences, types or roles");
+  }
+
+  // A backup without a locale is older than the choice, and its indexes assume the locale "C".
+  Result<void> set_missing_locale(const RestorePlan& plan) {
+    if (plan.stages.empty() || plan.stages.front().name == "locale") return {};
+    return execute_step(connections_.front(),
+                        {.statement = "ALTER DATABASE current_database SET lc_ctype = 'C'"});
   }
 
   Result<void> run_stage(const RestoreStage& stage) {
@@ -130,6 +137,7 @@ Result<void> restore_backup(const BackupReader& reader, const RestorePlan& plan,
                             const std::vector<std::string>& dsns, ProgressPrinter& progress) {
   RestoreJob job(reader, progress);
   TRY(job.connect(dsns));
+  TRY(job.set_missing_locale(plan));
   for (const RestoreStage& stage : plan.stages) {
     TRY(job.run_stage(stage));
   }

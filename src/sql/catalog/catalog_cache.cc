@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/catalog_store.h"
+#include "sql/catalog/database_locale.h"
 #include "sql/catalog/system_trees.h"
 
 namespace quorate {
@@ -22,6 +23,8 @@ Result<std::shared_ptr<const Catalog>> CatalogCache::get_catalog(Transaction& tr
   // setval changes the schema version but not the catalog, whose plans then stay valid.
   if (!entries.empty() && entries.rbegin()->second.change_count == loaded.change_count) {
     loaded.catalog = entries.rbegin()->second.catalog;
+  } else if (loaded.change_count == 0) {
+    loaded.catalog = std::make_shared<const Catalog>(*system_objects_, make_initial_objects());
   } else {
     loaded.catalog =
         std::make_shared<const Catalog>(*system_objects_, TRY(read_catalog_objects(transaction)));

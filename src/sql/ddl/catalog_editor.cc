@@ -113,6 +113,11 @@ DdlResult CatalogEditor::take_result() {
 
 Result<void> CatalogEditor::write_object(ObjectId id, std::shared_ptr<const CatalogObject> object) {
   Transaction& transaction = get_transaction();
+  if (header_.change_count == 0) {
+    for (const auto& [initial_id, initial_object] : get_catalog().get_objects()) {
+      TRY(write_catalog_object(transaction, initial_id, initial_object.get()));
+    }
+  }
   ++header_.change_count;
   TRY(write_catalog_header(transaction, header_));
   TRY(write_catalog_object(transaction, id, object.get()));

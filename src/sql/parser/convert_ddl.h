@@ -38,6 +38,9 @@ Result<void> convert_column(const ColumnDef& column, ast::TableElements& element
 Result<ast::ConstraintDefinition> convert_constraint(const Constraint& constraint,
                                                      const std::string& column_name = {});
 
+// Returns an empty name for CURRENT_USER.
+std::string convert_role_name(const RoleSpec& role);
+
 // Returns nullopt if node is not one of the statements of role_ast.h.
 Result<std::optional<ast::DdlStatement>> convert_role_statement(const Node* node);
 

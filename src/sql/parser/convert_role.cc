@@ -6,11 +6,6 @@
 namespace quorate {
 namespace {
 
-std::string convert_role_name(const RoleSpec& role) {
-  if (role.roletype == ROLESPEC_PUBLIC) return std::string(kPublicRoleName);
-  return copy_string(role.rolename);
-}
-
 std::vector<std::string> convert_role_names(const List* roles) {
   std::vector<std::string> names;
   for (const RoleSpec* role : get_elements<RoleSpec>(roles)) {
@@ -73,6 +68,11 @@ Result<ast::DdlStatement> convert_grant(const GrantStmt& statement) {
 }
 
 }  // namespace
+
+std::string convert_role_name(const RoleSpec& role) {
+  if (role.roletype == ROLESPEC_PUBLIC) return std::string(kPublicRoleName);
+  return copy_string(role.rolename);
+}
 
 Result<std::optional<ast::DdlStatement>> convert_role_statement(const Node* node) {
   switch (get_tag(node)) {

@@ -60,22 +60,11 @@ Result<ast::UtilityStatement> convert_transaction_statement(const TransactionStm
   }
 }
 
-Result<ast::SetSettings> convert_set(const VariableSetStmt& statement) {
-  const bool is_reset = statement.kind == VAR_RESET || statement.kind == VAR_RESET_ALL;
-  ast::SetSettings result{.is_local = statement.is_local, .tag = is_reset ? "RESET" : "SET"};
-  const std::string name = copy_string(statement.name);
-  TRY(reject_unsupported(
-      {{statement.kind == VAR_SET_CURRENT, "SET FROM CURRENT"},
-       {name == "role" || name == "session_authorization", "changing the role of a session"},
-       {name == "TRANSACTION SNAPSHOT", "SET TRANSACTION SNAPSHOT"}}));
-  if (statement.kind == VAR_SET_MULTI) {
-    result.is_local = result.is_local || name == "TRANSACTION";
-    result.assignments =
-        TRY(convert_transaction_modes(statement.args, name == "TRANSACTION" ? "" : "default_"));
-    return result;
-  }
-  ast::SettingAssignment& assignment = result.assignments.emplace_back();
-  assignment.name = name;
+// The result has no value for FROM CURRENT.
+Result<ast::SettingAssignment> convert_assignment(const VariableSetStmt& statement) {
+  ast::SettingAssignment assignment{.name = copy_string(statement.name)};
+  TRY(reject_unsupported({{assignment.name == "role" || assignment.name == "session_authorization",
+                           "changing the role of a session"}}));
   if (statement.kind == VAR_SET_VALUE) {
     std::vector<std::string> values;
     for (const Node* argument : get_elements(statement.args)) {
@@ -83,6 +72,36 @@ Result<ast::SetSettings> convert_set(const VariableSetStmt& statement) {
     }
     assignment.value = fmt::format("{}", fmt::join(values, ", "));
   }
+  return assignment;
+}
+
+Result<ast::SetSettings> convert_set(const VariableSetStmt& statement) {
+  const bool is_reset = statement.kind == VAR_RESET || statement.kind == VAR_RESET_ALL;
+  ast::SetSettings result{.is_local = statement.is_local, .tag = is_reset ? "RESET" : "SET"};
+  const std::string name = copy_string(statement.name);
+  TRY(reject_unsupported({{statement.kind == VAR_SET_CURRENT, "SET FROM CURRENT"},
+                          {name == "TRANSACTION SNAPSHOT", "SET TRANSACTION SNAPSHOT"}}));
+  if (statement.kind == VAR_SET_MULTI) {
+    result.is_local = result.is_local || name == "TRANSACTION";
+    result.assignments =
+        TRY(convert_transaction_modes(statement.args, name == "TRANSACTION" ? "" : "default_"));
+  } else {
+    result.assignments.push_back(TRY(convert_assignment(statement)));
+  }
+  return result;
+}
+
+// role and database_name can be null.
+Result<ast::SetInitialSetting> convert_initial_setting(const RoleSpec* role,
+                                                       const char* database_name,
+                                                       const VariableSetStmt& statement,
+                                                       std::string tag) {
+  TRY(reject_unsupported({{statement.kind == VAR_SET_MULTI, tag + " with transaction modes"}}));
+  ast::SetInitialSetting result{.database_name = copy_string(database_name),
+                                .assignment = TRY(convert_assignment(statement)),
+                                .copies_current_value = statement.kind == VAR_SET_CURRENT,
+                                .tag = std::move(tag)};
+  if (role != nullptr) result.role_name = convert_role_name(*role);
   return result;
 }
 
@@ -159,6 +178,16 @@ Result<ast::UtilityStatement> convert_utility_statement(const Node* node,
       return convert_transaction_statement(cast_node<TransactionStmt>(node));
     case T_VariableSetStmt:
       return wrap_statement(convert_set(cast_node<VariableSetStmt>(node)));
+    case T_AlterRoleSetStmt: {
+      const auto& statement = cast_node<AlterRoleSetStmt>(node);
+      return wrap_statement(convert_initial_setting(statement.role, statement.database,
+                                                    *statement.setstmt, "ALTER ROLE"));
+    }
+    case T_AlterDatabaseSetStmt: {
+      const auto& statement = cast_node<AlterDatabaseSetStmt>(node);
+      return wrap_statement(
+          convert_initial_setting(nullptr, statement.dbname, *statement.setstmt, "ALTER DATABASE"));
+    }
     case T_VariableShowStmt: {
       const std::string name = cast_node<VariableShowStmt>(node).name;
       return Statement{ast::ShowSetting{name == "all" ? "" : name}};

@@ -44,6 +44,18 @@ struct SetSettings {
   std::string tag;
 };
 
+// ALTER ROLE or ALTER DATABASE with SET or RESET.
+struct SetInitialSetting {
+  // Absent for all roles, and empty for CURRENT_USER.
+  std::optional<std::string> role_name;
+  // Empty for ALTER ROLE without IN DATABASE.
+  std::string database_name;
+  SettingAssignment assignment;
+  // FROM CURRENT, in place of assignment.value.
+  bool copies_current_value = false;
+  std::string tag;
+};
+
 struct ShowSetting {
   // Empty for SHOW ALL.
   std::string name;
@@ -106,7 +118,7 @@ struct SetConstraints {
 struct UtilityStatement {
   std::variant<DdlStatement, BeginTransaction, EndTransaction, SavepointCommand, SetSettings,
                ShowSetting, Prepare, Execute, Deallocate, Discard, DeclareCursor, Fetch,
-               CloseCursor, SetConstraints, NoOperation>
+               CloseCursor, SetConstraints, NoOperation, SetInitialSetting>
       body;
 };
 

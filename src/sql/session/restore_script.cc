@@ -1,5 +1,6 @@
 #include "sql/session/restore_script.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "sql/catalog/database_locale.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/views.h"
 #include "sql/parser/format.h"
@@ -32,6 +34,13 @@ std::string format_sequence_options(const Catalog& catalog, const SequenceSchema
                      format_type(sequence.type), sequence.increment, sequence.minimum,
                      sequence.maximum, sequence.start, sequence.is_cyclic ? "" : "NO ",
                      cache_size ? fmt::format(" CACHE {}", *cache_size) : "");
+}
+
+// Each part of the name is an identifier, whose length is limited.
+std::string format_setting_name(const std::string& name) {
+  std::vector<std::string> parts = absl::StrSplit(name, '.');
+  std::ranges::transform(parts, parts.begin(), quote_identifier);
+  return fmt::to_string(fmt::join(parts, "."));
 }
 
 std::string format_constraint(const ConstraintEntry& constraint) {
@@ -63,6 +72,8 @@ class ScriptBuilder {
   // Rows are loaded before anything that would index or check them one by one, and roles come last
   // so that no application can log in to an incomplete database.
   Result<Rows> build_script() && {
+    stage_ = "locale";
+    add_locale();
     stage_ = "tables";
     add_enums();
     TRY(add_tables_and_sequences());
@@ -81,6 +92,10 @@ class ScriptBuilder {
     add_validations();
     stage_ = "comments";
     add_comments();
+    stage_ = "settings";
+    add_settings(0, "ALL");
+    // The target has no other role yet than its own superuser.
+    add_settings(kSuperuserId, "CURRENT_USER");
     stage_ = "roles";
     add_roles();
     return std::move(rows_);
@@ -100,6 +115,25 @@ class ScriptBuilder {
   [[nodiscard]] std::string get_object_name(ObjectId id) const {
     return std::visit([](const auto& schema) { return schema.name; },
                       *catalog_.get_objects().at(id));
+  }
+
+  // The script of a new database is empty.
+  void add_locale() {
+    const CharacterType type = get_character_type(catalog_);
+    if (type == CharacterType::kUnicode && catalog_.get_objects().size() == 1) return;
+    add_step(
+        fmt::format("ALTER DATABASE current_database SET lc_ctype = '{}'", get_locale_name(type)));
+  }
+
+  void add_settings(ObjectId role_id, std::string_view role) {
+    using Scope = OptionOwner::Scope;
+    for (const Scope scope : {Scope::kSettings, Scope::kDatabaseSettings}) {
+      for (const ObjectOption* option : catalog_.list_options({role_id, scope})) {
+        add_step(fmt::format("ALTER ROLE {}{} SET {} = {}", role,
+                             scope == Scope::kSettings ? "" : " IN DATABASE current_database",
+                             format_setting_name(option->name), quote_literal(option->value)));
+      }
+    }
   }
 
   void add_enums() {
@@ -286,6 +320,7 @@ class ScriptBuilder {
   void add_roles() {
     for (const RoleSchema* role : list_schemas<RoleSchema>(context_)) {
       if (role->name != kPublicRoleName) add_step(format_role(*role));
+      add_settings(role->id, quote_identifier(role->name));
       std::map<ObjectId, std::vector<std::string_view>> privileges_by_relation;
       for (const Grant grant : role->grants) {
         privileges_by_relation[grant.relation_id].push_back(get_privilege_name(grant.privilege));

@@ -3,6 +3,7 @@
 #include "base/prefetch.h"
 #include "sql/session/database.h"
 #include "sql/session/extended_query.h"
+#include "sql/session/initial_settings.h"
 #include "sql/session/simple_query.h"
 
 namespace quorate {
@@ -23,10 +24,16 @@ Result<void> execute_interruptibly(SessionState& state, absl::FunctionRef<Result
 Result<std::unique_ptr<Session>> Session::create(Database& database, ResultSink& sink,
                                                  const SessionOptions& options) {
   auto state = std::make_unique<SessionState>(*database.state_, sink, options);
-  TRY(state->context.settings.initialize(options, database.state_->initial_settings));
   // A client that comes from another writer must see its earlier commits.
   TRY(state->context.runner->synchronize());
   TRY(state->transactions.refresh_catalog());
+  SessionContext& context = state->context;
+  const std::vector<Error> warnings = TRY(
+      context.settings.initialize(options, list_initial_settings(*context.catalog, options.role_id),
+                                  database.state_->initial_settings));
+  for (const Error& warning : warnings) {
+    context.add_warning(warning->code, warning->message);
+  }
   return std::unique_ptr<Session>(new Session(std::move(state)));
 }
 

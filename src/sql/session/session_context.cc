@@ -3,6 +3,8 @@
 #include <bit>
 #include <boost/endian/conversion.hpp>
 
+#include "sql/catalog/database_locale.h"
+
 namespace quorate {
 namespace {
 
@@ -50,6 +52,7 @@ MemoryLimits SessionContext::get_memory_limits(MemoryUse use) const {
 }
 
 void SessionContext::set_catalog(std::shared_ptr<const Catalog> new_catalog) {
+  if (new_catalog != catalog_) evaluation.character_type = get_character_type(*new_catalog);
   catalog_ = std::move(new_catalog);
   catalog = catalog_.get();
 }

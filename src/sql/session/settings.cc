@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "sql/catalog/database_locale.h"
 #include "sql/session/postgres_settings.h"
 
 namespace quorate {
@@ -63,8 +64,9 @@ bool is_transaction_mode(std::string_view name) {
 
 }  // namespace
 
-Result<void> Settings::initialize(const SessionOptions& options,
-                                  std::shared_ptr<const SettingValues>& latest_initial_values) {
+Result<std::vector<Error>> Settings::initialize(
+    const SessionOptions& options, std::span<const SettingValue> stored_settings,
+    std::shared_ptr<const SettingValues>& latest_initial_values) {
   auto values = std::make_shared<SettingValues>();
   for (const SettingDefinition& definition : get_setting_definitions()) {
     if (definition.kind == SettingKind::kTransactionMode) continue;
@@ -73,21 +75,45 @@ Result<void> Settings::initialize(const SessionOptions& options,
   }
   values->texts["session_authorization"] = options.user_name;
   values->texts["is_superuser"] = options.is_superuser ? "on" : "off";
+  std::vector<Error> errors;
+  for (const auto& [name, text] : stored_settings) {
+    if (Result<void> result = store_value(name, text, *values); !result)
+      errors.push_back(std::move(result.error()));
+  }
+  const bool is_month_first_stored = values->date_order == DateOrder::kMonthFirst;
   for (const auto& [name, text] : options.settings) {
     TRY(store_value(is_transaction_mode(name) ? "default_" + name : name, text, *values));
   }
   // Some drivers send "ISO, MDY" on every connection, so it does not show the user's choice.
-  if (values->date_order == DateOrder::kMonthFirst) values->date_order = DateOrder::kDefault;
-  if (!latest_initial_values || latest_initial_values->texts != values->texts) {
+  if (values->date_order == DateOrder::kMonthFirst && !is_month_first_stored) {
+    values->date_order = DateOrder::kDefault;
+  }
+  if (!latest_initial_values || latest_initial_values->texts != values->texts ||
+      latest_initial_values->date_order != values->date_order) {
     latest_initial_values = std::move(values);
   }
   initial_ = committed_ = latest_initial_values;
   roll_back();
-  return {};
+  return errors;
+}
+
+Result<std::string> Settings::validate_initial_value(std::string_view name,
+                                                     std::optional<std::string_view> text) const {
+  if (is_transaction_mode(name)) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "storing {0} is not supported: use default_{0}", name);
+  }
+  SettingValues values = *initial_;
+  const std::string initial_text = find_value(values, values, name).value_or(SettingValue{}).value;
+  TRY(store_value(name, text.value_or(initial_text), values));
+  return TRY(find_value(values, values, name)).name;
 }
 
 Result<SettingValue> Settings::get_setting(std::string_view name) const {
-  return find_value(*state_.current, *committed_, name);
+  SettingValue setting = TRY(find_value(*state_.current, *committed_, name));
+  if (setting.name == kLocaleOptionName)
+    setting.value = get_locale_name(evaluation_.character_type);
+  return setting;
 }
 
 Result<void> Settings::set_value(std::string_view name, std::optional<std::string_view> text,

@@ -26,10 +26,16 @@ class Settings {
   // Keeps the time zone, date order and float format of evaluation up to date.
   explicit Settings(EvaluationContext& evaluation) : evaluation_(evaluation) {}
 
-  // Must be the first call. Shares latest_initial_values if they equal the session's own, and
-  // otherwise replaces them.
-  Result<void> initialize(const SessionOptions& options,
-                          std::shared_ptr<const SettingValues>& latest_initial_values);
+  // Must be the first call. options.settings take precedence over stored_settings. One of those
+  // that has become invalid must not prevent a login, so it is skipped and its error is returned.
+  // Shares latest_initial_values if they equal the session's own, and otherwise replaces them.
+  Result<std::vector<Error>> initialize(
+      const SessionOptions& options, std::span<const SettingValue> stored_settings,
+      std::shared_ptr<const SettingValues>& latest_initial_values);
+
+  // Returns the canonical name if sessions can start with text, or without text, with any value.
+  [[nodiscard]] Result<std::string> validate_initial_value(
+      std::string_view name, std::optional<std::string_view> text) const;
 
   [[nodiscard]] const SettingValues& get_values() const { return *state_.current; }
   [[nodiscard]] bool is_serializable() const {

@@ -28,6 +28,7 @@ StatementEffect classify_utility(const ast::UtilityStatement& statement) {
   using enum StatementEffect;
   return std::visit(Overloaded{
                         [](const ast::DdlStatement&) { return kWrite; },
+                        [](const ast::SetInitialSetting&) { return kWrite; },
                         // Refined when the prepared statement is known.
                         [](const ast::Execute&) { return kWrite; },
                         [](const ast::BeginTransaction&) { return kBegin; },

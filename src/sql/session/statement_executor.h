@@ -52,6 +52,7 @@ class StatementExecutor {
   Result<CommandTag> execute_utility(const ast::EndTransaction& statement, Portal& portal);
   Result<CommandTag> execute_utility(const ast::SavepointCommand& statement, Portal& portal);
   Result<CommandTag> execute_utility(const ast::SetSettings& statement, Portal& portal);
+  Result<CommandTag> execute_utility(const ast::SetInitialSetting& statement, Portal& portal);
   Result<CommandTag> execute_utility(const ast::ShowSetting& statement, Portal& portal);
   Result<CommandTag> execute_utility(const ast::Prepare& statement, Portal& portal);
   Result<CommandTag> execute_utility(const ast::Execute& statement, Portal& portal);

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "sql/executor/row_expression.h"
+#include "sql/session/initial_settings.h"
 #include "sql/session/referential_actions.h"
 #include "sql/session/statement_executor.h"
 
@@ -62,6 +63,13 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::SetSettings& st
     }
   }
   if (statement.is_local) TRY(context_.settings.check_interactive_modes());
+  return CommandTag{statement.tag};
+}
+
+Result<CommandTag> StatementExecutor::execute_utility(const ast::SetInitialSetting& statement,
+                                                      Portal& /*portal*/) {
+  TRY(prepare_write(statement.tag));
+  transactions_.apply_schema_change(TRY(set_initial_setting(statement, context_)));
   return CommandTag{statement.tag};
 }
 

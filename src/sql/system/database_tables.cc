@@ -1,3 +1,6 @@
+#include <set>
+
+#include "sql/catalog/database_locale.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/system_catalog.h"
 #include "sql/system/table_builder.h"
@@ -8,6 +11,7 @@ namespace {
 
 using enum TypeId;
 constexpr std::nullopt_t kNull = std::nullopt;
+constexpr ObjectId kDatabaseId = 1;
 
 struct NamedObject {
   ObjectId id;
@@ -106,7 +110,7 @@ void add_pg_namespace(SystemObjects& objects) {
 }
 
 std::vector<NamedObject> list_databases(const StatementContext& context) {
-  return {{1, context.database_name}};
+  return {{kDatabaseId, context.database_name}};
 }
 
 void add_pg_database(SystemObjects& objects) {
@@ -120,7 +124,10 @@ void add_pg_database(SystemObjects& objects) {
                                   {"datallowconn", kBool, true},
                                   {"datconnlimit", kInt4, -1},
                                   {"datcollate", kText, "C"},
-                                  {"datctype", kText, "C"},
+                                  {"datctype", kText,
+                                   [](const StatementContext& context) {
+                                     return get_locale_name(get_character_type(*context.catalog));
+                                   }},
                                   {"daticulocale", kText, kNull},
                                   {"datacl", kTextArray, kNull}});
 }
@@ -149,8 +156,40 @@ void add_pg_collation(SystemObjects& objects) {
                                   {"collnamespace", kOid, get_namespace_id(kSystemNamespace)}});
 }
 
+// Returns nullopt if owner has no settings.
+std::optional<std::vector<std::string>> format_settings(OptionOwner owner,
+                                                        const StatementContext& context) {
+  std::vector<std::string> settings;
+  for (const ObjectOption* option : context.catalog->list_options(owner)) {
+    settings.push_back(fmt::format("{}={}", option->name, option->value));
+  }
+  if (settings.empty()) return std::nullopt;
+  return settings;
+}
+
+std::vector<OptionOwner> list_setting_owners(const StatementContext& context) {
+  std::set<OptionOwner> owners;
+  for (const ObjectOption* option : list_schemas<ObjectOption>(context)) {
+    if (option->owner.scope != OptionOwner::Scope::kDefinition) owners.insert(option->owner);
+  }
+  return {owners.begin(), owners.end()};
+}
+
+void add_pg_db_role_setting(SystemObjects& objects) {
+  const auto get_database_id = [](OptionOwner owner) {
+    return owner.scope == OptionOwner::Scope::kDatabaseSettings ? kDatabaseId : 0;
+  };
+  add_virtual_table<OptionOwner>(objects, {2964, "pg_db_role_setting"}, list_setting_owners,
+                                 {{"setdatabase", kOid, get_database_id},
+                                  {"setrole", kOid, &OptionOwner::object_id},
+                                  {"setconfig", kTextArray, format_settings}});
+}
+
 void add_pg_roles(SystemObjects& objects) {
   using Item = RoleSchema;
+  const auto format_role_settings = [](const Item& role, const StatementContext& context) {
+    return format_settings({role.id, OptionOwner::Scope::kSettings}, context);
+  };
   add_virtual_table<Item>(objects, {12000, "pg_roles"}, list_roles,
                           {{"rolname", kName, &Item::name},
                            {"rolsuper", kBool, &Item::is_superuser},
@@ -162,6 +201,7 @@ void add_pg_roles(SystemObjects& objects) {
                            {"rolconnlimit", kInt4, -1},
                            {"rolvaliduntil", kTimestampTz, kNull},
                            {"rolbypassrls", kBool, false},
+                           {"rolconfig", kTextArray, format_role_settings},
                            {"oid", kOid, &Item::id}});
 }
 
@@ -175,6 +215,7 @@ void add_database_tables(SystemObjects& objects) {
   add_pg_am(objects);
   add_pg_collation(objects);
   add_pg_roles(objects);
+  add_pg_db_role_setting(objects);
 }
 
 }  // namespace quorate

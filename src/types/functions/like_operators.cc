@@ -57,10 +57,11 @@ Result<bool> match_like(std::string_view text, std::string_view pattern) {
 }
 
 template <bool kIgnoresCase, bool kIsNegated>
-Result<bool> evaluate_like(std::string_view text, std::string_view pattern) {
-  return kIsNegated != TRY(kIgnoresCase
-                               ? match_like(convert_to_lower(text), convert_to_lower(pattern))
-                               : match_like(text, pattern));
+Result<bool> evaluate_like(std::string_view text, std::string_view pattern, const Call& call) {
+  if (!kIgnoresCase) return kIsNegated != TRY(match_like(text, pattern));
+  const CharacterType type = call.get_character_type();
+  return kIsNegated !=
+         TRY(match_like(convert_to_lower(text, type), convert_to_lower(pattern, type)));
 }
 
 Result<void> check_escape(std::string_view escape) {

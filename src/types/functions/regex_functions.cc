@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <tuple>
 #include <vector>
 
 #include "types/functions/registry.h"
@@ -19,7 +20,7 @@ namespace {
 using enum TypeId;
 using std::string_view;
 
-constexpr std::size_t kMaxCachedPatterns = 32;
+constexpr std::size_t kMaxCachedPatterns = 64;
 
 struct Regex {
   Regex(TranslatedRegex translated, RE2::Options options)
@@ -35,25 +36,58 @@ struct Regex {
   std::vector<std::unique_ptr<RE2>> probes;
 };
 
-// The result is valid until the next call.
-Result<const Regex*> compile_pattern(string_view pattern, bool ignores_case) {
-  thread_local absl::flat_hash_map<std::pair<std::string, bool>, std::unique_ptr<Regex>> cache;
-  std::pair<std::string, bool> key(pattern, ignores_case);
-  if (const auto entry = cache.find(key); entry != cache.end()) return entry->second.get();
+// A pattern for either the ASCII texts or all others.
+struct CachedPattern {
+  RegexAlphabet alphabet;
+  std::unique_ptr<Regex> regex;
+};
 
-  TranslatedRegex translation = TRY(translate_regex(pattern, ignores_case));
+Result<void> compile_pattern(string_view pattern, bool ignores_case, CachedPattern& cached) {
+  TranslatedRegex translation = TRY(translate_regex(pattern, ignores_case, cached.alphabet));
   RE2::Options options;
   options.set_log_errors(false);
   options.set_dot_nl(true);
-  options.set_case_sensitive(!ignores_case);
   options.set_longest_match(!translation.has_lazy_quantifier);
   auto regex = std::make_unique<Regex>(std::move(translation), options);
   if (!regex->program.ok()) {
+    // The rest of RE2's message quotes the translation.
+    const string_view message = regex->program.error();
     return make_error(ErrorCode::kInvalidRegularExpression, "invalid regular expression: {}",
-                      regex->program.error());
+                      message.substr(0, message.find(':')));
   }
-  if (cache.size() == kMaxCachedPatterns) cache.clear();
-  return cache.emplace(std::move(key), std::move(regex)).first->second.get();
+  cached.regex = std::move(regex);
+  return {};
+}
+
+// Sets encoded_text unless text is its own encoding. The result is valid until the next call.
+Result<const Regex*> prepare_match(string_view text, string_view pattern, bool ignores_case,
+                                   CharacterType type, std::string& encoded_text) {
+  using Key = std::tuple<std::string, bool, CharacterType, bool>;
+  thread_local absl::flat_hash_map<Key, CachedPattern> cache;
+  const bool is_ascii_text = is_ascii(text);
+  Key key(pattern, ignores_case, type, is_ascii_text);
+  auto entry = cache.find(key);
+  const bool is_new = entry == cache.end();
+  if (is_new) {
+    CachedPattern cached{.alphabet = {type, is_ascii_text}};
+    TRY(compile_pattern(pattern, ignores_case, cached));
+    if (cache.size() == kMaxCachedPatterns) cache.clear();
+    entry = cache.emplace(std::move(key), std::move(cached)).first;
+  }
+  CachedPattern& cached = entry->second;
+  if (is_ascii_text) return cached.regex.get();
+
+  const std::size_t symbol_count = cached.alphabet.get_symbol_count();
+  const Result<void> result = cached.alphabet.encode_text(text).and_then([&](std::string encoding) {
+    encoded_text = std::move(encoding);
+    if (cached.alphabet.get_symbol_count() == symbol_count) return Result<void>();
+    return compile_pattern(pattern, ignores_case, cached);
+  });
+  if (result) return cached.regex.get();
+  cache.erase(entry);
+  if (is_new) return Failure(result.error());
+  // The symbols of earlier texts must not make this one exceed a limit.
+  return prepare_match(text, pattern, ignores_case, type, encoded_text);
 }
 
 // Finds the successive matches of a pattern in a text.
@@ -61,7 +95,8 @@ class Matcher {
  public:
   // flags can hold i (ignore case), c (respect case) and, if allows_global, g.
   static Result<Matcher> create(string_view text, string_view pattern,
-                                std::optional<string_view> flags, bool allows_global = false) {
+                                std::optional<string_view> flags, const Call& call,
+                                bool allows_global = false) {
     bool ignores_case = false;
     for (const char flag : flags.value_or("")) {
       if (flag == 'i' || flag == 'c') {
@@ -73,10 +108,13 @@ class Matcher {
             "regular expression flags \"{}\" are not supported here", *flags);
       }
     }
-    return Matcher(text, *TRY(compile_pattern(pattern, ignores_case)));
+    Matcher matcher(text);
+    matcher.regex_ = TRY(prepare_match(text, pattern, ignores_case, call.get_character_type(),
+                                       matcher.encoded_text_));
+    return matcher;
   }
 
-  [[nodiscard]] bool has_match() const { return RE2::PartialMatch(text_, regex_->program); }
+  [[nodiscard]] bool has_match() const { return RE2::PartialMatch(get_symbols(), regex_->program); }
 
   Result<bool> find_next() {
     if (regex_->translation.has_mixed_greediness) {
@@ -84,25 +122,27 @@ class Matcher {
                         "locating a match is not supported for a regular expression that combines "
                         "a non-greedy quantifier with a greedy one, a quantified group or |");
     }
-    if (search_offset_ > text_.size() ||
-        !regex_->program.Match(text_, search_offset_, text_.size(), RE2::UNANCHORED, groups_.data(),
-                               static_cast<int>(groups_.size()))) {
+    const string_view symbols = get_symbols();
+    groups_.resize(1 + regex_->program.NumberOfCapturingGroups());
+    if (search_offset_ > symbols.size() ||
+        !regex_->program.Match(symbols, search_offset_, symbols.size(), RE2::UNANCHORED,
+                               groups_.data(), static_cast<int>(groups_.size()))) {
       return false;
     }
-    search_offset_ = get_match_end();
-    if (groups_.front().empty()) {
+    match_ = decode_symbols(groups_.front());
+    match_offset_ = static_cast<std::size_t>(groups_.front().data() - symbols.data());
+    search_offset_ = match_offset_ + groups_.front().size();
+    if (match_.empty()) {
       search_offset_ +=
-          std::max<std::size_t>(take_characters(text_.substr(search_offset_), 1).size(), 1);
+          std::max<std::size_t>(take_characters(symbols.substr(search_offset_), 1).size(), 1);
     }
     return true;
   }
 
   [[nodiscard]] std::size_t get_match_start() const {
-    return static_cast<std::size_t>(groups_.front().data() - text_.data());
+    return static_cast<std::size_t>(match_.data() - text_.data());
   }
-  [[nodiscard]] std::size_t get_match_end() const {
-    return get_match_start() + groups_.front().size();
-  }
+  [[nodiscard]] std::size_t get_match_end() const { return get_match_start() + match_.size(); }
 
   // Group 0 is the whole match. Returns nothing for a group that took no part in it.
   [[nodiscard]] Result<std::optional<string_view>> get_group(std::size_t index) const {
@@ -113,7 +153,7 @@ class Matcher {
                         index);
     }
     if (index >= groups_.size() || groups_[index].data() == nullptr) return std::nullopt;
-    return string_view(groups_[index].data(), groups_[index].size());
+    return decode_symbols(groups_[index]);
   }
 
   // Returns the parenthesized groups, or the whole match if the pattern has none.
@@ -127,15 +167,27 @@ class Matcher {
   }
 
  private:
-  Matcher(string_view text, const Regex& regex)
-      : text_(text), regex_(&regex), groups_(1 + regex.program.NumberOfCapturingGroups()) {}
+  explicit Matcher(string_view text) : text_(text), match_(text.substr(0, 0)) {}
+
+  [[nodiscard]] string_view get_symbols() const {
+    return encoded_text_.empty() ? text_ : encoded_text_;
+  }
+
+  // Returns the part of text_ that symbols encode. They must not start before match_offset_.
+  [[nodiscard]] string_view decode_symbols(re2::StringPiece symbols) const {
+    if (encoded_text_.empty()) return {symbols.data(), symbols.size()};
+    string_view rest = text_.substr(get_match_start());
+    const string_view skipped(encoded_text_.data() + match_offset_, symbols.data());
+    rest.remove_prefix(take_characters(rest, count_characters(skipped)).size());
+    return take_characters(rest, count_characters({symbols.data(), symbols.size()}));
+  }
 
   // Returns the start and size of each capture of probe in the current match, ordered by name.
   [[nodiscard]] std::vector<std::pair<const char*, std::size_t>> run_probe(const RE2& probe) const {
     std::vector<std::pair<const char*, std::size_t>> captures;
     std::vector<re2::StringPiece> groups(1 + probe.NumberOfCapturingGroups());
-    if (!probe.Match(text_, get_match_start(), get_match_end(), RE2::ANCHOR_BOTH, groups.data(),
-                     static_cast<int>(groups.size()))) {
+    if (!probe.Match(get_symbols(), match_offset_, match_offset_ + groups_.front().size(),
+                     RE2::ANCHOR_BOTH, groups.data(), static_cast<int>(groups.size()))) {
       return captures;
     }
     for (const auto& [name, index] : probe.NamedCapturingGroups()) {
@@ -152,8 +204,14 @@ class Matcher {
   }
 
   string_view text_;
-  const Regex* regex_;
+  // The current match in text_.
+  string_view match_;
+  // Empty if text_ is its own encoding.
+  std::string encoded_text_;
+  const Regex* regex_ = nullptr;
+  // These three refer to the encoding.
   std::vector<re2::StringPiece> groups_;
+  std::size_t match_offset_ = 0;
   std::size_t search_offset_ = 0;
 };
 
@@ -162,26 +220,27 @@ bool is_global(std::optional<string_view> flags) {
 }
 
 template <bool kIgnoresCase, bool kIsNegated>
-Result<bool> test_match(string_view text, string_view pattern) {
+Result<bool> test_match(string_view text, string_view pattern, const Call& call) {
   return kIsNegated !=
-         RE2::PartialMatch(text, TRY(compile_pattern(pattern, kIgnoresCase))->program);
+         TRY(Matcher::create(text, pattern, kIgnoresCase ? "i" : "", call)).has_match();
 }
 
 Result<bool> test_match_with_flags(string_view text, string_view pattern,
-                                   std::optional<string_view> flags) {
-  return TRY(Matcher::create(text, pattern, flags)).has_match();
+                                   std::optional<string_view> flags, const Call& call) {
+  return TRY(Matcher::create(text, pattern, flags, call)).has_match();
 }
 
 Result<std::optional<std::vector<Value>>> find_captures(string_view text, string_view pattern,
-                                                        std::optional<string_view> flags) {
-  Matcher matcher = TRY(Matcher::create(text, pattern, flags));
+                                                        std::optional<string_view> flags,
+                                                        const Call& call) {
+  Matcher matcher = TRY(Matcher::create(text, pattern, flags, call));
   if (!TRY(matcher.find_next())) return std::nullopt;
   return TRY(matcher.get_captures());
 }
 
 Result<std::vector<Value>> find_all_captures(string_view text, string_view pattern,
-                                             std::optional<string_view> flags) {
-  Matcher matcher = TRY(Matcher::create(text, pattern, flags, /*allows_global=*/true));
+                                             std::optional<string_view> flags, const Call& call) {
+  Matcher matcher = TRY(Matcher::create(text, pattern, flags, call, /*allows_global=*/true));
   std::vector<Value> matches;
   while ((matches.empty() || is_global(flags)) && TRY(matcher.find_next())) {
     matches.push_back(Value::from_array(TRY(matcher.get_captures())));
@@ -190,8 +249,8 @@ Result<std::vector<Value>> find_all_captures(string_view text, string_view patte
   return matches;
 }
 
-Result<Value> find_first_capture(string_view text, string_view pattern) {
-  const auto captures = TRY(find_captures(text, pattern, std::nullopt));
+Result<Value> find_first_capture(string_view text, string_view pattern, const Call& call) {
+  const auto captures = TRY(find_captures(text, pattern, std::nullopt, call));
   return captures ? captures->front() : Value();
 }
 
@@ -215,8 +274,8 @@ Result<void> append_replacement(string_view replacement, const Matcher& matcher,
 }
 
 Result<std::string> replace_matches(string_view text, string_view pattern, string_view replacement,
-                                    std::optional<string_view> flags) {
-  Matcher matcher = TRY(Matcher::create(text, pattern, flags, /*allows_global=*/true));
+                                    std::optional<string_view> flags, const Call& call) {
+  Matcher matcher = TRY(Matcher::create(text, pattern, flags, call, /*allows_global=*/true));
 
   std::string result;
   std::size_t copied_size = 0;
@@ -231,8 +290,8 @@ Result<std::string> replace_matches(string_view text, string_view pattern, strin
 
 // Ignores a match at the end of the text, and an empty one at the start of a part.
 Result<std::vector<Value>> split_at_matches(string_view text, string_view pattern,
-                                            std::optional<string_view> flags) {
-  Matcher matcher = TRY(Matcher::create(text, pattern, flags));
+                                            std::optional<string_view> flags, const Call& call) {
+  Matcher matcher = TRY(Matcher::create(text, pattern, flags, call));
   std::vector<Value> parts;
   std::size_t start = 0;
   while (TRY(matcher.find_next()) && matcher.get_match_start() < text.size()) {

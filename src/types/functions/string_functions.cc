@@ -146,14 +146,9 @@ std::string reverse_characters(string_view text) {
   return result;
 }
 
-std::string capitalize_words(string_view text) {
-  std::string result = convert_to_lower(text);
-  bool is_in_word = false;
-  for (char& character : result) {
-    if (!is_in_word && is_letter(character)) character = static_cast<char>(character - 'a' + 'A');
-    is_in_word = is_letter(character) || is_digit(character);
-  }
-  return result;
+template <std::string (*kConvert)(string_view, CharacterType)>
+std::string convert_case(string_view text, const Call& call) {
+  return kConvert(text, call.get_character_type());
 }
 
 // A negative position counts from the end.
@@ -221,9 +216,9 @@ void register_string_functions(Registry& registry) {
     add_text_function("lpad", parameters, adapt<pad_string<true>>());
     add_text_function("rpad", parameters, adapt<pad_string<false>>());
   }
-  add_text_function("lower", {kText}, adapt<convert_to_lower>());
-  add_text_function("upper", {kText}, adapt<convert_to_upper>());
-  add_text_function("initcap", {kText}, adapt<capitalize_words>());
+  add_text_function("lower", {kText}, adapt<convert_case<convert_to_lower>>());
+  add_text_function("upper", {kText}, adapt<convert_case<convert_to_upper>>());
+  add_text_function("initcap", {kText}, adapt<convert_case<capitalize_words>>());
   add_text_function("reverse", {kText}, adapt<reverse_characters>());
   add_text_function("left", {kText, kInt4}, adapt<take_left>());
   add_text_function("right", {kText, kInt4}, adapt<take_right>());

@@ -183,12 +183,13 @@ TEST_F(SchemaChangeTest, AddingAndDroppingColumnsWritesNoRow) {
   EXPECT_THAT(peer_.select_rows("SELECT * FROM items WHERE id = 3"), has_responses("3|5"));
 }
 
-TEST_F(SchemaChangeTest, DropLeavesOnlyTheCatalogHeader) {
+TEST_F(SchemaChangeTest, DropLeavesOnlyTheCatalogHeaderAndTheLocale) {
   session_.run_statements(
       "ALTER TABLE items ADD serial_id serial UNIQUE, ADD note text DEFAULT repeat('x', 9000)");
   session_.run_statements("UPDATE items SET code = 0 WHERE id = 1");
+  session_.run_statements("ALTER SEQUENCE items_serial_id_seq CACHE 5");
   session_.run_statements("DROP TABLE items");
-  EXPECT_EQ(writer_.count_entries(), 1);
+  EXPECT_EQ(writer_.count_entries(), 2);
 }
 
 TEST_F(SchemaChangeTest, UnsupportedStatementsNameTheirFeature) {

@@ -20,7 +20,8 @@ class MonitoringTablesTest : public testing::Test {
     const auto runner = transactions_.create_runner();
     const auto transaction = runner->begin({}).value();
     const Catalog::ObjectMap objects = read_catalog_objects(*transaction).value();
-    for (const IndexSchema& index : std::get<TableSchema>(*objects.begin()->second).indexes) {
+    for (const IndexSchema& index :
+         std::get<TableSchema>(*objects.lower_bound(kFirstUserObjectId)->second).indexes) {
       HotPage page{.tree = index.tree, .rival_writer = "writer-2", .conflicts_per_second = 2.5};
       const auto cursor =
           transaction->scan(index.tree, {}, ScanDirection::kForward, ReadMode::kSnapshot);
