@@ -87,6 +87,13 @@ Result<bool> has_parent_row(StatementContext& context, const ForeignKey& foreign
   return TRY(context.transaction->get(index->tree, encoded_key, mode)).has_value();
 }
 
+Result<bool> is_orphan(StatementContext& context, const ForeignKey& foreign_key,
+                       std::span<const Value> row, ReadMode mode) {
+  return !has_null_column(foreign_key.column_indexes, row) &&
+         !TRY(has_parent_row(context, foreign_key, select_values(row, foreign_key.column_indexes),
+                             mode));
+}
+
 Result<bool> has_child_row(StatementContext& context, ForeignKeyReference constraint,
                            std::string_view row_key, std::span<const Value> key) {
   const TableSchema& table = *constraint.table;

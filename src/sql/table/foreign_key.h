@@ -28,6 +28,10 @@ namespace quorate {
 Result<bool> has_parent_row(StatementContext& context, const ForeignKey& foreign_key,
                             std::span<const Value> key, ReadMode mode);
 
+// Returns whether row, of the referencing table, violates foreign_key.
+Result<bool> is_orphan(StatementContext& context, const ForeignKey& foreign_key,
+                       std::span<const Value> row, ReadMode mode);
+
 // Returns whether the child row with row_key exists and refers to key.
 Result<bool> has_child_row(StatementContext& context, ForeignKeyReference constraint,
                            std::string_view row_key, std::span<const Value> key);

@@ -85,6 +85,19 @@ Result<std::string> read_overflow_value(StatementContext& context, const TableSc
   return bytes;
 }
 
+Result<void> visit_overflow_chunks(std::string_view fields,
+                                   absl::FunctionRef<Result<void>(std::string_view)> visit) {
+  while (!fields.empty()) {
+    const Field field = TRY(read_field(fields));
+    if (!field.is_overflow) continue;
+    const auto reference = TRY(decode<OverflowReference>(field.payload));
+    for (std::size_t offset = 0; offset < reference.size; offset += kChunkBytes) {
+      TRY(visit(make_chunk_key(reference, offset)));
+    }
+  }
+  return {};
+}
+
 Result<void> erase_overflow_value(StatementContext& context, const TableSchema& table,
                                   std::string_view reference) {
   const auto decoded = TRY(decode<OverflowReference>(reference));

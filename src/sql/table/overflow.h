@@ -3,6 +3,8 @@
 // A value that does not fit in its row is stored in TableSchema::overflow_tree, as chunks keyed by
 // a UniqueId and a chunk number. The row keeps a reference: the id and the size of the value.
 
+#include <absl/functional/function_ref.h>
+
 #include <string>
 #include <string_view>
 
@@ -17,6 +19,10 @@ Result<void> move_fields_to_overflow(StatementContext& context, const TableSchem
 
 Result<std::string> read_overflow_value(StatementContext& context, const TableSchema& table,
                                         std::string_view reference);
+
+// Calls visit with the key of each chunk that fields, the value of a stored row, refers to.
+Result<void> visit_overflow_chunks(std::string_view fields,
+                                   absl::FunctionRef<Result<void>(std::string_view)> visit);
 
 Result<void> erase_overflow_value(StatementContext& context, const TableSchema& table,
                                   std::string_view reference);
