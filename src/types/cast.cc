@@ -4,6 +4,7 @@
 
 #include "types/array.h"
 #include "types/conversion.h"
+#include "types/datetime/calendar.h"
 #include "types/typmod.h"
 
 namespace quorate {
@@ -30,6 +31,22 @@ Result<Value> reject_vector_cast(const Call& call) {
   return make_error(ErrorCode::kFeatureNotSupported,
                     "a cast from {} to an array is not supported: the array would start at index 0",
                     format_type({call.signature.argument_types.front()}));
+}
+
+Result<Value> widen_compared_time(const Call& call) {
+  const TypeId source = call.signature.argument_types.front();
+  const bool is_date = get_scalar_type(source) == TypeId::kDate;
+  const bool has_zone = get_scalar_type(call.signature.result_type.id) == TypeId::kTimestampTz;
+  const auto widen_time = [&](const Value& value) -> Result<Value> {
+    std::int64_t timestamp =
+        is_date ? saturate_date_to_timestamp(value.get_integer()) : value.get_integer();
+    if (has_zone && is_finite_timestamp(timestamp)) {
+      timestamp -= call.context.time_zone.get_offset_at_local(timestamp) * kMicrosecondsPerSecond;
+    }
+    return Value::from_integer(timestamp);
+  };
+  return is_array_type(source) ? transform_array(call.arguments.front(), widen_time)
+                               : widen_time(call.arguments.front());
 }
 
 template <LengthOverflow kOverflow>
@@ -120,6 +137,18 @@ std::optional<Cast> find_cast(Type source, Type target, CastContext context) {
 bool can_cast(TypeId source, TypeId target, CastContext context) {
   const std::optional<Conversion> conversion = find_conversion(source, target);
   return conversion && conversion->context <= context;
+}
+
+std::optional<Function> find_comparison_conversion(TypeId source, TypeId target) {
+  if (source == target) return std::nullopt;
+  const TypeId scalar_source = get_scalar_type(source);
+  const TypeId scalar_target = get_scalar_type(target);
+  if ((scalar_source != TypeId::kDate && scalar_source != TypeId::kTimestamp) ||
+      (scalar_target != TypeId::kTimestamp && scalar_target != TypeId::kTimestampTz)) {
+    return std::nullopt;
+  }
+  return make_step(source, {target}, widen_compared_time,
+                   scalar_target == TypeId::kTimestampTz ? Volatility::kStable : Volatility::kImmutable);
 }
 
 Result<Type> select_common_type(std::span<const Type> types, std::string_view construct) {

@@ -33,6 +33,11 @@ struct Cast {
 
 [[nodiscard]] bool can_cast(TypeId source, TypeId target, CastContext context);
 
+// PostgreSQL compares a date, timestamp and timestamptz without a cast. Returns the conversion that
+// has the same effect for such types, or arrays of them: unlike the implicit cast, it gives a value
+// beyond the range of target a position next to that range.
+[[nodiscard]] std::optional<Function> find_comparison_conversion(TypeId source, TypeId target);
+
 // Returns the type to which all of types convert implicitly; text if all are unknown. The typmod
 // is kept only if all types agree on it. construct ("CASE", "UNION") appears in the error.
 Result<Type> select_common_type(std::span<const Type> types, std::string_view construct);

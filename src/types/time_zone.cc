@@ -18,22 +18,104 @@ namespace {
 constexpr std::int32_t kSecondsPerHour = 3600;
 constexpr std::int32_t kMaxOffsetHours = 167;
 
-struct Abbreviation {
-  std::string_view name;
-  double hours_east;
-};
+// The two tables have the abbreviations of PostgreSQL's default set, separated by spaces.
 
-// The common entries of PostgreSQL's default set. An abbreviation is a fixed offset, even where a
-// zone of the same name observes daylight saving time.
-constexpr auto kAbbreviations = std::to_array<Abbreviation>(
-    {{"z", 0},     {"zulu", 0},  {"utc", 0},    {"uct", 0},   {"ut", 0},     {"gmt", 0},
-     {"wet", 0},   {"bst", 1},   {"cet", 1},    {"met", 1},   {"wat", 1},    {"cest", 2},
-     {"mest", 2},  {"eet", 2},   {"ist", 2},    {"sast", 2},  {"eest", 3},   {"eat", 3},
-     {"pkt", 5},   {"hkt", 8},   {"awst", 8},   {"jst", 9},   {"kst", 9},    {"acst", 9.5},
-     {"aest", 10}, {"aedt", 11}, {"nzst", 12},  {"nzdt", 13}, {"ndt", -2.5}, {"nst", -3.5},
-     {"adt", -3},  {"brt", -3},  {"ast", -4},   {"edt", -4},  {"est", -5},   {"cdt", -5},
-     {"cst", -6},  {"mdt", -6},  {"mst", -7},   {"pdt", -7},  {"pst", -8},   {"akdt", -8},
-     {"akst", -9}, {"hst", -10}, {"acdt", 10.5}});
+// By hours east of UTC. The offset is fixed even where a zone of the same name observes daylight
+// saving time.
+constexpr auto kFixedAbbreviations = std::to_array<std::pair<double, const char*>>({
+{-10, "hst taht"},
+{-9.5, "mart"},
+{-9, "akst gamt"},
+{-8, "akdt pst"},
+{-7, "mst pdt"},
+{-6, "cst galt mdt"},
+{-5, "act cdt cot est pet"},
+{-4, "amt ast bot edt"},
+{-3.5, "nft nst"},
+{-3, "adt bra brt clst gft pmst pyst uyt wgt"},
+{-2.5, "ndt"},
+{-2, "brst fnt pmdt uyst wgst"},
+{-1, "azot egt fnst"},
+{0, "azost egst gmt uct ut utc wet z zulu"},
+{1, "bst cet met mez wat wetdst"},
+{2, "bdst cest cetdst eet ist mest mesz metdst sast"},
+{3, "eat eest eetdst fet idt"},
+{3.5, "irt"},
+{4, "msd mut ret sct"},
+{4.5, "aft"},
+{5, "must mvt pkt tft tjt uzt"},
+{5.75, "npt"},
+{6, "almt bdt btt kgst pkst uzst xjt yekst"},
+{6.5, "mmt"},
+{7, "almst cxt ict wast"},
+{8, "awst bnt bort cct hkt myt pht wadt"},
+{8.75, "acwst"},
+{9, "awsst jayt jst kst pwt ulast wdt"},
+{9.5, "acst cast"},
+{10, "aest chut ddut kdt ligt mpt pgt trut yapt"},
+{10.5, "acdt acsst cadt lhst sadt"},
+{11, "aedt aesst pont vut"},
+{12, "fjt gilt mht nzst nzt tvt wakt wft"},
+{12.75, "chast"},
+{13, "fjst nzdt tot"},
+{13.75, "chadt"},
+});
+
+// The meaning of these has changed over time, so they follow the rules of a zone.
+constexpr auto kChangingAbbreviations = std::to_array<std::pair<const char*, const char*>>({
+{"America/Argentina/Buenos_Aires", "arst art"},
+{"America/Asuncion", "pyt"},
+{"America/Caracas", "vet"},
+{"America/Guyana", "gyt"},
+{"America/Santiago", "clt"},
+{"Antarctica/Davis", "davt"},
+{"Antarctica/Mawson", "mawt"},
+{"Asia/Anadyr", "anast anat"},
+{"Asia/Ashgabat", "tmt"},
+{"Asia/Baku", "azst azt"},
+{"Asia/Bishkek", "kgt"},
+{"Asia/Colombo", "lkt"},
+{"Asia/Irkutsk", "irkst irkt"},
+{"Asia/Kamchatka", "petst pett"},
+{"Asia/Krasnoyarsk", "krast krat"},
+{"Asia/Magadan", "magst magt"},
+{"Asia/Novosibirsk", "novst novt"},
+{"Asia/Omsk", "omsst omst"},
+{"Asia/Singapore", "sgt"},
+{"Asia/Tbilisi", "gest get"},
+{"Asia/Ulaanbaatar", "ulat"},
+{"Asia/Vladivostok", "vlast vlat"},
+{"Asia/Yakutsk", "yakst yakt"},
+{"Asia/Yekaterinburg", "yekt"},
+{"Asia/Yerevan", "amst"},
+{"Atlantic/Stanley", "fkst fkt"},
+{"Australia/Lord_Howe", "lhdt"},
+{"Europe/Moscow", "msk"},
+{"Europe/Volgograd", "volt"},
+{"Indian/Chagos", "iot"},
+{"Pacific/Easter", "easst east"},
+{"Pacific/Fakaofo", "tkt"},
+{"Pacific/Kiritimati", "lint"},
+{"Pacific/Kosrae", "kost"},
+{"Pacific/Niue", "nut"},
+{"Pacific/Rarotonga", "ckt"},
+});
+
+// MSK is the only one of them that the zone database still uses. While Moscow has another
+// abbreviation, such as MSD in summer, MSK has this offset.
+constexpr std::int32_t kMoscowStandardOffset = 3 * kSecondsPerHour;
+
+template <typename Meaning, std::size_t kSize>
+absl::flat_hash_map<std::string, Meaning> index_abbreviations(
+    const std::array<std::pair<Meaning, const char*>, kSize>& table) {
+  absl::flat_hash_map<std::string, Meaning> meanings;
+  for (const auto& [meaning, names] : table) {
+    for (const absl::string_view name : absl::StrSplit(names, ' ')) {
+      meanings.emplace(name, meaning);
+    }
+  }
+  return meanings;
+}
 
 // Maps lower-case zone names to their spelling. Only these names reach the file system.
 absl::flat_hash_map<std::string, std::string> read_zone_names() {
@@ -109,13 +191,20 @@ Result<TimeZone> TimeZone::parse(std::string_view name) {
 }
 
 Result<TimeZone> TimeZone::parse_with_abbreviations(std::string_view name) {
-  const auto* abbreviation =
-      std::ranges::find(kAbbreviations, convert_to_lower(name), &Abbreviation::name);
-  if (abbreviation != kAbbreviations.end()) {
-    return from_offset(static_cast<std::int32_t>(abbreviation->hours_east * kSecondsPerHour));
+  static const auto kHours = index_abbreviations(kFixedAbbreviations);
+  static const auto kZoneNames = index_abbreviations(kChangingAbbreviations);
+  const std::string lower_name = convert_to_lower(name);
+  if (const auto hours = kHours.find(lower_name); hours != kHours.end()) {
+    return from_offset(static_cast<std::int32_t>(hours->second * kSecondsPerHour));
   }
-  if (std::optional<TimeZone> zone = find_by_name(name)) return *std::move(zone);
-  return make_unknown_zone_error(name);
+  const auto zone_name = kZoneNames.find(lower_name);
+  std::optional<TimeZone> zone = find_by_name(zone_name != kZoneNames.end() ? zone_name->second : name);
+  if (!zone) return make_unknown_zone_error(name);
+  if (lower_name == "msk") {
+    zone->required_abbreviation_ = "MSK";
+    zone->fixed_offset_ = kMoscowStandardOffset;
+  }
+  return *std::move(zone);
 }
 
 TimeZone TimeZone::from_offset(std::int32_t seconds_east) {
@@ -128,7 +217,7 @@ TimeZone TimeZone::from_offset(std::int32_t seconds_east) {
 }
 
 std::int32_t TimeZone::get_offset_at_utc(std::int64_t timestamp) const {
-  return rules_ ? rules_->At(convert_to_absl_time(timestamp)).offset : fixed_offset_;
+  return get_offset_at(convert_to_absl_time(timestamp));
 }
 
 std::int32_t TimeZone::get_offset_at_local(std::int64_t timestamp) const {
@@ -136,7 +225,15 @@ std::int32_t TimeZone::get_offset_at_local(std::int64_t timestamp) const {
   const absl::Time local = convert_to_absl_time(timestamp);
   const absl::TimeZone::TimeInfo info = rules_->At(absl::ToCivilSecond(local, absl::UTCTimeZone()));
   const absl::Time utc = info.kind == absl::TimeZone::TimeInfo::REPEATED ? info.post : info.pre;
+  if (!required_abbreviation_.empty()) return get_offset_at(utc);
   return static_cast<std::int32_t>(absl::ToInt64Seconds(local - utc));
+}
+
+std::int32_t TimeZone::get_offset_at(absl::Time time) const {
+  if (!rules_) return fixed_offset_;
+  const absl::TimeZone::CivilInfo info = rules_->At(time);
+  return required_abbreviation_.empty() || required_abbreviation_ == info.zone_abbr ? info.offset
+                                                                                    : fixed_offset_;
 }
 
 std::string TimeZone::get_abbreviation(std::int64_t timestamp) const {

@@ -37,10 +37,13 @@ class TimeZone {
 
  private:
   static std::optional<TimeZone> find_by_name(std::string_view name);
+  [[nodiscard]] std::int32_t get_offset_at(absl::Time time) const;
 
   std::string name_ = "UTC";
   // Empty for a fixed offset.
   std::optional<absl::TimeZone> rules_;
+  // If set, rules_ apply only while they have this abbreviation, and otherwise fixed_offset_.
+  std::string_view required_abbreviation_;
   std::int32_t fixed_offset_ = 0;
 };
 

@@ -1,5 +1,7 @@
 #include "types/type.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <array>
 #include <deque>
@@ -65,13 +67,23 @@ constexpr auto kDeclarations = std::to_array<TypeDeclaration>({
 
 constexpr std::array kPreferredTypes = {kBool, kText, kOid, kFloat8, kTimestampTz, kInterval};
 
-constexpr auto kUnsupportedTypeNames = std::to_array<std::string_view>(
-    {"aclitem",  "bit",       "box",       "cid",      "cidr",        "circle",       "daterange",
-     "inet",     "int4range", "int8range", "jsonpath", "line",        "lseg",         "macaddr",
-     "macaddr8", "money",     "numrange",  "path",     "pg_lsn",      "point",        "polygon",
-     "record",   "refcursor", "regconfig", "regoper",  "regoperator", "regprocedure", "regrole",
-     "tid",      "timetz",    "tsquery",   "tsrange",  "tstzrange",   "tsvector",     "varbit",
-     "xid",      "xml"});
+// Separated by spaces.
+constexpr const char* kUnsupportedTypeNames =
+    "aclitem anycompatiblemultirange anycompatiblenonarray anycompatiblerange anymultirange "
+    "anyrange bit box cid cidr circle cstring datemultirange daterange event_trigger fdw_handler "
+    "gtsvector index_am_handler inet int4multirange int4range int8multirange int8range internal "
+    "jsonpath language_handler line lseg macaddr macaddr8 money nummultirange numrange path "
+    "pg_brin_bloom_summary pg_brin_minmax_multi_summary pg_ddl_command pg_dependencies pg_lsn "
+    "pg_mcv_list pg_ndistinct pg_node_tree pg_snapshot point polygon record refcursor "
+    "regcollation regconfig regdictionary regoper regoperator regprocedure regrole "
+    "table_am_handler tid timetz trigger tsm_handler tsmultirange tsquery tsrange tstzmultirange "
+    "tstzrange tsvector txid_snapshot varbit xid xml";
+
+// The name of an array type is that of its element after an underscore.
+bool is_unsupported_type_name(std::string_view name) {
+  static const std::vector<std::string> kNames = absl::StrSplit(kUnsupportedTypeNames, ' ');
+  return std::ranges::count(kNames, name.substr(name.starts_with('_') ? 1 : 0)) != 0;
+}
 
 std::vector<TypeInfo> make_enum_types() {
   std::vector<TypeInfo> types;
@@ -175,7 +187,7 @@ Result<Type> resolve_type(std::string_view name, std::span<const std::int32_t> m
   const auto type = std::ranges::find(types, name, &TypeInfo::name);
   const bool is_polymorphic =
       type != types.end() && type->category == TypeCategory::kPseudo && type->id != kVoid;
-  if (is_polymorphic || std::ranges::count(kUnsupportedTypeNames, name) != 0) {
+  if (is_polymorphic || (type == types.end() && is_unsupported_type_name(name))) {
     return make_error(ErrorCode::kFeatureNotSupported, "type \"{}\" is not supported", name);
   }
   if (type == types.end()) {
@@ -196,6 +208,11 @@ std::string format_type(Type type) {
   if (info.element_type) return format_type({*info.element_type, type.typmod}) + "[]";
   std::string name(info.sql_name);
   return name.insert(std::min(name.find(" with"), name.size()), format_typmod(type));
+}
+
+std::string format_declared_type(Type type) {
+  if (type.typmod >= 0 || get_scalar_type(type.id) != kBpchar) return format_type(type);
+  return type.id == kBpchar ? "bpchar" : "bpchar[]";
 }
 
 }  // namespace quorate

@@ -131,4 +131,7 @@ struct TypeInfo {
 // Returns the SQL spelling, such as "character varying(40)". Every enumerated type is "enum".
 [[nodiscard]] std::string format_type(Type type);
 
+// Like format_type, but always reads back as type: "character" alone would mean character(1).
+[[nodiscard]] std::string format_declared_type(Type type);
+
 }  // namespace quorate

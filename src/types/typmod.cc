@@ -37,9 +37,25 @@ Result<std::int32_t> encode_numeric_typmod(std::span<const std::int32_t> modifie
   return ((precision << 16) | (scale & 0x7FF)) + kTypmodOffset;
 }
 
+// The fields are all, or a range within YEAR TO MONTH or within DAY TO SECOND.
+bool is_valid_field_mask(std::uint32_t fields) {
+  const auto is_range_of = [fields](std::initializer_list<std::uint32_t> bits) {
+    std::uint32_t range = 0;
+    for (const std::uint32_t bit : bits) {
+      range = (fields & bit) != 0 ? range | bit : 0;
+      if (range == fields) return fields != 0;
+    }
+    return false;
+  };
+  return fields == kAllIntervalFields || is_range_of({kIntervalYearBit, kIntervalMonthBit}) ||
+         is_range_of({kIntervalDayBit, kIntervalHourBit, kIntervalMinuteBit, kIntervalSecondBit});
+}
+
 Result<std::int32_t> encode_interval_typmod(std::span<const std::int32_t> modifiers) {
-  const auto fields =
-      TRY(check_modifier("interval field mask", modifiers[0], 1, kAllIntervalFields));
+  const std::int32_t fields = modifiers[0];
+  if (!is_valid_field_mask(fields)) {
+    return make_error(ErrorCode::kInvalidParameterValue, "invalid INTERVAL type modifier {}", fields);
+  }
   if (modifiers.size() > 1) return (fields << 16) | TRY(encode_fraction_digits(modifiers[1]));
   return fields == kAllIntervalFields ? kNoTypmod : (fields << 16) | kUnspecifiedIntervalPrecision;
 }
@@ -146,8 +162,16 @@ std::string format_typmod(Type type) {
   switch (type.id) {
     case TypeId::kBpchar:
     case TypeId::kVarchar:
-      return fmt::format("({})", type.typmod - kTypmodOffset);
+      return type.typmod > kTypmodOffset ? fmt::format("({})", type.typmod - kTypmodOffset) : "";
+    case TypeId::kBool:
+    case TypeId::kInt2:
+    case TypeId::kInt4:
+    case TypeId::kInt8:
+    case TypeId::kFloat4:
+    case TypeId::kFloat8:
+      return "";
     case TypeId::kNumeric: {
+      if (type.typmod < kTypmodOffset) return "";
       const auto [precision, scale] = decode_numeric_typmod(type.typmod);
       return fmt::format("({},{})", precision, scale);
     }

@@ -236,7 +236,7 @@ TEST_F(FunctionTest, EveryOverloadOfAKnownNameIsRegistered) {
   for (const TypeInfo& type : get_all_types()) {
     known_oids.push_back(get_oid(type.id));
   }
-  // Comparisons among date and time types go through implicit casts, with the same results.
+  // Comparisons among date and time types go through find_comparison_conversion.
   const PostgresResult overloads = connection_.execute(fmt::format(R"(
       SELECT name, array_to_string(types, ' '), types::regtype[] FROM (
         SELECT proname AS name, proargtypes::oid[] AS types FROM pg_proc
@@ -352,6 +352,38 @@ TEST_F(FunctionTest, RegexGroupsMatchPostgresOrAreUnsupported) {
                    describe_outcome(std::move(outcome)));
   }
   EXPECT_GT(compared_count, kCallCount / 2);
+}
+
+TEST_F(FunctionTest, EveryShortLikePatternMatchesPostgres) {
+  Texts patterns = {""};
+  for (std::size_t index = 0; patterns[index].size() < 5; ++index) {
+    for (const char character : {'a', '%', '_', '\\'}) {
+      patterns.push_back(patterns[index] + character);
+    }
+  }
+  for (const std::string& pattern : patterns) {
+    for (const char* text : {"", "a", "ba", "a\\a"}) {
+      const std::vector<Literal> operands = {{{kText}, text}, {{kText}, pattern}};
+      expect_outcome(format_call("~~", CallSyntax::kOperator, operands),
+                     describe_outcome(evaluate_call("~~", CallSyntax::kOperator, operands)));
+    }
+  }
+}
+
+TEST_F(FunctionTest, EveryZoneAbbreviationMatchesPostgres) {
+  const PostgresResult abbreviations = connection_.execute("SELECT abbrev FROM pg_timezone_abbrevs");
+  ASSERT_GT(abbreviations.rows.size(), 150U);
+  for (const PostgresResult::Row& row : abbreviations.rows) {
+    for (const char* time : {"1900-01-01 12:00", "1991-12-01 12:00", "2005-07-01 12:00", "2012-07-01 12:00",
+                             "2014-10-26 01:30", "2031-05-06 12:00"}) {
+      for (const auto& [type, text] : {std::pair(kTimestamp, std::string(time)),
+                                       std::pair(kTimestampTz, fmt::format("{} {}", time, *row[0]))}) {
+        const std::vector<Literal> arguments = {{{kText}, row[0]}, {{type}, text}};
+        expect_outcome(format_call("timezone", CallSyntax::kFunction, arguments),
+                       describe_outcome(evaluate_call("timezone", CallSyntax::kFunction, arguments)));
+      }
+    }
+  }
 }
 
 TEST_F(FunctionTest, SimilarToMatchesPostgres) {

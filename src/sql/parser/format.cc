@@ -72,10 +72,7 @@ class NodeFormatter {
                          cast.type.is_array ? "[]" : "");
     }
     const Type type = TRY(resolve_type(cast.type.name, cast.type.modifiers, cast.type.is_array));
-    // Without a length, the SQL spelling of bpchar would mean char(1).
-    const bool is_unbounded_bpchar = cast.type.name == "bpchar" && type.typmod == kNoTypmod;
-    if (!is_unbounded_bpchar) return fmt::format("{}::{}", operands_[0], format_type(type));
-    return fmt::format("{}::bpchar{}", operands_[0], cast.type.is_array ? "[]" : "");
+    return fmt::format("{}::{}", operands_[0], format_declared_type(type));
   }
 
   Result<std::string> operator()(ast::Case syntax) const {

@@ -1,5 +1,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <initializer_list>
@@ -36,15 +37,35 @@ Result<Value> evaluate_format_type(StatementContext& context, Arguments argument
   const ObjectId oid = get_object_id(arguments[0]);
   const std::optional<TypeId> type = context.catalog->find_type_by_oid(oid);
   if (!type) return make_value(oid == 0 ? "-" : "???");
-  const auto typmod = arguments[1].is_null() ? kNoTypmod : arguments[1].get_integer();
-  return make_value(format_type(*context.catalog, {*type, static_cast<std::int32_t>(typmod)}));
+  if (arguments[1].is_null()) {
+    return make_value(format_value(kRegtype, arguments[0], context.evaluation));
+  }
+  const auto typmod = static_cast<std::int32_t>(arguments[1].get_integer());
+  return make_value(format_type(*context.catalog, {*type, typmod}));
+}
+
+// Tables and views are found without listing the catalog, which catalog queries would do per row.
+bool is_table_or_view(const StatementContext& context, const Value& id) {
+  return context.catalog->find_object<TableSchema>(get_object_id(id)) != nullptr ||
+         context.catalog->find_object<ViewSchema>(get_object_id(id)) != nullptr;
+}
+
+bool is_relation(const StatementContext& context, const Value& id) {
+  return is_table_or_view(context, id) || find_entry(list_relations(context), id);
 }
 
 Result<Value> evaluate_table_is_visible(StatementContext& context, Arguments arguments) {
-  const ObjectId id = get_object_id(arguments[0]);
-  if (context.catalog->get_objects().contains(id)) return make_value(true);
+  if (is_table_or_view(context, arguments[0])) return make_value(true);
   const std::optional<RelationEntry> relation = find_entry(list_relations(context), arguments[0]);
   return relation ? make_value(relation->namespace_name != kInformationSchema) : Value();
+}
+
+Result<Value> evaluate_collation_is_visible(StatementContext& context, Arguments arguments) {
+  return find_entry(list_collations(context), arguments[0]) ? make_value(true) : Value();
+}
+
+Result<Value> evaluate_relation_is_publishable(StatementContext& context, Arguments arguments) {
+  return is_relation(context, arguments[0]) ? make_value(false) : Value();
 }
 
 Result<Value> evaluate_type_is_visible(StatementContext& context, Arguments arguments) {
@@ -82,6 +103,11 @@ Result<Value> evaluate_get_viewdef(StatementContext& context, Arguments argument
   return view == nullptr ? Value() : make_value(view->sql + ";");
 }
 
+Result<Value> evaluate_get_named_viewdef(StatementContext& context, Arguments arguments) {
+  return evaluate_get_viewdef(
+      context, std::array{TRY(parse_text({kRegclass}, arguments[0].get_string(), context.evaluation))});
+}
+
 Value find_comment(const StatementContext& context, const Value& relation_id,
                    std::int64_t attribute_number) {
   for (const CommentEntry& entry : list_comments(context)) {
@@ -107,8 +133,8 @@ Result<Value> evaluate_get_serial_sequence(StatementContext& context, Arguments 
   const ObjectId table_id =
       get_object_id(TRY(parse_text({kRegclass}, arguments[0].get_string(), context.evaluation)));
   const std::string_view column_name = arguments[1].get_string();
-  const auto* table = context.catalog->find_object<TableSchema>(table_id);
-  if (table != nullptr && !table->find_column(column_name)) {
+  const auto table = find_entry(list_relations(context), Value::from_integer(table_id));
+  if (table && std::ranges::count(table->columns, column_name, &ColumnSchema::name) == 0) {
     return make_error(ErrorCode::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)",
                       column_name, table->name);
   }
@@ -121,7 +147,11 @@ Result<Value> evaluate_get_serial_sequence(StatementContext& context, Arguments 
 }
 
 Result<Value> evaluate_encoding_to_char(StatementContext& /*context*/, Arguments arguments) {
-  return make_value(arguments[0].get_integer() == kUtf8EncodingId ? "UTF8" : "");
+  constexpr std::int64_t kPostgresEncodingCount = 42;
+  const std::int64_t id = arguments[0].get_integer();
+  if (id == kUtf8EncodingId) return make_value("UTF8");
+  if (id < 0 || id >= kPostgresEncodingCount) return make_value("");
+  return make_error(ErrorCode::kFeatureNotSupported, "encoding {} is not supported", id);
 }
 
 Result<Value> evaluate_get_userbyid(StatementContext& context, Arguments arguments) {
@@ -130,26 +160,42 @@ Result<Value> evaluate_get_userbyid(StatementContext& context, Arguments argumen
                          : fmt::format("unknown (OID={})", arguments[0].get_integer()));
 }
 
-Result<ObjectId> resolve_role_id(const StatementContext& context, std::string_view name) {
+// Returns nullopt for PUBLIC.
+Result<std::optional<ObjectId>> resolve_role_id(const StatementContext& context, std::string_view name) {
+  if (name == kPublicRoleName) return std::nullopt;
+  if (name == context.user_name) return context.role_id;
   if (name == context.superuser_name) return kSuperuserId;
   if (const RoleSchema* role = context.catalog->find_role(name)) return role->id;
   return make_error(ErrorCode::kUndefinedObject, R"(role "{}" does not exist)", name);
 }
 
+// Returns nullopt for a privilege that cannot be granted, and that only superusers have.
+Result<std::optional<Privilege>> resolve_table_privilege(absl::string_view text) {
+  const bool has_grant_option = absl::ConsumeSuffix(&text, " with grant option");
+  if (text == "references" || text == "trigger") return std::nullopt;
+  const std::string name(text);
+  const Result<Privilege> privilege = resolve_privilege(name);
+  if (!privilege || *privilege == Privilege::kUsage) {
+    return make_error(ErrorCode::kInvalidParameterValue, R"(unrecognized privilege type "{}")", name);
+  }
+  return has_grant_option ? std::nullopt : std::optional(*privilege);
+}
+
 // The arguments are an optional role, a relation, and a list of privileges of which one suffices.
 Result<Value> evaluate_has_table_privilege(StatementContext& context, Arguments arguments) {
-  const ObjectId role_id = arguments.size() == 3
-                               ? TRY(resolve_role_id(context, arguments[0].get_string()))
-                               : context.role_id;
-  const ObjectId relation_id = get_object_id(arguments.last(2)[0]);
+  std::optional<ObjectId> role_id = context.role_id;
+  if (arguments.size() == 3) role_id = TRY(resolve_role_id(context, arguments[0].get_string()));
+  const Catalog& catalog = *context.catalog;
+  const Value& relation_id = arguments.last(2)[0];
   const std::string names = absl::AsciiStrToLower(std::string(arguments.back().get_string()));
-  bool has_any = false;
+  bool has_any = role_id && is_superuser(catalog, *role_id);
   for (const absl::string_view name : absl::StrSplit(names, ',')) {
-    const Privilege privilege =
-        TRY(resolve_privilege(std::string(absl::StripAsciiWhitespace(name))));
-    has_any = has_any || has_privilege(*context.catalog, role_id, {relation_id, privilege});
+    const auto privilege = TRY(resolve_table_privilege(absl::StripAsciiWhitespace(name)));
+    if (!privilege) continue;
+    const Grant grant{get_object_id(relation_id), *privilege};
+    has_any |= role_id ? has_privilege(catalog, *role_id, grant) : is_granted_to_public(catalog, grant);
   }
-  return make_value(has_any);
+  return is_relation(context, relation_id) ? make_value(has_any) : Value();
 }
 
 Result<Value> return_first_argument(StatementContext& /*context*/, Arguments arguments) {
@@ -158,11 +204,6 @@ Result<Value> return_first_argument(StatementContext& /*context*/, Arguments arg
 
 Result<Value> return_null(StatementContext& /*context*/, Arguments /*arguments*/) {
   return Value();
-}
-
-template <bool kValue>
-Result<Value> return_boolean(StatementContext& /*context*/, Arguments /*arguments*/) {
-  return make_value(kValue);
 }
 
 void add_overloads(SystemObjects& objects, const std::string& name,
@@ -186,7 +227,7 @@ void add_catalog_functions(SystemObjects& objects) {
                         .is_strict = false,
                         .evaluate = evaluate_format_type});
   add_overloads(objects, "pg_table_is_visible", {{kOid}}, kBool, evaluate_table_is_visible);
-  add_overloads(objects, "pg_collation_is_visible", {{kOid}}, kBool, return_boolean<true>);
+  add_overloads(objects, "pg_collation_is_visible", {{kOid}}, kBool, evaluate_collation_is_visible);
   add_overloads(objects, "to_regtype", {{kText}}, kRegtype, evaluate_to_regtype);
   add_overloads(objects, "pg_type_is_visible", {{kOid}}, kBool, evaluate_type_is_visible);
   add_overloads(objects, "pg_get_indexdef", {{kOid}, {kOid, kInt4, kBool}}, kText,
@@ -194,6 +235,7 @@ void add_catalog_functions(SystemObjects& objects) {
   add_overloads(objects, "pg_get_constraintdef", {{kOid}, {kOid, kBool}}, kText,
                 evaluate_get_constraintdef);
   add_overloads(objects, "pg_get_viewdef", {{kOid}, {kOid, kBool}}, kText, evaluate_get_viewdef);
+  add_overloads(objects, "pg_get_viewdef", {{kText}, {kText, kBool}}, kText, evaluate_get_named_viewdef);
   add_overloads(objects, "pg_get_serial_sequence", {{kText, kText}}, kText,
                 evaluate_get_serial_sequence);
   add_overloads(objects, "pg_encoding_to_char", {{kInt4}}, kName, evaluate_encoding_to_char);
@@ -210,7 +252,7 @@ void add_catalog_functions(SystemObjects& objects) {
   // There are no triggers, statistics objects or publications.
   add_overloads(objects, "pg_get_triggerdef", {{kOid}, {kOid, kBool}}, kText, return_null);
   add_overloads(objects, "pg_get_statisticsobjdef_columns", {{kOid}}, kText, return_null);
-  add_overloads(objects, "pg_relation_is_publishable", {{kRegclass}}, kBool, return_boolean<false>);
+  add_overloads(objects, "pg_relation_is_publishable", {{kRegclass}}, kBool, evaluate_relation_is_publishable);
   // Sizes are not tracked. NULL leaves that column of psql's \dt+ blank.
   add_overloads(objects, "pg_table_size", {{kRegclass}}, kInt8, return_null);
 }

@@ -71,6 +71,10 @@ ConstraintEntry describe_foreign_key(const Catalog& catalog, const TableSchema& 
 
 }  // namespace
 
+std::vector<NamedObject> list_collations(const StatementContext& /*context*/) {
+  return {{kDefaultCollationId, "default"}, {950, "C"}, {951, "POSIX"}};
+}
+
 std::vector<NamespaceEntry> list_namespaces(const StatementContext& /*context*/) {
   return {kNamespaces.begin(), kNamespaces.end()};
 }

@@ -22,10 +22,11 @@ inline constexpr ObjectId kBtreeAccessMethodId = 403;
 inline constexpr ObjectId kDefaultCollationId = 100;
 inline constexpr std::int32_t kUtf8EncodingId = 6;
 
-struct NamespaceEntry {
+struct NamedObject {
   ObjectId id;
   std::string_view name;
 };
+using NamespaceEntry = NamedObject;
 
 // Each value is the pg_class.relkind code.
 enum class RelationKind : char { kTable = 'r', kIndex = 'i', kSequence = 'S', kView = 'v' };
@@ -92,6 +93,7 @@ struct OwnedSequenceEntry {
 };
 
 std::vector<NamespaceEntry> list_namespaces(const StatementContext& context);
+std::vector<NamedObject> list_collations(const StatementContext& context);
 // Includes the virtual tables.
 std::vector<RelationEntry> list_relations(const StatementContext& context);
 std::vector<ColumnEntry> list_columns(const StatementContext& context);

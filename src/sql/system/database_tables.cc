@@ -13,11 +13,6 @@ using enum TypeId;
 constexpr std::nullopt_t kNull = std::nullopt;
 constexpr ObjectId kDatabaseId = 1;
 
-struct NamedObject {
-  ObjectId id;
-  std::string_view name;
-};
-
 std::vector<TypeInfo> list_types(const StatementContext& context) {
   std::vector<TypeInfo> types(get_all_types().begin(), get_all_types().end());
   for (const EnumSchema* schema : list_schemas<EnumSchema>(context)) {
@@ -143,10 +138,6 @@ void add_pg_am(SystemObjects& objects) {
                                   {"amtype", kChar, [](NamedObject item) {
                                      return item.id == kHeapAccessMethodId ? 't' : 'i';
                                    }}});
-}
-
-std::vector<NamedObject> list_collations(const StatementContext& /*context*/) {
-  return {{kDefaultCollationId, "default"}, {950, "C"}, {951, "POSIX"}};
 }
 
 void add_pg_collation(SystemObjects& objects) {

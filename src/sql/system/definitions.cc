@@ -33,7 +33,7 @@ std::string format_action(std::string_view event, ReferentialAction action) {
 
 std::string format_type(const Catalog& catalog, Type type) {
   const EnumSchema* schema = catalog.find_enum(get_scalar_type(type.id));
-  if (schema == nullptr) return format_type(type);
+  if (schema == nullptr) return format_declared_type(type);
   return quote_identifier(schema->name) + (is_array_type(type.id) ? "[]" : "");
 }
 

@@ -25,7 +25,7 @@ struct ReferentialActionName {
 
 [[nodiscard]] ReferentialActionName get_action_name(ReferentialAction action);
 
-// Like format_type(type), but with the name of an enumerated type.
+// Like format_declared_type, but with the name of an enumerated type.
 [[nodiscard]] std::string format_type(const Catalog& catalog, Type type);
 
 }  // namespace quorate

@@ -50,13 +50,16 @@ bool is_superuser(const Catalog& catalog, ObjectId role_id) {
   return role != nullptr && role->is_superuser;
 }
 
+bool is_granted_to_public(const Catalog& catalog, Grant grant) {
+  if (grant.relation_id < kFirstUserObjectId) return grant.privilege == Privilege::kSelect;
+  return has_grant(catalog.find_role(kPublicRoleName), grant);
+}
+
 bool has_privilege(const Catalog& catalog, ObjectId role_id, Grant grant) {
   if (is_superuser(catalog, role_id)) return true;
-  if (grant.relation_id < kFirstUserObjectId) return grant.privilege == Privilege::kSelect;
   // The open sessions of a dropped role lose even the privileges of PUBLIC.
   const auto* role = catalog.find_object<RoleSchema>(role_id);
-  return role != nullptr &&
-         (has_grant(role, grant) || has_grant(catalog.find_role(kPublicRoleName), grant));
+  return role != nullptr && (has_grant(role, grant) || is_granted_to_public(catalog, grant));
 }
 
 Result<void> check_privilege(const StatementContext& context, Grant grant) {

@@ -15,6 +15,7 @@
 namespace quorate {
 
 [[nodiscard]] bool is_superuser(const Catalog& catalog, ObjectId role_id);
+[[nodiscard]] bool is_granted_to_public(const Catalog& catalog, Grant grant);
 
 [[nodiscard]] bool has_privilege(const Catalog& catalog, ObjectId role_id, Grant grant);
 

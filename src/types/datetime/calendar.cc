@@ -77,8 +77,15 @@ Result<Interval> check_interval(__int128 months, __int128 days, __int128 microse
 }
 
 Result<std::int64_t> convert_date_to_timestamp(std::int64_t date) {
+  const std::int64_t timestamp = saturate_date_to_timestamp(date);
+  return is_finite_date(date) ? check_timestamp(timestamp) : timestamp;
+}
+
+std::int64_t saturate_date_to_timestamp(std::int64_t date) {
   if (!is_finite_date(date)) return date > 0 ? kInfinityTimestamp : kMinusInfinityTimestamp;
-  return check_timestamp(__int128{date} * kMicrosecondsPerDay);
+  // One day after the last timestamp. That leaves seven days of 64 bits for the offset of a zone.
+  constexpr std::int64_t kSaturationDate = get_date_of(kInfinityTimestamp) - 7;
+  return (date + 1 < kSaturationDate ? date : kSaturationDate) * kMicrosecondsPerDay;
 }
 
 std::int64_t convert_timestamp_to_date(std::int64_t timestamp) {

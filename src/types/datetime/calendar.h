@@ -88,6 +88,8 @@ Result<Interval> check_interval(__int128 months, __int128 days, __int128 microse
 
 // These conversions preserve the infinities.
 Result<std::int64_t> convert_date_to_timestamp(std::int64_t date);
+// For a date beyond the last timestamp, the result is finite but after it in every real zone.
+[[nodiscard]] std::int64_t saturate_date_to_timestamp(std::int64_t date);
 [[nodiscard]] std::int64_t convert_timestamp_to_date(std::int64_t timestamp);
 Result<std::int64_t> convert_utc_to_local(std::int64_t timestamp, const TimeZone& zone);
 Result<std::int64_t> convert_local_to_utc(std::int64_t timestamp, const TimeZone& zone);

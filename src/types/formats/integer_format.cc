@@ -1,5 +1,8 @@
 #include "types/formats/integer_format.h"
 
+#include <absl/strings/ascii.h>
+#include <re2/re2.h>
+
 #include <algorithm>
 #include <array>
 #include <charconv>
@@ -13,12 +16,18 @@ namespace quorate {
 namespace {
 
 constexpr auto kTypeAliases = std::to_array<std::pair<std::string_view, std::string_view>>(
-    {{"int", "int4"}, {"decimal", "numeric"}, {"float", "float8"}, {"char", "bpchar"}});
+    {{"int", "int4"}, {"decimal", "numeric"}, {"float", "float8"}, {"char", "bpchar"}, {"dec", "numeric"}, {"char varying", "varchar"}});
 
 Result<std::int64_t> parse_type_name(std::string_view text) {
+  // A regtype has neither modifiers nor array bounds.
+  static const RE2 kArraySuffix(R"((\s*\[\s*\d*\s*\])+$|\s+array$)");
+  static const RE2 kModifiers(R"(\([\d\s,-]+\))");
+  static const RE2 kSinglePrecisionFloat(R"(float\s*\(\s*(1?\d|2[0-4])\s*\))");
   std::string name = convert_to_lower(trim_whitespace(text));
-  const bool is_array = name.ends_with("[]");
-  if (is_array) name.resize(name.size() - 2);
+  const bool is_array = RE2::Replace(&name, kArraySuffix, "");
+  if (RE2::FullMatch(name, kSinglePrecisionFloat)) name = "float4";
+  RE2::Replace(&name, kModifiers, " ");
+  absl::RemoveExtraAsciiWhitespace(&name);
   if (name.starts_with("pg_catalog.")) name.erase(0, name.find('.') + 1);
   for (const auto& [alias, catalog_name] : kTypeAliases) {
     if (name == alias) name = catalog_name;

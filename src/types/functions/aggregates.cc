@@ -9,7 +9,7 @@
 #include "types/functions/registry.h"
 #include "types/integer_range.h"
 #include "types/json/json_format.h"
-#include "types/numeric/numeric.h"
+#include "types/numeric/exact_sum.h"
 
 namespace quorate {
 namespace {
@@ -111,33 +111,21 @@ class IntegerSum final : public StrictAccumulator<IntegerSum<kTotal>> {
   __int128 sum_ = 0;
 };
 
-// The values of a column usually have one scale, and then only their coefficients are added.
 template <bool kIsAverage>
 class NumericSum final : public StrictAccumulator<NumericSum<kIsAverage>> {
  public:
   Result<void> add_value(const Value& value, const Call& /*call*/) {
-    if (value.is_small_decimal()) {
-      const auto [coefficient, scale] = value.get_small_decimal();
-      if (this->get_value_count() == 1) scale_ = scale;
-      if (scale == scale_) {
-        coefficient_sum_ += coefficient;
-        return {};
-      }
-    }
-    other_sum_ = TRY(add_numerics(other_sum_, value));
+    sum_.add_value(value);
     return {};
   }
 
   [[nodiscard]] Result<Value> compute_from_values() const {
-    const Value sum = TRY(add_numerics(other_sum_, make_numeric(coefficient_sum_, scale_)));
+    const Value sum = TRY(sum_.compute_sum());
     return kIsAverage ? divide_numeric_sum(sum, this->get_value_count()) : sum;
   }
 
  private:
-  std::int32_t scale_ = 0;
-  // Of the values that are a SmallDecimal with scale_.
-  __int128 coefficient_sum_ = 0;
-  Value other_sum_ = Value::from_small_decimal({});
+  ExactSum sum_;
 };
 
 class StringAggregate final : public StrictAccumulator<StringAggregate> {

@@ -76,6 +76,27 @@ Result<Value> convert_to_json(const Value& value, const Call& call) {
   return make_json_value(call.signature.result_type.id, text);
 }
 
+// With has_line_feeds, starts a line for each member or element of the outermost container.
+Result<Value> convert_to_multiline_json(const Value& value, bool has_line_feeds, const Call& call) {
+  Value json = TRY(convert_to_json(value, call));
+  if (!has_line_feeds) return json;
+  std::string text;
+  int depth = 0;
+  bool is_in_string = false;
+  bool is_escaped = false;
+  for (const char character : json.get_string()) {
+    text += character;
+    if (std::exchange(is_escaped, false)) continue;
+    is_escaped = character == '\\';
+    if (character == '"') is_in_string = !is_in_string;
+    if (is_in_string) continue;
+    if (character == '{' || character == '[') ++depth;
+    if (character == '}' || character == ']') --depth;
+    if (character == ',' && depth == 1) text += "\n ";
+  }
+  return make_json_value(kJson, text);
+}
+
 // A compact container has no space around its separators.
 template <bool kIsObject, bool kIsCompact = false>
 Result<Value> build_container(const Call& call) {
@@ -137,6 +158,10 @@ void register_json_functions(Registry& registry) {
   // Not in PostgreSQL: row_to_json, given the names and values of the row's columns.
   registry.add_function("_members_to_json", {kAny}, kJson, adapt<build_container<true, true>>(),
                         kVariadic);
+  // Not in PostgreSQL: row_to_json, given the result of _members_to_json.
+  registry.add_function("_row_to_json", {kJson}, kJson, adapt<convert_to_json>());
+  registry.add_function("_row_to_json", {kJson, kBool}, kJson, adapt<convert_to_multiline_json>());
+  registry.add_function("array_to_json", {kAnyArray, kBool}, kJson, adapt<convert_to_multiline_json>(), kStableFunction);
   registry.add_function("array_to_json", {kAnyArray}, kJson, adapt<convert_to_json>(),
                         kStableFunction);
 }

@@ -22,6 +22,10 @@ void skip_to_literal(TextScanner& text, char first_byte) {
   }
 }
 
+Failure make_final_escape_error() {
+  return make_error(ErrorCode::kInvalidEscapeSequence, "LIKE pattern must not end with escape character");
+}
+
 // Only the latest % needs backtracking: it can match whatever an earlier one would have.
 Result<bool> match_like(std::string_view text, std::string_view pattern) {
   struct Position {
@@ -44,14 +48,18 @@ Result<bool> match_like(std::string_view text, std::string_view pattern) {
     } else if (current.pattern.consume_character('_')) {
       skip_character(current.text);
     } else if (current.pattern.consume_character('\\') && current.pattern.is_at_end()) {
-      return make_error(ErrorCode::kInvalidEscapeSequence,
-                        "LIKE pattern must not end with escape character");
+      return make_final_escape_error();
     } else if (current.pattern.take_bytes(1) != current.text.take_bytes(1)) {
       if (!after_wildcard) return false;
       skip_character(after_wildcard->text);
       skip_to_literal(after_wildcard->text, after_wildcard->pattern.peek_character());
       current = *after_wildcard;
     }
+  }
+  // PostgreSQL looks for the next literal after a %, even if no text is left for it.
+  const std::string_view rest = after_wildcard ? after_wildcard->pattern.get_remainder() : "";
+  if (rest.ends_with('\\') && rest.find_first_not_of("%_") == rest.size() - 1) {
+    return make_final_escape_error();
   }
   return current.pattern.get_remainder().find_first_not_of('%') == std::string_view::npos;
 }

@@ -3,8 +3,7 @@
 #include "types/functions/accumulator.h"
 #include "types/functions/float_arithmetic.h"
 #include "types/functions/registry.h"
-#include "types/numeric/numeric.h"
-#include "types/numeric/numeric_math.h"
+#include "types/numeric/exact_sum.h"
 
 namespace quorate {
 namespace {
@@ -56,8 +55,8 @@ class ExactVariance final : public StrictAccumulator<ExactVariance<kStatistic>> 
     const Value number = call.signature.argument_types.front() == kNumeric
                              ? value
                              : make_numeric(value.get_integer());
-    sum_ = TRY(add_numerics(sum_, number));
-    sum_of_squares_ = TRY(add_numerics(sum_of_squares_, TRY(multiply_numerics(number, number))));
+    sum_.add_value(number);
+    sum_of_squares_.add_square(number);
     return {};
   }
 
@@ -65,19 +64,19 @@ class ExactVariance final : public StrictAccumulator<ExactVariance<kStatistic>> 
     const __int128 count = this->get_value_count();
     const __int128 divisor = count * (count - (kStatistic.is_sample ? 1 : 0));
     if (divisor == 0) return Value();
-    if (!is_finite_numeric(sum_)) return make_special_numeric(NumericClass::kNan);
-    const Value dividend =
-        TRY(subtract_numerics(TRY(multiply_numerics(make_numeric(count), sum_of_squares_)),
-                              TRY(multiply_numerics(sum_, sum_))));
-    if (get_numeric_sign(dividend) <= 0) return make_numeric(0);
-    Value variance = TRY(divide_numerics(dividend, make_numeric(divisor)));
-    if (!kStatistic.is_standard_deviation) return variance;
-    return compute_numeric_sqrt_at_scale(variance, get_numeric_scale(variance));
+    if (!sum_.is_finite()) return make_special_numeric(NumericClass::kNan);
+    const BigDecimal sum = sum_.compute_finite_sum();
+    const BigDecimal dividend =
+        add_decimals(multiply_decimals({this->get_value_count()}, sum_of_squares_.compute_finite_sum()),
+                     multiply_decimals({-sum.coefficient, sum.scale}, sum));
+    if (dividend.coefficient <= 0) return make_numeric(0);
+    const BigDecimal variance = compute_quotient(dividend, unpack_decimal(make_numeric(divisor)));
+    return pack_decimal(kStatistic.is_standard_deviation ? compute_square_root(variance, variance.scale) : variance);
   }
 
  private:
-  Value sum_ = make_numeric(0);
-  Value sum_of_squares_ = make_numeric(0);
+  ExactSum sum_;
+  ExactSum sum_of_squares_;
 };
 
 template <Statistic kStatistic>

@@ -43,7 +43,6 @@ void add_function_overloads(OverloadTable<Function>& functions) {
   }
   functions.add_unsupported_overload("array_position",
                                      {kAnyCompatibleArray, kAnyCompatible, kInt4});
-  functions.add_unsupported_overload("array_to_json", {kAnyArray, kBool});
   functions.add_unsupported_overload("enum_range", {kAnyEnum, kAnyEnum});
   for (const TypeId type : {kTime, kTimestamp, kTimestampTz}) {
     functions.add_unsupported_overload("overlaps", {type, kInterval, type, kInterval});

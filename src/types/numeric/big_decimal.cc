@@ -93,6 +93,27 @@ BigDecimal rescale_decimal(const BigDecimal& decimal, int scale, RoundingMode mo
           scale};
 }
 
+BigDecimal add_decimals(const BigDecimal& left, const BigDecimal& right) {
+  const int scale = std::max(left.scale, right.scale);
+  return {rescale_decimal(left, scale, RoundingMode::kTowardZero).coefficient +
+              rescale_decimal(right, scale, RoundingMode::kTowardZero).coefficient,
+          scale};
+}
+
+BigDecimal multiply_decimals(const BigDecimal& left, const BigDecimal& right) {
+  return {left.coefficient * right.coefficient, left.scale + right.scale};
+}
+
+BigDecimal compute_quotient(const BigDecimal& dividend, const BigDecimal& divisor) {
+  return divide_decimals(dividend, divisor, select_division_scale(dividend, divisor),
+                                      RoundingMode::kHalfAwayFromZero);
+}
+
+BigDecimal compute_square_root(const BigDecimal& decimal, int scale) {
+  const BigDecimal square = rescale_decimal(decimal, 2 * (scale + 1), RoundingMode::kTowardZero);
+  return rescale_decimal({sqrt(square.coefficient), scale + 1}, scale, RoundingMode::kHalfAwayFromZero);
+}
+
 BigDecimal divide_decimals(const BigDecimal& dividend, const BigDecimal& divisor, int scale,
                            RoundingMode mode) {
   const int shift = scale - dividend.scale + divisor.scale;

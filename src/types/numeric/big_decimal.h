@@ -34,6 +34,16 @@ Result<Value> pack_decimal(BigDecimal decimal);
 
 [[nodiscard]] BigDecimal rescale_decimal(const BigDecimal& decimal, int scale, RoundingMode mode);
 
+// Exact, and not subject to the limits of numeric.
+[[nodiscard]] BigDecimal add_decimals(const BigDecimal& left, const BigDecimal& right);
+[[nodiscard]] BigDecimal multiply_decimals(const BigDecimal& left, const BigDecimal& right);
+
+// Divides at the scale that PostgreSQL selects. Requires a non-zero divisor.
+[[nodiscard]] BigDecimal compute_quotient(const BigDecimal& dividend, const BigDecimal& divisor);
+
+// Requires a non-negative decimal.
+[[nodiscard]] BigDecimal compute_square_root(const BigDecimal& decimal, int scale);
+
 // Requires a non-zero divisor.
 [[nodiscard]] BigDecimal divide_decimals(const BigDecimal& dividend, const BigDecimal& divisor,
                                          int scale, RoundingMode mode);

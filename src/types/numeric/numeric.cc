@@ -152,8 +152,7 @@ Result<Value> add_numerics(const Value& left, const Value& right) {
   if (!are_finite(left, right)) {
     return expand_special_result(reduce_to_sign(left) + reduce_to_sign(right));
   }
-  const auto pair = align_big(left, right);
-  return pack_decimal({pair.left + pair.right, pair.scale});
+  return pack_decimal(add_decimals(unpack_decimal(left), unpack_decimal(right)));
 }
 
 Result<Value> subtract_numerics(const Value& left, const Value& right) {
@@ -170,8 +169,7 @@ Result<Value> multiply_numerics(const Value& left, const Value& right) {
   if (!are_finite(left, right)) {
     return expand_special_result(reduce_to_sign(left) * reduce_to_sign(right));
   }
-  const BigDecimal product{unpack_decimal(left).coefficient * unpack_decimal(right).coefficient,
-                           scale};
+  const BigDecimal product = multiply_decimals(unpack_decimal(left), unpack_decimal(right));
   return pack_decimal(
       rescale_decimal(product, std::min(scale, kMaxNumericScale), RoundingMode::kHalfAwayFromZero));
 }
@@ -181,10 +179,7 @@ Result<Value> divide_numerics(const Value& left, const Value& right) {
   if (!are_finite(left, right)) {
     return expand_special_result(reduce_to_sign(left) / reduce_to_sign(right));
   }
-  const BigDecimal dividend = unpack_decimal(left);
-  const BigDecimal divisor = unpack_decimal(right);
-  return pack_decimal(divide_decimals(dividend, divisor, select_division_scale(dividend, divisor),
-                                      RoundingMode::kHalfAwayFromZero));
+  return pack_decimal(compute_quotient(unpack_decimal(left), unpack_decimal(right)));
 }
 
 Result<Value> divide_numerics_truncated(const Value& left, const Value& right) {

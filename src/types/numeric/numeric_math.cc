@@ -112,19 +112,12 @@ Result<void> check_power_arguments(double base, double exponent, bool is_exponen
   return {};
 }
 
-Result<Value> compute_numeric_sqrt_at_scale(const Value& value, int scale) {
-  const BigDecimal square =
-      rescale_decimal(unpack_decimal(value), 2 * (scale + 1), RoundingMode::kTowardZero);
-  return pack_decimal(rescale_decimal({sqrt(square.coefficient), scale + 1}, scale,
-                                      RoundingMode::kHalfAwayFromZero));
-}
-
 Result<Value> compute_numeric_sqrt(const Value& value) {
   TRY(check_sqrt_argument(get_numeric_sign(value)));
   if (!is_finite_numeric(value)) return value;
   const BigDecimal decimal = unpack_decimal(value);
-  return compute_numeric_sqrt_at_scale(
-      value, select_scale((2 * get_leading_group(decimal).weight) + 1, decimal.scale));
+  return pack_decimal(compute_square_root(
+      decimal, select_scale((2 * get_leading_group(decimal).weight) + 1, decimal.scale)));
 }
 
 Result<Value> compute_numeric_exp(const Value& value) {

@@ -13,9 +13,6 @@ Result<Value> compute_numeric_ln(const Value& value);
 Result<Value> compute_numeric_log(const Value& base, const Value& value);
 Result<Value> compute_numeric_power(const Value& base, const Value& exponent);
 
-// Requires a finite, non-negative value.
-Result<Value> compute_numeric_sqrt_at_scale(const Value& value, int scale);
-
 // The domain checks, which double precision shares. They depend only on signs.
 Result<void> check_sqrt_argument(double value);
 Result<void> check_logarithm_argument(double value);
