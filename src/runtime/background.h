@@ -9,4 +9,9 @@ namespace quorate {
 // prevents it from starting. Outside a fiber, calls job directly.
 void call_in_background(absl::FunctionRef<void()> job);
 
+// Saves a short job the two switches between threads.
+inline void call_in_background_if(bool is_long, absl::FunctionRef<void()> job) {
+  is_long ? call_in_background(job) : job();
+}
+
 }  // namespace quorate

@@ -147,8 +147,9 @@ std::optional<Function> find_comparison_conversion(TypeId source, TypeId target)
       (scalar_target != TypeId::kTimestamp && scalar_target != TypeId::kTimestampTz)) {
     return std::nullopt;
   }
-  return make_step(source, {target}, widen_compared_time,
-                   scalar_target == TypeId::kTimestampTz ? Volatility::kStable : Volatility::kImmutable);
+  return make_step(
+      source, {target}, widen_compared_time,
+      scalar_target == TypeId::kTimestampTz ? Volatility::kStable : Volatility::kImmutable);
 }
 
 Result<Type> select_common_type(std::span<const Type> types, std::string_view construct) {

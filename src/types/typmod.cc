@@ -54,7 +54,8 @@ bool is_valid_field_mask(std::uint32_t fields) {
 Result<std::int32_t> encode_interval_typmod(std::span<const std::int32_t> modifiers) {
   const std::int32_t fields = modifiers[0];
   if (!is_valid_field_mask(fields)) {
-    return make_error(ErrorCode::kInvalidParameterValue, "invalid INTERVAL type modifier {}", fields);
+    return make_error(ErrorCode::kInvalidParameterValue, "invalid INTERVAL type modifier {}",
+                      fields);
   }
   if (modifiers.size() > 1) return (fields << 16) | TRY(encode_fraction_digits(modifiers[1]));
   return fields == kAllIntervalFields ? kNoTypmod : (fields << 16) | kUnspecifiedIntervalPrecision;

@@ -76,6 +76,11 @@ std::vector<std::string> list_copy_scripts() {
       encode_copy_in(copy_in, "4\tb\t1\t\n"),
       encode_copy_in(copy_in, "4\t\xFF\t1\n"),
       encode_copy_in(copy_in + " (FREEZE off) WHERE id > 4", "4\tb\t1\n5\tc\t2\n"),
+      // The condition can read defaults, and a skipped row evaluates them too.
+      encode_query("BEGIN; CREATE TABLE numbered (number serial, id int)") +
+          encode_copy_in("COPY numbered (id) FROM STDIN WHERE id > 4 AND number <> 3",
+                         "4\n5\n6\n7\n") +
+          encode_query("TABLE numbered; ROLLBACK"),
       encode_copy_in(copy_in + " (ENCODING 'WIN1252')", "4\t\x80\xE4\t1\n"),
       encode_copy_in(copy_in + " CSV HEADER", "x\n4,\"\",\n5,,1\n"),
       encode_copy_in(copy_in + " (FORMAT csv, HEADER match)", "id,label,weight\n4,b,1\n"),

@@ -371,16 +371,19 @@ TEST_F(FunctionTest, EveryShortLikePatternMatchesPostgres) {
 }
 
 TEST_F(FunctionTest, EveryZoneAbbreviationMatchesPostgres) {
-  const PostgresResult abbreviations = connection_.execute("SELECT abbrev FROM pg_timezone_abbrevs");
+  const PostgresResult abbreviations =
+      connection_.execute("SELECT abbrev FROM pg_timezone_abbrevs");
   ASSERT_GT(abbreviations.rows.size(), 150U);
   for (const PostgresResult::Row& row : abbreviations.rows) {
-    for (const char* time : {"1900-01-01 12:00", "1991-12-01 12:00", "2005-07-01 12:00", "2012-07-01 12:00",
-                             "2014-10-26 01:30", "2031-05-06 12:00"}) {
-      for (const auto& [type, text] : {std::pair(kTimestamp, std::string(time)),
-                                       std::pair(kTimestampTz, fmt::format("{} {}", time, *row[0]))}) {
+    for (const char* time : {"1900-01-01 12:00", "1991-12-01 12:00", "2005-07-01 12:00",
+                             "2012-07-01 12:00", "2014-10-26 01:30", "2031-05-06 12:00"}) {
+      for (const auto& [type, text] :
+           {std::pair(kTimestamp, std::string(time)),
+            std::pair(kTimestampTz, fmt::format("{} {}", time, *row[0]))}) {
         const std::vector<Literal> arguments = {{{kText}, row[0]}, {{type}, text}};
-        expect_outcome(format_call("timezone", CallSyntax::kFunction, arguments),
-                       describe_outcome(evaluate_call("timezone", CallSyntax::kFunction, arguments)));
+        expect_outcome(
+            format_call("timezone", CallSyntax::kFunction, arguments),
+            describe_outcome(evaluate_call("timezone", CallSyntax::kFunction, arguments)));
       }
     }
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/background.h"
 #include "sql/binder/coercion.h"
 #include "sql/plan/vector_operations.h"
 #include "types/comparison.h"
@@ -13,6 +14,8 @@ using plan::Construct;
 using plan::kBooleanType;
 using plan::make_expression;
 using Row = std::vector<Expression>;
+
+constexpr std::size_t kMaxForegroundSortSize = 10'000;
 
 // Combines terms with kAnd or kOr.
 Expression combine_terms(Construct construct, std::vector<Expression> terms) {
@@ -97,7 +100,8 @@ Result<Expression> make_distinct_test(StatementState& state, Expression left, Ex
   const ResolvedPredicate equality = TRY(resolve_predicate("=", left.type.id, right.type.id));
   Expression test =
       make_expression(Construct::kIsDistinct, kBooleanType, std::move(left), std::move(right));
-  TRY(coerce_arguments(state, test.operands, std::array{equality.left_type, equality.right_type}));
+  TRY(coerce_compared_value(state, test.operands[0], equality.left_type));
+  TRY(coerce_compared_value(state, test.operands[1], equality.right_type));
   if (get_equality(equality.predicate) == nullptr) {
     TRY(check_comparable(TRY(coerce_to_common_type(state, test.operands, "IS DISTINCT FROM")).id));
   }
@@ -156,8 +160,10 @@ void sort_constant_array(plan::ArrayComparison& comparison, Expression& array) {
   }
   const std::span<const Value> unsorted = constant->value.get_array();
   std::vector<Value> elements(unsorted.begin(), unsorted.end());
-  std::ranges::sort(elements, [&](const Value& left, const Value& right) {
-    return std::is_lt(compare_values(equality->type, left, right));
+  call_in_background_if(elements.size() > kMaxForegroundSortSize, [&] {
+    std::ranges::sort(elements, [&](const Value& left, const Value& right) {
+      return std::is_lt(compare_values(equality->type, left, right));
+    });
   });
   constant->value = Value::from_array(std::move(elements));
   comparison.is_sorted = true;
@@ -167,8 +173,24 @@ void sort_constant_array(plan::ArrayComparison& comparison, Expression& array) {
 
 Result<Row> bind_row(const Clause& clause, const ast::Expression& operand) {
   if (!operand.is(ast::Construct::kRow)) return bind_expressions(clause, std::span(&operand, 1));
-  if (operand.operands.empty()) return make_unsupported_error("an empty row constructor");
-  return bind_expressions(clause, operand.operands);
+  Row row;
+  for (const ast::Expression& element : operand.operands) {
+    const auto* reference = std::get_if<ast::ColumnReference>(&element.node);
+    if (reference == nullptr || !reference->column.empty()) {
+      row.push_back(TRY(bind_expression(clause, element)));
+      continue;
+    }
+    if (!clause.allows_subqueries_and_parameters) {
+      return make_unsupported_error(fmt::format("a whole-row reference in {}", clause.name));
+    }
+    for (const ScopeColumn& column : TRY(expand_star(clause.scope, reference->table))) {
+      if (!column.fields.empty()) return make_unsupported_error("a value of type record");
+      clause.state.record_column_use(column.slot);
+      row.push_back(TRY(clause.state.copy_expression(column.make_reference())));
+    }
+  }
+  if (row.empty()) return make_unsupported_error("an empty row constructor");
+  return row;
 }
 
 Result<Expression> bind_row_comparison(const Clause& clause, std::string_view operator_name,
@@ -252,10 +274,9 @@ Result<Expression> make_array_comparison(StatementState& state, const ast::Array
   const TypeId element_type = get_type_info(array.type.id).element_type.value_or(TypeId::kUnknown);
   ResolvedPredicate resolved =
       TRY(resolve_predicate(syntax.operator_name, value.type.id, element_type));
-  value = TRY(coerce_expression(state, std::move(value), {resolved.left_type}));
+  TRY(coerce_compared_value(state, value, resolved.left_type));
   if (resolved.right_type != element_type) {
-    array = TRY(
-        coerce_expression(state, std::move(array), {TRY(find_array_type(resolved.right_type))}));
+    TRY(coerce_compared_value(state, array, TRY(find_array_type(resolved.right_type))));
   }
   plan::ArrayComparison comparison{std::move(resolved.predicate), syntax.is_all};
   sort_constant_array(comparison, array);

@@ -31,7 +31,7 @@ Result<Expression> make_array(Type element_type, std::vector<Expression> element
 Result<Expression> make_array_comparison(StatementState& state, const ast::ArrayComparison& syntax,
                                          Expression value, Expression array);
 
-// Returns the elements of a row constructor, or else operand itself.
+// Returns the elements of a row constructor, with `table.*` expanded, or else operand itself.
 Result<std::vector<Expression>> bind_row(const Clause& clause, const ast::Expression& operand);
 
 }  // namespace quorate::binder

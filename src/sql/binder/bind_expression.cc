@@ -61,7 +61,7 @@ class ExpressionBinder {
   Result<Expression> operator()(const ast::ColumnReference& reference) const {
     const ScopeColumn& column = *TRY(resolve_column(clause_.scope, reference));
     if (!column.fields.empty()) return make_unsupported_error("a value of type record");
-    state_.record_column_use(column.slot);
+    state_.record_reference(reference, column.slot);
     return column.make_reference();
   }
 
@@ -231,8 +231,10 @@ class ExpressionBinder {
     std::vector<Expression> operands = TRY(bind_expressions(clause_, operands_));
     const ResolvedPredicate equality =
         TRY(resolve_predicate("=", operands[0].type.id, operands[1].type.id));
-    Expression subject =
-        TRY(coerce_expression(state_, std::move(operands[0]), {equality.left_type}));
+    Expression subject = std::move(operands[0]);
+    if (!find_comparison_conversion(subject.type.id, equality.left_type)) {
+      subject = TRY(coerce_expression(state_, std::move(subject), {equality.left_type}));
+    }
     return share_subject(std::move(subject), [&](const Expression& value) -> Result<Expression> {
       return make_expression(Construct::kCase, value.type,
                              TRY(make_operator(state_, "=", value, std::move(operands[1]))),
@@ -315,6 +317,7 @@ class ExpressionBinder {
 Result<Expression> bind_expression(const Clause& clause, const ast::Expression& expression) {
   const StatementState::NestingGuard guard(clause.state, 1);
   TRY(guard.check_depth());
+  TRY(clause.state.check_for_interrupt());
   Result<Expression> result = std::visit(ExpressionBinder(clause, expression), expression.node);
   if (result) result->position = expression.position;
   return locate_error(expression.position, std::move(result));
@@ -351,8 +354,11 @@ Result<std::optional<Expression>> bind_row_count(const Clause& clause,
   if (!count) return std::nullopt;
   Expression result = TRY(coerce_assignment(clause.state, TRY(bind_expression(clause, *count)),
                                             {TypeId::kInt8}, clause.name));
-  const plan::SlotSet slots = get_read_slots(result);
-  if (slots.lower_bound(first_slot) == slots.end()) return result;
+  if (std::ranges::none_of(get_read_slots(result), [&](Slot slot) {
+        return clause.state.is_local_slot(slot, first_slot);
+      })) {
+    return result;
+  }
   return locate_error(count->position,
                       make_error(ErrorCode::kInvalidColumnReference,
                                  "argument of {} must not refer to columns", clause.name));
@@ -370,7 +376,8 @@ Result<std::vector<ScopeColumn>> bind_columns(const Clause& clause,
                                               const ast::Expression& expression) {
   if (const auto* reference = std::get_if<ast::ColumnReference>(&expression.node)) {
     const ScopeColumn& column = *TRY(resolve_column(clause.scope, *reference));
-    clause.state.record_column_use(column.slot);
+    clause.state.record_reference(*reference,
+                                  column.fields.empty() ? column.slot : column.fields[0].slot);
     return column.fields.empty() ? std::vector{column} : column.fields;
   }
   const auto* call = std::get_if<ast::FunctionCall>(&expression.node);

@@ -7,36 +7,12 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/binder/extracted_calls.h"
 #include "sql/binder/scope.h"
 #include "sql/binder/statement_state.h"
 #include "sql/parser/ast.h"
 
 namespace quorate::binder {
-
-// The window functions that share one partitioning and order.
-struct WindowGroup {
-  std::vector<Expression> partition_by;
-  std::vector<Expression> order_by;
-  std::vector<KeyOrder> orders;
-  std::vector<plan::WindowCall> calls;
-};
-
-struct GroupingCall {
-  Slot slot = 0;
-  std::vector<Expression> arguments;
-};
-
-// The calls in one SELECT that need an operation of their own. In its expression, each is replaced
-// by the slot of its result.
-struct ExtractedCalls {
-  // The first slot of the SELECT.
-  Slot first_slot = 0;
-  std::span<const ast::WindowDefinition> named_windows;
-  std::vector<plan::AggregateCall> aggregates;
-  std::vector<GroupingCall> groupings;
-  std::vector<WindowGroup> windows;
-  std::vector<plan::SetFunctionCall> set_functions;
-};
 
 // The part of a statement that an expression is in.
 struct Clause {

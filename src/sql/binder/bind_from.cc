@@ -41,6 +41,34 @@ BoundFrom make_single_table(Node root, ScopeTable table, Slot first_slot) {
   return result;
 }
 
+// Returns whether a condition that the planner moves into root could meet a row that root omits.
+bool can_hide_rows(const Node& root) {
+  return root.get_if<plan::Filter>() != nullptr || root.get_if<plan::Join>() != nullptr ||
+         root.get_if<plan::CommonTableScan>() != nullptr ||
+         std::ranges::any_of(root.inputs, can_hide_rows);
+}
+
+// Binds entry if that is still to be done, and fails unless it can be read here.
+Result<void> prepare_reference(const CommonTableEntry& entry) {
+  using enum CommonTableEntry::State;
+  switch (entry.state) {
+    case kUnbound:
+      return entry.bind_query();
+    case kInAnchor:
+      return make_error(ErrorCode::kInvalidRecursion,
+                        "query \"{}\" can refer to itself only in the second term of a UNION",
+                        entry.name);
+    case kInUnionWithClauses:
+      return make_unsupported_error("ORDER BY, LIMIT, OFFSET or locking in a recursive query");
+    case kWaiting:
+      return make_unsupported_error("mutual recursion between WITH queries");
+    case kInRecursiveTerm:
+    case kBound:
+      break;
+  }
+  return {};
+}
+
 // Binds the items of one FROM clause.
 class FromBinder {
  public:
@@ -207,6 +235,10 @@ class FromBinder {
       columns[index].name = view.columns[index].name;
     }
     hide_new_columns(view.id, view.columns, columns);
+    result->tables[0].row_type = view.columns;
+    if (can_hide_rows(result->root)) {
+      result->root = make_node(plan::Project{.is_security_barrier = true}, std::move(result->root));
+    }
     return result;
   }
 
@@ -223,12 +255,7 @@ class FromBinder {
   }
 
   Result<BoundFrom> bind_common_table_scan(CommonTableEntry& entry) {
-    if (entry.state == CommonTableEntry::State::kInAnchor) {
-      return make_error(ErrorCode::kInvalidRecursion,
-                        "query \"{}\" can refer to itself only in the second term of a UNION "
-                        "that has no other clauses",
-                        entry.name);
-    }
+    TRY(prepare_reference(entry));
     if (!entry.returns_rows) {
       return make_error(ErrorCode::kFeatureNotSupported,
                         "WITH query \"{}\" has no RETURNING clause", entry.name);

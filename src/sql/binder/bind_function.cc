@@ -111,30 +111,54 @@ Result<CallArguments> bind_arguments(const Clause& clause, const ast::FunctionCa
   return result;
 }
 
-bool is_same_aggregate(const plan::AggregateCall& left, const plan::AggregateCall& right) {
-  return left.name == right.name && left.is_distinct == right.is_distinct &&
-         left.aggregate.argument_types == right.aggregate.argument_types &&
-         are_equivalent(left.arguments, right.arguments) &&
-         are_equivalent(left.sort_values, right.sort_values) &&
-         left.sort_orders == right.sort_orders &&
-         left.filter.has_value() == right.filter.has_value() &&
-         (!left.filter || is_equivalent(*left.filter, *right.filter));
+plan::SlotSet get_input_slots(const plan::AggregateCall& call, bool is_ordered_set) {
+  plan::SlotSet slots;
+  // The fraction of a percentile is no input.
+  if (!is_ordered_set) add_read_slots(call.arguments, slots);
+  add_read_slots(call.sort_values, slots);
+  if (call.filter) add_read_slots(*call.filter, slots);
+  return slots;
 }
 
-// An aggregate that reads only outer columns belongs to the outer query.
-bool is_outer_aggregate(const plan::AggregateCall& call, Slot first_slot) {
-  plan::SlotSet slots;
-  for (const Expression& argument : call.arguments) {
-    add_read_slots(argument, slots);
+bool has_any_column(const Scope& scope, const plan::SlotSet& slots) {
+  return std::ranges::any_of(scope.tables, [&](const ScopeTable& table) {
+    return std::ranges::any_of(
+        slots, [&](Slot slot) { return find_column(table.columns, slot) != nullptr; });
+  });
+}
+
+// An aggregate or GROUPING belongs to the innermost query whose columns it reads. Returns the calls
+// of that query, if the part of it that contains clause allows aggregates.
+Result<ExtractedCalls*> find_owning_calls(const Clause& clause, const plan::SlotSet& input_slots) {
+  const Scope* owner = &clause.scope;
+  for (const Scope* scope = owner; scope != nullptr; scope = scope->parent) {
+    if (scope->calls != nullptr && scope->calls->has_group_result(input_slots)) {
+      return make_error(ErrorCode::kGroupingError, "aggregate function calls cannot be nested");
+    }
+    if (!has_any_column(*scope, input_slots)) continue;
+    owner = scope;
+    break;
   }
-  if (call.filter) add_read_slots(*call.filter, slots);
-  return !slots.empty() && *slots.rbegin() < first_slot;
+  std::vector<const Clause*> clauses = clause.state.enclosing_clauses;
+  clauses.push_back(&clause);
+  const auto match =
+      std::ranges::find(clauses, owner, [](const Clause* part) { return &part->scope; });
+  if (match != clauses.end() && (*match)->allows_aggregates) return (*match)->calls;
+  return make_error(ErrorCode::kGroupingError,
+                    "aggregate functions and GROUPING are not allowed in {}",
+                    match != clauses.end() ? (*match)->name : "the FROM clause of their own query");
+}
+
+Expression make_result_reference(const Clause& clause, const ExtractedCalls& owner, Slot slot,
+                                 Type type) {
+  if (&owner != clause.scope.calls) clause.state.outer_call_slots.insert(slot);
+  return make_expression(plan::SlotReference{slot}, type);
 }
 
 // Binds f(fraction) WITHIN GROUP (ORDER BY value) as _f_agg(value, fraction ORDER BY value).
-Result<plan::AggregateCall> bind_ordered_set_call(const Clause& clause, ast::FunctionCall syntax,
-                                                  std::span<const ast::Expression> direct_arguments,
-                                                  Slot first_slot) {
+Result<plan::AggregateCall> bind_ordered_set_call(
+    const Clause& clause, ast::FunctionCall syntax,
+    std::span<const ast::Expression> direct_arguments) {
   const std::string name =
       std::exchange(syntax.name.name, fmt::format("_{}_agg", syntax.name.name));
   if (!is_aggregate_name(syntax.name.name) || syntax.order_by.size() != 1) {
@@ -143,7 +167,6 @@ Result<plan::AggregateCall> bind_ordered_set_call(const Clause& clause, ast::Fun
   const ast::SortItem item = std::exchange(syntax.order_by, {}).front();
   std::vector<ast::Expression> arguments{item.expression};
   arguments.insert(arguments.end(), direct_arguments.begin(), direct_arguments.end());
-  const int volatile_call_count = clause.state.volatile_call_count;
   Result<plan::AggregateCall> call = bind_aggregate_call(clause, syntax, arguments);
   if (!call && call.error()->code == ErrorCode::kUndefinedFunction) {
     return make_unsupported_error(fmt::format("{} with these arguments", name));
@@ -152,61 +175,52 @@ Result<plan::AggregateCall> bind_ordered_set_call(const Clause& clause, ast::Fun
   TRY(check_comparable(call->arguments[0].type.id));
   call->sort_values.push_back(TRY(clause.state.copy_expression(call->arguments[0])));
   call->sort_orders.push_back({item.direction.is_descending, item.direction.are_nulls_first});
-  const plan::SlotSet slots =
-      call->arguments.size() > 1 ? get_read_slots(call->arguments[1]) : plan::SlotSet();
-  if (clause.state.volatile_call_count != volatile_call_count ||
-      (!slots.empty() && *slots.rbegin() >= first_slot)) {
-    return make_unsupported_error(
-        fmt::format("{} with a volatile argument or a column as its fraction", name));
-  }
   return call;
 }
 
 Result<Expression> extract_aggregate(const Clause& clause, const ast::FunctionCall& syntax,
                                      std::span<const ast::Expression> arguments) {
   const Clause argument_clause{clause.state, clause.scope, "arguments of an aggregate"};
-  if (!clause.allows_aggregates) {
-    return make_error(ErrorCode::kGroupingError, "aggregate functions are not allowed in {}",
-                      clause.name);
-  }
+  StatementState& state = clause.state;
+  const int volatile_call_count = state.volatile_call_count;
+  const std::size_t subquery_count = state.plan.subqueries.size();
   plan::AggregateCall call =
-      TRY(syntax.is_within_group
-              ? bind_ordered_set_call(argument_clause, syntax, arguments, clause.calls->first_slot)
-              : bind_aggregate_call(argument_clause, syntax, arguments));
-  if (is_outer_aggregate(call, clause.calls->first_slot)) {
-    return make_unsupported_error("an aggregate of an outer query inside a subquery");
+      TRY(syntax.is_within_group ? bind_ordered_set_call(argument_clause, syntax, arguments)
+                                 : bind_aggregate_call(argument_clause, syntax, arguments));
+  ExtractedCalls& owner =
+      *TRY(find_owning_calls(clause, get_input_slots(call, syntax.is_within_group)));
+  if (syntax.is_within_group &&
+      (state.volatile_call_count != volatile_call_count ||
+       (call.arguments.size() > 1 &&
+        plan::has_slot_in_range(get_read_slots(call.arguments[1]), owner.first_slot,
+                                state.get_next_slot())))) {
+    return make_unsupported_error(
+        fmt::format("{} with a volatile argument or a column as its fraction", syntax.name.name));
+  }
+  // The subquery could read a common table that the enclosing query does not have.
+  if (&owner != clause.scope.calls && state.plan.subqueries.size() != subquery_count) {
+    return make_unsupported_error("a subquery in an aggregate that belongs to an enclosing query");
   }
   const Type type = call.aggregate.result_type;
-  for (const plan::AggregateCall& earlier : clause.calls->aggregates) {
-    if (is_same_aggregate(earlier, call)) {
-      return make_expression(plan::SlotReference{earlier.slot}, type);
-    }
-  }
-  call.slot = clause.state.allocate_slots();
-  clause.calls->aggregates.push_back(std::move(call));
-  return make_expression(plan::SlotReference{clause.calls->aggregates.back().slot}, type);
+  const Slot slot =
+      owner.add_aggregate(state, std::move(call), state.volatile_call_count != volatile_call_count);
+  return make_result_reference(clause, owner, slot, type);
 }
 
 Result<Expression> extract_grouping_call(const Clause& clause,
                                          std::span<const ast::Expression> arguments) {
   constexpr std::size_t kMaxArgumentCount = 31;
-  if (!clause.allows_aggregates) {
-    return make_error(ErrorCode::kGroupingError, "GROUPING is not allowed in {}", clause.name);
-  }
   if (arguments.size() > kMaxArgumentCount) {
     return make_error(ErrorCode::kTooManyArguments, "GROUPING takes at most {} arguments",
                       kMaxArgumentCount);
   }
   std::vector<Expression> values =
       TRY(bind_expressions({clause.state, clause.scope, "GROUPING"}, arguments));
-  std::vector<GroupingCall>& calls = clause.calls->groupings;
-  auto call = std::ranges::find_if(calls, [&](const GroupingCall& earlier) {
-    return are_equivalent(earlier.arguments, values);
-  });
-  if (call == calls.end()) {
-    call = calls.insert(call, {clause.state.allocate_slots(), std::move(values)});
-  }
-  return make_expression(plan::SlotReference{call->slot}, {TypeId::kInt4});
+  plan::SlotSet input_slots;
+  add_read_slots(values, input_slots);
+  ExtractedCalls& owner = *TRY(find_owning_calls(clause, input_slots));
+  return make_result_reference(
+      clause, owner, owner.add_grouping_call(clause.state, std::move(values)), {TypeId::kInt4});
 }
 
 Result<void> check_distinct_aggregate(const plan::AggregateCall& call) {
@@ -301,15 +315,15 @@ Result<std::vector<ScopeColumn>> extract_set_function(const Clause& clause,
   Clause argument_clause = clause;
   argument_clause.name = "arguments of a set-returning function";
   argument_clause.allows_set_functions = false;
+  const int volatile_call_count = clause.state.volatile_call_count;
   plan::SetFunctionCall bound = TRY(bind_set_function(argument_clause, call, arguments));
-  for (const plan::SetFunctionCall& earlier : clause.calls->set_functions) {
-    if (earlier.name == bound.name && are_equivalent(earlier.arguments, bound.arguments) &&
-        earlier.function.argument_types == bound.function.argument_types) {
-      return list_function_columns(earlier, earlier.name);
-    }
+  std::vector<ScopeColumn> columns = list_function_columns(bound, bound.name);
+  Slot slot = clause.calls->add_set_function(
+      clause.state, std::move(bound), clause.state.volatile_call_count != volatile_call_count);
+  for (ScopeColumn& column : columns) {
+    column.slot = slot++;
   }
-  clause.calls->set_functions.push_back(std::move(bound));
-  return list_function_columns(clause.calls->set_functions.back(), call.name.name);
+  return columns;
 }
 
 Result<Expression> bind_function_call(const Clause& clause, const ast::FunctionCall& call,
@@ -330,8 +344,9 @@ Result<Expression> bind_function_call(const Clause& clause, const ast::FunctionC
     return columns[0].make_reference();
   }
   auto [values, has_whole_row] = TRY(bind_arguments(clause, call, arguments));
-  Expression result = TRY(make_scalar_call(
-      clause.state, has_whole_row && name == "row_to_json" ? "to_json" : name, std::move(values)));
+  Expression result = TRY(
+      make_scalar_call(clause.state, has_whole_row && name == "row_to_json" ? "_row_to_json" : name,
+                       std::move(values)));
   TRY(check_plain_call(call));
   return result;
 }

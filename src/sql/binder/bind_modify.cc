@@ -61,6 +61,7 @@ class InsertBinder {
   Result<BoundQuery> bind() {
     Node source = TRY(bind_source());
     TRY(row_.assign_defaults());
+    if (insert_.row_filter) source = TRY(add_row_filter(std::move(source)));
     Modify modify{.kind = Modify::Kind::kInsert, .table = &table_, .new_row = TRY(row_.finish())};
     if (insert_.on_conflict) TRY(bind_on_conflict(*insert_.on_conflict, modify));
     Scope scope{.parent = &outer_};
@@ -113,6 +114,7 @@ class InsertBinder {
       row[index] = TRY(bind_expression({state_, outer_, "VALUES"}, syntax[index]));
     }
     for (std::size_t index = 0; index < row.size(); ++index) {
+      TRY(state_.check_for_interrupt());
       row[index] = TRY(syntax[index].is(ast::Construct::kDefault)
                            ? row_.bind_default(columns[index])
                            : convert_value(columns[index], std::move(row[index])));
@@ -129,6 +131,7 @@ class InsertBinder {
       row_.mark_assigned(column);
       scan.slots.push_back(row_.get_slot(column));
     }
+    scan.rows.reserve(values.rows.size());
     for (const std::vector<ast::Expression>& syntax : values.rows) {
       scan.rows.push_back(TRY(bind_values_row(syntax, columns)));
     }
@@ -147,6 +150,22 @@ class InsertBinder {
                          TRY(convert_value(columns[index], std::move(query.columns[index].value))));
     }
     return std::move(query.root);
+  }
+
+  Result<Node> add_row_filter(Node source) {
+    const Scope scope{.tables = {make_scope_table(table_.name, table_.columns, row_.get_slot(0))}};
+    std::vector<Expression> conjuncts =
+        TRY(bind_conjuncts({state_, scope, "WHERE"}, insert_.row_filter));
+    for (const Expression& conjunct : conjuncts) {
+      for (const Slot slot : get_read_slots(conjunct)) {
+        if (!table_.columns[slot - row_.get_slot(0)].is_generated()) continue;
+        return make_unsupported_error("a generated column in the WHERE clause of COPY");
+      }
+    }
+    // The planner moves no condition below a Limit, so a skipped row evaluates its defaults too.
+    return add_filter(
+        make_node(plan::Limit{}, add_projection(std::move(source), row_.take_assignments())),
+        std::move(conjuncts));
   }
 
   Result<void> bind_on_conflict(const ast::OnConflict& syntax, Modify& modify) {

@@ -112,7 +112,9 @@ Result<plan::Query> finish_query(StatementState& state, BoundQuery query) {
 Slot assign_slot(StatementState& state, Expression& value, Slot first_slot,
                  std::vector<plan::Assignment>& assignments) {
   const auto* reference = value.get_if<plan::SlotReference>();
-  if (reference != nullptr && reference->slot >= first_slot) return reference->slot;
+  if (reference != nullptr && state.is_local_slot(reference->slot, first_slot)) {
+    return reference->slot;
+  }
   const Slot slot = state.allocate_slots();
   Expression replacement = plan::make_expression(plan::SlotReference{slot}, value.type);
   assignments.push_back({slot, std::exchange(value, std::move(replacement))});

@@ -63,8 +63,8 @@ class SelectBinder {
         query_(query),
         select_(select),
         from_(from),
-        scope_{.parent = &outer, .tables = std::move(from.tables)},
-        calls_{.first_slot = from.first_slot, .named_windows = select.windows},
+        scope_{.parent = &outer, .tables = std::move(from.tables), .calls = &calls_},
+        calls_(from.first_slot, select.windows),
         root_(std::move(from.root)) {}
 
   Result<BoundQuery> bind() {
@@ -74,8 +74,10 @@ class SelectBinder {
     for (WindowGroup& window : calls_.windows) {
       add_window(window);
     }
+    TRY(choose_distinct_targets());
+    if (!postpones_set_functions()) add_set_functions(std::exchange(calls_.set_functions, {}));
+    add_sort_and_distinct();
     add_set_functions(std::move(calls_.set_functions));
-    TRY(add_sort_and_distinct());
     if (!from_.locked_tables.empty()) {
       state_.plan.is_writing = true;
       root_ = make_node(plan::Lock{std::move(from_.locked_tables)}, std::move(root_));
@@ -131,7 +133,7 @@ class SelectBinder {
     std::optional<std::size_t> match;
     for (std::size_t index = 0; index < output_count_; ++index) {
       if (targets_[index].name != reference->column) continue;
-      if (match && !is_equivalent(targets_[*match].value, targets_[index].value)) {
+      if (match && !calls_.is_same_expression(targets_[*match].value, targets_[index].value)) {
         return make_error(ErrorCode::kAmbiguousColumn, "{} \"{}\" is ambiguous", clause_name,
                           reference->column);
       }
@@ -141,13 +143,18 @@ class SelectBinder {
   }
 
   Result<std::size_t> bind_target(const Clause& clause, const ast::Expression& key) {
+    state_.count_steps(targets_.size());
+    TRY(state_.check_for_interrupt());
     if (const auto output = TRY(locate_error(key.position, find_output(clause.name, key)))) {
       TRY(locate_error(key.position, check_key(*output)));
       return *output;
     }
+    const Slot next_slot = state_.get_next_slot();
     Expression value = TRY(bind_key(clause, key));
     for (std::size_t index = 0; index < targets_.size(); ++index) {
-      if (targets_[index].fields.empty() && is_equivalent(targets_[index].value, value)) {
+      if (targets_[index].fields.empty() &&
+          calls_.is_same_expression(targets_[index].value, value)) {
+        calls_.remove_calls_since(next_slot);
         TRY(check_key(index));
         return index;
       }
@@ -173,9 +180,7 @@ class SelectBinder {
     }
     const std::size_t target = TRY(bind_target(get_target_clause("GROUP BY"), key));
     const plan::SlotSet slots = get_read_slots(targets_[target].value);
-    const auto is_read = [&](const auto& call) { return slots.contains(call.slot); };
-    if (std::ranges::any_of(calls_.aggregates, is_read) ||
-        std::ranges::any_of(calls_.groupings, is_read)) {
+    if (calls_.has_group_result(slots)) {
       return make_error(ErrorCode::kGroupingError,
                         "aggregate functions are not allowed in GROUP BY");
     }
@@ -212,16 +217,21 @@ class SelectBinder {
     return {assign_slot(state_, value, from_.first_slot, assignments), value.type.id};
   }
 
+  [[nodiscard]] bool is_read_by_targets(const plan::SetFunctionCall& call,
+                                        std::span<const std::size_t> target_indexes) const {
+    return std::ranges::any_of(target_indexes, [&](std::size_t index) {
+      return plan::has_slot_in_range(get_read_slots(targets_[index].value), call.first_slot,
+                                     call.function.columns.size());
+    });
+  }
+
   // Removes and returns the set-returning calls that GROUP BY reads, which precede it.
   std::vector<plan::SetFunctionCall> take_grouped_set_functions() {
-    plan::SlotSet slots;
-    for (const std::size_t target : group_targets_) {
-      add_read_slots(targets_[target].value, slots);
-    }
     std::vector<plan::SetFunctionCall> taken =
         plan::take_elements(calls_.set_functions, [&](const plan::SetFunctionCall& call) {
-          return plan::has_slot_in_range(slots, call.first_slot, call.function.columns.size());
+          return is_read_by_targets(call, group_targets_);
         });
+    has_grouped_set_functions_ = !taken.empty();
     for (const plan::SetFunctionCall& call : taken) {
       scope_.tables.push_back({.columns = list_function_columns(call, call.name)});
     }
@@ -239,36 +249,59 @@ class SelectBinder {
   }
 
   Result<std::vector<plan::Assignment>> add_grouping_sets(plan::Aggregation& aggregation) {
-    std::vector<Expression> keys;
+    std::vector<const Expression*> keys;
     std::vector<std::vector<std::size_t>> single_set(1);
     for (const std::size_t target : group_targets_) {
       single_set[0].push_back(keys.size());
-      keys.push_back(targets_[target].value);
+      keys.push_back(&targets_[target].value);
     }
     ExpandedGroups groups =
         TRY(expand_grouping_sets(state_, std::move(root_), keys,
                                  select_.grouping_sets.empty() ? single_set : select_.grouping_sets,
                                  calls_.groupings, aggregation));
     root_ = std::move(groups.input);
+    // Of equal keys, other expressions read the first in the select list.
+    std::map<std::size_t, Slot> slots_by_target;
     for (std::size_t index = 0; index < keys.size(); ++index) {
-      targets_[group_targets_[index]].value = plan::make_expression(
-          plan::SlotReference{groups.replaced_keys[index].slot}, keys[index].type);
+      slots_by_target.emplace(group_targets_[index], groups.key_slots[index]);
     }
-    // An equal constant elsewhere does not become NULL with its key.
-    std::erase_if(groups.replaced_keys, [](const plan::Assignment& key) {
-      return key.value.get_if<plan::Constant>() != nullptr;
-    });
-    return std::move(groups.replaced_keys);
+    std::vector<plan::Assignment> replaced_keys;
+    for (const auto [target, slot] : slots_by_target) {
+      Expression& value = targets_[target].value;
+      Expression key =
+          std::exchange(value, plan::make_expression(plan::SlotReference{slot}, value.type));
+      // An equal constant elsewhere does not become NULL with its key.
+      if (key.get_if<plan::Constant>() == nullptr) replaced_keys.push_back({slot, std::move(key)});
+    }
+    return replaced_keys;
+  }
+
+  // Returns the input columns that every grouping set has as keys.
+  [[nodiscard]] plan::SlotSet get_common_key_slots() const {
+    plan::SlotSet slots;
+    for (const std::size_t target : group_targets_) {
+      const auto has_target = [&](const std::vector<std::size_t>& set) {
+        return std::ranges::any_of(
+            set, [&](std::size_t index) { return group_targets_[index] == target; });
+      };
+      const auto* reference = targets_[target].value.get_if<plan::SlotReference>();
+      if (reference != nullptr && std::ranges::all_of(select_.grouping_sets, has_target)) {
+        slots.insert(reference->slot);
+      }
+    }
+    return slots;
   }
 
   Result<void> add_aggregation() {
     add_set_functions(take_grouped_set_functions());
     plan::Aggregation aggregation{.calls = std::move(calls_.aggregates)};
+    const plan::SlotSet common_key_slots = get_common_key_slots();
     const std::vector<plan::Assignment> computed_keys =
         has_grouping_sets() ? TRY(add_grouping_sets(aggregation)) : add_group_keys(aggregation);
-    GroupingRewriter rewriter(aggregation, computed_keys, scope_.tables);
+    GroupingRewriter rewriter(aggregation, computed_keys, common_key_slots, scope_.tables);
     TRY(rewrite_grouped_expressions(rewriter));
     root_ = make_node(std::move(aggregation), std::move(root_));
+    root_ = add_projection(std::move(root_), rewriter.take_restored_keys());
     root_ = add_filter(std::move(root_), std::move(having_));
     return {};
   }
@@ -346,8 +379,16 @@ class SelectBinder {
                       "DISTINCT ON expressions must match the leading ORDER BY expressions");
   }
 
-  Result<void> add_sort_and_distinct() {
-    TRY(choose_distinct_targets());
+  // As in PostgreSQL, set-returning functions follow ORDER BY and DISTINCT ON if no key needs one.
+  [[nodiscard]] bool postpones_set_functions() const {
+    return !sort_targets_.empty() && !has_grouped_set_functions_ &&
+           std::ranges::none_of(calls_.set_functions, [&](const plan::SetFunctionCall& call) {
+             return is_read_by_targets(call, sort_targets_) ||
+                    is_read_by_targets(call, distinct_targets_);
+           });
+  }
+
+  void add_sort_and_distinct() {
     std::vector<plan::Assignment> assignments;
     plan::Sort sort;
     for (std::size_t index = 0; index < sort_targets_.size(); ++index) {
@@ -364,7 +405,6 @@ class SelectBinder {
     if (select_.is_distinct) root_ = make_node(distinct, std::move(root_));
     if (!sort.keys.empty()) root_ = make_node(std::move(sort), std::move(root_));
     if (!select_.distinct_on.empty()) root_ = make_node(std::move(distinct), std::move(root_));
-    return {};
   }
 
   Result<void> add_limit() {
@@ -372,7 +412,12 @@ class SelectBinder {
     plan::Limit limit;
     limit.offset = TRY(bind_row_count({state_, scope_, "OFFSET"}, query_.offset, from_.first_slot));
     limit.count = TRY(bind_row_count({state_, scope_, "LIMIT"}, query_.limit, from_.first_slot));
-    root_ = make_node(std::move(limit), std::move(root_));
+    // The rows that OFFSET skips have their side effects too.
+    std::vector<plan::Assignment> assignments;
+    for (OutputColumn& target : targets_) {
+      if (limit.offset && is_volatile(target.value)) assign_column(target.value, assignments);
+    }
+    root_ = make_node(std::move(limit), add_projection(std::move(root_), std::move(assignments)));
     return {};
   }
 
@@ -391,6 +436,7 @@ class SelectBinder {
   std::vector<std::size_t> group_targets_;
   std::vector<std::size_t> sort_targets_;
   std::vector<std::size_t> distinct_targets_;
+  bool has_grouped_set_functions_ = false;
 };
 
 }  // namespace

@@ -1,8 +1,12 @@
 #include "sql/binder/bind_subquery.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "sql/binder/bind_comparison.h"
 #include "sql/binder/bind_query.h"
+#include "sql/binder/binder.h"
 #include "sql/binder/coercion.h"
+#include "sql/binder/subquery_equality.h"
 #include "sql/plan/traversal.h"
 
 namespace quorate::binder {
@@ -13,6 +17,8 @@ using Kind = plan::SubqueryReference::Kind;
 struct BoundSubquery {
   plan::Query query;
   bool is_volatile = false;
+  // Has no syntax for one column of a multiple-column assignment.
+  SubquerySource source;
 };
 
 Result<BoundSubquery> bind_inner_query(const Clause& clause, const ast::Query& syntax) {
@@ -20,19 +26,42 @@ Result<BoundSubquery> bind_inner_query(const Clause& clause, const ast::Query& s
     return make_unsupported_error(fmt::format("a subquery in {}", clause.name));
   }
   const int initial_volatile_call_count = clause.state.volatile_call_count;
+  const Slot first_slot = clause.state.get_next_slot();
+  clause.state.enclosing_clauses.push_back(&clause);
+  const absl::Cleanup leave_clause = [&] { clause.state.enclosing_clauses.pop_back(); };
   BoundQuery bound = TRY(bind_query(clause.state, clause.scope, syntax));
   if (!bound.columns.empty()) clause.state.subquery_names[&syntax] = bound.columns[0].name;
   plan::Query query = TRY(finish_query(clause.state, std::move(bound)));
   return BoundSubquery{std::move(query),
-                       clause.state.volatile_call_count != initial_volatile_call_count};
+                       clause.state.volatile_call_count != initial_volatile_call_count,
+                       {.first_slot = first_slot}};
 }
 
-Expression add_subquery(StatementState& state, BoundSubquery subquery,
+// Returns the index of the first subquery of the SELECT that is equal to source.
+std::uint32_t find_original_index(const Clause& clause, const SubquerySource& source) {
+  if (clause.scope.calls == nullptr || source.syntax == nullptr) return source.index;
+  std::vector<SubquerySource>& originals = clause.scope.calls->subqueries;
+  clause.state.count_steps(originals.size());
+  for (const SubquerySource& original : originals) {
+    if (is_same_subquery(clause.state, original, source)) return original.index;
+  }
+  // The select list is bound first, and the limit keeps the time for other clauses linear.
+  if (originals.size() < kMaxResultColumnCount) originals.push_back(source);
+  return source.index;
+}
+
+Expression add_subquery(const Clause& clause, BoundSubquery subquery,
                         plan::SubqueryReference reference, Type type) {
+  StatementState& state = clause.state;
   const plan::SlotSet outer_slots = get_outer_slots(subquery.query.root, subquery.query.outputs);
   reference.index = static_cast<std::uint32_t>(state.plan.subqueries.size());
   reference.outer_slots.assign(outer_slots.begin(), outer_slots.end());
-  reference.is_volatile = subquery.is_volatile && !outer_slots.empty();
+  reference.has_volatile_call = subquery.is_volatile;
+  subquery.source.index = reference.index;
+  // The planner takes equal expressions that are not volatile to have one value.
+  reference.original_index = subquery.is_volatile && outer_slots.empty()
+                                 ? reference.index
+                                 : find_original_index(clause, subquery.source);
   state.plan.subqueries.push_back(std::move(subquery.query));
   return plan::make_expression(std::move(reference), type);
 }
@@ -59,12 +88,12 @@ Result<Expression> bind_quantified_comparison(const Clause& clause, const ast::S
     Expression& value = values[index];
     Expression& output = subquery.query.outputs[index];
     ResolvedPredicate resolved = TRY(resolve_predicate(name, value.type.id, output.type.id));
-    value = TRY(coerce_expression(clause.state, std::move(value), {resolved.left_type}));
-    output = TRY(coerce_expression(clause.state, std::move(output), {resolved.right_type}));
+    TRY(coerce_compared_value(clause.state, value, resolved.left_type));
+    TRY(coerce_compared_value(clause.state, output, resolved.right_type));
     reference.predicates.push_back(std::move(resolved.predicate));
   }
   Expression result =
-      add_subquery(clause.state, std::move(subquery), std::move(reference), plan::kBooleanType);
+      add_subquery(clause, std::move(subquery), std::move(reference), plan::kBooleanType);
   result.operands = std::move(values);
   return is_negated ? make_negation(std::move(result)) : std::move(result);
 }
@@ -75,6 +104,7 @@ Result<Expression> bind_subquery(const Clause& clause, const ast::Subquery& synt
                                  std::span<const ast::Expression> operands) {
   using SyntaxKind = ast::Subquery::Kind;
   BoundSubquery subquery = TRY(bind_inner_query(clause, *syntax.query));
+  subquery.source.syntax = &syntax;
   if (syntax.kind == SyntaxKind::kAny || syntax.kind == SyntaxKind::kAll) {
     return bind_quantified_comparison(clause, syntax, operands[0], std::move(subquery));
   }
@@ -82,14 +112,13 @@ Result<Expression> bind_subquery(const Clause& clause, const ast::Subquery& synt
     // The planner can turn it into a join.
     TRY(clause.state.count_relation());
     subquery.query.outputs.clear();
-    return add_subquery(clause.state, std::move(subquery), {.kind = Kind::kExists},
-                        plan::kBooleanType);
+    return add_subquery(clause, std::move(subquery), {.kind = Kind::kExists}, plan::kBooleanType);
   }
   TRY(check_column_count(subquery, 1));
   Type type = subquery.query.outputs[0].type;
   const bool is_array = syntax.kind == SyntaxKind::kArray;
   if (is_array) type.id = TRY(find_array_type(type.id));
-  return add_subquery(clause.state, std::move(subquery),
+  return add_subquery(clause, std::move(subquery),
                       {.kind = is_array ? Kind::kArray : Kind::kScalar}, type);
 }
 
@@ -106,7 +135,7 @@ Result<std::vector<Expression>> bind_row_subquery(const Clause& clause, const as
     }
     outputs = {Expression(outputs[columns.size()])};
     const Type type = outputs[0].type;
-    columns.push_back(add_subquery(clause.state, std::move(subquery), {}, type));
+    columns.push_back(add_subquery(clause, std::move(subquery), {}, type));
   }
   return columns;
 }

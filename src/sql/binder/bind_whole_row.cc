@@ -28,11 +28,12 @@ Result<Expression> make_missing_row_test(const ScopeTable& table) {
 
 Result<Expression> convert_row_to_json(StatementState& state, const ScopeTable& table) {
   std::vector<Expression> members;
-  for (const ScopeColumn& column : table.columns) {
+  for (std::size_t index = 0; index < table.columns.size(); ++index) {
+    const ScopeColumn& column = table.columns[index];
+    const std::string& name = table.row_type.empty() ? column.name : table.row_type[index].name;
     if (!column.fields.empty()) return make_unsupported_error("a value of type record");
     state.record_column_use(column.slot);
-    members.push_back(
-        make_expression(plan::Constant{Value::from_string(column.name)}, {TypeId::kText}));
+    members.push_back(make_expression(plan::Constant{Value::from_string(name)}, {TypeId::kText}));
     members.push_back(column.make_reference());
   }
   Function function = TRY(resolve_function("_members_to_json", get_type_ids(members)));

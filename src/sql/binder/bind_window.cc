@@ -132,20 +132,13 @@ Result<plan::WindowCall> bind_call(const Clause& clause, const ast::FunctionCall
                           .call = TRY(bind_window_function(clause, *function, arguments))};
 }
 
-Result<WindowGroup*> bind_group(const Clause& clause, const WindowParts& parts) {
+Result<WindowGroup> bind_group(const Clause& clause, const WindowParts& parts) {
   WindowGroup group;
   for (const ast::Expression& key : parts.partition->partition_by) {
     group.partition_by.push_back(TRY(bind_key(clause, key)));
   }
   TRY(bind_sort_items(clause, parts.order->order_by, group.order_by, group.orders));
-  for (WindowGroup& earlier : clause.calls->windows) {
-    if (are_equivalent(earlier.partition_by, group.partition_by) &&
-        are_equivalent(earlier.order_by, group.order_by) && earlier.orders == group.orders) {
-      return &earlier;
-    }
-  }
-  TRY(clause.state.count_relation());
-  return &clause.calls->windows.emplace_back(std::move(group));
+  return group;
 }
 
 }  // namespace
@@ -162,15 +155,17 @@ Result<Expression> extract_window_call(const Clause& clause, const ast::Function
   }
   const Clause inner_clause{clause.state, clause.scope, "a window function", clause.calls,
                             clause.allows_aggregates};
+  const int volatile_call_count = clause.state.volatile_call_count;
   plan::WindowCall bound = TRY(bind_call(inner_clause, call, arguments));
+  const bool is_volatile = clause.state.volatile_call_count != volatile_call_count;
   const WindowParts parts = TRY(resolve_window(*call.window, clause.calls->named_windows));
   bound.start = TRY(bind_frame_bound(clause, parts.frame->start, parts.frame->counts_rows));
   bound.end = TRY(bind_frame_bound(clause, parts.frame->end, parts.frame->counts_rows));
-  bound.call.slot = clause.state.allocate_slots();
-  Expression reference =
-      plan::make_expression(plan::SlotReference{bound.call.slot}, bound.call.aggregate.result_type);
-  TRY(bind_group(inner_clause, parts))->calls.push_back(std::move(bound));
-  return reference;
+  const Type type = bound.call.aggregate.result_type;
+  WindowGroup group = TRY(bind_group(inner_clause, parts));
+  const Slot slot = TRY(
+      clause.calls->add_window_call(clause.state, std::move(group), std::move(bound), is_volatile));
+  return plan::make_expression(plan::SlotReference{slot}, type);
 }
 
 }  // namespace quorate::binder

@@ -1,6 +1,7 @@
 #include "sql/binder/bind_with.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "sql/binder/bind_from.h"
 #include "sql/binder/coercion.h"
@@ -53,44 +54,49 @@ Result<void> make_recursive(const CommonTableEntry& entry, bool is_all, BoundQue
   return {};
 }
 
+Result<BoundQuery> bind_union_terms(StatementState& state, const Scope& scope,
+                                    const ast::SetOperation& operation, const ast::Alias& alias,
+                                    CommonTableEntry& entry) {
+  BoundQuery anchor = TRY(bind_query(state, scope, *operation.left));
+  TRY(describe_columns(anchor, alias, entry));
+  entry.state = State::kInRecursiveTerm;
+  entry.outer_slots = {state.allocate_slots()};
+  BoundQuery term = TRY(bind_query(state, scope, *operation.right));
+  BoundQuery query = TRY(make_set_operation(state, operation, std::move(anchor), std::move(term)));
+  if (entry.self_reference_count > 0) TRY(make_recursive(entry, operation.is_all, query));
+  return query;
+}
+
 // Binds a query of WITH RECURSIVE, which need not refer to itself.
 Result<BoundQuery> bind_recursive_query(StatementState& state, const Scope& scope,
                                         const ast::CommonTableExpression& syntax,
                                         CommonTableEntry& entry) {
   entry.state = State::kInAnchor;
-  const auto* operation = std::get_if<ast::SetOperation>(&syntax.query->body);
-  if (operation == nullptr || operation->set_operator != ast::SetOperator::kUnion ||
-      !syntax.query->has_only_body()) {
-    return bind_query(state, scope, *syntax.query);
+  const ast::Query& query = *syntax.query;
+  const auto* operation = std::get_if<ast::SetOperation>(&query.body);
+  if (operation == nullptr || operation->set_operator != ast::SetOperator::kUnion) {
+    return bind_query(state, scope, query);
   }
-  BoundQuery anchor = TRY(bind_query(state, scope, *operation->left));
-  TRY(describe_columns(anchor, syntax.alias, entry));
-  entry.state = State::kInRecursiveTerm;
-  entry.outer_slots = {state.allocate_slots()};
-  BoundQuery term = TRY(bind_query(state, scope, *operation->right));
-  BoundQuery query = TRY(make_set_operation(state, *operation, std::move(anchor), std::move(term)));
-  if (entry.self_reference_count > 0) TRY(make_recursive(entry, operation->is_all, query));
-  return query;
+  if (query.has_result_clauses()) {
+    entry.state = State::kInUnionWithClauses;
+    return bind_query(state, scope, query);
+  }
+  const auto bind_terms = [&](const Scope& term_scope) {
+    return bind_union_terms(state, term_scope, *operation, syntax.alias, entry);
+  };
+  if (query.with.empty()) return bind_terms(scope);
+  return bind_with_clause(state, scope, query, /*allows_modification=*/false, bind_terms);
 }
 
-// Adds entry to scope.
-Result<void> bind_common_table(StatementState& state, Scope& scope,
+Result<void> bind_common_table(StatementState& state, const Scope& scope,
                                const ast::CommonTableExpression& syntax, bool is_recursive,
                                CommonTableEntry& entry) {
-  TRY(state.count_relation());
-  entry.name = syntax.alias.name;
-  if (std::ranges::count(scope.common_tables, entry.name, &CommonTableEntry::name) != 0) {
-    return make_error(ErrorCode::kDuplicateAlias, "WITH query name \"{}\" specified more than once",
-                      entry.name);
-  }
   entry.index = static_cast<std::uint32_t>(state.plan.common_tables.size());
   state.plan.common_tables.emplace_back();
 
   const int initial_volatile_call_count = state.volatile_call_count;
-  if (is_recursive) scope.common_tables.push_back(&entry);
   BoundQuery query = TRY(is_recursive ? bind_recursive_query(state, scope, syntax, entry)
                                       : bind_query(state, scope, *syntax.query));
-  if (!is_recursive) scope.common_tables.push_back(&entry);
   TRY(describe_columns(query, syntax.alias, entry));
   entry.state = State::kBound;
   entry.returns_rows = query.returns_rows;
@@ -107,30 +113,76 @@ Result<void> bind_common_table(StatementState& state, Scope& scope,
   return {};
 }
 
+// Binds the tables of one WITH clause. Under RECURSIVE each can name any other, so a table is bound
+// when it is first named, if that is before its turn.
+class WithBinder {
+ public:
+  WithBinder(StatementState& state, const Scope& outer, const ast::Query& query)
+      : state_(state), query_(query), scope_{.parent = &outer} {}
+
+  Result<void> declare_tables(bool allows_modification) {
+    for (const ast::CommonTableExpression& syntax : query_.with) {
+      TRY(locate_error(syntax.position, declare_table(syntax, allows_modification)));
+    }
+    return {};
+  }
+
+  Result<BoundQuery> bind_query(absl::FunctionRef<Result<BoundQuery>(const Scope&)> bind_body) {
+    for (CommonTableEntry& entry : entries_) {
+      if (entry.state == State::kUnbound) TRY(entry.bind_query());
+      if (!query_.is_recursive) scope_.common_tables.push_back(&entry);
+    }
+    BoundQuery body = TRY(bind_body(scope_));
+    body.root = make_node(std::move(with_), std::move(body.root));
+    return body;
+  }
+
+ private:
+  Result<void> declare_table(const ast::CommonTableExpression& syntax, bool allows_modification) {
+    TRY(state_.count_relation());
+    if (!allows_modification && is_modification(*syntax.query)) {
+      return make_unsupported_error("a data-modifying WITH below the top level");
+    }
+    if (std::ranges::count(entries_, syntax.alias.name, &CommonTableEntry::name) != 0) {
+      return make_error(ErrorCode::kDuplicateAlias,
+                        "WITH query name \"{}\" specified more than once", syntax.alias.name);
+    }
+    CommonTableEntry& entry = entries_.emplace_back(CommonTableEntry{.name = syntax.alias.name});
+    entry.bind_query = [this, &syntax, &entry] { return bind_table(syntax, entry); };
+    if (query_.is_recursive) scope_.common_tables.push_back(&entry);
+    return {};
+  }
+
+  Result<void> bind_table(const ast::CommonTableExpression& syntax, CommonTableEntry& entry) {
+    CommonTableEntry* const referrer = std::exchange(current_entry_, &entry);
+    const State referrer_state =
+        referrer == nullptr ? State::kBound : std::exchange(referrer->state, State::kWaiting);
+    Result<void> result;
+    entry.depth = state_.measure_depth(
+        [&] { result = bind_common_table(state_, scope_, syntax, query_.is_recursive, entry); });
+    with_.common_table_indexes.push_back(entry.index);
+    if (referrer != nullptr) referrer->state = referrer_state;
+    current_entry_ = referrer;
+    return locate_error(syntax.position, std::move(result));
+  }
+
+  StatementState& state_;
+  const ast::Query& query_;
+  Scope scope_;
+  std::deque<CommonTableEntry> entries_;
+  // The innermost of entries_ that is being bound.
+  CommonTableEntry* current_entry_ = nullptr;
+  plan::With with_;
+};
+
 }  // namespace
 
 Result<BoundQuery> bind_with_clause(StatementState& state, const Scope& outer,
                                     const ast::Query& query, bool allows_modification,
                                     absl::FunctionRef<Result<BoundQuery>(const Scope&)> bind_body) {
-  Scope scope{.parent = &outer};
-  std::vector<CommonTableEntry> entries(query.with.size());
-  plan::With with;
-  for (std::size_t index = 0; index < entries.size(); ++index) {
-    const ast::CommonTableExpression& syntax = query.with[index];
-    if (!allows_modification && is_modification(*syntax.query)) {
-      return locate_error(syntax.position,
-                          make_unsupported_error("a data-modifying WITH below the top level"));
-    }
-    Result<void> result;
-    entries[index].depth = state.measure_depth([&] {
-      result = bind_common_table(state, scope, syntax, query.is_recursive, entries[index]);
-    });
-    TRY(locate_error(syntax.position, std::move(result)));
-    with.common_table_indexes.push_back(entries[index].index);
-  }
-  BoundQuery body = TRY(bind_body(scope));
-  body.root = make_node(std::move(with), std::move(body.root));
-  return body;
+  WithBinder binder(state, outer, query);
+  TRY(binder.declare_tables(allows_modification));
+  return binder.bind_query(bind_body);
 }
 
 }  // namespace quorate::binder

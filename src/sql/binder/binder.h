@@ -20,6 +20,7 @@ inline constexpr int kMaxRelationCount = 1000;
 inline constexpr std::size_t kMaxResultColumnCount = 1664;
 
 // Resolves the names and types in query. The fields marked "Planned" in plan/node.h stay unset.
+// A large query suspends the fiber at intervals.
 // query does not see the columns beyond the column_id_limits of new_view.
 Result<Plan> bind_statement(const ast::Query& query, StatementContext& context,
                             std::span<const Type> parameter_types, BindingTrace* trace = nullptr,

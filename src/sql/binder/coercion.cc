@@ -9,11 +9,15 @@
 namespace quorate::binder {
 namespace {
 
+// See StatementState::count_steps.
+constexpr std::size_t kBytesPerStep = 32;
+
 bool is_constant(const Expression& expression) {
   return expression.get_if<plan::Constant>() != nullptr;
 }
 
-// A failing call is left to the executor, since it can be in a branch that is never taken.
+// A failing call is left to the executor, since it can be in a branch that is never taken. So is
+// a call with a large result, because only the executor limits the memory of a statement.
 void fold_call(StatementState& state, const Function& function, Expression& call) {
   if (function.volatility != Volatility::kImmutable ||
       !std::ranges::all_of(call.operands, is_constant)) {
@@ -25,7 +29,13 @@ void fold_call(StatementState& state, const Function& function, Expression& call
     arguments.push_back(operand.get_if<plan::Constant>()->value);
   }
   Result<Value> result = function.evaluate(arguments, state.context.evaluation);
-  if (!result) return;
+  const std::size_t argument_bytes = get_memory_size(arguments);
+  const std::size_t result_bytes = result ? result->get_heap_size() : 0;
+  state.count_steps((argument_bytes + result_bytes) / kBytesPerStep);
+  if (!result || (result_bytes > argument_bytes &&
+                  !state.reserve_folded_bytes(result_bytes - argument_bytes))) {
+    return;
+  }
   call.operands.clear();
   call.node = plan::Constant{std::move(*result)};
 }
@@ -39,6 +49,12 @@ Expression make_converted_call(StatementState& state, std::string name, Function
                   .operands = std::move(arguments)};
   fold_call(state, *shared_function, call);
   return call;
+}
+
+Expression apply_conversion(StatementState& state, Function conversion, Expression value) {
+  std::vector<Expression> arguments;
+  arguments.push_back(std::move(value));
+  return make_converted_call(state, "", std::move(conversion), std::move(arguments));
 }
 
 Result<void> infer_parameter_type(StatementState& state, plan::ParameterReference parameter,
@@ -97,9 +113,7 @@ Result<Expression> apply_cast(StatementState& state, Expression expression, Type
     }
   }
   for (Function& step : cast->steps) {
-    std::vector<Expression> arguments;
-    arguments.push_back(std::move(expression));
-    expression = make_converted_call(state, "", std::move(step), std::move(arguments));
+    expression = apply_conversion(state, std::move(step), std::move(expression));
   }
   expression.type = target;
   return expression;
@@ -141,6 +155,7 @@ Result<Expression> coerce_expression(StatementState& state, Expression expressio
     expression.type.id = target.id;
   }
   if (expression.type == target || Type{expression.type.id} == target) return expression;
+  TRY(state.check_for_interrupt());
   expression =
       TRY(locate_error(position, apply_cast(state, std::move(expression), target, cast_context)));
   expression.position = position;
@@ -168,6 +183,15 @@ Result<void> coerce_arguments(StatementState& state, std::span<Expression> argum
                               std::span<const TypeId> types) {
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     arguments[index] = TRY(coerce_expression(state, std::move(arguments[index]), {types[index]}));
+  }
+  return {};
+}
+
+Result<void> coerce_compared_value(StatementState& state, Expression& value, TypeId type) {
+  if (std::optional<Function> conversion = find_comparison_conversion(value.type.id, type)) {
+    value = apply_conversion(state, std::move(*conversion), std::move(value));
+  } else {
+    value = TRY(coerce_expression(state, std::move(value), {type}));
   }
   return {};
 }
@@ -215,7 +239,8 @@ Result<Expression> make_operator(StatementState& state, std::string_view name,
   if (!comparison) {
     return make_call(state, std::string(name), std::move(function), std::move(operands));
   }
-  TRY(coerce_arguments(state, operands, function.argument_types));
+  TRY(coerce_compared_value(state, operands[0], function.argument_types[0]));
+  TRY(coerce_compared_value(state, operands[1], function.argument_types[1]));
   return Expression{
       .node = *comparison, .type = plan::kBooleanType, .operands = std::move(operands)};
 }

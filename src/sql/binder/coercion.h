@@ -30,6 +30,9 @@ Result<void> resolve_unknown_type(StatementState& state, Expression& expression)
 Result<void> coerce_arguments(StatementState& state, std::span<Expression> arguments,
                               std::span<const TypeId> types);
 
+// Converts an operand of a comparison to the type that the operator takes.
+Result<void> coerce_compared_value(StatementState& state, Expression& value, TypeId type);
+
 // Converts expressions to their common type, and returns it. construct is for errors.
 Result<Type> coerce_to_common_type(StatementState& state, std::span<Expression* const> expressions,
                                    std::string_view construct);

@@ -3,18 +3,6 @@
 #include <algorithm>
 
 namespace quorate::binder {
-namespace {
-
-const ScopeColumn* find_column(std::span<const ScopeColumn> columns, Slot slot) {
-  for (const ScopeColumn& column : columns) {
-    if (column.fields.empty() ? column.slot == slot : find_column(column.fields, slot) != nullptr) {
-      return &column;
-    }
-  }
-  return nullptr;
-}
-
-}  // namespace
 
 Result<void> GroupingRewriter::rewrite_expression(Expression& expression) {
   for (const plan::Assignment& key : computed_keys_) {
@@ -47,6 +35,7 @@ Result<void> GroupingRewriter::check_slot(Slot slot) {
   for (const ScopeTable& table : tables_) {
     const ScopeColumn* column = find_column(table.columns, slot);
     if (column == nullptr) continue;
+    if (restore_key(slot)) break;
     if (!is_grouped_by_primary_key(table)) {
       return make_error(ErrorCode::kGroupingError,
                         "column \"{}{}{}\" must appear in GROUP BY or be used in an aggregate",
@@ -58,6 +47,18 @@ Result<void> GroupingRewriter::check_slot(Slot slot) {
   return {};
 }
 
+bool GroupingRewriter::restore_key(Slot slot) {
+  if (std::ranges::count(restored_keys_, slot, &plan::Assignment::slot) != 0) return true;
+  const auto key = std::ranges::find_if(computed_keys_, [&](const plan::Assignment& candidate) {
+    const auto* reference = candidate.value.get_if<plan::SlotReference>();
+    return reference != nullptr && reference->slot == slot;
+  });
+  if (key == computed_keys_.end()) return false;
+  restored_keys_.push_back(
+      {slot, plan::make_expression(plan::SlotReference{key->slot}, key->value.type)});
+  return true;
+}
+
 bool GroupingRewriter::is_key(Slot slot) const {
   return std::ranges::count(aggregation_.keys, slot, &plan::Column::slot) != 0;
 }
@@ -66,7 +67,7 @@ bool GroupingRewriter::is_grouped_by_primary_key(const ScopeTable& table) const 
   if (table.schema == nullptr) return false;
   const IndexSchema& index = table.schema->get_clustered_index();
   return index.is_unique() && std::ranges::all_of(index.columns, [&](const IndexColumn& column) {
-           return is_key(table.columns[column.column_index].slot);
+           return common_key_slots_.contains(table.columns[column.column_index].slot);
          });
 }
 

@@ -11,24 +11,36 @@ namespace quorate::binder {
 // Rewrites the expressions that are evaluated after GROUP BY, so that they read only its results.
 class GroupingRewriter {
  public:
-  // computed_keys assign those keys of aggregation that are not plain columns. tables are the FROM
-  // clause. All must outlive this object.
+  // computed_keys assign those keys of aggregation that are not plain columns.
+  // common_key_slots are the columns that every grouping set has. tables are the FROM clause. All
+  // must outlive this object.
   GroupingRewriter(plan::Aggregation& aggregation, std::span<const plan::Assignment> computed_keys,
-                   std::span<const ScopeTable> tables)
-      : aggregation_(aggregation), computed_keys_(computed_keys), tables_(tables) {}
+                   const plan::SlotSet& common_key_slots, std::span<const ScopeTable> tables)
+      : aggregation_(aggregation),
+        computed_keys_(computed_keys),
+        common_key_slots_(common_key_slots),
+        tables_(tables) {}
 
   // Fails with kGroupingError if expression reads a column that can vary within a group.
   Result<void> rewrite_expression(Expression& expression);
   Result<void> rewrite_expressions(std::span<Expression> expressions);
 
+  // A subquery is not rewritten, so the keys of grouping sets that it reads must be copied to the
+  // slots of their columns after the aggregation. Returns those assignments.
+  std::vector<plan::Assignment> take_restored_keys() { return std::move(restored_keys_); }
+
  private:
+  // Returns false unless the column in slot is a key of a grouping set.
+  bool restore_key(Slot slot);
   Result<void> check_slot(Slot slot);
   [[nodiscard]] bool is_key(Slot slot) const;
   [[nodiscard]] bool is_grouped_by_primary_key(const ScopeTable& table) const;
 
   plan::Aggregation& aggregation_;
   std::span<const plan::Assignment> computed_keys_;
+  const plan::SlotSet& common_key_slots_;
   std::span<const ScopeTable> tables_;
+  std::vector<plan::Assignment> restored_keys_;
 };
 
 }  // namespace quorate::binder

@@ -35,25 +35,26 @@ class SetTable {
 };
 
 // GROUP BY can repeat a key, so a set can have it under several indexes.
-bool has_key(const Set& set, std::span<const Expression> keys, const Expression& key) {
-  return std::ranges::any_of(set, [&](std::size_t index) {
-    return &keys[index] == &key || is_equivalent(keys[index], key);
-  });
+bool has_key(const Set& set, std::span<const Expression* const> keys, const Expression* key) {
+  return std::ranges::any_of(set, [&](std::size_t index) { return keys[index] == key; });
 }
 
-Result<void> add_grouping_column(const GroupingCall& call, std::span<const Expression> keys,
+Result<void> add_grouping_column(const GroupingCall& call, std::span<const Expression* const> keys,
                                  SetTable& table) {
+  std::vector<const Expression*> tested_keys;
   for (const Expression& argument : call.arguments) {
-    if (std::ranges::none_of(keys,
-                             [&](const Expression& key) { return is_equivalent(key, argument); })) {
+    const auto key = std::ranges::find_if(
+        keys, [&](const Expression* candidate) { return is_equivalent(*candidate, argument); });
+    if (key == keys.end()) {
       return make_error(ErrorCode::kGroupingError,
                         "each argument of GROUPING must be a key of GROUP BY");
     }
+    tested_keys.push_back(*key);
   }
   table.add_column(call.slot, {TypeId::kInt4}, [&](const Set& set) {
     std::int64_t missing_keys = 0;
-    for (const Expression& argument : call.arguments) {
-      missing_keys = (2 * missing_keys) + (has_key(set, keys, argument) ? 0 : 1);
+    for (const Expression* key : tested_keys) {
+      missing_keys = (2 * missing_keys) + (has_key(set, keys, key) ? 0 : 1);
     }
     return missing_keys;
   });
@@ -85,7 +86,7 @@ Node join_sets(StatementState& state, Node input, SetTable& table,
 }  // namespace
 
 Result<ExpandedGroups> expand_grouping_sets(StatementState& state, Node input,
-                                            std::span<const Expression> keys,
+                                            std::span<const Expression* const> keys,
                                             std::span<const Set> sets,
                                             std::span<const GroupingCall> grouping_calls,
                                             plan::Aggregation& aggregation) {
@@ -100,16 +101,16 @@ Result<ExpandedGroups> expand_grouping_sets(StatementState& state, Node input,
   }
   ExpandedGroups result;
   std::vector<plan::Assignment> masked_keys;
-  for (const Expression& key : keys) {
+  for (const Expression* key : keys) {
     const Slot slot = state.allocate_slots();
     Expression is_in_set =
         table.add_column(state.allocate_slots(), kBooleanType,
                          [&](const Set& set) { return has_key(set, keys, key); });
     masked_keys.push_back(
-        {slot, make_expression(plan::Construct::kCase, key.type, std::move(is_in_set),
-                               Expression(key), make_expression(plan::Constant{}, key.type))});
-    aggregation.keys.push_back({slot, key.type.id});
-    result.replaced_keys.push_back({slot, key});
+        {slot, make_expression(plan::Construct::kCase, key->type, std::move(is_in_set),
+                               Expression(*key), make_expression(plan::Constant{}, key->type))});
+    aggregation.keys.push_back({slot, key->type.id});
+    result.key_slots.push_back(slot);
   }
   result.input = add_projection(join_sets(state, std::move(input), table, aggregation.calls),
                                 std::move(masked_keys));

@@ -11,13 +11,14 @@ namespace quorate::binder {
 struct ExpandedGroups {
   // Has a copy of each row for each set, in which the keys outside that set are NULL.
   Node input;
-  // For each key, its original expression and the slot that replaces it.
-  std::vector<plan::Assignment> replaced_keys;
+  // The slot that replaces each key.
+  std::vector<Slot> key_slots;
 };
 
-// Each of sets lists indexes into keys. Sets the keys of aggregation and adapts its calls.
+// Each of sets lists indexes into keys. Two keys are the same only if their addresses are, so
+// aliases of one column stay apart. Sets the keys of aggregation and adapts its calls.
 Result<ExpandedGroups> expand_grouping_sets(StatementState& state, Node input,
-                                            std::span<const Expression> keys,
+                                            std::span<const Expression* const> keys,
                                             std::span<const std::vector<std::size_t>> sets,
                                             std::span<const GroupingCall> grouping_calls,
                                             plan::Aggregation& aggregation);

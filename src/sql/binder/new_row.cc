@@ -1,10 +1,22 @@
 #include "sql/binder/new_row.h"
 
+#include "sql/binder/bind_comparison.h"
 #include "sql/binder/bind_subquery.h"
 #include "sql/binder/coercion.h"
 #include "sql/parser/parser.h"
 
 namespace quorate::binder {
+namespace {
+
+Result<std::vector<Expression>> bind_assigned_values(const Clause& clause,
+                                                     const ast::Assignment& assignment) {
+  if (assignment.expands_row) return bind_row(clause, assignment.value);
+  if (assignment.columns.size() == 1)
+    return bind_expressions(clause, std::span(&assignment.value, 1));
+  return bind_row_subquery(clause, *std::get<ast::Subquery>(assignment.value.node).query);
+}
+
+}  // namespace
 
 NewRowBuilder::NewRowBuilder(StatementState& state, const TableSchema& table)
     : state_(state),
@@ -74,10 +86,7 @@ Result<void> NewRowBuilder::bind_assignment(const Clause& clause,
     assign_column(index, TRY(bind_default(index)));
     return {};
   }
-  std::vector<Expression> values =
-      assignment.columns.size() == 1
-          ? TRY(bind_expressions(clause, std::span(&assignment.value, 1)))
-          : TRY(bind_row_subquery(clause, *std::get<ast::Subquery>(assignment.value.node).query));
+  std::vector<Expression> values = TRY(bind_assigned_values(clause, assignment));
   if (values.size() != assignment.columns.size()) {
     return make_error(ErrorCode::kSyntaxError, "cannot assign {} values to {} columns",
                       values.size(), assignment.columns.size());

@@ -37,6 +37,9 @@ class NewRowBuilder {
   Result<void> assign_defaults();
   void assign_old_values(Slot old_first_slot);
 
+  // Leaves the assignments so far to the input of the Modify.
+  std::vector<plan::Assignment> take_assignments() { return std::exchange(row_.assignments, {}); }
+
   // Returns whether finish requires that every column is assigned.
   [[nodiscard]] bool needs_all_columns() const;
 

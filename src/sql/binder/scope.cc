@@ -50,12 +50,21 @@ Failure make_undefined_column_error(const ast::ColumnReference& reference) {
 
 ScopeTable make_scope_table(std::string name, std::span<const ColumnSchema> columns,
                             plan::Slot first_slot) {
-  ScopeTable table{.name = std::move(name)};
+  ScopeTable table{.name = std::move(name), .row_type = columns};
   table.columns.reserve(columns.size());
   for (const ColumnSchema& column : columns) {
     table.columns.push_back({.name = column.name, .slot = first_slot++, .type = column.type});
   }
   return table;
+}
+
+const ScopeColumn* find_column(std::span<const ScopeColumn> columns, plan::Slot slot) {
+  for (const ScopeColumn& column : columns) {
+    if (column.fields.empty() ? column.slot == slot : find_column(column.fields, slot) != nullptr) {
+      return &column;
+    }
+  }
+  return nullptr;
 }
 
 Result<void> add_tables(std::vector<ScopeTable> additions, std::vector<ScopeTable>& tables) {

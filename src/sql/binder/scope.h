@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -11,6 +12,8 @@
 #include "sql/plan/expression.h"
 
 namespace quorate::binder {
+
+class ExtractedCalls;
 
 struct ScopeColumn {
   std::string name;
@@ -31,6 +34,8 @@ struct ScopeTable {
   std::vector<ScopeColumn> columns;
   // Set for a stored table.
   const TableSchema* schema = nullptr;
+  // Set for a table or view, whose rows keep these field names under column aliases.
+  std::span<const ColumnSchema> row_type;
   bool requires_qualifier = false;
   // On the nullable side of an outer join.
   bool is_nullable = false;
@@ -39,12 +44,23 @@ struct ScopeTable {
 };
 
 struct CommonTableEntry {
-  enum class State : std::uint8_t { kBound, kInAnchor, kInRecursiveTerm };
+  enum class State : std::uint8_t {
+    kUnbound,
+    kInAnchor,
+    kInRecursiveTerm,
+    // Its query is a UNION with ORDER BY, LIMIT, OFFSET or a locking clause.
+    kInUnionWithClauses,
+    // A later table of the same clause, which this one names, is being bound.
+    kWaiting,
+    kBound,
+  };
 
   std::string name;
   // An index into Plan::common_tables.
   std::uint32_t index = 0;
-  State state = State::kBound;
+  State state = State::kUnbound;
+  // Binds the table's query. Requires kUnbound.
+  std::function<Result<void>()> bind_query;
   bool returns_rows = true;
   // Their slots are unused.
   std::vector<ScopeColumn> columns;
@@ -59,11 +75,16 @@ struct Scope {
   const Scope* parent = nullptr;
   std::vector<ScopeTable> tables;
   std::vector<CommonTableEntry*> common_tables;
+  // Set if tables is the FROM clause of a SELECT.
+  ExtractedCalls* calls = nullptr;
 };
 
 // Gives the columns consecutive slots.
 ScopeTable make_scope_table(std::string name, std::span<const ColumnSchema> columns,
                             plan::Slot first_slot);
+
+// Returns the column that has slot, or has a field with it, or nullptr.
+const ScopeColumn* find_column(std::span<const ScopeColumn> columns, plan::Slot slot);
 
 // Fails with kDuplicateAlias if tables has one of the names in additions.
 Result<void> add_tables(std::vector<ScopeTable> additions, std::vector<ScopeTable>& tables);

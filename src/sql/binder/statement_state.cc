@@ -1,5 +1,6 @@
 #include "sql/binder/statement_state.h"
 
+#include "runtime/fiber.h"
 #include "sql/binder/binder.h"
 #include "sql/parser/parser.h"
 
@@ -7,6 +8,10 @@ namespace quorate::binder {
 namespace {
 
 constexpr std::size_t kMaxCopiedNodeCount = 1'000'000;
+constexpr std::size_t kMaxFoldedBytes = std::size_t{4} << 20U;
+
+// The time that planning takes can be cubic in the number of relations.
+constexpr int kMaxSmallPlanRelationCount = 16;
 
 }  // namespace
 
@@ -35,8 +40,23 @@ int StatementState::measure_depth(absl::FunctionRef<void()> bind) {
   return std::exchange(max_depth_, std::max(max_depth_, outer_max_depth)) - depth_;
 }
 
+Result<void> StatementState::yield_fiber() {
+  next_yield_step_count_ = step_count_ + kStepsPerTimeSlice;
+  plan.is_large = true;
+  sleep_fiber(Duration::zero());
+  return context.transaction == nullptr ? Result<void>()
+                                        : context.transaction->check_for_interrupt();
+}
+
+bool StatementState::reserve_folded_bytes(std::size_t byte_count) {
+  if (folded_byte_count_ + byte_count > kMaxFoldedBytes) return false;
+  folded_byte_count_ += byte_count;
+  return true;
+}
+
 Result<void> StatementState::count_relation() {
-  if (++relation_count_ <= kMaxRelationCount) return {};
+  if (++relation_count_ > kMaxSmallPlanRelationCount) plan.is_large = true;
+  if (relation_count_ <= kMaxRelationCount) return {};
   return make_error(
       ErrorCode::kStatementTooComplex,
       "statement has more than {} FROM items, common tables, windows and EXISTS tests",

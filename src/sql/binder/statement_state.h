@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <cstddef>
@@ -16,6 +17,8 @@ namespace quorate::binder {
 using plan::Expression;
 using plan::Node;
 using plan::Slot;
+
+struct Clause;
 
 // What the parts of one statement share while it is bound.
 class StatementState {
@@ -42,10 +45,25 @@ class StatementState {
   // Slots are numbered in binding order, so those of enclosing queries are below get_next_slot()
   // at the start of a query.
   [[nodiscard]] Slot get_next_slot() const { return plan.slot_count; }
+  // Returns whether slot belongs to the query that started at first_slot.
+  [[nodiscard]] bool is_local_slot(Slot slot, Slot first_slot) const {
+    return slot >= first_slot && !outer_call_slots.contains(slot);
+  }
   Slot allocate_slots(std::size_t count = 1);
 
   // Calls bind, and returns how many levels below the current one it has reached.
   int measure_depth(absl::FunctionRef<void()> bind);
+
+  // A step is about the work of binding one expression node.
+  void count_steps(std::size_t step_count) { step_count_ += step_count; }
+
+  // Counts one step. After many, lets other fibers run, and fails if the statement is interrupted.
+  Result<void> check_for_interrupt() {
+    return ++step_count_ < next_yield_step_count_ ? Result<void>() : yield_fiber();
+  }
+
+  // Returns false once constant folding has added too many bytes to the plan.
+  bool reserve_folded_bytes(std::size_t byte_count);
 
   // Counts against kMaxRelationCount.
   Result<void> count_relation();
@@ -60,11 +78,22 @@ class StatementState {
     if (trace != nullptr) trace->used_slots.push_back(slot);
   }
 
+  void record_reference(const ast::ColumnReference& reference, Slot slot) {
+    record_column_use(slot);
+    if (!enclosing_clauses.empty()) resolved_slots[&reference] = slot;
+  }
+
   StatementContext& context;
   Plan& plan;
   // A construct is volatile if this grows while it is bound.
   int volatile_call_count = 0;
   SubqueryNames subquery_names;
+  // The clauses that contain the subqueries being bound, outermost first.
+  std::vector<const Clause*> enclosing_clauses;
+  // What the column references within subqueries were resolved to.
+  absl::flat_hash_map<const ast::ColumnReference*, Slot> resolved_slots;
+  // The results of aggregates that are written in a subquery but belong to an enclosing query.
+  plan::SlotSet outer_call_slots;
   // The innermost view whose definition is being bound.
   const ViewSchema* current_view = nullptr;
   // Null unless DDL asks for it.
@@ -73,6 +102,13 @@ class StatementState {
   const ViewSchema* new_view = nullptr;
 
  private:
+  static constexpr std::size_t kStepsPerTimeSlice = 4096;
+
+  Result<void> yield_fiber();
+
+  std::size_t step_count_ = 0;
+  std::size_t next_yield_step_count_ = kStepsPerTimeSlice;
+  std::size_t folded_byte_count_ = 0;
   int depth_ = 0;
   int max_depth_ = 0;
   int relation_count_ = 0;

@@ -78,14 +78,7 @@ ast::QueryPointer build_insert(const ast::CopyStatement& statement, const CopyLa
     parameters.push_back({.node = ast::Parameter{static_cast<int>(insert.columns.size())}});
   }
   insert.source = make_query(ast::Values{.rows = {std::move(parameters)}});
-  if (statement.where) {
-    ast::Select filter =
-        build_select({.source = ast::DerivedTable{.query = insert.source},
-                      .alias = {.name = layout.table_name, .column_names = layout.column_names}},
-                     layout);
-    filter.where = statement.where;
-    insert.source = make_query(std::move(filter));
-  }
+  insert.row_filter = statement.where;
   return make_query(std::move(insert));
 }
 

@@ -261,10 +261,12 @@ struct ColumnName {
   int position = 0;
 };
 
-// `column = value`, or `(columns) = (subquery)`.
+// `column = value`, `(columns) = (subquery)`, or `(columns) = ROW(...)` with a `table.*`.
 struct Assignment {
   std::vector<ColumnName> columns;
   Expression value;
+  // The third form.
+  bool expands_row = false;
 };
 
 struct OnConflict {
@@ -290,6 +292,8 @@ struct Insert {
   Overriding overriding = Overriding::kNone;
   // Null for DEFAULT VALUES.
   QueryPointer source;
+  // The WHERE clause of COPY, which tests the new row with its defaults.
+  std::optional<Expression> row_filter;
   std::optional<OnConflict> on_conflict;
   std::vector<SelectItem> returning;
 };

@@ -97,8 +97,12 @@ Result<bool> convert_boolean_option(const DefElem& option) {
   if (get_tag(option.arg) == T_Integer) {
     const int value = cast_node<Integer>(option.arg).ival;
     if (value == 0 || value == 1) return value == 1;
-  } else if (get_tag(option.arg) == T_String) {
-    const char* value = cast_node<String>(option.arg).sval;
+  } else if (get_tag(option.arg) == T_String || get_tag(option.arg) == T_TypeName) {
+    // In WITH (...), the grammar reads an unreserved word such as OFF as a type name.
+    const Node* word = get_tag(option.arg) == T_String
+                           ? option.arg
+                           : get_elements(cast_node<TypeName>(option.arg).names)[0];
+    const char* value = cast_node<String>(word).sval;
     if (absl::EqualsIgnoreCase(value, "true") || absl::EqualsIgnoreCase(value, "on")) return true;
     if (absl::EqualsIgnoreCase(value, "false") || absl::EqualsIgnoreCase(value, "off")) {
       return false;

@@ -114,12 +114,25 @@ Result<ast::DdlStatement> convert_create_index(const IndexStmt& statement) {
   return ast::DdlStatement{std::move(result), "CREATE INDEX"};
 }
 
+// Every view is a security barrier, and reads with the privileges of its owner.
+Result<void> check_security_option(const DefElem& option) {
+  const std::string_view name = option.defname;
+  if (option.defnamespace == nullptr &&
+      (name == "security_barrier" || name == "security_invoker")) {
+    const bool is_enabled = TRY(convert_boolean_option(option));
+    if (name == "security_barrier" || !is_enabled) return {};
+  }
+  return make_unsupported_error(fmt::format("view option \"{}\"", name), option.location);
+}
+
 Result<std::vector<std::pair<std::string, std::uint16_t>>> convert_view_options(
     const List* options) {
   std::vector<std::pair<std::string, std::uint16_t>> column_counts;
   for (const DefElem* option : get_elements<DefElem>(options)) {
-    TRY(reject_unsupported(
-        {{copy_string(option->defnamespace) != "visible_columns", "a view option"}}));
+    if (copy_string(option->defnamespace) != "visible_columns") {
+      TRY(check_security_option(*option));
+      continue;
+    }
     std::uint32_t count = 0;
     if (option->arg == nullptr || get_tag(option->arg) != T_Integer ||
         !absl::SimpleAtoi(convert_value_to_text(option->arg), &count) ||

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "sql/parser/convert.h"
 
 namespace quorate {
@@ -171,24 +173,34 @@ Result<ast::ColumnName> convert_target_column(const ResTarget& target) {
   return ast::ColumnName{target.name, get_position(target.location)};
 }
 
+bool is_wildcard(const Node* node) {
+  return get_tag(node) == T_ColumnRef &&
+         get_tag(get_elements(cast_node<ColumnRef>(node).fields).back()) == T_A_Star;
+}
+
 // The grammar reports `(a, b) = source` as one target per column, each of which refers to source.
 Result<void> append_multiple_assignment(ast::ColumnName column, const MultiAssignRef& reference,
                                         std::vector<ast::Assignment>& assignments, int depth) {
-  if (get_tag(reference.source) == T_RowExpr) {
+  const bool is_row = get_tag(reference.source) == T_RowExpr;
+  if (is_row &&
+      std::ranges::none_of(get_elements(cast_node<RowExpr>(reference.source).args), is_wildcard)) {
     const auto& row = cast_node<RowExpr>(reference.source);
     if (list_length(row.args) != reference.ncolumns) {
+      // An unsupported element such as (expression).* can be the cause.
+      TRY(convert_expressions(row.args, depth));
       return make_syntax_error("number of columns does not match number of values", row.location);
     }
     const Node* value = get_elements(row.args)[reference.colno - 1];
     assignments.push_back({{std::move(column)}, TRY(convert_expression(value, depth))});
     return {};
   }
-  if (get_tag(reference.source) != T_SubLink ||
-      cast_node<SubLink>(reference.source).subLinkType != EXPR_SUBLINK) {
+  if (!is_row && (get_tag(reference.source) != T_SubLink ||
+                  cast_node<SubLink>(reference.source).subLinkType != EXPR_SUBLINK)) {
     return make_unsupported_error("a multiple-column assignment without a subquery or ROW");
   }
   if (reference.colno == 1) {
-    assignments.push_back({.value = TRY(convert_expression(reference.source, depth))});
+    assignments.push_back(
+        {.value = TRY(convert_expression(reference.source, depth)), .expands_row = is_row});
   }
   assignments.back().columns.push_back(std::move(column));
   return {};

@@ -129,9 +129,9 @@ Result<std::vector<ast::Statement>> parse_on_current_thread(std::string_view tex
 }  // namespace
 
 Result<std::vector<ast::Statement>> parse_statements(std::string_view text) {
-  if (text.size() <= kMaxForegroundTextBytes) return parse_on_current_thread(text);
   Result<std::vector<ast::Statement>> statements;
-  call_in_background([&] { statements = parse_on_current_thread(text); });
+  call_in_background_if(text.size() > kMaxForegroundTextBytes,
+                        [&] { statements = parse_on_current_thread(text); });
   return statements;
 }
 

@@ -19,12 +19,20 @@ std::string encode_constant(TypeId type, const Value& value) {
 struct NodeEquivalence {
   TypeId left_type;
   TypeId right_type;
+  const SlotAliases& aliases;
+
+  [[nodiscard]] Slot resolve_alias(Slot slot) const {
+    const auto alias = aliases.find(slot);
+    return alias == aliases.end() ? slot : alias->second;
+  }
 
   bool operator()(const Constant& left, const Constant& right) const {
     return left_type == right_type &&
            encode_constant(left_type, left.value) == encode_constant(right_type, right.value);
   }
-  bool operator()(SlotReference left, SlotReference right) const { return left.slot == right.slot; }
+  bool operator()(SlotReference left, SlotReference right) const {
+    return resolve_alias(left.slot) == resolve_alias(right.slot);
+  }
   bool operator()(ParameterReference left, ParameterReference right) const {
     return left.index == right.index;
   }
@@ -41,7 +49,7 @@ struct NodeEquivalence {
     return left.is_all == right.is_all && std::visit(*this, left.predicate, right.predicate);
   }
   bool operator()(const SubqueryReference& left, const SubqueryReference& right) const {
-    return left.index == right.index;
+    return left.original_index == right.original_index;
   }
   bool operator()(Construct left, Construct right) const { return left == right; }
 
@@ -103,7 +111,7 @@ bool is_volatile_node(const Expression& expression) {
   }
   if (const auto* call = expression.get_if<SystemCall>()) return call->function->is_volatile;
   const auto* subquery = expression.get_if<SubqueryReference>();
-  return subquery != nullptr && subquery->is_volatile;
+  return subquery != nullptr && subquery->has_volatile_call && !subquery->outer_slots.empty();
 }
 
 bool is_volatile(const Expression& expression) {
@@ -111,9 +119,17 @@ bool is_volatile(const Expression& expression) {
 }
 
 bool is_equivalent(const Expression& left, const Expression& right) {
+  return is_equivalent_with_aliases(left, right, {});
+}
+
+bool is_equivalent_with_aliases(const Expression& left, const Expression& right,
+                                const SlotAliases& aliases) {
   return left.node.index() == right.node.index() &&
-         std::visit(NodeEquivalence{left.type.id, right.type.id}, left.node, right.node) &&
-         are_equivalent(left.operands, right.operands);
+         std::visit(NodeEquivalence{left.type.id, right.type.id, aliases}, left.node, right.node) &&
+         std::ranges::equal(left.operands, right.operands,
+                            [&](const Expression& first, const Expression& second) {
+                              return is_equivalent_with_aliases(first, second, aliases);
+                            });
 }
 
 bool are_equivalent(std::span<const Expression> left, std::span<const Expression> right) {
@@ -125,8 +141,12 @@ void add_read_slots(const Expression& expression, SlotSet& slots) {
   if (const auto* subquery = expression.get_if<SubqueryReference>()) {
     slots.insert(subquery->outer_slots.begin(), subquery->outer_slots.end());
   }
-  for (const Expression& operand : expression.operands) {
-    add_read_slots(operand, slots);
+  add_read_slots(expression.operands, slots);
+}
+
+void add_read_slots(std::span<const Expression> expressions, SlotSet& slots) {
+  for (const Expression& expression : expressions) {
+    add_read_slots(expression, slots);
   }
 }
 

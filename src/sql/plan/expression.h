@@ -5,6 +5,7 @@
 #include <boost/container/flat_set.hpp>
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -23,6 +24,9 @@ namespace quorate::plan {
 using Slot = std::uint32_t;
 using SlotSet =
     boost::container::flat_set<Slot, std::less<>, boost::container::small_vector<Slot, 16>>;
+
+// Maps a slot to another that it counts as.
+using SlotAliases = std::map<Slot, Slot>;
 
 [[nodiscard]] bool is_subset(const SlotSet& subset, const SlotSet& superset);
 [[nodiscard]] bool has_intersection(const SlotSet& left, const SlotSet& right);
@@ -97,10 +101,12 @@ struct SubqueryReference {
   Kind kind = Kind::kScalar;
   // An index into Plan::subqueries.
   std::uint32_t index = 0;
+  // The index of the first subquery that is written alike and has the same meaning.
+  std::uint32_t original_index = 0;
   std::vector<Predicate> predicates;
   // The slots of enclosing queries that the subquery reads. Without any, it runs at most once.
   std::vector<Slot> outer_slots;
-  bool is_volatile = false;
+  bool has_volatile_call = false;
 };
 
 // Evaluates its operand at most once in an execution.
@@ -173,10 +179,13 @@ inline Expression make_negation(Expression operand) {
 
 // Returns whether the expressions are written alike, as GROUP BY and DISTINCT require.
 [[nodiscard]] bool is_equivalent(const Expression& left, const Expression& right);
+[[nodiscard]] bool is_equivalent_with_aliases(const Expression& left, const Expression& right,
+                                              const SlotAliases& aliases);
 [[nodiscard]] bool are_equivalent(std::span<const Expression> left,
                                   std::span<const Expression> right);
 
 void add_read_slots(const Expression& expression, SlotSet& slots);
+void add_read_slots(std::span<const Expression> expressions, SlotSet& slots);
 [[nodiscard]] SlotSet get_read_slots(const Expression& expression);
 
 // Appends the operands of nested ANDs, or else condition itself.

@@ -128,6 +128,8 @@ struct Filter {
 // Adds columns. Those of the input stay visible.
 struct Project {
   std::vector<Assignment> assignments;
+  // The input is a view, and only conditions that cannot reveal the rows it omits may move into it.
+  bool is_security_barrier = false;
 };
 
 enum class JoinKind : std::uint8_t { kInner, kLeft, kFull, kSemi, kAnti };

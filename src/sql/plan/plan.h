@@ -55,6 +55,8 @@ struct Plan {
   bool is_writing = false;
   // Has SKIP LOCKED or NOWAIT.
   bool tests_locks = false;
+  // Planning can take too long for the event loop.
+  bool is_large = false;
   std::vector<RelationAccess> accesses;
 
   plan::Query query;

@@ -4,6 +4,7 @@
 
 #include "sql/plan/traversal.h"
 #include "sql/planner/index_union.h"
+#include "sql/planner/leakproof.h"
 
 namespace quorate::planner {
 namespace {
@@ -34,6 +35,47 @@ Estimate estimate_opaque_node(const Node& node) {
               node.get_if<plan::Limit>() != nullptr ? kLimitedRowCount : kGeneratedRowCount};
 }
 
+// Turns the estimate for the first input of a join into that for the join.
+Estimate add_join_cost(Estimate estimate) {
+  estimate.row_count = std::max(estimate.row_count, 2.0);
+  estimate.cost += estimate.row_count;
+  return estimate;
+}
+
+// Lowers best to the estimate for starting the inner joins of root from the table that suits
+// conjuncts best.
+void estimate_first_tables(const Node& root, const ConjunctList& conjuncts,
+                           const SlotSet& join_slots, Estimate& best) {
+  const auto* join = root.get_if<plan::Join>();
+  if ((join != nullptr && join->kind == plan::JoinKind::kInner) ||
+      root.get_if<plan::Filter>() != nullptr || root.get_if<plan::Project>() != nullptr) {
+    for (const Node& input : root.inputs) {
+      estimate_first_tables(input, conjuncts, join_slots, best);
+    }
+  } else if (root.get_if<plan::TableScan>() != nullptr) {
+    SlotSet other_slots;
+    std::ranges::set_difference(join_slots, get_written_slots(root),
+                                std::inserter(other_slots, other_slots.end()));
+    ConjunctList table_conjuncts = conjuncts;
+    remove_conjuncts_reading(other_slots, table_conjuncts);
+    const Estimate estimate = add_join_cost(estimate_tree(root, std::move(table_conjuncts), {}));
+    if (estimate.cost < best.cost) best = estimate;
+  }
+}
+
+// The tables of a view are not reordered with those outside it, so its estimate must show whether
+// any of them can be searched.
+Estimate estimate_view(const Node& root, const ConjunctList& conjuncts, const OrderRequest& order) {
+  const SlotSet view_slots = get_written_slots(root);
+  ConjunctList pushed;
+  std::ranges::copy_if(conjuncts, std::back_inserter(pushed), [&](const Expression* conjunct) {
+    return is_leakproof(*conjunct, view_slots);
+  });
+  Estimate estimate = estimate_tree(root, pushed, order);
+  if (!pushed.empty()) estimate_first_tables(root, pushed, view_slots, estimate);
+  return estimate;
+}
+
 }  // namespace
 
 Estimate estimate_tree(const Node& root, ConjunctList conjuncts, const OrderRequest& order) {
@@ -57,6 +99,7 @@ Estimate estimate_tree(const Node& root, ConjunctList conjuncts, const OrderRequ
     return estimate_tree(root.inputs[0], std::move(conjuncts), order);
   }
   if (const auto* project = root.get_if<plan::Project>()) {
+    if (project->is_security_barrier) return estimate_view(root.inputs[0], conjuncts, order);
     SlotSet computed_slots;
     for (const plan::Assignment& assignment : project->assignments) {
       computed_slots.insert(assignment.slot);
@@ -67,10 +110,7 @@ Estimate estimate_tree(const Node& root, ConjunctList conjuncts, const OrderRequ
   if (const auto* join = root.get_if<plan::Join>();
       join != nullptr && join->kind != plan::JoinKind::kFull) {
     remove_conjuncts_reading(get_written_slots(root.inputs[1]), conjuncts);
-    Estimate estimate = estimate_tree(root.inputs[0], std::move(conjuncts), order);
-    estimate.row_count = std::max(estimate.row_count, 2.0);
-    estimate.cost += estimate.row_count;
-    return estimate;
+    return add_join_cost(estimate_tree(root.inputs[0], std::move(conjuncts), order));
   }
   Estimate estimate = estimate_opaque_node(root);
   estimate.row_count = apply_selectivity(estimate.row_count, conjuncts.size());

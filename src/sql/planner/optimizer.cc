@@ -8,6 +8,7 @@
 #include "sql/planner/implied_conditions.h"
 #include "sql/planner/index_union.h"
 #include "sql/planner/join_planner.h"
+#include "sql/planner/leakproof.h"
 #include "sql/planner/optional_filter.h"
 #include "sql/planner/subquery_joins.h"
 
@@ -83,6 +84,14 @@ bool starts_with_keys(std::span<const plan::SortKey> keys, std::span<const plan:
                             });
 }
 
+// Requires that no condition can move into node.
+void remove_security_barriers(Node& node) {
+  while (node.get_if<plan::Project>() != nullptr &&
+         node.get_if<plan::Project>()->is_security_barrier) {
+    node = Node(std::move(node.inputs[0]));
+  }
+}
+
 // Returns whether count can be evaluated again.
 
 bool is_repeatable(const std::optional<Expression>& count) {
@@ -94,7 +103,9 @@ bool is_repeatable(const std::optional<Expression>& count) {
 // end it early.
 void limit_union_branches(const plan::Limit& limit, Node& input) {
   const auto* sort = input.get_if<plan::Sort>();
-  if (sort == nullptr || input.inputs[0].get_if<plan::Append>() == nullptr || !limit.count ||
+  if (sort == nullptr) return;
+  remove_security_barriers(input.inputs[0]);
+  if (input.inputs[0].get_if<plan::Append>() == nullptr || !limit.count ||
       !is_repeatable(limit.count) || !is_repeatable(limit.offset)) {
     return;
   }
@@ -151,6 +162,7 @@ class NodeOptimizer {
   }
 
   PlannedNode operator()(plan::Project& project) {
+    if (project.is_security_barrier) return optimize_input(take_leakproof_conjuncts(), order_);
     std::vector<Expression> pushed;
     std::erase_if(conjuncts_, [&](const Expression& conjunct) {
       Expression rewritten = conjunct;
@@ -253,6 +265,17 @@ class NodeOptimizer {
  private:
   std::vector<Expression> take_conjuncts() { return std::exchange(conjuncts_, {}); }
 
+  // Leaves their guards in their place.
+  std::vector<Expression> take_leakproof_conjuncts() {
+    const SlotSet view_slots = get_written_slots(node_);
+    std::vector<Expression> taken = take_elements(
+        conjuncts_, [&](const Expression& conjunct) { return is_leakproof(conjunct, view_slots); });
+    for (const Expression& conjunct : taken) {
+      append_guards(conjunct, view_slots, conjuncts_);
+    }
+    return taken;
+  }
+
   // Takes the conjuncts that read nothing from the node other than key_slots.
   std::vector<Expression> take_key_conjuncts(const SlotSet& key_slots) {
     if (conjuncts_.empty()) return {};
@@ -314,6 +337,7 @@ class NodeOptimizer {
 
   // Replaces the input of min and max by the rows at the ends of indexes.
   bool use_index_for_extremes(const plan::Aggregation& aggregation) {
+    remove_security_barriers(node_.inputs[0]);
     const Node& input = node_.inputs[0];
     const auto* filter = input.get_if<plan::Filter>();
     const auto* scan = (filter != nullptr ? input.inputs[0] : input).get_if<plan::TableScan>();

@@ -105,7 +105,8 @@ Result<Value> evaluate_get_viewdef(StatementContext& context, Arguments argument
 
 Result<Value> evaluate_get_named_viewdef(StatementContext& context, Arguments arguments) {
   return evaluate_get_viewdef(
-      context, std::array{TRY(parse_text({kRegclass}, arguments[0].get_string(), context.evaluation))});
+      context,
+      std::array{TRY(parse_text({kRegclass}, arguments[0].get_string(), context.evaluation))});
 }
 
 Value find_comment(const StatementContext& context, const Value& relation_id,
@@ -161,7 +162,8 @@ Result<Value> evaluate_get_userbyid(StatementContext& context, Arguments argumen
 }
 
 // Returns nullopt for PUBLIC.
-Result<std::optional<ObjectId>> resolve_role_id(const StatementContext& context, std::string_view name) {
+Result<std::optional<ObjectId>> resolve_role_id(const StatementContext& context,
+                                                std::string_view name) {
   if (name == kPublicRoleName) return std::nullopt;
   if (name == context.user_name) return context.role_id;
   if (name == context.superuser_name) return kSuperuserId;
@@ -176,7 +178,8 @@ Result<std::optional<Privilege>> resolve_table_privilege(absl::string_view text)
   const std::string name(text);
   const Result<Privilege> privilege = resolve_privilege(name);
   if (!privilege || *privilege == Privilege::kUsage) {
-    return make_error(ErrorCode::kInvalidParameterValue, R"(unrecognized privilege type "{}")", name);
+    return make_error(ErrorCode::kInvalidParameterValue, R"(unrecognized privilege type "{}")",
+                      name);
   }
   return has_grant_option ? std::nullopt : std::optional(*privilege);
 }
@@ -193,7 +196,8 @@ Result<Value> evaluate_has_table_privilege(StatementContext& context, Arguments 
     const auto privilege = TRY(resolve_table_privilege(absl::StripAsciiWhitespace(name)));
     if (!privilege) continue;
     const Grant grant{get_object_id(relation_id), *privilege};
-    has_any |= role_id ? has_privilege(catalog, *role_id, grant) : is_granted_to_public(catalog, grant);
+    has_any |=
+        role_id ? has_privilege(catalog, *role_id, grant) : is_granted_to_public(catalog, grant);
   }
   return is_relation(context, relation_id) ? make_value(has_any) : Value();
 }
@@ -235,7 +239,8 @@ void add_catalog_functions(SystemObjects& objects) {
   add_overloads(objects, "pg_get_constraintdef", {{kOid}, {kOid, kBool}}, kText,
                 evaluate_get_constraintdef);
   add_overloads(objects, "pg_get_viewdef", {{kOid}, {kOid, kBool}}, kText, evaluate_get_viewdef);
-  add_overloads(objects, "pg_get_viewdef", {{kText}, {kText, kBool}}, kText, evaluate_get_named_viewdef);
+  add_overloads(objects, "pg_get_viewdef", {{kText}, {kText, kBool}}, kText,
+                evaluate_get_named_viewdef);
   add_overloads(objects, "pg_get_serial_sequence", {{kText, kText}}, kText,
                 evaluate_get_serial_sequence);
   add_overloads(objects, "pg_encoding_to_char", {{kInt4}}, kName, evaluate_encoding_to_char);
@@ -252,7 +257,8 @@ void add_catalog_functions(SystemObjects& objects) {
   // There are no triggers, statistics objects or publications.
   add_overloads(objects, "pg_get_triggerdef", {{kOid}, {kOid, kBool}}, kText, return_null);
   add_overloads(objects, "pg_get_statisticsobjdef_columns", {{kOid}}, kText, return_null);
-  add_overloads(objects, "pg_relation_is_publishable", {{kRegclass}}, kBool, evaluate_relation_is_publishable);
+  add_overloads(objects, "pg_relation_is_publishable", {{kRegclass}}, kBool,
+                evaluate_relation_is_publishable);
   // Sizes are not tracked. NULL leaves that column of psql's \dt+ blank.
   add_overloads(objects, "pg_table_size", {{kRegclass}}, kInt8, return_null);
 }

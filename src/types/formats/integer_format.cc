@@ -15,8 +15,13 @@
 namespace quorate {
 namespace {
 
-constexpr auto kTypeAliases = std::to_array<std::pair<std::string_view, std::string_view>>(
-    {{"int", "int4"}, {"decimal", "numeric"}, {"float", "float8"}, {"char", "bpchar"}, {"dec", "numeric"}, {"char varying", "varchar"}});
+constexpr auto kTypeAliases =
+    std::to_array<std::pair<std::string_view, std::string_view>>({{"int", "int4"},
+                                                                  {"decimal", "numeric"},
+                                                                  {"float", "float8"},
+                                                                  {"char", "bpchar"},
+                                                                  {"dec", "numeric"},
+                                                                  {"char varying", "varchar"}});
 
 Result<std::int64_t> parse_type_name(std::string_view text) {
   // A regtype has neither modifiers nor array bounds.

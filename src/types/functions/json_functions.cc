@@ -161,7 +161,8 @@ void register_json_functions(Registry& registry) {
   // Not in PostgreSQL: row_to_json, given the result of _members_to_json.
   registry.add_function("_row_to_json", {kJson}, kJson, adapt<convert_to_json>());
   registry.add_function("_row_to_json", {kJson, kBool}, kJson, adapt<convert_to_multiline_json>());
-  registry.add_function("array_to_json", {kAnyArray, kBool}, kJson, adapt<convert_to_multiline_json>(), kStableFunction);
+  registry.add_function("array_to_json", {kAnyArray, kBool}, kJson,
+                        adapt<convert_to_multiline_json>(), kStableFunction);
   registry.add_function("array_to_json", {kAnyArray}, kJson, adapt<convert_to_json>(),
                         kStableFunction);
 }

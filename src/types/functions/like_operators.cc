@@ -23,7 +23,8 @@ void skip_to_literal(TextScanner& text, char first_byte) {
 }
 
 Failure make_final_escape_error() {
-  return make_error(ErrorCode::kInvalidEscapeSequence, "LIKE pattern must not end with escape character");
+  return make_error(ErrorCode::kInvalidEscapeSequence,
+                    "LIKE pattern must not end with escape character");
 }
 
 // Only the latest % needs backtracking: it can match whatever an earlier one would have.

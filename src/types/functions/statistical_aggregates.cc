@@ -66,12 +66,14 @@ class ExactVariance final : public StrictAccumulator<ExactVariance<kStatistic>> 
     if (divisor == 0) return Value();
     if (!sum_.is_finite()) return make_special_numeric(NumericClass::kNan);
     const BigDecimal sum = sum_.compute_finite_sum();
-    const BigDecimal dividend =
-        add_decimals(multiply_decimals({this->get_value_count()}, sum_of_squares_.compute_finite_sum()),
-                     multiply_decimals({-sum.coefficient, sum.scale}, sum));
+    const BigDecimal dividend = add_decimals(
+        multiply_decimals({this->get_value_count()}, sum_of_squares_.compute_finite_sum()),
+        multiply_decimals({-sum.coefficient, sum.scale}, sum));
     if (dividend.coefficient <= 0) return make_numeric(0);
     const BigDecimal variance = compute_quotient(dividend, unpack_decimal(make_numeric(divisor)));
-    return pack_decimal(kStatistic.is_standard_deviation ? compute_square_root(variance, variance.scale) : variance);
+    return pack_decimal(kStatistic.is_standard_deviation
+                            ? compute_square_root(variance, variance.scale)
+                            : variance);
   }
 
  private:

@@ -106,12 +106,13 @@ BigDecimal multiply_decimals(const BigDecimal& left, const BigDecimal& right) {
 
 BigDecimal compute_quotient(const BigDecimal& dividend, const BigDecimal& divisor) {
   return divide_decimals(dividend, divisor, select_division_scale(dividend, divisor),
-                                      RoundingMode::kHalfAwayFromZero);
+                         RoundingMode::kHalfAwayFromZero);
 }
 
 BigDecimal compute_square_root(const BigDecimal& decimal, int scale) {
   const BigDecimal square = rescale_decimal(decimal, 2 * (scale + 1), RoundingMode::kTowardZero);
-  return rescale_decimal({sqrt(square.coefficient), scale + 1}, scale, RoundingMode::kHalfAwayFromZero);
+  return rescale_decimal({sqrt(square.coefficient), scale + 1}, scale,
+                         RoundingMode::kHalfAwayFromZero);
 }
 
 BigDecimal divide_decimals(const BigDecimal& dividend, const BigDecimal& divisor, int scale,

@@ -22,8 +22,8 @@ Result<Value> ExactSum::compute_sum() const {
 
 BigDecimal ExactSum::compute_finite_sum() const {
   CHECK(is_finite());
-  const BigDecimal sum =
-      add_decimals(unpack_decimal(make_numeric(small_sum_, small_scale_)), unpack_decimal(numeric_sum_));
+  const BigDecimal sum = add_decimals(unpack_decimal(make_numeric(small_sum_, small_scale_)),
+                                      unpack_decimal(numeric_sum_));
   return large_sum_ ? add_decimals(sum, *large_sum_) : sum;
 }
 

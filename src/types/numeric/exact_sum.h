@@ -34,7 +34,8 @@ class ExactSum {
   bool add_small_term(__int128 coefficient, int scale) {
     if (small_sum_ == 0) small_scale_ = std::max(small_scale_, scale);
     __int128 sum = 0;
-    if (scale != small_scale_ || __builtin_add_overflow(small_sum_, coefficient, &sum)) return false;
+    if (scale != small_scale_ || __builtin_add_overflow(small_sum_, coefficient, &sum))
+      return false;
     small_sum_ = sum;
     return true;
   }

@@ -1,0 +1,20 @@
+#pragma once
+
+// Which conditions may be evaluated on the rows that a view omits. Such a row can show in the
+// message of an error, or in whether an error is raised at all.
+
+#include <vector>
+
+#include "sql/plan/expression.h"
+
+namespace quorate::planner {
+
+// Returns whether condition reads view_slots, and cannot fail once its guards have succeeded.
+[[nodiscard]] bool is_leakproof(const plan::Expression& condition, const plan::SlotSet& view_slots);
+
+// Appends conditions that are always true, but evaluate each part of a leakproof condition that can
+// fail. Without them, `secret > 'm' AND id = 1 / 0` would fail only if some row has such a secret.
+void append_guards(const plan::Expression& condition, const plan::SlotSet& view_slots,
+                   std::vector<plan::Expression>& guards);
+
+}  // namespace quorate::planner
