@@ -25,7 +25,7 @@ inline constexpr std::string_view kControlClientName = "admin";
 
 enum class NodeRole { kWriter, kStorage };
 
-// Rises whenever a node's id is given to another machine (M9).
+// Rises whenever a node's id is given to another machine.
 using NodeGeneration = std::uint32_t;
 inline constexpr NodeGeneration kMaxNodeGeneration = std::numeric_limits<NodeGeneration>::max() - 1;
 

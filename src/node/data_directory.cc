@@ -37,7 +37,7 @@ Result<DataDirectory> DataDirectory::open(const std::filesystem::path& path,
   std::string identity = fmt::format(
       "format_version=1 node={} id={} zone={} cluster_id={} segments={}", node.name,
       get_node_index(node.id), get_zone_name(node.zone), config.cluster_id, config.segment_count);
-  // M9: a machine that was declared dead must not take the new generation from a new cluster file.
+  // A machine that was declared dead must not take the new generation from a new cluster file.
   if (node.role == NodeRole::kStorage && node.generation > 0) {
     identity += fmt::format(" generation={}", node.generation);
   }

@@ -11,7 +11,7 @@
 namespace quorate {
 
 // Refuses connections with removed nodes, and with processes whose identity was given to another
-// machine (M9). It knows the highest generation of each node from the cluster file, from commands,
+// machine. It knows the highest generation of each node from the cluster file, from commands,
 // from its peers and from its own file.
 class GenerationRegistry final : public PeerAdmission {
  public:

@@ -14,11 +14,18 @@ namespace quorate {
 struct Incarnation {
   // See Assignment.
   MembershipVersion assignment_version = 0;
-  // Zero during the handover from the previous node (M3).
+  // Zero until a promoted replica has taken over from the previous node (M3).
   std::uint32_t start_count = 0;
 
   auto operator<=>(const Incarnation&) const = default;
 };
+
+// Returns whether incarnation proves that the replica assigned at assignment_version has taken
+// over.
+inline bool shows_takeover(Incarnation incarnation, MembershipVersion assignment_version) {
+  return assignment_version == kInitialMembershipVersion ||
+         (incarnation.assignment_version == assignment_version && incarnation.start_count > 0);
+}
 
 // The highest known incarnation of each replica of one log.
 using Incarnations = std::array<Incarnation, kReplicaCount>;

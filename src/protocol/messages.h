@@ -217,6 +217,22 @@ struct RestartReply {
   LogStatus status;
 };
 
+// M3. From a promoted replica to the node that it replaces.
+struct HandoverRequest {
+  Slot slot = 0;
+  Nonce nonce = 0;
+  ProcessId sender = ProcessId::kNone;
+};
+
+struct HandoverReply {
+  Nonce nonce = 0;
+  ProcessId sender = ProcessId::kNone;
+  // The sender was active until it retired, and no other process has asked for its state.
+  bool is_active = false;
+  bool is_empty = true;
+  LogStatus status;
+};
+
 // --- Following the logs ---
 
 // The writer-to-writer stream.
@@ -357,7 +373,8 @@ using Message =
                  Heartbeat, CopyLogRequest, CopyLogReply, RestartRequest, RestartReply, ChosenEntry,
                  FetchRequest, FetchReply, SyncRequest, SyncReply, PageRequest, PageReply,
                  CheckpointReport, CopyPagesRequest, CopyPagesReply, RivalAbortNotice, WatchRequest,
-                 WatchReply, CheckpointRequest, MembershipNotice, MemberStatus>;
+                 WatchReply, CheckpointRequest, MembershipNotice, MemberStatus, HandoverRequest,
+                 HandoverReply>;
 
 // What the network carries.
 struct Packet {

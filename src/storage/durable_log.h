@@ -53,7 +53,8 @@ struct ReplayedLog {
 class DurableLog {
  public:
   DurableLog(Slot slot, WriteAheadLog& wal, ReplayedLog replayed);
-  DurableLog(const DurableLog&) = delete;
+  // Does not transfer the tasks of run_when_durable.
+  DurableLog(DurableLog&&) = default;
   DurableLog& operator=(const DurableLog&) = delete;
   ~DurableLog() { wal_.cancel_tasks(this); }
 

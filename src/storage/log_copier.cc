@@ -15,11 +15,17 @@ void LogCopier::tick() {
   if (std::exchange(position_at_last_tick_, last) == last) request_copy();
 }
 
+bool LogCopier::has_open_request() const {
+  return context_.get_tick_count() < next_request_tick_ ||
+         pacer_.is_waiting(get_request_index(), context_.get_time());
+}
+
+void LogCopier::request_copy_from(NodeId source) {
+  if (!has_open_request()) send_request(source);
+}
+
 void LogCopier::request_copy() {
-  if (context_.get_tick_count() < next_request_tick_ ||
-      pacer_.is_waiting(get_request_index(), context_.get_time())) {
-    return;
-  }
+  if (has_open_request()) return;
   absl::InlinedVector<std::size_t, kReplicaCount> source_indexes;
   for (std::size_t index = 0; index < kReplicaCount; ++index) {
     if (peer_positions_.at(index) > log_.get_entries().get_last()) source_indexes.push_back(index);

@@ -17,6 +17,8 @@ class LogCopier {
 
   // Asks a peer that is ahead, if there is one and no recent request is open.
   void request_copy();
+  // Asks source, which need not be a replica, unless a recent request is open.
+  void request_copy_from(NodeId source);
 
   // Requests a copy if the log has stopped growing by appends.
   void tick();
@@ -28,6 +30,7 @@ class LogCopier {
   [[nodiscard]] LogIndex get_request_index() const {
     return std::max(log_.get_entries().get_chosen().index, received_index_);
   }
+  [[nodiscard]] bool has_open_request() const;
   void send_request(NodeId source);
   void forget_partial_copy() {
     received_index_ = 0;

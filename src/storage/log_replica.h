@@ -38,6 +38,7 @@ class LogReplica {
   void handle(NodeId sender, CopyLogReply reply);
   void handle(NodeId sender, const RestartRequest& request);
   void handle(NodeId sender, const RestartReply& reply);
+  void handle(NodeId /*sender*/, const HandoverReply& reply) { restart_.handle(reply); }
 
   void handle(NodeId sender, const EpochReply& reply) { closer_.handle(sender, reply); }
   void handle(NodeId sender, const CopyLogRequest& request) { copier_.handle(sender, request); }

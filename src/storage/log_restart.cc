@@ -13,6 +13,10 @@ constexpr std::uint64_t kMissingPeerTicks = 25;
 // If the log does not grow for this long, the peer that reported the merge target may be gone.
 // Registering again yields a new target, and keeps what was copied.
 constexpr std::uint64_t kMergeTimeoutTicks = 15;
+// After this much silence of the retired node, a promoted replica also tries four peers (M3).
+constexpr std::uint64_t kHandoverTimeoutTicks = 15;
+// Marks the takeover. Only the one process that continues its predecessor ever registers with it.
+constexpr std::uint32_t kTakeoverStartCount = 1;
 
 }  // namespace
 
@@ -24,12 +28,16 @@ LogRestart::LogRestart(NodeContext& context, Slot slot, std::size_t replica_inde
 
       log_(log),
       copier_(copier),
-      on_active_(std::move(on_active)) {}
+      on_active_(std::move(on_active)),
+      // M3: the query must run between two replies of one process of the retired node.
+      handover_(context, slot, replica_index, log, copier,
+                [this] { start_exchange(Phase::kQuerying); }) {}
 
 void LogRestart::start(LogPosition checkpointed, bool is_new_volume) {
   checkpointed_ = checkpointed;
   is_new_volume_ = is_new_volume;
   record_applied(context_.get_self(), checkpointed);
+  if (!has_taken_over()) handover_.send_request();
   start_exchange(Phase::kQuerying);
 }
 
@@ -56,12 +64,16 @@ void LogRestart::send_requests() {
 void LogRestart::tick() {
   if (!checkpointed_) return;
   ++phase_ticks_;
+  if (!has_taken_over() && context_.is_heartbeat_tick()) {
+    handover_.send_request();
+    if (phase_ != Phase::kQuerying) continue_takeover();
+  }
   if (phase_ != Phase::kQuerying && is_superseded()) {
     PROBE("restart.found_higher_own_incarnation");
     start_exchange(Phase::kQuerying);
   } else if (phase_ == Phase::kMerging && phase_ticks_ > kMergeTimeoutTicks) {
     PROBE("restart.merge_timed_out");
-    start_exchange(Phase::kRegistering);
+    start_exchange(has_taken_over() ? Phase::kRegistering : Phase::kTakingOver);
   } else if (phase_ <= Phase::kRegistering && phase_ticks_ % kTicksPerHeartbeat == 0) {
     send_requests();
   }
@@ -77,18 +89,40 @@ void LogRestart::handle(std::size_t sender_index, const RestartRequest& request)
   registered.at(sender_index) = request.incarnation;
   log_.learn_incarnations(registered);
   const NodeId sender = context_.get_placement().get_log_replicas(slot_).at(sender_index);
-  log_.run_when_durable(
-      [this, sender,
-       reply = RestartReply{.nonce = request.nonce,
-                            .sender = context_.get_process(),
-                            .is_active = is_active(),
-                            .disk_state = get_disk_state(),
-                            .checkpointed = *checkpointed_,
-                            .status = log_.get_status()}] { context_.send(sender, reply); });
+  if (has_taken_over() || handover_.find_predecessor() == nullptr) {
+    send_reply(sender, request.nonce);
+  } else {
+    // M3: the retired node holds this replica's state, and may still be using it.
+    handover_.run_when_confirmed(
+        [this, sender, nonce = request.nonce] { send_reply(sender, nonce); });
+  }
+}
+
+void LogRestart::send_reply(NodeId requester, Nonce nonce) {
+  RestartReply reply{.nonce = nonce,
+                     .sender = context_.get_process(),
+                     .is_active = is_active() || (continues_predecessor_ && !is_superseded()),
+                     .disk_state = get_disk_state(),
+                     .checkpointed = checkpointed_.value_or(LogPosition()),
+                     .status = log_.get_status()};
+  const HandoverReply* const predecessor = handover_.find_copied_state();
+  if (predecessor != nullptr && !has_taken_over()) {
+    PROBE("handover.answered_for_predecessor");
+    reply.is_active = predecessor->is_active;
+    // R3 then drops the reply if an earlier process of this node has taken over.
+    reply.status.incarnations.at(replica_index_) =
+        predecessor->status.incarnations.at(replica_index_);
+  }
+  log_.run_when_durable([this, requester, reply] { context_.send(requester, reply); });
+}
+
+void LogRestart::handle(const HandoverReply& reply) {
+  if (!has_taken_over()) handover_.handle(reply);
 }
 
 void LogRestart::handle(std::size_t sender_index, const RestartReply& reply) {
   if (reply.nonce != nonce_ || phase_ > Phase::kRegistering) return;
+  handover_.record_incarnations(reply.status.incarnations);
   log_.learn_incarnations(reply.status.incarnations);
   log_.raise_promise(reply.status.promised_epoch);
   merge_target_ = std::max(merge_target_, reply.status.last);
@@ -152,6 +186,11 @@ void LogRestart::add_obstacles(RestartObstacles& obstacles) const {
       missing_nodes.set(get_node_index(context_.get_placement().get_log_replicas(slot_).at(index)));
     }
   }
+  const Assignment* const predecessor = handover_.find_predecessor();
+  if (predecessor != nullptr && !has_taken_over() &&
+      handover_.get_silent_ticks() > kMissingPeerTicks) {
+    missing_nodes.set(get_node_index(predecessor->node));
+  }
   obstacles.missing_nodes |= missing_nodes;
   if (missing_nodes.any() || !find_all_repliers()) return;
   if (!has_enough_intact_disks()) obstacles.lacks_intact_disks = true;
@@ -177,8 +216,8 @@ void LogRestart::check_quorum() {
     PROBE("restart.refused_rolled_back_log");
     return;
   }
-  if (phase_ < Phase::kRegistering) {
-    take_incarnation();
+  if (phase_ == Phase::kQuerying) {
+    has_taken_over() ? take_incarnation() : start_takeover();
     return;
   }
   phase_ = Phase::kMerging;
@@ -187,33 +226,70 @@ void LogRestart::check_quorum() {
   check_merge();
 }
 
-// Only a replica that has taken over ever raises the start count.
 bool LogRestart::has_taken_over() const {
-  const MembershipVersion version = log_.get_assignment_version();
-  return version == kInitialMembershipVersion ||
-         log_.get_incarnations().at(replica_index_) > Incarnation{.assignment_version = version};
+  return shows_takeover(log_.get_incarnations().at(replica_index_), log_.get_assignment_version());
+}
+
+void LogRestart::raise_own_incarnation(std::uint32_t start_count) {
+  incarnation_ = {log_.get_assignment_version(), start_count};
+  continues_predecessor_ = false;
+  Incarnations incarnations{};
+  incarnations.at(replica_index_) = incarnation_;
+  log_.learn_incarnations(incarnations);
 }
 
 void LogRestart::take_incarnation() {
-  const bool needs_takeover = phase_ == Phase::kQuerying && !has_taken_over();
-  if (needs_takeover) PROBE("restart.started_takeover");
-  Incarnations incarnations = log_.get_incarnations();
-  Incarnation& own = incarnations.at(replica_index_);
-  const MembershipVersion version = log_.get_assignment_version();
-  if (own.assignment_version != version) own = {.assignment_version = version};
-  if (!needs_takeover) ++own.start_count;
-  incarnation_ = own;
-  log_.learn_incarnations(incarnations);
-  start_exchange(needs_takeover ? Phase::kTakingOver : Phase::kRegistering);
+  raise_own_incarnation(log_.get_incarnations().at(replica_index_).start_count + 1);
+  start_exchange(Phase::kRegistering);
+}
+
+// Registering would supersede the replies that this replica gives for its predecessor, so it waits.
+void LogRestart::start_takeover() {
+  phase_ = Phase::kHandingOver;
+  incarnation_ = {.assignment_version = log_.get_assignment_version()};
+  continue_takeover();
+}
+
+void LogRestart::continue_takeover() {
+  const bool awaits_predecessor =
+      handover_.find_predecessor() != nullptr && handover_.has_predecessor_taken_over();
+  if (awaits_predecessor) {
+    handover_.run_when_confirmed([this] {
+      const HandoverReply* const predecessor = handover_.find_copied_state();
+      if (predecessor != nullptr && !has_taken_over()) finish_takeover(predecessor->is_active);
+    });
+  }
+  if (phase_ == Phase::kHandingOver &&
+      (!awaits_predecessor || handover_.get_silent_ticks() > kHandoverTimeoutTicks)) {
+    PROBE("restart.started_takeover");
+    raise_own_incarnation(0);
+    start_exchange(Phase::kTakingOver);
+  }
+}
+
+// The mark follows the copied entries in the WAL, and no peer learns of it before it is durable.
+void LogRestart::finish_takeover(bool continues_predecessor) {
+  phase_ = Phase::kSyncing;
+  raise_own_incarnation(kTakeoverStartCount);
+  continues_predecessor_ = continues_predecessor;
+  log_.run_when_durable([this, nonce = nonce_] {
+    if (nonce != nonce_) return;
+    continues_predecessor_ ? start_exchange(Phase::kRegistering) : take_incarnation();
+  });
 }
 
 void LogRestart::check_merge() {
+  if (!has_taken_over()) handover_.check_copy();
   if (phase_ != Phase::kMerging) return;
   const LogPosition last = log_.get_entries().get_last();
   if (std::exchange(merged_position_, last) != last) phase_ticks_ = 0;
   if (last < merge_target_) return;
   phase_ = Phase::kSyncing;
   log_.mark_non_empty();
+  if (incarnation_.start_count == 0) {
+    finish_takeover(/*continues_predecessor=*/false);
+    return;
+  }
   log_.run_when_durable([this, nonce = nonce_] {
     if (nonce != nonce_) return;
     phase_ = Phase::kActive;

@@ -2,7 +2,7 @@
 
 #include "protocol/node_context.h"
 #include "storage/durable_log.h"
-#include "storage/log_copier.h"
+#include "storage/log_handover.h"
 
 namespace quorate {
 
@@ -46,6 +46,7 @@ class LogRestart {
   void handle_membership_change();
   void handle(std::size_t sender_index, const RestartRequest& request);
   void handle(std::size_t sender_index, const RestartReply& reply);
+  void handle(const HandoverReply& reply);
 
   // Call when the log has grown.
   void check_merge();
@@ -55,6 +56,7 @@ class LogRestart {
     kQuerying,
     kTakingOver,
     kRegistering,
+    kHandingOver,
     kMerging,
     kSyncing,
     kActive
@@ -75,7 +77,13 @@ class LogRestart {
   void start_exchange(Phase phase);
   void send_requests();
   void check_quorum();
+  void send_reply(NodeId requester, Nonce nonce);
+  void raise_own_incarnation(std::uint32_t start_count);
   void take_incarnation();
+  void start_takeover();
+  void continue_takeover();
+  // continues_predecessor is whether this process has received an active replica's state.
+  void finish_takeover(bool continues_predecessor);
 
   NodeContext& context_;
   Slot slot_;
@@ -84,6 +92,7 @@ class LogRestart {
   DurableLog& log_;
   LogCopier& copier_;
   Task on_active_;
+  LogHandover handover_;
 
   Phase phase_ = Phase::kQuerying;
   std::uint64_t phase_ticks_ = 0;
@@ -97,6 +106,8 @@ class LogRestart {
   // Only for add_obstacles.
   std::array<std::uint64_t, kReplicaCount> last_reply_ticks_{};
   bool is_new_volume_ = false;
+  // Restarting peers count this replica as active while it registers (M3).
+  bool continues_predecessor_ = false;
   // Set by start.
   std::optional<LogPosition> checkpointed_;
   // The highest known now, and the highest known when the exchange started.

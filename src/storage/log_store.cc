@@ -38,23 +38,47 @@ Result<Membership> LogStore::open(const Topology& topology) {
 }
 
 void LogStore::handle_membership_change() {
+  const Placement& placement = context_.get_placement();
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    const Retirement* const retirement = placement.find_retirement(slot);
+    const bool is_retired =
+        retirement != nullptr && retirement->predecessor.node == context_.get_self();
     const MembershipVersion version =
-        context_.get_placement().get_assignment_version(slot, context_.get_self());
+        is_retired ? retirement->predecessor.version
+                   : placement.get_assignment_version(slot, context_.get_self());
+    if (logs_.contains(slot) && logs_.at(slot)->get_assignment_version() != version) drop_log(slot);
     ReplayedLog log = std::exchange(replayed_logs_.at(slot), {});
-    if (LogReplica* const replica = find_replica(slot)) {
-      if (replica->get_log().get_assignment_version() == version) {
-        replica->handle_membership_change();
-        continue;
-      }
-      drop_replica(slot);
-    }
-    if (version == 0) continue;
     if (log.state.assignment_version != version) log = {.state = {.assignment_version = version}};
-    replicas_.try_emplace(slot, context_, slot, wal_, std::move(log), options_.transfer_bytes);
-    if (are_replicas_started_) replicas_.at(slot).get_restart().start({}, /*is_new_volume=*/false);
+    if (is_retired) {
+      retire_replica(slot, std::move(log));
+    } else if (version != 0) {
+      assign_replica(slot, std::move(log));
+    }
   }
   write_state();
+}
+
+void LogStore::assign_replica(Slot slot, ReplayedLog replayed) {
+  const auto [entry, is_new] = replicas_.try_emplace(slot, context_, slot, wal_,
+                                                     std::move(replayed), options_.transfer_bytes);
+  LogReplica& replica = entry->second;
+  logs_[slot] = &replica.get_log();
+  if (!is_new) {
+    replica.handle_membership_change();
+  } else if (are_replicas_started_) {
+    replica.get_restart().start({}, /*is_new_volume=*/false);
+  }
+}
+
+void LogStore::retire_replica(Slot slot, ReplayedLog replayed) {
+  if (retired_logs_.contains(slot)) return;
+  LogReplica* const replica = find_replica(slot);
+  const bool was_active = replica != nullptr && replica->get_restart().is_active();
+  DurableLog log = replica != nullptr ? std::move(replica->get_log())
+                                      : DurableLog(slot, wal_, std::move(replayed));
+  replicas_.erase(slot);
+  retired_logs_.try_emplace(slot, context_, std::move(log), was_active, options_.transfer_bytes);
+  logs_[slot] = &retired_logs_.at(slot).get_log();
 }
 
 void LogStore::start_replicas(const LogPositions& checkpointed) {
@@ -64,8 +88,10 @@ void LogStore::start_replicas(const LogPositions& checkpointed) {
   }
 }
 
-void LogStore::drop_replica(Slot slot) {
+void LogStore::drop_log(Slot slot) {
   PROBE("log.dropped_replica");
+  logs_.erase(slot);
+  retired_logs_.erase(slot);
   replicas_.erase(slot);
   for (FileBoundary& boundary : file_boundaries_) {
     boundary.last_indexes[slot] = 0;
@@ -75,8 +101,8 @@ void LogStore::drop_replica(Slot slot) {
 // Makes every earlier WAL record obsolete, except those of the retained entries.
 void LogStore::write_state() {
   wal_.append(WalRecord(context_.get_placement().get_membership()));
-  for (auto& [slot, replica] : replicas_) {
-    replica.get_log().write_state();
+  for (const auto& [slot, log] : logs_) {
+    log->write_state();
   }
 }
 
@@ -85,10 +111,15 @@ LogReplica* LogStore::find_replica(Slot slot) {
   return replica == replicas_.end() ? nullptr : &replica->second;
 }
 
+RetiredLog* LogStore::find_retired_log(Slot slot) {
+  const auto log = retired_logs_.find(slot);
+  return log == retired_logs_.end() ? nullptr : &log->second;
+}
+
 std::size_t LogStore::get_bytes() const {
   std::size_t bytes = 0;
-  for (const auto& [slot, replica] : replicas_) {
-    bytes += replica.get_log().get_entries().get_bytes();
+  for (const auto& [slot, log] : logs_) {
+    bytes += log->get_entries().get_bytes();
   }
   return bytes;
 }
@@ -151,6 +182,9 @@ void LogStore::tick() {
   for (auto& [slot, replica] : replicas_) {
     replica.tick();
   }
+  for (auto& [slot, log] : retired_logs_) {
+    log.tick();
+  }
   if (context_.is_heartbeat_tick()) {
     truncate_logs();
     if (!wal_.is_backlogged()) release_wal_files();
@@ -175,9 +209,8 @@ void LogStore::truncate_logs() {
   const double retained_share = std::min(1.0, static_cast<double>(options_.log_retention_bytes) /
                                                   static_cast<double>(get_bytes() + 1));
 
-  for (auto& [slot, replica] : replicas_) {
-    DurableLog& log = replica.get_log();
-    const CommitLog& entries = log.get_entries();
+  for (const auto& [slot, log] : logs_) {
+    const CommitLog& entries = log->get_entries();
     const auto byte_limit =
         static_cast<std::size_t>(retained_share * static_cast<double>(entries.get_bytes()));
     const LogIndex limit = std::min(permitted[slot], entries.get_chosen().index);
@@ -186,7 +219,7 @@ void LogStore::truncate_logs() {
         if (entries.get_bytes() <= byte_limit) break;
         PROBE("log.truncated_past_lagging_node");
       }
-      log.truncate_through(index);
+      log->truncate_through(index);
     }
   }
 }
@@ -194,9 +227,9 @@ void LogStore::truncate_logs() {
 void LogStore::release_wal_files() {
   Snapshot base_indexes;
   Snapshot last_indexes;
-  for (const auto& [slot, replica] : replicas_) {
-    base_indexes[slot] = replica.get_log().get_entries().get_base().position.index;
-    last_indexes[slot] = replica.get_log().get_entries().get_last().index;
+  for (const auto& [slot, log] : logs_) {
+    base_indexes[slot] = log->get_entries().get_base().position.index;
+    last_indexes[slot] = log->get_entries().get_last().index;
   }
   if (std::exchange(last_seen_file_, wal_.get_current_file()) != wal_.get_current_file()) {
     file_boundaries_.push_back({.file = last_seen_file_, .last_indexes = last_indexes});

@@ -5,6 +5,7 @@
 
 #include "storage/cluster_progress.h"
 #include "storage/log_replica.h"
+#include "storage/retired_log.h"
 #include "storage/storage_options.h"
 
 namespace quorate {
@@ -23,15 +24,17 @@ class LogStore {
   // volume, and version 0 for an empty disk.
   Result<Membership> open(const Topology& topology);
 
-  // Logs the membership, drops the replicas that it takes away, and starts those that it assigns.
+  // Logs the membership, retires or drops the replicas that it takes away, and starts those that it
+  // assigns.
   void handle_membership_change();
 
   // No replica restarts before this call, because the checkpoint of the page store may prove that
   // the logs were rolled back (E1).
   void start_replicas(const LogPositions& checkpointed);
 
-  // Returns nullptr if this node does not hold the log.
+  // These return nullptr if this node does not hold the log in that role.
   [[nodiscard]] LogReplica* find_replica(Slot slot);
+  [[nodiscard]] RetiredLog* find_retired_log(Slot slot);
 
   // Returns whether messages that add to the logs may be handled.
   [[nodiscard]] bool has_room() const;
@@ -57,7 +60,10 @@ class LogStore {
   };
 
   [[nodiscard]] bool is_full() const;
-  void drop_replica(Slot slot);
+  // These use replayed unless the log is in memory.
+  void assign_replica(Slot slot, ReplayedLog replayed);
+  void retire_replica(Slot slot, ReplayedLog replayed);
+  void drop_log(Slot slot);
   void write_state();
   void truncate_logs();
   void request_checkpoints();
@@ -70,6 +76,9 @@ class LogStore {
   // Consumed by the first membership.
   std::array<ReplayedLog, kSlotCount> replayed_logs_;
   std::map<Slot, LogReplica> replicas_;
+  std::map<Slot, RetiredLog> retired_logs_;
+  // The logs of replicas_ and retired_logs_, whose slots are disjoint.
+  std::map<Slot, DurableLog*> logs_;
   bool are_replicas_started_ = false;
   std::deque<FileBoundary> file_boundaries_;
   WriteAheadLog::FileSequence last_seen_file_ = 0;

@@ -118,8 +118,13 @@ void StorageNode::dispatch(NodeId sender, T& message) {
         replica->handle(sender, message);
       } else {
         replica->handle(sender, std::move(message));
+        return;
       }
     }
+  }
+  if constexpr (Handles<RetiredLog, T>) {
+    RetiredLog* const log = logs_.find_retired_log(message.slot);
+    if (log != nullptr && !logs_.get_wal().is_backlogged()) log->handle(sender, std::move(message));
   }
   if constexpr (Handles<SegmentReplica, T>) {
     if (segments_) segments_->handle(sender, std::move(message));

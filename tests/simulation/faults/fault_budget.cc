@@ -15,11 +15,24 @@ bool FaultBudget::record_loss(NodeId node) {
 }
 
 NodeSet FaultBudget::get_lost_nodes() {
+  NodeSet retired_nodes;
+  NodeSet successors;
+  for (const ReplicaGroup& group : cluster_.get_placement().get_membership().groups) {
+    if (const Retirement* const retirement = group.find_retirement()) {
+      retired_nodes.set(get_node_index(retirement->predecessor.node));
+      successors.set(get_node_index(group.replicas.at(retirement->replica_index).node));
+    }
+  }
   for (const NodeId node : cluster_.get_storage_nodes()) {
-    if (cluster_.is_ready(node) && cluster_.get_device(node).image.corrupt_keys.empty()) {
+    // What a retired node has lost is recovered by its successor.
+    if (!retired_nodes.test(get_node_index(node)) && cluster_.is_ready(node) &&
+        cluster_.get_device(node).image.corrupt_keys.empty()) {
       lost_.reset(get_node_index(node));
     }
-    if (!cluster_.has_completed_promotion(node)) lost_.set(get_node_index(node));
+    // M8: a successor that fails before it has recovered loses its predecessor.
+    if (!cluster_.has_completed_promotion(node) && !successors.test(get_node_index(node))) {
+      lost_.set(get_node_index(node));
+    }
   }
   return lost_;
 }
@@ -29,9 +42,9 @@ bool FaultBudget::is_within_limit(const NodeSet& lost) const {
     return std::ranges::count_if(nodes,
                                  [&](NodeId node) { return lost.test(get_node_index(node)); });
   };
-  // Any nodes may come to share a group, and the next promotion counts as one more failure.
+  // Any nodes may come to share a group.
   if (cluster_.get_options().changes_membership) {
-    return count_failed(cluster_.get_storage_nodes()) < kMaxFailedReplicas;
+    return count_failed(cluster_.get_storage_nodes()) <= kMaxFailedReplicas;
   }
   // Segments share the replica sets of logs.
   for (Slot slot = 0; slot < kSlotCount; ++slot) {

@@ -93,7 +93,8 @@ TEST_F(MembershipLogTest, NodeThatSkipsItsOwnReplacementTakesOverAgain) {
   promote(kNewNode, kOldNode);
   publish();
   remove_rule(isolation);
-  const Incarnation expected{.assignment_version = 4, .start_count = 1};
+  // Start count 1 is reserved for a handover.
+  const Incarnation expected{.assignment_version = 4, .start_count = 2};
   EXPECT_EQ(find_active_incarnation(kOldNode, 2s), expected);
   EXPECT_EQ(read_from_replica(kOldNode, kX), 1);
 }

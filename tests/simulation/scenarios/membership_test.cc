@@ -114,18 +114,27 @@ TEST_F(MembershipTest, VotesOfReplacedReplicasDoNotCommitAWaitingAttempt) {
 TEST_F(MembershipTest, PromotedLogReplicaTakesNoPartWithOnlyThreePeers) {
   const RuleId no_pages = start_replacement();
   drop<RestartReply>(select_storage({4, 5}), {kLearner});
+  drop<HandoverReply>(kAnyNode, {kLearner});
   remove_rule(no_pages);
   wait_until([&] { return is_promoted(kLearner); });
   EXPECT_FALSE(sends_status_within<LogStatusReport>(3s));
 
-  add_rule<RestartReply>({kLearner}, kAnyNode, [](const Envelope& envelope) {
-    const RestartReply& reply = *envelope.get_if<RestartReply>();
-    EXPECT_FALSE(reply.is_active);
-    EXPECT_EQ(reply.disk_state, DiskState::kLost);
-    return true;
-  });
   restart(select_storage({5}));
-  EXPECT_FALSE(sends_status_within<LogStatusReport>(1s));
+  EXPECT_FALSE(sends_status_within<RestartReply>(1s));
+}
+
+TEST_F(MembershipTest, RetiredNodeIsReleasedOnlyOnceItsSuccessorHasRecovered) {
+  remove_rule(start_replacement());
+  wait_until([&] { return is_promoted(kLearner); });
+  const RuleId no_fence = drop<SyncReply>(kAnyNode, {kLearner});
+  const auto is_released = [&] {
+    return get_cluster().get_placement().find_retirement(0) == nullptr;
+  };
+  run_for(3s);
+  EXPECT_FALSE(is_released());
+
+  remove_rule(no_fence);
+  wait_until(is_released);
 }
 
 TEST_F(MembershipTest, LearnerIsPromotedOnlyWithItsPagesAndFiveReadyPeers) {
