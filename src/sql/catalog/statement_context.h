@@ -64,9 +64,7 @@ class StatementContext {
 
   // Gives back the values of sequence that this session has reserved but not used, if it can.
   // Returns the last value that any session has reserved, or else the first that one will.
-  virtual Result<std::int64_t> prepare_sequence_change(const SequenceSchema& sequence) {
-    return sequence.initial_value;
-  }
+  virtual Result<std::int64_t> prepare_sequence_change(const SequenceSchema& sequence) = 0;
 
   Transaction* transaction = nullptr;
   // The catalog that the statement was planned with.

@@ -2,7 +2,10 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
 #include "sql/session/prepared_statement.h"
+#include "sql/session/replay_dependencies.h"
 #include "sql/session/row_stream.h"
 
 namespace quorate {
@@ -10,12 +13,13 @@ namespace quorate {
 void ReplayLog::stop_recording() {
   is_recording_ = false;
   entries_.clear();
+  relation_ids_.clear();
   total_bytes_ = 0;
 }
 
 std::shared_ptr<ResultDigest> ReplayLog::record_query(
     const SessionContext& context, const std::shared_ptr<PreparedStatement>& statement,
-    std::span<const Value> parameters) {
+    const Plan& plan, std::span<const Value> parameters) {
   if (!is_recording_) return nullptr;
   total_bytes_ +=
       sizeof(Entry) + statement->get_parsed().get_syntax()->length + parameters.size_bytes();
@@ -26,12 +30,18 @@ std::shared_ptr<ResultDigest> ReplayLog::record_query(
     stop_recording();
     return nullptr;
   }
+  std::ranges::transform(plan.accesses, std::back_inserter(relation_ids_), &RelationAccess::id);
   entries_.push_back({.statement = statement,
                       .parameters = {parameters.begin(), parameters.end()},
                       .settings = context.settings.get_snapshot(),
                       .statement_timestamp = context.evaluation.statement_timestamp,
                       .digest = std::make_shared<ResultDigest>()});
   return entries_.back().digest;
+}
+
+bool ReplayLog::is_applicable(const SessionContext& context, const Catalog& old_catalog) const {
+  return context.catalog == &old_catalog ||
+         have_same_dependencies(old_catalog, *context.catalog, context.role_id, relation_ids_);
 }
 
 Result<bool> ReplayLog::replay_queries(SessionContext& context) const {

@@ -4,6 +4,8 @@
 #include <span>
 #include <vector>
 
+#include "sql/catalog/catalog.h"
+#include "sql/plan/plan.h"
 #include "sql/session/settings.h"
 #include "types/value.h"
 
@@ -42,10 +44,14 @@ class ReplayLog {
   // Returns the digest for the query's RowStream, which is null unless the log is recording.
   std::shared_ptr<ResultDigest> record_query(const SessionContext& context,
                                              const std::shared_ptr<PreparedStatement>& statement,
-                                             std::span<const Value> parameters);
+                                             const Plan& plan, std::span<const Value> parameters);
+
+  // Returns whether the queries, which ran with old_catalog, mean the same and are still permitted
+  // under context.catalog.
+  [[nodiscard]] bool is_applicable(const SessionContext& context, const Catalog& old_catalog) const;
 
   // Executes the queries in context.transaction. Returns whether all their results are unchanged.
-  // Requires the catalog of the first execution, with which their privileges were checked.
+  // Requires is_applicable.
   Result<bool> replay_queries(SessionContext& context) const;
 
  private:
@@ -59,6 +65,8 @@ class ReplayLog {
 
   bool is_recording_ = false;
   std::vector<Entry> entries_;
+  // The tables and views that the queries name.
+  std::vector<ObjectId> relation_ids_;
   std::size_t total_bytes_ = 0;
 };
 

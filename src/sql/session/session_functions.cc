@@ -95,6 +95,7 @@ Result<const SequenceSchema*> resolve_sequence(const SessionContext& context, co
 Result<Value> generate_sequence_value(SessionContext& context, Arguments arguments) {
   const SequenceSchema& sequence = *TRY(resolve_sequence(context, arguments[0]));
   TRY(check_sequence_usage(context, sequence));
+  TRY(context.check_writable("nextval()"));
   return context.sequences.generate_value(sequence).map(Value::from_integer);
 }
 
@@ -117,6 +118,7 @@ Result<Value> set_sequence_value(SessionContext& context, Arguments arguments) {
   const bool is_called = arguments.size() == 2 || arguments[2].get_bool();
   const SequenceSchema& sequence = *TRY(resolve_sequence(context, arguments[0]));
   TRY(check_privilege(context, {sequence.id, Privilege::kUpdate}));
+  TRY(context.check_writable("setval()"));
   TRY(context.sequences.set_position(sequence, {arguments[1].get_integer(), is_called}));
   return arguments[1];
 }

@@ -110,9 +110,15 @@ Result<std::string> Settings::validate_initial_value(std::string_view name,
 }
 
 Result<SettingValue> Settings::get_setting(std::string_view name) const {
-  SettingValue setting = TRY(find_value(*state_.current, *committed_, name));
-  if (setting.name == kLocaleOptionName)
-    setting.value = get_locale_name(evaluation_.character_type);
+  Result<SettingValue> setting = find_value(*state_.current, *committed_, name);
+  if (!setting) {
+    const auto entry = custom_name_indexes_.find(absl::AsciiStrToLower(std::string(name)));
+    if (entry != custom_name_indexes_.end() && entry->second < state_.custom_name_count) {
+      return SettingValue{.name = entry->first};
+    }
+  } else if (setting->name == kLocaleOptionName) {
+    setting->value = get_locale_name(evaluation_.character_type);
+  }
   return setting;
 }
 
@@ -137,6 +143,8 @@ Result<void> Settings::set_value(std::string_view name, std::optional<std::strin
   } else if (!is_local) {
     snapshot.persistent = TRY(copy_with_value(*state_.persistent));
   }
+  if (find_setting_definition(name) == nullptr) define_custom_name(name);
+  snapshot.custom_name_count = state_.custom_name_count;
   restore_snapshot(snapshot);
   return {};
 }
@@ -149,15 +157,31 @@ void Settings::reset_all() {
   for (const auto& [name, text] : state_.current->texts) {
     if (is_transaction_mode(name)) values->texts.emplace(name, text);
   }
-  restore_snapshot({.current = std::move(values), .persistent = initial_});
+  restore_snapshot({.current = std::move(values),
+                    .persistent = initial_,
+                    .custom_name_count = state_.custom_name_count});
 }
 
 void Settings::restore_snapshot(const Snapshot& snapshot) {
+  state_.custom_name_count = snapshot.custom_name_count;
   if (state_.current == snapshot.current && state_.persistent == snapshot.persistent) return;
   state_ = snapshot;
   evaluation_.time_zone = state_.current->time_zone;
   evaluation_.date_order = state_.current->date_order;
   evaluation_.extra_float_digits = state_.current->extra_float_digits;
+}
+
+void Settings::roll_back_to(Snapshot snapshot) {
+  snapshot.custom_name_count = state_.custom_name_count;
+  restore_snapshot(snapshot);
+}
+
+void Settings::define_custom_name(std::string_view name) {
+  const auto entry =
+      custom_name_indexes_
+          .try_emplace(absl::AsciiStrToLower(std::string(name)), custom_name_indexes_.size())
+          .first;
+  state_.custom_name_count = std::max(state_.custom_name_count, entry->second + 1);
 }
 
 Result<void> Settings::restore_access_mode(const Snapshot& snapshot) {
@@ -188,7 +212,7 @@ void Settings::commit() {
 }
 
 void Settings::roll_back() {
-  if (state_.current != committed_) restore_snapshot({committed_, committed_});
+  if (state_.current != committed_) roll_back_to({committed_, committed_});
 }
 
 std::vector<SettingValue> Settings::take_changes() {

@@ -16,11 +16,13 @@ namespace quorate {
 // a transaction that changes nothing pays only for pointer comparisons.
 class Settings {
  public:
-  // What a rollback to a savepoint, or a re-execution, restores.
+  // What a re-execution restores.
   struct Snapshot {
     std::shared_ptr<const SettingValues> current;
     // Without the effects of SET LOCAL: what a commit keeps.
     std::shared_ptr<const SettingValues> persistent;
+    // How many of custom_name_indexes_ the session has defined.
+    std::size_t custom_name_count = 0;
   };
 
   // Keeps the time zone, date order and float format of evaluation up to date.
@@ -59,6 +61,9 @@ class Settings {
 
   [[nodiscard]] const Snapshot& get_snapshot() const { return state_; }
   void restore_snapshot(const Snapshot& snapshot);
+  // Restores the values. As in PostgreSQL, a setting of the application stays defined, and is
+  // empty.
+  void roll_back_to(Snapshot snapshot);
   // Restores only transaction_read_only, as the release of a savepoint does.
   Result<void> restore_access_mode(const Snapshot& snapshot);
   void commit();
@@ -68,6 +73,7 @@ class Settings {
   std::vector<SettingValue> take_changes();
 
  private:
+  void define_custom_name(std::string_view name);
   Result<void> check_mode_change(const SettingValues& values) const;
 
   EvaluationContext& evaluation_;
@@ -75,6 +81,8 @@ class Settings {
   std::shared_ptr<const SettingValues> committed_;
   std::shared_ptr<const SettingValues> initial_;
   std::shared_ptr<const SettingValues> reported_;
+  // The names of the application's settings, numbered in the order of their first assignments.
+  std::map<std::string, std::size_t> custom_name_indexes_;
 };
 
 }  // namespace quorate

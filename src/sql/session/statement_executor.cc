@@ -140,7 +140,7 @@ Result<CommandTag> StatementExecutor::start_query(
   portal.columns = get_result_columns(cached_plan->plan);
   TRY(portal.rows.open(
       context_, std::move(cached_plan), parameters,
-      context_.transaction_state.replay_log.record_query(context_, statement, parameters)));
+      context_.transaction_state.replay_log.record_query(context_, statement, plan, parameters)));
   if (plan.explain_mode != ExplainMode::kNone) return CommandTag{.name = "EXPLAIN"};
   return CommandTag{.name = kQueryTags[static_cast<std::size_t>(plan.command)],
                     .count = plan.command == QueryCommand::kSelect ? CommandTag::Count::kSentRows

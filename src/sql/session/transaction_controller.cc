@@ -172,7 +172,7 @@ Result<void> TransactionController::execute_savepoint_command(
   portals_.close_running_portals();
   portals_.close_portals_since(savepoint->portal_creation_count);
   context_.transaction->roll_back_to(savepoint->id);
-  context_.settings.restore_snapshot(savepoint->settings);
+  context_.settings.roll_back_to(savepoint->settings);
   restore_catalog(savepoint->catalog);
   context_.foreign_key_events.clear();
   context_.written_rows.roll_back_to(savepoint->write_count);
@@ -274,7 +274,7 @@ Result<void> TransactionController::replay_transaction(Error conflict) {
   constexpr ErrorCode kRefused = ErrorCode::kTransactionRollback;
   Result<void> result = run_one_shot([&]() -> Result<void> {
     // The statements have already succeeded with the old names, columns and privileges.
-    if (context_.get_catalog() != catalog) {
+    if (!state_.replay_log.is_applicable(context_, *catalog)) {
       return make_error(
           kRefused,
           "The transaction was not replayed, because the schema or a privilege has changed.");
@@ -283,6 +283,8 @@ Result<void> TransactionController::replay_transaction(Error conflict) {
       return make_error(kRefused,
                         "The transaction was not replayed, because its id has been aborted.");
     }
+    // Planning again could give a literal such as 'today' another value.
+    context_.set_catalog(catalog);
     Result<bool> is_unchanged = state_.replay_log.replay_queries(context_);
     if (!is_unchanged && !is_data_error(is_unchanged.error()->code)) {
       return Failure(std::move(is_unchanged.error()));

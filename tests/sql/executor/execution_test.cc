@@ -41,6 +41,9 @@ class ExecutionTest : public testing::Test, private StatementContext {
 
  private:
   UniqueId generate_unique_id() override { return {}; }
+  Result<std::int64_t> prepare_sequence_change(const SequenceSchema& sequence) override {
+    return sequence.initial_value;
+  }
   [[nodiscard]] MemoryLimits get_memory_limits(MemoryUse /*use*/) const override {
     return {.max_bytes = kMemoryLimitBytes};
   }

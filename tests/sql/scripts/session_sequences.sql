@@ -43,3 +43,12 @@ CREATE SEQUENCE successor_number;
 -- errors
 SELECT lastval();
 SELECT currval('successor_number');
+
+-- An argument of EXECUTE cannot write in a read-only transaction.
+PREPARE echo (bigint) AS SELECT $1;
+SET default_transaction_read_only = on;
+-- errors
+EXECUTE echo (nextval('successor_number'));
+EXECUTE echo (setval('successor_number', 5));
+
+RESET default_transaction_read_only;

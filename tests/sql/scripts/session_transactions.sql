@@ -259,3 +259,15 @@ CREATE TABLE depot (id int PRIMARY KEY, parent_id int REFERENCES depot INITIALLY
 BEGIN; INSERT INTO depot VALUES (1, 404); COMMIT;
 
 TABLE depot;
+
+-- A setting of the application stays defined.
+SET app.reset_value = 1;
+RESET ALL;
+BEGIN;
+SET LOCAL app.local_value = 1;
+SAVEPOINT before_set;
+SET app.undone_value = 1;
+ROLLBACK TO before_set;
+COMMIT;
+SELECT current_setting('app.reset_value'), current_setting('app.local_value'),
+       current_setting('app.undone_value'), current_setting('app.absent_value', true);

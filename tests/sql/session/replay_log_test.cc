@@ -135,5 +135,29 @@ TEST_F(ReplayTest, IsNotAttemptedAfterAStatementThatItWouldOmit) {
   }
 }
 
+TEST_F(ReplayTest, CommitsAfterAnUnrelatedSchemaChange) {
+  peer_.run_statements(
+      "CREATE TABLE other (id serial); ALTER TABLE events DROP note; CREATE USER clerk");
+  EXPECT_THAT(commit_after_peer(), has_responses("COMMIT"));
+  EXPECT_THAT(get_balance(), has_responses("40"));
+}
+
+TEST_F(ReplayTest, IsNotAttemptedAfterAChangeOfAnIndirectDependency) {
+  session_.run_statements(
+      "ROLLBACK; CREATE TABLE fees AS SELECT 1 AS amount; CREATE VIEW fee AS TABLE fees;"
+      "CREATE SEQUENCE receipts");
+  for (const char* change :
+       {"TRUNCATE fees; INSERT INTO fees VALUES (2)", "ALTER SEQUENCE receipts RESTART",
+        "CREATE TABLE cards (account_id int REFERENCES accounts ON DELETE CASCADE)",
+        "CREATE INDEX ON cards (account_id)"}) {
+    session_.run_statements(
+        "BEGIN; UPDATE accounts SET balance = (TABLE fee) + nextval('receipts')");
+    peer_.run_statements(change);
+    EXPECT_THAT(commit_after_peer("UPDATE accounts SET balance = balance + 1"),
+                has_responses("ERROR 40001"))
+        << change;
+  }
+}
+
 }  // namespace
 }  // namespace quorate
