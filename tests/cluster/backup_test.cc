@@ -3,6 +3,7 @@
 #include <future>
 #include <map>
 
+#include "cli/backup/backup_file.h"
 #include "tests/cluster/cluster_fixture.h"
 
 namespace quorate {
@@ -145,6 +146,20 @@ TEST_F(BackupTest, ConnectionStringAndClusterFileLocateTheDatabase) {
         run_to_success({QUORATE_EXECUTABLE, "restore", option, location, "--input", backup_file_}));
     EXPECT_EQ(connect_to(2).execute("TABLE depots"), "north") << option;
   }
+}
+
+TEST_F(BackupTest, BackupWithoutALocaleKeepsAsciiCase) {
+  BackupWriter writer = BackupWriter::create(backup_file_).value();
+  for (const char* sql : {"CREATE TABLE customers (email) AS VALUES ('müller'), ('MÜLLER')",
+                          "CREATE UNIQUE INDEX ON customers (lower(email))"}) {
+    ASSERT_TRUE(writer.append_step({.stage = "tables", .statement = sql}));
+  }
+  ASSERT_TRUE(writer.finish());
+  // A stored setting does not make the target non-empty, and does not apply to the restore.
+  connect_to(0).execute_checked("ALTER DATABASE quorate SET default_transaction_read_only = on");
+  ASSERT_TRUE(run_to_success(
+      {QUORATE_EXECUTABLE, "restore", "--dsn", cluster_.get_dsn(0), "--input", backup_file_}));
+  EXPECT_EQ(connect_to(1).execute("SHOW lc_ctype"), "C");
 }
 
 TEST_F(BackupTest, ColumnLimitsAndSequenceNamesRejectInvalidValues) {
