@@ -18,7 +18,7 @@ Result<std::optional<std::string>> KeyRead::find_changed_key(ReadView& view,
   const EntryPosition after = TRY(find_position(later_view, tree, key));
   const bool existed = before.has_key(key);
   if (existed != after.has_key(key)) return key;
-  if (existed && kind == Kind::kValue &&
+  if (existed && kind != Kind::kPresence &&
       before.page.image->get_value(before.index) != after.page.image->get_value(after.index)) {
     return key;
   }

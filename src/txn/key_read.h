@@ -17,6 +17,8 @@ struct KeyRead {
     kPresence,
     // Also its value.
     kValue,
+    // Also that no other transaction has locked it, which only the version of its leaf shows.
+    kSharedLock,
     // Every entry in range.
     kRange,
   };

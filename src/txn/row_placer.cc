@@ -124,6 +124,7 @@ Result<std::optional<std::string>> RowPlacer::repeat_read(const KeyRead& read,
                                                           PageTransaction& target) {
   TRY(check_schema(read.tree));
   if (!read.has_same_leaves(target.get_view())) {
+    if (read.kind == KeyRead::Kind::kSharedLock) return read.range.begin;
     if (auto key = TRY(read.find_changed_key(view_, target.get_view()))) return key;
   }
   if (read.kind == KeyRead::Kind::kRange) {

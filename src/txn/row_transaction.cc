@@ -215,7 +215,8 @@ void RowTransaction::handle_leaf(const LeafRead& read) {
 
 Result<std::optional<std::string_view>> RowTransaction::get(TreeId tree, std::string_view key,
                                                             ReadMode mode) {
-  TRY(log_key_read(tree, key, KeyRead::Kind::kValue, mode));
+  using enum KeyRead::Kind;
+  TRY(log_key_read(tree, key, mode == ReadMode::kValidated ? kSharedLock : kValue, mode));
   return pages_->get(tree, key, mode);
 }
 

@@ -18,6 +18,7 @@ Result<void> Batch::execute() {
   for (std::size_t begin = 0; begin < step_count_;) {
     const Segment segment = find_segment(begin);
     is_standalone_ = segment.is_standalone;
+    session_.context.transaction_state.has_only_queries = segment.has_only_queries;
     session_.transactions.update_timestamps();
     if (segment.is_one_shot) {
       TRY(execute_one_shot(begin, segment.end));
@@ -86,7 +87,8 @@ Batch::Segment Batch::find_segment(std::size_t begin) {
   const bool is_whole = ends_transaction_ && !is_in_block && query_count > 0;
   return {.end = step_count_,
           .is_one_shot = is_whole && needs_commit,
-          .is_standalone = is_whole && query_count == 1};
+          .is_standalone = is_whole && query_count == 1,
+          .has_only_queries = is_whole && !needs_commit};
 }
 
 Result<void> Batch::execute_steps(std::size_t begin, std::size_t end) {

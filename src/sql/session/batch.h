@@ -47,6 +47,8 @@ class Batch {
     bool is_one_shot = false;
     // The segment is one statement, which is a whole implicit transaction.
     bool is_standalone = false;
+    // The segment is a whole implicit transaction that modifies no rows.
+    bool has_only_queries = false;
   };
 
   Segment find_segment(std::size_t begin);

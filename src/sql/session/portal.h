@@ -40,6 +40,8 @@ struct Portal {
   // Null if the statement returns no rows.
   std::shared_ptr<const std::vector<ResultColumn>> columns;
   RowStream rows;
+  // See Transaction::confirm_statement.
+  bool confirms_empty_result = false;
 };
 
 // The portals of a session. Shared ownership lets a portal close itself, as that of COMMIT does.

@@ -52,9 +52,10 @@ Result<bool> ReplayLog::replay_queries(SessionContext& context) const {
     context.settings.restore_snapshot(entry.settings);
     context.evaluation.statement_timestamp = entry.statement_timestamp;
     const auto digest = std::make_shared<ResultDigest>();
+    std::shared_ptr<CachedPlan> plan = TRY(entry.statement->get_current_plan(context));
+    TRY(context.transaction->begin_statement(plan->kind));
     RowStream rows;
-    TRY(rows.open(context, TRY(entry.statement->get_current_plan(context)), entry.parameters,
-                  digest));
+    TRY(rows.open(context, std::move(plan), entry.parameters, digest));
     // Reads as far as the client did.
     const ResultDigest& expected = *entry.digest;
     const std::uint64_t read_count = expected.read_row_count + (expected.has_reached_end ? 1 : 0);

@@ -131,11 +131,12 @@ Result<std::string> store_timeout(std::string_view text, SettingValues& values) 
 
 template <auto Member>
 Result<std::string> store_isolation(std::string_view text, SettingValues& values) {
-  const bool is_serializable =
-      TRY(parse_choice(text, {"serializable", "repeatable read", "read committed",
-                              "read uncommitted"})) == "serializable";
-  values.*Member = is_serializable;
-  return is_serializable ? "serializable" : "repeatable read";
+  const std::string level(TRY(parse_choice(
+      text, {"serializable", "repeatable read", "read committed", "read uncommitted"})));
+  values.*Member = IsolationLevel::kReadCommitted;
+  if (level == "repeatable read") values.*Member = IsolationLevel::kRepeatableRead;
+  if (level == "serializable") values.*Member = IsolationLevel::kSerializable;
+  return level;
 }
 
 Result<std::string> store_time_zone(std::string_view text, SettingValues& values) {
@@ -268,7 +269,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"default_tablespace", kEmpty, accept_only<kEmpty>},
     {"default_transaction_deferrable", "off", store_boolean<&Values::is_deferrable_by_default>},
     {"default_transaction_isolation", "repeatable read",
-     store_isolation<&Values::is_serializable_by_default>},
+     store_isolation<&Values::default_isolation>},
     {"default_transaction_read_only", "off", store_boolean<&Values::is_read_only_by_default>,
      kReported},
     {"enable_seqscan", "on", accept_boolean},
@@ -304,7 +305,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"synchronous_commit", "on", store_commit_level},
     {"TimeZone", "UTC", store_time_zone, kReported},
     {"transaction_deferrable", "", store_boolean<&Values::is_deferrable>, kTransactionMode},
-    {"transaction_isolation", "", store_isolation<&Values::is_serializable>, kTransactionMode},
+    {"transaction_isolation", "", store_isolation<&Values::isolation>, kTransactionMode},
     {"transaction_read_only", "", store_boolean<&Values::is_read_only>, kTransactionMode},
     {"work_mem", "64MB", store_memory_size<&Values::work_memory_bytes>},
     {"xmloption", kContent, accept_only<kContent>},

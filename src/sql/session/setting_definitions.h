@@ -15,6 +15,8 @@
 
 namespace quorate {
 
+enum class IsolationLevel : std::uint8_t { kReadCommitted, kRepeatableRead, kSerializable };
+
 // The values of all settings: as text, and parsed for those that have an effect.
 struct SettingValues {
   // By canonical name.
@@ -37,11 +39,11 @@ struct SettingValues {
   bool replays_on_conflict = false;
   bool waits_for_remote_apply = false;
   std::uint32_t max_retries = 0;
-  bool is_serializable_by_default = false;
+  IsolationLevel default_isolation = IsolationLevel::kRepeatableRead;
   bool is_read_only_by_default = false;
   bool is_deferrable_by_default = false;
   // Absent unless the current transaction has set them.
-  std::optional<bool> is_serializable;
+  std::optional<IsolationLevel> isolation;
   std::optional<bool> is_read_only;
   std::optional<bool> is_deferrable;
 };

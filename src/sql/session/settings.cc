@@ -151,7 +151,7 @@ Result<void> Settings::set_value(std::string_view name, std::optional<std::strin
 
 void Settings::reset_all() {
   auto values = std::make_shared<SettingValues>(*initial_);
-  values->is_serializable = state_.current->is_serializable;
+  values->isolation = state_.current->isolation;
   values->is_read_only = state_.current->is_read_only;
   values->is_deferrable = state_.current->is_deferrable;
   for (const auto& [name, text] : state_.current->texts) {
@@ -228,7 +228,7 @@ std::vector<SettingValue> Settings::take_changes() {
 }
 
 Result<void> Settings::check_mode_change(const SettingValues& values) const {
-  if (values.is_serializable.value_or(is_serializable()) != is_serializable()) {
+  if (values.isolation.value_or(get_isolation()) != get_isolation()) {
     return make_error(ErrorCode::kActiveSqlTransaction,
                       "SET TRANSACTION ISOLATION LEVEL must be called before any query");
   }

@@ -40,8 +40,11 @@ class Settings {
       std::string_view name, std::optional<std::string_view> text) const;
 
   [[nodiscard]] const SettingValues& get_values() const { return *state_.current; }
+  [[nodiscard]] IsolationLevel get_isolation() const {
+    return state_.current->isolation.value_or(committed_->default_isolation);
+  }
   [[nodiscard]] bool is_serializable() const {
-    return state_.current->is_serializable.value_or(committed_->is_serializable_by_default);
+    return get_isolation() == IsolationLevel::kSerializable;
   }
   [[nodiscard]] bool is_read_only() const {
     return state_.current->is_read_only.value_or(committed_->is_read_only_by_default);

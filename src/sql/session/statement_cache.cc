@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "sql/plan/traversal.h"
 #include "sql/planner/planner.h"
 
 namespace quorate {
@@ -88,6 +89,20 @@ Result<std::shared_ptr<ParsedStatement>> parse_statement(
 
 }  // namespace
 
+StatementKind classify_plan(const Plan& plan) {
+  if (!plan.is_writing || plan.explain_mode == ExplainMode::kPlan) return StatementKind::kRead;
+  bool has_lock = false;
+  const auto find_lock = [&](const plan::Query& query) {
+    plan::visit_nodes(query.root, [&](const plan::Node& node) {
+      has_lock |= node.get_if<plan::Lock>() != nullptr;
+    });
+  };
+  find_lock(plan.query);
+  std::ranges::for_each(plan.subqueries, find_lock);
+  std::ranges::for_each(plan.common_tables, find_lock, &plan::CommonTable::query);
+  return has_lock ? StatementKind::kLocking : StatementKind::kWrite;
+}
+
 ExecutionLease::ExecutionLease(std::shared_ptr<CachedPlan> plan) : plan_(std::move(plan)) {
   if (plan_->idle_executions.empty()) {
     execution_ = std::make_unique<Execution>(plan_->plan);
@@ -153,6 +168,7 @@ Result<std::shared_ptr<CachedPlan>> ParsedStatement::create_plan(
         cursor == nullptr ? std::get<ast::QueryPointer>(syntax_->body) : cursor->query;
     cached->plan = TRY(plan_query(*query, context, parameter_types));
   }
+  cached->kind = classify_plan(*cached->plan);
   cached->is_shareable = context.evaluation.session_dependent_input_count == input_count;
   return cached;
 }

@@ -35,10 +35,13 @@ enum class StatementEffect : std::uint8_t {
 struct CachedPlan {
   std::shared_ptr<const Catalog> catalog;
   std::shared_ptr<const Plan> plan;
+  StatementKind kind = StatementKind::kRead;
   std::vector<std::unique_ptr<Execution>> idle_executions;
   // False if a literal, such as 'today', has the value that it had for one session at one time.
   bool is_shareable = true;
 };
+
+StatementKind classify_plan(const Plan& plan);
 
 // Borrows an execution of a plan, and closes it on destruction.
 class ExecutionLease {

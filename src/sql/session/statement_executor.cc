@@ -86,7 +86,7 @@ Result<void> StatementExecutor::start_portal(Portal& portal, bool is_standalone)
     portal.tag.emplace();
     return {};
   }
-  portal.tag = TRY(std::visit(
+  Result<CommandTag> tag = std::visit(
       Overloaded{
           [&](const ast::CopyStatement& copy) { return execute_copy(copy, portal); },
           [&](const ast::UtilityStatement& utility) {
@@ -96,7 +96,9 @@ Result<void> StatementExecutor::start_portal(Portal& portal, bool is_standalone)
           },
           [&](const auto&) { return start_query(portal.statement, portal.parameters, portal); },
       },
-      statement.get_syntax()->body));
+      statement.get_syntax()->body);
+  if (!tag) return transactions_.confirm_failure(std::move(tag.error()));
+  portal.tag = *tag;
   // A failed statement needs no such test: only ROLLBACK TO continues its transaction.
   ReplayLog& replay_log = context_.transaction_state.replay_log;
   if (replay_log.is_recording() && !statement.is_replayable()) replay_log.stop_recording();
@@ -108,6 +110,10 @@ Result<std::uint64_t> StatementExecutor::send_rows(Portal& portal, std::uint64_t
   while (const std::optional<std::span<const Value>> row = TRY(portal.rows.read_row())) {
     TRY(context_.sink.add_row(*row, *portal.columns, portal.result_formats));
     if (++row_count == row_limit) break;
+  }
+  if (std::exchange(portal.confirms_empty_result, false) && row_count == 0 &&
+      transactions_.has_snapshot()) {
+    TRY(context_.transaction->confirm_statement());
   }
   return row_count;
 }
@@ -129,6 +135,10 @@ Result<CommandTag> StatementExecutor::start_query(
     Portal& portal) {
   TRY(transactions_.acquire_snapshot());
   std::shared_ptr<CachedPlan> cached_plan = TRY(statement->get_current_plan(context_));
+  const Catalog* const catalog = context_.catalog;
+  const StatementKind kind = cached_plan->kind;
+  TRY(transactions_.begin_statement(kind));
+  if (context_.catalog != catalog) cached_plan = TRY(statement->get_current_plan(context_));
   const Plan& plan = *cached_plan->plan;
   TRY(check_plan_privileges(context_, plan));
   if (plan.is_writing && plan.explain_mode != ExplainMode::kPlan) {
@@ -141,6 +151,12 @@ Result<CommandTag> StatementExecutor::start_query(
   TRY(portal.rows.open(
       context_, std::move(cached_plan), parameters,
       context_.transaction_state.replay_log.record_query(context_, statement, plan, parameters)));
+  // A client that is told that nothing matched may never send the commit that would confirm it.
+  if (plan.command != QueryCommand::kSelect && portal.rows.get_changed_row_count() == 0) {
+    TRY(context_.transaction->confirm_statement());
+  }
+  portal.confirms_empty_result = plan.command == QueryCommand::kSelect &&
+                                 (kind == StatementKind::kLocking || plan.is_modifying);
   if (plan.explain_mode != ExplainMode::kNone) return CommandTag{.name = "EXPLAIN"};
   return CommandTag{.name = kQueryTags[static_cast<std::size_t>(plan.command)],
                     .count = plan.command == QueryCommand::kSelect ? CommandTag::Count::kSentRows
@@ -155,9 +171,12 @@ Result<CommandTag> StatementExecutor::execute_copy(const ast::CopyStatement& sta
     tag.fixed_count = TRY(execute_copy_in(statement, portal));
     return tag;
   }
-  TRY(transactions_.acquire_snapshot());
-  const CopyPlan plan = TRY(plan_copy(statement, context_));
-  if (plan.query->is_writing) TRY(prepare_write("COPY"));
+  TRY(transactions_.begin_statement(StatementKind::kRead));
+  CopyPlan plan = TRY(plan_copy(statement, context_));
+  if (plan.query->is_writing) {
+    TRY(prepare_write("COPY", classify_plan(*plan.query)));
+    plan = TRY(plan_copy(statement, context_));
+  }
   if (plan.query->tests_locks) TRY(check_rows_are_withheld());
   tag.fixed_count = TRY(execute_copy_to(plan, context_, context_.sink.get_copy_channel()));
   TRY(enforce_foreign_keys(context_));
@@ -208,9 +227,9 @@ Result<void> StatementExecutor::check_rows_are_withheld() const {
 }
 
 // For the writes that are not queries.
-Result<void> StatementExecutor::prepare_write(std::string_view command) {
+Result<void> StatementExecutor::prepare_write(std::string_view command, StatementKind kind) {
   TRY(context_.check_writable(command));
-  TRY(transactions_.acquire_snapshot());
+  TRY(transactions_.begin_statement(kind));
   context_.transaction_state.execution.has_writing_statement = true;
   return portals_.buffer_running_portals();
 }

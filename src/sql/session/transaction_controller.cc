@@ -47,6 +47,8 @@ Result<void> TransactionController::acquire_snapshot() {
   if (has_snapshot()) return {};
   TRY(context_.settings.check_interactive_modes());
   TransactionOptions options = get_options();
+  options.requires_current_data &= !state_.has_only_queries;
+  options.is_read_committed &= !state_.has_only_queries;
   options.includes_pending_commits =
       state_.status == TransactionStatus::kInBlock && !context_.settings.is_read_only();
   if (context_.settings.get_values().replays_on_conflict) {
@@ -58,9 +60,46 @@ Result<void> TransactionController::acquire_snapshot() {
   return attach_transaction(*interactive_transaction_);
 }
 
+Result<void> TransactionController::begin_statement(StatementKind kind) {
+  TRY(acquire_snapshot());
+  Transaction& transaction = *context_.transaction;
+  if (!renews_snapshot()) return transaction.begin_statement(kind);
+  TRY(portals_.buffer_running_portals());
+  const std::uint64_t schema_version = transaction.get_schema_version();
+  TRY(transaction.begin_statement(kind));
+  if (transaction.get_schema_version() == schema_version) return {};
+  if (Result<void> result = attach_transaction(transaction); !result) {
+    // The old catalog must not be used with the new snapshot, even after a ROLLBACK TO.
+    state_.execution.savepoints.clear();
+    return result;
+  }
+  state_.replay_log.stop_recording();
+  for (Savepoint& savepoint : state_.execution.savepoints) {
+    savepoint.catalog = context_.get_catalog();
+  }
+  return {};
+}
+
+bool TransactionController::renews_snapshot() const {
+  return is_interactive() && context_.settings.get_isolation() == IsolationLevel::kReadCommitted &&
+         !state_.execution.has_writing_statement;
+}
+
+Failure TransactionController::confirm_failure(Error failure) {
+  if (is_interactive() && state_.execution.has_writing_statement && is_data_error(failure->code)) {
+    Result<void> confirmation = interactive_transaction_->confirm_statement();
+    if (!confirmation) failure = std::move(confirmation.error());
+  }
+  return Failure(std::move(failure));
+}
+
 Result<void> TransactionController::refresh_catalog() {
-  if (has_snapshot()) return {};
+  if (has_snapshot() && !renews_snapshot()) return {};
   const std::unique_ptr<Transaction> transaction = TRY(context_.independent_runner->begin({}));
+  if (has_snapshot()) {
+    if (transaction->get_schema_version() == context_.transaction->get_schema_version()) return {};
+    return begin_statement(StatementKind::kRead);
+  }
   context_.set_catalog(TRY(context_.shared.catalogs.get_catalog(*transaction)));
   return {};
 }
@@ -210,6 +249,8 @@ void TransactionController::fail() {
 TransactionOptions TransactionController::get_options() const {
   const SettingValues& values = context_.settings.get_values();
   return {.is_serializable = context_.settings.is_serializable(),
+          .is_read_committed = context_.settings.get_isolation() == IsolationLevel::kReadCommitted,
+          .requires_current_data = !context_.settings.is_read_only(),
           .is_strong = values.is_strong,
           .max_retries = values.max_retries};
 }
@@ -255,6 +296,7 @@ void TransactionController::release_transaction_id(TransactionOutcome outcome) {
 
 Result<void> TransactionController::commit_interactive() {
   Result<void> result = prepare_commit();
+  if (!result) result = confirm_failure(std::move(result.error()));
   detach_transaction();
   std::unique_ptr<Transaction> transaction = std::move(interactive_transaction_);
   if (result) result = context_.runner->commit(std::move(transaction));

@@ -30,6 +30,12 @@ class TransactionController {
   // Makes the transaction interactive, unless it has a snapshot.
   Result<void> acquire_snapshot();
 
+  // Acquires a snapshot for one statement. Under READ COMMITTED, that may replace the catalog.
+  Result<void> begin_statement(StatementKind kind);
+
+  // Returns failure, or the conflict that replaces it if the current statement read stale data.
+  Failure confirm_failure(Error failure);
+
   // Brings the catalog of the context up to date without acquiring a snapshot.
   Result<void> refresh_catalog();
 
@@ -55,6 +61,7 @@ class TransactionController {
 
  private:
   [[nodiscard]] TransactionOptions get_options() const;
+  [[nodiscard]] bool renews_snapshot() const;
   Result<void> attach_transaction(Transaction& transaction);
   void detach_transaction();
   // Returns to the catalog of an earlier point of the transaction.

@@ -56,6 +56,8 @@ struct ExecutionState {
 struct TransactionState {
   TransactionStatus status = TransactionStatus::kIdle;
   bool has_timestamp = false;
+  // All its statements have arrived, and none of them modifies rows.
+  bool has_only_queries = false;
   // A transaction that changes these after taking its snapshot is never executed again.
   ConstraintModes constraint_modes;
   // Set once any execution has asked for it.

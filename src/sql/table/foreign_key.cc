@@ -84,7 +84,7 @@ Result<bool> has_parent_row(StatementContext& context, const ForeignKey& foreign
   for (std::size_t position = 0; position < key.size(); ++position) {
     append_key_column(*parent, index->columns[position], key[position], encoded_key);
   }
-  return TRY(context.transaction->get(index->tree, encoded_key, mode)).has_value();
+  return context.transaction->contains(index->tree, encoded_key, mode);
 }
 
 Result<bool> is_orphan(StatementContext& context, const ForeignKey& foreign_key,

@@ -7,7 +7,8 @@
 namespace quorate {
 namespace {
 
-// Returns whether a transaction that ran query can commit after another has run statement.
+// Returns whether a transaction that ran query can commit after another has run statement. The
+// query is its first, whose other reads are not validated.
 bool can_commit_after(const std::string& query, const std::string& statement) {
   ManualEventLoop loop;
   TestWriter manager;
@@ -19,7 +20,7 @@ bool can_commit_after(const std::string& query, const std::string& statement) {
         "CREATE TABLE t (id integer PRIMARY KEY, rank integer); CREATE TABLE log (id integer);"
         "INSERT INTO t VALUES (1, 30), (2, 10), (3, 20)");
     manager.split_leaves();
-    first.run_statements("BEGIN; INSERT INTO log VALUES (1); " + query);
+    first.run_statements("BEGIN; " + query + "; INSERT INTO log VALUES (1)");
     second.run_statements(statement);
     return first.execute_query("COMMIT") == Transcript{"COMMIT"};
   });

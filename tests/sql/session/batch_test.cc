@@ -116,8 +116,8 @@ TEST_F(BatchTest, WriteSkewFailsOnlyUnderSerializable) {
   const auto commit_skewed = [&](std::string_view level) {
     const std::string start =
         fmt::format("BEGIN ISOLATION LEVEL {}; SELECT sum(total) FROM counters;", level);
-    session_.run_statements(start + "UPDATE counters SET total = 1 WHERE id = 1");
-    peer_.run_statements(start + "UPDATE counters SET total = 1 WHERE id = 2; COMMIT");
+    session_.run_statements(start + "UPDATE counters SET total = total + 1 WHERE id = 1");
+    peer_.run_statements(start + "UPDATE counters SET total = total + 1 WHERE id = 2; COMMIT");
     return session_.execute_query("COMMIT");
   };
   EXPECT_THAT(commit_skewed("REPEATABLE READ"), has_responses("COMMIT"));

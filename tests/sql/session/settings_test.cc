@@ -34,9 +34,9 @@ TEST_F(SettingsTest, ResetRestoresStartupValues) {
   EXPECT_THAT(session.select_rows("SHOW quorate.max_retries"), has_responses("7"));
 }
 
-TEST_F(SettingsTest, WeakerIsolationLevelsAreRaised) {
+TEST_F(SettingsTest, ReadCommittedIsALevelOfItsOwn) {
   session_.run_statements("BEGIN ISOLATION LEVEL READ COMMITTED");
-  EXPECT_THAT(session_.select_rows("SHOW transaction_isolation"), has_responses("repeatable read"));
+  EXPECT_THAT(session_.select_rows("SHOW transaction_isolation"), has_responses("read committed"));
 }
 
 TEST_F(SettingsTest, RejectsValuesThatItWouldHaveToIgnore) {
