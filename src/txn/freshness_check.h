@@ -19,6 +19,7 @@ class FreshnessCheck {
   [[nodiscard]] bool is_unconfirmed() const { return state_ != State::kFresh; }
   // Returns whether votes on get_unconfirmed_reads would confirm the execution.
   [[nodiscard]] bool has_all_reads() const { return state_ != State::kLeavesChanged; }
+  [[nodiscard]] bool can_move_view() const { return state_ == State::kRecording; }
   void set_fresh();
 
   void record_read(const LeafRead& read) {
@@ -37,7 +38,7 @@ class FreshnessCheck {
   Result<SyncPointRef> wait_for_sync_point();
 
   // Returns whether the leaves read so far are unchanged at the sync point. If they are, the view
-  // moves there, so that later reads need no check. Requires is_unconfirmed and has_all_reads.
+  // moves there, so that later reads need no check. Requires can_move_view.
   Result<bool> confirm_leaves();
 
  private:

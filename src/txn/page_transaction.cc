@@ -27,6 +27,9 @@ class PageTransaction::RangeCursor final : public Cursor {
         cursor_(transaction, tree, std::move(range), direction) {}
 
   Result<bool> advance() override {
+    if (mode_ == ReadMode::kUntracked && transaction_.freshness_.can_move_view()) [[unlikely]] {
+      TRY(transaction_.confirm_leaves());
+    }
     TRY(transaction_.begin_operation(tree_));
     return cursor_.advance(
         [this](const PageHandle& leaf) { transaction_.observe_leaf(tree_, leaf, mode_); });
@@ -83,10 +86,15 @@ Result<void> PageTransaction::begin_operation(TreeId tree) {
                       "transaction writes or validates more than {} pages", kMaxPageCount);
   }
   if (freshness_.is_overfull()) [[unlikely]] {
-    if (!TRY(freshness_.confirm_leaves()) && observer_ == nullptr) return view_.request_restart();
-    buffer_.forget_committed_shortcuts();
+    TRY(confirm_leaves());
   }
   return check_for_interrupt();
+}
+
+Result<void> PageTransaction::confirm_leaves() {
+  if (!TRY(freshness_.confirm_leaves()) && observer_ == nullptr) return view_.request_restart();
+  buffer_.forget_committed_shortcuts();
+  return {};
 }
 
 Result<void> PageTransaction::begin_statement(StatementKind kind) {
@@ -174,6 +182,7 @@ Result<void> PageTransaction::restructure(TreeId tree,
 }
 
 void PageTransaction::observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode mode) {
+  if (mode == ReadMode::kUntracked) return;
   const LeafRead read{tree, leaf.id, leaf.version};
   if (observer_ != nullptr) observer_->handle_leaf(read);
   if (spiller_.is_private(leaf.id)) return;
@@ -306,7 +315,8 @@ std::optional<AbortReason> PageTransaction::find_conflict(const Attempt& attempt
     return AbortReason{.cause = AbortCause::kPredecessorAborted};
   }
   for (const PageAccess& access : attempt.pages) {
-    if (writer_.get_schema().has_changed_since(access.tree, schema_version_)) {
+    if (writer_.get_schema().has_changed_since(access.tree, schema_version_) &&
+        std::ranges::count(attempt.altered_trees, access.tree) == 0) {
       return AbortReason{.cause = AbortCause::kSchemaChanged};
     }
     if (access.is_private) continue;

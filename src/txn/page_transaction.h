@@ -116,6 +116,7 @@ class PageTransaction final : public Transaction, private PageSource {
   }
 
   Result<void> begin_operation(TreeId tree);
+  Result<void> confirm_leaves();
   Result<void> finish_write();
   void observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode mode);
   void record_read(const LeafRead& read, ReadMode mode);

@@ -202,7 +202,7 @@ Result<void> RowTransaction::log_read(KeyRead read) {
 
 Result<void> RowTransaction::log_key_read(TreeId tree, std::string_view key, KeyRead::Kind kind,
                                           ReadMode mode) {
-  if (!options_.requires_current_data) return {};
+  if (!options_.requires_current_data || mode == ReadMode::kUntracked) return {};
   return log_read({.tree = tree, .kind = kind, .mode = mode, .range = {.begin = std::string(key)}});
 }
 
@@ -227,7 +227,9 @@ Result<bool> RowTransaction::contains(TreeId tree, std::string_view key, ReadMod
 
 std::unique_ptr<Cursor> RowTransaction::scan(TreeId tree, KeyRange range, ScanDirection direction,
                                              ReadMode mode) {
-  if (!options_.requires_current_data) return pages_->scan(tree, std::move(range), direction, mode);
+  if (!options_.requires_current_data || mode == ReadMode::kUntracked) {
+ return pages_->scan(tree, std::move(range), direction, mode);
+}
   return std::make_unique<LoggingCursor>(
       *this,
       KeyRead{.tree = tree, .kind = KeyRead::Kind::kRange, .mode = mode, .range = std::move(range)},

@@ -28,6 +28,9 @@ class Cursor {
 };
 
 enum class ReadMode : std::uint8_t {
+  // Reads the snapshot, but the commit never depends on the result: the caller accounts for
+  // concurrent writes itself. Once such a scan has started, every read sees the same snapshot.
+  kUntracked,
   // Reads the snapshot. Under SERIALIZABLE this is the same as kValidated.
   kSnapshot,
   // The commit fails if what was read has changed since the snapshot. Validated readers do not
@@ -104,7 +107,8 @@ class Transaction {
 
   // Declares that this transaction changes the definition of the relation stored in tree. The
   // commit then returns only when every writer has applied it, and this writer has applied every
-  // commit that wrote tree under the old definition. No further such commit can succeed.
+  // commit that wrote tree under the old definition. No further such commit can succeed, except
+  // another change of tree. So the caller must make two changes that interfere conflict.
   virtual void mark_schema_change(TreeId tree) = 0;
 
   // Two transactions of this process with equal schema versions see the same committed schema
