@@ -5,6 +5,7 @@
 #include "cli/cluster/launcher.h"
 #include "cli/cluster/status.h"
 #include "cli/cluster/verify.h"
+#include "cli/cluster/verify_tables.h"
 #include "cli/cluster_location.h"
 #include "cli/command_support.h"
 #include "cli/membership_commands.h"
@@ -50,6 +51,11 @@ void add_stop_command(CLI::App& cluster) {
   set_action(command, [path] { return stop_cluster(*path); });
 }
 
+Result<ClusterStatus> get_status(const ClusterLocation& location) {
+  return location.is_local() ? get_cluster_status(location.data_directory)
+                             : get_remote_cluster_status(location.cluster_file);
+}
+
 void add_status_command(CLI::App& cluster) {
   struct Options : ClusterLocation {
     bool prints_json = false;
@@ -60,9 +66,7 @@ void add_status_command(CLI::App& cluster) {
   command.add_flag("--json", options->prints_json,
                    "Print JSON, with connection strings and metrics");
   set_action(command, [options]() -> Result<void> {
-    const ClusterStatus status =
-        TRY(options->is_local() ? get_cluster_status(options->data_directory)
-                                : get_remote_cluster_status(options->cluster_file));
+    const ClusterStatus status = TRY(get_status(*options));
     fmt::print("{}",
                options->prints_json ? format_status_json(status) : format_status_table(status));
     return {};
@@ -74,8 +78,12 @@ void add_verify_command(CLI::App& cluster) {
   CLI::App& command =
       *cluster.add_subcommand("verify", "Check that the replicas of each segment are identical");
   add_location_options(command, *location);
-  set_action(command, [location]() -> Result<void> {
-    return verify_replicas(TRY(location->load_config()));
+  const CLI::Option* tables =
+      command.add_flag("--tables")
+          ->description("Instead check that tables agree with their indexes and constraints");
+  set_action(command, [location, tables]() -> Result<void> {
+    if (tables->empty()) return verify_replicas(TRY(location->load_config()));
+    return verify_tables(TRY(get_running_writer_dsns(TRY(get_status(*location)))).front());
   });
 }
 

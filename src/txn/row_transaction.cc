@@ -228,8 +228,8 @@ Result<bool> RowTransaction::contains(TreeId tree, std::string_view key, ReadMod
 std::unique_ptr<Cursor> RowTransaction::scan(TreeId tree, KeyRange range, ScanDirection direction,
                                              ReadMode mode) {
   if (!options_.requires_current_data || mode == ReadMode::kUntracked) {
- return pages_->scan(tree, std::move(range), direction, mode);
-}
+    return pages_->scan(tree, std::move(range), direction, mode);
+  }
   return std::make_unique<LoggingCursor>(
       *this,
       KeyRead{.tree = tree, .kind = KeyRead::Kind::kRange, .mode = mode, .range = std::move(range)},

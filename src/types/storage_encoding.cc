@@ -19,13 +19,6 @@ namespace {
 // Differs from every NumericClass, with which the other numerics start.
 constexpr char kSmallDecimalTag = 0x7F;
 
-// Returns the scale, if every number of the type is a SmallDecimal with that scale.
-std::optional<int> get_fixed_scale(Type type) {
-  if (type.id != TypeId::kNumeric || type.typmod == kNoTypmod) return std::nullopt;
-  const auto [precision, scale] = decode_numeric_typmod(type.typmod);
-  return precision <= kMaxSmallDecimalDigits && scale >= 0 ? std::optional(scale) : std::nullopt;
-}
-
 void append_coefficient(const Value& value, int scale, std::string& row) {
   const bool is_nan = get_numeric_class(value) == NumericClass::kNan;
   CHECK(is_nan || (value.is_small_decimal() && value.get_small_decimal().scale == scale),
@@ -104,6 +97,12 @@ Result<void> finish_value(Type type, const ByteReader& reader, std::string_view&
 }
 
 }  // namespace
+
+std::optional<int> get_fixed_scale(Type type) {
+  if (type.id != TypeId::kNumeric || type.typmod == kNoTypmod) return std::nullopt;
+  const auto [precision, scale] = decode_numeric_typmod(type.typmod);
+  return precision <= kMaxSmallDecimalDigits && scale >= 0 ? std::optional(scale) : std::nullopt;
+}
 
 void append_stored(Type type, const Value& value, std::string& row) {
   if (get_fixed_width(type.id)) {

@@ -21,6 +21,9 @@ namespace quorate {
 // No SmallDecimal has this coefficient.
 inline constexpr std::int64_t kNanCoefficient = std::numeric_limits<std::int64_t>::min();
 
+// Returns the scale, if every number of the type is a SmallDecimal with that scale.
+[[nodiscard]] std::optional<int> get_fixed_scale(Type type);
+
 // Fixed-width types and numeric(p, s) with p <= 18 have no length prefix (docs/types.md).
 void append_stored(Type type, const Value& value, std::string& row);
 

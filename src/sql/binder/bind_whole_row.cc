@@ -33,6 +33,7 @@ Result<Expression> convert_row_to_json(StatementState& state, const ScopeTable& 
     const std::string& name = table.row_type.empty() ? column.name : table.row_type[index].name;
     if (!column.fields.empty()) return make_unsupported_error("a value of type record");
     state.record_column_use(column.slot);
+    if (state.trace != nullptr) state.trace->json_keys.push_back(name);
     members.push_back(make_expression(plan::Constant{Value::from_string(name)}, {TypeId::kText}));
     members.push_back(column.make_reference());
   }

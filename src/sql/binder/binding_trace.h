@@ -23,6 +23,8 @@ struct BindingTrace {
     Type type;
     // Set if the text needs the session to be read, as 'today' does: a spelling that does not.
     std::optional<std::string> absolute_text;
+    // The value of a regclass.
+    ObjectId relation_id = 0;
   };
 
   // The uses of stored tables.
@@ -31,6 +33,8 @@ struct BindingTrace {
   std::vector<plan::Slot> used_slots;
   // The relations that regclass literals name, and the enumerated types that casts name.
   std::vector<ObjectId> named_objects;
+  // The column names that whole-row references turn into JSON keys.
+  std::vector<std::string> json_keys;
   // By position in the statement.
   std::map<int, Literal> literals;
 };

@@ -75,26 +75,23 @@ void trace_literal(StatementState& state, int position, Type type, const Value& 
   if (type.id == TypeId::kRegclass) state.trace->named_objects.push_back(value.get_integer());
   if (state.current_view != nullptr || position == 0) return;
   BindingTrace::Literal& literal = state.trace->literals[position] = {.type = type};
+  if (type.id == TypeId::kRegclass) literal.relation_id = value.get_integer();
   if (depends_on_session) {
     literal.absolute_text = format_value(type.id, value, state.context.evaluation);
   }
 }
 
 // Converts an untyped literal now, as PostgreSQL does, so that 'today' in a prepared statement is
-// the day of its preparation. Returns nullopt to leave the conversion to the executor.
-Result<std::optional<Value>> convert_literal(StatementState& state, const Value& literal,
-                                             int position, const Cast& cast, Type type) {
-  Result<Value> value = cast.apply(literal, state.context.evaluation);
-  // An object name depends only on the catalog, as the plan does. An unknown one is looked up again
-  // later, because a DEFAULT can name a sequence that the same statement creates.
+// the day of its preparation.
+Result<Value> convert_literal(StatementState& state, const Value& literal, int position,
+                              const Cast& cast, Type type) {
+  Value value = TRY(cast.apply(literal, state.context.evaluation));
+  // An object name depends only on the catalog, as the plan does.
   const bool is_object_name = type.id == TypeId::kRegclass;
-  if (!value && is_object_name) return std::nullopt;
-  if (!value) return Failure(std::move(value.error()));
   const bool depends_on_session =
       !is_object_name && cast.get_volatility() != Volatility::kImmutable && !literal.is_null();
-  trace_literal(state, position, type, *value, depends_on_session);
-
-  return std::move(*value);
+  trace_literal(state, position, type, value, depends_on_session);
+  return value;
 }
 
 Result<Expression> apply_cast(StatementState& state, Expression expression, Type target,
@@ -106,11 +103,8 @@ Result<Expression> apply_cast(StatementState& state, Expression expression, Type
   }
   if (expression.type.id == TypeId::kUnknown && is_constant(expression)) {
     Value& literal = std::get<plan::Constant>(expression.node).value;
-    if (std::optional<Value> value =
-            TRY(convert_literal(state, literal, expression.position, *cast, target))) {
-      literal = std::move(*value);
-      cast->steps.clear();
-    }
+    literal = TRY(convert_literal(state, literal, expression.position, *cast, target));
+    cast->steps.clear();
   }
   for (Function& step : cast->steps) {
     expression = apply_conversion(state, std::move(step), std::move(expression));

@@ -5,14 +5,15 @@
 #include <set>
 
 #include "base/overloaded.h"
+#include "sql/ddl/column_type.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/drop.h"
+#include "sql/ddl/relation_references.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_scan.h"
 #include "sql/ddl/tables.h"
 #include "sql/ddl/views.h"
-#include "sql/table/foreign_key.h"
 #include "types/storage_encoding.h"
 
 namespace quorate {
@@ -59,6 +60,10 @@ class TableAlteration {
   Result<void> operator()(const ast::ConstraintDefinition& definition) {
     return add_constraint(editor_, table_.id, definition,
                           TRY(choose_existing_rows(editor_, table_, is_standalone_)));
+  }
+
+  Result<void> operator()(const ast::AddIndexConstraint& action) {
+    return add_index_constraint(editor_, old_table_, action);
   }
 
   Result<void> operator()(const ast::DropConstraint& action) {
@@ -109,39 +114,7 @@ class TableAlteration {
   }
 
   Result<void> operator()(const ast::SetColumnType& action) {
-    const std::uint16_t column_index = TRY(resolve_column(table_, action.column));
-    ColumnSchema& column = table_.columns[column_index];
-    const auto views = TRY(list_column_views(editor_, old_table_, column_index));
-    if (!views.empty()) return make_broken_view_error(*views.front());
-    if (column.is_generated() ||
-        TRY(find_generated_reader(context_, table_, column_index)) != nullptr) {
-      return make_column_error(
-          ErrorCode::kFeatureNotSupported, column,
-          "cannot change its type: it is generated, or a generated column reads it");
-    }
-    column.type = TRY(resolve_column_type(editor_.get_catalog(), action.type));
-    if (!column.default_sql.empty()) TRY(bind_default(context_, column));
-    for (IndexSchema& index : table_.indexes) {
-      TRY(resolve_key_types(context_, table_, index));
-    }
-    const RowExpression conversion =
-        TRY(RowExpression::create(action.conversion.value_or(ast::Expression{
-                                      .node = ast::ColumnReference{.column = column.name}}),
-                                  context_, &old_table_, column.type, "transform expressions"));
-    TRY(check_unconverted(conversion.get_column_indexes()));
-    converted_columns_.insert(column.id);
-    TRY(rewrite_table(context_, old_table_, table_, [&](std::vector<Value>& row) -> Result<void> {
-      row[column_index] = TRY(conversion.evaluate(context_, row));
-      return {};
-    }));
-    TRY(editor_.put_object(table_));
-    for (const SequenceSchema* sequence : list_owned_sequences(editor_.get_catalog(), table_.id)) {
-      if (column.identity == IdentityKind::kNone || sequence->owner_column_id != column.id) {
-        continue;
-      }
-      TRY(update_sequence(editor_, *sequence, {.type = action.type}));
-    }
-    return revalidate_constraints(column_index);
+    return change_column_type(editor_, old_table_, action, converted_columns_);
   }
 
   Result<void> operator()(const ast::SetColumnIdentity& action) {
@@ -182,12 +155,13 @@ class TableAlteration {
 
   Result<void> operator()(const ast::RenameConstraint& action) {
     const ObjectId id = TRY(resolve_constraint(action.old_name)).id;
+    if (const IndexSchema* index = old_table_.find_index(id)) {
+      return rename_relation(editor_, IndexReference{&old_table_, index}, action.new_name);
+    }
     TRY(check_constraint_name(table_, action.new_name));
-    if (table_.find_index(id) != nullptr) TRY(editor_.check_new_name({.name = action.new_name}));
     const auto rename = [&](auto& constraint) {
       if (constraint.id == id) constraint.name = action.new_name;
     };
-    std::ranges::for_each(table_.indexes, rename);
     std::ranges::for_each(table_.checks, rename);
     std::ranges::for_each(table_.foreign_keys, rename);
     std::ranges::sort(table_.checks, {}, &CheckConstraint::name);
@@ -228,19 +202,6 @@ class TableAlteration {
                              "is not an identity column");
   }
 
-  // In PostgreSQL, every USING clause of a statement sees the original row.
-  Result<void> check_unconverted(std::span<const std::uint16_t> column_indexes) const {
-    for (const std::uint16_t column_index : column_indexes) {
-      const ColumnSchema& column = table_.columns[column_index];
-      if (!converted_columns_.contains(column.id)) continue;
-      return make_error(ErrorCode::kFeatureNotSupported,
-                        R"(reading column "{}" after changing its type in the same ALTER TABLE )"
-                        "is not supported",
-                        column.name);
-    }
-    return {};
-  }
-
   // Gives existing rows the value of a new column. A constant one rewrites no row.
   Result<void> fill_last_column() {
     ColumnSchema& column = table_.columns.back();
@@ -272,31 +233,6 @@ class TableAlteration {
     return {};
   }
 
-  // Checks the constraints that the new values of a column can violate.
-  Result<void> revalidate_constraints(std::uint16_t column_index) {
-    const Catalog& catalog = editor_.get_catalog();
-    for (const CheckConstraint& check : table_.checks) {
-      TRY(bind_check(context_, table_, check.sql));
-      if (check.is_validated) TRY(validate_rows(context_, table_, check.id, ReadMode::kExclusive));
-    }
-    std::vector<ForeignKeyReference> references;
-    for (const ForeignKey& foreign_key : table_.foreign_keys) {
-      if (std::ranges::count(foreign_key.column_indexes, column_index) == 0) continue;
-      references.push_back({&table_, &foreign_key});
-    }
-    for (const ForeignKeyReference& reference : catalog.get_referencing_keys(table_.id)) {
-      const IndexSchema& index = *get_parent_index(catalog, *reference.foreign_key).index;
-      if (std::ranges::count(index.get_column_indexes(), column_index) == 0) continue;
-      references.push_back(reference);
-    }
-    for (const auto& [child, foreign_key] : references) {
-      TRY(check_key_types(*child, *foreign_key, get_parent_index(catalog, *foreign_key)));
-      if (!foreign_key->is_validated) continue;
-      TRY(validate_rows(context_, *child, foreign_key->id, ReadMode::kExclusive));
-    }
-    return {};
-  }
-
   CatalogEditor& editor_;
   StatementContext& context_;
   bool is_standalone_;
@@ -306,7 +242,15 @@ class TableAlteration {
 };
 
 // The actions of one statement run in this order, as in PostgreSQL.
-enum class Pass : std::uint8_t { kDrop, kChangeType, kAddColumn, kAddIndex, kOther, kValidate };
+enum class Pass : std::uint8_t {
+  kDrop,
+  kChangeType,
+  kLateDrop,
+  kAddColumn,
+  kAddIndex,
+  kOther,
+  kValidate
+};
 
 Pass get_pass(const ast::TableAction& action) {
   using enum Pass;
@@ -319,6 +263,7 @@ Pass get_pass(const ast::TableAction& action) {
           [](const ast::SetColumnNotNull& change) { return change.is_not_null ? kOther : kDrop; },
           [](const ast::SetColumnType&) { return kChangeType; },
           [](const ast::AddColumn&) { return kAddColumn; },
+          [](const ast::AddIndexConstraint&) { return kAddIndex; },
           [](const ast::ConstraintDefinition& constraint) {
             return std::holds_alternative<ast::IndexDefinition>(constraint) ? kAddIndex : kOther;
           },
@@ -327,21 +272,22 @@ Pass get_pass(const ast::TableAction& action) {
       action);
 }
 
-Result<void> rename_sequence_in_defaults(CatalogEditor& editor, ObjectId sequence_id,
-                                         std::string_view new_name) {
-  const Catalog& catalog = editor.get_catalog();
-  for (const TableSchema* old_table : catalog.list_objects<TableSchema>()) {
-    TableSchema table = *old_table;
-    bool is_changed = false;
-    for (ColumnSchema& column : table.columns) {
-      if (!TRY(uses_sequence(catalog, column, sequence_id))) continue;
-      column.default_sql =
-          TRY(rename_sequence_references(catalog, column.default_sql, sequence_id, new_name));
-      is_changed = true;
-    }
-    if (is_changed) TRY(editor.put_object(std::move(table)));
+// Returns whether action drops a column that the USING clause of another column still reads.
+bool is_drop_postponed(const ast::AlterTable& statement, const ast::TableAction& action) {
+  const auto* drop = std::get_if<ast::DropColumn>(&action);
+  if (drop == nullptr) return false;
+  bool is_read = false;
+  for (const ast::TableAction& other : statement.actions) {
+    const auto* change = std::get_if<ast::SetColumnType>(&other);
+    if (change != nullptr && change->column == drop->name) return false;
+    if (change == nullptr || !change->conversion) continue;
+    ast::Expression conversion = *change->conversion;
+    visit_expressions(conversion, [&](const ast::Expression& expression) {
+      const auto* reference = std::get_if<ast::ColumnReference>(&expression.node);
+      is_read |= reference != nullptr && reference->column == drop->name;
+    });
   }
-  return {};
+  return is_read;
 }
 
 }  // namespace
@@ -353,9 +299,17 @@ Result<void> alter_table(CatalogEditor& editor, const ast::AlterTable& statement
   std::multimap<Pass, const ast::TableAction*> actions;
   for (const ast::TableAction& action : statement.actions) {
     actions.emplace(get_pass(action), &action);
+    if (is_drop_postponed(statement, action)) actions.emplace(Pass::kLateDrop, &action);
   }
   std::set<std::uint16_t> converted_columns;
   for (const auto& [pass, action] : actions) {
+    if (pass == Pass::kDrop && is_drop_postponed(statement, *action)) {
+      const auto& drop = std::get<ast::DropColumn>(*action);
+      if (const auto column_index = editor.get_table(table->id).find_column(drop.name)) {
+        TRY(drop_column_dependents(editor, table->id, *column_index, drop.cascades));
+      }
+      continue;
+    }
     TRY(std::visit(
         TableAlteration(editor, table->id, is_standalone && actions.size() == 1, converted_columns),
         *action));
@@ -371,20 +325,7 @@ Result<void> rename_object(CatalogEditor& editor, const ast::RenameObject& state
   if (statement.kind != ast::ObjectKind::kTable) {
     TRY(check_kind(*relation, statement.name.name, statement.kind));
   }
-  TRY(editor.check_new_name({.name = statement.new_name}));
-  const ObjectId id = get_relation_id(*relation);
-  if (const auto* index = std::get_if<IndexReference>(&*relation)) {
-    TableSchema table = *index->table;
-    if (index->index->is_constraint()) TRY(check_constraint_name(table, statement.new_name));
-    std::ranges::find(table.indexes, id, &IndexSchema::id)->name = statement.new_name;
-    return editor.put_object(std::move(table));
-  }
-  if (std::holds_alternative<const SequenceSchema*>(*relation)) {
-    TRY(rename_sequence_in_defaults(editor, id, statement.new_name));
-  }
-  CatalogObject object = *editor.get_catalog().get_objects().at(id);
-  std::visit([&](auto& schema) { schema.name = statement.new_name; }, object);
-  return put_renamed_object(editor, id, std::move(object));
+  return rename_relation(editor, *relation, statement.new_name);
 }
 
 }  // namespace quorate

@@ -7,6 +7,7 @@
 #include "sql/binder/column_name.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/index_build.h"
+#include "sql/ddl/relation_references.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_scan.h"
 #include "types/comparison.h"
@@ -73,6 +74,37 @@ Result<bool> choose_sharding(const TableSchema& table, const IndexSchema& index,
 
 void add_task(CatalogEditor& editor, PostCommitTask::Kind kind, ConstraintId constraint) {
   editor.get_result().tasks.push_back({.kind = kind, .constraint = constraint});
+}
+
+Result<void> check_no_primary_key(const TableSchema& table) {
+  if (table.get_clustered_index().kind != IndexKind::kPrimaryKey) return {};
+  return make_error(ErrorCode::kInvalidTableDefinition,
+                    R"(multiple primary keys for table "{}" are not allowed)", table.name);
+}
+
+// Returns the id of the index called name. Fails unless it can become a constraint of table.
+Result<ObjectId> resolve_constraint_index(const Catalog& catalog, const TableSchema& table,
+                                          const std::string& name) {
+  const auto refuse_index = [&](ErrorCode code, std::string_view problem) {
+    return make_error(code, R"(index "{}" {})", name, problem);
+  };
+  const std::optional<Relation> relation = catalog.find_relation(kUserNamespace, name);
+  if (!relation) return refuse_index(ErrorCode::kUndefinedObject, "does not exist");
+  TRY(check_kind(*relation, name, ast::ObjectKind::kIndex));
+  const IndexSchema* index = table.find_index(get_relation_id(*relation));
+  constexpr ErrorCode kWrongState = ErrorCode::kObjectNotInPrerequisiteState;
+  if (index == nullptr) return refuse_index(kWrongState, "belongs to another table");
+  if (index->is_constraint()) return refuse_index(kWrongState, "already belongs to a constraint");
+  if (!index->is_readable) return refuse_index(kWrongState, "is incomplete");
+  const auto has_sort_option = [](const IndexColumn& column) {
+    return column.is_descending || column.are_nulls_first;
+  };
+  if (!index->is_unique() || index->has_expressions() ||
+      std::ranges::any_of(index->columns, has_sort_option)) {
+    return refuse_index(ErrorCode::kWrongObjectType,
+                        "must be unique, without an expression, WHERE, DESC or NULLS FIRST");
+  }
+  return index->id;
 }
 
 Result<void> add_primary_key(CatalogEditor& editor, const TableSchema& old_table,
@@ -245,10 +277,7 @@ Result<IndexSchema> define_index(CatalogEditor& editor, TableSchema& table,
                                                       *definition.predicate));
   }
   TRY(resolve_key_types(editor.get_context(), table, index));
-  if (is_primary_key && table.get_clustered_index().kind == IndexKind::kPrimaryKey) {
-    return make_error(ErrorCode::kInvalidTableDefinition,
-                      R"(multiple primary keys for table "{}" are not allowed)", table.name);
-  }
+  if (is_primary_key) TRY(check_no_primary_key(table));
   index.is_sharded = TRY(choose_sharding(table, index, definition.is_sharded));
   if (!index.name.empty()) {
     TRY(editor.check_new_name({.name = index.name}));
@@ -283,6 +312,33 @@ Result<void> add_constraints(CatalogEditor& editor, ObjectId table_id,
     }
   }
   return {};
+}
+
+Result<void> add_index_constraint(CatalogEditor& editor, const TableSchema& old_table,
+                                  const ast::AddIndexConstraint& action) {
+  const ObjectId id =
+      TRY(resolve_constraint_index(editor.get_catalog(), old_table, action.index_name));
+  if (!action.name.empty() && action.name != action.index_name) {
+    TRY(rename_relation(editor, IndexReference{&old_table, old_table.find_index(id)}, action.name));
+    editor.add_notice(ErrorCode::kSuccessfulCompletion, R"(renaming index "{}" to "{}")",
+                      action.index_name, action.name);
+  }
+  TableSchema table = editor.get_table(old_table.id);
+  const auto index = std::ranges::find(table.indexes, id, &IndexSchema::id);
+  TRY(check_constraint_name(old_table, index->name));
+  index->kind = action.kind;
+  if (action.kind == IndexKind::kPrimaryKey) {
+    TRY(check_no_primary_key(old_table));
+    for (const std::uint16_t column_index : index->get_column_indexes()) {
+      table.columns[column_index].is_not_null = true;
+    }
+    TRY(editor.get_transaction().drop_tree(index->tree));
+    index->tree = old_table.get_clustered_index().tree;
+    table.indexes.front() = *index;
+    table.indexes.erase(index);
+    TRY(rewrite_table(editor.get_context(), old_table, table));
+  }
+  return editor.put_object(std::move(table));
 }
 
 Result<void> create_index(CatalogEditor& editor, const ast::CreateIndex& statement,

@@ -36,6 +36,10 @@ Result<void> add_constraints(CatalogEditor& editor, ObjectId table_id,
                              std::span<const ast::ConstraintDefinition> definitions,
                              ExistingRows existing_rows);
 
+// Turns a unique index into a constraint. A primary key rewrites the table in this transaction.
+Result<void> add_index_constraint(CatalogEditor& editor, const TableSchema& old_table,
+                                  const ast::AddIndexConstraint& action);
+
 Result<void> create_index(CatalogEditor& editor, const ast::CreateIndex& statement,
                           bool is_standalone);
 

@@ -7,6 +7,7 @@
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/enums.h"
+#include "sql/ddl/reindex.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/tables.h"
 #include "sql/ddl/views.h"
@@ -26,6 +27,7 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, StatementConte
           [&](const ast::CreateTable& body) { return create_table(editor, body); },
           [&](const ast::CreateTableAs& body) { return create_table_as(editor, body); },
           [&](const ast::CreateIndex& body) { return create_index(editor, body, is_standalone); },
+          [&](const ast::Reindex& body) { return reindex_relation(editor, body, is_standalone); },
           [&](const ast::CreateView& body) { return create_view(editor, body); },
           [&](const ast::CreateSequence& body) { return create_sequence(editor, body); },
           [&](const ast::AlterSequence& body) { return alter_sequence(editor, body); },

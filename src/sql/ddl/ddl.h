@@ -26,6 +26,7 @@ struct PostCommitTask {
     kBuildConstraint,
     // Like kBuildConstraint, but a failure leaves the constraint as it is.
     kValidateConstraint,
+    kRebuildIndex,
     kPropagateForeignKey,
     kEraseSequenceCounter,
   };

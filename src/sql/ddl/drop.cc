@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "sql/ddl/relation_references.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_scan.h"
@@ -27,7 +28,7 @@ class ObjectDropper {
     }
     const auto* view = catalog.find_object<ViewSchema>(id);
     if (view == nullptr) return {};
-    TRY(drop_views(list_dependent_views(catalog, id), "view " + view->name));
+    TRY(drop_dependents(id, "view " + view->name));
     return editor_.erase_object(id);
   }
 
@@ -79,11 +80,14 @@ class ObjectDropper {
   Result<void> drop_table(const TableSchema& table) {
     const Catalog& catalog = editor_.get_catalog();
     const std::string description = "table " + table.name;
-    TRY(drop_views(list_dependent_views(catalog, table.id), description));
+    TRY(drop_dependents(table.id, description));
+    for (const IndexSchema& index : table.indexes) {
+      TRY(drop_dependents(index.id, "index " + index.name));
+    }
     for (const ForeignKeyReference& reference : catalog.get_referencing_keys(table.id)) {
       TRY(drop_referencing_key(reference, description));
     }
-    TRY(drop_trees(editor_.get_transaction(), table));
+    TRY(drop_trees(editor_.get_transaction(), editor_.get_table(table.id)));
     TRY(editor_.erase_object(table.id));
     for (const SequenceSchema* sequence : list_owned_sequences(catalog, table.id)) {
       TRY(drop_relation(sequence->id));
@@ -92,10 +96,18 @@ class ObjectDropper {
   }
 
   Result<void> drop_index(ObjectId table_id, const IndexSchema& index) {
+    // An index and a view can name each other.
+    if (!dropped_index_ids_.insert(index.id).second) return {};
     for (const ForeignKeyReference& reference :
          editor_.get_catalog().get_referencing_keys(table_id)) {
       if (reference.foreign_key->parent_index_id != index.id) continue;
       TRY(drop_referencing_key(reference, "index " + index.name));
+    }
+    TRY(drop_dependents(index.id, "index " + index.name));
+    if (index.is_clustered()) {
+      const TableSchema& table = editor_.get_table(table_id);
+      TRY(drop_views(TRY(list_primary_key_views(editor_, table)),
+                     fmt::format("constraint {} on table {}", index.name, table.name)));
     }
     const TableSchema& old_table = editor_.get_table(table_id);
     TableSchema table = old_table;
@@ -110,37 +122,64 @@ class ObjectDropper {
   }
 
   Result<void> drop_sequence(const SequenceSchema& sequence) {
-    const Catalog& catalog = editor_.get_catalog();
-    TRY(drop_views(list_dependent_views(catalog, sequence.id), "sequence " + sequence.name));
-    for (const TableSchema* table : catalog.list_objects<TableSchema>()) {
-      for (std::size_t column_index = 0; column_index < table->columns.size(); ++column_index) {
-        if (!TRY(uses_sequence(catalog, table->columns[column_index], sequence.id))) continue;
-        TRY(drop_default(editor_.get_table(table->id), column_index, sequence));
-      }
-    }
+    TRY(drop_dependents(sequence.id, "sequence " + sequence.name));
     editor_.get_result().tasks.push_back(
         {.kind = PostCommitTask::Kind::kEraseSequenceCounter, .counter_key = sequence.counter_key});
     return editor_.erase_object(sequence.id);
   }
 
-  Result<void> drop_default(TableSchema table, std::size_t column_index,
-                            const SequenceSchema& sequence) {
-    ColumnSchema& column = table.columns[column_index];
-    if (column.identity != IdentityKind::kNone) {
-      return make_error(ErrorCode::kDependentObjectsStillExist,
-                        "cannot drop sequence {} because column {} of table {} requires it",
-                        sequence.name, column.name, table.name);
+  // Removes the views that use a relation, and the parts of tables that name it.
+  Result<void> drop_dependents(ObjectId id, std::string_view description) {
+    TRY(drop_views(list_dependent_views(editor_.get_catalog(), id), description));
+    for (const TableSchema* table : editor_.get_catalog().list_objects<TableSchema>()) {
+      if (!targets_.contains(table->id)) TRY(drop_expressions(*table, id, description));
     }
-    TRY(check_dependent(
-        table.id, fmt::format("default value for column {} of table {}", column.name, table.name),
-        "sequence " + sequence.name));
-    column.default_sql.clear();
-    return editor_.put_object(std::move(table));
+    return {};
+  }
+
+  Result<void> drop_expressions(const TableSchema& table, ObjectId id,
+                                std::string_view description) {
+    const auto is_dependent = [&](std::string_view sql, std::string_view kind,
+                                  std::string_view name) -> Result<bool> {
+      if (!TRY(names_relation(editor_.get_catalog(), sql, id))) return false;
+      TRY(check_dependent(table.id, fmt::format("{} {} of table {}", kind, name, table.name),
+                          description));
+      return true;
+    };
+    for (std::size_t column_index = 0; column_index < table.columns.size(); ++column_index) {
+      const ColumnSchema& column = table.columns[column_index];
+      if (!TRY(is_dependent(column.default_sql, "default value for column", column.name)) &&
+          !TRY(is_dependent(column.generation_sql, "column", column.name))) {
+        continue;
+      }
+      if (column.identity != IdentityKind::kNone || column.is_generated()) {
+        return make_error(ErrorCode::kDependentObjectsStillExist,
+                          "cannot drop {} because column {} of table {} requires it", description,
+                          column.name, table.name);
+      }
+      TableSchema new_table = editor_.get_table(table.id);
+      new_table.columns[column_index].default_sql.clear();
+      TRY(editor_.put_object(std::move(new_table)));
+    }
+    for (const CheckConstraint& check : table.checks) {
+      if (!TRY(is_dependent(check.sql, "constraint", check.name))) continue;
+      TRY(drop_constraint({table.id, check.id}));
+    }
+    for (const IndexSchema& index : table.indexes) {
+      bool is_dropped = TRY(is_dependent(index.predicate_sql, "index", index.name));
+      for (const IndexColumn& column : index.columns) {
+        if (is_dropped || !column.expression) continue;
+        is_dropped = TRY(is_dependent(column.expression->sql, "index", index.name));
+      }
+      if (is_dropped) TRY(drop_constraint({table.id, index.id}));
+    }
+    return {};
   }
 
   CatalogEditor& editor_;
   bool cascades_;
   std::set<ObjectId> targets_;
+  std::set<ObjectId> dropped_index_ids_;
 };
 
 // Returns the foreign keys, CHECK constraints and indexes that use a column, in an order in which
@@ -237,6 +276,20 @@ Result<void> drop_constraint(CatalogEditor& editor, ConstraintId constraint, boo
   return ObjectDropper(editor, cascades).drop_constraint(constraint);
 }
 
+Result<void> drop_column_dependents(CatalogEditor& editor, ObjectId table_id,
+                                    std::uint16_t column_index, bool cascades) {
+  ObjectDropper dropper(editor, cascades);
+  const TableSchema& table = editor.get_table(table_id);
+  TRY(dropper.drop_views(
+      TRY(list_column_views(editor, table, column_index)),
+      fmt::format("column {} of table {}", table.columns[column_index].name, table.name)));
+  for (const ObjectId id :
+       TRY(list_column_constraints(editor.get_context(), table, column_index))) {
+    TRY(dropper.drop_constraint({table_id, id}));
+  }
+  return {};
+}
+
 Result<void> drop_column(CatalogEditor& editor, ObjectId table_id, std::uint16_t column_index,
                          bool cascades) {
   if (const ColumnSchema* generated = TRY(
@@ -248,14 +301,8 @@ Result<void> drop_column(CatalogEditor& editor, ObjectId table_id, std::uint16_t
   }
   ObjectDropper dropper(editor, cascades);
   const Catalog& old_catalog = editor.get_catalog();
-  const TableSchema& old_table = editor.get_table(table_id);
-  const ColumnSchema& column = old_table.columns[column_index];
-  TRY(dropper.drop_views(TRY(list_column_views(editor, old_table, column_index)),
-                         fmt::format("column {} of table {}", column.name, old_table.name)));
-  for (const ObjectId id :
-       TRY(list_column_constraints(editor.get_context(), old_table, column_index))) {
-    TRY(dropper.drop_constraint({table_id, id}));
-  }
+  const ColumnSchema& column = editor.get_table(table_id).columns[column_index];
+  TRY(drop_column_dependents(editor, table_id, column_index, cascades));
   TableSchema table = editor.get_table(table_id);
   erase_column(table, column_index);
   TRY(editor.put_object(std::move(table)));

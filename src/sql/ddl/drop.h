@@ -16,7 +16,11 @@ Result<void> drop_dependent_views(CatalogEditor& editor, ObjectId id, std::strin
 // Removes an index, CHECK constraint or foreign key. Removing a primary key rewrites the table.
 Result<void> drop_constraint(CatalogEditor& editor, ConstraintId constraint, bool cascades);
 
-// Also removes the indexes, constraints and sequences of the column.
+// Removes the views, indexes and constraints that use a column.
+Result<void> drop_column_dependents(CatalogEditor& editor, ObjectId table_id,
+                                    std::uint16_t column_index, bool cascades);
+
+// Also removes those, and the sequences of the column.
 Result<void> drop_column(CatalogEditor& editor, ObjectId table_id, std::uint16_t column_index,
                          bool cascades);
 

@@ -70,12 +70,8 @@ Result<void> insert_value(EnumSchema& schema, std::size_t index, std::string_vie
 // Returns whether a cast in table has been changed.
 Result<bool> rename_casts(TableSchema& table, std::string_view old_name,
                           std::string_view new_name) {
-  std::vector<std::string*> expressions = list_row_expressions(table);
-  for (ColumnSchema& column : table.columns) {
-    if (!column.default_sql.empty()) expressions.push_back(&column.default_sql);
-  }
   bool is_changed = false;
-  for (std::string* sql : expressions) {
+  for (std::string* sql : list_stored_expressions(table)) {
     std::string renamed = TRY(rename_type_references(*sql, old_name, new_name));
     is_changed = is_changed || renamed != *sql;
     *sql = std::move(renamed);

@@ -11,6 +11,7 @@
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/index_build.h"
+#include "sql/ddl/reindex.h"
 #include "sql/ddl/table_scan.h"
 #include "sql/table/foreign_key.h"
 
@@ -24,6 +25,10 @@ constexpr std::size_t kMaxRepairsPerStep = 4096;
 // Keeps the snapshot of a step recent.
 constexpr std::size_t kValidatedRowsPerStep = 16384;
 
+void log_failure(std::string_view action, const Result<void>& result) {
+  if (!result) spdlog::info("could not {}: {}", action, result.error()->message);
+}
+
 // The rows of a table, and the parent index of its foreign key.
 using ScannedTrees = std::array<TreeId, 2>;
 
@@ -34,6 +39,7 @@ class ConstraintTask {
                  StatementContext& context)
       : constraint_(constraint), runner_(runner), catalogs_(catalogs), context_(context) {}
 
+  // Makes the entries complete, but not yet readable.
   Result<void> build_index() {
     OnlineIndexBuild build(context_);
     TRY(run_step([&](CatalogEditor&, TableSchema& table) {
@@ -43,9 +49,27 @@ class ConstraintTask {
       std::ranges::find(table.indexes, constraint_.id, &IndexSchema::id)->is_maintained = true;
       return editor.put_object(table);
     }));
-    TRY(repair_index(build));
+    return repair_index(build);
+  }
+
+  Result<void> create_index() {
+    TRY(build_index());
     return run_step(
         [&](CatalogEditor& editor, TableSchema& table) { return mark_complete(editor, table); });
+  }
+
+  // The index stays in use until its copy is complete.
+  Result<void> rebuild_index() {
+    ConstraintTask copy = *this;
+    TRY(run_step([&](CatalogEditor& editor, TableSchema& table) -> Result<void> {
+      copy.constraint_.id = TRY(add_index_copy(editor, table, constraint_.id));
+      return {};
+    }));
+    return copy.drop_on_failure(copy.build_index().and_then([&] {
+      return copy.run_step([&](CatalogEditor& editor, TableSchema& table) {
+        return adopt_index_copy(editor, table, constraint_.id, copy.constraint_.id);
+      });
+    }));
   }
 
   // Checks the existing rows. A rewrite changes rows without checking an incomplete constraint, so
@@ -76,12 +100,15 @@ class ConstraintTask {
     return {};
   }
 
-  Result<void> drop() {
+  Result<void> drop_on_failure(Result<void> result) {
+    if (result) return {};
     // The failure being cleaned up may be a cancellation.
     runner_.set_interrupt(std::nullopt);
-    return run_step([&](CatalogEditor& editor, TableSchema&) {
-      return drop_constraint(editor, constraint_, /*cascades=*/false);
-    });
+    log_failure("drop an incomplete index or constraint",
+                run_step([&](CatalogEditor& editor, TableSchema&) {
+                  return drop_constraint(editor, constraint_, /*cascades=*/false);
+                }));
+    return result;
   }
 
   Result<void> mark_propagated() {
@@ -154,10 +181,6 @@ class ConstraintTask {
   StatementContext& context_;
 };
 
-void log_failure(std::string_view action, const Result<void>& result) {
-  if (!result) spdlog::info("could not {}: {}", action, result.error()->message);
-}
-
 }  // namespace
 
 Result<void> run_post_commit_task(const PostCommitTask& task, TransactionRunner& runner,
@@ -165,13 +188,11 @@ Result<void> run_post_commit_task(const PostCommitTask& task, TransactionRunner&
   ConstraintTask constraint(task.constraint, runner, catalogs, context);
   switch (task.kind) {
     case PostCommitTask::Kind::kBuildIndex:
-    case PostCommitTask::Kind::kBuildConstraint: {
-      Result<void> result = task.kind == PostCommitTask::Kind::kBuildIndex
-                                ? constraint.build_index()
-                                : constraint.validate_constraint();
-      if (!result) log_failure("drop an incomplete index or constraint", constraint.drop());
-      return result;
-    }
+      return constraint.drop_on_failure(constraint.create_index());
+    case PostCommitTask::Kind::kBuildConstraint:
+      return constraint.drop_on_failure(constraint.validate_constraint());
+    case PostCommitTask::Kind::kRebuildIndex:
+      return constraint.rebuild_index();
     case PostCommitTask::Kind::kValidateConstraint:
       return constraint.validate_constraint();
     case PostCommitTask::Kind::kPropagateForeignKey:

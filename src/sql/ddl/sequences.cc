@@ -2,7 +2,7 @@
 
 #include <limits>
 
-#include "sql/ddl/stored_expression.h"
+#include "sql/ddl/relation_references.h"
 
 namespace quorate {
 namespace {
@@ -58,14 +58,34 @@ Result<void> apply_range_options(const ast::SequenceOptions& options, bool is_ne
   return check_within("MINVALUE", sequence.minimum, {range.minimum, sequence.maximum - 1});
 }
 
+Result<bool> is_identity_sequence(const Catalog& catalog, const SequenceSchema& sequence) {
+  // Only the options of an identity column can apply to a new sequence that has an owner.
+  if (sequence.counter_key.empty()) return sequence.owner_table_id != 0;
+  const auto* table = catalog.find_object<TableSchema>(sequence.owner_table_id);
+  if (table == nullptr) return false;
+  for (const ColumnSchema& column : table->columns) {
+    if (column.id != sequence.owner_column_id || column.identity == IdentityKind::kNone) continue;
+    return names_relation(catalog, column.default_sql, sequence.id);
+  }
+  return false;
+}
+
 Result<void> set_owner(CatalogEditor& editor, const ast::SequenceOptions::Owner& owner,
                        SequenceSchema& sequence) {
+  const SequenceSchema old_sequence = sequence;
   sequence.owner_table_id = 0;
-  if (owner.column.empty()) return {};
-  const TableSchema& table = *TRY(editor.resolve_table(owner.table));
-  sequence.owner_table_id = table.id;
-  sequence.owner_column_id = table.columns[TRY(resolve_column(table, owner.column))].id;
-  return {};
+  if (!owner.column.empty()) {
+    const TableSchema& table = *TRY(editor.resolve_table(owner.table));
+    sequence.owner_table_id = table.id;
+    sequence.owner_column_id = table.columns[TRY(resolve_column(table, owner.column))].id;
+  }
+  if ((sequence.owner_table_id == old_sequence.owner_table_id &&
+       sequence.owner_column_id == old_sequence.owner_column_id) ||
+      !TRY(is_identity_sequence(editor.get_catalog(), old_sequence))) {
+    return {};
+  }
+  return make_error(ErrorCode::kFeatureNotSupported,
+                    R"(cannot change ownership of identity sequence "{}")", sequence.name);
 }
 
 Result<void> set_cache_size(CatalogEditor& editor, const SequenceSchema& sequence,

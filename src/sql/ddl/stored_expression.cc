@@ -1,12 +1,15 @@
 #include "sql/ddl/stored_expression.h"
 
+#include <algorithm>
+#include <map>
 #include <vector>
 
 #include "sql/binder/binder.h"
-#include "sql/catalog/object_names.h"
 #include "sql/parser/format.h"
 #include "sql/parser/parser.h"
 #include "types/array.h"
+#include "types/cast.h"
+#include "types/key_encoding.h"
 
 namespace quorate {
 namespace {
@@ -16,50 +19,17 @@ constexpr std::string_view kIndexClause = "index expressions";
 constexpr std::string_view kGenerationClause = "column generation expressions";
 constexpr std::string_view kDefaultClause = "DEFAULT expressions";
 
-// Calls visit for expression and each of its descendants.
-void visit_expressions(ast::Expression& expression,
-                       absl::FunctionRef<void(ast::Expression&)> visit) {
-  visit(expression);
-  for (ast::Expression& operand : expression.operands) {
-    visit_expressions(operand, visit);
-  }
-}
-
-// Returns the string literals that name the sequence of a nextval or currval call.
-std::vector<std::string*> find_sequence_names(ast::Expression& root) {
-  std::vector<std::string*> names;
-  visit_expressions(root, [&](ast::Expression& expression) {
-    const auto* call = std::get_if<ast::FunctionCall>(&expression.node);
-    if (call == nullptr || expression.operands.size() != 1 ||
-        (call->name.name != "nextval" && call->name.name != "currval")) {
-      return;
-    }
-    ast::Expression* argument = &expression.operands.front();
-    while (std::holds_alternative<ast::Cast>(argument->node)) {
-      argument = &argument->operands.front();
-    }
-    auto* literal = std::get_if<ast::Literal>(&argument->node);
-    if (literal != nullptr && literal->kind == ast::Literal::Kind::kString) {
-      names.push_back(&literal->text);
-    }
-  });
-  return names;
-}
-
-std::vector<std::string*> find_sequence_references(const Catalog& catalog, ast::Expression& root,
-                                                   ObjectId sequence_id) {
-  std::vector<std::string*> names = find_sequence_names(root);
-  std::erase_if(names, [&](const std::string* name) {
-    return resolve_relation_text(catalog, *name).map(get_relation_id).value_or(0) != sequence_id;
-  });
-  return names;
-}
-
 ast::TypeName make_type_name(const Catalog& catalog, TypeId type) {
   const bool is_array = is_array_type(type) && !is_vector_type(type);
   const TypeInfo& info = get_type_info(is_array ? get_element_type(type) : type);
   const EnumSchema* schema = catalog.find_enum(info.id);
   return {.name = schema != nullptr ? schema->name : std::string(info.name), .is_array = is_array};
+}
+
+void wrap_in_cast(const Catalog& catalog, TypeId type, ast::Expression& expression) {
+  ast::Expression cast{.node = ast::Cast{make_type_name(catalog, type)}};
+  cast.operands.push_back(std::move(expression));
+  expression = std::move(cast);
 }
 
 // Gives each string literal the type and value that it has now, so that neither a later change of
@@ -79,9 +49,7 @@ void freeze_literals(const Catalog& catalog, ast::Expression& expression, const 
   // The fields of an interval type take part in reading it, and the added cast would have none.
   const Type type = traced->second.type;
   if (is_cast || (type.id == TypeId::kInterval && type.typmod != kNoTypmod)) return;
-  ast::Expression cast{.node = ast::Cast{make_type_name(catalog, type.id)}};
-  cast.operands.push_back(std::move(expression));
-  expression = std::move(cast);
+  wrap_in_cast(catalog, type.id, expression);
 }
 
 // Fails unless expression is valid in clause; see RowExpression::create.
@@ -100,15 +68,78 @@ Result<std::string> format_stored_expression(ast::Expression expression, Stateme
 bool is_mutable_node(const plan::Expression& expression) {
   const auto* call = expression.get_if<plan::FunctionCall>();
   if (call == nullptr) return expression.get_if<plan::SystemCall>() != nullptr;
-  return call->function->volatility != Volatility::kImmutable;
+  if (call->function->volatility == Volatility::kImmutable) return false;
+  // These are stable only because they cast an argument of any type to text.
+  if (call->name != "||" && call->name != "quote_literal" && call->name != "quote_nullable") {
+    return true;
+  }
+  return std::ranges::any_of(expression.operands, [](const plan::Expression& operand) {
+    const std::optional<Cast> cast =
+        find_cast(operand.type, {TypeId::kText}, CastContext::kExplicit);
+    return !cast || cast->get_volatility() != Volatility::kImmutable;
+  });
+}
+
+// Returns whether PostgreSQL has operators between the two types, and so converts neither.
+bool have_common_operators(TypeId left, TypeId right) {
+  const auto is_date_or_time = [](TypeId type) {
+    return get_type_info(type).category == TypeCategory::kDatetime;
+  };
+  return left == right || (is_date_or_time(left) && is_date_or_time(right)) ||
+         (get_type_info(left).category == TypeCategory::kNumeric &&
+          have_same_key_encoding(left, right));
+}
+
+// Sets types[p] to the type in which the reference to slot at position p is used.
+void collect_used_types(const plan::Expression& expression, plan::Slot slot,
+                        std::map<int, TypeId>& types) {
+  const plan::Expression* source = &expression;
+  while (const auto* call = source->get_if<plan::FunctionCall>()) {
+    const bool is_cast = call->name.empty();
+    if (!is_cast) break;
+    source = &source->operands.front();
+  }
+  const auto* reference = source->get_if<plan::SlotReference>();
+  if (reference != nullptr && reference->slot == slot) types[source->position] = expression.type.id;
+  for (const plan::Expression& operand : source->operands) {
+    collect_used_types(operand, slot, types);
+  }
+}
+
+// Casts each column reference whose position is in types, unless it already has a cast.
+void add_column_casts(const Catalog& catalog, const std::map<int, TypeId>& types,
+                      ast::Expression& expression) {
+  for (ast::Expression& operand : expression.operands) {
+    add_column_casts(catalog, types, operand);
+    const auto type = types.find(operand.position);
+    if (type != types.end() && std::holds_alternative<ast::ColumnReference>(operand.node) &&
+        !std::holds_alternative<ast::Cast>(expression.node)) {
+      wrap_in_cast(catalog, type->second, operand);
+    }
+  }
 }
 
 }  // namespace
+
+void visit_expressions(ast::Expression& expression,
+                       absl::FunctionRef<void(ast::Expression&)> visit) {
+  visit(expression);
+  for (ast::Expression& operand : expression.operands) {
+    visit_expressions(operand, visit);
+  }
+}
 
 Result<RowExpression> bind_check(StatementContext& context, const TableSchema& table,
                                  std::string_view sql) {
   return RowExpression::create(TRY(parse_expression(sql)), context, &table, {TypeId::kBool},
                                kCheckClause);
+}
+
+Result<bool> is_check_immutable(StatementContext& context, const TableSchema& table,
+                                std::string_view sql) {
+  return !contains_expression(TRY(bind_row_expression(TRY(parse_expression(sql)), context, &table,
+                                                      {TypeId::kBool}, kCheckClause)),
+                              is_mutable_node);
 }
 
 Result<RowExpression> bind_default(StatementContext& context, const ColumnSchema& column) {
@@ -131,9 +162,6 @@ Result<std::string> format_default(StatementContext& context, Type type,
   if (has_column_reference) {
     return make_error(ErrorCode::kFeatureNotSupported,
                       "cannot use column reference in DEFAULT expression");
-  }
-  for (const std::string* name : find_sequence_names(expression)) {
-    TRY(resolve_relation_text(*context.catalog, *name));
   }
   const auto* literal = std::get_if<ast::Literal>(&expression.node);
   if (literal != nullptr && literal->kind == ast::Literal::Kind::kNull) return "";
@@ -224,6 +252,33 @@ std::vector<std::string*> list_row_expressions(TableSchema& table) {
   return expressions;
 }
 
+std::vector<std::string*> list_stored_expressions(TableSchema& table) {
+  std::vector<std::string*> expressions = list_row_expressions(table);
+  for (ColumnSchema& column : table.columns) {
+    if (!column.default_sql.empty()) expressions.push_back(&column.default_sql);
+  }
+  return expressions;
+}
+
+Result<std::string> freeze_column_casts(StatementContext& context, const TableSchema& table,
+                                        std::string_view sql, std::uint16_t column_index,
+                                        TypeId new_type) {
+  const TypeId old_type = table.columns[column_index].type.id;
+  if (new_type == old_type) return std::string(sql);
+  ast::Expression root = TRY(parse_expression(sql));
+  std::map<int, TypeId> types;
+  collect_used_types(TRY(bind_row_expression(root, context, &table, {}, kCheckClause)),
+                     column_index, types);
+  std::erase_if(types, [&](const auto& entry) {
+    return entry.second == new_type || have_common_operators(old_type, entry.second);
+  });
+  if (types.empty()) return std::string(sql);
+  add_column_casts(*context.catalog, types, root);
+  std::string new_sql = TRY(format_expression(root));
+  TRY(parse_expression(new_sql));
+  return new_sql;
+}
+
 Result<std::string> rename_type_references(std::string_view sql, std::string_view old_name,
                                            std::string_view new_name) {
   ast::Expression root = TRY(parse_expression(sql));
@@ -237,12 +292,6 @@ Result<std::string> rename_type_references(std::string_view sql, std::string_vie
   return is_changed ? format_expression(root) : std::string(sql);
 }
 
-Result<std::string> format_nextval_call(std::string_view sequence_name) {
-  ast::Expression call = TRY(parse_expression("nextval(''::regclass)"));
-  *find_sequence_names(call).front() = quote_identifier(sequence_name);
-  return format_expression(call);
-}
-
 Result<std::string> rename_column_references(std::string_view sql, std::string_view old_name,
                                              std::string_view new_name) {
   ast::Expression root = TRY(parse_expression(sql));
@@ -250,30 +299,6 @@ Result<std::string> rename_column_references(std::string_view sql, std::string_v
     auto* reference = std::get_if<ast::ColumnReference>(&expression.node);
     if (reference != nullptr && reference->column == old_name) reference->column = new_name;
   });
-  return format_expression(root);
-}
-
-Result<bool> uses_sequence(const Catalog& catalog, const ColumnSchema& column,
-                           ObjectId sequence_id) {
-  if (column.default_sql.empty()) return false;
-  ast::Expression root = TRY(parse_expression(column.default_sql));
-  return !find_sequence_references(catalog, root, sequence_id).empty();
-}
-
-Result<const SequenceSchema*> find_default_sequence(const Catalog& catalog,
-                                                    const ColumnSchema& column) {
-  ast::Expression root = TRY(parse_expression(column.default_sql));
-  const std::vector<std::string*> names = find_sequence_names(root);
-  if (names.empty()) return nullptr;
-  return get_relation_as<SequenceSchema>(TRY(resolve_relation_text(catalog, *names.front())));
-}
-
-Result<std::string> rename_sequence_references(const Catalog& catalog, std::string_view sql,
-                                               ObjectId sequence_id, std::string_view new_name) {
-  ast::Expression root = TRY(parse_expression(sql));
-  for (std::string* name : find_sequence_references(catalog, root, sequence_id)) {
-    *name = quote_identifier(new_name);
-  }
   return format_expression(root);
 }
 

@@ -11,8 +11,16 @@
 
 namespace quorate {
 
+// Calls visit for expression and each of its descendants.
+void visit_expressions(ast::Expression& expression,
+                       absl::FunctionRef<void(ast::Expression&)> visit);
+
 Result<RowExpression> bind_check(StatementContext& context, const TableSchema& table,
                                  std::string_view sql);
+
+// Returns whether the result of a CHECK constraint depends only on the row.
+Result<bool> is_check_immutable(StatementContext& context, const TableSchema& table,
+                                std::string_view sql);
 
 // Requires a default_sql that is not empty.
 Result<RowExpression> bind_default(StatementContext& context, const ColumnSchema& column);
@@ -46,24 +54,19 @@ Result<const ColumnSchema*> find_generated_reader(StatementContext& context,
 
 // Returns the stored SQL that can name the columns of table.
 [[nodiscard]] std::vector<std::string*> list_row_expressions(TableSchema& table);
+// Returns those and the defaults.
+[[nodiscard]] std::vector<std::string*> list_stored_expressions(TableSchema& table);
 
 Result<std::string> rename_type_references(std::string_view sql, std::string_view old_name,
                                            std::string_view new_name);
 
-Result<std::string> format_nextval_call(std::string_view sequence_name);
-
 Result<std::string> rename_column_references(std::string_view sql, std::string_view old_name,
                                              std::string_view new_name);
 
-// Returns whether the default of column names sequence_id, which must be in catalog.
-Result<bool> uses_sequence(const Catalog& catalog, const ColumnSchema& column,
-                           ObjectId sequence_id);
-
-Result<std::string> rename_sequence_references(const Catalog& catalog, std::string_view sql,
-                                               ObjectId sequence_id, std::string_view new_name);
-
-// Returns the first sequence that the default of column uses, or nullptr. Requires a default.
-Result<const SequenceSchema*> find_default_sequence(const Catalog& catalog,
-                                                    const ColumnSchema& column);
+// Makes the implicit casts of a column in sql explicit, so that sql keeps its operators when the
+// column changes to new_type. table has the old type.
+Result<std::string> freeze_column_casts(StatementContext& context, const TableSchema& table,
+                                        std::string_view sql, std::uint16_t column_index,
+                                        TypeId new_type);
 
 }  // namespace quorate

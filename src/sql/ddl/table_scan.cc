@@ -36,12 +36,9 @@ Result<NextKey> validate_foreign_key(StatementContext& context, const TableSchem
   const ReadMode parent_mode =
       mode == ReadMode::kSnapshot ? mode : get_parent_read_mode(foreign_key);
   const auto visit = [&](std::string_view, std::vector<Value>& row) -> Result<void> {
-    const std::vector<Value> key = select_values(row, foreign_key.column_indexes);
-    if (std::ranges::any_of(key, &Value::is_null) ||
-        TRY(has_parent_row(context, foreign_key, key, parent_mode))) {
-      return {};
-    }
-    return make_missing_parent_violation(context, {&table, &foreign_key}, key);
+    if (!TRY(is_orphan(context, foreign_key, row, parent_mode))) return {};
+    return make_missing_parent_violation(context, {&table, &foreign_key},
+                                         select_values(row, foreign_key.column_indexes));
   };
   return scan_table(context, table, foreign_key.column_indexes, mode, visit, extent);
 }

@@ -53,6 +53,20 @@ bool repeats_primary_key(const TableSchema& table, const ast::ConstraintDefiniti
                             });
 }
 
+// A default can name its table and the table's sequences, so it is bound once those exist.
+Result<void> add_defaults(CatalogEditor& editor, TableSchema table,
+                          std::span<const ast::ColumnDefinition> definitions) {
+  bool has_default = false;
+  for (std::size_t index = 0; index < definitions.size(); ++index) {
+    if (const std::optional<ast::Expression>& value = definitions[index].default_value) {
+      ColumnSchema& column = table.columns[index];
+      column.default_sql = TRY(format_default(editor.get_context(), column.type, *value));
+      has_default = true;
+    }
+  }
+  return has_default ? editor.put_object(std::move(table)) : Result<void>();
+}
+
 Result<std::uint64_t> insert_query_result(StatementContext& context, const TableSchema& table,
                                           std::shared_ptr<const Plan> plan) {
   TableWriter writer(*context.catalog, table);
@@ -70,7 +84,8 @@ Result<std::uint64_t> insert_query_result(StatementContext& context, const Table
 Result<void> create_table(CatalogEditor& editor, const ast::CreateTable& statement) {
   if (!TRY(editor.check_new_name(statement.name, statement.if_not_exists))) return {};
   TableSchema table = make_table(editor, statement.name.name);
-  for (const ast::ColumnDefinition& column : statement.elements.columns) {
+  for (ast::ColumnDefinition column : statement.elements.columns) {
+    column.default_value.reset();
     TRY(append_column(editor, table, column));
   }
   for (std::size_t index = 0; index < table.columns.size(); ++index) {
@@ -92,9 +107,9 @@ Result<void> create_table(CatalogEditor& editor, const ast::CreateTable& stateme
   std::erase_if(constraints,
                 [&](const auto& constraint) { return repeats_primary_key(table, constraint); });
   TRY(replace_trees(editor.get_transaction(), table));
-  const ObjectId table_id = table.id;
-  TRY(editor.put_object(std::move(table)));
-  return add_constraints(editor, table_id, constraints, ExistingRows::kNone);
+  TRY(editor.put_object(table));
+  TRY(add_defaults(editor, table, statement.elements.columns));
+  return add_constraints(editor, table.id, constraints, ExistingRows::kNone);
 }
 
 Result<void> create_table_as(CatalogEditor& editor, const ast::CreateTableAs& statement) {

@@ -1,5 +1,7 @@
 #include "sql/ddl/views.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <limits>
 #include <set>
@@ -70,7 +72,10 @@ Result<BindingTrace> trace_query(StatementContext& context, std::string_view sql
 }
 
 Result<BindingTrace> trace_view(CatalogEditor& editor, const ViewSchema& view) {
-  return trace_query(editor.get_context(), "TABLE " + quote_identifier(view.name));
+  Result<BindingTrace> trace =
+      trace_query(editor.get_context(), "TABLE " + quote_identifier(view.name));
+  if (!trace) trace.error()->detail = fmt::format(R"(The error is in view "{}".)", view.name);
+  return trace;
 }
 
 // Makes literals such as 'today' mean the same to every later session.
@@ -80,6 +85,17 @@ std::string freeze_literals(std::string_view sql, const BindingTrace& trace) {
     if (literal.absolute_text) values.emplace(position, *literal.absolute_text);
   }
   return replace_string_literals(sql, values);
+}
+
+Result<ViewSchema> rename_in_literals(StatementContext& context, ViewSchema view,
+                                      ObjectId relation_id, std::string_view new_name) {
+  const BindingTrace trace = TRY(trace_query(context, view.sql, &view));
+  std::map<int, std::string> values;
+  for (const auto& [position, literal] : trace.literals) {
+    if (literal.relation_id == relation_id) values.emplace(position, quote_identifier(new_name));
+  }
+  view.sql = replace_string_literals(view.sql, values);
+  return view;
 }
 
 Result<void> check_replacement(const Catalog& catalog, const ViewSchema& old_view,
@@ -190,16 +206,46 @@ Result<std::vector<const ViewSchema*>> list_column_views(CatalogEditor& editor,
   return views;
 }
 
-Result<void> put_renamed_object(CatalogEditor& editor, ObjectId id, CatalogObject object) {
+Result<std::vector<const ViewSchema*>> list_primary_key_views(CatalogEditor& editor,
+                                                              const TableSchema& table) {
+  const Catalog& catalog = editor.get_catalog();
+  TableSchema keyless_table = table;
+  keyless_table.indexes.front() = {};
+  Catalog::ObjectMap objects = catalog.get_objects();
+  objects[table.id] = std::make_shared<const CatalogObject>(std::move(keyless_table));
+  const Catalog keyless_catalog(catalog.get_system_objects(), std::move(objects));
+  editor.get_context().catalog = &keyless_catalog;
+  const absl::Cleanup restore_catalog = [&] { editor.get_context().catalog = &catalog; };
+  std::vector<const ViewSchema*> views;
+  for (const ViewSchema* view : list_dependent_views(catalog, table.id)) {
+    const Result<BindingTrace> trace = trace_view(editor, *view);
+    if (trace) continue;
+    if (trace.error()->code != ErrorCode::kGroupingError) return Failure(trace.error());
+    views.push_back(view);
+  }
+  return views;
+}
+
+Result<void> put_renamed_object(CatalogEditor& editor, ObjectId id, CatalogObject object,
+                                std::string_view new_name) {
   std::vector<std::pair<const ViewSchema*, BindingTrace>> old_traces;
   for (const ViewSchema* view : list_dependent_views(editor.get_catalog(), id)) {
     old_traces.emplace_back(view, TRY(trace_view(editor, *view)));
+  }
+  std::vector<ViewSchema> changed_views;
+  for (const auto& [view, old_trace] : old_traces) {
+    if (new_name.empty() || std::ranges::count(old_trace.named_objects, id) == 0) continue;
+    changed_views.push_back(TRY(rename_in_literals(editor.get_context(), *view, id, new_name)));
+  }
+  for (ViewSchema& view : changed_views) {
+    TRY(editor.put_object(std::move(view)));
   }
   TRY(editor.put_object(std::move(object)));
   for (const auto& [view, old_trace] : old_traces) {
     const Result<BindingTrace> trace = trace_view(editor, *view);
     if (!trace || trace->used_slots != old_trace.used_slots ||
-        trace->named_objects != old_trace.named_objects) {
+        trace->named_objects != old_trace.named_objects ||
+        trace->json_keys != old_trace.json_keys) {
       return make_broken_view_error(*view);
     }
   }

@@ -27,9 +27,15 @@ Result<std::vector<const ViewSchema*>> list_column_views(CatalogEditor& editor,
                                                          const TableSchema& table,
                                                          std::uint16_t column_index);
 
+// Returns the views that group by the primary key of table and select its other columns.
+Result<std::vector<const ViewSchema*>> list_primary_key_views(CatalogEditor& editor,
+                                                              const TableSchema& table);
+
 // Stores a relation in which something was renamed. Views are stored as SQL, so this fails with
-// kFeatureNotSupported if a name in one of them would be unresolved or resolve differently.
-Result<void> put_renamed_object(CatalogEditor& editor, ObjectId id, CatalogObject object);
+// kFeatureNotSupported if a name in one of them would be unresolved or resolve differently. If the
+// relation id itself was renamed, new_name replaces the regclass literals that name it.
+Result<void> put_renamed_object(CatalogEditor& editor, ObjectId id, CatalogObject object,
+                                std::string_view new_name = {});
 
 // Returns the kFeatureNotSupported error for a change that view cannot follow.
 Failure make_broken_view_error(const ViewSchema& view);

@@ -4,6 +4,7 @@
 
 #include "sql/executor/evaluator.h"
 #include "sql/executor/operator.h"
+#include "sql/executor/write_queue.h"
 
 namespace quorate::executor {
 namespace {
@@ -131,7 +132,13 @@ class LockOperator final : public Operator {
       : Operator(std::move(parts)), lock_(lock) {}
 
   Result<bool> advance() override {
-    if (!TRY(get_input().advance())) return false;
+    // As in PostgreSQL, a row that another part of the statement has changed is skipped.
+    const auto is_changed = [&frame = get_frame()](const plan::LockedTable& locked) {
+      return is_row_changed(frame, *locked.table, frame.slots[locked.key_slot].get_string());
+    };
+    do {
+      if (!TRY(get_input().advance())) return false;
+    } while (std::ranges::any_of(lock_.tables, is_changed));
     for (const plan::LockedTable& locked : lock_.tables) {
       const Value& key = get_frame().slots[locked.key_slot];
       TRY(get_frame().context->transaction->get(locked.table->get_clustered_index().tree,
@@ -143,7 +150,9 @@ class LockOperator final : public Operator {
     return true;
   }
 
-  void limit_rows(std::size_t row_count) override { get_input().limit_rows(row_count); }
+  void limit_rows(std::size_t row_count) override {
+    if (!get_frame().plan.is_modifying) get_input().limit_rows(row_count);
+  }
 
  private:
   const plan::Lock& lock_;

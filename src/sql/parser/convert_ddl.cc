@@ -210,6 +210,33 @@ Result<ast::DdlStatement> convert_comment(const CommentStmt& statement) {
   return ast::DdlStatement{std::move(result), "COMMENT"};
 }
 
+Result<ast::DdlStatement> convert_reindex(const ReindexStmt& statement) {
+  const bool is_index = statement.kind == REINDEX_OBJECT_INDEX;
+  TRY(reject_unsupported(
+      {{!is_index && statement.kind != REINDEX_OBJECT_TABLE, "REINDEX of a schema or database"}}));
+  ast::Reindex result{.kind = is_index ? ast::ObjectKind::kIndex : ast::ObjectKind::kTable,
+                      .name = TRY(convert_table_name(*statement.relation))};
+  for (const DefElem* option : get_elements<DefElem>(statement.params)) {
+    const std::string_view name = option->defname;
+    TRY(reject_unsupported({{name == "tablespace", "TABLESPACE"}}));
+    if (name == "concurrently") {
+      result.is_concurrent = TRY(convert_boolean_option(*option));
+    } else if (name != "verbose") {
+      return make_syntax_error(fmt::format(R"(unrecognized REINDEX option "{}")", name),
+                               option->location);
+    }
+  }
+  return ast::DdlStatement{std::move(result), "REINDEX"};
+}
+
+Result<ast::TableAction> convert_added_constraint(Constraint constraint) {
+  const char* index_name = std::exchange(constraint.indexname, nullptr);
+  ast::ConstraintDefinition definition = TRY(convert_constraint(constraint));
+  if (index_name == nullptr) return definition;
+  const auto& index = std::get<ast::IndexDefinition>(definition);
+  return ast::AddIndexConstraint{.name = index.name, .kind = index.kind, .index_name = index_name};
+}
+
 Result<ast::TableAction> convert_table_action(const AlterTableCmd& command) {
   const std::string name = copy_string(command.name);
   const bool cascades = command.behavior == DROP_CASCADE;
@@ -222,7 +249,7 @@ Result<ast::TableAction> convert_table_action(const AlterTableCmd& command) {
     case AT_DropColumn:
       return ast::DropColumn{.name = name, .if_exists = command.missing_ok, .cascades = cascades};
     case AT_AddConstraint:
-      return TRY(convert_constraint(cast_node<Constraint>(command.def)));
+      return convert_added_constraint(cast_node<Constraint>(command.def));
     case AT_DropConstraint:
       return ast::DropConstraint{
           .name = name, .if_exists = command.missing_ok, .cascades = cascades};
@@ -326,6 +353,8 @@ Result<std::optional<ast::DdlStatement>> convert_ddl_statement(const Node* node,
       return convert_create_table_as(cast_node<CreateTableAsStmt>(node));
     case T_IndexStmt:
       return convert_create_index(cast_node<IndexStmt>(node));
+    case T_ReindexStmt:
+      return convert_reindex(cast_node<ReindexStmt>(node));
     case T_ViewStmt:
       return convert_create_view(cast_node<ViewStmt>(node), statement_text);
     case T_CreateSeqStmt:

@@ -114,6 +114,12 @@ struct CreateIndex {
   IndexDefinition index;
 };
 
+struct Reindex {
+  ObjectKind kind = ObjectKind::kTable;
+  QualifiedName name;
+  bool is_concurrent = false;
+};
+
 struct CreateView {
   QualifiedName name;
   bool replaces = false;
@@ -167,6 +173,13 @@ struct DropConstraint {
   bool cascades = false;
 };
 
+// ADD CONSTRAINT ... USING INDEX. An empty name keeps that of the index.
+struct AddIndexConstraint {
+  std::string name;
+  IndexKind kind = IndexKind::kUniqueConstraint;
+  std::string index_name;
+};
+
 struct ValidateConstraint {
   std::string name;
 };
@@ -213,9 +226,9 @@ struct RenameConstraint {
 };
 
 using TableAction =
-    std::variant<AddColumn, DropColumn, ConstraintDefinition, DropConstraint, ValidateConstraint,
-                 SetColumnDefault, SetColumnNotNull, SetColumnType, SetColumnIdentity,
-                 DropColumnIdentity, RenameColumn, RenameConstraint>;
+    std::variant<AddColumn, DropColumn, ConstraintDefinition, AddIndexConstraint, DropConstraint,
+                 ValidateConstraint, SetColumnDefault, SetColumnNotNull, SetColumnType,
+                 SetColumnIdentity, DropColumnIdentity, RenameColumn, RenameConstraint>;
 
 struct AlterTable {
   QualifiedName table;
@@ -265,9 +278,10 @@ struct DropEnums {
 };
 
 struct DdlStatement {
-  std::variant<CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSequence, AlterSequence,
-               DropObjects, Truncate, AlterTable, RenameObject, SetComment, CreateEnum,
-               AddEnumValue, RenameEnum, DropEnums, DefineRole, DropRoles, ChangePrivileges>
+  std::variant<CreateTable, CreateTableAs, CreateIndex, Reindex, CreateView, CreateSequence,
+               AlterSequence, DropObjects, Truncate, AlterTable, RenameObject, SetComment,
+               CreateEnum, AddEnumValue, RenameEnum, DropEnums, DefineRole, DropRoles,
+               ChangePrivileges>
       body;
   // The command tag, such as "DROP INDEX".
   std::string tag;

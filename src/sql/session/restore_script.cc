@@ -9,7 +9,7 @@
 
 #include "base/check.h"
 #include "sql/catalog/database_locale.h"
-#include "sql/ddl/stored_expression.h"
+#include "sql/ddl/relation_references.h"
 #include "sql/ddl/views.h"
 #include "sql/parser/format.h"
 #include "sql/session/session_context.h"
@@ -156,14 +156,13 @@ class ScriptBuilder {
       if (!identity_sequence_ids_.contains(sequence->id)) {
         add_step(fmt::format("CREATE SEQUENCE {} {}", name,
                              format_sequence_options(catalog_, *sequence)));
-      } else if (sequence->owner_table_id == 0) {
-        add_step(fmt::format("ALTER SEQUENCE {} OWNED BY NONE", name));
       }
       const SequencePosition position = TRY(context_.sequences.read_position(*sequence));
       add_step(fmt::format("SELECT setval({}, {}, {})", quote_literal(name), position.last_value,
                            position.is_called));
     }
     for (const auto [sequence, column] : list_owned_sequences(context_)) {
+      if (identity_sequence_ids_.contains(sequence->id)) continue;
       add_step(fmt::format("ALTER SEQUENCE {} OWNED BY {}.{}", format_relation_name(sequence->name),
                            format_relation_name(get_object_name(sequence->owner_table_id)),
                            quote_identifier(column->name)));

@@ -68,5 +68,52 @@ TEST_F(OnlineChangeTest, RewriteThatViolatesTheConstraintFailsItsValidation) {
   }
 }
 
+constexpr auto kRivalStatements = std::to_array<std::string_view>({
+    "UPDATE parcel SET id = -id, code = code + 5000 WHERE id % 90 = 0;"
+    "DELETE FROM parcel WHERE id % 70 = 0; INSERT INTO parcel VALUES (0, 2, 9000)",
+    "INSERT INTO parcel VALUES (0, 404, 1), (5000, 1, -1), (5001, 1, NULL)",
+    "DELETE FROM depot WHERE id = 2",
+    "ALTER TABLE depot ALTER id TYPE bigint USING id + 1",
+    "ALTER TABLE parcel ALTER code TYPE int USING nullif(code / 2, 7)",
+    "ALTER TABLE parcel DROP id",
+    "TRUNCATE parcel; INSERT INTO parcel VALUES (1, 1, 1)",
+    "REINDEX INDEX added",
+    "DROP INDEX added",
+});
+
+class InterleavingTest : public OnlineChangeTest,
+                         public testing::WithParamInterface<std::string_view> {};
+
+TEST_P(InterleavingTest, TablesStayConsistent) {
+  int success_count = 0;
+  for (const std::string_view rival : kRivalStatements) {
+    for (int skipped_count = 0;; ++skipped_count) {
+      SCOPED_TRACE(fmt::format("{} before commit {}", rival, skipped_count));
+      create_tables(1100);
+      if (GetParam().starts_with("REINDEX"))
+        session_.run_statements("CREATE UNIQUE INDEX added ON parcel (code)");
+      const std::optional<Transcript> responses = run_interleaved(GetParam(), rival, skipped_count);
+      ASSERT_THAT(peer_.select_rows("SELECT quorate_verify_tables()"), has_responses("{}"));
+      ASSERT_THAT(
+          peer_.select_rows("SELECT indexrelid FROM pg_index WHERE NOT indisvalid UNION ALL "
+                            "SELECT oid FROM pg_constraint WHERE NOT convalidated"),
+          has_responses());
+      if (!responses) break;
+      if (!responses->back().starts_with("ERROR")) ++success_count;
+      // These writes violate nothing.
+      if (rival == kRivalStatements.front())
+        ASSERT_EQ(success_count, skipped_count + 1) << session_.last_error.message;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Changes, InterleavingTest,
+    testing::Values("CREATE INDEX added ON parcel (code) WITH (shard_by_writer = on)",
+                    "CREATE UNIQUE INDEX added ON parcel (code)", "REINDEX TABLE parcel",
+                    "ALTER TABLE parcel ADD CHECK (code > 0)",
+                    "ALTER TABLE parcel ADD FOREIGN KEY (depot_id) REFERENCES depot",
+                    "ALTER TABLE parcel ALTER code SET NOT NULL"));
+
 }  // namespace
 }  // namespace quorate

@@ -118,6 +118,10 @@ TEST_P(RandomWriteTest, MatchesPostgres) {
     }
     ASSERT_TRUE(database.compare_execution(list_rows)) << history;
     rows = database.get_expected_result();
+    // A deferred key can be violated inside a block.
+    if (is_in_block) continue;
+    ASSERT_EQ(database.get_local_database().query_column("SELECT quorate_verify_tables()")[0], "{}")
+        << history;
   }
   EXPECT_GT(counts_by_sqlstate[""], 200);
   EXPECT_GT(counts_by_sqlstate["23503"], 10);

@@ -34,10 +34,8 @@ CREATE VIEW next_number AS SELECT nextval('numbers');
 -- errors
 DROP SEQUENCE numbers;
 
--- unsupported
 ALTER SEQUENCE numbers RENAME TO other_numbers;
-
-DROP SEQUENCE numbers CASCADE;
+DROP SEQUENCE other_numbers CASCADE;
 SELECT to_regclass('next_number');
 
 -- A literal keeps the value that it had at creation.

@@ -49,3 +49,7 @@ TABLE visit;
 WITH moved AS (UPDATE visit SET id = id + 10 WHERE id = 2 RETURNING id - 10 AS id)
 INSERT INTO visit SELECT 5, 0 UNION ALL SELECT id, 0 FROM moved;
 TABLE visit;
+
+-- A locking clause skips a row that the statement has changed.
+WITH changed AS (UPDATE visit SET hits = 30 WHERE id = 1 RETURNING id)
+SELECT id FROM visit WHERE id >= (TABLE changed) ORDER BY id + 0 LIMIT 1 FOR UPDATE;

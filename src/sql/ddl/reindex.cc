@@ -1,0 +1,76 @@
+#include "sql/ddl/reindex.h"
+
+#include <algorithm>
+
+#include "sql/ddl/constraints.h"
+#include "sql/ddl/drop.h"
+#include "sql/ddl/index_build.h"
+#include "sql/ddl/table_verification.h"
+
+namespace quorate {
+namespace {
+
+// No later write can refer to such a chunk, so the snapshot decides.
+Result<void> erase_unreferenced_chunks(StatementContext& context, const TableSchema& table) {
+  return count_chunk_references(
+      context, table, [&](std::string_view key, std::uint64_t reference_count) -> Result<void> {
+        if (reference_count == 0) TRY(context.transaction->erase(table.overflow_tree, key));
+        return {};
+      });
+}
+
+}  // namespace
+
+Result<void> reindex_relation(CatalogEditor& editor, const ast::Reindex& statement,
+                              bool is_standalone) {
+  if (statement.is_concurrent && !is_standalone) {
+    return make_error(ErrorCode::kActiveSqlTransaction,
+                      "REINDEX CONCURRENTLY cannot run inside a transaction block");
+  }
+  const Relation relation = *TRY(editor.resolve_relation(statement.name, /*if_exists=*/false));
+  TRY(check_kind(relation, statement.name.name, statement.kind));
+  const auto* target = std::get_if<IndexReference>(&relation);
+  TableSchema table = target != nullptr ? *target->table : *get_relation_as<TableSchema>(relation);
+  if (target == nullptr) TRY(erase_unreferenced_chunks(editor.get_context(), table));
+  const ExistingRows existing_rows = TRY(choose_existing_rows(editor, table, is_standalone));
+  for (IndexSchema& index : std::span(table.indexes).subspan(1)) {
+    if (target != nullptr ? index.id != target->index->id : !index.is_readable) continue;
+    if (existing_rows == ExistingRows::kOnline) {
+      editor.get_result().tasks.push_back(
+          {.kind = PostCommitTask::Kind::kRebuildIndex, .constraint = {table.id, index.id}});
+      continue;
+    }
+    TRY(editor.get_transaction().drop_tree(index.tree));
+    index.tree = TRY(editor.get_transaction().create_tree());
+    index.is_maintained = index.is_readable = true;
+    TRY(fill_index(editor.get_context(), table, index));
+  }
+  return editor.put_object(std::move(table));
+}
+
+Result<ObjectId> add_index_copy(CatalogEditor& editor, TableSchema table, ObjectId index_id) {
+  IndexSchema copy = *table.find_index(index_id);
+  const ObjectId copy_id = copy.id = editor.allocate_id();
+  copy.name = editor.generate_name({.name = copy.name}, "", "ccnew");
+  if (copy.is_constraint()) copy.kind = IndexKind::kUnique;
+  copy.tree = TRY(editor.get_transaction().create_tree());
+  copy.is_maintained = copy.is_readable = false;
+  table.indexes.push_back(std::move(copy));
+  TRY(editor.put_object(std::move(table)));
+  return copy_id;
+}
+
+Result<void> adopt_index_copy(CatalogEditor& editor, TableSchema table, ObjectId index_id,
+                              ObjectId copy_id) {
+  const ObjectId table_id = table.id;
+  // The original keeps its id, to which foreign keys refer. It may have been dropped meanwhile.
+  const auto index = std::ranges::find(table.indexes, index_id, &IndexSchema::id);
+  if (index != table.indexes.end()) {
+    std::swap(index->tree, std::ranges::find(table.indexes, copy_id, &IndexSchema::id)->tree);
+    index->is_maintained = index->is_readable = true;
+    TRY(editor.put_object(std::move(table)));
+  }
+  return drop_constraint(editor, {table_id, copy_id}, /*cascades=*/false);
+}
+
+}  // namespace quorate

@@ -1,0 +1,107 @@
+#include "sql/ddl/relation_references.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "sql/catalog/object_names.h"
+#include "sql/ddl/constraints.h"
+#include "sql/ddl/stored_expression.h"
+#include "sql/ddl/views.h"
+#include "sql/parser/format.h"
+#include "sql/parser/parser.h"
+
+namespace quorate {
+namespace {
+
+// Every stored literal has a cast, unless its relation did not exist when it was stored.
+bool has_relation_operand(const ast::Expression& expression) {
+  if (const auto* cast = std::get_if<ast::Cast>(&expression.node)) {
+    return cast->type.name == "regclass" && !cast->type.is_array;
+  }
+  const auto* call = std::get_if<ast::FunctionCall>(&expression.node);
+  return call != nullptr && !expression.operands.empty() &&
+         (call->name.name == "nextval" || call->name.name == "currval" ||
+          call->name.name == "setval");
+}
+
+std::vector<std::string*> find_relation_names(ast::Expression& root) {
+  std::vector<std::string*> names;
+  visit_expressions(root, [&](ast::Expression& expression) {
+    if (!has_relation_operand(expression)) return;
+    auto* literal = std::get_if<ast::Literal>(&expression.operands.front().node);
+    if (literal != nullptr && literal->kind == ast::Literal::Kind::kString) {
+      names.push_back(&literal->text);
+    }
+  });
+  return names;
+}
+
+std::vector<std::string*> find_references(const Catalog& catalog, ast::Expression& root,
+                                          ObjectId relation_id) {
+  std::vector<std::string*> names = find_relation_names(root);
+  std::erase_if(names, [&](const std::string* name) {
+    return resolve_relation_text(catalog, *name).map(get_relation_id).value_or(0) != relation_id;
+  });
+  return names;
+}
+
+Result<void> rename_in_tables(CatalogEditor& editor, ObjectId relation_id,
+                              std::string_view new_name) {
+  const Catalog& catalog = editor.get_catalog();
+  for (const TableSchema* old_table : catalog.list_objects<TableSchema>()) {
+    TableSchema table = *old_table;
+    bool is_changed = false;
+    for (std::string* sql : list_stored_expressions(table)) {
+      ast::Expression root = TRY(parse_expression(*sql));
+      const std::vector<std::string*> names = find_references(catalog, root, relation_id);
+      if (names.empty()) continue;
+      for (std::string* name : names) {
+        *name = quote_identifier(new_name);
+      }
+      *sql = TRY(format_expression(root));
+      is_changed = true;
+    }
+    if (is_changed) TRY(editor.put_object(std::move(table)));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::string> format_nextval_call(std::string_view sequence_name) {
+  ast::Expression call = TRY(parse_expression("nextval(''::regclass)"));
+  *find_relation_names(call).front() = quote_identifier(sequence_name);
+  return format_expression(call);
+}
+
+Result<const SequenceSchema*> find_default_sequence(const Catalog& catalog,
+                                                    const ColumnSchema& column) {
+  ast::Expression root = TRY(parse_expression(column.default_sql));
+  const std::vector<std::string*> names = find_relation_names(root);
+  if (names.empty()) return nullptr;
+  return get_relation_as<SequenceSchema>(TRY(resolve_relation_text(catalog, *names.front())));
+}
+
+Result<bool> names_relation(const Catalog& catalog, std::string_view sql, ObjectId relation_id) {
+  if (sql.empty()) return false;
+  ast::Expression root = TRY(parse_expression(sql));
+  return !find_references(catalog, root, relation_id).empty();
+}
+
+Result<void> rename_relation(CatalogEditor& editor, const Relation& relation,
+                             const std::string& new_name) {
+  TRY(editor.check_new_name({.name = new_name}));
+  const ObjectId id = get_relation_id(relation);
+  TRY(rename_in_tables(editor, id, new_name));
+  if (const auto* index = std::get_if<IndexReference>(&relation)) {
+    TableSchema table = editor.get_table(index->table->id);
+    if (index->index->is_constraint()) TRY(check_constraint_name(table, new_name));
+    std::ranges::find(table.indexes, id, &IndexSchema::id)->name = new_name;
+    return put_renamed_object(editor, id, std::move(table), new_name);
+  }
+  CatalogObject object = *editor.get_catalog().get_objects().at(id);
+  std::visit([&](auto& schema) { schema.name = new_name; }, object);
+  return put_renamed_object(editor, id, std::move(object), new_name);
+}
+
+}  // namespace quorate

@@ -1,0 +1,26 @@
+#pragma once
+
+// The regclass literals in the stored expressions of tables, such as the argument of nextval. Each
+// depends on its relation, and follows it through a rename.
+
+#include <string>
+#include <string_view>
+
+#include "sql/ddl/catalog_editor.h"
+
+namespace quorate {
+
+Result<std::string> format_nextval_call(std::string_view sequence_name);
+
+// Returns the sequence that the default of column names first, or nullptr. Requires a default.
+Result<const SequenceSchema*> find_default_sequence(const Catalog& catalog,
+                                                    const ColumnSchema& column);
+
+// Returns whether sql, which may be empty, names relation_id.
+Result<bool> names_relation(const Catalog& catalog, std::string_view sql, ObjectId relation_id);
+
+// Renames a table, view, sequence or index, and the literals in tables and views that name it.
+Result<void> rename_relation(CatalogEditor& editor, const Relation& relation,
+                             const std::string& new_name);
+
+}  // namespace quorate

@@ -1,0 +1,284 @@
+#include "sql/ddl/table_verification.h"
+
+#include <algorithm>
+#include <map>
+
+#include "sql/ddl/stored_expression.h"
+#include "sql/spill/record_sorter.h"
+#include "sql/system/privileges.h"
+#include "sql/table/constraint_violation.h"
+#include "sql/table/foreign_key.h"
+#include "sql/table/index_encoder.h"
+#include "sql/table/index_key.h"
+#include "sql/table/index_shards.h"
+#include "sql/table/overflow.h"
+#include "types/key_encoding.h"
+
+namespace quorate {
+namespace {
+
+bool is_damage(const Error& error) {
+  return error->code == ErrorCode::kDataCorrupted || is_row_error(error);
+}
+
+std::unique_ptr<Cursor> scan_tree(StatementContext& context, TreeId tree) {
+  return context.transaction->scan(tree, {}, ScanDirection::kForward, ReadMode::kSnapshot);
+}
+
+// Reads the rows once, sorts the entries that all indexes should have, and merges those with the
+// stored ones.
+class TableVerifier {
+ public:
+  TableVerifier(StatementContext& context, const TableSchema& table)
+      : context_(context),
+        table_(table),
+        decoder_(table, ColumnMask(table.columns.size(), true)),
+        limits_(context.get_memory_limits(MemoryUse::kSchemaChange)),
+        row_(table.columns.size()) {
+    for (const IndexSchema& index : std::span(table.indexes).subspan(1)) {
+      if (!index.is_readable) continue;
+      std::string prefix;
+      append_key(TypeId::kInt8, Value::from_integer(std::ssize(indexes_)), {}, prefix);
+      indexes_.push_back({&index, IndexEncoder(table, index), std::move(prefix)});
+    }
+  }
+
+  Result<std::vector<std::string>> list_problems() {
+    for (const CheckConstraint& check : table_.checks) {
+      if (!check.is_validated || !TRY(is_check_immutable(context_, table_, check.sql))) continue;
+      checks_.emplace_back(&check, TRY(bind_check(context_, table_, check.sql)));
+    }
+    const std::unique_ptr<Cursor> rows = scan_tree(context_, table_.get_clustered_index().tree);
+    while (TRY(rows->advance())) {
+      TRY(verify_row({rows->get_key(), rows->get_value()}));
+    }
+    TRY(sorter_.sort_records(*context_.transaction));
+    has_expected_entry_ = TRY(sorter_.advance());
+    for (const SecondaryIndex& index : indexes_) {
+      TRY(compare_entries(index));
+    }
+    TRY(count_chunk_references(context_, table_, [&](std::string_view, std::uint64_t count) {
+      if (count == 1) return Result<void>();
+      return add_problem(count == 0 ? "overflow chunks belong to no row"
+                                    : "overflow chunks belong to several rows");
+    }));
+    std::vector<std::string> lines;
+    lines.reserve(problems_.size());
+    for (const auto& [description, problem] : problems_) {
+      lines.push_back(fmt::format(R"(table "{}": {} (count: {}{}))", table_.name, description,
+                                  problem.count, problem.example));
+    }
+    return lines;
+  }
+
+ private:
+  struct SecondaryIndex {
+    const IndexSchema* schema;
+    IndexEncoder encoder;
+    // Starts the keys of its entries in sorter_.
+    std::string prefix;
+  };
+
+  struct Problem {
+    std::uint64_t count = 0;
+    std::string example;
+  };
+
+  Result<void> add_problem(const std::string& description, std::string_view row_key = {}) {
+    Problem& problem = problems_[description];
+    const std::vector<std::uint16_t> columns = table_.get_clustered_index().get_column_indexes();
+    if (problem.count++ > 0 || row_key.empty() || columns.empty()) return {};
+    const auto row = fetch_row(context_, table_, columns, row_key, ReadMode::kSnapshot);
+    if (!row) return is_damage(row.error()) ? Result<void>() : Failure(row.error());
+    if (const std::optional<std::vector<Value>>& values = *row) {
+      problem.example =
+          ", first: " + describe_key(context_, table_, columns, select_values(*values, columns));
+    }
+    return {};
+  }
+
+  Result<void> verify_row(StoredRow stored_row) {
+    if (TRY(decode_row(stored_row))) TRY(verify_constraints(stored_row.key));
+    for (auto& [index, encoder, prefix] : indexes_) {
+      const auto entry = encoder.encode_entry(context_, row_, stored_row.key, key_);
+      if (!entry && is_damage(entry.error())) {
+        TRY(add_problem(fmt::format(R"(an expression of index "{}" fails)", index->name),
+                        stored_row.key));
+      } else if (const std::optional<std::string_view> value = TRY(entry)) {
+        TRY(sorter_.add_record(*context_.transaction, {key_.insert(0, prefix), *value}));
+      }
+    }
+    return {};
+  }
+
+  // Returns false if a column is unreadable. That column is then NULL in row_.
+  Result<bool> decode_row(StoredRow stored_row) {
+    const Result<void> result = decoder_.decode_row(context_, stored_row, row_);
+    if (result) return true;
+    if (!is_damage(result.error())) return Failure(result.error());
+    for (std::size_t index = 0; index < row_.size(); ++index) {
+      ColumnMask column(row_.size());
+      column[index] = true;
+      const Result<void> outcome =
+          RowDecoder(table_, column).decode_row(context_, stored_row, row_);
+      if (outcome) continue;
+      if (!is_damage(outcome.error())) return Failure(outcome.error());
+      row_[index] = Value();
+      TRY(add_problem(fmt::format(R"(column "{}" is unreadable)", table_.columns[index].name),
+                      stored_row.key));
+    }
+    return false;
+  }
+
+  Result<void> verify_constraints(std::string_view row_key) {
+    const auto add_violation = [&](std::string_view kind, std::string_view name) {
+      return add_problem(fmt::format(R"(rows violate {} "{}")", kind, name), row_key);
+    };
+    for (std::size_t index = 0; index < row_.size(); ++index) {
+      const ColumnSchema& column = table_.columns[index];
+      if (column.is_not_null && row_[index].is_null()) {
+        TRY(add_violation("NOT NULL of column", column.name));
+      }
+    }
+    if (const IndexSchema& index = table_.get_clustered_index(); !index.columns.empty()) {
+      encode_key_columns(table_, index, row_, key_);
+      if (key_ != row_key) TRY(add_problem("rows are stored under another primary key", row_key));
+    }
+    for (const auto& [check, condition] : checks_) {
+      const Result<Value> result = condition.evaluate(context_, row_);
+      if (!result && !is_damage(result.error())) return Failure(result.error());
+      if (result && (result->is_null() || result->get_bool())) continue;
+      TRY(add_violation("check constraint", check->name));
+    }
+    for (const ForeignKey& foreign_key : table_.foreign_keys) {
+      if (foreign_key.is_validated &&
+          TRY(is_orphan(context_, foreign_key, row_, ReadMode::kSnapshot))) {
+        TRY(add_violation("foreign key", foreign_key.name));
+      }
+    }
+    return {};
+  }
+
+  // Returns nullopt after the last expected entry of index.
+  [[nodiscard]] std::optional<StoredRow> get_expected_entry(const SecondaryIndex& index) const {
+    if (!has_expected_entry_) return std::nullopt;
+    const auto [key, value] = sorter_.get_record();
+    if (!key.starts_with(index.prefix)) return std::nullopt;
+    return StoredRow{key.substr(index.prefix.size()), value};
+  }
+
+  Result<void> compare_entries(const SecondaryIndex& index) {
+    const IndexSchema& schema = *index.schema;
+    const auto add_index_problem = [&](std::string_view text, std::string_view row_key = {}) {
+      return add_problem(fmt::format(R"(index "{}" {})", schema.name, text), row_key);
+    };
+    const std::unique_ptr<Cursor> stored =
+        scan_index(*context_.transaction, schema, {}, ScanDirection::kForward, ReadMode::kSnapshot);
+    bool has_stored = TRY(stored->advance());
+    // The previous expected key. No key is empty.
+    key_.clear();
+    for (auto expected = get_expected_entry(index); expected || has_stored;
+         expected = get_expected_entry(index)) {
+      if (!expected || (has_stored && stored->get_key() < expected->key)) {
+        TRY(add_index_problem("has entries that match no row"));
+        has_stored = TRY(stored->advance());
+        continue;
+      }
+      const bool is_stored = has_stored && stored->get_key() == expected->key &&
+                             stored->get_value() == expected->value;
+      if (const bool is_duplicate = expected->key == key_; is_duplicate || !is_stored) {
+        TRY(add_index_problem(
+            is_duplicate ? "is unique, but rows have duplicate keys" : "lacks the entries of rows",
+            TRY(get_row_key(table_, schema, *expected))));
+      }
+      if (is_stored) has_stored = TRY(stored->advance());
+      key_.assign(expected->key);
+      has_expected_entry_ = TRY(sorter_.advance());
+    }
+    return {};
+  }
+
+  StatementContext& context_;
+  const TableSchema& table_;
+  RowDecoder decoder_;
+  std::vector<SecondaryIndex> indexes_;
+  std::vector<std::pair<const CheckConstraint*, RowExpression>> checks_;
+  MemoryLimits limits_;
+  MemoryAccount memory_{limits_};
+  RecordSorter sorter_{memory_};
+  bool has_expected_entry_ = false;
+  // By description.
+  std::map<std::string, Problem> problems_;
+  std::vector<Value> row_;
+  std::string key_;
+};
+
+// Takes a regclass, or no argument for every table.
+Result<Value> verify_tables(StatementContext& context, std::span<const Value> arguments) {
+  const Catalog& catalog = *context.catalog;
+  if (!is_superuser(catalog, context.role_id)) {
+    return make_error(ErrorCode::kInsufficientPrivilege,
+                      "permission denied: verifying a table requires a superuser");
+  }
+  std::vector<const TableSchema*> tables = catalog.list_objects<TableSchema>();
+  if (!arguments.empty()) {
+    const auto id = static_cast<ObjectId>(arguments[0].get_integer());
+    tables = {catalog.find_object<TableSchema>(id)};
+    if (tables.front() == nullptr) {
+      return make_error(ErrorCode::kWrongObjectType, "relation {} is not a stored table", id);
+    }
+  }
+  std::vector<Value> lines;
+  for (const TableSchema* table : tables) {
+    for (const std::string& line : TRY(verify_table(context, *table))) {
+      lines.push_back(Value::from_string(line));
+    }
+  }
+  return Value::from_array(std::move(lines));
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> verify_table(StatementContext& context, const TableSchema& table) {
+  return TableVerifier(context, table).list_problems();
+}
+
+Result<void> count_chunk_references(
+    StatementContext& context, const TableSchema& table,
+    absl::FunctionRef<Result<void>(std::string_view key, std::uint64_t reference_count)> visit) {
+  const std::unique_ptr<Cursor> chunks = scan_tree(context, table.overflow_tree);
+  if (!TRY(chunks->advance())) return {};
+  const MemoryLimits limits = context.get_memory_limits(MemoryUse::kSchemaChange);
+  MemoryAccount memory(limits);
+  RecordSorter references(memory);
+  const std::unique_ptr<Cursor> rows = scan_tree(context, table.get_clustered_index().tree);
+  while (TRY(rows->advance())) {
+    TRY(visit_overflow_chunks(rows->get_value(), [&](std::string_view key) {
+      return references.add_record(*context.transaction, {key, {}});
+    }));
+  }
+  TRY(references.sort_records(*context.transaction));
+  bool has_reference = TRY(references.advance());
+  do {
+    std::uint64_t reference_count = 0;
+    while (has_reference && references.get_record().key <= chunks->get_key()) {
+      if (references.get_record().key == chunks->get_key()) ++reference_count;
+      has_reference = TRY(references.advance());
+    }
+    TRY(visit(chunks->get_key(), reference_count));
+  } while (TRY(chunks->advance()));
+  return {};
+}
+
+void add_verification_functions(SystemObjects& objects) {
+  SystemFunction function{.name = "quorate_verify_tables",
+                          .result_type = {TypeId::kTextArray},
+                          .is_volatile = true,
+                          .evaluate = verify_tables};
+  objects.add_function(function);
+  function.name = "quorate_verify_table";
+  function.argument_types = {{TypeId::kRegclass}};
+  objects.add_function(function);
+}
+
+}  // namespace quorate

@@ -1,0 +1,137 @@
+#include "sql/catalog/catalog_store.h"
+#include "sql/catalog/system_trees.h"
+#include "tests/sql/session/session_fixture.h"
+
+namespace quorate {
+namespace {
+
+using testing::IsEmpty;
+
+class TableVerificationTest : public SessionFixture {
+ protected:
+  TableVerificationTest() {
+    session_.run_statements(R"(
+        CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE, parent_id int REFERENCES t,
+                        weight int NOT NULL CHECK (weight > 0), body text);
+        CREATE INDEX by_weight ON t ((100 / weight)) WITH (shard_by_writer = on) WHERE id > 1;
+        INSERT INTO t VALUES (1, 1, NULL, 1, repeat('x', 6000)),
+                             (2, 2, 1, 1, ''), (3, NULL, 1, 1, '');
+        ALTER TABLE t ADD CHECK (id <> 1 OR code <> 1) NOT VALID, ADD CHECK (random() < 2))");
+    EXPECT_THAT(list_problems(), IsEmpty());
+    session_.run_statements("ALTER TABLE t DROP CONSTRAINT t_check");
+    run_transaction([&](Transaction& transaction) -> Result<void> {
+      for (const auto& [id, object] : TRY(read_catalog_objects(transaction))) {
+        if (const auto* table = std::get_if<TableSchema>(object.get())) table_ = *table;
+      }
+      return {};
+    });
+  }
+
+  Transcript list_problems() {
+    return peer_.select_rows("SELECT unnest(quorate_verify_table('t'))");
+  }
+
+  void run_transaction(TransactionRunner::Body body) {
+    ASSERT_TRUE(writer_.create_runner()->run_one_shot({}, body));
+  }
+
+  void store_definition(const CatalogObject& table) {
+    run_transaction([&](Transaction& transaction) -> Result<void> {
+      CatalogHeader header = TRY(read_catalog_header(transaction));
+      ++header.change_count;
+      transaction.mark_schema_change(kCatalogTree);
+      TRY(write_catalog_header(transaction, header));
+      return write_catalog_object(transaction, table_.id, &table);
+    });
+  }
+
+  // Runs sql while the table has no secondary index and no constraint.
+  void run_unchecked(std::string_view sql) {
+    TableSchema bare_table = table_;
+    bare_table.indexes.resize(1);
+    bare_table.checks.clear();
+    bare_table.foreign_keys.clear();
+    bare_table.columns[3].is_not_null = false;
+    store_definition(bare_table);
+    session_.run_statements(sql);
+    store_definition(table_);
+  }
+
+  TableSchema table_;
+};
+
+TEST_F(TableVerificationTest, FindsMissingAndStaleIndexEntries) {
+  run_unchecked("UPDATE t SET code = 7, weight = 2 WHERE id = 2; DELETE FROM t WHERE id = 3");
+  EXPECT_THAT(
+      list_problems(),
+      has_responses(
+          R"(table "t": index "by_weight" has entries that match no row (count: 2))",
+          R"(table "t": index "by_weight" lacks the entries of rows (count: 1, first: Key (id)=(2)))",
+          R"(table "t": index "t_code_key" has entries that match no row (count: 2))",
+          R"(table "t": index "t_code_key" lacks the entries of rows (count: 1, first: Key (id)=(2)))"));
+  session_.run_statements("REINDEX INDEX by_weight");
+  EXPECT_EQ(list_problems().size(), 2);
+  session_.run_statements("REINDEX TABLE t");
+  EXPECT_THAT(list_problems(), IsEmpty());
+}
+
+TEST_F(TableVerificationTest, FindsUniqueEntriesThatLeadToOtherRows) {
+  run_unchecked("UPDATE t SET code = 3 - code");
+  EXPECT_THAT(
+      list_problems(),
+      has_responses(
+          R"(table "t": index "t_code_key" has entries that match no row (count: 2))",
+          R"(table "t": index "t_code_key" lacks the entries of rows (count: 2, first: Key (id)=(2)))"));
+}
+
+TEST_F(TableVerificationTest, FindsViolatedConstraints) {
+  run_unchecked("INSERT INTO t VALUES (0, 1, 404, NULL), (4, NULL, NULL, 0)");
+  EXPECT_THAT(
+      list_problems(),
+      has_responses(
+          R"(table "t": an expression of index "by_weight" fails (count: 1, first: Key (id)=(4)))",
+          R"(table "t": index "t_code_key" is unique, but rows have duplicate keys )"
+          "(count: 1, first: Key (id)=(1))",
+          R"(table "t": index "t_code_key" lacks the entries of rows (count: 2, first: Key (id)=(0)))",
+          R"(table "t": rows violate NOT NULL of column "weight" (count: 1, first: Key (id)=(0)))",
+          R"(table "t": rows violate check constraint "t_weight_check" )"
+          "(count: 1, first: Key (id)=(4))",
+          R"(table "t": rows violate foreign key "t_parent_id_fkey" (count: 1, first: Key (id)=(0)))"));
+  EXPECT_THAT(session_.execute_query("REINDEX INDEX t_code_key"), has_responses("ERROR 23505"));
+}
+
+TEST_F(TableVerificationTest, FindsLostLeakedAndSharedOverflowChunks) {
+  session_.run_statements("UPDATE t SET code = NULL, parent_id = NULL");
+  run_transaction([&](Transaction& transaction) -> Result<void> {
+    const auto scan_tree = [&](TreeId tree) {
+      return transaction.scan(tree, {}, ScanDirection::kForward, ReadMode::kSnapshot);
+    };
+    const std::unique_ptr<Cursor> chunks = scan_tree(table_.overflow_tree);
+    TRY(chunks->advance());
+    TRY(transaction.erase(table_.overflow_tree, chunks->get_key()));
+    TRY(transaction.put(table_.overflow_tree, "leaked", "chunk"));
+    const std::unique_ptr<Cursor> rows = scan_tree(table_.get_clustered_index().tree);
+    TRY(rows->advance());
+    const std::string first_row(rows->get_value());
+    TRY(rows->advance());
+    return transaction.put(table_.get_clustered_index().tree, rows->get_key(), first_row);
+  });
+  EXPECT_THAT(
+      list_problems(),
+      has_responses(R"(table "t": column "body" is unreadable (count: 2, first: Key (id)=(1)))",
+                    R"(table "t": overflow chunks belong to no row (count: 1))",
+                    R"(table "t": overflow chunks belong to several rows (count: 2))"));
+  session_.run_statements("UPDATE t SET body = NULL; REINDEX TABLE t");
+  EXPECT_THAT(list_problems(), IsEmpty());
+}
+
+TEST_F(TableVerificationTest, RequiresATableAndASuperuser) {
+  EXPECT_THAT(session_.execute_query("SELECT quorate_verify_table('by_weight')"),
+              has_responses("ERROR 42809"));
+  session_.run_statements("CREATE USER clerk");
+  EXPECT_THAT(TestSession(database_, {}, "clerk").execute_query("SELECT quorate_verify_tables()"),
+              has_responses("ERROR 42501"));
+}
+
+}  // namespace
+}  // namespace quorate

@@ -1,0 +1,122 @@
+-- A view that groups by a primary key depends on it.
+CREATE TABLE carrier (id int PRIMARY KEY, name text, unused int);
+CREATE VIEW carrier_names AS SELECT id, name FROM carrier GROUP BY id;
+CREATE VIEW carrier_ids AS SELECT id FROM carrier GROUP BY id;
+
+-- errors
+ALTER TABLE carrier DROP CONSTRAINT carrier_pkey;
+
+TABLE carrier_names;
+ALTER TABLE carrier DROP unused;
+ALTER TABLE carrier DROP CONSTRAINT carrier_pkey CASCADE;
+SELECT viewname FROM pg_views WHERE schemaname = 'public';
+
+-- The JSON keys of a view never change.
+CREATE TABLE lane (origin int);
+INSERT INTO lane VALUES (3);
+CREATE VIEW lane_json AS SELECT to_jsonb(source) FROM (SELECT * FROM lane) AS source;
+
+-- unsupported
+ALTER TABLE lane RENAME origin TO start_id;
+
+TABLE lane_json;
+
+-- Every regclass literal follows its relation, and depends on it.
+CREATE SEQUENCE quota_number;
+CREATE INDEX lane_by_origin ON lane (origin);
+CREATE TABLE quota (amount int CHECK (amount < nextval('quota_number')),
+  restarted bigint DEFAULT setval('public.quota_number', 7), source regclass DEFAULT 'lane_by_origin',
+  self regclass DEFAULT 'quota', early bigint DEFAULT nextval('quota_id_seq'), id serial);
+CREATE INDEX of_carriers ON quota (amount) WHERE source = 'carrier_ids'::regclass;
+CREATE VIEW next_quota AS SELECT nextval('quota_number'), 'quota_number' AS label, 'lane_by_origin'::regclass;
+ALTER SEQUENCE quota_number RENAME TO "Limit's";
+ALTER INDEX lane_by_origin RENAME TO lane_index;
+ALTER VIEW carrier_ids RENAME TO carrier_numbers;
+ALTER TABLE quota RENAME TO allowance;
+CREATE SEQUENCE quota_number START 500;
+INSERT INTO allowance VALUES (0) RETURNING *;
+TABLE next_quota;
+DROP VIEW next_quota;
+
+-- errors
+DROP SEQUENCE "Limit's";
+DROP INDEX lane_index;
+DROP VIEW carrier_numbers;
+DROP VIEW lane_json; DROP TABLE lane;
+CREATE VIEW next_number AS SELECT nextval('absent_sequence');
+CREATE TABLE broken (a int CHECK (a < nextval('absent_sequence')));
+CREATE TABLE broken (a regclass DEFAULT 'absent_table');
+SELECT nextval('absent_sequence') WHERE false;
+
+DROP SEQUENCE "Limit's" CASCADE;
+DROP TABLE lane, carrier CASCADE;
+INSERT INTO allowance VALUES (9999) RETURNING *;
+SELECT indexname FROM pg_indexes WHERE schemaname = 'public';
+CREATE VIEW cyclic AS SELECT 'allowance'::regclass;
+CREATE INDEX of_cyclic ON allowance (amount) WHERE source = 'cyclic'::regclass;
+CREATE OR REPLACE VIEW cyclic AS SELECT 'of_cyclic'::regclass;
+DROP VIEW cyclic CASCADE;
+DROP TABLE allowance;
+
+-- A name of type text is resolved at each call.
+CREATE TABLE late (id bigint DEFAULT nextval('quota_number'::text));
+ALTER SEQUENCE quota_number RENAME TO old_number;
+CREATE SEQUENCE quota_number START 900;
+INSERT INTO late DEFAULT VALUES RETURNING id;
+
+CREATE TABLE driver (id int GENERATED ALWAYS AS IDENTITY);
+CREATE TABLE truck (id int);
+ALTER SEQUENCE old_number OWNED BY driver.id;
+ALTER TABLE driver ALTER id TYPE smallint;
+SELECT setval('old_number', 100000);
+ALTER SEQUENCE old_number OWNED BY NONE;
+
+-- errors
+ALTER SEQUENCE driver_id_seq OWNED BY truck.id;
+ALTER SEQUENCE driver_id_seq OWNED BY NONE;
+
+DROP TABLE truck CASCADE;
+
+-- Concatenation is immutable if the cast of its operand to text is.
+CREATE TABLE receipt (id int, paid timestamptz, label text GENERATED ALWAYS AS ('R-' || id) STORED);
+CREATE UNIQUE INDEX ON receipt ((id || label), quote_literal(id));
+INSERT INTO receipt VALUES (4) RETURNING label;
+
+-- errors
+CREATE INDEX ON receipt (('R-' || paid));
+CREATE INDEX ON receipt (concat('R-', id));
+
+-- USING reads the row as it was before the statement.
+CREATE TABLE price (euros int, cents int PRIMARY KEY, CHECK (euros % 2 = cents % 2));
+INSERT INTO price VALUES (3, 25);
+ALTER TABLE price ALTER euros TYPE numeric USING euros + cents / 100.0, DROP cents, ADD cents text;
+TABLE price;
+
+-- errors
+ALTER TABLE price DROP cents, ALTER cents TYPE int USING length(cents);
+
+-- An expression keeps the implicit casts of a column whose type changes.
+CREATE TABLE dock (gate varchar(5) CHECK (gate > '20' AND gate NOT IN ('7', '8') AND gate LIKE '_%'),
+  width smallint CHECK (width + 1 > 0), depth int CHECK (depth > 1.5));
+CREATE INDEX ON dock (lower(gate)) WHERE gate BETWEEN '1' AND '4';
+INSERT INTO dock VALUES ('3', 1, 2);
+ALTER TABLE dock ALTER gate TYPE int USING gate::int, ALTER width TYPE bigint, ALTER depth TYPE text;
+INSERT INTO dock VALUES (4, 5000000000, '10');
+
+-- errors
+INSERT INTO dock VALUES (100);
+
+-- Types that are stored alike, and types that only seem to be.
+CREATE TABLE rate (code varchar(3) PRIMARY KEY, amount numeric(5, 2) UNIQUE);
+INSERT INTO rate VALUES ('abc', 123.45);
+ALTER TABLE rate ALTER code TYPE varchar(5) USING code::varchar(5), ALTER amount TYPE numeric(9, 2);
+INSERT INTO rate VALUES ('abcde', 1234567);
+ALTER TABLE rate ALTER code TYPE text, ALTER amount TYPE numeric(30, 2);
+ALTER TABLE rate ALTER amount TYPE numeric(31, 3);
+SELECT * FROM rate WHERE amount > 100 AND code >= 'abc';
+
+-- errors
+ALTER TABLE rate ALTER code TYPE varchar(4);
+
+ALTER TABLE rate ALTER code TYPE varchar USING code::varchar(4);
+TABLE rate;
