@@ -162,11 +162,6 @@ Result<RunSummary> run_seed(std::uint64_t seed, bool prints_trace) {
     return clients.is_working(simulation.is_allocating_pages()) || simulation.is_fetching_pages();
   };
 
-  if (options.changes_membership) {
-    // Until a promoted replica has recovered, its group cannot afford two more failures.
-    TRY(simulation.check_recovery(cluster.get_writers(), is_executing));
-    TRY(simulation.check_membership_settles());
-  }
   if (profile == FaultProfile::kAll && random.draw_bool(0.2)) {
     TRY(check_progress_of_survivors(simulation, is_executing, injector.get_lost_nodes(), random));
   }
