@@ -13,10 +13,11 @@ class HandoverTest : public MembershipScenario {
  protected:
   void SetUp() override {
     MembershipScenario::SetUp();
-    add_rule<RestartRequest>({kNewNode, kSecondNewNode}, kAnyNode, [this](const Envelope& envelope) {
-      has_taken_over_ |= envelope.get_if<RestartRequest>()->incarnation.start_count > 0;
-      return true;
-    });
+    add_rule<RestartRequest>(
+        {kNewNode, kSecondNewNode}, kAnyNode, [this](const Envelope& envelope) {
+          has_taken_over_ |= envelope.get_if<RestartRequest>()->incarnation.start_count > 0;
+          return true;
+        });
   }
 
   void retire_old_node() {
@@ -179,8 +180,8 @@ TEST_F(HandoverTest, ReplyForThePredecessorHasItsIncarnationAndPromise) {
   const std::optional<Incarnation> incarnation = find_active_incarnation(kOldNode, 1s);
   const RuleId silence = drop({kOldNode}, kAnyNode);
   const EpochRequest request{.candidate = ProcessId{1}, .epoch = kPromisedEpoch};
-  get_cluster().get_network().inject(kWriterB, kOldNode,
-                                     encode(Packet{get_cluster().get_placement().get_id(), request}));
+  get_cluster().get_network().inject(
+      kWriterB, kOldNode, encode(Packet{get_cluster().get_placement().get_id(), request}));
   run_for(1ms);
   // The new node starts to register with four peers, which raises its own incarnation.
   const RuleId three_peers = drop<RestartReply>(kLastPeers, {kNewNode});

@@ -40,7 +40,8 @@ MoveStep make_step(std::string name, std::function<bool(const T&)> is_match = {}
   return {std::move(name), [is_match](const Envelope& envelope) {
             const T* const message = envelope.get_if<T>();
             return (envelope.sender == kLearner || envelope.destination == kLearner) &&
-                   message != nullptr && !concerns_other_log(*message) && (!is_match || is_match(*message));
+                   message != nullptr && !concerns_other_log(*message) &&
+                   (!is_match || is_match(*message));
           }};
 }
 
@@ -54,12 +55,14 @@ std::vector<MoveStep> get_move_steps() {
           make_step<HandoverRequest>("HandoverRequested"),
           make_step<CopyLogRequest>("CopyingLog"),
           make_step<CopyLogReply>("LogCopied"),
-          make_step<RestartRequest>("Registering", [](const RestartRequest& request) {
-                return request.incarnation.start_count > 0;
-              }),
-          make_step<RestartReply>("PartlyRegistered", [](const RestartReply& reply) {
-                return reply.status.incarnations.front().assignment_version > kInitialMembershipVersion;
-              }),
+          make_step<RestartRequest>(
+              "Registering",
+              [](const RestartRequest& request) { return request.incarnation.start_count > 0; }),
+          make_step<RestartReply>("PartlyRegistered",
+                                  [](const RestartReply& reply) {
+                                    return reply.status.incarnations.front().assignment_version >
+                                           kInitialMembershipVersion;
+                                  }),
           make_step<LogStatusReport>("Active"),
           make_step<MembershipNotice>("PredecessorReleased", [](const MembershipNotice& notice) {
             return is_promoted(notice) && !notice.membership.groups.front().find_non_voter();
@@ -71,7 +74,8 @@ class MoveScenario : public Scenario {
   // Commits an increment of kX that the logs of nodes 3 and 5 lack, and runs a move until step.
   void run_move_until(const MoveStep& step) {
     const Nodes lagging = select_storage({3, 5});
-    const std::vector<RuleId> lag = {drop<AppendRequest>({kWriterA}, lagging),
+    const std::vector<RuleId> lag = {
+        drop<AppendRequest>({kWriterA}, lagging),
         add_rule<CopyLogReply>(kAnyNode, lagging, [](const Envelope& envelope) {
           return concerns_other_log(*envelope.get_if<CopyLogReply>());
         })};
