@@ -24,6 +24,13 @@ TestSession::TestSession(Database& database, std::vector<SettingValue> settings,
   session_ = std::move(*session);
 }
 
+Result<std::unique_ptr<TestSession>> TestSession::connect(Database& database,
+                                                          const SessionOptions& options) {
+  std::unique_ptr<TestSession> session(new TestSession());
+  session->session_ = TRY(Session::create(database, *session, options));
+  return session;
+}
+
 Transcript TestSession::execute_query(std::string_view sql) {
   return take_transcript(session_->execute_query(sql));
 }

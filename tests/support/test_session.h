@@ -22,6 +22,10 @@ class TestSession final : private ResultSink {
   explicit TestSession(Database& database, std::vector<SettingValue> settings = {},
                        std::string user_name = "quorate");
 
+  // Unlike the constructor, returns a failure. database must outlive the session.
+  static Result<std::unique_ptr<TestSession>> connect(Database& database,
+                                                      const SessionOptions& options);
+
   Transcript execute_query(std::string_view sql);
   Transcript execute_batch(const std::vector<Request>& requests, BatchEnd end = BatchEnd::kSync);
 
@@ -39,6 +43,8 @@ class TestSession final : private ResultSink {
   std::size_t streamed_row_count = 0;
 
  private:
+  TestSession() = default;
+
   void add_acknowledgement(Acknowledgement acknowledgement) override;
   void add_parameter_description(std::span<const Type> types) override;
   void add_row_description(std::span<const ResultColumn> columns, FormatList formats) override;

@@ -76,6 +76,9 @@ class StatementContext {
   std::string superuser_name;
   std::string database_name;
   std::uint8_t writer_slot = 0;
+  // One transaction of an online schema change reads this many rows, which keeps its snapshot
+  // recent.
+  std::size_t rows_per_scan_step = 16384;
 
   // Table reads use at least this mode.
   ReadMode minimum_read_mode = ReadMode::kSnapshot;

@@ -253,10 +253,10 @@ Result<void> add_definition(CatalogEditor& editor, TableSchema table,
 Result<ExistingRows> choose_existing_rows(CatalogEditor& editor, const TableSchema& table,
                                           bool is_standalone) {
   if (!is_standalone) return ExistingRows::kInTransaction;
-  const NextKey next_key =
-      TRY(scan_table(editor.get_context(), table, {}, ReadMode::kSnapshot,
-                     [](std::string_view, std::vector<Value>&) { return Result<void>(); },
-                     {.row_limit = kMaxLockedRows}));
+  const NextKey next_key = TRY(
+      scan_table(editor.get_context(), table, {}, ReadMode::kSnapshot,
+                 [](std::string_view, std::vector<Value>&) { return Result<void>(); },
+                 {.row_limit = std::min(kMaxLockedRows, editor.get_context().rows_per_scan_step)}));
   return next_key ? ExistingRows::kOnline : ExistingRows::kInTransaction;
 }
 

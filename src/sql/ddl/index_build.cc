@@ -10,9 +10,6 @@
 namespace quorate {
 namespace {
 
-// Keeps the snapshot of a repair recent, so that it seldom conflicts.
-constexpr std::size_t kMaxComparedRowCount = 16384;
-
 // Reads the rows of a table in key order, with their entries in one index.
 class EntryScan {
  public:
@@ -165,7 +162,8 @@ Result<std::optional<OnlineIndexBuild::Position>> OnlineIndexBuild::repair_entri
     int order = has_row ? -1 : 1;
     if (has_row && !loaded.empty()) order = scan.get_row_key().compare(loaded[0].get_string());
     const std::string_view row_key = order <= 0 ? scan.get_row_key() : loaded[0].get_string();
-    if (row_count == kMaxComparedRowCount || repairer.get_repair_count() >= max_repair_count) {
+    if (row_count == context_.rows_per_scan_step ||
+        repairer.get_repair_count() >= max_repair_count) {
       return Position{std::string(row_key), loaded_index};
     }
     TRY(repairer.repair_row(row_key,

@@ -22,8 +22,6 @@ namespace {
 // while none conflicts.
 constexpr std::size_t kMinRepairsPerStep = 32;
 constexpr std::size_t kMaxRepairsPerStep = 4096;
-// Keeps the snapshot of a step recent.
-constexpr std::size_t kValidatedRowsPerStep = 16384;
 
 void log_failure(std::string_view action, const Result<void>& result) {
   if (!result) spdlog::info("could not {}: {}", action, result.error()->message);
@@ -91,7 +89,7 @@ class ConstraintTask {
         ScanExtent extent{.first_key = *next.first_key};
         // Every update evaluates a CHECK constraint, but one that only moves a row to another key
         // does not check its foreign keys. So those must be validated at one snapshot.
-        if (find_foreign_key(table) == nullptr) extent.row_limit = kValidatedRowsPerStep;
+        if (find_foreign_key(table) == nullptr) extent.row_limit = context_.rows_per_scan_step;
         next.first_key =
             TRY(validate_rows(context_, table, constraint_.id, ReadMode::kSnapshot, extent));
         return {};

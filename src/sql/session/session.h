@@ -36,6 +36,8 @@ struct SessionOptions {
   std::int32_t process_id = 0;
   // The remaining startup parameters. They become the values that RESET restores.
   std::vector<SettingValue> settings;
+  // Overrides that of StatementContext, so that a small table can take many steps.
+  std::optional<std::size_t> rows_per_scan_step;
 };
 
 // The values are those of ReadyForQuery.

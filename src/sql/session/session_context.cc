@@ -23,6 +23,7 @@ SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sin
   role_id = options.role_id;
   superuser_name = options.superuser_name;
   database_name = options.database_name;
+  rows_per_scan_step = options.rows_per_scan_step.value_or(rows_per_scan_step);
   writer_slot = shared.transaction_manager.get_tenure().slot;
   evaluation.read_clock = [this] { return read_clock(); };
   evaluation.random = {.seed_high = shared.loop.generate_random(),

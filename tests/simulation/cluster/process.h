@@ -43,6 +43,8 @@ struct WriterProcess final : Process {
 
   Engine engine;
   FiberGroup clients;
+  // What a SQL workload runs in this process.
+  std::shared_ptr<void> sql_layer;
 };
 
 }  // namespace quorate::simulation
