@@ -57,6 +57,7 @@ endfunction()
 
 add_subdirectory(clients)
 add_subdirectory(cluster)
+add_subdirectory(compatibility)
 add_subdirectory(promises)
 add_subdirectory(simulation)
 

@@ -1,0 +1,87 @@
+// Opens what each release stored. create_fixture describes the contents of a fixture.
+
+#include "cli/cluster/init.h"
+#include "node/cluster_file.h"
+#include "tests/cluster/cluster_fixture.h"
+#include "tests/support/wait.h"
+
+namespace quorate {
+namespace {
+
+class UpgradeTest : public testing::TestWithParam<const char*> {
+ protected:
+  static std::filesystem::path get_fixture_path(const std::string& name) {
+    return std::filesystem::path(QUORATE_FIXTURE_DIRECTORY) / GetParam() / name;
+  }
+
+  // Extracts the data directories and the cluster file, and starts the nodes on free ports.
+  void start_released_cluster() {
+    ASSERT_TRUE(run_to_success({"tar", "--extract", "--no-same-owner", "--file",
+                                get_fixture_path("cluster.tar.xz"), "--directory",
+                                cluster_.get_directory()}));
+    const std::filesystem::path cluster_file = cluster_.get_directory() / kClusterFileName;
+    Result<ClusterConfig> config = load_cluster_file(cluster_file);
+    ASSERT_TRUE(is_success(config));
+    int port_count = 0;
+    for (NodeConfig& node : config->nodes) {
+      node.address = cluster_.get_ports().get_address(++port_count);
+      node.metrics_address.reset();
+      if (node.sql_address) node.sql_address = cluster_.get_ports().get_address(++port_count);
+    }
+    ASSERT_TRUE(is_success(update_cluster_file(*config, cluster_file, {})));
+    ASSERT_TRUE(is_success(cluster_.start()));
+  }
+
+  testing::AssertionResult wait_for_equal_replicas() {
+    return is_success(retry_until_success(std::chrono::seconds(60), [&] {
+      return cluster_.run_command("verify", {}).map([](const std::string&) {});
+    }));
+  }
+
+  void expect_released_results() {
+    const TemporaryDirectory directory;
+    const std::filesystem::path output_file = directory.get_path() / "queries.out";
+    const std::filesystem::path script = QUORATE_FIXTURE_DIRECTORY "/queries.sql";
+    const testing::AssertionResult psql =
+        run_to_success({"psql", cluster_.get_dsn(0), "--no-psqlrc", "--quiet", "--no-align",
+                        "--tuples-only", "--file", script, "--output", output_file});
+    ASSERT_TRUE(psql);
+    EXPECT_EQ(read_whole_file(output_file).value(),
+              read_whole_file(get_fixture_path("queries.out")).value())
+        << psql.message();
+    SqlClient clerk(cluster_.get_dsn(1) + " user=clerk password='clerk password'");
+    EXPECT_EQ(clerk.execute("SELECT count(*) FROM events"), "4");
+  }
+
+  LocalCluster cluster_;
+};
+
+TEST_P(UpgradeTest, OpensDataDirectoriesAndClusterFile) {
+  ASSERT_NO_FATAL_FAILURE(start_released_cluster());
+  expect_released_results();
+  EXPECT_TRUE(wait_for_equal_replicas());
+}
+
+TEST_P(UpgradeTest, UpgradedClusterRestartsAndRepairsThreeLostDisks) {
+  ASSERT_NO_FATAL_FAILURE(start_released_cluster());
+  ASSERT_TRUE(wait_for_equal_replicas());
+  ASSERT_TRUE(is_success(cluster_.stop()));
+  for (const char* name : {"storage-2", "storage-3", "storage-5"}) {
+    ASSERT_TRUE(is_success(cluster_.wipe_node(name)));
+  }
+  ASSERT_TRUE(is_success(cluster_.start()));
+  EXPECT_TRUE(wait_for_equal_replicas());
+  expect_released_results();
+}
+
+TEST_P(UpgradeTest, RestoresBackup) {
+  ASSERT_TRUE(is_success(cluster_.start({"--writers", "2"})));
+  ASSERT_TRUE(is_success(run_quorate({"restore", "--data-dir", cluster_.get_directory(), "--input",
+                                      get_fixture_path("database.backup")})));
+  expect_released_results();
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, UpgradeTest, testing::Values("0.1.0"));
+
+}  // namespace
+}  // namespace quorate
