@@ -48,3 +48,27 @@ Counters are written by independent transactions, which has two consequences. Th
 sequence's object id, because a rollback gives that id to the next sequence, counter included. And
 `DROP SEQUENCE` cannot erase the counter itself, because it would conflict with a `nextval` earlier in
 its own transaction. The key is a unique id, and the erase follows the commit.
+
+## Online validation missed rows
+
+Validation read 16,384 rows per transaction. That is right for a `CHECK`, which every update
+evaluates, but an update that changes only the primary key does not check a foreign key. An orphan
+could so move behind the scan. A rewrite of the parent, or of either table between the last step and
+the completion flag, was not noticed either.
+
+| Option | Result |
+|---|---|
+| Check an unvalidated key whenever a row moves | PostgreSQL lets an orphan of a `NOT VALID` key move |
+| Do so only in a stored state "being validated" | A new field in a released record, and a crash leaves the state behind |
+| Read one snapshot | Chosen. It has the 30 minute limit of an index build |
+
+The step that sets the flag compares the trees that were scanned with the current ones, and starts
+again if they differ.
+
+## Verifying tables
+
+Looking up each row's entries costs a random read per row and index, and finds no extra entry. Sums
+of hashes need no sort, but cannot name a row. The check sorts the expected entries of all indexes in
+one pass and merges them with the stored ones, which also puts duplicates side by side. In a cluster
+written by the first release, it reported a stale entry, a duplicate, a lost and a leaked overflow
+value, and an orphan among 900,000 rows, in 0.46 s. The leak was not among the known faults.

@@ -26,4 +26,13 @@ the column behind every name, and the type and value of every string literal.
 The first version added that cast to `interval hour DEFAULT '1'` too, where it loses the field that
 the literal is read with. The comparison with PostgreSQL found it.
 
+A later comparison found more that a name or type had left implicit:
+
+| Fault | Now |
+|---|---|
+| `GROUP BY id` needs the primary key | A drop binds the dependent views against a catalog without the key |
+| A subquery's column names become JSON keys | The trace has the keys. A column alias list would have allowed the rename, but makes the earlier columns undroppable |
+| An unknown `regclass` literal was resolved at run time, so that a default could name its own table | It fails at once, and `CREATE TABLE` binds defaults after storing the table |
+| `varchar_column > '20'` lost its cast to `text` in a type change | The change first writes the column's implicit casts into the SQL. Casts within a family, such as `smallint` to `integer`, are left out: PostgreSQL has none there, and they would overflow after a change to `bigint` |
+
 The cost that remains: a table or column that a view names cannot be renamed.
