@@ -40,7 +40,7 @@ def psql(run_client):
     (r"\d+ heavy_parcels", ["View definition:"]),
     (r"\dt+", ["List of relations"]),
     (r"\dn", ["List of schemas"]),
-    (r"\l", ["quorate | quorate | UTF8 | C | C | | libc |"]),
+    (r"\l", ["quorate | quorate | UTF8 | C | C.utf8 | | libc |"]),
 ])
 def test_describe_commands(psql, command, expected_lines):
     lines = psql(command)

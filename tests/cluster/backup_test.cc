@@ -171,7 +171,7 @@ TEST_F(BackupTest, ColumnLimitsAndSequenceNamesRejectInvalidValues) {
            {"CREATE VIEW v WITH (visible_columns.pairs) AS TABLE pairs", "22023"},
            {"CREATE VIEW v WITH (visible_columns.absent = 1) AS TABLE pairs", "42P01"},
            {"CREATE VIEW v WITH (visible_columns.pairs = 1) AS SELECT second FROM pairs", "42703"},
-           {"CREATE VIEW v WITH (security_barrier) AS TABLE pairs", "0A000"},
+           {"CREATE VIEW v WITH (security_invoker) AS TABLE pairs", "0A000"},
            {"CREATE SEQUENCE s SEQUENCE NAME other", "42601"},
            {"CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY (SEQUENCE NAME t))", "42P07"},
            {"CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY (SEQUENCE NAME pairs))", "42P07"},

@@ -4,6 +4,7 @@
 
 #include "runtime/background.h"
 #include "sql/binder/coercion.h"
+#include "sql/binder/collation.h"
 #include "sql/plan/vector_operations.h"
 #include "types/comparison.h"
 
@@ -262,7 +263,9 @@ Result<Expression> make_array(Type element_type, std::vector<Expression> element
     }
     values.push_back(constant->value);
   }
-  return make_expression(plan::Constant{Value::from_array(std::move(values))}, type);
+  return Expression{.node = plan::Constant{Value::from_array(std::move(values))},
+                    .type = type,
+                    .collation = derive_collation(elements)};
 }
 
 Result<Expression> make_array_comparison(StatementState& state, const ast::ArrayComparison& syntax,
@@ -278,6 +281,7 @@ Result<Expression> make_array_comparison(StatementState& state, const ast::Array
   if (resolved.right_type != element_type) {
     TRY(coerce_compared_value(state, array, TRY(find_array_type(resolved.right_type))));
   }
+  apply_collation(std::max(derive_collation(value), derive_collation(array)), resolved.predicate);
   plan::ArrayComparison comparison{std::move(resolved.predicate), syntax.is_all};
   sort_constant_array(comparison, array);
   return make_expression(std::move(comparison), kBooleanType, std::move(value), std::move(array));

@@ -173,7 +173,9 @@ class ExpressionBinder {
       case kSlice:
         return bind_subscript("array_slice");
       case kCollate:
-        return bind_collate();
+        return bind_collate(plan::Collation::kExplicitC);
+      case kCollateDefault:
+        return bind_collate(plan::Collation::kExplicitDefault);
       case kDefault:
         return make_error(ErrorCode::kSyntaxError, "DEFAULT is not allowed in this context");
       case kRow:
@@ -297,10 +299,11 @@ class ExpressionBinder {
     return make_call(state_, kFunctionName, std::move(function), std::move(operands));
   }
 
-  [[nodiscard]] Result<Expression> bind_collate() const {
+  [[nodiscard]] Result<Expression> bind_collate(plan::Collation collation) const {
     Expression operand = TRY(bind_expression(clause_, operands_[0]));
     const TypeId type = get_scalar_type(operand.type.id);
     if (type == TypeId::kUnknown || get_type_info(type).category == TypeCategory::kString) {
+      operand.collation = collation;
       return operand;
     }
     return make_error(ErrorCode::kDatatypeMismatch, "type {} has no collation",

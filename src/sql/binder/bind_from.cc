@@ -6,6 +6,7 @@
 #include "sql/binder/bind_index.h"
 #include "sql/binder/bind_join.h"
 #include "sql/binder/coercion.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/column_name.h"
 #include "sql/parser/parser.h"
 
@@ -310,7 +311,8 @@ Result<BoundFrom> make_table_scan(StatementState& state, const TableSchema& tabl
     scan.bound_indexes.push_back(TRY(bind_index(state.context, table, index, first_slot)));
   }
   state.allocate_slots(scan.get_value_slot() + 1 - scan.first_slot);
-  ScopeTable scope_table = make_scope_table(std::move(name), table.columns, first_slot);
+  ScopeTable scope_table =
+      make_scope_table(std::move(name), *state.context.catalog, table, first_slot);
   scope_table.schema = &table;
   return make_single_table(make_node(std::move(scan)), std::move(scope_table), first_slot);
 }
@@ -325,6 +327,7 @@ Result<BoundFrom> make_derived_table(StatementState& state, BoundQuery query, st
     if (!column.fields.empty()) continue;
     TRY(resolve_unknown_type(state, output.value));
     column.type = output.value.type;
+    column.collation = derive_column_collation(output.value);
     // A repeated column gets its own slot, because a grouping set can have only one of the two.
     const auto* reference = output.value.get_if<plan::SlotReference>();
     const bool is_repeated = reference != nullptr && !used_slots.insert(reference->slot).second;

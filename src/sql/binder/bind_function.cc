@@ -5,6 +5,7 @@
 #include "sql/binder/bind_whole_row.h"
 #include "sql/binder/bind_window.h"
 #include "sql/binder/coercion.h"
+#include "sql/binder/collation.h"
 #include "types/overload.h"
 
 namespace quorate::binder {
@@ -150,9 +151,9 @@ Result<ExtractedCalls*> find_owning_calls(const Clause& clause, const plan::Slot
 }
 
 Expression make_result_reference(const Clause& clause, const ExtractedCalls& owner, Slot slot,
-                                 Type type) {
+                                 Type type, plan::Collation collation = plan::Collation::kDefault) {
   if (&owner != clause.scope.calls) clause.state.outer_call_slots.insert(slot);
-  return make_expression(plan::SlotReference{slot}, type);
+  return plan::make_slot_reference(slot, type, collation);
 }
 
 // Binds f(fraction) WITHIN GROUP (ORDER BY value) as _f_agg(value, fraction ORDER BY value).
@@ -202,9 +203,10 @@ Result<Expression> extract_aggregate(const Clause& clause, const ast::FunctionCa
     return make_unsupported_error("a subquery in an aggregate that belongs to an enclosing query");
   }
   const Type type = call.aggregate.result_type;
+  const plan::Collation collation = derive_collation(call.arguments);
   const Slot slot =
       owner.add_aggregate(state, std::move(call), state.volatile_call_count != volatile_call_count);
-  return make_result_reference(clause, owner, slot, type);
+  return make_result_reference(clause, owner, slot, type, collation);
 }
 
 Result<Expression> extract_grouping_call(const Clause& clause,
@@ -289,6 +291,7 @@ Result<plan::SetFunctionCall> bind_set_function(const Clause& clause, const ast:
                                .arguments = TRY(bind_expressions(clause, arguments))};
   result.function = TRY(resolve_set_function(result.name, get_type_ids(result.arguments)));
   TRY(coerce_arguments(clause.state, result.arguments, result.function.argument_types));
+  apply_collation(derive_collation(result.arguments), result.function);
   result.first_slot = clause.state.allocate_slots(result.function.columns.size());
   return result;
 }
@@ -301,7 +304,9 @@ std::vector<ScopeColumn> list_function_columns(const plan::SetFunctionCall& call
   for (const SetFunctionColumn& column : call.function.columns) {
     columns.push_back({.name = std::string(column.name.empty() ? default_name : column.name),
                        .slot = slot++,
-                       .type = {column.type}});
+                       .type = {column.type},
+                       .collation = call.function.has_c_collation ? plan::Collation::kC
+                                                                  : plan::Collation::kDefault});
   }
   return columns;
 }

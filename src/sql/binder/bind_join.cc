@@ -4,6 +4,7 @@
 
 #include "sql/binder/bind_expression.h"
 #include "sql/binder/coercion.h"
+#include "sql/binder/collation.h"
 #include "sql/plan/traversal.h"
 
 namespace quorate::binder {
@@ -65,7 +66,10 @@ Result<MergedColumns> merge_columns(StatementState& state, const ast::Join& synt
       value = Expression(std::move(value.operands[syntax.kind == ast::JoinKind::kRight ? 1 : 0]));
     }
     const Slot slot = assign_slot(state, value, left.first_slot, merged.assignments);
-    merged.table.columns.push_back({name, slot, value.type});
+    merged.table.columns.push_back({.name = name,
+                                    .slot = slot,
+                                    .type = value.type,
+                                    .collation = derive_column_collation(value)});
   }
   std::ranges::move(left_columns, std::back_inserter(merged.table.columns));
   std::ranges::move(right_columns, std::back_inserter(merged.table.columns));

@@ -66,7 +66,8 @@ class InsertBinder {
     if (insert_.on_conflict) TRY(bind_on_conflict(*insert_.on_conflict, modify));
     Scope scope{.parent = &outer_};
     if (!insert_.returning.empty()) {
-      scope.tables.push_back(make_scope_table(get_target_name(insert_.table), table_.columns,
+      scope.tables.push_back(make_scope_table(get_target_name(insert_.table),
+                                              *state_.context.catalog, table_,
                                               modify.new_row.first_slot));
     }
     return bind_returning(state_, scope, insert_.returning,
@@ -153,7 +154,8 @@ class InsertBinder {
   }
 
   Result<Node> add_row_filter(Node source) {
-    const Scope scope{.tables = {make_scope_table(table_.name, table_.columns, row_.get_slot(0))}};
+    const Scope scope{.tables = {make_scope_table(table_.name, *state_.context.catalog, table_,
+                                                  row_.get_slot(0))}};
     std::vector<Expression> conjuncts =
         TRY(bind_conjuncts({state_, scope, "WHERE"}, insert_.row_filter));
     for (const Expression& conjunct : conjuncts) {
@@ -179,8 +181,9 @@ class InsertBinder {
     clause.old_first_slot = state_.allocate_slots(table_.columns.size());
     Scope scope{.parent = &outer_};
     TRY(add_tables(
-        {make_scope_table(get_target_name(insert_.table), table_.columns, clause.old_first_slot),
-         make_scope_table("excluded", table_.columns, modify.new_row.first_slot)},
+        {make_scope_table(get_target_name(insert_.table), *state_.context.catalog, table_,
+                          clause.old_first_slot),
+         make_scope_table("excluded", *state_.context.catalog, table_, modify.new_row.first_slot)},
         scope.tables));
     NewRowBuilder updated_row(state_, table_);
     TRY(updated_row.bind_set_clause({state_, scope, "UPDATE"}, syntax.assignments));

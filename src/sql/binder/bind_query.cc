@@ -6,6 +6,7 @@
 #include "sql/binder/bind_select.h"
 #include "sql/binder/bind_with.h"
 #include "sql/binder/coercion.h"
+#include "sql/binder/collation.h"
 
 namespace quorate::binder {
 namespace {
@@ -25,9 +26,13 @@ Result<BoundQuery> bind_values(StatementState& state, const Scope& outer,
       cells.push_back(&row[index]);
     }
     const Type type = TRY(coerce_to_common_type(state, cells, "VALUES"));
+    plan::Collation collation = plan::Collation::kDefault;
+    for (const Expression* cell : cells) {
+      collation = std::max(collation, derive_collation(*cell));
+    }
     scan.slots.push_back(state.allocate_slots());
     result.columns.push_back({fmt::format("column{}", index + 1),
-                              plan::make_expression(plan::SlotReference{scan.slots.back()}, type)});
+                              plan::make_slot_reference(scan.slots.back(), type, collation)});
   }
   result.root = make_node(std::move(scan));
   return result;
@@ -116,7 +121,7 @@ Slot assign_slot(StatementState& state, Expression& value, Slot first_slot,
     return reference->slot;
   }
   const Slot slot = state.allocate_slots();
-  Expression replacement = plan::make_expression(plan::SlotReference{slot}, value.type);
+  Expression replacement = plan::make_slot_reference(slot, value.type, derive_collation(value));
   assignments.push_back({slot, std::exchange(value, std::move(replacement))});
   return slot;
 }
@@ -146,9 +151,10 @@ Result<BoundQuery> make_set_operation(StatementState& state, const ast::SetOpera
     const Type type = TRY(coerce_to_common_type(
         state, std::array{&left.columns[index].value, &right.columns[index].value}, name));
     if (!is_union || !syntax.is_all) TRY(check_comparable(type.id));
-    result.columns.push_back(
-        {left.columns[index].name,
-         plan::make_expression(plan::SlotReference{state.allocate_slots()}, type)});
+    const plan::Collation collation = std::max(derive_collation(left.columns[index].value),
+                                               derive_collation(right.columns[index].value));
+    result.columns.push_back({left.columns[index].name,
+                              plan::make_slot_reference(state.allocate_slots(), type, collation)});
   }
   result.root = make_node(plan::Append{}, project_columns(std::move(left), first_slot),
                           project_columns(std::move(right), first_slot));

@@ -6,6 +6,7 @@
 #include "sql/binder/bind_query.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/coercion.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/subquery_equality.h"
 #include "sql/plan/traversal.h"
 
@@ -90,6 +91,8 @@ Result<Expression> bind_quantified_comparison(const Clause& clause, const ast::S
     ResolvedPredicate resolved = TRY(resolve_predicate(name, value.type.id, output.type.id));
     TRY(coerce_compared_value(clause.state, value, resolved.left_type));
     TRY(coerce_compared_value(clause.state, output, resolved.right_type));
+    apply_collation(std::max(derive_collation(value), derive_column_collation(output)),
+                    resolved.predicate);
     reference.predicates.push_back(std::move(resolved.predicate));
   }
   Expression result =
@@ -118,8 +121,11 @@ Result<Expression> bind_subquery(const Clause& clause, const ast::Subquery& synt
   Type type = subquery.query.outputs[0].type;
   const bool is_array = syntax.kind == SyntaxKind::kArray;
   if (is_array) type.id = TRY(find_array_type(type.id));
-  return add_subquery(clause, std::move(subquery),
-                      {.kind = is_array ? Kind::kArray : Kind::kScalar}, type);
+  const plan::Collation collation = derive_column_collation(subquery.query.outputs[0]);
+  Expression result = add_subquery(clause, std::move(subquery),
+                                   {.kind = is_array ? Kind::kArray : Kind::kScalar}, type);
+  result.collation = collation;
+  return result;
 }
 
 Result<std::vector<Expression>> bind_row_subquery(const Clause& clause, const ast::Query& query) {

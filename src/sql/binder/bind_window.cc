@@ -4,6 +4,7 @@
 
 #include "sql/binder/bind_function.h"
 #include "sql/binder/coercion.h"
+#include "sql/binder/collation.h"
 
 namespace quorate::binder {
 namespace {
@@ -162,10 +163,11 @@ Result<Expression> extract_window_call(const Clause& clause, const ast::Function
   bound.start = TRY(bind_frame_bound(clause, parts.frame->start, parts.frame->counts_rows));
   bound.end = TRY(bind_frame_bound(clause, parts.frame->end, parts.frame->counts_rows));
   const Type type = bound.call.aggregate.result_type;
+  const plan::Collation collation = derive_collation(bound.call.arguments);
   WindowGroup group = TRY(bind_group(inner_clause, parts));
   const Slot slot = TRY(
       clause.calls->add_window_call(clause.state, std::move(group), std::move(bound), is_volatile));
-  return plan::make_expression(plan::SlotReference{slot}, type);
+  return plan::make_slot_reference(slot, type, collation);
 }
 
 }  // namespace quorate::binder

@@ -5,6 +5,7 @@
 
 #include "sql/binder/bind_from.h"
 #include "sql/binder/coercion.h"
+#include "sql/binder/collation.h"
 #include "sql/plan/traversal.h"
 
 namespace quorate::binder {
@@ -24,8 +25,9 @@ Result<void> describe_columns(const BoundQuery& query, const ast::Alias& alias,
   entry.columns.clear();
   for (const OutputColumn& column : query.columns) {
     const bool is_unknown = column.value.type.id == TypeId::kUnknown;
-    entry.columns.push_back(
-        {.name = column.name, .type = is_unknown ? Type{TypeId::kText} : column.value.type});
+    entry.columns.push_back({.name = column.name,
+                             .type = is_unknown ? Type{TypeId::kText} : column.value.type,
+                             .collation = derive_column_collation(column.value)});
   }
   return rename_columns(alias, entry.columns);
 }

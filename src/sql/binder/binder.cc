@@ -54,7 +54,7 @@ Result<plan::Expression> bind_row_expression(const ast::Expression& expression,
   state.trace = trace;
   binder::Scope scope;
   if (table != nullptr) {
-    scope.tables.push_back(binder::make_scope_table(table->name, table->columns, 0));
+    scope.tables.push_back(binder::make_scope_table(table->name, *context.catalog, *table, 0));
   }
   plan::Expression result = TRY(binder::bind_expression({.state = state,
                                                          .scope = scope,

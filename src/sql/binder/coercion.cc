@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/binder/collation.h"
 #include "types/comparison.h"
 #include "types/key_encoding.h"
 #include "types/wire_format.h"
@@ -43,10 +44,13 @@ void fold_call(StatementState& state, const Function& function, Expression& call
 Expression make_converted_call(StatementState& state, std::string name, Function function,
                                std::vector<Expression> arguments) {
   if (function.volatility == Volatility::kVolatile) ++state.volatile_call_count;
+  const plan::Collation collation = derive_collation(arguments);
+  apply_collation(collation, function);
   const auto shared_function = std::make_shared<const Function>(std::move(function));
   Expression call{.node = plan::FunctionCall{shared_function, std::move(name)},
                   .type = shared_function->result_type,
-                  .operands = std::move(arguments)};
+                  .operands = std::move(arguments),
+                  .collation = collation};
   fold_call(state, *shared_function, call);
   return call;
 }
@@ -106,6 +110,8 @@ Result<Expression> apply_cast(StatementState& state, Expression expression, Type
     literal = TRY(convert_literal(state, literal, expression.position, *cast, target));
     cast->steps.clear();
   }
+  // The collation of the type name outlasts a cast that has no step.
+  expression.collation = derive_collation(expression);
   for (Function& step : cast->steps) {
     expression = apply_conversion(state, std::move(step), std::move(expression));
   }

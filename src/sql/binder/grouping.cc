@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/binder/collation.h"
+
 namespace quorate::binder {
 
 Result<void> GroupingRewriter::rewrite_expression(Expression& expression) {
@@ -9,7 +11,7 @@ Result<void> GroupingRewriter::rewrite_expression(Expression& expression) {
     if (!is_equivalent(expression, key.value)) continue;
     // An untyped literal is converted later, which requires that it stays a literal.
     if (expression.type.id == TypeId::kUnknown) return {};
-    expression = plan::make_expression(plan::SlotReference{key.slot}, expression.type);
+    expression = plan::make_slot_reference(key.slot, expression.type, derive_collation(expression));
     return {};
   }
   if (const auto* reference = expression.get_if<plan::SlotReference>()) {

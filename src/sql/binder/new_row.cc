@@ -130,7 +130,8 @@ bool NewRowBuilder::needs_all_columns() const {
 
 Result<plan::NewRow> NewRowBuilder::finish() {
   if (!needs_all_columns()) return std::move(row_);
-  const Scope scope{.tables = {make_scope_table(table_.name, table_.columns, row_.first_slot)}};
+  const Scope scope{
+      .tables = {make_scope_table(table_.name, *state_.context.catalog, table_, row_.first_slot)}};
   for (std::size_t index = 0; index < table_.columns.size(); ++index) {
     const ColumnSchema& column = table_.columns[index];
     if (!column.is_generated()) continue;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/catalog/column_collation.h"
+
 namespace quorate::binder {
 namespace {
 
@@ -56,6 +58,17 @@ ScopeTable make_scope_table(std::string name, std::span<const ColumnSchema> colu
     table.columns.push_back({.name = column.name, .slot = first_slot++, .type = column.type});
   }
   return table;
+}
+
+ScopeTable make_scope_table(std::string name, const Catalog& catalog, const TableSchema& table,
+                            plan::Slot first_slot) {
+  ScopeTable result = make_scope_table(std::move(name), table.columns, first_slot);
+  for (std::size_t index = 0; index < table.columns.size(); ++index) {
+    if (has_c_collation(catalog, table.id, table.columns[index])) {
+      result.columns[index].collation = plan::Collation::kC;
+    }
+  }
+  return result;
 }
 
 const ScopeColumn* find_column(std::span<const ScopeColumn> columns, plan::Slot slot) {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "sql/catalog/schema.h"
+#include "sql/catalog/catalog.h"
 #include "sql/parser/ast.h"
 #include "sql/plan/expression.h"
 
@@ -21,9 +21,10 @@ struct ScopeColumn {
   Type type;
   // Not empty for the record of a function with several columns, which has no slot of its own.
   std::vector<ScopeColumn> fields{};
+  plan::Collation collation = plan::Collation::kDefault;
 
   [[nodiscard]] plan::Expression make_reference() const {
-    return plan::make_expression(plan::SlotReference{slot}, type);
+    return plan::make_slot_reference(slot, type, collation);
   }
 };
 
@@ -81,6 +82,9 @@ struct Scope {
 
 // Gives the columns consecutive slots.
 ScopeTable make_scope_table(std::string name, std::span<const ColumnSchema> columns,
+                            plan::Slot first_slot);
+// Also gives them their collations.
+ScopeTable make_scope_table(std::string name, const Catalog& catalog, const TableSchema& table,
                             plan::Slot first_slot);
 
 // Returns the column that has slot, or has a field with it, or nullptr.

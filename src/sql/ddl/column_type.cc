@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/column_collation.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/relation_references.h"
 #include "sql/ddl/sequences.h"
@@ -123,10 +124,14 @@ Result<void> change_column_type(CatalogEditor& editor, const TableSchema& old_ta
       ast::Expression{.node = ast::ColumnReference{.column = column.name}});
   const RowExpression conversion =
       TRY(RowExpression::create(syntax, context, &old_table, column.type, "transform expressions"));
+  // Index expressions and CHECK constraints can have other results under another collation.
+  const bool keeps_collation =
+      has_c_collation(editor.get_catalog(), table.id, column) == action.has_c_collation;
+  TRY(set_collation(editor, table, column, action.has_c_collation));
   for (const CheckConstraint& check : table.checks) {
     TRY(bind_check(context, table, check.sql));
   }
-  if (is_widening(old_table.columns[column_index].type, column.type) &&
+  if (keeps_collation && is_widening(old_table.columns[column_index].type, column.type) &&
       is_plain_conversion(action, syntax)) {
     return editor.put_object(std::move(table));
   }

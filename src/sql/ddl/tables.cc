@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "sql/binder/collation.h"
+#include "sql/catalog/column_collation.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/stored_expression.h"
@@ -122,7 +124,10 @@ Result<void> create_table_as(CatalogEditor& editor, const ast::CreateTableAs& st
   if (!TRY(editor.check_new_name(statement.name, statement.if_not_exists))) return {};
   TableSchema table = make_table(editor, statement.name.name);
   for (ColumnSchema& column : TRY(make_result_columns(*plan, statement.column_names))) {
+    const plan::Collation collation =
+        binder::derive_column_collation(plan->query.outputs[table.columns.size()]);
     TRY(add_bare_column(table, std::move(column)));
+    TRY(set_collation(editor, table, table.columns.back(), collation == plan::Collation::kC));
   }
   TRY(replace_trees(editor.get_transaction(), table));
   if (!statement.skips_data) {
@@ -139,12 +144,23 @@ Result<void> append_column(CatalogEditor& editor, TableSchema& table,
                        .is_not_null = definition.is_not_null,
                        .identity = definition.identity}));
   ColumnSchema& column = table.columns.back();
+  TRY(set_collation(editor, table, column, definition.has_c_collation));
   if (definition.default_value) {
     column.default_sql =
         TRY(format_default(editor.get_context(), column.type, *definition.default_value));
   }
   if (!definition.sequence) return {};
   return create_column_sequence(editor, table, column, *definition.sequence);
+}
+
+Result<void> set_collation(CatalogEditor& editor, const TableSchema& table,
+                           const ColumnSchema& column, bool is_c_collation) {
+  if (!is_c_collation) return editor.set_option({table.id}, get_collation_option_name(column), {});
+  if (get_type_info(get_scalar_type(column.type.id)).category != TypeCategory::kString) {
+    return make_error(ErrorCode::kDatatypeMismatch, "type {} has no collation",
+                      format_type(column.type));
+  }
+  return editor.set_option({table.id}, get_collation_option_name(column), "C");
 }
 
 Result<void> check_column_name(const TableSchema& table, std::string_view name) {

@@ -16,4 +16,8 @@ Result<void> check_column_name(const TableSchema& table, std::string_view name);
 
 Result<Type> resolve_column_type(const Catalog& catalog, const ast::TypeName& name);
 
+// Stores whether column has the collation "C".
+Result<void> set_collation(CatalogEditor& editor, const TableSchema& table,
+                           const ColumnSchema& column, bool is_c_collation);
+
 }  // namespace quorate

@@ -136,8 +136,9 @@ enum class Construct : std::uint8_t {
   // The array, then the lower and upper indexes.
   kSlice,
   kRow,
-  // COLLATE with a collation that has byte order, the only order of text.
+  // COLLATE "C" or one of its synonyms, and COLLATE "default".
   kCollate,
+  kCollateDefault,
   kDefault,
 };
 

@@ -85,9 +85,10 @@ Result<ast::TypeName> convert_type_name(const TypeName& type_name) {
   return result;
 }
 
-Result<void> check_collation(const List* names, int location) {
+Result<bool> check_collation(const List* names, int location) {
   const std::string name = TRY(convert_qualified_name(names, location)).name;
-  if (name == "default" || name == "C" || name == "POSIX" || name == "ucs_basic") return {};
+  if (name == "default") return false;
+  if (name == "C" || name == "POSIX" || name == "ucs_basic") return true;
   return make_unsupported_error(fmt::format("collation \"{}\"", name), location);
 }
 

@@ -34,8 +34,8 @@ Result<ast::QualifiedName> convert_qualified_name(const List* names, int locatio
 Result<ast::QualifiedName> convert_table_name(const RangeVar& relation);
 Result<ast::TypeName> convert_type_name(const TypeName& type_name);
 
-// Fails unless names is a collation with byte order.
-Result<void> check_collation(const List* names, int location);
+// Fails unless names is a collation with byte order. Returns true for "C", and false for "default".
+Result<bool> check_collation(const List* names, int location);
 
 // Returns the value of an option such as `ANALYZE`, `ANALYZE off` or `HEADER 1`.
 Result<bool> convert_boolean_option(const DefElem& option);

@@ -267,9 +267,11 @@ Result<ast::TableAction> convert_table_action(const AlterTableCmd& command) {
       return ast::DropColumnIdentity{.column = name, .if_exists = command.missing_ok};
     case AT_AlterColumnType: {
       const auto& column = cast_node<ColumnDef>(command.def);
-      if (column.collClause != nullptr) TRY(check_collation(column.collClause->collname, -1));
+      const bool has_c_collation =
+          column.collClause != nullptr && TRY(check_collation(column.collClause->collname, -1));
       return ast::SetColumnType{name, TRY(convert_type_name(*column.typeName)),
-                                TRY(convert_optional_expression(column.raw_default))};
+                                TRY(convert_optional_expression(column.raw_default)),
+                                has_c_collation};
     }
     default:
       return make_unsupported_error("this form of ALTER TABLE");

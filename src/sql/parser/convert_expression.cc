@@ -290,8 +290,9 @@ Result<Expression> convert_cast(const TypeCast& cast, int depth) {
 }
 
 Result<Expression> convert_collate(const CollateClause& clause, int depth) {
-  TRY(check_collation(clause.collname, clause.location));
-  return convert_node(Construct::kCollate, clause.location, {clause.arg}, depth);
+  const bool is_c_collation = TRY(check_collation(clause.collname, clause.location));
+  return convert_node(is_c_collation ? Construct::kCollate : Construct::kCollateDefault,
+                      clause.location, {clause.arg}, depth);
 }
 
 Result<Expression> convert_construct(const Node* node, int depth) {

@@ -198,7 +198,8 @@ Result<void> convert_column(const ColumnDef& column, ast::TableElements& element
   ast::ColumnDefinition result{.name = column.colname,
                                .type = TRY(convert_type_name(*column.typeName))};
   if (column.collClause != nullptr) {
-    TRY(check_collation(column.collClause->collname, column.collClause->location));
+    result.has_c_collation =
+        TRY(check_collation(column.collClause->collname, column.collClause->location));
   }
   TRY(expand_serial_type(result));
   bool is_declared_nullable = false;

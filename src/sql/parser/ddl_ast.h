@@ -42,6 +42,7 @@ struct ColumnDefinition {
   TypeName type;
   bool is_not_null = false;
   std::optional<Expression> default_value;
+  bool has_c_collation = false;
   // GENERATED ALWAYS AS (...) STORED.
   std::optional<Expression> generation;
   // Set for serial and identity columns.
@@ -200,6 +201,7 @@ struct SetColumnType {
   TypeName type;
   // The USING clause.
   std::optional<Expression> conversion;
+  bool has_c_collation = false;
 };
 
 // ADD GENERATED AS IDENTITY, or SET GENERATED and the options of an existing identity.

@@ -136,6 +136,8 @@ class NodeFormatter {
         return fmt::format("({})[{}]", operands_[0], fmt::join(operands_.subspan(1), ":"));
       case kCollate:
         return format_postfix("COLLATE \"C\"");
+      case kCollateDefault:
+        return format_postfix("COLLATE \"default\"");
       case kDefault:
         break;
     }

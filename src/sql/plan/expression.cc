@@ -39,6 +39,7 @@ struct NodeEquivalence {
   bool operator()(const FunctionCall& left, const FunctionCall& right) const {
     return left.function->implementation == right.function->implementation &&
            left.function->argument_types == right.function->argument_types &&
+           left.function->has_c_collation == right.function->has_c_collation &&
            left.function->result_type == right.function->result_type;
   }
   bool operator()(SystemCall left, SystemCall right) const {

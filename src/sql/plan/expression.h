@@ -133,6 +133,9 @@ enum class Construct : std::uint8_t {
   kSubject,
 };
 
+// Of two operands, the one with the later collation determines that of their operation.
+enum class Collation : std::uint8_t { kDefault, kC, kExplicitDefault, kExplicitC };
+
 // A typed expression with resolved names. A cast that leaves the value unchanged only sets type.
 struct Expression {
   std::variant<Constant, SlotReference, ParameterReference, FunctionCall, SystemCall, Comparison,
@@ -142,6 +145,8 @@ struct Expression {
   std::vector<Expression> operands;
   // For errors; see ast.h.
   int position = 0;
+  // Only the binder uses it; see binder/collation.h.
+  Collation collation = Collation::kDefault;
 
   template <typename Node>
   [[nodiscard]] const Node* get_if() const {
@@ -162,6 +167,10 @@ Expression make_expression(decltype(Expression::node) node, Type type, Operands.
   expression.operands.reserve(sizeof...(operands));
   (expression.operands.push_back(std::move(operands)), ...);
   return expression;
+}
+
+inline Expression make_slot_reference(Slot slot, Type type, Collation collation) {
+  return {.node = SlotReference{slot}, .type = type, .collation = collation};
 }
 
 inline Expression make_negation(Expression operand) {

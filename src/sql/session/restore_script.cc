@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "sql/catalog/column_collation.h"
 #include "sql/catalog/database_locale.h"
 #include "sql/ddl/relation_references.h"
 #include "sql/ddl/views.h"
@@ -175,6 +176,7 @@ class ScriptBuilder {
     for (const ColumnSchema& column : table.columns) {
       std::string& element = elements.emplace_back(
           fmt::format("{} {}", quote_identifier(column.name), format_type(catalog_, column.type)));
+      if (has_c_collation(catalog_, table.id, column)) element += R"( COLLATE "C")";
       if (column.is_generated()) {
         element += fmt::format(" GENERATED ALWAYS AS ({}) STORED", column.generation_sql);
       }

@@ -75,6 +75,7 @@ Result<std::vector<Error>> Settings::initialize(
   }
   values->texts["session_authorization"] = options.user_name;
   values->texts["is_superuser"] = options.is_superuser ? "on" : "off";
+  values->date_order = DateOrder::kDefault;
   std::vector<Error> errors;
   for (const auto& [name, text] : stored_settings) {
     if (Result<void> result = store_value(name, text, *values); !result)

@@ -72,7 +72,7 @@ ConstraintEntry describe_foreign_key(const Catalog& catalog, const TableSchema& 
 }  // namespace
 
 std::vector<NamedObject> list_collations(const StatementContext& /*context*/) {
-  return {{kDefaultCollationId, "default"}, {950, "C"}, {951, "POSIX"}};
+  return {{kDefaultCollationId, "default"}, {kCCollationId, "C"}, {951, "POSIX"}};
 }
 
 std::vector<NamespaceEntry> list_namespaces(const StatementContext& /*context*/) {

@@ -20,6 +20,7 @@ inline constexpr ObjectId kPgClassId = 1259;
 inline constexpr ObjectId kHeapAccessMethodId = 2;
 inline constexpr ObjectId kBtreeAccessMethodId = 403;
 inline constexpr ObjectId kDefaultCollationId = 100;
+inline constexpr ObjectId kCCollationId = 950;
 inline constexpr std::int32_t kUtf8EncodingId = 6;
 
 struct NamedObject {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/column_collation.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/definitions.h"
 #include "sql/system/system_catalog.h"
@@ -97,6 +98,12 @@ char get_identity_code(const ColumnEntry& entry) {
   return entry.column->identity == IdentityKind::kAlways ? 'a' : 'd';
 }
 
+ObjectId get_column_collation_id(const ColumnEntry& entry, const StatementContext& context) {
+  return has_c_collation(*context.catalog, entry.relation.id, *entry.column)
+             ? kCCollationId
+             : get_collation_id(entry.column->type.id);
+}
+
 void add_pg_attribute(SystemObjects& objects) {
   using Item = ColumnEntry;
   const auto get_length = [](const Item& item) {
@@ -128,8 +135,7 @@ void add_pg_attribute(SystemObjects& objects) {
        {"attisdropped", kBool, false},
        {"attislocal", kBool, true},
        {"attinhcount", kInt4, 0},
-       {"attcollation", kOid,
-        [](const Item& item) { return get_collation_id(item.column->type.id); }},
+       {"attcollation", kOid, get_column_collation_id},
        {"attacl", kTextArray, kNull},
        {"attoptions", kTextArray, kNull},
        {"attfdwoptions", kTextArray, kNull}});

@@ -43,6 +43,25 @@ TEST_F(InitialSettingsTest, AreWhatResetRestores) {
   EXPECT_THAT(session.select_rows("SHOW quorate.on_conflict"), has_responses("replay"));
 }
 
+TEST_F(InitialSettingsTest, OnlyAStoredMonthFirstOrderCountsAsChosen) {
+  const auto get_date_order = [&] {
+    return TestSession(database_, {{"DateStyle", "ISO, MDY"}})
+        .get_session()
+        .get_evaluation_context()
+        .date_order;
+  };
+  EXPECT_EQ(get_date_order(), DateOrder::kDefault);
+  session_.run_statements("ALTER ROLE ALL SET DateStyle = MDY");
+  EXPECT_EQ(get_date_order(), DateOrder::kMonthFirst);
+}
+
+TEST_F(InitialSettingsTest, RestoreScriptKeepsTheCollationOfAColumn) {
+  session_.run_statements(R"(CREATE TABLE codes (code text COLLATE "C", label text))");
+  EXPECT_THAT(
+      session_.select_rows("SELECT statement FROM quorate_restore_script WHERE stage = 'tables'"),
+      has_responses(R"(CREATE TABLE public.codes (code text COLLATE "C", label text))"));
+}
+
 TEST_F(InitialSettingsTest, AreTransactionalAndListed) {
   session_.run_statements(
       "SET work_mem = 8192; ALTER DATABASE quorate SET work_mem FROM CURRENT;"
