@@ -90,7 +90,7 @@ TEST_F(ReleasedEncodingTest, WalRecords) {
                  .members = {{.info = {.id = NodeId{3}, .name = "w", .zone = 2, .slot = 3}},
                              {.info = {.id = NodeId{16}, .name = "s"}, .is_draining = true}},
                  .groups = {{.replicas = {{{.node = NodeId{16}, .version = 5}}},
-                             .move = ReplicaMove{.replica_index = 2, .learner = NodeId{22}}}}});
+                             .transition = ReplicaMove{.replica_index = 2, .learner = NodeId{22}}}}});
 }
 
 TEST_F(ReleasedEncodingTest, PageStoreRecords) {
