@@ -12,6 +12,7 @@
 #include "base/codec.h"
 #include "runtime/certificates.h"
 #include "runtime/crypto.h"
+#include "types/tzdata.h"
 
 namespace quorate {
 namespace {
@@ -173,13 +174,23 @@ std::uint32_t compute_fingerprint(const ClusterConfig& config) {
 Result<TlsContext> load_tls_context(const ClusterConfig& config, std::string_view name,
                                     TlsPeerVerification verification) {
   if (!config.tls_directory) return nullptr;
-  return load_tls_context(get_tls_files(*config.tls_directory, std::string(name)), verification);
+  const TlsFiles files = get_tls_files(*config.tls_directory, std::string(name));
+  TlsContext context = TRY(load_tls_context(files, verification));
+  if (get_common_name(context) == name) return context;
+  return make_error(ErrorCode::kConfigFileError, R"({} has the common name "{}", expected "{}")",
+                    files.certificate.native(), absl::CHexEscape(get_common_name(context)), name);
 }
 
 Result<Credentials> load_credentials(const ClusterConfig& config, NodeId id,
                                      std::string_view name) {
   TlsContext tls = TRY(load_tls_context(config, name, TlsPeerVerification::kRequired));
-  return Credentials{id, config.secret, compute_fingerprint(config), std::move(tls)};
+  return Credentials{
+      .local_id = id,
+      .local_name = std::string(name),
+      .secret = config.secret,
+      .fingerprint = compute_fingerprint(config),
+      .tls = std::move(tls),
+      .tzdata_version = get_node_index(id) < kSlotCount ? read_tzdata_version() : ""};
 }
 
 std::string format_dsn(const ClusterConfig& config, std::span<const NodeConfig> writers) {

@@ -20,8 +20,6 @@ inline constexpr std::uint32_t kMinCacheMb = 1;
 inline constexpr std::uint32_t kMaxCacheMb = 1U << 24U;
 inline constexpr std::uint32_t kDefaultReplaceAfterSeconds = 60;
 inline constexpr std::uint32_t kMaxReplaceAfterSeconds = 365 * 24 * 3600;
-// The name of the certificate with which commands connect to nodes.
-inline constexpr std::string_view kControlClientName = "admin";
 
 enum class NodeRole { kWriter, kStorage };
 

@@ -239,14 +239,9 @@ Result<ClusterConfig> parse_cluster_file(std::string_view text, const std::files
 }
 
 Result<ClusterConfig> load_cluster_file(const std::filesystem::path& path) {
-  using std::filesystem::perms;
   const std::string text = TRY(read_whole_file(path));
+  TRY(check_secret_file_mode(path));
   std::error_code error;
-  if ((std::filesystem::status(path, error).permissions() & perms::others_all) != perms::none) {
-    return make_error(ErrorCode::kConfigFileError,
-                      "{} contains secrets but is accessible to all users: run chmod 600 on it",
-                      path.native());
-  }
   return parse_cluster_file(text, std::filesystem::absolute(path, error));
 }
 

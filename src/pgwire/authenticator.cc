@@ -75,9 +75,9 @@ Result<bool> verify_password(const ScramVerifier& verifier, MessageReader& reade
 }  // namespace
 
 Authenticator::Authenticator(Database& database, const std::string& superuser_name,
-                             std::string_view superuser_password)
+                             std::string_view superuser_password, std::string_view cluster_secret)
     : database_(&database),
-      salt_key_(generate_secret_bytes(kScramKeyBytes)),
+      salt_key_(compute_hmac_sha256(cluster_secret, "SCRAM salt key")),
       superuser_{
           .id = kSuperuserId,
           .name = superuser_name,

@@ -15,7 +15,7 @@ namespace quorate::pgwire {
 class Authenticator {
  public:
   Authenticator(Database& database, const std::string& superuser_name,
-                std::string_view superuser_password);
+                std::string_view superuser_password, std::string_view cluster_secret);
 
   // Runs the SASL exchange for options.user_name, sets the role in options, and leaves
   // AuthenticationOk in writer. An unknown user and a wrong password look alike to the client.

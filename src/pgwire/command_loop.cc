@@ -109,7 +109,11 @@ Failure CommandLoop::reject_message(Error error) {
 
 Result<void> CommandLoop::report_outcome(const Result<void>& outcome) {
   if (outcome) return {};
-  if (reader_.get_failure()) return Failure(*reader_.get_failure());
+  if (reader_.get_failure()) {
+    // The cause of the termination would tell the client that its transaction did not commit.
+    if (outcome.error()->code == ErrorCode::kOutcomeUnknown) return outcome;
+    return Failure(*reader_.get_failure());
+  }
   add_report(writer_, Severity::kError, outcome.error());
   return {};
 }

@@ -1,6 +1,8 @@
 #include "pgwire/connection.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
 
 #include <tuple>
 #include <utility>
@@ -59,7 +61,14 @@ Result<void> Connection::serve_client() {
     return {};
   }
   auto& options = std::get<SessionOptions>(request);
-  TRY(environment_.authenticator.authenticate(options, reader_, writer_));
+  const Result<void> login = environment_.authenticator.authenticate(options, reader_, writer_);
+  // A client that has no password yet disconnects, and then asks its user for one.
+  if (!login && login.error()->code != ErrorCode::kConnectionFailure) {
+    spdlog::warn(R"(login of user "{}" from {} failed with SQLSTATE {})",
+                 absl::CHexEscape(options.user_name.substr(0, kMaxNameBytes)),
+                 stream_->get_peer_host(), get_sqlstate(login.error()->code));
+  }
+  TRY(login);
   reader_.clear_deadline();
   reader_.allow_large_messages();
   return serve_session(std::move(options));
@@ -72,7 +81,7 @@ Result<void> Connection::serve_session(SessionOptions options) {
     failure.value()->hint = fmt::format("The only database is \"{}\".", environment_.database_name);
     return failure;
   }
-  TRY(environment_.registry.reserve_session());
+  TRY(environment_.registry.reserve_session(cancel_key_, options));
   const absl::Cleanup release_session = [this] { environment_.registry.release_session(); };
 
   options.process_id = cancel_key_.process_id;

@@ -21,7 +21,9 @@ std::int32_t generate_process_id() {
 CancelKey ConnectionRegistry::add_connection(Connection& connection) {
   CancelKey key{.process_id = generate_process_id(),
                 .secret = generate_secret_bytes(CancelKey::kSecretBytes)};
-  while (!entries_.try_emplace(key.process_id, Entry{key.secret, &connection}).second) {
+  while (
+      !entries_.try_emplace(key.process_id, Entry{.secret = key.secret, .connection = &connection})
+           .second) {
     key.process_id = generate_process_id();
   }
   return key;
@@ -31,12 +33,16 @@ void ConnectionRegistry::remove_connection(const CancelKey& key) {
   entries_.erase(key.process_id);
 }
 
-Result<void> ConnectionRegistry::reserve_session() {
+Result<void> ConnectionRegistry::reserve_session(const CancelKey& key,
+                                                 const SessionOptions& options) {
   if (session_count_ >= max_sessions_) {
     return make_error(ErrorCode::kTooManyConnections,
                       "this writer already has its maximum of {} connections", max_sessions_);
   }
   ++session_count_;
+  Entry& entry = entries_.at(key.process_id);
+  entry.role_id = options.role_id;
+  entry.role_name = options.user_name;
   return {};
 }
 
@@ -51,6 +57,22 @@ void ConnectionRegistry::terminate_connections(const Error& error) const {
   for (const auto& [process_id, entry] : entries_) {
     entry.connection->terminate(error);
   }
+}
+
+void ConnectionRegistry::terminate_role_sessions(ObjectId role_id, const Error& error) const {
+  for (const auto& [process_id, entry] : entries_) {
+    if (entry.role_id == role_id) entry.connection->terminate(error);
+  }
+}
+
+absl::btree_map<ObjectId, std::string> ConnectionRegistry::get_session_roles() const {
+  absl::btree_map<ObjectId, std::string> roles;
+  for (const auto& [process_id, entry] : entries_) {
+    if (entry.role_id && entry.role_id != kSuperuserId) {
+      roles.try_emplace(*entry.role_id, entry.role_name);
+    }
+  }
+  return roles;
 }
 
 }  // namespace quorate::pgwire

@@ -22,13 +22,17 @@ class ConnectionRegistry {
   void remove_connection(const CancelKey& key);
 
   // Fails with kTooManyConnections.
-  Result<void> reserve_session();
+  Result<void> reserve_session(const CancelKey& key, const SessionOptions& options);
   void release_session() { --session_count_; }
 
   // Does nothing unless key is that of an open connection.
   void cancel_statement(const CancelKey& key) const;
 
   void terminate_connections(const Error& error) const;
+  void terminate_role_sessions(ObjectId role_id, const Error& error) const;
+
+  // Returns the id and name of each stored role that has a session.
+  [[nodiscard]] absl::btree_map<ObjectId, std::string> get_session_roles() const;
 
   [[nodiscard]] std::size_t get_connection_count() const { return entries_.size(); }
 
@@ -36,6 +40,9 @@ class ConnectionRegistry {
   struct Entry {
     std::string secret;
     Connection* connection;
+    // Set by reserve_session.
+    std::optional<ObjectId> role_id;
+    std::string role_name;
   };
 
   std::size_t max_sessions_;

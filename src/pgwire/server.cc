@@ -7,6 +7,7 @@
 #include "pgwire/connection.h"
 #include "pgwire/limits.h"
 #include "runtime/fiber.h"
+#include "sql/session/database.h"
 #include "txn/transaction_manager.h"
 
 namespace quorate::pgwire {
@@ -15,6 +16,7 @@ namespace {
 // Address space for the deepest statement that the parser accepts.
 constexpr std::size_t kFiberStackBytes = 8 * kMebibyte;
 constexpr Duration kAvailabilityPollInterval = std::chrono::milliseconds(20);
+constexpr Duration kRolePollInterval = std::chrono::seconds(1);
 // Sockets accepted beyond max_connections, for cancel requests and clients that are still to be
 // refused with an error message.
 constexpr std::size_t kSpareConnectionCount = 5'000;
@@ -33,7 +35,8 @@ class Server::State {
                      .database_name = std::move(options.database_name),
                      .requires_tls = options.requires_tls,
                      .startup_timeout = options.startup_timeout,
-                     .authenticator = Authenticator(database, options.user, options.password),
+                     .authenticator = Authenticator(database, options.user, options.password,
+                                                    options.cluster_secret),
                      .registry = ConnectionRegistry(options.max_connections)},
         fibers_(loop, kFiberStackBytes) {}
 
@@ -41,6 +44,7 @@ class Server::State {
     // Binding at once reports an unusable address at startup.
     TRY(open_listener());
     poll_availability();
+    fibers_.spawn([this] { poll_roles(); });
     return {};
   }
 
@@ -70,6 +74,21 @@ class Server::State {
       has_logged_open_failure_ = !opened;
     }
     environment_.loop->schedule(kAvailabilityPollInterval, [this] { poll_availability(); });
+  }
+
+  // Ends the sessions of dropped roles, which could otherwise keep a snapshot from before the drop.
+  void poll_roles() {
+    while (!is_shutting_down_) {
+      sleep_fiber(kRolePollInterval);
+      for (const auto& [id, name] : environment_.registry.get_session_roles()) {
+        const Result<std::optional<RoleSchema>> role = environment_.database->find_role(name);
+        if (!role || (role->has_value() && (*role)->id == id)) continue;
+        environment_.registry.terminate_role_sessions(
+            id, make_error(ErrorCode::kAdminShutdown,
+                           R"(terminating connection because role "{}" was dropped)", name)
+                    .value());
+      }
+    }
   }
 
   Result<void> open_listener() {

@@ -21,6 +21,9 @@ struct ServerOptions {
   std::string user;
   std::string password;
   std::string database_name;
+  // Determines the salts of the superuser and of unknown users. If they differed between writers or
+  // restarts, the constant salt of a stored role would reveal that it exists.
+  std::string cluster_secret;
   // Refuses sessions on unencrypted connections.
   bool requires_tls = false;
   // Authenticated connections beyond this count are refused with kTooManyConnections.

@@ -154,7 +154,8 @@ Result<StartupRequest> read_startup_request(Stream& stream, bool requires_tls,
       return decode_cancel_request(fields);
     } else if (requires_tls && !is_encrypted) {
       return make_error(ErrorCode::kInvalidAuthorization,
-                        "this writer requires TLS: connect with sslmode=require");
+                        "this writer requires TLS: connect with sslmode=verify-full, and with "
+                        "sslrootcert set to the cluster's ca.crt");
     } else {
       return decode_startup_message(code, fields, writer);
     }

@@ -110,6 +110,7 @@ Result<T*> read_pem_file(const std::filesystem::path& path,
 }
 
 Result<Identity> read_identity(const TlsFiles& files) {
+  TRY(check_secret_file_mode(files.private_key));
   Identity identity;
   identity.key.reset(TRY(read_pem_file(files.private_key, PEM_read_bio_PrivateKey)));
   identity.certificate.reset(TRY(read_pem_file(files.certificate, PEM_read_bio_X509)));

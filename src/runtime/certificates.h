@@ -21,7 +21,8 @@ struct CertificateRequest {
 
 // Writes a P-256 key and a certificate for each request to directory, signed by the certificate
 // authority there (ca.crt and ca.key). Running nodes accept them, because a node link verifies only
-// the issuer. SQL clients may also verify the hosts.
+// the issuer and the common name, which is the request's name. SQL clients may also verify the
+// hosts.
 Result<void> issue_certificates(const std::filesystem::path& directory,
                                 const std::vector<CertificateRequest>& requests);
 

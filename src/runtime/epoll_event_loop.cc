@@ -1,6 +1,5 @@
 #include "runtime/epoll_event_loop.h"
 
-#include <sys/signalfd.h>
 #include <sys/timerfd.h>
 
 #include <algorithm>
@@ -15,6 +14,7 @@
 
 #include "runtime/fiber.h"
 #include "runtime/io_scheduler.h"
+#include "runtime/signal_watch.h"
 
 namespace quorate {
 namespace {
@@ -96,21 +96,8 @@ class EpollEventLoop::State {
     idle_tasks_.push_back(std::move(task));
   }
 
-  void watch_signals(const sigset_t& signals, Task task) {
-    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-    signal_descriptor_ = FileDescriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
-    signal_watch_.emplace(
-        poller, signal_descriptor_.get_number(), EPOLLIN,
-        [this, signals, task = std::move(task)]() mutable {
-          signalfd_siginfo signal{};
-          if (read(signal_descriptor_.get_number(), &signal, sizeof signal) < 0 || !task) return;
-          // A second signal has its default action.
-          pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
-          posted_tasks.push_back(std::exchange(task, nullptr));
-        });
-  }
-
   Poller poller;
+  std::optional<SignalWatch> signal_watch;
   std::mt19937_64 random = create_random_generator();
   std::deque<Task> posted_tasks;
   std::deque<Task> deferred_tasks;
@@ -186,8 +173,6 @@ class EpollEventLoop::State {
   std::uint64_t next_timer_sequence_ = 0;
   FileDescriptor alarm_{timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)};
   MonotonicTime alarm_deadline_;
-  FileDescriptor signal_descriptor_;
-  std::optional<DescriptorWatch> signal_watch_;
 };
 
 EpollEventLoop::EpollEventLoop(std::size_t core_count)
@@ -254,12 +239,10 @@ void EpollEventLoop::post_from_any_thread(Task task) {
 }
 
 void EpollEventLoop::handle_signals(std::initializer_list<int> signals, Task task) {
-  sigset_t signal_set;
-  sigemptyset(&signal_set);
-  for (const int signal_number : signals) {
-    sigaddset(&signal_set, signal_number);
-  }
-  state_->watch_signals(signal_set, std::move(task));
+  state_->signal_watch.emplace(state_->poller, signals, [this, task = std::move(task)]() mutable {
+    state_->signal_watch->unblock_signals();
+    if (task) post(std::exchange(task, nullptr));
+  });
 }
 
 void EpollEventLoop::run_until(absl::FunctionRef<bool()> is_finished) {

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <cstdlib>
 #include <system_error>
 
 namespace quorate {
@@ -54,7 +55,9 @@ Result<std::string> read_whole_file(const std::filesystem::path& path) {
 
 Result<void> replace_file(const std::filesystem::path& path, std::string_view contents) {
   const std::filesystem::path temporary_path = path.native() + ".tmp";
-  const FileDescriptor file = TRY(open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC));
+  // An existing file would keep its mode.
+  unlink(temporary_path.c_str());
+  const FileDescriptor file = TRY(open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL));
   TRY(write_at_offset(file, temporary_path, 0, contents));
   if (fsync(file.get_number()) != 0) return make_file_error("sync", temporary_path);
   if (rename(temporary_path.c_str(), path.c_str()) != 0) return make_file_error("replace", path);
@@ -89,6 +92,28 @@ Result<std::optional<FileDescriptor>> try_lock_file(const std::filesystem::path&
   if (flock(file.get_number(), LOCK_EX | LOCK_NB) == 0) return file;
   if (errno == EWOULDBLOCK) return std::nullopt;
   return make_file_error("lock", path);
+}
+
+Result<FileDescriptor> replace_with_locked_file(const std::filesystem::path& path) {
+  std::string temporary_path = path.native() + ".XXXXXX";
+  FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+  if (file.get_number() < 0) return make_file_error("create", path);
+  if (flock(file.get_number(), LOCK_EX | LOCK_NB) == 0 &&
+      rename(temporary_path.c_str(), path.c_str()) == 0) {
+    return file;
+  }
+  Failure failure = make_file_error("replace", path);
+  unlink(temporary_path.c_str());
+  return failure;
+}
+
+Result<void> check_secret_file_mode(const std::filesystem::path& path) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) return make_file_error("open", path);
+  if ((status.st_mode & S_IRWXO) == 0) return {};
+  return make_error(ErrorCode::kConfigFileError,
+                    "{} contains secrets but is accessible to all users: run chmod 600 on it",
+                    path.native());
 }
 
 }  // namespace quorate

@@ -61,4 +61,11 @@ Result<void> sync_parent_directory(const std::filesystem::path& path);
 // Returns nullopt if another descriptor holds the lock.
 Result<std::optional<FileDescriptor>> try_lock_file(const std::filesystem::path& path);
 
+// Replaces path atomically with a new, empty file that is locked as by try_lock_file. Nothing is
+// inherited from the old one: neither its mode, its owner, its links nor its open descriptors.
+Result<FileDescriptor> replace_with_locked_file(const std::filesystem::path& path);
+
+// Fails if users other than the owner and the group can access the file.
+Result<void> check_secret_file_mode(const std::filesystem::path& path);
+
 }  // namespace quorate

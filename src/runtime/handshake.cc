@@ -1,5 +1,9 @@
 #include "runtime/handshake.h"
 
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+
 #include "base/codec.h"
 #include "runtime/crypto.h"
 #include "runtime/tcp.h"
@@ -7,93 +11,142 @@
 namespace quorate {
 namespace {
 
-// Raise this with every incompatible change to frames or messages.
-constexpr std::uint32_t kProtocolVersion = 1;
 constexpr std::size_t kNonceBytes = 16;
 constexpr std::size_t kMaxHandshakeFrameBytes = 256;
 // A new attempt starts sooner than TCP's exponential backoff would retransmit a SYN.
 constexpr Duration kConnectTimeout = std::chrono::seconds(1);
 constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
 
+// These fields are the same in every protocol version, so that any two releases can name each
+// other's version.
 struct Hello {
-  std::uint32_t protocol_version = 0;
+  std::uint32_t newest_protocol_version = 0;
   std::uint32_t fingerprint = 0;
   NodeId sender{};
   std::string nonce;
 };
 
-Result<std::string_view> read_handshake_frame(FramedStream& stream) {
-  return stream.read_frame(kMaxHandshakeFrameBytes, kHandshakeTimeout);
-}
+struct Proof {
+  std::string tzdata_version;
+  std::string hmac;
+};
 
-Hello create_hello(const Credentials& credentials) {
-  return {kProtocolVersion, credentials.fingerprint, credentials.local_id,
-          generate_secret_bytes(kNonceBytes)};
-}
+// One side of one handshake.
+class Handshake {
+ public:
+  Handshake(const Credentials& credentials, FramedStream stream)
+      : credentials_(credentials),
+        connection_{.stream = std::move(stream)},
+        local_{credentials.protocol_versions.newest, credentials.fingerprint, credentials.local_id,
+               generate_secret_bytes(kNonceBytes)} {}
 
-Result<Hello> read_hello(FramedStream& stream) {
-  return decode<Hello>(TRY(read_handshake_frame(stream)));
-}
-
-Result<void> check_compatibility(const Hello& local, const Hello& remote) {
-  if (remote.protocol_version != local.protocol_version) {
-    return make_error(ErrorCode::kProtocolViolation, "peer has protocol version {}, expected {}",
-                      remote.protocol_version, local.protocol_version);
+  Result<NodeConnection> run_as_initiator(NodeId peer, const std::string& peer_name) {
+    TRY(start_tls_if_configured());
+    TRY(connection_.stream.write_frame(encode(local_)));
+    remote_ = TRY(decode<Hello>(TRY(read_frame())));
+    TRY(negotiate_version());
+    if (remote_.sender != peer) {
+      return make_error(ErrorCode::kConfigFileError, "peer has node id {}, expected {}",
+                        static_cast<int>(remote_.sender), static_cast<int>(peer));
+    }
+    TRY(check_identity([&](NodeId, const std::string& name) { return name == peer_name; }));
+    TRY(connection_.stream.write_frame(create_proof("initiator")));
+    TRY(verify_proof("acceptor"));
+    return std::move(connection_);
   }
-  if (remote.fingerprint != local.fingerprint) {
-    return make_error(ErrorCode::kConfigFileError,
-                      "peer's cluster file has another cluster_id or segment count");
+
+  Result<NodeConnection> run_as_acceptor(CertificateCheck is_certificate_of) {
+    TRY(start_tls_if_configured());
+    remote_ = TRY(decode<Hello>(TRY(read_frame())));
+    TRY(connection_.stream.write_frame(encode(local_)));
+    TRY(negotiate_version());
+    TRY(check_identity(is_certificate_of));
+    const Result<void> verdict = verify_proof("initiator");
+    const Result<void> reply =
+        connection_.stream.write_frame(verdict ? create_proof("acceptor") : "");
+    TRY(verdict);
+    TRY(reply);
+    return std::move(connection_);
   }
-  return {};
-}
 
-std::string compute_proof(const Credentials& credentials, std::string_view role,
-                          const Hello& initiator, const Hello& acceptor) {
-  return compute_hmac_sha256(credentials.secret,
-                             encode(role) + encode(initiator) + encode(acceptor));
-}
+ private:
+  Result<void> start_tls_if_configured() {
+    Stream& stream = connection_.stream.get_stream();
+    if (stream.supports_tls()) TRY(stream.start_tls(kHandshakeTimeout));
+    channel_ = stream.get_tls_channel();
+    return {};
+  }
 
-Result<void> verify_proof(FramedStream& stream, std::string_view expected_proof) {
-  if (are_secrets_equal(TRY(read_handshake_frame(stream)), expected_proof)) return {};
-  return make_error(ErrorCode::kInvalidAuthorization, "peer has a different cluster secret");
-}
+  Result<std::string_view> read_frame() {
+    return connection_.stream.read_frame(kMaxHandshakeFrameBytes, kHandshakeTimeout);
+  }
 
-Result<void> start_tls_if_configured(Stream& stream) {
-  return stream.supports_tls() ? stream.start_tls(kHandshakeTimeout) : Result<void>();
-}
+  Result<void> negotiate_version() {
+    const auto [oldest, newest] = credentials_.protocol_versions;
+    connection_.protocol_version = std::min(newest, remote_.newest_protocol_version);
+    if (connection_.protocol_version >= oldest) return {};
+    return make_error(ErrorCode::kProtocolViolation,
+                      "peer with node id {} has protocol version {}, expected at least {}: upgrade "
+                      "it as upgrading.md describes",
+                      static_cast<int>(remote_.sender), remote_.newest_protocol_version, oldest);
+  }
+
+  Result<void> check_identity(CertificateCheck is_certificate_of) {
+    if (remote_.fingerprint != local_.fingerprint) {
+      return make_error(ErrorCode::kConfigFileError,
+                        "peer's cluster file has another cluster_id or segment count");
+    }
+    if (channel_ && !is_certificate_of(remote_.sender, channel_->peer_name)) {
+      return make_error(ErrorCode::kInvalidAuthorization,
+                        R"(peer with node id {} presents the certificate of "{}")",
+                        static_cast<int>(remote_.sender), absl::CHexEscape(channel_->peer_name));
+    }
+    connection_.peer = remote_.sender;
+    return {};
+  }
+
+  [[nodiscard]] std::string compute_hmac(std::string_view role, const Hello& prover,
+                                         const Hello& verifier,
+                                         std::string_view tzdata_version) const {
+    return compute_hmac_sha256(credentials_.secret, encode(role) + encode(prover) +
+                                                        encode(verifier) + encode(tzdata_version) +
+                                                        (channel_ ? channel_->binding : ""));
+  }
+
+  [[nodiscard]] std::string create_proof(std::string_view role) const {
+    return encode(Proof{credentials_.tzdata_version,
+                        compute_hmac(role, local_, remote_, credentials_.tzdata_version)});
+  }
+
+  Result<void> verify_proof(std::string_view role) {
+    const Proof proof = decode<Proof>(TRY(read_frame())).value_or(Proof());
+    if (!are_secrets_equal(proof.hmac, compute_hmac(role, remote_, local_, proof.tzdata_version))) {
+      return make_error(ErrorCode::kInvalidAuthorization, "peer has a different cluster secret{}",
+                        channel_ ? ", or a proxy terminates TLS between the nodes" : "");
+    }
+    connection_.peer_tzdata_version = proof.tzdata_version;
+    return {};
+  }
+
+  const Credentials& credentials_;
+  NodeConnection connection_;
+  std::optional<TlsChannel> channel_;
+  Hello local_;
+  Hello remote_;
+};
 
 }  // namespace
 
-Result<FramedStream> connect_to_node(EpollEventLoop& loop, const Credentials& credentials,
-                                     NodeId peer, const SocketAddress& address) {
+Result<NodeConnection> connect_to_node(EpollEventLoop& loop, const Credentials& credentials,
+                                       NodeId peer, const std::string& peer_name,
+                                       const SocketAddress& address) {
   FramedStream stream(TRY(connect_tcp(loop, address, credentials.tls, kConnectTimeout)));
-  TRY(start_tls_if_configured(stream.get_stream()));
-  const Hello local = create_hello(credentials);
-  TRY(stream.write_frame(encode(local)));
-  const Hello remote = TRY(read_hello(stream));
-  TRY(check_compatibility(local, remote));
-  if (remote.sender != peer) {
-    return make_error(ErrorCode::kConfigFileError, "peer has node id {}, expected {}",
-                      static_cast<int>(remote.sender), static_cast<int>(peer));
-  }
-  TRY(stream.write_frame(compute_proof(credentials, "initiator", local, remote)));
-  TRY(verify_proof(stream, compute_proof(credentials, "acceptor", local, remote)));
-  return stream;
+  return Handshake(credentials, std::move(stream)).run_as_initiator(peer, peer_name);
 }
 
-Result<NodeId> authenticate_initiator(const Credentials& credentials, FramedStream& stream) {
-  TRY(start_tls_if_configured(stream.get_stream()));
-  const Hello remote = TRY(read_hello(stream));
-  const Hello local = create_hello(credentials);
-  TRY(stream.write_frame(encode(local)));
-  TRY(check_compatibility(local, remote));
-  const Result<void> verdict =
-      verify_proof(stream, compute_proof(credentials, "initiator", remote, local));
-  const Result<void> reply =
-      stream.write_frame(verdict ? compute_proof(credentials, "acceptor", remote, local) : "");
-  TRY(verdict);
-  TRY(reply);
-  return remote.sender;
+Result<NodeConnection> accept_node(const Credentials& credentials, FramedStream stream,
+                                   CertificateCheck is_certificate_of) {
+  return Handshake(credentials, std::move(stream)).run_as_acceptor(is_certificate_of);
 }
 
 }  // namespace quorate

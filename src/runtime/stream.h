@@ -6,12 +6,20 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "base/result.h"
 #include "runtime/event_loop.h"
 
 namespace quorate {
+
+struct TlsChannel {
+  // The common name in the peer's certificate.
+  std::string peer_name;
+  // Equal at both ends of one TLS connection, and different for any other (RFC 9266).
+  std::string binding;
+};
 
 // A client's byte stream. read and write suspend the calling fiber.
 class Stream {
@@ -37,6 +45,12 @@ class Stream {
   virtual Result<void> start_tls(Duration /*timeout*/) {
     return make_error(ErrorCode::kFeatureNotSupported, "TLS is not configured");
   }
+
+  // Present after start_tls on a connection between nodes.
+  [[nodiscard]] virtual std::optional<TlsChannel> get_tls_channel() const { return std::nullopt; }
+
+  // For log messages.
+  [[nodiscard]] virtual std::string get_peer_host() const { return "an unknown host"; }
 };
 
 // A listening socket that can be closed and reopened on the same address.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/probe.h"
 #include "runtime/tcp.h"
 
 namespace quorate {
@@ -113,10 +114,11 @@ void TcpNetwork::maintain_connection(Peer& peer) {
     if (peer.link.is_connected()) continue;
     if (is_fallback && loop_.get_time() < peer.disconnect_time + kFallbackConnectDelay) continue;
     const SocketAddress address = *peer.address;
-    Result<FramedStream> stream = connect_to_node(loop_, credentials_, peer.id, address);
+    Result<NodeConnection> connection =
+        connect_to_node(loop_, credentials_, peer.id, peer.name, address);
     if (peer.address != address) continue;
-    const Result<void> result = stream.and_then(
-        [&](FramedStream& connected) { return serve_peer(peer, std::move(connected)); });
+    const Result<void> result = connection.and_then(
+        [&](NodeConnection& connected) { return serve_peer(peer, std::move(connected)); });
     if (result) {
       logged_cause.clear();
       delay = {};
@@ -130,18 +132,43 @@ void TcpNetwork::maintain_connection(Peer& peer) {
 }
 
 Result<void> TcpNetwork::handle_accepted_stream(FramedStream stream) {
-  const Result<NodeId> initiator = authenticate_initiator(credentials_, stream);
+  Result<NodeConnection> connection = accept_node(
+      credentials_, std::move(stream), std::bind_front(&TcpNetwork::is_certificate_of, this));
   --handshake_count_;
-  const NodeId sender = TRY(initiator);
+  if (!connection) return Failure(connection.error());
+  const NodeId sender = connection->peer;
   if (sender == kControlClientId) {
-    const std::string_view request = TRY(stream.read_frame(kMaxControlBytes, kControlTimeout));
-    return stream.write_frame(control_handler_(request));
+    const std::string_view request =
+        TRY(connection->stream.read_frame(kMaxControlBytes, kControlTimeout));
+    return connection->stream.write_frame(control_handler_(request));
   }
   if (sender == credentials_.local_id) {
     return make_error(ErrorCode::kConfigFileError, "peer has the local node's id {}",
                       static_cast<int>(sender));
   }
-  return serve_peer(get_or_add_peer(sender), std::move(stream));
+  return serve_peer(get_or_add_peer(sender), std::move(*connection));
+}
+
+// A node that is newer than the local cluster file may have any name that no listed node has.
+bool TcpNetwork::is_certificate_of(NodeId node, const std::string& common_name) const {
+  const auto is_consistent_with = [&](NodeId id, std::string_view name) {
+    return (id == node) == (name == common_name);
+  };
+  return is_consistent_with(kControlClientId, kControlClientName) &&
+         is_consistent_with(credentials_.local_id, credentials_.local_name) &&
+         std::ranges::all_of(peers_, [&](const auto& entry) {
+           return !entry.second->address || is_consistent_with(entry.first, entry.second->name);
+         });
+}
+
+void TcpNetwork::compare_tzdata_versions(const Peer& peer, const std::string& peer_version) const {
+  const std::string& local_version = credentials_.tzdata_version;
+  if (local_version.empty() || peer_version.empty() || local_version == peer_version) return;
+  PROBE("network.tzdata_mismatch");
+  spdlog::error(
+      "{} has tzdata {}, but this writer has {}: an index on an expression with a time "
+      "zone can get inconsistent entries; see upgrading.md",
+      peer.name, peer_version, local_version);
 }
 
 Result<std::string> TcpNetwork::exchange_greetings(FramedStream& stream) {
@@ -157,7 +184,8 @@ Result<void> TcpNetwork::check_admission(const Peer& peer, std::string_view gree
 // If both nodes connect at once, the one with the lower id chooses a connection, and confirms it
 // with an empty frame. The other connection then ends without a report of a disconnect, which would
 // cast suspicion on a healthy writer.
-Result<void> TcpNetwork::serve_peer(Peer& peer, FramedStream stream) {
+Result<void> TcpNetwork::serve_peer(Peer& peer, NodeConnection connection) {
+  FramedStream& stream = connection.stream;
   const std::string greeting = TRY(exchange_greetings(stream));
   TRY(check_admission(peer, greeting));
   const bool is_confirmed = credentials_.local_id < peer.id
@@ -166,7 +194,8 @@ Result<void> TcpNetwork::serve_peer(Peer& peer, FramedStream stream) {
   if (!is_confirmed) return {};
   // disconnect_peer has no effect on a connection that is waiting for its confirmation.
   TRY(check_admission(peer, greeting));
-  spdlog::info("connected to {}", peer.name);
+  spdlog::info("connected to {} with protocol version {}", peer.name, connection.protocol_version);
+  compare_tzdata_versions(peer, connection.peer_tzdata_version);
   const Error cause = peer.link.serve(std::move(stream), fibers_, *receiver_);
   spdlog::info("disconnected from {}: {}", peer.name, cause->message);
   peer.disconnect_time = loop_.get_time();
@@ -183,7 +212,8 @@ void TcpNetwork::tick() {
 
 Result<std::string> send_control_request(EpollEventLoop& loop, const Credentials& credentials,
                                          const NodeAddress& node, std::string_view request) {
-  FramedStream stream = TRY(connect_to_node(loop, credentials, node.id, node.address));
+  FramedStream stream =
+      TRY(connect_to_node(loop, credentials, node.id, node.name, node.address)).stream;
   TRY(stream.write_frame(request));
   return std::string(TRY(stream.read_frame(kMaxControlBytes, kControlTimeout)));
 }

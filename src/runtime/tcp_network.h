@@ -75,7 +75,9 @@ class TcpNetwork final : public Network {
   Result<void> handle_accepted_stream(FramedStream stream);
   Result<std::string> exchange_greetings(FramedStream& stream);
   Result<void> check_admission(const Peer& peer, std::string_view greeting);
-  Result<void> serve_peer(Peer& peer, FramedStream stream);
+  [[nodiscard]] bool is_certificate_of(NodeId node, const std::string& common_name) const;
+  void compare_tzdata_versions(const Peer& peer, const std::string& peer_version) const;
+  Result<void> serve_peer(Peer& peer, NodeConnection connection);
   void tick();
 
   EpollEventLoop& loop_;

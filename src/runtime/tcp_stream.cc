@@ -1,6 +1,9 @@
 #include "runtime/tcp_stream.h"
 
+#include <netdb.h>
 #include <sys/socket.h>
+
+#include <array>
 
 #include "base/check.h"
 #include "runtime/fiber.h"
@@ -95,12 +98,26 @@ class TcpStream final : public Stream, private SocketObserver {
       if (!step.is_complete) return Failure(step.is_complete.error());
       TRY(Result<void>(written));
       if (*step.is_complete) {
+        if (!is_client_) tls_channel_ = TRY(session->get_channel());
         assignment_.socket->enable_tls(session, step.unconsumed_input);
         // An end of input that has been taken must follow the data that has now been decrypted.
         has_input_ |= std::exchange(input_end_, std::nullopt).has_value();
         return {};
       }
     }
+  }
+
+  [[nodiscard]] std::optional<TlsChannel> get_tls_channel() const override { return tls_channel_; }
+
+  [[nodiscard]] std::string get_peer_host() const override {
+    sockaddr_storage storage{};
+    auto* const address = reinterpret_cast<sockaddr*>(&storage);
+    socklen_t size = sizeof storage;
+    std::array<char, NI_MAXHOST> host{};
+    const bool is_known =
+        !is_closed() && getpeername(assignment_.socket->get_descriptor(), address, &size) == 0 &&
+        getnameinfo(address, size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST) == 0;
+    return is_known ? host.data() : Stream::get_peer_host();
   }
 
  private:
@@ -190,6 +207,7 @@ class TcpStream final : public Stream, private SocketObserver {
   std::string_view unread_input_;
   std::optional<Error> input_end_;
   const TlsContext tls_context_;
+  std::optional<TlsChannel> tls_channel_;
 };
 
 }  // namespace

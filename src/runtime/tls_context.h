@@ -1,7 +1,10 @@
 #pragma once
 
+#include <openssl/types.h>
+
 #include <filesystem>
 #include <memory>
+#include <string>
 
 #include "base/result.h"
 
@@ -29,5 +32,12 @@ enum class TlsPeerVerification {
 };
 
 Result<TlsContext> load_tls_context(const TlsFiles& files, TlsPeerVerification verification);
+
+// Makes all holders of context use replacement for new sessions. Open sessions are unaffected.
+void replace_tls_context(const TlsContext& context, const TlsContext& replacement);
+
+// Returns the subject's common name, or an empty string if certificate is null or has none.
+[[nodiscard]] std::string get_common_name(const X509* certificate);
+[[nodiscard]] std::string get_common_name(const TlsContext& context);
 
 }  // namespace quorate

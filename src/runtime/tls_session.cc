@@ -83,6 +83,17 @@ Result<void> TlsSession::encrypt(std::string_view plaintext, std::string& wire_o
   return make_error(ErrorCode::kConnectionFailure, "TLS: the peer started another handshake");
 }
 
+Result<TlsChannel> TlsSession::get_channel() const {
+  constexpr std::string_view kLabel = "EXPORTER-Channel-Binding";
+  std::array<unsigned char, 32> binding{};
+  if (SSL_export_keying_material(ssl_, binding.data(), binding.size(), kLabel.data(), kLabel.size(),
+                                 nullptr, 0, 0) != 1) {
+    return make_error(ErrorCode::kConnectionFailure, "TLS: cannot export the channel binding");
+  }
+  return TlsChannel{.peer_name = get_common_name(SSL_get0_peer_certificate(ssl_)),
+                    .binding = {binding.begin(), binding.end()}};
+}
+
 void TlsSession::begin_call(std::string_view wire_input, std::string& wire_output) {
   wire_input_ = wire_input;
   wire_output_ = &wire_output;

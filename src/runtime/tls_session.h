@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "runtime/stream.h"
 #include "runtime/tls_context.h"
 
 namespace quorate {
@@ -30,6 +31,9 @@ class TlsSession {
                        std::string& wire_output);
 
   Result<void> encrypt(std::string_view plaintext, std::string& wire_output);
+
+  // Fails unless the handshake is complete.
+  [[nodiscard]] Result<TlsChannel> get_channel() const;
 
  private:
   static BIO* create_bio(TlsSession* session);

@@ -11,6 +11,7 @@
 #include "types/datetime/calendar.h"
 #include "types/datetime/datetime_format.h"
 #include "types/text.h"
+#include "types/tzdata.h"
 
 namespace quorate {
 namespace {
@@ -120,7 +121,7 @@ absl::flat_hash_map<std::string, Meaning> index_abbreviations(
 // Maps lower-case zone names to their spelling. Only these names reach the file system.
 absl::flat_hash_map<std::string, std::string> read_zone_names() {
   absl::flat_hash_map<std::string, std::string> names;
-  std::ifstream database("/usr/share/zoneinfo/tzdata.zi");
+  std::ifstream database(kTzdataPath);
   for (std::string line; std::getline(database, line);) {
     // A zone is "Z name ...", and a link "L target name".
     if (!line.starts_with("Z ") && !line.starts_with("L ")) continue;

@@ -85,12 +85,13 @@ TEST_F(ReleasedEncodingTest, WalRecords) {
                                             .entry = {.header = header, .attempts = "attempts"}});
   expect_encoding<WalRecord>(
       "Membership",
-      Membership{.version = 7,
-                 .segment_count = 4,
-                 .members = {{.info = {.id = NodeId{3}, .name = "w", .zone = 2, .slot = 3}},
-                             {.info = {.id = NodeId{16}, .name = "s"}, .is_draining = true}},
-                 .groups = {{.replicas = {{{.node = NodeId{16}, .version = 5}}},
-                             .transition = ReplicaMove{.replica_index = 2, .learner = NodeId{22}}}}});
+      Membership{
+          .version = 7,
+          .segment_count = 4,
+          .members = {{.info = {.id = NodeId{3}, .name = "w", .zone = 2, .slot = 3}},
+                      {.info = {.id = NodeId{16}, .name = "s"}, .is_draining = true}},
+          .groups = {{.replicas = {{{.node = NodeId{16}, .version = 5}}},
+                      .transition = ReplicaMove{.replica_index = 2, .learner = NodeId{22}}}}});
 }
 
 TEST_F(ReleasedEncodingTest, PageStoreRecords) {

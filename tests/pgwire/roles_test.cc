@@ -197,5 +197,17 @@ TEST_F(RolesTest, ARoleStoresOnlyItsOwnSettings) {
   EXPECT_THAT(superuser_.run_query(sql), HasSubstr("C(SELECT 0)"));
 }
 
+TEST_F(RolesTest, DroppingARoleEndsItsSessionsOnly) {
+  run_as_superuser("GRANT SELECT ON parcels TO clerk; CREATE USER other PASSWORD 'other'");
+  TestClient other = server_.open_socket();
+  other.log_in(get_parameters("other"), "other");
+  EXPECT_THAT(clerk_.run_query("BEGIN; TABLE parcels"), EndsWith("Z(T)"));
+  run_as_superuser("DROP ROLE clerk; CREATE USER clerk");
+  server_.loop.advance(std::chrono::seconds(2));
+  EXPECT_EQ(clerk_.exchange(""), "E(FATAL 57P01)");
+  EXPECT_THAT(other.run_query("SELECT 1"), EndsWith("C(SELECT 1) Z(I)"));
+  run_as_superuser("SELECT 1");
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

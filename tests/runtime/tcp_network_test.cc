@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "runtime/certificates.h"
+#include "runtime/tcp.h"
 #include "tests/runtime/real_loop.h"
 #include "tests/runtime/recording_receiver.h"
 #include "tests/support/port_range.h"
@@ -68,8 +69,9 @@ class TcpNetworkTest : public testing::Test {
     std::optional<Result<std::string>> reply;
     FiberGroup fibers(first_->loop, std::size_t{1} << 20U);
     fibers.spawn([&] {
-      reply = send_control_request(first_->loop, credentials,
-                                   {.id = expected_id, .address = nodes_[1].address}, "status");
+      reply = send_control_request(
+          first_->loop, credentials,
+          {.id = expected_id, .name = nodes_[1].name, .address = nodes_[1].address}, "status");
     });
     CHECK(run_nodes_until([&] { return reply.has_value(); }));
     return *reply;
@@ -234,24 +236,117 @@ TEST_F(TcpNetworkTest, HandshakeChecksSecretFingerprintAndIdentity) {
   EXPECT_THAT(call_second_node(other_topology).error()->message, HasSubstr("cluster file"));
 }
 
-TEST_F(TcpNetworkTest, TlsRequiresCertificateFromTheSameAuthority) {
-  const TemporaryDirectory directory;
-  const auto create_tls_credentials = [&](NodeId id, const std::string& authority) {
-    const std::filesystem::path path = directory.get_path() / authority;
-    CHECK(is_existing_path(path) || create_certificates(path, {{.name = "node"}}));
+TEST_F(TcpNetworkTest, NegotiatesTheProtocolVersion) {
+  Credentials next_release = create_credentials(kControlClientId);
+  ++next_release.protocol_versions.newest;
+  EXPECT_TRUE(is_success(call_second_node(next_release)));
+  next_release.protocol_versions.oldest = next_release.protocol_versions.newest;
+  EXPECT_THAT(call_second_node(next_release).error()->message, HasSubstr("expected at least"));
+
+  Credentials first_release = create_credentials(kSecond);
+  first_release.protocol_versions = {.oldest = 1, .newest = 1};
+  second_.emplace(first_release, nodes_, nodes_[1].address);
+  EXPECT_THAT(call_second_node(create_credentials(kControlClientId)).error()->message,
+              HasSubstr("node id 2 has protocol version 1"));
+}
+
+TEST_F(TcpNetworkTest, BothSidesReportDifferentTzdata) {
+  for (const std::string version : {"2025a", "", "2025b"}) {
+    const std::uint64_t old_count = Probe::get_counts()["network.tzdata_mismatch"];
+    Credentials credentials = create_credentials(kFirst);
+    credentials.tzdata_version = "2025a";
+    first_.emplace(credentials, nodes_, nodes_[0].address);
+    credentials.local_id = kSecond;
+    credentials.tzdata_version = version;
+    second_.emplace(credentials, nodes_, nodes_[1].address);
+    wait_for_connection();
+    EXPECT_EQ(Probe::get_counts()["network.tzdata_mismatch"] - old_count,
+              version == "2025b" ? 2 : 0);
+  }
+}
+
+class TlsNetworkTest : public TcpNetworkTest {
+ protected:
+  TlsNetworkTest() {
+    first_.emplace(load_credentials(kFirst, "first"), nodes_, nodes_[0].address);
+    second_.emplace(load_credentials(kSecond, "second"), nodes_, nodes_[1].address);
+  }
+
+  Credentials load_credentials(NodeId id, const std::string& name,
+                               const std::string& authority = "cluster") {
+    const std::filesystem::path path = directory_.get_path() / authority;
+    CHECK(is_existing_path(path) || create_certificates(path, {}));
+    CHECK(issue_certificates(path, {{.name = name}}));
+    TlsFiles files = get_tls_files(path, name);
+    files.ca_certificate = directory_.get_path() / "cluster" / "ca.crt";
     Credentials credentials = create_credentials(id);
-    TlsFiles files = get_tls_files(path, "node");
-    files.ca_certificate = directory.get_path() / "cluster" / "ca.crt";
+    credentials.local_name = name;
     credentials.tls = load_tls_context(files, TlsPeerVerification::kRequired).value();
     return credentials;
-  };
-  first_.emplace(create_tls_credentials(kFirst, "cluster"), nodes_, nodes_[0].address);
-  second_.emplace(create_tls_credentials(kSecond, "cluster"), nodes_, nodes_[1].address);
-  wait_for_connection();
+  }
 
-  EXPECT_TRUE(is_success(call_second_node(create_tls_credentials(kControlClientId, "cluster"))));
-  EXPECT_FALSE(call_second_node(create_tls_credentials(kControlClientId, "other")));
+  // Returns the SQLSTATE of a handshake with the second node.
+  std::string run_handshake(const Credentials& credentials, const SocketAddress& address) {
+    std::string sqlstate;
+    FiberGroup fibers(first_->loop, std::size_t{1} << 20U);
+    fibers.spawn([&] {
+      sqlstate = get_result_sqlstate(
+          connect_to_node(first_->loop, credentials, kSecond, "second", address));
+    });
+    CHECK(run_nodes_until([&] { return !sqlstate.empty(); }));
+    return sqlstate;
+  }
+
+  bool is_accepted(NodeId id, const std::string& name) {
+    return run_handshake(load_credentials(id, name), nodes_[1].address) == "00000";
+  }
+
+  TemporaryDirectory directory_;
+};
+
+TEST_F(TlsNetworkTest, RequiresCertificateFromTheSameAuthority) {
+  wait_for_connection();
+  EXPECT_TRUE(is_success(call_second_node(load_credentials(kControlClientId, "admin"))));
+  EXPECT_FALSE(call_second_node(load_credentials(kControlClientId, "admin", "other")));
   EXPECT_FALSE(call_second_node(create_credentials(kControlClientId)));
+}
+
+TEST_F(TlsNetworkTest, CertificateMustNameTheNodeThatPresentsIt) {
+  constexpr NodeId kUnlisted{3};
+  EXPECT_TRUE(is_accepted(kFirst, "first"));
+  EXPECT_TRUE(is_accepted(kUnlisted, "third"));
+  EXPECT_FALSE(is_accepted(kFirst, "third"));
+  EXPECT_FALSE(is_accepted(kControlClientId, "first"));
+  for (const char* name : {"first", "second", "admin"}) {
+    EXPECT_FALSE(is_accepted(kUnlisted, name)) << name;
+  }
+  second_.emplace(load_credentials(kSecond, "third"), nodes_, nodes_[1].address);
+  EXPECT_FALSE(is_accepted(kFirst, "first"));
+}
+
+TEST_F(TlsNetworkTest, HandshakeFailsThroughAProxyThatTerminatesTls) {
+  const Credentials admin = load_credentials(kControlClientId, "admin");
+  std::unique_ptr<Stream> downstream;
+  std::unique_ptr<Stream> upstream;
+  const auto forward_bytes = [](Stream& source, Stream& destination) {
+    std::array<char, 1024> buffer{};
+    while (const Result<std::size_t> size = source.read(buffer, std::nullopt)) {
+      if (!destination.write({buffer.data(), *size})) return;
+    }
+  };
+  FiberGroup fibers(first_->loop, std::size_t{1} << 20U);
+  const auto proxy = create_tcp_listener(first_->loop, ports_.get_address(3),
+                                         load_credentials(kSecond, "second").tls);
+  ASSERT_TRUE(proxy->open([&](std::unique_ptr<Stream> stream) {
+    downstream = std::move(stream);
+    fibers.spawn([&] {
+      upstream = connect_tcp(first_->loop, nodes_[1].address, admin.tls, 60s).value();
+      CHECK(upstream->start_tls(60s) && downstream->start_tls(60s));
+      fibers.spawn([&] { forward_bytes(*upstream, *downstream); });
+      forward_bytes(*downstream, *upstream);
+    });
+  }));
+  EXPECT_EQ(run_handshake(admin, ports_.get_address(3)), "28000");
 }
 
 }  // namespace

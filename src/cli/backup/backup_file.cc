@@ -33,14 +33,11 @@ std::filesystem::path get_partial_path(std::filesystem::path path) {
 
 Result<BackupWriter> BackupWriter::create(const std::filesystem::path& path) {
   if (is_existing_path(path)) return make_file_error("create", path, EEXIST);
-  std::optional<FileDescriptor> file = TRY(try_lock_file(get_partial_path(path)));
-  if (!file) {
+  const std::optional<FileDescriptor> old_file = TRY(try_lock_file(get_partial_path(path)));
+  if (!old_file) {
     return make_error(ErrorCode::kObjectInUse, "another process is writing {}", path.native());
   }
-  BackupWriter writer(path, std::move(*file));
-  if (ftruncate(writer.file_.get_number(), 0) != 0) {
-    return make_file_error("truncate", writer.partial_path_);
-  }
+  BackupWriter writer(path, TRY(replace_with_locked_file(get_partial_path(path))));
   std::string header(kMagic);
   append_big_endian(kFormatVersion, header);
   TRY(writer.append_bytes(header));
