@@ -55,3 +55,27 @@ def test_proxy_leaves_a_failed_writer(fault, proxy_dsn, writers, run_cluster_com
         # These clients have no timeout, so only the proxy can end their wait for a paused writer.
         assert 0 < count_failing_connections(connections) < len(connections)
         assert count_failing_connections(open_connections()) == 0
+
+
+def count_missed_commits(proxy_dsn):
+    """Commits on each connection of a pool in turn, and reads the row on all of them."""
+    with ExitStack() as stack:
+        pool = [stack.enter_context(psycopg.connect(proxy_dsn, autocommit=True)) for _ in range(4)]
+        missed_count = 0
+        for connection in pool * 3:
+            key = connection.execute("INSERT INTO parcels DEFAULT VALUES RETURNING id").fetchone()
+            for reader in pool:
+                cursor = reader.execute("SELECT 1 FROM parcels WHERE id = %s", key)
+                missed_count += cursor.fetchone() is None
+        return missed_count
+
+
+def test_pool_reads_its_own_writes_despite_cache_lag(proxy_dsn, run_client, run_cluster_command):
+    with ExitStack() as stack:
+        stack.callback(run_client, "psql", "-Xc", "ALTER DATABASE quorate RESET ALL")
+        stack.callback(run_cluster_command, "fault", "heal")
+        run_cluster_command("fault", "delay", "writers", "--peers", "writers", "--ms", "100")
+        assert count_missed_commits(proxy_dsn) > 0
+        setup_script = SOURCE_DIRECTORY / "examples/haproxy/setup.sql"
+        run_client("psql", "-X", "--set=ON_ERROR_STOP=1", "--file", setup_script)
+        assert count_missed_commits(proxy_dsn) == 0

@@ -99,5 +99,16 @@ TEST_F(BackupFileTest, UnfinishedBackupExcludesOtherWritersAndLeavesNoFile) {
   EXPECT_TRUE(std::filesystem::is_empty(directory_.get_path()));
 }
 
+TEST_F(BackupFileTest, InheritsNothingFromAnExistingPartialFile) {
+  using std::filesystem::perms;
+  const std::filesystem::path path = directory_.get_path() / "second";
+  const std::filesystem::path partial_path = directory_.get_path() / "second.partial";
+  std::filesystem::create_hard_link(path_, partial_path);
+  std::filesystem::permissions(partial_path, perms::all);
+  ASSERT_TRUE(is_success(BackupWriter::create(path).value().finish()));
+  EXPECT_EQ(std::filesystem::status(path).permissions(), perms::owner_read | perms::owner_write);
+  EXPECT_EQ(read_whole_file(path_).value(), contents_);
+}
+
 }  // namespace
 }  // namespace quorate
