@@ -10,6 +10,7 @@
 #include <numeric>
 
 #include "base/codec.h"
+#include "node/certificate_reloader.h"
 #include "node/cluster_file.h"
 #include "node/generation_registry.h"
 #include "node/metrics_server.h"
@@ -27,6 +28,8 @@ void configure_process(const std::string& name) {
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %n: %v", spdlog::pattern_time_type::utc);
   spdlog::cfg::load_env_levels();
   std::signal(SIGPIPE, SIG_IGN);
+  // This applies until CertificateReloader blocks the signal, after which Linux queues it.
+  std::signal(SIGHUP, SIG_IGN);
   // A write beyond RLIMIT_FSIZE then fails like any other write.
   std::signal(SIGXFSZ, SIG_IGN);
   if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
@@ -46,10 +49,12 @@ std::vector<NodeAddress> get_node_addresses(const std::vector<NodeConfig>& nodes
 
 class NodeProcess {
  public:
-  NodeProcess(NodeOptions options, ClusterConfig config, NodeConfig node, Credentials credentials)
+  NodeProcess(NodeOptions options, ClusterConfig config, NodeConfig node, Credentials credentials,
+              TlsContext client_tls)
       : options_(std::move(options)),
         config_(std::move(config)),
         node_(std::move(node)),
+        certificates_(loop_, config_, node_.name, credentials.tls, std::move(client_tls)),
         network_(loop_, std::move(credentials), get_node_addresses(config_.nodes)),
         generations_(node_, [this](NodeId peer) {
           network_.disconnect_peer(peer, "one side was removed or declared dead");
@@ -87,6 +92,7 @@ class NodeProcess {
         .node = node_,
         .loop = loop_,
         .network = faults_ ? faults_->get_network() : network_,
+        .client_tls = certificates_.get_client_context(),
         .data_directory = data_directory_ ? &*data_directory_ : nullptr,
         .disk_fault_injector = faults_ ? &faults_->get_disk_injector() : nullptr};
     return node_.role == NodeRole::kWriter ? create_writer_service(environment)
@@ -155,6 +161,7 @@ class NodeProcess {
   const NodeConfig node_;
   EpollEventLoop loop_;
   std::optional<DataDirectory> data_directory_;
+  CertificateReloader certificates_;
   TcpNetwork network_;
   GenerationRegistry generations_;
   std::optional<FaultController> faults_;
@@ -179,7 +186,9 @@ Result<void> run_node(NodeRole role, const NodeOptions& options) {
   }
   configure_process(node.name);
   Credentials credentials = TRY(load_credentials(config, node.id, node.name));
-  NodeProcess process(options, std::move(config), std::move(node), std::move(credentials));
+  TlsContext client_tls = TRY(load_tls_context(config, node.name, TlsPeerVerification::kNone));
+  NodeProcess process(options, std::move(config), std::move(node), std::move(credentials),
+                      std::move(client_tls));
   TRY(process.start());
   process.run_until_shutdown();
   // Everything acknowledged is durable already, and joining a thread on a hung disk would block.

@@ -34,6 +34,8 @@ struct NodeEnvironment {
   const NodeConfig& node;
   EpollEventLoop& loop;
   Network& network;
+  // For SQL clients.
+  TlsContext client_tls;
   // Null without options.data_directory.
   DataDirectory* data_directory;
   // Null without options.enables_faults.

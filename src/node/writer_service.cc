@@ -29,19 +29,20 @@ pgwire::ServerOptions get_server_options(const ClusterConfig& config,
   return {.user = config.sql_user,
           .password = config.sql_password,
           .database_name = config.sql_database,
+          .cluster_secret = config.secret,
           .requires_tls = !config.allows_plaintext && !is_loopback(address.host)};
 }
 
 class WriterService final : public NodeService {
  public:
-  WriterService(const NodeEnvironment& environment, const SocketAddress& address, TlsContext tls)
+  WriterService(const NodeEnvironment& environment, const SocketAddress& address)
       : engine_(get_topology(environment.config), static_cast<Slot>(environment.node.id),
                 get_engine_options(environment), environment.loop, environment.network),
         temporary_storage_(
             create_disk_temporary_storage(environment.loop, get_temporary_directory())),
         database_(environment.loop, engine_, temporary_storage_.get()),
-        listener_(
-            create_tcp_listener(environment.loop, address, std::move(tls), PeerKind::kClient)),
+        listener_(create_tcp_listener(environment.loop, address, environment.client_tls,
+                                      PeerKind::kClient)),
         server_(environment.loop, *listener_, engine_, database_,
                 get_server_options(environment.config, address)) {}
 
@@ -91,9 +92,7 @@ Result<std::unique_ptr<NodeService>> create_writer_service(const NodeEnvironment
   const SocketAddress address =
       environment.options.sql_listen_address.value_or(*environment.node.sql_address);
   TRY(check_transport_security(environment.config, address));
-  TlsContext tls =
-      TRY(load_tls_context(environment.config, environment.node.name, TlsPeerVerification::kNone));
-  return std::make_unique<WriterService>(environment, address, std::move(tls));
+  return std::make_unique<WriterService>(environment, address);
 }
 
 }  // namespace quorate
