@@ -73,11 +73,15 @@ class DiskFaultInjector::FaultyStore final : public KeyValueStore {
   FaultyStore(DiskFaultInjector& injector, std::unique_ptr<KeyValueStore> store)
       : injector_(injector), store_(std::move(store)) {}
 
-  void open(MergeFunction merge, bool discards_contents, Completion<void> completion) override {
-    injector_.submit(/*needs_space=*/true, std::move(completion),
-                     [this, merge = std::move(merge), discards_contents](auto finish) {
-                       store_->open(merge, discards_contents, std::move(finish));
-                     });
+  void open(MergeFunction merge, Completion<std::vector<KeyInterval>> completion) override {
+    injector_.submit(
+        /*needs_space=*/true, std::move(completion),
+        [this, merge = std::move(merge)](auto finish) { store_->open(merge, std::move(finish)); });
+  }
+
+  void clear_quarantine(Completion<void> completion) override {
+    injector_.submit(/*needs_space=*/false, std::move(completion),
+                     [this](auto finish) { store_->clear_quarantine(std::move(finish)); });
   }
 
   void write(absl::AnyInvocable<void(Batch&)> fill, Completion<void> completion) override {
@@ -87,19 +91,18 @@ class DiskFaultInjector::FaultyStore final : public KeyValueStore {
                      });
   }
 
-  void read(std::string key, Completion<std::string> completion) override {
-    injector_.submit(
-        /*needs_space=*/false, std::move(completion),
-        [this, key = std::move(key)](auto finish) { store_->read(key, std::move(finish)); });
+  void erase_range(std::string begin, std::string end, Completion<void> completion) override {
+    injector_.submit(/*needs_space=*/true, std::move(completion),
+                     [this, begin = std::move(begin), end = std::move(end)](auto finish) {
+                       store_->erase_range(begin, end, std::move(finish));
+                     });
   }
 
-  void scan(std::string begin, std::string end, std::size_t byte_limit,
-            Completion<std::vector<KeyValue>> completion) override {
-    injector_.submit(
-        /*needs_space=*/false, std::move(completion),
-        [this, begin = std::move(begin), end = std::move(end), byte_limit](auto finish) {
-          store_->scan(begin, end, byte_limit, std::move(finish));
-        });
+  void read(Query query, Completion<void> completion) override {
+    injector_.submit(/*needs_space=*/false, std::move(completion),
+                     [this, query = std::move(query)](auto finish) mutable {
+                       store_->read(std::move(query), std::move(finish));
+                     });
   }
 
  private:

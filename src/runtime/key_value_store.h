@@ -15,13 +15,25 @@ struct KeyValue {
   std::string value;
 };
 
-// An ordered, checksummed, persistent map whose values are combined by a merge function. Reads
-// fail with kDataCorrupted instead of returning damaged data or omitting a key.
+// The keys with first <= key <= last.
+struct KeyInterval {
+  std::string first;
+  std::string last;
+
+  bool operator==(const KeyInterval&) const = default;
+};
+
+// An ordered, checksummed, persistent map whose values are combined by a merge function. An
+// operation that meets damaged or unreadable data fails with kDataCorrupted.
 class KeyValueStore {
  public:
+  static constexpr std::size_t kMaxKeySize = 15;
+
   // Combines values of one key, oldest first, into one. It must be associative and thread-safe:
-  // the store calls it on any consecutive run of values, at any time, on any thread.
-  using MergeFunction = std::function<std::string(std::span<const std::string_view> values)>;
+  // the store calls it on any consecutive run of values, at any time, on any thread. Values that
+  // are salvaged from a damaged file, even those of put, are merged in again as the newest.
+  using MergeFunction =
+      std::function<std::string(std::string_view key, std::span<const std::string_view> values)>;
 
   class Batch {
    public:
@@ -31,29 +43,44 @@ class KeyValueStore {
     // Equivalent to merge, but reads the key and stores the merged value, so that later reads need
     // none of its older values.
     virtual void merge_eagerly(std::string_view key, std::string_view value) = 0;
-    // Erases the keys with begin <= key < end that earlier batches wrote.
-    virtual void erase_range(std::string_view begin, std::string_view end) = 0;
   };
+
+  // Each call sees at least the batches that an earlier call saw.
+  class Reader {
+   public:
+    virtual ~Reader() = default;
+    // Returns the merged value, or an empty string for an absent key.
+    virtual Result<std::string> read(const std::string& key) = 0;
+    // Returns the first entries with begin <= key < end, stopping once they exceed byte_limit.
+    virtual Result<std::vector<KeyValue>> scan(const std::string& begin, const std::string& end,
+                                               std::size_t byte_limit) = 0;
+  };
+
+  using Query = absl::AnyInvocable<Result<void>(Reader&)>;
+
+  static KeyInterval get_all_keys() { return {.last = std::string(kMaxKeySize, '\xff')}; }
 
   virtual ~KeyValueStore() = default;
 
-  // Opens or creates the store. Precedes every other call, and may be repeated after a failure.
-  // With discards_contents, first deletes everything, even if the store is open or corrupt.
-  virtual void open(MergeFunction merge, bool discards_contents, Completion<void> completion) = 0;
+  // Opens or creates the store. Precedes every other call, and may be repeated. It quarantines the
+  // files in which it or an earlier operation has met damage, and keeps their readable values in
+  // the store. Returns the keys that may have lost values since the last clear_quarantine.
+  virtual void open(MergeFunction merge, Completion<std::vector<KeyInterval>> completion) = 0;
+
+  // Deletes the quarantined files, and the record of the lost keys.
+  virtual void clear_quarantine(Completion<void> completion) = 0;
 
   // Calls fill on a background thread, then applies the batch atomically and durably. fill adds
-  // keys in strictly ascending order. Writes execute one at a time, in call order. After a failure
-  // the batch may or may not have been applied, and later writes can succeed.
+  // keys in strictly ascending order. After a failure the batch may or may not have been applied,
+  // and later writes can succeed. All calls except read execute one at a time, in call order.
   virtual void write(absl::AnyInvocable<void(Batch&)> fill, Completion<void> completion) = 0;
 
-  // Returns the merged value, or an empty string for an absent key. Reads and scans run
-  // concurrently and see at least the writes that completed before the call.
-  virtual void read(std::string key, Completion<std::string> completion) = 0;
+  // Erases the keys with begin <= key < end. After a failure, any of their values may remain.
+  virtual void erase_range(std::string begin, std::string end, Completion<void> completion) = 0;
 
-  // Returns the first entries with begin <= key < end, stopping once they exceed byte_limit. An
-  // empty result means that the range is empty.
-  virtual void scan(std::string begin, std::string end, std::size_t byte_limit,
-                    Completion<std::vector<KeyValue>> completion) = 0;
+  // Calls query on a background thread. Queries run concurrently, and see at least the writes that
+  // completed before the call.
+  virtual void read(Query query, Completion<void> completion) = 0;
 };
 
 }  // namespace quorate

@@ -1,6 +1,7 @@
 #include "runtime/rocksdb_options.h"
 
 #include <absl/container/inlined_vector.h>
+#include <absl/strings/match.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/env.h>
 #include <rocksdb/filter_policy.h>
@@ -9,8 +10,10 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdio>
+#include <system_error>
 
 namespace quorate {
 namespace {
@@ -24,24 +27,24 @@ class MergeAdapter final : public rocksdb::MergeOperator {
   [[nodiscard]] const char* Name() const override { return "quorate.merge"; }
 
   bool FullMergeV2(const MergeOperationInput& input, MergeOperationOutput* output) const override {
-    output->new_value = merge_values(input.existing_value, input.operand_list);
+    output->new_value = merge_values(input.key, input.existing_value, input.operand_list);
     return true;
   }
 
-  bool PartialMergeMulti(const rocksdb::Slice& /*key*/, const std::deque<rocksdb::Slice>& operands,
+  bool PartialMergeMulti(const rocksdb::Slice& key, const std::deque<rocksdb::Slice>& operands,
                          std::string* new_value, rocksdb::Logger* /*logger*/) const override {
-    *new_value = merge_values(nullptr, operands);
+    *new_value = merge_values(key, nullptr, operands);
     return true;
   }
 
  private:
-  std::string merge_values(const rocksdb::Slice* base_value, const auto& operands) const {
+  std::string merge_values(const rocksdb::Slice& key, const rocksdb::Slice* base_value, const auto& operands) const {
     absl::InlinedVector<std::string_view, 16> values;
     if (base_value != nullptr) values.push_back(base_value->ToStringView());
     for (const rocksdb::Slice& operand : operands) {
       values.push_back(operand.ToStringView());
     }
-    return merge_({values.data(), values.size()});
+    return merge_(key.ToStringView(), {values.data(), values.size()});
   }
 
   KeyValueStore::MergeFunction merge_;
@@ -74,6 +77,15 @@ rocksdb::BlockBasedTableOptions create_table_options(std::size_t cache_bytes) {
   return options;
 }
 
+// A status has the operation and errno only as text. File systems report an unreadable sector as
+// EIO, and a failed checksum of their own as EBADMSG or EUCLEAN.
+bool is_media_error(const std::string& message) {
+  return absl::StrContains(message, "read") &&
+         std::ranges::any_of(std::array{EIO, EBADMSG, EUCLEAN}, [&](int error_number) {
+           return absl::StrContains(message, std::generic_category().message(error_number));
+         });
+}
+
 }  // namespace
 
 rocksdb::Options create_rocksdb_options(KeyValueStore::MergeFunction merge,
@@ -85,12 +97,12 @@ rocksdb::Options create_rocksdb_options(KeyValueStore::MergeFunction merge,
       rocksdb::NewBlockBasedTableFactory(create_table_options(cache_bytes)));
   options.compression = rocksdb::kLZ4Compression;
 
-  options.compaction_style = rocksdb::kCompactionStyleUniversal;
+  // Universal compaction can hide ingested keys before RocksDB 9.0, and needs room for a second
+  // copy of the data.
+  options.compaction_style = rocksdb::kCompactionStyleLevel;
+  options.level_compaction_dynamic_level_bytes = true;
   options.level0_file_num_compaction_trigger = 8;
-  options.compaction_options_universal.size_ratio = 20;
-  // The oldest run is rewritten one key range at a time, which needs no room for a second copy.
-  options.compaction_options_universal.incremental = true;
-  options.compaction_options_universal.max_size_amplification_percent = 50;
+  options.max_bytes_for_level_base = 128 * kMebibyte;
   options.max_compaction_bytes = 1024 * kMebibyte;
   options.target_file_size_base = 64 * kMebibyte;
   options.compaction_readahead_size = 2 * kMebibyte;
@@ -110,6 +122,27 @@ rocksdb::Options create_rocksdb_options(KeyValueStore::MergeFunction merge,
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   return options;
+}
+
+rocksdb::ReadOptions create_read_options(bool fills_cache) {
+  rocksdb::ReadOptions options;
+  options.fill_cache = fills_cache;
+  // Before RocksDB 8.7, an iterator that applies range tombstones can skip the rest of a level after
+  // a read error, with an OK status. The store writes none. Those of Quorate 0.1 cover only
+  // segments that have left the node, which are erased again.
+  options.ignore_range_deletions = true;
+  return options;
+}
+
+Result<void> convert_status(const rocksdb::Status& status) {
+  if (status.ok()) return {};
+  const std::string message = status.ToString();
+  ErrorCode code = ErrorCode::kIoError;
+  if (status.IsNoSpace()) code = ErrorCode::kDiskFull;
+  if (status.IsCorruption() || status.IsPathNotFound() || is_media_error(message)) {
+    code = ErrorCode::kDataCorrupted;
+  }
+  return make_error(code, "page store: {}", message);
 }
 
 }  // namespace quorate

@@ -11,4 +11,9 @@ namespace quorate {
 rocksdb::Options create_rocksdb_options(KeyValueStore::MergeFunction merge,
                                         std::size_t cache_bytes);
 
+rocksdb::ReadOptions create_read_options(bool fills_cache);
+
+// Damaged, missing and unreadable data is kDataCorrupted.
+Result<void> convert_status(const rocksdb::Status& status);
+
 }  // namespace quorate

@@ -1,8 +1,8 @@
 #include "runtime/rocksdb_store.h"
 
 #include <absl/functional/function_ref.h>
+#include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
-#include <rocksdb/experimental.h>
 #include <rocksdb/sst_file_writer.h>
 #include <unistd.h>
 
@@ -13,6 +13,8 @@
 
 #include "runtime/file.h"
 #include "runtime/rocksdb_options.h"
+#include "runtime/rocksdb_quarantine.h"
+#include "runtime/rocksdb_salvage.h"
 #include "runtime/worker_pool.h"
 
 namespace quorate {
@@ -21,14 +23,40 @@ namespace {
 constexpr std::size_t kReadThreadCount = 8;
 // Ingestion bypasses RocksDB's write stalls, so writes wait for compaction above this count.
 constexpr int kMaxLevelZeroFiles = 32;
+constexpr std::size_t kEraseStepBytes = std::size_t{4} << 20U;
 
-Result<void> convert_status(const rocksdb::Status& status) {
-  if (status.ok()) return {};
-  ErrorCode code = ErrorCode::kIoError;
-  if (status.IsNoSpace()) code = ErrorCode::kDiskFull;
-  if (status.IsCorruption() || status.IsPathNotFound()) code = ErrorCode::kDataCorrupted;
-  return make_error(code, "page store: {}", status.ToString());
-}
+class DatabaseReader final : public KeyValueStore::Reader {
+ public:
+  explicit DatabaseReader(rocksdb::DB& database) : database_(database) {}
+
+  Result<std::string> read(const std::string& key) override {
+    std::string value;
+    const rocksdb::Status status =
+        database_.Get(create_read_options(/*fills_cache=*/true), key, &value);
+    if (!status.IsNotFound()) TRY(convert_status(status));
+    return value;
+  }
+
+  Result<std::vector<KeyValue>> scan(const std::string& begin, const std::string& end,
+                                     std::size_t byte_limit) override {
+    const rocksdb::Slice upper_bound(end);
+    rocksdb::ReadOptions options = create_read_options(/*fills_cache=*/false);
+    options.iterate_upper_bound = &upper_bound;
+    const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator(options));
+    std::vector<KeyValue> entries;
+    std::size_t byte_count = 0;
+    for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
+      entries.push_back({iterator->key().ToString(), iterator->value().ToString()});
+      byte_count += iterator->key().size() + iterator->value().size();
+      if (byte_count > byte_limit) break;
+    }
+    TRY(convert_status(iterator->status()));
+    return entries;
+  }
+
+ private:
+  rocksdb::DB& database_;
+};
 
 // Writes a batch straight to a table file: the keys are sorted, so a memtable would only copy them.
 class TableFileBatch final : public KeyValueStore::Batch {
@@ -63,13 +91,11 @@ class TableFileBatch final : public KeyValueStore::Batch {
     }
   }
 
-  void erase_range(std::string_view begin, std::string_view end) override {
+  void erase(std::string_view key) {
     is_empty_ = false;
-    erased_ranges_.emplace_back(begin, end);
-    if (status_.ok()) status_ = writer_.DeleteRange(begin, end);
+    if (status_.ok()) status_ = writer_.Delete(key);
   }
 
-  [[nodiscard]] const auto& get_erased_ranges() const { return erased_ranges_; }
   [[nodiscard]] bool is_empty() const { return is_empty_; }
 
   Result<void> finish() { return convert_status(status_.ok() ? writer_.Finish() : status_); }
@@ -79,7 +105,6 @@ class TableFileBatch final : public KeyValueStore::Batch {
   rocksdb::SstFileWriter writer_;
   rocksdb::Status status_;
   bool is_empty_ = true;
-  std::vector<std::pair<std::string, std::string>> erased_ranges_;
 };
 
 class RocksDbStore final : public KeyValueStore {
@@ -88,72 +113,116 @@ class RocksDbStore final : public KeyValueStore {
       : directory_(std::move(directory)),
         batch_path_(directory_ / "batch.tmp"),
         cache_bytes_(cache_bytes),
+        quarantine_(directory_, options_),
         write_worker_(loop, 1, "store-write"),
         read_workers_(loop, kReadThreadCount, "store-read") {}
 
-  void open(MergeFunction merge, bool discards_contents, Completion<void> completion) override {
+  void open(MergeFunction merge, Completion<std::vector<KeyInterval>> completion) override {
     write_worker_.submit(
-        [this, merge = std::move(merge), discards_contents] {
+        [this, merge = std::move(merge)] {
           merge_ = merge;
           options_ = create_rocksdb_options(merge, cache_bytes_);
-          return reopen_database(discards_contents);
+          return execute_open();
         },
         std::move(completion));
   }
 
+  void clear_quarantine(Completion<void> completion) override {
+    write_worker_.submit([this] { return quarantine_.clear(); }, std::move(completion));
+  }
+
   void write(absl::AnyInvocable<void(Batch&)> fill, Completion<void> completion) override {
-    write_worker_.submit([this, fill = std::move(fill)]() mutable { return execute_write(fill); },
-                         std::move(completion));
+    write_worker_.submit(
+        [this, fill = std::move(fill)]() mutable {
+          return record_damage(execute_write([&](TableFileBatch& batch) { fill(batch); }));
+        },
+        std::move(completion));
   }
 
-  void read(std::string key, Completion<std::string> completion) override {
-    read_workers_.submit([this, key = std::move(key)] { return execute_read(key); },
-                         std::move(completion));
+  void erase_range(std::string begin, std::string end, Completion<void> completion) override {
+    write_worker_.submit([this, begin = std::move(begin), end = std::move(end)] {
+      return record_damage(execute_erase(begin, end));
+    }, std::move(completion));
   }
 
-  void scan(std::string begin, std::string end, std::size_t byte_limit,
-            Completion<std::vector<KeyValue>> completion) override {
-    read_workers_.submit([this, begin = std::move(begin), end = std::move(end),
-                          byte_limit] { return execute_scan(begin, end, byte_limit); },
-                         std::move(completion));
+  void read(Query query, Completion<void> completion) override {
+    read_workers_.submit(
+        [this, query = std::move(query)]() mutable -> Result<void> {
+          const std::shared_lock lock(database_mutex_);
+          DatabaseReader reader = TRY(create_reader());
+          return record_damage(query(reader));
+        },
+        std::move(completion));
   }
 
  private:
-  Result<void> reopen_database(bool discards_contents) {
+  Result<void> record_damage(Result<void> result) {
+    if (!result && result.error()->code == ErrorCode::kDataCorrupted) {
+      const std::scoped_lock lock(damage_mutex_);
+      damage_message_ = result.error()->message;
+    }
+    return result;
+  }
+
+  std::string take_damage_message() {
+    const std::scoped_lock lock(damage_mutex_);
+    return std::exchange(damage_message_, {});
+  }
+
+  Result<std::vector<KeyInterval>> execute_open() {
+    close_database();
+    if (const std::string message = take_damage_message(); !message.empty()) {
+      TRY(quarantine_.detach_damaged_tables(message));
+    }
+    for (bool has_rebuilt = false;;) {
+      const Result<void> opened = open_database().and_then([this] { return salvage_tables(); });
+      if (opened) return quarantine_.read_lost_keys();
+      if (opened.error()->code != ErrorCode::kDataCorrupted) return Failure(opened.error());
+      close_database();
+      if (TRY(quarantine_.detach_damaged_tables(opened.error()->message))) continue;
+      if (std::exchange(has_rebuilt, true)) return Failure(opened.error());
+      TRY(quarantine_.detach_all_tables(opened.error()->message));
+      last_sequence_ = 0;
+    }
+  }
+
+  void close_database() {
     const std::unique_lock lock(database_mutex_);
     database_ = nullptr;
     needs_reopen_ = true;
-    if (discards_contents) TRY(rename_to_discarded());
-    TRY(remove_discarded());
+  }
+
+  Result<void> open_database() {
+    close_database();
     TRY(ensure_directory(directory_));
-    rocksdb::DB* database = nullptr;
-    TRY(convert_status(rocksdb::DB::Open(options_, directory_, &database)));
-    database_.reset(database);
+    TRY(quarantine_.check_manifest_exists());
+    rocksdb::DB* opened = nullptr;
+    TRY(convert_status(rocksdb::DB::Open(options_, directory_, &opened)));
+    std::unique_ptr<rocksdb::DB> database(opened);
+    // The caller has been told that these batches are durable.
+    if (database->GetLatestSequenceNumber() < last_sequence_) {
+      return make_error(ErrorCode::kDataCorrupted, "page store: sequence number fell from {} to {}",
+                        last_sequence_, database->GetLatestSequenceNumber());
+    }
+    const std::unique_lock lock(database_mutex_);
+    database_ = std::move(database);
     needs_reopen_ = false;
     return {};
   }
 
-  [[nodiscard]] std::filesystem::path get_discarded_path() const {
-    return directory_.native() + ".discarded";
-  }
-
-  // A rename is atomic, so a crash cannot leave part of the contents.
-  Result<void> rename_to_discarded() {
-    TRY(remove_discarded());
-    if (rename(directory_.c_str(), get_discarded_path().c_str()) != 0 && errno != ENOENT) {
-      return make_file_error("rename", directory_);
+  Result<void> salvage_tables() {
+    for (const DetachedTable& table : TRY(quarantine_.list_detached_tables())) {
+      std::vector<KeyInterval> lost_keys;
+      TRY(execute_write([&](TableFileBatch& batch) {
+        lost_keys = salvage_table(options_, table.path, table.key_bounds,
+                                  std::bind_front(&TableFileBatch::merge, &batch));
+      }));
+      TRY(quarantine_.release_table(table.path, lost_keys));
     }
     return {};
   }
 
-  Result<void> remove_discarded() {
-    std::error_code error;
-    std::filesystem::remove_all(get_discarded_path(), error);
-    if (error) return make_file_error("remove", get_discarded_path(), error.value());
-    return {};
-  }
-
-  Result<void> execute_write(absl::AnyInvocable<void(Batch&)>& fill) {
+  Result<void> execute_write(absl::FunctionRef<void(TableFileBatch&)> fill) {
     // After a crash during ingestion, batch_path_ is a hard link to a live table file.
     TRY(remove_file_durably(batch_path_));
     Result<void> result = ingest_batch(fill);
@@ -162,11 +231,11 @@ class RocksDbStore final : public KeyValueStore {
     return result;
   }
 
-  Result<void> ingest_batch(absl::AnyInvocable<void(Batch&)>& fill) {
-    const auto read_merged = [this](std::string_view key, std::string_view value) {
-      return execute_read(key).map([&](const std::string& stored) {
-        return merge_(std::array<std::string_view, 2>{stored, value});
-      });
+  Result<void> ingest_batch(absl::FunctionRef<void(TableFileBatch&)> fill) {
+    const auto read_merged = [this](std::string_view key,
+                                    std::string_view value) -> Result<std::string> {
+      const std::string stored = TRY(TRY(create_reader()).read(std::string(key)));
+      return merge_(key, std::array<std::string_view, 2>{stored, value});
     };
     TableFileBatch batch(options_, batch_path_, read_merged);
     fill(batch);
@@ -174,7 +243,7 @@ class RocksDbStore final : public KeyValueStore {
     TRY(batch.finish());
     // A failed compaction or manifest write leaves RocksDB read-only. Reopening needs disk space,
     // so it is attempted only here, after a batch has fit.
-    if (needs_reopen_) TRY(reopen_database(/*discards_contents=*/false));
+    if (needs_reopen_) TRY(open_database());
     TRY(wait_for_compaction());
     rocksdb::IngestExternalFileOptions options;
     options.move_files = true;
@@ -182,18 +251,28 @@ class RocksDbStore final : public KeyValueStore {
     const rocksdb::Status status = database_->IngestExternalFile({batch_path_}, options);
     needs_reopen_ = !status.ok();
     TRY(convert_status(status));
-    return request_compaction(batch);
+    last_sequence_ = database_->GetLatestSequenceNumber();
+    return {};
   }
 
-  // A range tombstone is too small to trigger the compaction that would free the space.
-  Result<void> request_compaction(const TableFileBatch& batch) {
-    for (const auto& [begin_key, end_key] : batch.get_erased_ranges()) {
-      const rocksdb::Slice begin(begin_key);
-      const rocksdb::Slice end(end_key);
-      TRY(convert_status(
-          rocksdb::experimental::SuggestCompactRange(database_.get(), &begin, &end)));
+  // Range tombstones are avoided (journal/rocksdb-audit.md). Dropping whole files frees most of the
+  // space at once, and point tombstones cover the rest.
+  Result<void> execute_erase(const std::string& begin, const std::string& end) {
+    DatabaseReader reader = TRY(create_reader());
+    const rocksdb::Slice begin_key(begin);
+    const rocksdb::Slice end_key(end);
+    TRY(convert_status(rocksdb::DeleteFilesInRange(database_.get(),
+                                                   database_->DefaultColumnFamily(), &begin_key,
+                                                   &end_key, /*include_end=*/false)));
+    std::vector<std::string> keys;
+    for (std::string next = begin;; next = keys.back() + '\0') {
+      const std::vector<KeyValue> entries = TRY(reader.scan(next, end, kEraseStepBytes));
+      if (entries.empty()) break;
+      std::ranges::transform(entries, std::back_inserter(keys), &KeyValue::key);
     }
-    return {};
+    return execute_write([&](TableFileBatch& batch) {
+      std::ranges::for_each(keys, std::bind_front(&TableFileBatch::erase, &batch));
+    });
   }
 
   Result<void> wait_for_compaction() {
@@ -214,36 +293,10 @@ class RocksDbStore final : public KeyValueStore {
     return database_->GetProperty(name, &value) ? std::stoi(value) : 0;
   }
 
-  Result<std::shared_lock<std::shared_mutex>> lock_open_database() {
-    std::shared_lock lock(database_mutex_);
+  // Requires the write thread, or a shared lock on database_mutex_.
+  Result<DatabaseReader> create_reader() {
     if (database_ == nullptr) return make_error(ErrorCode::kIoError, "page store is not open");
-    return lock;
-  }
-
-  Result<std::string> execute_read(std::string_view key) {
-    const auto lock = TRY(lock_open_database());
-    std::string value;
-    const rocksdb::Status status = database_->Get(rocksdb::ReadOptions(), key, &value);
-    if (!status.IsNotFound()) TRY(convert_status(status));
-    return value;
-  }
-
-  Result<std::vector<KeyValue>> execute_scan(const std::string& begin, const std::string& end,
-                                             std::size_t byte_limit) {
-    const auto lock = TRY(lock_open_database());
-    const rocksdb::Slice upper_bound(end);
-    rocksdb::ReadOptions options;
-    options.iterate_upper_bound = &upper_bound;
-    options.fill_cache = false;
-    const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
-    std::vector<KeyValue> entries;
-    std::size_t byte_count = 0;
-    for (iterator->Seek(begin); iterator->Valid() && byte_count <= byte_limit; iterator->Next()) {
-      entries.push_back({iterator->key().ToString(), iterator->value().ToString()});
-      byte_count += iterator->key().size() + iterator->value().size();
-    }
-    TRY(convert_status(iterator->status()));
-    return entries;
+    return DatabaseReader(*database_);
   }
 
   const std::filesystem::path directory_;
@@ -252,7 +305,12 @@ class RocksDbStore final : public KeyValueStore {
   // Used by the write thread only.
   MergeFunction merge_;
   rocksdb::Options options_;
+  TableQuarantine quarantine_;
+  rocksdb::SequenceNumber last_sequence_ = 0;
   bool needs_reopen_ = true;
+  std::mutex damage_mutex_;
+  // The latest kDataCorrupted error since open. Guarded by damage_mutex_.
+  std::string damage_message_;
   // The write thread replaces database_ under the exclusive lock, and uses it without a lock.
   std::shared_mutex database_mutex_;
   std::unique_ptr<rocksdb::DB> database_;

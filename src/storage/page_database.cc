@@ -2,76 +2,121 @@
 
 #include <spdlog/spdlog.h>
 
-#include <boost/endian/conversion.hpp>
-
 #include "base/probe.h"
 #include "protocol/placement.h"
+#include "storage/page_keys.h"
 
 namespace quorate {
 namespace {
 
-constexpr std::uint32_t kFormatVersion = 1;
-constexpr std::string_view kCheckpointKey = "c";
-constexpr char kPageKeyPrefix = 'p';
 constexpr Duration kOpenRetryDelay = std::chrono::seconds(1);
+// Further runs are left to the next scan.
+constexpr std::size_t kMaxUnlistedRunCount = std::size_t{1} << 20U;
 
-std::string make_page_key(PageId page) {
-  std::string key(1 + sizeof(page), kPageKeyPrefix);
-  boost::endian::store_big_u64(reinterpret_cast<unsigned char*>(&key[1]),
-                               static_cast<std::uint64_t>(page));
-  return key;
+Failure make_closed_error() {
+  return make_error(ErrorCode::kUnavailable, "the page store is not open");
 }
 
-PageId parse_page_key(const std::string& key) {
-  CHECK(key.size() == 1 + sizeof(PageId));
-  return PageId{boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(&key[1]))};
+Failure make_damage_error(PageId page) {
+  return make_error(ErrorCode::kDataCorrupted, "page {:x} is damaged", fmt::underlying(page));
 }
 
-Result<Checkpoint> decode_checkpoint(std::string_view encoded) {
-  if (encoded.empty()) return Checkpoint();
-  Decoder decoder(encoded);
-  std::uint32_t format_version = 0;
-  if (decoder.read(format_version) && format_version != kFormatVersion) {
-    return make_error(ErrorCode::kFeatureNotSupported,
-                      "page store format version {} is not supported, expected {}", format_version,
-                      kFormatVersion);
+void write_directory(KeyValueStore::Batch& batch, VersionRuns runs) {
+  normalize_runs(runs);
+  for (auto begin = runs.begin(); begin != runs.end();) {
+    const PageRange bucket = get_bucket(begin->page);
+    const auto end = std::find_if(begin, runs.end(),
+                                  [&](const VersionRun& run) { return run.page > bucket.last; });
+    batch.merge(make_store_key(KeyKind::kBucket, bucket.first), encode_bucket({begin, end}));
+    begin = end;
   }
-  return decode<Checkpoint>(decoder.get_remainder());
+}
+
+void write_redo(KeyValueStore::Batch& batch, const RedoBuffer& redo, VersionRuns runs) {
+  const std::vector<PageId> pages = redo.get_sorted_pages();
+  std::string history;
+  for (const PageId page : pages) {
+    history.clear();
+    redo.append_history(page, history);
+    append_history_runs(page, history, runs);
+  }
+  write_directory(batch, std::move(runs));
+  for (const PageId page : pages) {
+    history.clear();
+    redo.append_history(page, history);
+    if (needs_new_image(history)) {
+      batch.merge_eagerly(make_store_key(KeyKind::kPage, page), history);
+    } else {
+      batch.merge(make_store_key(KeyKind::kPage, page), history);
+    }
+  }
+}
+
+// Like KeyValueStore::read, for a query that returns a Result<T>.
+template <typename T, typename Query>
+void query_store(KeyValueStore& store, Query query, Completion<T> completion) {
+  auto value = std::make_shared<T>();
+  store.read(
+      [value, query = std::move(query)](KeyValueStore::Reader& reader) mutable -> Result<void> {
+        *value = TRY(query(reader));
+        return {};
+      },
+      [value, completion = std::move(completion)](const Result<void>& result) mutable {
+        completion(result.map([&] { return std::move(*value); }));
+      });
 }
 
 }  // namespace
 
-PageDatabase::PageDatabase(EventLoop& loop, KeyValueStore& store, Task on_open, Task on_damage)
-    : loop_(loop), store_(store), on_open_(std::move(on_open)), on_damage_(std::move(on_damage)) {}
+PageDatabase::PageDatabase(EventLoop& loop, KeyValueStore& store, Task on_open,
+                           absl::AnyInvocable<Snapshot()> get_applied)
+    : loop_(loop),
+      store_(store),
+      on_open_(std::move(on_open)),
+      get_applied_(std::move(get_applied)) {}
 
-void PageDatabase::open_store(bool discards_contents) {
-  auto merge = [horizon = horizon_](std::span<const std::string_view> histories) {
+void PageDatabase::open() {
+  auto merge = [horizon = horizon_](std::string_view key, std::span<const std::string_view> values) {
     const Snapshot snapshot = (std::scoped_lock(horizon->mutex), horizon->snapshot);
-    return compact_histories(histories, snapshot);
+    return merge_store_values(key, values, snapshot);
   };
-  store_.open(std::move(merge), discards_contents, [=, this](const Result<void>& result) {
-    if (!result) {
-      finish_open(Failure(result.error()), discards_contents);
-      return;
+  store_.open(std::move(merge), [this](Result<std::vector<KeyInterval>> lost_keys) {
+    if (lost_keys) {
+      read_checkpoint(std::move(*lost_keys));
+    } else {
+      retry_open(lost_keys.error());
     }
-    store_.read(std::string(kCheckpointKey), [=, this](const Result<std::string>& encoded) {
-      finish_open(encoded, discards_contents);
-    });
   });
 }
 
-void PageDatabase::finish_open(const Result<std::string>& encoded_checkpoint,
-                               bool discards_contents) {
-  const Result<Checkpoint> checkpoint = encoded_checkpoint.and_then(decode_checkpoint);
-  if (checkpoint) {
-    checkpoint_ = *checkpoint;
+void PageDatabase::read_checkpoint(std::vector<KeyInterval> lost_keys) {
+  const auto read = [](KeyValueStore::Reader& reader) {
+    return reader.read(std::string(kCheckpointKey)).and_then(decode_checkpoint);
+  };
+  auto finish = [this, lost_keys = std::move(lost_keys)](Result<Checkpoint> checkpoint) {
+    if (!checkpoint) {
+      retry_open(checkpoint.error());
+      return;
+    }
+    checkpoint_ = std::move(*checkpoint);
+    for (const KeyInterval& keys : lost_keys) {
+      if (const std::optional<PageRange> pages = find_enclosing_pages(keys)) {
+        add_damage(*pages, "were in a damaged file");
+      }
+    }
+    has_quarantine_ = !lost_keys.empty();
+    open_error_.clear();
     is_open_ = true;
     on_open_();
-    return;
-  }
-  spdlog::error("cannot open the page store: {}", checkpoint.error()->message);
-  const bool discards = discards_contents || checkpoint.error()->code == ErrorCode::kDataCorrupted;
-  loop_.schedule(kOpenRetryDelay, [this, discards] { open_store(discards); });
+  };
+  query_store<Checkpoint>(store_, read, std::move(finish));
+}
+
+void PageDatabase::retry_open(const Error& error) {
+  // The first retry is immediate, because it salvages any file that the attempt found damaged.
+  loop_.schedule(open_error_.empty() ? Duration() : kOpenRetryDelay, [this] { open(); });
+  if (std::exchange(open_error_, error->message) == error->message) return;
+  spdlog::error("cannot open the page store: {}", open_error_);
 }
 
 void PageDatabase::set_horizon(const Snapshot& horizon) {
@@ -79,53 +124,66 @@ void PageDatabase::set_horizon(const Snapshot& horizon) {
   horizon_->snapshot = horizon;
 }
 
-void PageDatabase::report_damage(const Error& error) {
-  if (!std::exchange(is_open_, false)) return;
-  PROBE("pages.discarded_damaged_store");
-  spdlog::error("discarding the damaged page store: {}", error->message);
-  checkpoint_ = {};
-  is_damaged_ = true;
-  on_damage_();
-  discard_when_idle();
+void PageDatabase::report_damage(PageRange pages, std::string_view cause) {
+  const std::optional<DamagedPages::Damage> known = damage_.find_first(pages);
+  if (!known || known->pages != pages) add_damage(pages, cause);
 }
 
-void PageDatabase::discard_when_idle() {
-  if (operation_count_ == 0 && std::exchange(is_damaged_, false)) open_store(true);
+void PageDatabase::add_damage(PageRange pages, std::string_view cause) {
+  Snapshot entries = get_applied_();
+  entries.unite(get_indexes(checkpoint_.logs));
+  // A node that has applied nothing will obtain every record from the logs or by T2.
+  if (entries == Snapshot()) return;
+  PROBE("pages.found_damage");
+  spdlog::error("pages {:x} to {:x} {}; copying them from other replicas",
+                fmt::underlying(pages.first), fmt::underlying(pages.last), cause);
+  damage_.add({.pages = pages, .entries = entries});
 }
 
 template <typename T, typename Operation>
 void PageDatabase::run_operation(Completion<T> completion, Operation operation) {
-  const auto make_closed_error = [] {
-    return make_error(ErrorCode::kUnavailable, "the page store is not open");
-  };
   if (!is_open_) {
-    loop_.post(
-        [=, completion = std::move(completion)]() mutable { completion(make_closed_error()); });
+    loop_.post([completion = std::move(completion)]() mutable { completion(make_closed_error()); });
     return;
   }
-  ++operation_count_;
-  operation([=, this, completion = std::move(completion)](Result<T> result) mutable {
-    --operation_count_;
-    if (!result && result.error()->code == ErrorCode::kDataCorrupted) report_damage(result.error());
-    discard_when_idle();
-    completion(is_open_ ? std::move(result) : make_closed_error());
+  operation([this, reopen_count = reopen_count_,
+             completion = std::move(completion)](Result<T> result) mutable {
+    if (reopen_count != reopen_count_) {
+      result = make_closed_error();
+    } else if (!result && result.error()->code == ErrorCode::kDataCorrupted) {
+      PROBE("pages.reopened_damaged_store");
+      spdlog::error("found damage in the {}", result.error()->message);
+      is_open_ = false;
+      ++reopen_count_;
+      open();
+    }
+    completion(std::move(result));
   });
+}
+
+template <typename T, typename Query>
+void PageDatabase::run_query(Query query, Completion<T> completion) {
+  run_operation(std::move(completion), [&](Completion<T> finish) {
+    query_store(store_, std::move(query), std::move(finish));
+  });
+}
+
+void PageDatabase::clear_quarantine() {
+  if (damage_.get_range_count() > 0 || std::exchange(is_clearing_quarantine_, true)) return;
+  run_operation<void>(
+      [this](const Result<void>& result) {
+        is_clearing_quarantine_ = false;
+        if (result) has_quarantine_ = false;
+      },
+      [&](Completion<void> finish) { store_.clear_quarantine(std::move(finish)); });
 }
 
 void PageDatabase::write_checkpoint(std::shared_ptr<const RedoBuffer> redo,
                                     const Checkpoint& checkpoint, Completion<void> completion) {
-  auto fill = [redo = std::move(redo), checkpoint](KeyValueStore::Batch& batch) {
-    batch.put(kCheckpointKey, encode(kFormatVersion) + encode(checkpoint));
-    std::string history;
-    for (const PageId page : redo->get_sorted_pages()) {
-      history.clear();
-      redo->append_history(page, history);
-      if (needs_new_image(history)) {
-        batch.merge_eagerly(make_page_key(page), history);
-      } else {
-        batch.merge(make_page_key(page), history);
-      }
-    }
+  auto fill = [redo = std::move(redo), checkpoint,
+               runs = std::exchange(unlisted_runs_, {})](KeyValueStore::Batch& batch) mutable {
+    batch.put(kCheckpointKey, encode_checkpoint(checkpoint));
+    write_redo(batch, *redo, std::move(runs));
   };
   run_operation<void>(
       [this, checkpoint, completion = std::move(completion)](Result<void> result) mutable {
@@ -137,8 +195,13 @@ void PageDatabase::write_checkpoint(std::shared_ptr<const RedoBuffer> redo,
 
 void PageDatabase::import_pages(std::vector<CopiedPage> pages, Completion<void> completion) {
   auto fill = [pages = std::move(pages)](KeyValueStore::Batch& batch) {
-    for (const CopiedPage& page : pages) {
-      batch.merge(make_page_key(page.page), page.history);
+    VersionRuns runs;
+    for (const auto& [page, history] : pages) {
+      append_history_runs(page, history, runs);
+    }
+    write_directory(batch, std::move(runs));
+    for (const auto& [page, history] : pages) {
+      batch.merge(make_store_key(KeyKind::kPage, page), history);
     }
   };
   run_operation(std::move(completion),
@@ -146,39 +209,87 @@ void PageDatabase::import_pages(std::vector<CopiedPage> pages, Completion<void> 
 }
 
 void PageDatabase::erase_segment(SegmentId segment, Completion<void> completion) {
-  auto fill = [segment](KeyValueStore::Batch& batch) {
-    batch.erase_range(make_page_key(get_first_page(segment)),
-                      make_page_key(get_first_page(segment + 1)));
-  };
-  run_operation(std::move(completion),
-                [&](Completion<void> finish) { store_.write(fill, std::move(finish)); });
-}
-
-void PageDatabase::read_history(PageId page, Completion<std::string> completion) {
-  run_operation(std::move(completion), [&](Completion<std::string> finish) {
-    store_.read(make_page_key(page), std::move(finish));
+  run_operation(std::move(completion), [&](Completion<void> finish) {
+    store_.erase_range(make_store_key(KeyKind::kPage, get_first_page(segment)),
+                       make_store_key(KeyKind::kPage, get_first_page(segment + 1)),
+                       std::move(finish));
   });
 }
 
-void PageDatabase::scan_pages(PageId first_page, PageId last_page, std::size_t byte_limit,
-                              Completion<std::vector<CopiedPage>> completion) {
-  using Entries = std::vector<KeyValue>;
-  const auto to_pages = [](Entries entries) {
-    std::vector<CopiedPage> pages;
-    pages.reserve(entries.size());
-    for (KeyValue& entry : entries) {
-      pages.push_back({.page = parse_page_key(entry.key), .history = std::move(entry.value)});
-    }
-    return pages;
+void PageDatabase::find_stored_page(PageId first_page,
+                                    Completion<std::optional<PageId>> completion) {
+  const auto find = [first_page](KeyValueStore::Reader& reader) -> Result<std::optional<PageId>> {
+    const std::vector<KeyValue> entries =
+        TRY(reader.scan(make_store_key(KeyKind::kPage, first_page),
+                        make_store_key(KeyKind::kPage, kLastPage), /*byte_limit=*/0));
+    if (entries.empty()) return std::nullopt;
+    return TRY(parse_store_key(entries.front().key));
   };
-  run_operation<Entries>(
-      [=, completion = std::move(completion)](Result<Entries> entries) mutable {
-        completion(std::move(entries).map(to_pages));
-      },
-      [&](Completion<Entries> finish) {
-        store_.scan(make_page_key(first_page), make_page_key(last_page) + '\0', byte_limit,
-                    std::move(finish));
-      });
+  run_query(find, std::move(completion));
+}
+
+void PageDatabase::read_page(PageId page, const Snapshot& snapshot, std::string buffered,
+                             Completion<MaterializedPage> completion) {
+  if (damage_.find_first({page, page})) {
+    completion(make_damage_error(page));
+    return;
+  }
+  // Absent if the history is damaged.
+  using Outcome = std::optional<Result<MaterializedPage>>;
+  auto read = [=, buffered = std::move(buffered)](KeyValueStore::Reader& reader) -> Result<Outcome> {
+    const auto history = TRY(read_checked_history(reader, page, buffered, snapshot));
+    return history ? Outcome(materialize_page(*history, snapshot)) : Outcome();
+  };
+  auto finish = [this, page](Outcome outcome) -> Result<MaterializedPage> {
+    if (!outcome) {
+      report_damage({page, page}, "lack committed versions");
+      return make_damage_error(page);
+    }
+    // Every replica may have the same redo, so this is not damage until a peer has the page (D4).
+    if (!*outcome && outcome->error()->code == ErrorCode::kDataCorrupted &&
+        std::exchange(last_invalid_page_, page) != page) {
+      spdlog::error("cannot build page {:x}: {}", fmt::underlying(page), outcome->error()->message);
+    }
+    return std::move(*outcome);
+  };
+  run_query<Outcome>(std::move(read),
+                     [finish, completion = std::move(completion)](Result<Outcome> outcome) mutable {
+                       completion(std::move(outcome).and_then(finish));
+                     });
+}
+
+void PageDatabase::start_scan(PageRange range, std::size_t byte_limit,
+                              absl::AnyInvocable<void(PageScan)> consume,
+                              Completion<void> completion) {
+  struct Findings {
+    std::vector<PageRange> damaged_ranges;
+    VersionRuns unlisted_runs;
+  };
+  const bool is_complete = checkpoint_.is_complete(get_segment(range.first));
+  auto read = [=, held = is_complete ? checkpoint_.closed_snapshot : Snapshot(),
+               known_damage = damage_.find_all(range), consume = std::move(consume)](
+                  KeyValueStore::Reader& reader) mutable -> Result<Findings> {
+    PageScan scan = TRY(scan_checked_pages(reader, range, byte_limit, held));
+    Findings findings{scan.damaged_ranges, std::move(scan.unlisted_runs)};
+    for (const auto& [pages, entries] : known_damage) {
+      if (!scan.range.contains(pages.first)) break;
+      scan.damaged_ranges.push_back({pages.first, std::min(pages.last, scan.range.last)});
+    }
+    std::ranges::sort(scan.damaged_ranges);
+    consume(std::move(scan));
+    return findings;
+  };
+  const auto record = [this](const Findings& findings) {
+    for (const PageRange pages : findings.damaged_ranges) {
+      report_damage(pages, "lack committed versions");
+    }
+    if (unlisted_runs_.size() >= kMaxUnlistedRunCount) return;
+    std::ranges::copy(findings.unlisted_runs, std::back_inserter(unlisted_runs_));
+  };
+  run_query<Findings>(std::move(read), [record, completion = std::move(completion)](
+                                           const Result<Findings>& findings) mutable {
+    completion(findings.map(record));
+  });
 }
 
 }  // namespace quorate

@@ -5,30 +5,37 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/messages.h"
 #include "runtime/event_loop.h"
-#include "runtime/key_value_store.h"
 #include "storage/checkpoint.h"
+#include "storage/damaged_pages.h"
+#include "storage/page_reader.h"
 #include "storage/redo_buffer.h"
 
 namespace quorate {
 
-// The page histories and the checkpoint of one storage node, on disk. When it finds damage it
-// discards everything, because the pages can be copied from peers.
+// The page histories, the version directory and the checkpoint of one storage node, on disk. It
+// tracks which pages are damaged, and keeps serving the others.
 class PageDatabase {
  public:
-  // on_open is called after the first opening and after each discard. on_damage is called at the
-  // moment when the contents stop counting.
-  PageDatabase(EventLoop& loop, KeyValueStore& store, Task on_open, Task on_damage);
+  // on_open is called whenever the store has opened. get_applied returns the entries that the node
+  // has applied or skipped since it started, if any.
+  PageDatabase(EventLoop& loop, KeyValueStore& store, Task on_open = [] {},
+               absl::AnyInvocable<Snapshot()> get_applied = [] { return Snapshot(); });
 
-  void open() { open_store(false); }
+  // Retries until it succeeds. The store also reopens to salvage a damaged file.
+  void open();
 
   // While the database is not open, every operation fails.
   [[nodiscard]] bool is_open() const { return is_open_; }
+  // Returns why the latest attempt to open has failed, or an empty string.
+  [[nodiscard]] const std::string& get_open_error() const { return open_error_; }
   [[nodiscard]] const Checkpoint& get_checkpoint() const { return checkpoint_; }
 
   // Lets compaction collect the versions that are older than the closed snapshot horizon.
   void set_horizon(const Snapshot& horizon);
+
+  // Returns whether scans have found versions that the next checkpoint will add to the directory.
+  [[nodiscard]] bool has_unlisted_versions() const { return !unlisted_runs_.empty(); }
 
   void write_checkpoint(std::shared_ptr<const RedoBuffer> redo, const Checkpoint& checkpoint,
                         Completion<void> completion);
@@ -36,15 +43,42 @@ class PageDatabase {
   // Requires ascending page ids.
   void import_pages(std::vector<CopiedPage> pages, Completion<void> completion);
 
+  // The directory of the segment stays, so that an outdated checkpoint that reappears
+  // after damage cannot present the segment as empty.
   void erase_segment(SegmentId segment, Completion<void> completion);
 
-  void read_history(PageId page, Completion<std::string> completion);
+  // Returns the lowest stored page id that is at least first_page.
+  void find_stored_page(PageId first_page, Completion<std::optional<PageId>> completion);
 
-  // Returns the first pages with first_page <= id <= last_page, or none if there are none.
-  void scan_pages(PageId first_page, PageId last_page, std::size_t byte_limit,
-                  Completion<std::vector<CopiedPage>> completion);
+  // Returns the page as of a closed snapshot, whose records are all stored or in the history
+  // `buffered`. Fails with kDataCorrupted if the page is damaged or its redo does not apply.
+  void read_page(PageId page, const Snapshot& snapshot, std::string buffered,
+                 Completion<MaterializedPage> completion);
 
-  void report_damage(const Error& error);
+  // Scans the start of a range within one segment, and calls summarize on a background thread. The
+  // scan's damaged_ranges include the known damage, and may overlap.
+  template <typename T>
+  void scan_pages(PageRange range, std::size_t byte_limit,
+                  absl::AnyInvocable<Result<T>(PageScan)> summarize, Completion<T> completion) {
+    auto summary = std::make_shared<Result<T>>();
+    start_scan(
+        range, byte_limit,
+        [summary, summarize = std::move(summarize)](PageScan scan) mutable {
+          *summary = summarize(std::move(scan));
+        },
+        [summary, completion = std::move(completion)](const Result<void>& result) mutable {
+          completion(result.and_then([&] { return std::move(*summary); }));
+        });
+  }
+
+  [[nodiscard]] const DamagedPages& get_damage() const { return damage_; }
+  DamagedPages& get_damage() { return damage_; }
+  void report_damage(PageRange pages, std::string_view cause);
+
+  // Returns whether the store keeps damaged files, whose pages count as damaged at every start.
+  [[nodiscard]] bool has_quarantine() const { return has_quarantine_; }
+  // Deletes those files, unless some pages are still damaged.
+  void clear_quarantine();
 
  private:
   // Read by compaction threads.
@@ -53,23 +87,33 @@ class PageDatabase {
     Snapshot snapshot;  // Guarded by mutex.
   };
 
-  void open_store(bool discards_contents);
-  void finish_open(const Result<std::string>& encoded_checkpoint, bool discards_contents);
-  void discard_when_idle();
+  void read_checkpoint(std::vector<KeyInterval> lost_keys);
+  void retry_open(const Error& error);
+  void add_damage(PageRange pages, std::string_view cause);
+  void start_scan(PageRange range, std::size_t byte_limit,
+                  absl::AnyInvocable<void(PageScan)> consume, Completion<void> completion);
 
-  // Starts an operation, whose completion then fails if the contents were discarded meanwhile.
+  // Starts an operation, which fails if the store meets damage before it completes.
   template <typename T, typename Operation>
   void run_operation(Completion<T> completion, Operation operation);
+  template <typename T, typename Query>
+  void run_query(Query query, Completion<T> completion);
 
   EventLoop& loop_;
   KeyValueStore& store_;
   Task on_open_;
-  Task on_damage_;
+  absl::AnyInvocable<Snapshot()> get_applied_;
   std::shared_ptr<Horizon> horizon_ = std::make_shared<Horizon>();
   Checkpoint checkpoint_;
   bool is_open_ = false;
-  bool is_damaged_ = false;
-  std::size_t operation_count_ = 0;
+  std::string open_error_;
+  std::uint64_t reopen_count_ = 0;
+  DamagedPages damage_;
+  bool has_quarantine_ = false;
+  bool is_clearing_quarantine_ = false;
+  VersionRuns unlisted_runs_;
+  // Keeps a writer's retries from repeating a log line.
+  PageId last_invalid_page_ = PageId::kNone;
 };
 
 }  // namespace quorate

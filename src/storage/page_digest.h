@@ -10,6 +10,9 @@
 namespace quorate {
 
 class PageDatabase;
+struct MaterializedPage;
+
+std::uint64_t compute_page_hash(PageId id, const MaterializedPage& page);
 
 // Summarizes a set of pages by their ids, versions and contents. The digest of a union is the sum
 // of the digests of its parts, so replicas need not divide a segment in the same way.
@@ -38,7 +41,8 @@ struct DigestReply {
   std::optional<PageId> next_page;
 };
 
-// Digests the next few pages of a segment, as they are stored on disk.
+// Digests the next few pages of a segment, as they are stored on disk. Fails if the segment is
+// incomplete or damaged.
 void compute_page_digest(PageDatabase& database, const DigestRequest& request,
                          Completion<DigestReply> completion);
 

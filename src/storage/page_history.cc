@@ -18,11 +18,8 @@ using Revisions = std::span<const PageRevision>;
 Result<std::vector<PageRevision>> decode_revisions(std::span<const std::string_view> histories) {
   std::vector<PageRevision> revisions;
   for (const std::string_view history : histories) {
-    for (Decoder decoder(history); !decoder.is_at_end();) {
-      PageRevision& revision = revisions.emplace_back();
-      if (!decoder.read(revision) || revision.origin.slot >= kSlotCount) {
-        return make_error(ErrorCode::kDataCorrupted, "invalid page revision");
-      }
+    if (!for_each_revision(history, [&](const PageRevision& next) { revisions.push_back(next); })) {
+      return make_error(ErrorCode::kDataCorrupted, "invalid page revision");
     }
   }
   std::ranges::sort(revisions, {}, [](const PageRevision& revision) {
@@ -87,6 +84,20 @@ Result<std::string> try_compact(std::span<const std::string_view> histories,
   return history;
 }
 
+// Returns the histories after the last that does not decode, if they need no earlier version.
+std::span<const std::string_view> find_replacement(std::span<const std::string_view> histories) {
+  bool has_base = false;
+  for (std::size_t count = 0; count < histories.size(); ++count) {
+    const bool is_replaced = has_base;
+    if (!for_each_revision(histories[histories.size() - 1 - count], [&](const PageRevision& next) {
+          has_base = has_base || next.is_image || next.version == 1;
+        })) {
+      return histories.last(is_replaced ? count : 0);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<MaterializedPage> materialize_page(std::string_view history, const Snapshot& snapshot) {
@@ -107,6 +118,9 @@ std::string compact_histories(std::span<const std::string_view> histories,
                               const Snapshot& horizon) {
   Result<std::string> history = try_compact(histories, horizon);
   if (history) return std::move(*history);
+  if (const auto replacement = find_replacement(histories); !replacement.empty()) {
+    histories = replacement;
+  }
   std::string concatenation;
   for (const std::string_view part : histories) {
     concatenation += part;
@@ -115,16 +129,19 @@ std::string compact_histories(std::span<const std::string_view> histories,
 }
 
 bool needs_new_image(std::string_view revisions) {
-  Decoder decoder(revisions);
-  for (PageRevision revision; !decoder.is_at_end() && decoder.read(revision);) {
-    if (revision.version % kVersionsPerImage == 0) return true;
-  }
-  return false;
+  bool is_due = false;
+  for_each_revision(revisions, [&](const PageRevision& revision) {
+    is_due = is_due || revision.version % kVersionsPerImage == 0;
+  });
+  return is_due;
 }
 
 bool has_changed_since(std::string_view history, const Snapshot& snapshot) {
-  const Result<std::vector<PageRevision>> revisions = decode_revisions({&history, 1});
-  return !revisions || (!revisions->empty() && !snapshot.includes(revisions->back().origin));
+  bool has_changed = false;
+  const bool is_valid = for_each_revision(history, [&](const PageRevision& revision) {
+    has_changed = has_changed || !snapshot.includes(revision.origin);
+  });
+  return has_changed || !is_valid;
 }
 
 }  // namespace quorate

@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/codec.h"
 #include "base/result.h"
 #include "page/page.h"
 #include "protocol/snapshot.h"
@@ -30,12 +31,24 @@ struct MaterializedPage {
   std::string image;
 };
 
+// Calls visit with each revision, in stored order. Returns false at one that does not decode.
+template <typename Visitor>
+bool for_each_revision(std::string_view history, Visitor visit) {
+  for (Decoder decoder(history); !decoder.is_at_end();) {
+    PageRevision revision;
+    if (!decoder.read(revision) || revision.origin.slot >= kSlotCount) return false;
+    visit(revision);
+  }
+  return true;
+}
+
 // Returns the page as of a closed snapshot. Requires a history that covers every entry of snapshot.
 // Fails with kSnapshotTooOld if that version has been collected (S7), or with kDataCorrupted.
 Result<MaterializedPage> materialize_page(std::string_view history, const Snapshot& snapshot);
 
 // Combines histories, and replaces the revisions that horizon includes by one image if their base
-// is among them. Leaves damaged input as it is, for a reader to detect.
+// is among them. Leaves damaged input as it is, for a reader to detect, until a later history
+// holds the page from its first version on.
 std::string compact_histories(std::span<const std::string_view> histories, const Snapshot& horizon);
 
 // Returns whether revisions, which are new, should be merged with the page's stored history at

@@ -50,7 +50,10 @@ void PageStore::checkpoint_if_due(const Snapshot& applied,
   // A new checkpoint would also cover active_, which a retry does not write.
   const Checkpoint checkpoint = is_retry ? database_.get_checkpoint() : make_checkpoint();
   if (!is_retry) {
-    if (active_->get_page_count() == 0 && checkpoint == database_.get_checkpoint()) return;
+    if (active_->get_page_count() == 0 && checkpoint == database_.get_checkpoint() &&
+        !database_.has_unlisted_versions()) {
+      return;
+    }
     previous_ = std::exchange(active_, std::make_shared<RedoBuffer>(active_->get_page_count()));
     floor_ = std::exchange(next_floor_, applied);
     write_start_time_ = now;
@@ -73,16 +76,7 @@ void PageStore::read_page(PageId page, const Snapshot& snapshot,
   std::string buffered;
   previous_->append_history(page, buffered);
   active_->append_history(page, buffered);
-  database_.read_history(
-      page, [this, snapshot, buffered = std::move(buffered),
-             completion = std::move(completion)](Result<std::string> stored) mutable {
-        Result<MaterializedPage> result = std::move(stored).and_then(
-            [&](std::string history) { return materialize_page(history += buffered, snapshot); });
-        if (!result && result.error()->code == ErrorCode::kDataCorrupted) {
-          database_.report_damage(result.error());
-        }
-        completion(std::move(result));
-      });
+  database_.read_page(page, snapshot, std::move(buffered), std::move(completion));
 }
 
 }  // namespace quorate

@@ -35,12 +35,6 @@ void SegmentInventory::record_skip(LogIndex held_index, EntryId last_skipped,
   }
 }
 
-void SegmentInventory::record_loss(const Snapshot& applied) {
-  for (const SegmentId segment : segments_) {
-    mark_empty(segment, applied);
-  }
-}
-
 void SegmentInventory::mark_empty(SegmentId segment, const Snapshot& applied) {
   if (applied != Snapshot()) gaps_[segment] = {.segment = segment, .missing = applied};
 }

@@ -30,9 +30,6 @@ class SegmentInventory {
   // Every segment without a gap holds closed_snapshot.
   void record_skip(LogIndex held_index, EntryId last_skipped, const Snapshot& closed_snapshot);
 
-  // Records that every page is lost.
-  void record_loss(const Snapshot& applied);
-
   // Records that the missing records of these logs have been copied.
   void fill_gap(SegmentId segment, SlotSet slots);
 

@@ -18,14 +18,11 @@ class SegmentReclaimer {
   // Has no effect while the previous step is running.
   void start_step() {
     if (std::exchange(is_running_, true)) return;
-    database_.scan_pages(next_page_, kLastPage, 1,
-                         [this](const Result<std::vector<CopiedPage>>& pages) {
-                           is_running_ = false;
-                           next_page_ = PageId::kNone;
-                           if (pages && !pages->empty()) {
-                             erase_if_obsolete(get_segment(pages->front().page));
-                           }
-                         });
+    database_.find_stored_page(next_page_, [this](const Result<std::optional<PageId>>& page) {
+      is_running_ = false;
+      next_page_ = PageId::kNone;
+      if (page && *page) erase_if_obsolete(get_segment(**page));
+    });
   }
 
  private:

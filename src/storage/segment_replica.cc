@@ -32,6 +32,8 @@ SegmentReplica::SegmentReplica(NodeContext& context, const StorageOptions& optio
       votes_(context, pages_),
       inventory_(database.get_checkpoint()),
       copier_(context, options, database, inventory_, progress),
+      repairer_(context, options, database, inventory_, progress),
+      scrubber_(context, database, options.scrub_bytes),
       reclaimer_(database, [this](SegmentId segment) { return is_obsolete(segment); }),
       fence_(database.get_checkpoint().logs),
       ranking_(context),
@@ -56,11 +58,6 @@ void SegmentReplica::handle_membership_change() {
   prober_.discard_rounds();
 }
 
-void SegmentReplica::handle_database_damage() {
-  inventory_.record_loss(get_applied());
-  copier_.abandon_sweep();
-}
-
 bool SegmentReplica::is_replica(SegmentId segment) const {
   return find_replica_index(context_.get_placement().get_segment_replicas(segment),
                             context_.get_self())
@@ -81,15 +78,32 @@ bool SegmentReplica::is_obsolete(SegmentId segment) const {
 std::vector<SegmentId> SegmentReplica::get_incomplete_segments() const {
   std::vector<SegmentId> segments = inventory_.get_segments();
   std::erase_if(segments, [&](SegmentId segment) {
-    return inventory_.is_complete(segment) && database_.get_checkpoint().is_complete(segment);
+    return inventory_.is_complete(segment) && database_.get_checkpoint().is_complete(segment) &&
+ !database_.get_damage().find_first({get_first_page(segment), get_last_page(segment)});
   });
   return segments;
 }
 
+bool SegmentReplica::has_checkpointed_recovery() const {
+  const auto is_stored = [&](SegmentId segment) {
+    return database_.get_checkpoint().is_complete(segment) || !is_replica(segment);
+  };
+  return fence_.is_covered_by(get_checkpointed()) && !is_missing_pages() &&
+         std::ranges::all_of(inventory_.get_segments(), is_stored);
+}
+
 bool SegmentReplica::has_recovered() const {
-  return fence_.is_covered_by(get_checkpointed()) &&
-         std::ranges::none_of(get_incomplete_segments(),
-                              std::bind_front(&SegmentReplica::is_replica, this));
+  return has_checkpointed_recovery() && database_.is_open() && !database_.has_quarantine() &&
+         database_.get_damage().get_range_count() == 0;
+}
+
+void SegmentReplica::repair_damage() {
+  repairer_.tick();
+  if (pages_.get_write_start_time()) return;
+  if (database_.get_checkpoint().segments == inventory_.get_segments()) {
+    repairer_.forget_other_segments();
+  }
+  if (database_.has_quarantine() && has_checkpointed_recovery()) database_.clear_quarantine();
 }
 
 // Gossip goes to every storage node, so it slows down in a large cluster, except during recovery.
@@ -107,6 +121,7 @@ void SegmentReplica::tick() {
   fence_.try_pass(applied_);
   votes_.get_claims().tick();
   copier_.tick();
+  repair_damage();
   pages_.checkpoint_if_due(
       get_applied(), [&] { return make_checkpoint(); }, is_checkpoint_urgent());
 
@@ -122,6 +137,7 @@ void SegmentReplica::tick() {
   if (is_gossip_tick()) context_.send(context_.get_placement().get_storage_nodes(), make_report());
   if (!context_.is_heartbeat_tick()) return;
   reclaimer_.start_step();
+  scrubber_.start_step();
   if (const std::optional<Snapshot> oldest = progress_.get_oldest_snapshot()) {
     database_.set_horizon(*oldest);
   }
@@ -137,7 +153,7 @@ Checkpoint SegmentReplica::make_checkpoint() const {
 }
 
 bool SegmentReplica::is_checkpoint_urgent() const {
-  const bool completes_recovery = fence_.is_passed() && !is_missing_pages() && !has_recovered();
+  const bool completes_recovery = fence_.is_passed() && !is_missing_pages() && !has_checkpointed_recovery();
   const bool satisfies_request = !get_checkpointed().includes(requested_checkpoint_) &&
                                  get_applied().includes(requested_checkpoint_);
   return completes_recovery || satisfies_request;
@@ -280,6 +296,8 @@ void SegmentReplica::serve_read(NodeId requester, const PageRequest& request) {
           reply = {nonce, PageReplyStatus::kFound, page->version, page->origin, page->image};
         } else if (page.error()->code == ErrorCode::kSnapshotTooOld) {
           reply.status = PageReplyStatus::kSnapshotTooOld;
+        } else if (page.error()->code == ErrorCode::kDataCorrupted) {
+          reply.status = PageReplyStatus::kDamaged;
         }
         // Under a later membership, the segment may have been erased during the read.
         if (version != context_.get_placement().get_version()) reply = {.nonce = nonce};

@@ -4,6 +4,8 @@
 
 #include "protocol/log_fetcher.h"
 #include "storage/page_copier.h"
+#include "storage/page_repairer.h"
+#include "storage/page_scrubber.h"
 #include "storage/segment_reclaimer.h"
 #include "storage/vote_table.h"
 #include "storage/voting_fence.h"
@@ -25,9 +27,12 @@ class SegmentReplica final : private LogConsumer {
   // promoted.
   [[nodiscard]] bool has_recovered() const;
 
-  // Returns the stored segments that are not complete both in memory and on disk.
+  // Returns the stored segments that are not complete both in memory and on disk, or are damaged.
   [[nodiscard]] std::vector<SegmentId> get_incomplete_segments() const;
-  [[nodiscard]] std::uint64_t get_copied_bytes() const { return copier_.get_copied_bytes(); }
+  [[nodiscard]] std::uint64_t get_copied_bytes() const {
+    return copier_.get_copied_bytes() + repairer_.get_copied_bytes();
+  }
+  [[nodiscard]] const PageScrubber& get_scrubber() const { return scrubber_; }
 
   [[nodiscard]] const PageStore& get_pages() const { return pages_; }
   [[nodiscard]] Snapshot get_applied() const { return get_indexes(applied_); }
@@ -35,7 +40,6 @@ class SegmentReplica final : private LogConsumer {
 
   void tick();
   void handle_disconnect(NodeId peer) { ranking_.record_disconnect(peer); }
-  void handle_database_damage();
   void handle_membership_change();
 
   void handle(NodeId sender, const VoteRequest& request);
@@ -53,7 +57,13 @@ class SegmentReplica final : private LogConsumer {
     requested_checkpoint_.unite(request.entries);
   }
   void handle(NodeId sender, const CopyPagesRequest& request) { copier_.handle(sender, request); }
-  void handle(NodeId /*sender*/, CopyPagesReply reply) { copier_.handle(std::move(reply)); }
+  void handle(NodeId /*sender*/, CopyPagesReply reply) {
+    copier_.handle(reply);
+    repairer_.handle(reply);
+  }
+  void handle(NodeId sender, PageComparison comparison) {
+    scrubber_.handle(sender, std::move(comparison));
+  }
 
  private:
   struct WaitingRead {
@@ -72,11 +82,13 @@ class SegmentReplica final : private LogConsumer {
   void handle_targets(const SyncTargets& targets);
   void apply_attempt(Slot slot, LogPosition position, const AttemptRecords& attempt);
   void advance(Slot slot, const LogProgress& progress);
+  void repair_damage();
   void serve_waiting_reads();
   void serve_read(NodeId requester, const PageRequest& request);
   // Returns whether segment's quorums count this node, which may be only its learner.
   [[nodiscard]] bool is_replica(SegmentId segment) const;
   [[nodiscard]] bool is_missing_pages() const;
+  [[nodiscard]] bool has_checkpointed_recovery() const;
   [[nodiscard]] bool is_gossip_tick() const;
   [[nodiscard]] bool is_obsolete(SegmentId segment) const;
   [[nodiscard]] Snapshot get_checkpointed() const {
@@ -93,6 +105,8 @@ class SegmentReplica final : private LogConsumer {
   VoteTable votes_;
   SegmentInventory inventory_;
   PageCopier copier_;
+  PageRepairer repairer_;
+  PageScrubber scrubber_;
   SegmentReclaimer reclaimer_;
   VotingFence fence_;
   ReplicaRanking ranking_;

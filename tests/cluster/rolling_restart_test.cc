@@ -27,7 +27,7 @@ Result<void> add_stray_page(const std::filesystem::path& data_directory) {
   EpollEventLoop loop;
   const std::unique_ptr<KeyValueStore> store =
       create_rocksdb_store(loop, data_directory / "pages", kCacheBytes);
-  PageDatabase database(loop, *store, [] {}, [] {});
+  PageDatabase database(loop, *store);
   database.open();
   loop.run_until([&] { return database.is_open(); });
   std::optional<Result<void>> outcome;
@@ -137,7 +137,7 @@ TEST_F(RollingRestartTest, DamageThatNobodyReadsIsFoundAndRepaired) {
 
   // Repeated, because a compaction can remove a table that it has already read.
   EXPECT_TRUE(is_success(retry_until_success(kTimeout, [&]() -> Result<void> {
-    if (TRY(read_whole_file(log)).find("discarding the damaged") != std::string::npos) return {};
+    if (TRY(read_whole_file(log)).find("found damage") != std::string::npos) return {};
     TRY(damage_tables(directory));
     return make_error(ErrorCode::kInternalError, "storage-2 has not found the damage");
   })));

@@ -8,9 +8,11 @@
 
 #include <csignal>
 #include <map>
+#include <random>
 
 #include "runtime/file.h"
 #include "tests/runtime/real_loop.h"
+#include "tests/support/file_damage.h"
 #include "tests/support/result_assertions.h"
 #include "tests/support/temporary_directory.h"
 
@@ -18,9 +20,21 @@ namespace quorate {
 namespace {
 
 using Entries = std::map<std::string, std::string>;
+using LostKeys = std::vector<KeyInterval>;
 
-std::string concatenate_values(std::span<const std::string_view> values) {
+std::string concatenate_values(std::string_view /*key*/, std::span<const std::string_view> values) {
   return fmt::format("{}", fmt::join(values, ""));
+}
+
+// About 16 of the values fill a block.
+Entries generate_entries(int first_index, int count) {
+  std::mt19937 random(first_index);
+  Entries entries;
+  for (int index = first_index; index < first_index + count; ++index) {
+    std::string& value = entries[fmt::format("key{:04}", index)];
+    std::generate_n(std::back_inserter(value), 1000, [&] { return static_cast<char>(random()); });
+  }
+  return entries;
 }
 
 class RocksDbStoreTest : public testing::Test {
@@ -29,13 +43,30 @@ class RocksDbStoreTest : public testing::Test {
 
   void restart_store() {
     store_ = create_rocksdb_store(loop_, path_, std::size_t{8} << 20U);
-    ASSERT_TRUE(is_success(open_store(/*discards_contents=*/false)));
+    ASSERT_TRUE(is_success(open_store()));
   }
 
-  Result<void> open_store(bool discards_contents) {
-    return await_completion<void>(loop_, [&](Completion<void> completion) {
-      store_->open(concatenate_values, discards_contents, std::move(completion));
+  Result<LostKeys> open_store() {
+    return await_completion<LostKeys>(loop_, [&](Completion<LostKeys> completion) {
+      store_->open(concatenate_values, std::move(completion));
     });
+  }
+
+  Result<void> erase_range(const std::string& begin, const std::string& end) {
+    return await_completion<void>(loop_, [&](Completion<void> completion) {
+      store_->erase_range(begin, end, std::move(completion));
+    });
+  }
+
+  template <typename T>
+  Result<T> run_query(const std::function<Result<T>(KeyValueStore::Reader&)>& query) {
+    T value;
+    const auto assign = [&](KeyValueStore::Reader& reader) {
+      return query(reader).map([&](const T& result) { value = result; });
+    };
+    TRY(await_completion<void>(
+        loop_, [&](Completion<void> completion) { store_->read(assign, std::move(completion)); }));
+    return value;
   }
 
   Result<void> write_entries(const Entries& entries, bool is_merge = true) {
@@ -49,18 +80,14 @@ class RocksDbStoreTest : public testing::Test {
   }
 
   Result<std::string> read_value(const std::string& key) {
-    return await_completion<std::string>(loop_, [&](Completion<std::string> completion) {
-      store_->read(key, std::move(completion));
-    });
+    return run_query<std::string>([&](auto& reader) { return reader.read(key); });
   }
 
   Result<std::string> scan_keys(const std::string& begin, const std::string& end,
                                 std::size_t byte_limit) {
     std::string keys;
-    const auto start_scan = [&](Completion<std::vector<KeyValue>> completion) {
-      store_->scan(begin, end, byte_limit, std::move(completion));
-    };
-    for (const KeyValue& entry : TRY(await_completion<std::vector<KeyValue>>(loop_, start_scan))) {
+    const auto scan = [&](auto& reader) { return reader.scan(begin, end, byte_limit); };
+    for (const KeyValue& entry : TRY(run_query<std::vector<KeyValue>>(scan))) {
       keys += entry.key;
     }
     return keys;
@@ -73,6 +100,23 @@ class RocksDbStoreTest : public testing::Test {
       }
     }
     return {};
+  }
+
+  // Reads every entry, reopening the store after each error. Returns how many are reported as lost,
+  // and expects the others to be intact.
+  std::size_t count_lost_entries(const Entries& entries) {
+    for (const auto& [key, value] : entries) {
+      EXPECT_TRUE(read_value(key) || open_store());
+    }
+    const LostKeys lost_keys = open_store().value();
+    return std::ranges::count_if(entries, [&](const auto& entry) {
+      const bool is_lost = std::ranges::any_of(lost_keys, [&](const KeyInterval& keys) {
+        return keys.first <= entry.first && entry.first <= keys.last;
+      });
+      const std::string value = read_value(entry.first).value();
+      EXPECT_TRUE(value == entry.second || (is_lost && value.empty())) << entry.first;
+      return is_lost;
+    });
   }
 
   TemporaryDirectory directory_;
@@ -112,10 +156,7 @@ TEST_F(RocksDbStoreTest, MergesOldestFirstAcrossCompactionAndRestart) {
 
 TEST_F(RocksDbStoreTest, ErasedRangeStaysErasedAndAcceptsNewValues) {
   ASSERT_TRUE(is_success(write_entries({{"a", "1"}, {"b", "2"}, {"c", "3"}, {"d", "4"}})));
-  ASSERT_TRUE(is_success(await_completion<void>(loop_, [&](Completion<void> completion) {
-    store_->write([](KeyValueStore::Batch& batch) { batch.erase_range("b", "d"); },
-                  std::move(completion));
-  })));
+  ASSERT_TRUE(is_success(erase_range("b", "d")));
   ASSERT_TRUE(is_success(write_entries({{"c", "5"}})));
   restart_store();
 
@@ -131,26 +172,105 @@ TEST_F(RocksDbStoreTest, ScanRespectsRangeAndByteLimit) {
   EXPECT_EQ(scan_keys("e", "z", 100).value(), "");
 }
 
-TEST_F(RocksDbStoreTest, DamageIsReportedUntilContentsAreDiscarded) {
-  ASSERT_TRUE(is_success(write_entries({{"key", "a value that will be damaged"}})));
-  store_ = nullptr;
+TEST_F(RocksDbStoreTest, DamagedBlocksLoseOnlyTheirKeysAndTheFileIsKeptUntilCleared) {
+  const Entries entries = generate_entries(0, 1000);
+  ASSERT_TRUE(is_success(write_entries(entries)));
   const std::filesystem::path table = find_file(".sst");
-  ASSERT_TRUE(is_success(write_at_offset(open_file(table, O_WRONLY).value(), table, 20, "damage")));
-  restart_store();
-  EXPECT_EQ(get_result_sqlstate(read_value("key")), "XX001");
-  EXPECT_EQ(get_result_sqlstate(scan_keys("", "z", 100)), "XX001");
+  for (const std::size_t offset : {20, 500'000, 1'000'000}) {
+    ASSERT_TRUE(is_success(flip_bit(table, offset)));
+  }
+  EXPECT_EQ(get_result_sqlstate(scan_keys("key0100", "z", SIZE_MAX)), "XX001");
 
-  ASSERT_TRUE(is_success(open_store(/*discards_contents=*/true)));
-  EXPECT_EQ(read_value("key").value(), "");
+  EXPECT_EQ(open_store().value().size(), 3);
+  restart_store();
+  EXPECT_THAT(count_lost_entries(entries), testing::AllOf(testing::Gt(32), testing::Lt(60)));
+  EXPECT_FALSE(std::filesystem::is_empty(path_ / "damaged"));
+
+  ASSERT_TRUE(is_success(await_completion<void>(
+      loop_, [&](Completion<void> completion) { store_->clear_quarantine(std::move(completion)); })));
+  EXPECT_TRUE(open_store().value().empty());
+  EXPECT_FALSE(std::filesystem::exists(path_ / "damaged"));
 }
 
-TEST_F(RocksDbStoreTest, MissingFileIsReportedAsDamage) {
-  for (const char* name_part : {".sst", "MANIFEST", "CURRENT"}) {
-    ASSERT_TRUE(is_success(open_store(/*discards_contents=*/true)));
-    ASSERT_TRUE(is_success(write_entries({{"key", "value"}})));
-    ASSERT_TRUE(std::filesystem::remove(find_file(name_part)));
-    EXPECT_EQ(get_result_sqlstate(open_store(/*discards_contents=*/false)), "XX001") << name_part;
+TEST_F(RocksDbStoreTest, DamagedTableMetadataLosesNoKeySilently) {
+  const Entries entries = generate_entries(0, 40);
+  // The filter, the index, the properties and the footer are at the end of the file.
+  for (std::size_t distance = 1; distance < 1300; distance += 37) {
+    store_ = nullptr;
+    std::filesystem::remove_all(path_);
+    restart_store();
+    ASSERT_TRUE(is_success(write_entries(entries)));
+    store_ = nullptr;
+    const std::filesystem::path table = find_file(".sst");
+    ASSERT_TRUE(is_success(flip_bit(table, std::filesystem::file_size(table) - distance)));
+    restart_store();
+    count_lost_entries(entries);
+    ASSERT_TRUE(is_success(write_entries({{"key0020", "new"}}))) << distance;
   }
+}
+
+TEST_F(RocksDbStoreTest, ScanFailsAtADamagedFirstBlockOfALaterFile) {
+  // Batches that do not overlap become files of the last level.
+  ASSERT_TRUE(is_success(write_entries(generate_entries(100, 100), /*is_merge=*/false)));
+  const std::filesystem::path table = find_file(".sst");
+  ASSERT_TRUE(is_success(write_entries(generate_entries(0, 100), /*is_merge=*/false)));
+  ASSERT_TRUE(is_success(flip_bit(table, 500)));
+  restart_store();
+
+  EXPECT_EQ(get_result_sqlstate(scan_keys("", "z", SIZE_MAX)), "XX001");
+}
+
+TEST_F(RocksDbStoreTest, CompactionStopsAtDamageAndResumesAfterSalvage) {
+  const Entries entries = generate_entries(100, 100);
+  ASSERT_TRUE(is_success(write_entries(entries)));
+  const std::filesystem::path table = find_file(".sst");
+  ASSERT_TRUE(is_success(write_entries(generate_entries(0, 100))));
+  ASSERT_TRUE(is_success(flip_bit(table, 500)));
+
+  Result<void> written;
+  for (int count = 0; written && count < 100; ++count) {
+    written = write_entries({{"a", "1"}, {"z", "1"}});
+  }
+  ASSERT_EQ(get_result_sqlstate(written), "XX001");
+  ASSERT_EQ(open_store().value().size(), 1);
+  for (int count = 0; count < 40; ++count) {
+    ASSERT_TRUE(is_success(write_entries({{"a", "1"}, {"z", "1"}})));
+  }
+  EXPECT_LT(count_lost_entries(entries), 20);
+}
+
+TEST_F(RocksDbStoreTest, MissingOrTruncatedTableLosesOnlyItsKeys) {
+  ASSERT_TRUE(is_success(write_entries({{"a", "1"}, {"b", "2"}})));
+  std::filesystem::resize_file(find_file(".sst"), 100);
+  ASSERT_EQ(open_store().value(), LostKeys({{"a", "b"}}));
+  ASSERT_TRUE(is_success(write_entries({{"c", "3"}, {"d", "4"}})));
+  const std::filesystem::path table = find_file(".sst");
+  ASSERT_TRUE(is_success(write_entries({{"e", "5"}})));
+  std::filesystem::remove(table);
+
+  EXPECT_EQ(open_store().value(), LostKeys({{"a", "b"}, {"c", "d"}}));
+  EXPECT_EQ(scan_keys("", "z", 100).value(), "e");
+}
+
+TEST_F(RocksDbStoreTest, LostManifestKeepsEveryValueAndReportsEveryKey) {
+  ASSERT_TRUE(is_success(write_entries({{"key", "value"}})));
+  for (const char* name_part : {"MANIFEST", "CURRENT"}) {
+    for (const bool is_removed : {false, true}) {
+      std::filesystem::remove(path_ / "lost-keys");
+      const std::filesystem::path file = find_file(name_part);
+      ASSERT_TRUE(is_removed ? std::filesystem::remove(file) : flip_bit(file, 12).has_value());
+      EXPECT_EQ(open_store().value(), LostKeys{KeyValueStore::get_all_keys()}) << name_part;
+      EXPECT_EQ(read_value("key").value(), "value");
+    }
+  }
+}
+
+TEST_F(RocksDbStoreTest, DamagedRecordOfLostKeysStandsForEveryKey) {
+  ASSERT_TRUE(is_success(write_entries({{"a", "1"}})));
+  std::filesystem::remove(find_file(".sst"));
+  ASSERT_EQ(open_store().value(), LostKeys({{"a", "a"}}));
+  ASSERT_TRUE(is_success(flip_bit(path_ / "lost-keys", 3)));
+  EXPECT_EQ(open_store().value(), LostKeys{KeyValueStore::get_all_keys()});
 }
 
 TEST_F(RocksDbStoreTest, BatchFileLeftByCrashDoesNotDamageLiveTable) {

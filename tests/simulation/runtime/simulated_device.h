@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/disk.h"
+#include "runtime/key_value_store.h"
 #include "tests/simulation/runtime/simulated_event_loop.h"
 
 namespace quorate::simulation {
@@ -22,10 +22,12 @@ struct DeviceImage {
 
   std::map<std::string, std::string> files;
   std::map<std::string, StoreEntry> store_entries;
-  // Reads of these keys fail until the store's contents are discarded.
+  // Keys in damaged blocks. Reading them fails, until the store reopens and loses values of them.
   std::set<std::string> corrupt_keys;
-  // Opening the store fails until its contents are discarded.
+  // The manifest is damaged: the next opening loses arbitrary values, and reports every key.
   bool is_store_corrupt = false;
+  // What the store reports as lost.
+  std::vector<KeyInterval> lost_keys;
 };
 
 struct DeviceConditions {

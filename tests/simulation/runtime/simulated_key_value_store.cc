@@ -8,9 +8,9 @@ namespace {
 constexpr std::size_t kReaderCount = 4;
 constexpr double kMergeProbability = 0.3;
 
-std::string merge_values(const KeyValueStore::MergeFunction& merge,
+std::string merge_values(const KeyValueStore::MergeFunction& merge, std::string_view key,
                          std::span<const std::string> values) {
-  return merge(std::vector<std::string_view>(values.begin(), values.end()));
+  return merge(key, std::vector<std::string_view>(values.begin(), values.end()));
 }
 
 }  // namespace
@@ -30,12 +30,7 @@ class SimulatedKeyValueStore::RecordingBatch final : public Batch {
     updates.back().is_eager = true;
   }
 
-  void erase_range(std::string_view begin, std::string_view end) override {
-    erased_ranges.emplace_back(begin, end);
-  }
-
   std::vector<Update> updates;
-  std::vector<std::pair<std::string, std::string>> erased_ranges;
 
  private:
   void add(std::string_view key, std::string_view value, bool is_merge) {
@@ -54,19 +49,44 @@ SimulatedKeyValueStore::SimulatedKeyValueStore(Scheduler& scheduler, SimulatedEv
   }
 }
 
-void SimulatedKeyValueStore::open(MergeFunction merge, bool discards_contents,
-                                  Completion<void> completion) {
+void SimulatedKeyValueStore::open(MergeFunction merge,
+                                  Completion<std::vector<KeyInterval>> completion) {
   merge_ = std::move(merge);
-  writes_.submit<void>(
-      [this, discards_contents]() -> Result<void> {
-        DeviceImage& image = device_.image;
-        if (discards_contents) image = {.files = std::move(image.files)};
-        if (image.is_store_corrupt) return make_error(ErrorCode::kDataCorrupted, "corrupt store");
-        if (device_.conditions.is_full) return make_error(ErrorCode::kDiskFull, "no space left");
-        is_open_ = true;
-        return {};
-      },
-      std::move(completion));
+  writes_.submit<std::vector<KeyInterval>>([this] { return execute_open(); },
+                                           std::move(completion));
+}
+
+Result<std::vector<KeyInterval>> SimulatedKeyValueStore::execute_open() {
+  if (device_.conditions.is_full) return make_error(ErrorCode::kDiskFull, "no space left");
+  DeviceImage& image = device_.image;
+  if (std::exchange(image.is_store_corrupt, false)) {
+    image.lost_keys.push_back(get_all_keys());
+    const double loss_probability = random_.draw_one_of({0.0, 0.1, 0.5, 1.0});
+    for (const auto& [key, entry] : std::map(image.store_entries)) {
+      if (random_.draw_bool(loss_probability)) lose_values(key);
+    }
+  }
+  for (const std::string& key : std::exchange(image.corrupt_keys, {})) {
+    image.lost_keys.push_back({.first = key, .last = key});
+    lose_values(key);
+  }
+  is_open_ = true;
+  return image.lost_keys;
+}
+
+// The values of a key are in different files, so some may survive.
+void SimulatedKeyValueStore::lose_values(const std::string& key) {
+  std::vector<std::string>& values = device_.image.store_entries[key].values;
+  std::erase_if(values, [this](const std::string& /*value*/) { return random_.draw_bool(0.7); });
+  if (values.empty()) device_.image.store_entries.erase(key);
+}
+
+void SimulatedKeyValueStore::clear_quarantine(Completion<void> completion) {
+  const auto clear = [this]() -> Result<void> {
+    device_.image.lost_keys.clear();
+    return {};
+  };
+  writes_.submit<void>(clear, std::move(completion));
 }
 
 void SimulatedKeyValueStore::write(absl::AnyInvocable<void(Batch&)> fill,
@@ -76,47 +96,45 @@ void SimulatedKeyValueStore::write(absl::AnyInvocable<void(Batch&)> fill,
                        std::move(completion));
 }
 
-void SimulatedKeyValueStore::read(std::string key, Completion<std::string> completion) {
+void SimulatedKeyValueStore::erase_range(std::string begin, std::string end,
+                                         Completion<void> completion) {
   CHECK(is_open_);
-  random_.draw_element(readers_).submit<std::string>(
-      [this, key = std::move(key)] { return read_value(key); }, std::move(completion));
+  auto erase = [this, begin = std::move(begin), end = std::move(end)]() -> Result<void> {
+    if (device_.conditions.is_full) return make_error(ErrorCode::kDiskFull, "no space left");
+    DeviceImage& image = device_.image;
+    image.store_entries.erase(image.store_entries.lower_bound(begin),
+                              image.store_entries.lower_bound(end));
+    image.corrupt_keys.erase(image.corrupt_keys.lower_bound(begin),
+                             image.corrupt_keys.lower_bound(end));
+    return {};
+  };
+  writes_.submit<void>(std::move(erase), std::move(completion));
 }
 
-void SimulatedKeyValueStore::scan(std::string begin, std::string end, std::size_t byte_limit,
-                                  Completion<std::vector<KeyValue>> completion) {
+void SimulatedKeyValueStore::read(Query query, Completion<void> completion) {
   CHECK(is_open_);
-  random_.draw_element(readers_).submit<std::vector<KeyValue>>(
-      [this, begin = std::move(begin), end = std::move(end), byte_limit] {
-        return execute_scan(begin, end, byte_limit);
-      },
-      std::move(completion));
+  random_.draw_element(readers_).submit<void>(
+      [this, query = std::move(query)]() mutable { return query(*this); }, std::move(completion));
 }
 
 Result<void> SimulatedKeyValueStore::execute_write(absl::AnyInvocable<void(Batch&)>& fill) {
   RecordingBatch batch;
   fill(batch);
   if (device_.conditions.is_full) return make_error(ErrorCode::kDiskFull, "no space left");
-  for (const auto& [begin, end] : batch.erased_ranges) {
-    DeviceImage& image = device_.image;
-    image.store_entries.erase(image.store_entries.lower_bound(begin),
-                              image.store_entries.lower_bound(end));
-    image.corrupt_keys.erase(image.corrupt_keys.lower_bound(begin),
-                             image.corrupt_keys.lower_bound(end));
-  }
   for (RecordingBatch::Update& update : batch.updates) {
     DeviceImage::StoreEntry& entry = device_.image.store_entries[update.entry.key];
     if (!update.is_merge) entry.values.clear();
     entry.values.push_back(std::move(update.entry.value));
     entry.has_merge_operand = update.is_merge;
-    if (update.is_eager) entry = {.values = {merge_values(merge_, entry.values)}};
+    if (update.is_eager) entry = {.values = {merge_values(merge_, update.entry.key, entry.values)}};
     if (entry.has_merge_operand && random_.draw_bool(kMergeProbability)) {
-      merge_random_run(entry.values);
+      merge_random_run(update.entry.key, entry.values);
     }
   }
   return {};
 }
 
-Result<std::vector<KeyValue>> SimulatedKeyValueStore::execute_scan(const std::string& begin,
+Result<std::vector<KeyValue>> SimulatedKeyValueStore::scan(const std::string& begin,
                                                                    const std::string& end,
                                                                    std::size_t byte_limit) {
   const auto& entries = device_.image.store_entries;
@@ -124,28 +142,28 @@ Result<std::vector<KeyValue>> SimulatedKeyValueStore::execute_scan(const std::st
   std::size_t byte_count = 0;
   for (auto entry = entries.lower_bound(begin);
        entry != entries.end() && entry->first < end && byte_count <= byte_limit; ++entry) {
-    std::string value = TRY(read_value(entry->first));
+    std::string value = TRY(read(entry->first));
     byte_count += entry->first.size() + value.size();
     result.push_back({entry->first, std::move(value)});
   }
   return result;
 }
 
-Result<std::string> SimulatedKeyValueStore::read_value(const std::string& key) {
+Result<std::string> SimulatedKeyValueStore::read(const std::string& key) {
   if (device_.image.corrupt_keys.contains(key)) {
     return make_error(ErrorCode::kDataCorrupted, "block checksum mismatch");
   }
   const auto found = device_.image.store_entries.find(key);
   if (found == device_.image.store_entries.end()) return "";
   const DeviceImage::StoreEntry& entry = found->second;
-  return entry.has_merge_operand ? merge_values(merge_, entry.values) : entry.values.front();
+  return entry.has_merge_operand ? merge_values(merge_, key, entry.values) : entry.values.front();
 }
 
-void SimulatedKeyValueStore::merge_random_run(std::vector<std::string>& values) {
+void SimulatedKeyValueStore::merge_random_run(const std::string& key, std::vector<std::string>& values) {
   const std::size_t first = random_.draw_index(values.size());
   const std::span run =
       std::span(values).subspan(first, random_.draw_between(1, values.size() - first));
-  values[first] = merge_values(merge_, run);
+  values[first] = merge_values(merge_, key, run);
   values.erase(values.begin() + first + 1, values.begin() + first + run.size());
 }
 

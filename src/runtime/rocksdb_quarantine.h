@@ -1,0 +1,56 @@
+#pragma once
+
+#include <rocksdb/metadata.h>
+#include <rocksdb/options.h>
+
+#include <filesystem>
+
+#include "runtime/key_value_store.h"
+
+namespace quorate {
+
+struct DetachedTable {
+  std::filesystem::path path;
+  KeyInterval key_bounds;
+};
+
+// Takes damaged table files out of a closed database, which cannot compact while it has one. A
+// table waits in `detached/` until the store has salvaged its readable entries. If it has others,
+// it then stays in `damaged/` until clear. A crash between any two steps loses nothing.
+class TableQuarantine {
+ public:
+  TableQuarantine(const std::filesystem::path& directory, const rocksdb::Options& options);
+
+  // Detaches the tables that error_message names or, if it names none, those that fail their
+  // checksums. Returns whether there was one.
+  Result<bool> detach_damaged_tables(const std::string& error_message);
+
+  // For a damaged manifest. Every key counts as lost, because a missing table would go unnoticed.
+  Result<void> detach_all_tables(const std::string& error_message);
+
+  // Fails with kDataCorrupted if RocksDB would create a new database and delete existing tables.
+  [[nodiscard]] Result<void> check_manifest_exists() const;
+
+  [[nodiscard]] Result<std::vector<DetachedTable>> list_detached_tables() const;
+  // Call once the store durably holds the entries of a detached table, except for lost_keys.
+  Result<void> release_table(const std::filesystem::path& table,
+                             const std::vector<KeyInterval>& lost_keys);
+
+  [[nodiscard]] Result<std::vector<KeyInterval>> read_lost_keys() const;
+  Result<void> clear();
+
+ private:
+  // Returns no tables if the manifest is damaged.
+  [[nodiscard]] Result<std::vector<rocksdb::LiveFileMetaData>> read_manifest() const;
+  Result<void> detach_table(const rocksdb::LiveFileMetaData& table, bool is_foreign);
+  Result<void> remove_from_manifest(std::uint64_t file_number);
+  Result<void> record_lost_keys(const std::vector<KeyInterval>& keys);
+
+  const std::filesystem::path directory_;
+  const std::filesystem::path detached_directory_;
+  const std::filesystem::path damaged_directory_;
+  const std::filesystem::path lost_keys_path_;
+  const rocksdb::Options& options_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,115 @@
+#include "storage/page_reader.h"
+
+#include <algorithm>
+#include <map>
+
+#include "storage/damaged_pages.h"
+#include "storage/page_history.h"
+#include "storage/page_keys.h"
+
+namespace quorate {
+namespace {
+
+// A page takes a few bytes in the directory, so this share of a scan's bytes usually covers more
+// pages than the scan reads.
+constexpr std::size_t kDirectoryShare = 128;
+
+struct StoredValues {
+  std::map<PageId, std::string> values;
+  std::size_t byte_count = 0;
+  // The byte limit ended the scan.
+  bool is_partial = false;
+};
+
+Result<StoredValues> scan_values(KeyValueStore::Reader& reader, KeyKind kind, PageRange range,
+                                 std::size_t byte_limit) {
+  StoredValues stored;
+  for (KeyValue& entry : TRY(reader.scan(make_store_key(kind, range.first),
+                                         make_store_key(kind, range.last) + '\0', byte_limit))) {
+    stored.byte_count += entry.key.size() + entry.value.size();
+    stored.values.emplace(TRY(parse_store_key(entry.key)), std::move(entry.value));
+  }
+  stored.is_partial = stored.byte_count > byte_limit;
+  return stored;
+}
+
+// Returns the normalized runs of history, or nothing if it does not decode.
+std::optional<VersionRuns> find_stored_runs(PageId page, std::string_view history) {
+  VersionRuns runs;
+  if (!append_history_runs(page, history, runs)) return std::nullopt;
+  normalize_runs(runs);
+  return runs;
+}
+
+// A closed snapshot that includes a version includes all earlier ones.
+bool has_gap(std::string_view history, const VersionRuns& runs, const Snapshot& held) {
+  const PageVersion chain_end = !runs.empty() && runs.front().first == 1 ? runs.front().last : 0;
+  if (runs.empty() || runs.back().last == chain_end) return false;
+  bool is_found = false;
+  for_each_revision(history, [&](const PageRevision& revision) {
+    is_found = is_found || (revision.version > chain_end && held.includes(revision.origin));
+  });
+  return is_found;
+}
+
+bool is_intact(std::string_view history, const std::optional<VersionRuns>& stored_runs,
+               std::span<const VersionRun> listed_runs, const Snapshot& held) {
+  return stored_runs && includes_runs(*stored_runs, listed_runs) &&
+         !has_gap(history, *stored_runs, held);
+}
+
+}  // namespace
+
+// Here and below the directory is read first, so that a concurrent write cannot make it newer than
+// the pages.
+Result<PageScan> scan_checked_pages(KeyValueStore::Reader& reader, PageRange range,
+                                    std::size_t byte_limit, const Snapshot& held) {
+  const StoredValues buckets =
+      TRY(scan_values(reader, KeyKind::kBucket, {get_bucket(range.first).first, range.last},
+                      byte_limit / kDirectoryShare));
+  if (buckets.is_partial) {
+    range.last = std::min(range.last, get_bucket(buckets.values.rbegin()->first).last);
+  }
+  StoredValues histories = TRY(scan_values(reader, KeyKind::kPage, range, byte_limit));
+  if (histories.is_partial) range.last = histories.values.rbegin()->first;
+
+  VersionRuns directory;
+  for (const auto& [first_page, encoded] : buckets.values) {
+    decode_bucket(first_page, encoded, directory);
+  }
+  normalize_runs(directory);
+  for (const VersionRun& run : directory) {
+    if (range.contains(run.page)) histories.values.try_emplace(run.page);
+  }
+
+  PageScan scan{.range = range, .byte_count = histories.byte_count};
+  PageRangeBuilder damaged_pages;
+  for (auto& [page, history] : histories.values) {
+    const std::optional<VersionRuns> stored_runs = find_stored_runs(page, history);
+    const std::span<const VersionRun> listed_runs = find_page_runs(directory, page);
+    damaged_pages.add_page(page, !is_intact(history, stored_runs, listed_runs, held));
+    if (!stored_runs || history.empty()) continue;
+    if (!includes_runs(listed_runs, *stored_runs)) {
+      std::ranges::copy(*stored_runs, std::back_inserter(scan.unlisted_runs));
+    }
+    scan.pages.push_back({.page = page, .history = std::move(history)});
+  }
+  scan.damaged_ranges = damaged_pages.take_ranges();
+  return scan;
+}
+
+Result<std::optional<std::string>> read_checked_history(KeyValueStore::Reader& reader, PageId page,
+                                                        std::string_view buffered,
+                                                        const Snapshot& held) {
+  const PageId first_page = get_bucket(page).first;
+  VersionRuns listed_runs;
+  decode_bucket(first_page, TRY(reader.read(make_store_key(KeyKind::kBucket, first_page))),
+                listed_runs);
+  std::erase_if(listed_runs, [&](const VersionRun& run) { return run.page != page; });
+  std::string history = TRY(reader.read(make_store_key(KeyKind::kPage, page)));
+  history += buffered;
+  if (!is_intact(history, find_stored_runs(page, history), listed_runs, held)) return std::nullopt;
+  return history;
+}
+
+}  // namespace quorate

@@ -1,0 +1,34 @@
+#pragma once
+
+// Reads of the page store that check its answers against the version directory (D1). They run on
+// the store's threads.
+
+#include "protocol/messages.h"
+#include "runtime/key_value_store.h"
+#include "storage/version_directory.h"
+
+namespace quorate {
+
+struct PageScan {
+  // The part of the requested range that the other fields describe.
+  PageRange range;
+  // In ascending order. Includes the damaged pages that decode, for what they still hold.
+  std::vector<CopiedPage> pages;
+  std::vector<PageRange> damaged_ranges;
+  // The stored versions that the directory lacks.
+  VersionRuns unlisted_runs;
+  std::size_t byte_count = 0;
+};
+
+// Reads about byte_limit bytes from the start of range. The store should hold every record of the
+// closed snapshot `held`.
+Result<PageScan> scan_checked_pages(KeyValueStore::Reader& reader, PageRange range,
+                                    std::size_t byte_limit, const Snapshot& held);
+
+// Returns the stored history of page followed by `buffered`, or nothing if that is damaged. It
+// should hold every record of the closed snapshot `held`.
+Result<std::optional<std::string>> read_checked_history(KeyValueStore::Reader& reader, PageId page,
+                                                        std::string_view buffered,
+                                                        const Snapshot& held);
+
+}  // namespace quorate
