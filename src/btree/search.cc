@@ -75,7 +75,7 @@ Result<EntryPosition> descend(TreeReader& source, TreeId tree, Target target, st
       return EntryPosition{std::move(page), index};
     }
     if (low_key != nullptr) *low_key = link.low_key;
-    page = TRY(source.read_page(link.page));
+    page = TRY(read_linked_page(source, page, link.page));
   }
 }
 
@@ -103,6 +103,15 @@ std::size_t find_child_index(const Page& page, std::string_view key) {
 
 Result<PageId> get_child(const Page& page, std::size_t index) {
   return decode<PageId>(page.get_value(index));
+}
+
+Result<PageHandle> read_linked_page(TreeReader& source, const PageHandle& referrer, PageId id) {
+  Result<PageHandle> page = source.read_page(id);
+  if (page && page->version == 0 && page->is_committed && referrer.is_committed) [[unlikely]] {
+    page = make_error(ErrorCode::kDataCorrupted, "page {:x} is missing, but page {:x} refers to it",
+                      static_cast<std::uint64_t>(id), static_cast<std::uint64_t>(referrer.id));
+  }
+  return page;
 }
 
 Result<EntryPosition> find_position(TreeReader& source, TreeId tree, std::string_view key,

@@ -30,6 +30,9 @@ struct EntryPosition {
 std::size_t find_child_index(const Page& page, std::string_view key);
 Result<PageId> get_child(const Page& page, std::size_t index);
 
+// Reads a child or the right sibling of `referrer`. Fails with kDataCorrupted if it is absent (D5).
+Result<PageHandle> read_linked_page(TreeReader& source, const PageHandle& referrer, PageId id);
+
 // Searches the page at `level` whose key range contains key, or the root if that is lower. Fails
 // with kUndefinedObject in a tree that has been dropped.
 Result<EntryPosition> find_position(TreeReader& source, TreeId tree, std::string_view key,

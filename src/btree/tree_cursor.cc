@@ -27,7 +27,7 @@ Result<void> TreeCursor::read_next_leaf() {
   if (direction_ == ScanDirection::kBackward) {
     leaf_ = TRY(find_leaf_below(source_, tree_, remaining_.end, low_key));
   } else if (leaf_.image) {
-    leaf_ = TRY(source_.read_page(leaf_.image->get_right_sibling()));
+    leaf_ = TRY(read_linked_page(source_, leaf_, leaf_.image->get_right_sibling()));
   } else {
     leaf_ = TRY(find_position(source_, tree_, remaining_.begin)).page;
   }

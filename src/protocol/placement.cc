@@ -16,6 +16,10 @@ constexpr std::uint64_t kAllocatedFlag = std::uint64_t{1} << 47U;
 
 }  // namespace
 
+bool is_allocated_page(PageId page) {
+  return (static_cast<std::uint64_t>(page) & kAllocatedFlag) != 0;
+}
+
 std::optional<std::size_t> find_replica_index(const ReplicaSet& replicas, NodeId node) {
   const auto* const replica = std::ranges::find(replicas, node);
   if (replica == replicas.end()) return std::nullopt;

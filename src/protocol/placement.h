@@ -43,6 +43,9 @@ constexpr PageId get_next_page(PageId page) {
   return PageId{static_cast<std::uint64_t>(page) + 1};
 }
 
+// Returns false for the root of a system tree.
+bool is_allocated_page(PageId page);
+
 // Returns the index of node in replicas, if it is one of them.
 std::optional<std::size_t> find_replica_index(const ReplicaSet& replicas, NodeId node);
 

@@ -53,6 +53,9 @@ void PageFetcher::send_request(Requests::iterator request) {
         try_count < kReplicaCount) {
       PROBE("pages.hedged_fetch");
       send_request(overdue);
+    } else if (overdue->second.has_damaged_replica) {
+      finish(overdue, make_error(ErrorCode::kDataCorrupted, "no available replica has page {:x} intact",
+                                 static_cast<std::uint64_t>(overdue->second.message.page)));
     } else {
       finish(overdue, make_error(ErrorCode::kUnavailable, "no replica of segment {} is available",
                                  get_segment(overdue->second.message.page)));
@@ -60,14 +63,22 @@ void PageFetcher::send_request(Requests::iterator request) {
   });
 }
 
-void PageFetcher::handle(const PageReply& reply) {
+void PageFetcher::handle(NodeId sender, const PageReply& reply) {
   const auto request = requests_.find(reply.nonce);
   if (request == requests_.end()) return;
   Request& state = request->second;
-  if (reply.status == PageReplyStatus::kFound) {
+  PageRef image = create_empty_page();
+  const bool is_damaged =
+      reply.status == PageReplyStatus::kDamaged || !apply_redo(make_exclusive(image), reply.image);
+  state.has_damaged_replica |= is_damaged;
+  bool is_found = reply.status == PageReplyStatus::kFound && !is_damaged;
+  // An allocated page is seldom read before it is written, so a replica may have lost it (D5).
+  if (is_found && reply.version == 0 && is_allocated_page(state.message.page)) {
+    PROBE("pages.allocated_page_was_absent");
+    is_found = state.absent_replicas.set(get_node_index(sender)).count() >= kQuorum;
+  }
+  if (is_found) {
     mean_latency_ = (15 * mean_latency_ + (context_.get_time() - state.start_time)) / 16;
-    PageRef image = create_empty_page();
-    CHECK(apply_redo(make_exclusive(image), reply.image));
     finish(request, CommittedPage{std::move(image), reply.version, reply.origin});
   } else if (reply.status == PageReplyStatus::kSnapshotTooOld &&
              ++state.too_old_count == kReplicaCount) {

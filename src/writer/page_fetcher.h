@@ -12,7 +12,7 @@
 namespace quorate {
 
 struct PageFetch {
-  // Set when the fetch ends. kSnapshotTooOld and kUnavailable are the failures.
+  // Set when the fetch ends. kSnapshotTooOld, kDataCorrupted and kUnavailable are the failures.
   std::optional<Result<CommittedPage>> result;
   WaitList on_result;
 };
@@ -32,7 +32,7 @@ class PageFetcher {
   // Call when the cache is cleared. The loads in progress become plain fetches.
   void detach_loads() { loads_.clear(); }
 
-  void handle(const PageReply& reply);
+  void handle(NodeId sender, const PageReply& reply);
 
  private:
   struct Request {
@@ -43,6 +43,9 @@ class PageFetcher {
     std::size_t first_rank = 0;
     std::size_t try_count = 0;
     std::size_t too_old_count = 0;
+    // The replicas that have no version of the page.
+    NodeSet absent_replicas;
+    bool has_damaged_replica = false;
   };
   using Requests = std::map<Nonce, Request>;
 

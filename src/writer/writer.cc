@@ -73,7 +73,7 @@ void Writer::handle_message(NodeId sender, std::string_view encoded) {
                         },
                         [&](FetchReply& reply) { applier_.get_fetcher().handle(std::move(reply)); },
                         [&](SyncReply& reply) { sync_.handle(sender, reply); },
-                        [&](PageReply& reply) { page_fetcher_.handle(reply); },
+                        [&](PageReply& reply) { page_fetcher_.handle(sender, reply); },
                         [&](TurnNotice& notice) {
                           if (notice.attempt) {
                             watcher_.watch_attempt(notice.author, *notice.attempt);
