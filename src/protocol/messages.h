@@ -9,6 +9,7 @@
 #include <variant>
 #include <vector>
 
+#include "page/page_range.h"
 #include "protocol/incarnations.h"
 #include "protocol/log_entry.h"
 
@@ -294,7 +295,7 @@ struct PageRequest {
   Snapshot snapshot;
 };
 
-enum class PageReplyStatus : std::uint8_t { kFound, kSnapshotTooOld, kUnavailable };
+enum class PageReplyStatus : std::uint8_t { kFound, kSnapshotTooOld, kUnavailable, kDamaged };
 
 struct PageReply {
   Nonce nonce = 0;
@@ -326,10 +327,10 @@ struct CheckpointRequest {
   Snapshot entries;
 };
 
-// T2. Asks for the pages of first_page's segment, from first_page on, that changed after `since`.
+// T2, D2. Asks for those of the first pages in a range of one segment that changed after `since`.
 struct CopyPagesRequest {
   Nonce nonce = 0;
-  PageId first_page = PageId::kNone;
+  PageRange pages;
   // Closed.
   Snapshot since;
 };
@@ -345,8 +346,23 @@ struct CopyPagesReply {
   Snapshot held;
   std::uint64_t scanned_bytes = 0;
   std::vector<CopiedPage> pages;
-  // Absent at the end of the segment.
-  std::optional<PageId> next_page;
+  // The reply covers the requested range up to here, except for damaged_ranges. Those are sorted,
+  // and may overlap.
+  PageId last_page = PageId::kNone;
+  std::vector<PageRange> damaged_ranges;
+};
+
+// Describes the newest version of a page that a replica can build.
+struct PageFingerprint {
+  PageId page = PageId::kNone;
+  PageVersion version = 0;
+  EntryId origin;
+  std::uint64_t hash = 0;
+};
+
+// D4. Pages of one segment, in ascending order.
+struct PageComparison {
+  std::vector<PageFingerprint> pages;
 };
 
 // --- Membership ---
@@ -374,7 +390,7 @@ using Message =
                  FetchRequest, FetchReply, SyncRequest, SyncReply, PageRequest, PageReply,
                  CheckpointReport, CopyPagesRequest, CopyPagesReply, RivalAbortNotice, WatchRequest,
                  WatchReply, CheckpointRequest, MembershipNotice, MemberStatus, HandoverRequest,
-                 HandoverReply>;
+                 HandoverReply, PageComparison>;
 
 // What the network carries.
 struct Packet {

@@ -2,11 +2,14 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <rocksdb/db.h>
 #include <rocksdb/sst_file_reader.h>
 #include <rocksdb/utilities/ldb_cmd.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
+
+#include <set>
 
 #include "base/checksum.h"
 #include "base/codec.h"
@@ -91,9 +94,11 @@ TableQuarantine::TableQuarantine(const Path& directory, const rocksdb::Options& 
 
 Result<bool> TableQuarantine::detach_damaged_tables(const std::string& error_message) {
   std::vector<rocksdb::LiveFileMetaData> tables = TRY(read_manifest());
-  const bool names_table = absl::StrContains(error_message, ".sst");
+  // RocksDB reports a missing table under its LevelDB name.
+  const std::string message = absl::StrReplaceAll(error_message, {{".ldb", ".sst"}});
+  const bool names_table = absl::StrContains(message, ".sst");
   std::erase_if(tables, [&](const rocksdb::LiveFileMetaData& table) {
-    if (names_table) return !absl::StrContains(error_message, "/" + table.relative_filename);
+    if (names_table) return !absl::StrContains(message, "/" + table.relative_filename);
     rocksdb::SstFileReader reader(options_);
     return reader.Open(directory_ / table.relative_filename).ok() && reader.VerifyChecksum().ok();
   });
@@ -127,6 +132,19 @@ Result<void> TableQuarantine::detach_all_tables(const std::string& error_message
   }
   for (const Path& file : files) {
     if (file != lost_keys_path_) TRY(remove_file_durably(file));
+  }
+  return {};
+}
+
+Result<void> TableQuarantine::keep_unlisted_tables() {
+  std::set<Path> unlisted;
+  std::ranges::copy_if(TRY(list_files(directory_)), std::inserter(unlisted, unlisted.end()), is_table);
+  if (unlisted.empty()) return {};
+  for (const rocksdb::LiveFileMetaData& table : TRY(read_manifest())) {
+    unlisted.erase(directory_ / table.relative_filename);
+  }
+  for (const Path& table : unlisted) {
+    TRY(link_file(table, damaged_directory_));
   }
   return {};
 }

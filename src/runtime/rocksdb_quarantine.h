@@ -28,6 +28,10 @@ class TableQuarantine {
   // For a damaged manifest. Every key counts as lost, because a missing table would go unnoticed.
   Result<void> detach_all_tables(const std::string& error_message);
 
+  // RocksDB takes a truncated manifest for an interrupted write, and deletes the tables that it
+  // omits. This keeps them in `damaged/`.
+  Result<void> keep_unlisted_tables();
+
   // Fails with kDataCorrupted if RocksDB would create a new database and delete existing tables.
   [[nodiscard]] Result<void> check_manifest_exists() const;
 

@@ -5,6 +5,8 @@
 #include <rocksdb/sst_file_reader.h>
 #include <rocksdb/table.h>
 
+#include <optional>
+
 #include "runtime/rocksdb_options.h"
 
 namespace quorate {

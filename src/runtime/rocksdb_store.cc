@@ -6,6 +6,7 @@
 #include <rocksdb/sst_file_writer.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <mutex>
 #include <shared_mutex>
@@ -171,6 +172,7 @@ class RocksDbStore final : public KeyValueStore {
 
   Result<std::vector<KeyInterval>> execute_open() {
     close_database();
+    TRY(quarantine_.keep_unlisted_tables());
     if (const std::string message = take_damage_message(); !message.empty()) {
       TRY(quarantine_.detach_damaged_tables(message));
     }

@@ -8,12 +8,6 @@ namespace {
 
 constexpr std::uint64_t kWriterReportLifetimeTicks = 250;
 
-Snapshot make_unbounded_snapshot() {
-  Snapshot snapshot;
-  snapshot.indexes.fill(std::numeric_limits<LogIndex>::max());
-  return snapshot;
-}
-
 }  // namespace
 
 void ClusterProgress::handle_membership_change() {

@@ -7,6 +7,13 @@
 
 namespace quorate {
 
+// Returns a snapshot that includes every entry.
+inline Snapshot make_unbounded_snapshot() {
+  Snapshot snapshot;
+  snapshot.indexes.fill(std::numeric_limits<LogIndex>::max());
+  return snapshot;
+}
+
 // What the other nodes have reported about the history that they hold and still need.
 class ClusterProgress {
  public:

@@ -104,7 +104,8 @@ void PageDatabase::read_checkpoint(std::vector<KeyInterval> lost_keys) {
         add_damage(*pages, "were in a damaged file");
       }
     }
-    has_quarantine_ = !lost_keys.empty();
+    has_lost_keys_ = !lost_keys.empty();
+    may_have_quarantine_ = true;
     open_error_.clear();
     is_open_ = true;
     on_open_();
@@ -169,11 +170,11 @@ void PageDatabase::run_query(Query query, Completion<T> completion) {
 }
 
 void PageDatabase::clear_quarantine() {
-  if (damage_.get_range_count() > 0 || std::exchange(is_clearing_quarantine_, true)) return;
+  if (damage_.get_range_count() > 0 || !std::exchange(may_have_quarantine_, false)) return;
   run_operation<void>(
       [this](const Result<void>& result) {
-        is_clearing_quarantine_ = false;
-        if (result) has_quarantine_ = false;
+        may_have_quarantine_ |= !result;
+        if (result) has_lost_keys_ = false;
       },
       [&](Completion<void> finish) { store_.clear_quarantine(std::move(finish)); });
 }

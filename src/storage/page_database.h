@@ -75,9 +75,9 @@ class PageDatabase {
   DamagedPages& get_damage() { return damage_; }
   void report_damage(PageRange pages, std::string_view cause);
 
-  // Returns whether the store keeps damaged files, whose pages count as damaged at every start.
-  [[nodiscard]] bool has_quarantine() const { return has_quarantine_; }
-  // Deletes those files, unless some pages are still damaged.
+  // Returns whether the store has a record of lost keys, which count as damaged at every start.
+  [[nodiscard]] bool has_lost_keys() const { return has_lost_keys_; }
+  // Deletes that record and the quarantined files, unless some pages are still damaged.
   void clear_quarantine();
 
  private:
@@ -109,8 +109,8 @@ class PageDatabase {
   std::string open_error_;
   std::uint64_t reopen_count_ = 0;
   DamagedPages damage_;
-  bool has_quarantine_ = false;
-  bool is_clearing_quarantine_ = false;
+  bool has_lost_keys_ = false;
+  bool may_have_quarantine_ = false;
   VersionRuns unlisted_runs_;
   // Keeps a writer's retries from repeating a log line.
   PageId last_invalid_page_ = PageId::kNone;

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "page/page_range.h"
 #include "runtime/key_value_store.h"
 #include "storage/checkpoint.h"
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "storage/cluster_progress.h"
 #include "storage/page_digest.h"
 
 namespace quorate {

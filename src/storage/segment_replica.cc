@@ -93,7 +93,7 @@ bool SegmentReplica::has_checkpointed_recovery() const {
 }
 
 bool SegmentReplica::has_recovered() const {
-  return has_checkpointed_recovery() && database_.is_open() && !database_.has_quarantine() &&
+  return has_checkpointed_recovery() && database_.is_open() && !database_.has_lost_keys() &&
          database_.get_damage().get_range_count() == 0;
 }
 
@@ -103,7 +103,7 @@ void SegmentReplica::repair_damage() {
   if (database_.get_checkpoint().segments == inventory_.get_segments()) {
     repairer_.forget_other_segments();
   }
-  if (database_.has_quarantine() && has_checkpointed_recovery()) database_.clear_quarantine();
+  if (has_checkpointed_recovery()) database_.clear_quarantine();
 }
 
 // Gossip goes to every storage node, so it slows down in a large cluster, except during recovery.

@@ -33,10 +33,7 @@ StorageNode::StorageNode(const Topology& topology, NodeId self, StorageOptions o
       logs_(context_, options_, disk, progress_),
       database_(
           loop, store, [this] { start_segments(); },
-          [this] {
-            if (segments_) segments_->handle_database_damage();
-          }),
-      scrubber_(database_, options.scrub_bytes) {}
+          [this] { return segments_ ? segments_->get_applied() : Snapshot(); }) {}
 
 Result<void> StorageNode::start() {
   network_.set_receiver(*this);
@@ -63,7 +60,6 @@ void StorageNode::tick() {
   logs_.tick();
   if (segments_) segments_->tick();
   if (!context_.is_heartbeat_tick()) return;
-  scrubber_.start_step();
   StorageStatus status = get_status();
   context_.send_status({.info = context_.get_info(),
                         .is_ready = status.is_ready,
@@ -78,7 +74,9 @@ StorageStatus StorageNode::get_status() const {
   };
   StorageStatus status{.is_disk_stalled = is_stalled(logs_.get_wal().get_write_start_time()),
                        .log_bytes = logs_.get_bytes(),
-                       .checkpointed = get_indexes(database_.get_checkpoint().logs)};
+                       .checkpointed = get_indexes(database_.get_checkpoint().logs),
+.damaged_range_count = database_.get_damage().get_range_count(),
+.page_store_error = database_.get_open_error()};
   if (segments_) {
     status.are_logs_active = logs_.is_active();
     status.is_ready = status.are_logs_active && segments_->has_recovered();
@@ -88,6 +86,8 @@ StorageStatus StorageNode::get_status() const {
     status.applied = segments_->get_applied();
     status.incomplete_segments = segments_->get_incomplete_segments();
     status.copied_bytes = segments_->get_copied_bytes();
+    status.scrubbed_bytes = segments_->get_scrubber().get_scrubbed_bytes();
+    status.page_mismatch_count = segments_->get_scrubber().get_mismatch_count();
   }
   return status;
 }

@@ -4,7 +4,6 @@
 
 #include "storage/log_store.h"
 #include "storage/page_digest.h"
-#include "storage/page_scrubber.h"
 #include "storage/segment_replica.h"
 
 namespace quorate {
@@ -23,6 +22,13 @@ struct StorageStatus {
   // The stored segments whose pages are still being copied, and the size of those copied so far.
   std::vector<SegmentId> incomplete_segments;
   std::uint64_t copied_bytes = 0;
+  // The ranges of pages that await repair.
+  std::size_t damaged_range_count = 0;
+  // See PageScrubber.
+  std::uint64_t scrubbed_bytes = 0;
+  std::uint64_t page_mismatch_count = 0;
+  // Why the page store does not open, or empty.
+  std::string page_store_error;
   // Every log replica has completed its restart.
   bool are_logs_active = false;
   RestartObstacles restart_obstacles;
@@ -65,7 +71,6 @@ class StorageNode final : private MessageReceiver {
   ClusterProgress progress_;
   LogStore logs_;
   PageDatabase database_;
-  PageScrubber scrubber_;
   FreeSpace free_space_ = FreeSpace::kAmple;
   // Absent until database_ has opened and there is a membership.
   std::optional<SegmentReplica> segments_;

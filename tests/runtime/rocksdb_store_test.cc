@@ -9,6 +9,7 @@
 #include <csignal>
 #include <map>
 #include <random>
+#include <thread>
 
 #include "runtime/file.h"
 #include "tests/runtime/real_loop.h"
@@ -227,8 +228,11 @@ TEST_F(RocksDbStoreTest, CompactionStopsAtDamageAndResumesAfterSalvage) {
   ASSERT_TRUE(is_success(write_entries(generate_entries(0, 100))));
   ASSERT_TRUE(is_success(flip_bit(table, 500)));
 
+  // Empties the block cache.
+  restart_store();
   Result<void> written;
-  for (int count = 0; written && count < 100; ++count) {
+  for (int count = 0; written && count < 3000; ++count) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
     written = write_entries({{"a", "1"}, {"z", "1"}});
   }
   ASSERT_EQ(get_result_sqlstate(written), "XX001");
@@ -263,6 +267,17 @@ TEST_F(RocksDbStoreTest, LostManifestKeepsEveryValueAndReportsEveryKey) {
       EXPECT_EQ(read_value("key").value(), "value");
     }
   }
+}
+
+TEST_F(RocksDbStoreTest, TableThatATruncatedManifestOmitsIsKept) {
+  const std::uintmax_t manifest_size = std::filesystem::file_size(find_file("MANIFEST"));
+  ASSERT_TRUE(is_success(write_entries({{"key", "value"}})));
+  const std::filesystem::path table = find_file(".sst");
+  store_ = nullptr;
+  std::filesystem::resize_file(find_file("MANIFEST"), manifest_size);
+  restart_store();
+
+  EXPECT_TRUE(std::filesystem::exists(path_ / "damaged" / table.filename()));
 }
 
 TEST_F(RocksDbStoreTest, DamagedRecordOfLostKeysStandsForEveryKey) {
