@@ -178,7 +178,7 @@ TEST_F(ErasureTest, ErasedSegmentIsNotOfferedAsACopy) {
   });
   retire_during_reads([&](NodeId source, NodeId target) {
     get_device_conditions(source).file_latency = 2s;
-    const CopyPagesRequest request{.nonce = 0, .first_page = get_first_page(0)};
+    const CopyPagesRequest request{.nonce = 0, .pages = {get_first_page(0), get_last_page(0)}};
     get_cluster().get_network().inject(
         target, source, encode(Packet{get_cluster().get_placement().get_id(), request}));
     run_for(1us);
