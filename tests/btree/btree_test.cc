@@ -21,7 +21,7 @@ class MemoryPageSource final : public PageSource {
  public:
   Result<PageHandle> read_page(PageId id) override {
     PageRef& page = pages.try_emplace(id, create_empty_page()).first->second;
-    return PageHandle{.id = id, .image = page, .is_committed = true};
+    return PageHandle{.id = id, .version = 1, .image = page, .is_committed = true};
   }
 
   void prefetch_pages(std::span<const PageId> ids) override {

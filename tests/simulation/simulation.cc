@@ -82,7 +82,7 @@ Result<void> check_settled_member(SimulatedCluster& cluster, NodeId node) {
   }
   for (const auto& [key, entry] : cluster.get_device(node).image.store_entries) {
     // A page's key is a prefix byte and its big-endian id.
-    if (key.size() != 1 + sizeof(PageId)) continue;
+    if (!key.starts_with('p')) continue;
     const SegmentId segment = static_cast<std::uint8_t>(key[2]);
     if (!placement.stores_page(node, get_first_page(segment))) {
       return make_violation("node {} keeps pages of segment {}", get_node_index(node), segment);

@@ -13,6 +13,7 @@ Outcome get_outcome(const Result<void>& result) {
     case ErrorCode::kSerializationFailure:
     case ErrorCode::kUnavailable:
     case ErrorCode::kSnapshotTooOld:
+    case ErrorCode::kDataCorrupted:
     case ErrorCode::kQueryCanceled:
       return Outcome::kFailed;
     default:
