@@ -22,8 +22,10 @@ bool should_merge(const PageHandle& left, const PageHandle& right) {
 // Merges the children at right_index - 1 and right_index, if they qualify. Returns whether it did.
 Result<bool> merge_children(PageSource& source, const PageHandle& parent, std::size_t right_index) {
   if (right_index == 0 || right_index >= parent.image->get_entry_count()) return false;
-  PageHandle left = TRY(read_linked_page(source, parent, TRY(get_child(*parent.image, right_index - 1))));
-  PageHandle right = TRY(read_linked_page(source, parent, TRY(get_child(*parent.image, right_index))));
+  PageHandle left =
+      TRY(read_linked_page(source, parent, TRY(get_child(*parent.image, right_index - 1))));
+  PageHandle right =
+      TRY(read_linked_page(source, parent, TRY(get_child(*parent.image, right_index))));
   if (!should_merge(left, right)) return false;
 
   PROBE("btree.merged_pages");

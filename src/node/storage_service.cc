@@ -52,9 +52,9 @@ class StorageService final : public NodeService {
                                   {"checkpointed_entries", count_entries(status.checkpointed)},
                                   {"incomplete_segments", status.incomplete_segments.size()},
                                   {"copied_bytes_total", status.copied_bytes},
-{"damaged_page_ranges", status.damaged_range_count},
-{"scrubbed_bytes_total", status.scrubbed_bytes},
-{"page_mismatches_total", status.page_mismatch_count}},
+                                  {"damaged_page_ranges", status.damaged_range_count},
+                                  {"scrubbed_bytes_total", status.scrubbed_bytes},
+                                  {"page_mismatches_total", status.page_mismatch_count}},
                       .applied = status.applied,
                       .membership = node_.get_placement().get_membership()};
     if (free_space_ != FreeSpace::kAmple) report.detail = "too little free space for more replicas";
@@ -64,7 +64,8 @@ class StorageService final : public NodeService {
                                   status.incomplete_segments.size(), status.copied_bytes >> 20U);
     }
     if (status.damaged_range_count > 0) {
-      report.detail = fmt::format("repairing {} ranges of damaged pages", status.damaged_range_count);
+      report.detail =
+          fmt::format("repairing {} ranges of damaged pages", status.damaged_range_count);
     }
     if (!status.page_store_error.empty()) report.detail = status.page_store_error;
     if (report.membership.version == 0) report.detail = "waiting for the membership from a peer";

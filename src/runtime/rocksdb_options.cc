@@ -38,7 +38,8 @@ class MergeAdapter final : public rocksdb::MergeOperator {
   }
 
  private:
-  std::string merge_values(const rocksdb::Slice& key, const rocksdb::Slice* base_value, const auto& operands) const {
+  std::string merge_values(const rocksdb::Slice& key, const rocksdb::Slice* base_value,
+                           const auto& operands) const {
     absl::InlinedVector<std::string_view, 16> values;
     if (base_value != nullptr) values.push_back(base_value->ToStringView());
     for (const rocksdb::Slice& operand : operands) {
@@ -127,8 +128,8 @@ rocksdb::Options create_rocksdb_options(KeyValueStore::MergeFunction merge,
 rocksdb::ReadOptions create_read_options(bool fills_cache) {
   rocksdb::ReadOptions options;
   options.fill_cache = fills_cache;
-  // Before RocksDB 8.7, an iterator that applies range tombstones can skip the rest of a level after
-  // a read error, with an OK status. The store writes none. Those of Quorate 0.1 cover only
+  // Before RocksDB 8.7, an iterator that applies range tombstones can skip the rest of a level
+  // after a read error, with an OK status. The store writes none. Those of Quorate 0.1 cover only
   // segments that have left the node, which are erased again.
   options.ignore_range_deletions = true;
   return options;

@@ -138,7 +138,8 @@ Result<void> TableQuarantine::detach_all_tables(const std::string& error_message
 
 Result<void> TableQuarantine::keep_unlisted_tables() {
   std::set<Path> unlisted;
-  std::ranges::copy_if(TRY(list_files(directory_)), std::inserter(unlisted, unlisted.end()), is_table);
+  std::ranges::copy_if(TRY(list_files(directory_)), std::inserter(unlisted, unlisted.end()),
+                       is_table);
   if (unlisted.empty()) return {};
   for (const rocksdb::LiveFileMetaData& table : TRY(read_manifest())) {
     unlisted.erase(directory_ / table.relative_filename);

@@ -40,12 +40,14 @@ std::unique_ptr<rocksdb::Iterator> seek_key(rocksdb::SstFileReader& table, const
 }
 
 // Returns the lowest key after the damaged blocks at which a seek succeeds, if there is one in
-// `keys`, whose first key leads into those blocks. RocksDB does not expose the boundaries of blocks,
-// so this is an exponential search, in steps of the last byte of the longer bound.
+// `keys`, whose first key leads into those blocks. RocksDB does not expose the boundaries of
+// blocks, so this is an exponential search, in steps of the last byte of the longer bound.
 std::optional<std::string> find_readable_key(rocksdb::SstFileReader& table,
                                              const KeyInterval& keys) {
-  const std::size_t key_size = std::min(std::max(keys.first.size(), keys.last.size()), KeyValueStore::kMaxKeySize);
-  const KeyNumber unit = KeyNumber(1) << static_cast<int>(8 * (KeyValueStore::kMaxKeySize - key_size));
+  const std::size_t key_size =
+      std::min(std::max(keys.first.size(), keys.last.size()), KeyValueStore::kMaxKeySize);
+  const KeyNumber unit = KeyNumber(1)
+                         << static_cast<int>(8 * (KeyValueStore::kMaxKeySize - key_size));
   const auto is_readable = [&](KeyNumber number) {
     return seek_key(table, convert_to_key(number))->status().ok();
   };

@@ -141,9 +141,11 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   void erase_range(std::string begin, std::string end, Completion<void> completion) override {
-    write_worker_.submit([this, begin = std::move(begin), end = std::move(end)] {
-      return record_damage(execute_erase(begin, end));
-    }, std::move(completion));
+    write_worker_.submit(
+        [this, begin = std::move(begin), end = std::move(end)] {
+          return record_damage(execute_erase(begin, end));
+        },
+        std::move(completion));
   }
 
   void read(Query query, Completion<void> completion) override {

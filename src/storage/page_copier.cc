@@ -98,14 +98,16 @@ void PageCopier::advance_sweep(const CopyPagesReply& reply) {
 void PageCopier::handle(NodeId sender, const CopyPagesRequest& request) {
   const SegmentId segment = get_segment(request.pages.first);
   if (!inventory_.contains(segment)) return;
-  const auto make_reply = [request, held = database_.get_checkpoint().get_held(segment)](
-                              PageScan scan) { return make_copy_reply(std::move(scan), request, held); };
-  const auto send_reply =
-      [this, sender, version = context_.get_placement().get_version()](Result<CopyPagesReply> reply) {
-        // Under a later membership, the segment may have been erased during the scan.
-        if (!reply || version != context_.get_placement().get_version()) return;
-        context_.send(sender, std::move(*reply));
-      };
+  const auto make_reply = [request,
+                           held = database_.get_checkpoint().get_held(segment)](PageScan scan) {
+    return make_copy_reply(std::move(scan), request, held);
+  };
+  const auto send_reply = [this, sender, version = context_.get_placement().get_version()](
+                              Result<CopyPagesReply> reply) {
+    // Under a later membership, the segment may have been erased during the scan.
+    if (!reply || version != context_.get_placement().get_version()) return;
+    context_.send(sender, std::move(*reply));
+  };
   database_.scan_pages<CopyPagesReply>(request.pages, kTransferFactor * options_.transfer_bytes,
                                        make_reply, send_reply);
 }

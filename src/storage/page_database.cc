@@ -76,7 +76,8 @@ PageDatabase::PageDatabase(EventLoop& loop, KeyValueStore& store, Task on_open,
       get_applied_(std::move(get_applied)) {}
 
 void PageDatabase::open() {
-  auto merge = [horizon = horizon_](std::string_view key, std::span<const std::string_view> values) {
+  auto merge = [horizon = horizon_](std::string_view key,
+                                    std::span<const std::string_view> values) {
     const Snapshot snapshot = (std::scoped_lock(horizon->mutex), horizon->snapshot);
     return merge_store_values(key, values, snapshot);
   };
@@ -237,7 +238,8 @@ void PageDatabase::read_page(PageId page, const Snapshot& snapshot, std::string 
   }
   // Absent if the history is damaged.
   using Outcome = std::optional<Result<MaterializedPage>>;
-  auto read = [=, buffered = std::move(buffered)](KeyValueStore::Reader& reader) -> Result<Outcome> {
+  auto read = [=,
+               buffered = std::move(buffered)](KeyValueStore::Reader& reader) -> Result<Outcome> {
     const auto history = TRY(read_checked_history(reader, page, buffered, snapshot));
     return history ? Outcome(materialize_page(*history, snapshot)) : Outcome();
   };

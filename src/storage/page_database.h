@@ -19,8 +19,9 @@ class PageDatabase {
  public:
   // on_open is called whenever the store has opened. get_applied returns the entries that the node
   // has applied or skipped since it started, if any.
-  PageDatabase(EventLoop& loop, KeyValueStore& store, Task on_open = [] {},
-               absl::AnyInvocable<Snapshot()> get_applied = [] { return Snapshot(); });
+  PageDatabase(
+      EventLoop& loop, KeyValueStore& store, Task on_open = [] {},
+      absl::AnyInvocable<Snapshot()> get_applied = [] { return Snapshot(); });
 
   // Retries until it succeeds. The store also reopens to salvage a damaged file.
   void open();

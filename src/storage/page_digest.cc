@@ -52,7 +52,9 @@ void compute_page_digest(PageDatabase& database, const DigestRequest& request,
   } else {
     database.scan_pages<DigestReply>(
         {request.first_page, get_last_page(segment)}, kStepBytes,
-        [snapshot = request.snapshot](const PageScan& scan) { return digest_pages(scan, snapshot); },
+        [snapshot = request.snapshot](const PageScan& scan) {
+          return digest_pages(scan, snapshot);
+        },
         std::move(completion));
   }
 }

@@ -61,7 +61,8 @@ Result<Checkpoint> decode_checkpoint(std::string_view encoded) {
                       "page store format version {} is not supported, expected {}", format_version,
                       kFormatVersion);
   }
-  if (Result<Checkpoint> checkpoint = decode<Checkpoint>(decoder.get_remainder())) return checkpoint;
+  if (Result<Checkpoint> checkpoint = decode<Checkpoint>(decoder.get_remainder()))
+    return checkpoint;
   return make_error(ErrorCode::kFeatureNotSupported,
                     "the checkpoint does not decode as page store format version {}",
                     kFormatVersion);

@@ -108,11 +108,16 @@ void PageScrubber::handle(NodeId sender, PageComparison comparison) {
 void PageScrubber::compare_pages(NodeId peer, const PageComparison& comparison, const Step& own,
                                  const Snapshot& held) {
   PageRangeBuilder outdated_pages;
+  auto next = own.fingerprints.begin();
+  const auto end = own.fingerprints.end();
   for (const PageFingerprint& expected : comparison.pages) {
     if (expected.page > own.last_page) break;
-    const auto found =
-        std::ranges::equal_range(own.fingerprints, expected.page, {}, &PageFingerprint::page);
-    const PageFingerprint actual = found.empty() ? PageFingerprint() : found.front();
+    // A page that the peer lacks may be intact only here.
+    for (; next != end && next->page < expected.page; ++next) {
+      outdated_pages.add_page(next->page, /*is_selected=*/false);
+    }
+    const PageFingerprint actual =
+        next != end && next->page == expected.page ? *next++ : PageFingerprint();
     outdated_pages.add_page(expected.page,
                             actual.version < expected.version && held.includes(expected.origin));
     if (actual.version != expected.version || actual.hash == expected.hash) continue;

@@ -79,7 +79,7 @@ std::vector<SegmentId> SegmentReplica::get_incomplete_segments() const {
   std::vector<SegmentId> segments = inventory_.get_segments();
   std::erase_if(segments, [&](SegmentId segment) {
     return inventory_.is_complete(segment) && database_.get_checkpoint().is_complete(segment) &&
- !database_.get_damage().find_first({get_first_page(segment), get_last_page(segment)});
+           !database_.get_damage().find_first({get_first_page(segment), get_last_page(segment)});
   });
   return segments;
 }
@@ -153,7 +153,8 @@ Checkpoint SegmentReplica::make_checkpoint() const {
 }
 
 bool SegmentReplica::is_checkpoint_urgent() const {
-  const bool completes_recovery = fence_.is_passed() && !is_missing_pages() && !has_checkpointed_recovery();
+  const bool completes_recovery =
+      fence_.is_passed() && !is_missing_pages() && !has_checkpointed_recovery();
   const bool satisfies_request = !get_checkpointed().includes(requested_checkpoint_) &&
                                  get_applied().includes(requested_checkpoint_);
   return completes_recovery || satisfies_request;

@@ -75,8 +75,8 @@ StorageStatus StorageNode::get_status() const {
   StorageStatus status{.is_disk_stalled = is_stalled(logs_.get_wal().get_write_start_time()),
                        .log_bytes = logs_.get_bytes(),
                        .checkpointed = get_indexes(database_.get_checkpoint().logs),
-.damaged_range_count = database_.get_damage().get_range_count(),
-.page_store_error = database_.get_open_error()};
+                       .damaged_range_count = database_.get_damage().get_range_count(),
+                       .page_store_error = database_.get_open_error()};
   if (segments_) {
     status.are_logs_active = logs_.is_active();
     status.is_ready = status.are_logs_active && segments_->has_recovered();

@@ -32,7 +32,8 @@ struct StorageOptions {
   // Limits how fast a node reads pages from its peers, so that repairs leave commits their latency.
   std::size_t copy_bytes_per_second = std::size_t{64} << 20U;
 
-  // How much of the page store is verified every 100 ms. It rises to 20 times this in a large store.
+  // How much of the page store is verified every 100 ms. It rises to 20 times this in a large
+  // store.
   std::size_t scrub_bytes = std::size_t{128} << 10U;
 };
 

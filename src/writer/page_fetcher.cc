@@ -54,8 +54,9 @@ void PageFetcher::send_request(Requests::iterator request) {
       PROBE("pages.hedged_fetch");
       send_request(overdue);
     } else if (overdue->second.has_damaged_replica) {
-      finish(overdue, make_error(ErrorCode::kDataCorrupted, "no available replica has page {:x} intact",
-                                 static_cast<std::uint64_t>(overdue->second.message.page)));
+      finish(overdue,
+             make_error(ErrorCode::kDataCorrupted, "no available replica has page {:x} intact",
+                        static_cast<std::uint64_t>(overdue->second.message.page)));
     } else {
       finish(overdue, make_error(ErrorCode::kUnavailable, "no replica of segment {} is available",
                                  get_segment(overdue->second.message.page)));

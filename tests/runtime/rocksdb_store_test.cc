@@ -187,8 +187,9 @@ TEST_F(RocksDbStoreTest, DamagedBlocksLoseOnlyTheirKeysAndTheFileIsKeptUntilClea
   EXPECT_THAT(count_lost_entries(entries), testing::AllOf(testing::Gt(32), testing::Lt(60)));
   EXPECT_FALSE(std::filesystem::is_empty(path_ / "damaged"));
 
-  ASSERT_TRUE(is_success(await_completion<void>(
-      loop_, [&](Completion<void> completion) { store_->clear_quarantine(std::move(completion)); })));
+  ASSERT_TRUE(is_success(await_completion<void>(loop_, [&](Completion<void> completion) {
+    store_->clear_quarantine(std::move(completion));
+  })));
   EXPECT_TRUE(open_store().value().empty());
   EXPECT_FALSE(std::filesystem::exists(path_ / "damaged"));
 }

@@ -135,8 +135,8 @@ Result<void> SimulatedKeyValueStore::execute_write(absl::AnyInvocable<void(Batch
 }
 
 Result<std::vector<KeyValue>> SimulatedKeyValueStore::scan(const std::string& begin,
-                                                                   const std::string& end,
-                                                                   std::size_t byte_limit) {
+                                                           const std::string& end,
+                                                           std::size_t byte_limit) {
   const auto& entries = device_.image.store_entries;
   std::vector<KeyValue> result;
   std::size_t byte_count = 0;
@@ -159,7 +159,8 @@ Result<std::string> SimulatedKeyValueStore::read(const std::string& key) {
   return entry.has_merge_operand ? merge_values(merge_, key, entry.values) : entry.values.front();
 }
 
-void SimulatedKeyValueStore::merge_random_run(const std::string& key, std::vector<std::string>& values) {
+void SimulatedKeyValueStore::merge_random_run(const std::string& key,
+                                              std::vector<std::string>& values) {
   const std::size_t first = random_.draw_index(values.size());
   const std::span run =
       std::span(values).subspan(first, random_.draw_between(1, values.size() - first));

@@ -34,8 +34,11 @@ class PageDamageTest : public Scenario {
   }
 
   void increment_and_checkpoint() {
-    commit(kWriterA, plan_increment({kX}));
-    run_for(2s);
+    // The second checkpoint drops the redo of the first from memory.
+    for (const RegisterId id : {kX, kZ}) {
+      commit(kWriterA, plan_increment({id}));
+      run_for(1s);
+    }
   }
 
   DeviceImage& get_image(NodeId node) { return get_cluster().get_device(node).image; }
