@@ -14,6 +14,9 @@ added field would have passed all tests and made released data unreadable.
 Reading rows does not test key encodings, because a scan never encodes a key. So the fixture has a
 unique index for each of 18 types, and the test inserts duplicates, which must fail.
 
+The first fixture still answered a query after its page stores were deleted: the WAL files held all
+truncated entries. The script now makes each node recover its WAL from peers before the last commits.
+
 The first change that the pins met was `ReplicaGroup::move` becoming a variant. Its bytes are the
 same, because an optional and a variant that starts with `monostate` are encoded alike.
 

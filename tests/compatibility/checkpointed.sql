@@ -1,4 +1,4 @@
--- The part of a fixture that reaches the page store.
+-- The part of a fixture that is only in the page store.
 CREATE TYPE stage AS ENUM ('new', 'done');
 ALTER TYPE stage ADD VALUE 'paid' BEFORE 'done';
 
