@@ -33,8 +33,12 @@ ObjectId get_relation_id(const Relation& relation) {
       relation);
 }
 
-Catalog::Catalog(const SystemObjects& system_objects, ObjectMap objects)
-    : system_objects_(&system_objects), objects_(std::move(objects)) {
+Catalog::Catalog(const SystemObjects& system_objects, ObjectMap objects, std::uint64_t change_count,
+                 std::vector<SchemaProposal> proposals)
+    : system_objects_(&system_objects),
+      objects_(std::move(objects)),
+      change_count_(change_count),
+      proposals_(std::move(proposals)) {
   for (const auto& [id, object] : objects_) {
     std::visit(
         Overloaded{

@@ -45,13 +45,24 @@ template <typename Schema>
   return schema == nullptr ? nullptr : *schema;
 }
 
+class Catalog;
+
+// The new indexes and constraints of a transaction that is committing (sql/ddl/schema_proposal.h).
+struct SchemaProposal {
+  std::string id;
+  // The affected tables with their new columns. Their constraints, NOT NULL included, are only the
+  // new ones, and their new indexes are those that are not readable.
+  std::shared_ptr<const Catalog> catalog;
+};
+
 // One immutable version of the schema. Pointers into it are valid for as long as it lives.
 class Catalog {
  public:
   using ObjectMap = absl::btree_map<ObjectId, std::shared_ptr<const CatalogObject>>;
 
-  // system_objects must outlive the catalog.
-  Catalog(const SystemObjects& system_objects, ObjectMap objects);
+  // system_objects must outlive the catalog. The last two arguments are for a committed one.
+  Catalog(const SystemObjects& system_objects, ObjectMap objects, std::uint64_t change_count = 0,
+          std::vector<SchemaProposal> proposals = {});
 
   // An empty namespace_name searches pg_catalog, then public.
   [[nodiscard]] std::optional<Relation> find_relation(std::string_view namespace_name,
@@ -102,6 +113,10 @@ class Catalog {
   // Returns nullopt if sequence has no explicit CACHE.
   [[nodiscard]] std::optional<std::int64_t> find_cache_size(const SequenceSchema& sequence) const;
 
+  // Returns the CatalogHeader::change_count of a committed catalog.
+  [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
+  [[nodiscard]] std::span<const SchemaProposal> get_proposals() const { return proposals_; }
+
   [[nodiscard]] const ObjectMap& get_objects() const { return objects_; }
   [[nodiscard]] const SystemObjects& get_system_objects() const { return *system_objects_; }
 
@@ -110,6 +125,8 @@ class Catalog {
 
   const SystemObjects* system_objects_;
   ObjectMap objects_;
+  std::uint64_t change_count_;
+  std::vector<SchemaProposal> proposals_;
   absl::flat_hash_map<std::string, Relation> relations_by_name_;
   std::map<std::string_view, const RoleSchema*> roles_by_name_;
   std::map<std::string_view, const EnumSchema*> enums_by_name_;

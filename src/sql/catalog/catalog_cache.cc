@@ -17,21 +17,29 @@ Result<std::shared_ptr<const Catalog>> CatalogCache::get_catalog(Transaction& tr
   auto& entries = entries_by_schema_version_;
   const std::uint64_t schema_version = transaction.get_schema_version();
   if (const auto entry = entries.find(schema_version); entry != entries.end()) [[likely]] {
-    return entry->second.catalog;
+    return entry->second;
   }
-  Entry loaded{.change_count = TRY(read_catalog_header(transaction)).change_count};
+  const std::uint64_t change_count = TRY(read_catalog_header(transaction)).change_count;
+  std::vector<SchemaProposal> proposals;
+  for (StoredProposal& proposal : TRY(read_proposals(transaction))) {
+    if (proposal.change_count != change_count) continue;
+    proposals.push_back(
+        {proposal.id, std::make_shared<const Catalog>(
+                          *system_objects_, make_object_map(std::move(proposal.objects)))});
+  }
   // setval changes the schema version but not the catalog, whose plans then stay valid.
-  if (!entries.empty() && entries.rbegin()->second.change_count == loaded.change_count) {
-    loaded.catalog = entries.rbegin()->second.catalog;
-  } else if (loaded.change_count == 0) {
-    loaded.catalog = std::make_shared<const Catalog>(*system_objects_, make_initial_objects());
-  } else {
-    loaded.catalog =
-        std::make_shared<const Catalog>(*system_objects_, TRY(read_catalog_objects(transaction)));
+  std::shared_ptr<const Catalog> loaded = entries.empty() ? nullptr : entries.rbegin()->second;
+  if (!loaded || loaded->get_change_count() != change_count ||
+      !std::ranges::equal(loaded->get_proposals(), proposals, {}, &SchemaProposal::id,
+                          &SchemaProposal::id)) {
+    Catalog::ObjectMap objects =
+        change_count == 0 ? make_initial_objects() : TRY(read_catalog_objects(transaction));
+    loaded = std::make_shared<const Catalog>(*system_objects_, std::move(objects), change_count,
+                                             std::move(proposals));
   }
   // Another fiber may have loaded the version meanwhile. Its catalog is kept, to share plans.
   std::shared_ptr<const Catalog> catalog =
-      entries.try_emplace(schema_version, std::move(loaded)).first->second.catalog;
+      entries.try_emplace(schema_version, std::move(loaded)).first->second;
   if (entries.size() > kMaxCachedVersions) entries.erase(entries.begin());
   return catalog;
 }
@@ -40,7 +48,7 @@ std::string CatalogCache::describe_tree(TreeId tree) const {
   if (tree == kCatalogTree) return "the catalog";
   if (tree == kSequenceTree) return "the sequence counters";
   if (!entries_by_schema_version_.empty()) {
-    const Catalog& catalog = *entries_by_schema_version_.rbegin()->second.catalog;
+    const Catalog& catalog = *entries_by_schema_version_.rbegin()->second;
     for (const TableSchema* table : catalog.list_objects<TableSchema>()) {
       if (tree == table->get_clustered_index().tree || tree == table->overflow_tree) {
         return fmt::format(R"(table "{}")", table->name);

@@ -24,13 +24,8 @@ class CatalogCache {
   [[nodiscard]] std::string describe_tree(TreeId tree) const;
 
  private:
-  struct Entry {
-    std::uint64_t change_count = 0;
-    std::shared_ptr<const Catalog> catalog;
-  };
-
   const SystemObjects* system_objects_;
-  std::map<std::uint64_t, Entry> entries_by_schema_version_;
+  std::map<std::uint64_t, std::shared_ptr<const Catalog>> entries_by_schema_version_;
 };
 
 }  // namespace quorate

@@ -21,6 +21,21 @@ std::string make_chunk_key(ObjectId id, std::uint32_t chunk_number) {
   return {key.begin(), key.end()};
 }
 
+// Without an encoding, erases all chunks of id.
+Result<void> write_chunks(Transaction& transaction, TreeId tree, ObjectId id,
+                          const std::optional<std::string>& encoding) {
+  std::uint32_t chunk_number = 0;
+  // The last chunk is the only one that is not full, so it can be empty.
+  for (std::size_t offset = 0; encoding && offset <= encoding->size(); offset += kChunkBytes) {
+    TRY(transaction.put(tree, make_chunk_key(id, chunk_number++),
+                        std::string_view(*encoding).substr(offset, kChunkBytes)));
+  }
+  while (TRY(transaction.erase(tree, make_chunk_key(id, chunk_number)))) {
+    ++chunk_number;
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<CatalogHeader> read_catalog_header(Transaction& transaction) {
@@ -41,36 +56,63 @@ Result<void> write_catalog_header(Transaction& transaction, const CatalogHeader&
 }
 
 Result<Catalog::ObjectMap> read_catalog_objects(Transaction& transaction) {
-  Catalog::ObjectMap objects;
+  std::vector<CatalogObject> objects;
   const std::unique_ptr<Cursor> cursor = transaction.scan(
       kCatalogTree, {.begin = make_chunk_key(0, 0)}, ScanDirection::kForward, ReadMode::kSnapshot);
   std::string encoding;
   while (TRY(cursor->advance())) {
     encoding.append(cursor->get_value());
     if (cursor->get_value().size() == kChunkBytes) continue;
-    auto object = std::make_shared<const CatalogObject>(TRY(decode<CatalogObject>(encoding)));
-    const ObjectId id = std::visit([](const auto& schema) { return schema.id; }, *object);
-    objects.emplace(id, std::move(object));
+    objects.push_back(TRY(decode<CatalogObject>(encoding)));
     encoding.clear();
   }
-  return objects;
+  return make_object_map(std::move(objects));
 }
 
 Result<void> write_catalog_object(Transaction& transaction, ObjectId id,
                                   const CatalogObject* object) {
-  std::uint32_t chunk_number = 0;
-  if (object != nullptr) {
-    // The last chunk is the only one that is not full, so it can be empty.
-    const std::string encoding = encode(*object);
-    for (std::size_t offset = 0; offset <= encoding.size(); offset += kChunkBytes) {
-      TRY(transaction.put(kCatalogTree, make_chunk_key(id, chunk_number++),
-                          std::string_view(encoding).substr(offset, kChunkBytes)));
-    }
+  return write_chunks(transaction, kCatalogTree, id,
+                      object == nullptr ? std::nullopt : std::optional(encode(*object)));
+}
+
+Result<std::vector<StoredProposal>> read_proposals(Transaction& transaction) {
+  std::string encoding;
+  for (std::uint32_t chunk_number = 0;; ++chunk_number) {
+    // A transaction must not conflict with the publication of its own proposal.
+    const std::optional<std::string_view> chunk =
+        TRY(transaction.get(kProposalTree, make_chunk_key(0, chunk_number), ReadMode::kUntracked));
+    if (!chunk) break;
+    encoding.append(*chunk);
   }
-  while (TRY(transaction.erase(kCatalogTree, make_chunk_key(id, chunk_number)))) {
-    ++chunk_number;
-  }
+  if (encoding.empty()) return std::vector<StoredProposal>();
+  return decode<std::vector<StoredProposal>>(encoding);
+}
+
+Result<void> write_proposals(Transaction& transaction,
+                             const std::vector<StoredProposal>& proposals) {
+  return write_chunks(transaction, kProposalTree, 0,
+                      proposals.empty() ? std::nullopt : std::optional(encode(proposals)));
+}
+
+Result<ProposalOutcome> read_proposal_outcome(Transaction& transaction, std::string_view id) {
+  const std::optional<std::string_view> encoding =
+      TRY(transaction.get(kProposalOutcomeTree, id, ReadMode::kSnapshot));
+  return encoding ? decode<ProposalOutcome>(*encoding) : ProposalOutcome::kUndecided;
+}
+
+Result<void> decide_proposal(Transaction& transaction, std::string_view id,
+                             ProposalOutcome outcome) {
+  TRY(transaction.insert(kProposalOutcomeTree, id, encode(outcome)));
   return {};
+}
+
+Catalog::ObjectMap make_object_map(std::vector<CatalogObject> objects) {
+  Catalog::ObjectMap objects_by_id;
+  for (CatalogObject& object : objects) {
+    const ObjectId id = std::visit([](const auto& schema) { return schema.id; }, object);
+    objects_by_id.emplace(id, std::make_shared<const CatalogObject>(std::move(object)));
+  }
+  return objects_by_id;
 }
 
 }  // namespace quorate

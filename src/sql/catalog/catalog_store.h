@@ -4,6 +4,8 @@
 // into chunks whose keys are its id and a chunk number.
 
 #include <cstdint>
+#include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "sql/catalog/catalog.h"
@@ -30,5 +32,31 @@ Result<Catalog::ObjectMap> read_catalog_objects(Transaction& transaction);
 // Inserts or replaces the object. A null object erases it.
 Result<void> write_catalog_object(Transaction& transaction, ObjectId id,
                                   const CatalogObject* object);
+
+// kProposalTree holds one list of these, in chunks as an object with id 0 would be.
+struct StoredProposal {
+  std::string id;
+  // The proposal applies only while the catalog header has this change_count.
+  std::uint64_t change_count = 0;
+  // Those of SchemaProposal::catalog.
+  std::vector<CatalogObject> objects;
+  // The trees to free if the proposing transaction does not commit, and if it does.
+  std::vector<TreeId> proposed_trees;
+  std::vector<TreeId> replaced_trees;
+};
+
+// The value of a proposal's id in kProposalOutcomeTree. kUndecided is not stored.
+enum class ProposalOutcome : std::uint8_t { kUndecided, kCommitted, kVetoed };
+
+Result<std::vector<StoredProposal>> read_proposals(Transaction& transaction);
+Result<void> write_proposals(Transaction& transaction,
+                             const std::vector<StoredProposal>& proposals);
+
+Result<ProposalOutcome> read_proposal_outcome(Transaction& transaction, std::string_view id);
+// Does nothing if the proposal already has an outcome.
+Result<void> decide_proposal(Transaction& transaction, std::string_view id,
+                             ProposalOutcome outcome);
+
+[[nodiscard]] Catalog::ObjectMap make_object_map(std::vector<CatalogObject> objects);
 
 }  // namespace quorate

@@ -1,8 +1,12 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "sql/catalog/catalog.h"
@@ -66,6 +70,13 @@ class StatementContext {
   // Returns the last value that any session has reserved, or else the first that one will.
   virtual Result<std::int64_t> prepare_sequence_change(const SequenceSchema& sequence) = 0;
 
+  [[nodiscard]] bool has_used_tree(TreeId tree) const {
+    return std::ranges::count(used_trees, tree) > 0;
+  }
+  void record_tree_use(TreeId tree) {
+    if (!has_used_tree(tree)) used_trees.push_back(tree);
+  }
+
   Transaction* transaction = nullptr;
   // The catalog that the statement was planned with.
   const Catalog* catalog = nullptr;
@@ -89,6 +100,28 @@ class StatementContext {
   // Set while the session drains them.
   bool is_enforcing_foreign_keys = false;
   WrittenRows written_rows;
+  // The clustered trees that the transaction has written, and the secondary ones that it has read.
+  absl::InlinedVector<TreeId, 8> used_trees;
+};
+
+// Gives context another transaction and catalog for as long as it lives.
+class ContextScope {
+ public:
+  ContextScope(StatementContext& context, Transaction& transaction, const Catalog& catalog)
+      : context_(context),
+        old_transaction_(std::exchange(context.transaction, &transaction)),
+        old_catalog_(std::exchange(context.catalog, &catalog)) {}
+  ContextScope(const ContextScope&) = delete;
+  ContextScope& operator=(const ContextScope&) = delete;
+  ~ContextScope() {
+    context_.transaction = old_transaction_;
+    context_.catalog = old_catalog_;
+  }
+
+ private:
+  StatementContext& context_;
+  Transaction* old_transaction_;
+  const Catalog* old_catalog_;
 };
 
 }  // namespace quorate

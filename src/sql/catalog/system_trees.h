@@ -11,6 +11,9 @@ inline constexpr TreeId kSequenceTree = get_system_tree(1);
 // Always empty. A commit that marks a schema change of it waits for every writer, and aborts
 // nothing.
 inline constexpr TreeId kBarrierTree = get_system_tree(2);
+// See sql/ddl/schema_proposal.h.
+inline constexpr TreeId kProposalTree = get_system_tree(3);
+inline constexpr TreeId kProposalOutcomeTree = get_system_tree(4);
 
 // The system trees from this index on record the outcomes of transactions.
 inline constexpr std::uint64_t kFirstOutcomeTreeIndex = 1024;

@@ -47,8 +47,16 @@ class TableAlteration {
     }
     TRY(fill_last_column());
     TRY(editor_.put_object(table_));
-    return add_constraints(editor_, table_.id, action.elements.constraints,
-                           ExistingRows::kInTransaction);
+    const std::vector<ast::ConstraintDefinition>& constraints = action.elements.constraints;
+    const ColumnSchema& column = table_.columns.back();
+    const auto needs_scan = [&](const ast::ConstraintDefinition& constraint) {
+      return !std::holds_alternative<ast::ForeignKeyDefinition>(constraint) ||
+             !column.default_sql.empty() || column.is_generated();
+    };
+    // An online change could not take the column back after a failure.
+    return add_constraints(editor_, table_.id, constraints,
+                           std::ranges::any_of(constraints, needs_scan) ? ExistingRows::kUnlocked
+                                                                        : ExistingRows::kNone);
   }
 
   Result<void> operator()(const ast::DropColumn& action) {
@@ -108,7 +116,11 @@ class TableAlteration {
       return make_error(ErrorCode::kInvalidTableDefinition, R"(column "{}" is in a primary key)",
                         column.name);
     }
-    if (action.is_not_null) TRY(validate_not_null(context_, table_, column_index));
+    if (action.is_not_null) {
+      const ExistingRows existing_rows = TRY(choose_existing_rows(editor_, table_, is_standalone_));
+      TRY(validate_not_null(context_, table_, column_index,
+                            prepare_scan(editor_, table_, existing_rows)));
+    }
     column.is_not_null = action.is_not_null;
     return editor_.put_object(table_);
   }
@@ -228,7 +240,7 @@ class TableAlteration {
     if (!value.is_null()) {
       append_stored(column.type, value, column.initial_value.emplace());
     } else if (column.is_not_null) {
-      return validate_not_null(context_, table_, table_.columns.size() - 1);
+      return validate_not_null(context_, table_, table_.columns.size() - 1, ReadMode::kExclusive);
     }
     return {};
   }

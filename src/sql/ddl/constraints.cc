@@ -122,12 +122,12 @@ Result<void> add_definition(CatalogEditor& editor, TableSchema table,
   if (definition.kind == IndexKind::kPrimaryKey) return add_primary_key(editor, table, definition);
   IndexSchema index = TRY(define_index(editor, table, definition));
   index.tree = TRY(editor.get_transaction().create_tree());
-  if (existing_rows == ExistingRows::kInTransaction) {
-    TRY(fill_index(editor.get_context(), table, index));
-  } else if (existing_rows == ExistingRows::kOnline) {
+  if (existing_rows == ExistingRows::kOnline) {
     index.is_maintained = false;
     index.is_readable = false;
     add_task(editor, PostCommitTask::Kind::kBuildIndex, {table.id, index.id});
+  } else if (existing_rows != ExistingRows::kNone) {
+    TRY(fill_index(editor.get_context(), table, index, prepare_scan(editor, table, existing_rows)));
   }
   table.indexes.push_back(std::move(index));
   return editor.put_object(std::move(table));
@@ -252,12 +252,18 @@ Result<void> add_definition(CatalogEditor& editor, TableSchema table,
 
 Result<ExistingRows> choose_existing_rows(CatalogEditor& editor, const TableSchema& table,
                                           bool is_standalone) {
-  if (!is_standalone) return ExistingRows::kInTransaction;
+  if (!is_standalone) return ExistingRows::kUnlocked;
   const NextKey next_key = TRY(
-      scan_table(editor.get_context(), table, {}, ReadMode::kSnapshot,
+      scan_table(editor.get_context(), table, {}, ReadMode::kUntracked,
                  [](std::string_view, std::vector<Value>&) { return Result<void>(); },
                  {.row_limit = std::min(kMaxLockedRows, editor.get_context().rows_per_scan_step)}));
-  return next_key ? ExistingRows::kOnline : ExistingRows::kInTransaction;
+  return next_key ? ExistingRows::kOnline : ExistingRows::kLocked;
+}
+
+ReadMode prepare_scan(CatalogEditor& editor, const TableSchema& table, ExistingRows existing_rows) {
+  if (existing_rows == ExistingRows::kLocked) return ReadMode::kExclusive;
+  editor.get_result().unlocked_table_ids.push_back(table.id);
+  return ReadMode::kUntracked;
 }
 
 Result<IndexSchema> define_index(CatalogEditor& editor, TableSchema& table,
@@ -371,7 +377,8 @@ Result<void> validate_constraint(CatalogEditor& editor, ConstraintId constraint,
     // A change is stored all the same, so that the task starts after every writer has caught up.
     add_task(editor, PostCommitTask::Kind::kValidateConstraint, constraint);
   } else {
-    TRY(validate_rows(editor.get_context(), table, constraint.id, ReadMode::kExclusive));
+    TRY(validate_rows(editor.get_context(), table, constraint.id,
+                      prepare_scan(editor, table, existing_rows)));
     is_validated = true;
   }
   return editor.put_object(std::move(table));

@@ -10,16 +10,23 @@ namespace quorate {
 
 // How the rows that a table already has are checked or indexed.
 enum class ExistingRows : std::uint8_t {
-  // The statement created the table.
+  // The statement created the table, or a column that is NULL in every row.
   kNone,
-  kInTransaction,
+  // By an exclusive scan, which conflicts with every concurrent write.
+  kLocked,
+  // By a scan of the snapshot. The commit then accounts for concurrent writes (schema_proposal.h).
+  kUnlocked,
   // By a PostCommitTask, while other transactions write the table.
   kOnline,
 };
 
-// Chooses kOnline if that is allowed and the table is too large to lock for a moment.
+// Chooses kUnlocked inside a larger transaction, and otherwise kOnline if the table is too large to
+// lock for a moment.
 Result<ExistingRows> choose_existing_rows(CatalogEditor& editor, const TableSchema& table,
                                           bool is_standalone);
+
+// Returns the mode for a scan of table in this transaction, which is unlocked unless kLocked.
+ReadMode prepare_scan(CatalogEditor& editor, const TableSchema& table, ExistingRows existing_rows);
 
 // Returns the index that definition describes, without a tree. For a primary key, also makes the
 // columns of table NOT NULL.

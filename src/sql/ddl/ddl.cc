@@ -45,6 +45,9 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, StatementConte
           [&](const ast::ChangePrivileges& body) { return change_privileges(editor, body); },
       },
       statement.body));
+  if (!TRY(read_proposals(*context.transaction)).empty()) {
+    editor.get_result().tasks.push_back({.kind = PostCommitTask::Kind::kEraseProposals});
+  }
   return editor.take_result();
 }
 

@@ -28,6 +28,8 @@ struct PostCommitTask {
     kValidateConstraint,
     kRebuildIndex,
     kPropagateForeignKey,
+    // Removes the schema proposals of writers that have died.
+    kEraseProposals,
     kEraseSequenceCounter,
   };
 
@@ -43,6 +45,8 @@ struct DdlResult {
   // Set by CREATE TABLE AS.
   std::optional<std::uint64_t> row_count;
   std::vector<PostCommitTask> tasks;
+  // The tables that must be passed to cover_concurrent_writes before the commit.
+  std::vector<ObjectId> unlocked_table_ids;
 };
 
 // Executes statement in context.transaction. catalog is the owner of context.catalog, which is

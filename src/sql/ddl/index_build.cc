@@ -10,6 +10,11 @@
 namespace quorate {
 namespace {
 
+// A repair conflicts with writes to its rows and index leaves, so steps start small and grow only
+// while none conflicts.
+constexpr std::size_t kMinRepairsPerStep = 32;
+constexpr std::size_t kMaxRepairsPerStep = 4096;
+
 // Reads the rows of a table in key order, with their entries in one index.
 class EntryScan {
  public:
@@ -120,10 +125,10 @@ class EntryRepairer {
 }  // namespace
 
 Result<void> fill_index(StatementContext& context, const TableSchema& table,
-                        const IndexSchema& index) {
+                        const IndexSchema& index, ReadMode mode) {
   const MemoryLimits limits = context.get_memory_limits(MemoryUse::kSchemaChange);
   MemoryAccount memory(limits);
-  return load_index(context, table, index, ReadMode::kExclusive, memory, nullptr);
+  return load_index(context, table, index, mode, memory, nullptr);
 }
 
 Result<void> report_duplicate(StatementContext& context, const TableSchema& table,
@@ -143,8 +148,24 @@ Result<void> OnlineIndexBuild::load_entries(const TableSchema& table, const Inde
   return load_index(context_, table, index, ReadMode::kSnapshot, memory_, &loaded_entries_);
 }
 
+Result<void> OnlineIndexBuild::repair_entries(absl::FunctionRef<Result<void>(Step)> commit_step) {
+  std::size_t max_repair_count = kMinRepairsPerStep;
+  for (std::optional position = Position(); position;) {
+    std::optional<Position> next_position;
+    std::size_t execution_count = 0;
+    TRY(commit_step([&](const TableSchema& table, const IndexSchema& index) -> Result<void> {
+      if (++execution_count > 1) max_repair_count = kMinRepairsPerStep;
+      next_position = TRY(repair_range(table, index, *position, max_repair_count));
+      return {};
+    }));
+    if (execution_count == 1) max_repair_count = std::min(2 * max_repair_count, kMaxRepairsPerStep);
+    position = std::move(next_position);
+  }
+  return {};
+}
+
 // Merges the rows with the loaded entries. Either can lack a row key that the other has.
-Result<std::optional<OnlineIndexBuild::Position>> OnlineIndexBuild::repair_entries(
+Result<std::optional<OnlineIndexBuild::Position>> OnlineIndexBuild::repair_range(
     const TableSchema& table, const IndexSchema& index, Position position,
     std::size_t max_repair_count) {
   if (index.tree != loaded_tree_) return std::nullopt;

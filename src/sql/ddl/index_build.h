@@ -2,6 +2,8 @@
 
 // An index is built from one sort of its entries, so that each of its pages is written once.
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <string>
 
@@ -10,10 +12,9 @@
 
 namespace quorate {
 
-// Fills an empty secondary index. Reads the table exclusively, and so conflicts with every
-// concurrent write to it.
+// Fills an empty secondary index. Reads the table in mode.
 Result<void> fill_index(StatementContext& context, const TableSchema& table,
-                        const IndexSchema& index);
+                        const IndexSchema& index, ReadMode mode);
 
 // Returns the error for a new unique index in which row has the key of another row.
 Result<void> report_duplicate(StatementContext& context, const TableSchema& table,
@@ -24,27 +25,31 @@ Result<void> report_duplicate(StatementContext& context, const TableSchema& tabl
 //   1. load_entries fills the index from a snapshot. No other transaction uses the index yet.
 //   2. The caller commits is_maintained, and so waits until every writer maintains the index.
 //   3. repair_entries corrects the entries of the rows that changed between the two.
-//
-// Each call is the body of one transaction, and may be executed again.
 class OnlineIndexBuild {
  public:
-  // The progress of stage 3.
+  // The body of one transaction, which gets the definitions at its snapshot.
+  using Step = absl::FunctionRef<Result<void>(const TableSchema&, const IndexSchema&)>;
+
+  explicit OnlineIndexBuild(StatementContext& context)
+      : context_(context), limits_(context.get_memory_limits(MemoryUse::kSchemaChange)) {}
+
+  // A Step, which may be executed again.
+  Result<void> load_entries(const TableSchema& table, const IndexSchema& index);
+
+  // Calls commit_step for each of a series of short transactions.
+  Result<void> repair_entries(absl::FunctionRef<Result<void>(Step)> commit_step);
+
+ private:
   struct Position {
     std::string first_row_key;
     std::size_t loaded_entry_index = 0;
   };
 
-  explicit OnlineIndexBuild(StatementContext& context)
-      : context_(context), limits_(context.get_memory_limits(MemoryUse::kSchemaChange)) {}
-
-  Result<void> load_entries(const TableSchema& table, const IndexSchema& index);
-
   // Compares some rows from position on with their loaded entries, and changes the entries of at
   // most max_repair_count rows. Returns the next position, or nullopt after the last row.
-  Result<std::optional<Position>> repair_entries(const TableSchema& table, const IndexSchema& index,
-                                                 Position position, std::size_t max_repair_count);
+  Result<std::optional<Position>> repair_range(const TableSchema& table, const IndexSchema& index,
+                                               Position position, std::size_t max_repair_count);
 
- private:
   StatementContext& context_;
   MemoryLimits limits_;
   MemoryAccount memory_{limits_};

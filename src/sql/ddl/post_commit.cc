@@ -1,6 +1,5 @@
 #include "sql/ddl/post_commit.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -12,16 +11,12 @@
 #include "sql/ddl/drop.h"
 #include "sql/ddl/index_build.h"
 #include "sql/ddl/reindex.h"
+#include "sql/ddl/schema_proposal.h"
 #include "sql/ddl/table_scan.h"
 #include "sql/table/foreign_key.h"
 
 namespace quorate {
 namespace {
-
-// A repair conflicts with writes to its rows and index leaves, so steps start small and grow only
-// while none conflicts.
-constexpr std::size_t kMinRepairsPerStep = 32;
-constexpr std::size_t kMaxRepairsPerStep = 4096;
 
 void log_failure(std::string_view action, const Result<void>& result) {
   if (!result) spdlog::info("could not {}: {}", action, result.error()->message);
@@ -47,7 +42,11 @@ class ConstraintTask {
       std::ranges::find(table.indexes, constraint_.id, &IndexSchema::id)->is_maintained = true;
       return editor.put_object(table);
     }));
-    return repair_index(build);
+    return build.repair_entries([&](OnlineIndexBuild::Step step) {
+      return run_step([&](CatalogEditor&, TableSchema& table) {
+        return step(table, *table.find_index(constraint_.id));
+      });
+    });
   }
 
   Result<void> create_index() {
@@ -117,25 +116,6 @@ class ConstraintTask {
   }
 
  private:
-  Result<void> repair_index(OnlineIndexBuild& build) {
-    std::size_t max_repair_count = kMinRepairsPerStep;
-    for (std::optional position = OnlineIndexBuild::Position(); position;) {
-      std::optional<OnlineIndexBuild::Position> next_position;
-      std::size_t execution_count = 0;
-      TRY(run_step([&](CatalogEditor&, TableSchema& table) -> Result<void> {
-        if (++execution_count > 1) max_repair_count = kMinRepairsPerStep;
-        next_position = TRY(build.repair_entries(table, *table.find_index(constraint_.id),
-                                                 *position, max_repair_count));
-        return {};
-      }));
-      if (execution_count == 1) {
-        max_repair_count = std::min(2 * max_repair_count, kMaxRepairsPerStep);
-      }
-      position = std::move(next_position);
-    }
-    return {};
-  }
-
   Result<void> mark_complete(CatalogEditor& editor, TableSchema& table) const {
     *find_completion_flag(table, constraint_.id) = true;
     return editor.put_object(table);
@@ -156,12 +136,7 @@ class ConstraintTask {
   Result<void> run_step(absl::FunctionRef<Result<void>(CatalogEditor&, TableSchema&)> step) {
     return runner_.run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
       const std::shared_ptr<const Catalog> catalog = TRY(catalogs_.get_catalog(transaction));
-      const absl::Cleanup restore_context = [this, old_catalog = context_.catalog] {
-        context_.transaction = nullptr;
-        context_.catalog = old_catalog;
-      };
-      context_.transaction = &transaction;
-      context_.catalog = catalog.get();
+      const ContextScope scope(context_, transaction, *catalog);
       const auto* stored_table = catalog->find_object<TableSchema>(constraint_.table_id);
       TableSchema table = stored_table == nullptr ? TableSchema() : *stored_table;
       if (find_completion_flag(table, constraint_.id) == nullptr) {
@@ -195,6 +170,9 @@ Result<void> run_post_commit_task(const PostCommitTask& task, TransactionRunner&
       return constraint.validate_constraint();
     case PostCommitTask::Kind::kPropagateForeignKey:
       log_failure("mark a foreign key as propagated", constraint.mark_propagated());
+      break;
+    case PostCommitTask::Kind::kEraseProposals:
+      erase_proposals(runner, {});
       break;
     case PostCommitTask::Kind::kEraseSequenceCounter:
       // Not done by the schema change itself, which would conflict with its own calls of nextval.

@@ -43,7 +43,7 @@ Result<void> reindex_relation(CatalogEditor& editor, const ast::Reindex& stateme
     TRY(editor.get_transaction().drop_tree(index.tree));
     index.tree = TRY(editor.get_transaction().create_tree());
     index.is_maintained = index.is_readable = true;
-    TRY(fill_index(editor.get_context(), table, index));
+    TRY(fill_index(editor.get_context(), table, index, prepare_scan(editor, table, existing_rows)));
   }
   return editor.put_object(std::move(table));
 }

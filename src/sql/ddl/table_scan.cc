@@ -4,44 +4,14 @@
 #include <numeric>
 
 #include "sql/ddl/index_build.h"
-#include "sql/ddl/stored_expression.h"
 #include "sql/spill/record_sorter.h"
 #include "sql/table/foreign_key.h"
 #include "sql/table/index_key.h"
+#include "sql/table/row_validator.h"
 #include "sql/table/table_writer.h"
 
 namespace quorate {
 namespace {
-
-Result<NextKey> validate_check(StatementContext& context, const TableSchema& table,
-                               const CheckConstraint& check, ReadMode mode,
-                               const ScanExtent& extent) {
-  const RowExpression condition = TRY(bind_check(context, table, check.sql));
-  const auto visit = [&](std::string_view, std::vector<Value>& row) -> Result<void> {
-    const Value result = TRY(condition.evaluate(context, row));
-    if (result.is_null() || result.get_bool()) return {};
-    return Failure(Error(
-        {.code = ErrorCode::kCheckViolation,
-         .message = fmt::format(R"(check constraint "{}" of relation "{}" is violated by some row)",
-                                check.name, table.name),
-         .table_name = table.name,
-         .constraint_name = check.name}));
-  };
-  return scan_table(context, table, condition.get_column_indexes(), mode, visit, extent);
-}
-
-Result<NextKey> validate_foreign_key(StatementContext& context, const TableSchema& table,
-                                     const ForeignKey& foreign_key, ReadMode mode,
-                                     const ScanExtent& extent) {
-  const ReadMode parent_mode =
-      mode == ReadMode::kSnapshot ? mode : get_parent_read_mode(foreign_key);
-  const auto visit = [&](std::string_view, std::vector<Value>& row) -> Result<void> {
-    if (!TRY(is_orphan(context, foreign_key, row, parent_mode))) return {};
-    return make_missing_parent_violation(context, {&table, &foreign_key},
-                                         select_values(row, foreign_key.column_indexes));
-  };
-  return scan_table(context, table, foreign_key.column_indexes, mode, visit, extent);
-}
 
 // Fills an empty table in the order of its clustered index. Rows are inserted at once for as long
 // as they arrive in that order, and are sorted from then on.
@@ -124,27 +94,32 @@ Result<NextKey> scan_table(StatementContext& context, const TableSchema& table,
   return std::nullopt;
 }
 
+Result<NextKey> validate_table(StatementContext& context, const TableSchema& table, ReadMode mode,
+                               ReadMode parent_mode, const ScanExtent& extent) {
+  const RowValidator validator = TRY(RowValidator::create(context, table));
+  const auto visit = [&](std::string_view, std::vector<Value>& row) {
+    return validator.validate_row(context, row, parent_mode);
+  };
+  return scan_table(context, table, validator.get_column_indexes(), mode, visit, extent);
+}
+
 Result<NextKey> validate_rows(StatementContext& context, const TableSchema& table,
                               ObjectId constraint_id, ReadMode mode, const ScanExtent& extent) {
-  const auto check = std::ranges::find(table.checks, constraint_id, &CheckConstraint::id);
-  if (check != table.checks.end()) return validate_check(context, table, *check, mode, extent);
-  const auto foreign_key = std::ranges::find(table.foreign_keys, constraint_id, &ForeignKey::id);
-  return validate_foreign_key(context, table, *foreign_key, mode, extent);
+  TableSchema checked_table = remove_row_constraints(table);
+  const auto has_id = [&](const auto& constraint) { return constraint.id == constraint_id; };
+  std::ranges::copy_if(table.checks, std::back_inserter(checked_table.checks), has_id);
+  std::ranges::copy_if(table.foreign_keys, std::back_inserter(checked_table.foreign_keys), has_id);
+  const bool locks_parents = mode == ReadMode::kExclusive && !checked_table.foreign_keys.empty();
+  return validate_table(context, checked_table, mode,
+                        locks_parents ? get_parent_read_mode(checked_table.foreign_keys[0]) : mode,
+                        extent);
 }
 
 Result<void> validate_not_null(StatementContext& context, const TableSchema& table,
-                               std::uint16_t column_index) {
-  const auto visit = [&](std::string_view, std::vector<Value>& row) -> Result<void> {
-    if (!row[column_index].is_null()) return {};
-    const std::string& column_name = table.columns[column_index].name;
-    return Failure(
-        Error({.code = ErrorCode::kNotNullViolation,
-               .message = fmt::format(R"(column "{}" of relation "{}" contains null values)",
-                                      column_name, table.name),
-               .table_name = table.name,
-               .column_name = column_name}));
-  };
-  TRY(scan_table(context, table, std::span(&column_index, 1), ReadMode::kExclusive, visit));
+                               std::uint16_t column_index, ReadMode mode) {
+  TableSchema checked_table = remove_row_constraints(table);
+  checked_table.columns[column_index].is_not_null = true;
+  TRY(validate_table(context, checked_table, mode, mode));
   return {};
 }
 
@@ -187,7 +162,7 @@ Result<void> rewrite_table(StatementContext& context, const TableSchema& old_tab
   TRY(writer.finish_rows());
 
   for (const IndexSchema& index : std::span(new_table.indexes).subspan(1)) {
-    TRY(fill_index(context, new_table, index));
+    TRY(fill_index(context, new_table, index, ReadMode::kExclusive));
   }
   return {};
 }

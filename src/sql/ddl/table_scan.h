@@ -3,8 +3,9 @@
 // The passes over existing rows that schema changes make.
 //
 // Inside the transaction that changes the schema, a pass reads with ReadMode::kExclusive, so that
-// every writer that still has the old schema conflicts with it. After that transaction has
-// committed, a snapshot is enough, because all later writes follow the new schema.
+// every writer that still has the old schema conflicts with it, unless the commit accounts for
+// those writers (schema_proposal.h). After that transaction has committed, a snapshot is enough,
+// because all later writes follow the new schema.
 
 #include <absl/functional/function_ref.h>
 
@@ -36,12 +37,16 @@ Result<NextKey> scan_table(StatementContext& context, const TableSchema& table,
                            std::span<const std::uint16_t> column_indexes, ReadMode mode,
                            RowVisitor visit, const ScanExtent& extent = {});
 
+// Fails if a row violates a NOT NULL, CHECK or foreign key constraint of table.
+Result<NextKey> validate_table(StatementContext& context, const TableSchema& table, ReadMode mode,
+                               ReadMode parent_mode, const ScanExtent& extent = {});
+
 // Fails if a row violates the CHECK constraint or foreign key constraint_id.
 Result<NextKey> validate_rows(StatementContext& context, const TableSchema& table,
                               ObjectId constraint_id, ReadMode mode, const ScanExtent& extent = {});
 
 Result<void> validate_not_null(StatementContext& context, const TableSchema& table,
-                               std::uint16_t column_index);
+                               std::uint16_t column_index, ReadMode mode);
 
 // Gives table new, empty trees, and drops those that it had.
 Result<void> replace_trees(Transaction& transaction, TableSchema& table);

@@ -1,7 +1,5 @@
 #include "sql/ddl/views.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <limits>
 #include <set>
@@ -214,8 +212,7 @@ Result<std::vector<const ViewSchema*>> list_primary_key_views(CatalogEditor& edi
   Catalog::ObjectMap objects = catalog.get_objects();
   objects[table.id] = std::make_shared<const CatalogObject>(std::move(keyless_table));
   const Catalog keyless_catalog(catalog.get_system_objects(), std::move(objects));
-  editor.get_context().catalog = &keyless_catalog;
-  const absl::Cleanup restore_catalog = [&] { editor.get_context().catalog = &catalog; };
+  const ContextScope scope(editor.get_context(), editor.get_transaction(), keyless_catalog);
   std::vector<const ViewSchema*> views;
   for (const ViewSchema* view : list_dependent_views(catalog, table.id)) {
     const Result<BindingTrace> trace = trace_view(editor, *view);

@@ -7,6 +7,7 @@
 
 #include "sql/catalog/system_trees.h"
 #include "sql/ddl/post_commit.h"
+#include "sql/ddl/schema_proposal.h"
 #include "sql/session/referential_actions.h"
 
 namespace quorate {
@@ -129,12 +130,13 @@ Result<void> TransactionController::run_one_shot(absl::FunctionRef<Result<void>(
        ++retry_count) {
     result = context_.runner->run_one_shot(options, execute_body);
   }
-  release_transaction_id(get_outcome(result));
-  return result;
+  return finish_commit(std::move(result));
 }
 
 void TransactionController::apply_schema_change(DdlResult result) {
   context_.set_catalog(std::move(result.catalog));
+  std::ranges::copy(result.unlocked_table_ids,
+                    std::back_inserter(state_.execution.unlocked_table_ids));
   state_.execution.post_commit_tasks.insert(state_.execution.post_commit_tasks.end(),
                                             result.tasks.begin(), result.tasks.end());
 }
@@ -273,6 +275,7 @@ void TransactionController::detach_transaction() {
   portals_.close_running_portals();
   context_.foreign_key_events.clear();
   context_.written_rows.roll_back_to(0);
+  context_.used_trees.clear();
   context_.transaction = nullptr;
 }
 
@@ -280,6 +283,12 @@ Result<void> TransactionController::prepare_commit() {
   TRY(state_.sequence_log.check_assignments_are_repeated(*context_.catalog));
   if (!state_.execution.deferred_checks.empty())
     TRY(run_deferred_checks(context_, /*is_commit=*/true));
+  if (const ExecutionState& execution = state_.execution; !execution.unlocked_table_ids.empty()) {
+    TRY(cover_concurrent_writes(
+        context_,
+        {*execution.snapshot_catalog, context_.get_catalog(), execution.unlocked_table_ids},
+        *context_.independent_runner, state_.proposal_ids));
+  }
   if (context_.settings.get_values().waits_for_remote_apply &&
       state_.execution.has_writing_statement) {
     context_.transaction->mark_schema_change(kBarrierTree);
@@ -294,6 +303,14 @@ void TransactionController::release_transaction_id(TransactionOutcome outcome) {
   }
 }
 
+Result<void> TransactionController::finish_commit(Result<void> result) {
+  release_transaction_id(get_outcome(result));
+  if (!state_.proposal_ids.empty()) {
+    erase_proposals(*context_.independent_runner, std::exchange(state_.proposal_ids, {}));
+  }
+  return result;
+}
+
 Result<void> TransactionController::commit_interactive() {
   Result<void> result = prepare_commit();
   if (!result) result = confirm_failure(std::move(result.error()));
@@ -305,8 +322,7 @@ Result<void> TransactionController::commit_interactive() {
       state_.replay_log.is_recording()) {
     return replay_transaction(std::move(result.error()));
   }
-  release_transaction_id(get_outcome(result));
-  return result;
+  return finish_commit(std::move(result));
 }
 
 Result<void> TransactionController::replay_transaction(Error conflict) {

@@ -69,6 +69,8 @@ class TransactionController {
   // Checks deferred constraints, and records the outcome if the transaction has an id.
   Result<void> prepare_commit();
   void release_transaction_id(TransactionOutcome outcome);
+  // Releases what prepare_commit has acquired, and returns result.
+  Result<void> finish_commit(Result<void> result);
   Result<void> commit_interactive();
   Result<void> replay_transaction(Error conflict);
   // Discards the writes of an interactive transaction.

@@ -46,6 +46,8 @@ struct ExecutionState {
   // Kept even once checked, so that a savepoint needs only a count.
   std::vector<DeferredCheck> deferred_checks;
   std::vector<PostCommitTask> post_commit_tasks;
+  // See DdlResult. Those of statements that were rolled back are harmless.
+  std::vector<ObjectId> unlocked_table_ids;
   bool has_writing_statement = false;
   bool has_requested_id = false;
   // A sequence of the snapshot was needed after another transaction had dropped it.
@@ -64,6 +66,8 @@ struct TransactionState {
   std::optional<TransactionId> id;
   // OutcomeLog::get_release_count before the snapshot.
   std::uint64_t release_count_at_start = 0;
+  // The schema proposals of all executions.
+  std::vector<std::string> proposal_ids;
   SequenceLog sequence_log;
   ReplayLog replay_log;
   ExecutionState execution;

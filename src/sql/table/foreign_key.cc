@@ -94,16 +94,20 @@ Result<bool> is_orphan(StatementContext& context, const ForeignKey& foreign_key,
                              mode));
 }
 
+bool refers_to_key(ForeignKeyReference constraint, std::span<const Value> row,
+                   std::span<const Value> key) {
+  return std::ranges::equal(
+      constraint.foreign_key->column_indexes, key, [&](std::uint16_t index, const Value& value) {
+        return are_equal(constraint.table->columns[index].type, row[index], value);
+      });
+}
+
 Result<bool> has_child_row(StatementContext& context, ForeignKeyReference constraint,
                            std::string_view row_key, std::span<const Value> key) {
-  const TableSchema& table = *constraint.table;
-  const std::vector<std::uint16_t>& column_indexes = constraint.foreign_key->column_indexes;
   const std::optional<std::vector<Value>> row =
-      TRY(fetch_row(context, table, column_indexes, row_key, ReadMode::kSnapshot));
-  return row &&
-         std::ranges::equal(column_indexes, key, [&](std::uint16_t index, const Value& value) {
-           return are_equal(table.columns[index].type, (*row)[index], value);
-         });
+      TRY(fetch_row(context, *constraint.table, constraint.foreign_key->column_indexes, row_key,
+                    ReadMode::kSnapshot));
+  return row && refers_to_key(constraint, *row, key);
 }
 
 ReadMode get_parent_read_mode(const ForeignKey& foreign_key) {

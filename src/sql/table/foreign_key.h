@@ -32,6 +32,9 @@ Result<bool> has_parent_row(StatementContext& context, const ForeignKey& foreign
 Result<bool> is_orphan(StatementContext& context, const ForeignKey& foreign_key,
                        std::span<const Value> row, ReadMode mode);
 
+[[nodiscard]] bool refers_to_key(ForeignKeyReference constraint, std::span<const Value> row,
+                                 std::span<const Value> key);
+
 // Returns whether the child row with row_key exists and refers to key.
 Result<bool> has_child_row(StatementContext& context, ForeignKeyReference constraint,
                            std::string_view row_key, std::span<const Value> key);

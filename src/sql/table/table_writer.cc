@@ -76,6 +76,11 @@ TableWriter::TableWriter(const Catalog& catalog, const TableSchema& table,
   for (const IndexSchema& index : table.indexes) {
     encoders_.emplace_back(table, index);
   }
+  for (const SchemaProposal& proposal : catalog.get_proposals()) {
+    if (const auto* proposed_table = proposal.catalog->find_object<TableSchema>(table.id)) {
+      proposal_writers_.emplace_back(proposal, *proposed_table);
+    }
+  }
   updates_row_key_ = is_index_updated(table.get_clustered_index());
   for (const IndexSchema& index : get_secondary_indexes(table)) {
     if (index.is_maintained && (updates_row_key_ || is_index_updated(index))) {
@@ -101,6 +106,7 @@ void TableWriter::expect_changes(const TableSchema& other_table, const ColumnMas
 
 Result<void> TableWriter::insert_row(StatementContext& context, std::span<const Value> row) {
   TRY(store_row(context, row));
+  TRY(finish_change(context, {}, {row_key_, row_value_}));
   return record_child_write(context, *table_,
                             {.row_key = row_key_, .row = row, .can_lose_parent = can_lose_parent_});
 }
@@ -135,6 +141,7 @@ Result<std::string_view> TableWriter::store_row(StatementContext& context,
 Result<void> TableWriter::update_row(StatementContext& context, StoredRow old_row,
                                      std::span<const Value> new_row) {
   TRY(check_updated_columns(context, old_row, new_row));
+  TRY(begin_change(context, old_row));
   const bool updates_keys = updates_row_key_ || !updated_indexes_.empty() || updates_foreign_keys_;
   if (updates_keys) {
     TRY(key_decoder_.decode_row(context, old_row, old_values_));
@@ -158,14 +165,15 @@ Result<void> TableWriter::update_row(StatementContext& context, StoredRow old_ro
     TRY(fit_row(context));
     TRY(context.transaction->put(clustered_index.tree, row_key_, row_value_));
   }
+  for (const IndexSchema* index : updated_indexes_) {
+    TRY(update_index(context, *index, old_row.key));
+  }
+  TRY(finish_change(context, old_row.key, {row_key_, row_value_}));
   if (!updates_keys) {
     context.written_rows.add_row(table_->id, row_key_);
     return {};
   }
 
-  for (const IndexSchema* index : updated_indexes_) {
-    TRY(update_index(context, *index, old_row.key));
-  }
   const std::size_t old_event_count = context.foreign_key_events.size();
   record_parent_change(context, referencing_keys_, old_values_, new_values_);
   TRY(record_child_write(context, *table_,
@@ -177,6 +185,7 @@ Result<void> TableWriter::update_row(StatementContext& context, StoredRow old_ro
 }
 
 Result<void> TableWriter::delete_row(StatementContext& context, StoredRow old_row) {
+  TRY(begin_change(context, old_row));
   if (table_->indexes.size() > 1 || !referencing_keys_.empty()) {
     TRY(key_decoder_.decode_row(context, old_row, old_values_));
   }
@@ -186,6 +195,22 @@ Result<void> TableWriter::delete_row(StatementContext& context, StoredRow old_ro
     TRY(remove_from_index(context, index, old_row.key));
   }
   record_parent_change(context, referencing_keys_, old_values_, {});
+  return finish_change(context, old_row.key, {});
+}
+
+Result<void> TableWriter::begin_change(StatementContext& context, StoredRow old_row) {
+  for (ProposalWriter& writer : proposal_writers_) {
+    TRY(writer.read_old_row(context, old_row));
+  }
+  return {};
+}
+
+Result<void> TableWriter::finish_change(StatementContext& context, std::string_view old_key,
+                                        StoredRow new_row) {
+  context.record_tree_use(table_->get_clustered_index().tree);
+  for (ProposalWriter& writer : proposal_writers_) {
+    TRY(writer.apply_change(context, old_key, new_row));
+  }
   return {};
 }
 

@@ -7,6 +7,7 @@
 
 #include "sql/table/constraint_violation.h"
 #include "sql/table/index_encoder.h"
+#include "sql/table/proposal_writer.h"
 #include "sql/table/row_decoder.h"
 
 namespace quorate {
@@ -58,6 +59,10 @@ class TableWriter {
 
   Result<void> encode_updated_row(StatementContext& context, std::string_view old_fields,
                                   std::span<const Value> new_row);
+  // These two surround each change. An insert has only the second.
+  Result<void> begin_change(StatementContext& context, StoredRow old_row);
+  Result<void> finish_change(StatementContext& context, std::string_view old_key,
+                             StoredRow new_row);
   Result<void> fit_row(StatementContext& context);
   Result<void> insert_encoded_row(StatementContext& context, std::span<const Value> row);
   Result<void> add_to_index(StatementContext& context, const IndexSchema& index,
@@ -71,6 +76,7 @@ class TableWriter {
   const TableSchema* table_;
   std::span<const ForeignKeyReference> referencing_keys_;
   std::vector<IndexEncoder> encoders_;
+  std::vector<ProposalWriter> proposal_writers_;
   // For each column, where an update takes its field from.
   std::vector<FieldSource> field_sources_;
   std::vector<std::uint16_t> updated_columns_;

@@ -24,6 +24,7 @@ class OnlineChangeTest : public SessionFixture {
                                             int skipped_count) {
     run_before_commit([this, rival] { peer_.execute_query(rival); }, skipped_count);
     Transcript responses = session_.execute_query(change);
+    session_.execute_query("ROLLBACK");
     if (std::exchange(writer_.before_commit, nullptr)) return std::nullopt;
     return responses;
   }
@@ -113,7 +114,13 @@ INSTANTIATE_TEST_SUITE_P(
                     "CREATE UNIQUE INDEX added ON parcel (code)", "REINDEX TABLE parcel",
                     "ALTER TABLE parcel ADD CHECK (code > 0)",
                     "ALTER TABLE parcel ADD FOREIGN KEY (depot_id) REFERENCES depot",
-                    "ALTER TABLE parcel ALTER code SET NOT NULL"));
+                    "ALTER TABLE parcel ALTER code SET NOT NULL",
+                    "BEGIN; CREATE INDEX added ON parcel (code) WITH (shard_by_writer = on) WHERE "
+                    "id > 0; COMMIT",
+                    "ALTER TABLE parcel ADD UNIQUE (code), ADD extra int DEFAULT 0",
+                    "ALTER TABLE parcel ADD extra int DEFAULT 0 CHECK (code > extra)",
+                    "BEGIN; ALTER TABLE parcel ADD FOREIGN KEY (depot_id) REFERENCES depot; COMMIT",
+                    "REINDEX TABLE parcel; SELECT 1"));
 
 }  // namespace
 }  // namespace quorate

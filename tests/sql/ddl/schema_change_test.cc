@@ -57,13 +57,18 @@ TEST_F(SchemaChangeTest, ConcurrentSchemaChangesConflict) {
   EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001"));
 }
 
-TEST_F(SchemaChangeTest, TransactionalScanConflictsWithConcurrentInsert) {
+// schema_proposal_test.cc has the changes that need no lock.
+TEST_F(SchemaChangeTest, LockingScanConflictsWithConcurrentInsert) {
   for (const std::string_view sql :
-       {kCreateIndex, std::string_view("ALTER TABLE items ADD CHECK (code > 0)"),
-        std::string_view("ALTER TABLE items ALTER code SET NOT NULL"),
-        std::string_view("ALTER TABLE items DROP CONSTRAINT items_pkey")}) {
+       {"CREATE INDEX ON items (code); DELETE FROM items WHERE id = 1",
+        "CREATE INDEX ON items (code); SELECT id FROM items WHERE code = 1",
+        "CREATE UNIQUE INDEX ON items (code); CREATE TABLE t (code int REFERENCES items (code))",
+        "ALTER TABLE items ADD FOREIGN KEY (code) REFERENCES items; INSERT INTO items VALUES (0)",
+        "ALTER TABLE items ADD CHECK (code >= random())",
+        "ALTER TABLE items ADD CHECK (code <> 'items'::regclass::int)",
+        "ALTER TABLE items DROP CONSTRAINT items_pkey"}) {
     session_.run_statements(fmt::format("BEGIN; {}", sql));
-    peer_.run_statements("INSERT INTO items SELECT max(id) + 1, 1 FROM items");
+    peer_.run_statements("INSERT INTO items SELECT max(id) + 1, max(id) + 1 FROM items");
     EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001")) << sql;
   }
 }

@@ -1,0 +1,267 @@
+#include "sql/ddl/schema_proposal.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <list>
+#include <map>
+
+#include "sql/catalog/system_trees.h"
+#include "sql/ddl/catalog_editor.h"
+#include "sql/ddl/index_build.h"
+#include "sql/ddl/stored_expression.h"
+#include "sql/ddl/table_additions.h"
+#include "sql/ddl/table_scan.h"
+#include "sql/table/constraint_violation.h"
+#include "sql/table/foreign_key.h"
+#include "sql/table/row_validator.h"
+
+namespace quorate {
+namespace {
+
+// Ends the steps of a proposal that was vetoed or has ended.
+constexpr ErrorCode kProposalLost = ErrorCode::kTransactionRollback;
+
+class Proposer {
+ public:
+  Proposer(StatementContext& context, const UncommittedSchema& schema, TransactionRunner& runner)
+      : context_(context),
+        transaction_(*context.transaction),
+        old_catalog_(schema.old_catalog),
+        catalog_(schema.catalog),
+        runner_(runner) {}
+
+  // Either adds the additions of table to the proposal, or locks the table.
+  Result<void> add_table(const TableSchema& table) {
+    TableAdditions additions = find_additions(old_catalog_, table);
+    std::vector<ForeignKey>& keys = additions.table.foreign_keys;
+    const bool is_shared = find_committed_table(old_catalog_, table) != nullptr;
+    if (!is_shared || has_written(table)) TRY(lock_parents(table, additions.keys_on_new_columns));
+    if (!is_shared) return lock_parents(table, keys);
+    if (!can_propose(additions.table)) {
+      TRY(validate_table(context_, remove_row_constraints(table), ReadMode::kExclusive,
+                         ReadMode::kExclusive));
+      return lock_parents(table, keys);
+    }
+    std::erase_if(keys, [&](const ForeignKey& key) {
+      const ForeignKey* old_key = find_equivalent_key(old_catalog_, *catalog_, {&table, &key});
+      return old_key != nullptr && old_key->is_validated;
+    });
+    for (const ForeignKey& key : keys) {
+      tables_.try_emplace(key.parent_table_id,
+                          remove_additions(old_catalog_, *get_parent_index(*catalog_, key).table));
+    }
+    tables_.insert_or_assign(table.id, std::move(additions.table));
+    return {};
+  }
+
+  Result<void> run_proposal(std::vector<std::string>& proposal_ids) {
+    if (tables_.empty()) return {};
+    const UniqueId id = context_.generate_unique_id();
+    id_ = proposal_ids.emplace_back(id.begin(), id.end());
+    for (auto& [table_id, table] : tables_) {
+      for (IndexSchema& index : table.indexes) {
+        if (!index.is_readable) indexes_.emplace_back(context_, table, index);
+      }
+    }
+    TRY(run_step([&] { return publish_proposal(); }));
+    for (ProposedIndex& index : indexes_) {
+      TRY(index.build.repair_entries([&](OnlineIndexBuild::Step step) {
+        return run_step([&] { return step(index.table, index.schema); });
+      }));
+    }
+    for (const auto& entry : tables_) {
+      TRY(run_step([&] { return validate_current_rows(entry.second); }));
+    }
+    return adopt_proposal();
+  }
+
+ private:
+  struct ProposedIndex {
+    ProposedIndex(StatementContext& context, const TableSchema& owner, IndexSchema& index)
+        : table(owner), schema(index), private_tree(index.tree), build(context) {}
+
+    const TableSchema& table;
+    IndexSchema& schema;
+    // What the statement built from the snapshot.
+    TreeId private_tree;
+    OnlineIndexBuild build;
+  };
+
+  [[nodiscard]] bool has_written(const TableSchema& table) const {
+    return context_.has_used_tree(table.get_clustered_index().tree);
+  }
+
+  // Returns the objects, other than relations, that binding an expression can need.
+  [[nodiscard]] std::vector<CatalogObject> list_types_and_options() const {
+    std::vector<CatalogObject> objects;
+    for (const EnumSchema* schema : catalog_->list_objects<EnumSchema>()) {
+      objects.emplace_back(*schema);
+    }
+    for (const ObjectOption* option : catalog_->list_objects<ObjectOption>()) {
+      objects.emplace_back(*option);
+    }
+    return objects;
+  }
+
+  // A proposed index or foreign key knows only committed rows, and a read of the private tree of an
+  // index conflicts with no concurrent write.
+  bool can_propose(TableSchema table) {
+    for (const ForeignKey& key : table.foreign_keys) {
+      const IndexReference parent = get_parent_index(*catalog_, key);
+      if (has_written(table) || has_written(*parent.table) ||
+          !is_index_committed(old_catalog_, parent)) {
+        return false;
+      }
+    }
+    for (const auto& [child, key] : catalog_->get_referencing_keys(table.id)) {
+      if (!is_index_committed(old_catalog_, get_parent_index(*catalog_, *key))) return false;
+    }
+    // Other sessions must be able to evaluate the expressions, without side effects.
+    const Catalog types(catalog_->get_system_objects(), make_object_map(list_types_and_options()));
+    const ContextScope scope(context_, transaction_, types);
+    for (IndexSchema& index : table.indexes) {
+      if (!index.is_readable && (has_written(table) || context_.has_used_tree(index.tree) ||
+                                 !analyze_index_expressions(context_, table, index))) {
+        return false;
+      }
+    }
+    const Result<RowValidator> validator = RowValidator::create(context_, table);
+    return validator && !validator->is_volatile();
+  }
+
+  Result<void> lock_parents(const TableSchema& table, const std::vector<ForeignKey>& keys) {
+    if (keys.empty()) return {};
+    TableSchema child = remove_row_constraints(table);
+    child.foreign_keys = keys;
+    TRY(validate_table(context_, child, ReadMode::kUntracked, ReadMode::kExclusive));
+    return {};
+  }
+
+  Result<void> run_step(absl::FunctionRef<Result<void>()> step) {
+    return runner_.run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
+      if (TRY(read_catalog_header(transaction)).change_count != old_catalog_.get_change_count() ||
+          TRY(read_proposal_outcome(transaction, id_)) != ProposalOutcome::kUndecided) {
+        return make_error(kProposalLost, "the schema proposal no longer applies");
+      }
+      const ContextScope scope(context_, transaction, *catalog_);
+      return step();
+    });
+  }
+
+  Result<void> publish_proposal() {
+    Transaction& transaction = *context_.transaction;
+    StoredProposal proposal{.id = id_,
+                            .change_count = old_catalog_.get_change_count(),
+                            .objects = list_types_and_options()};
+    for (auto& [table, index, private_tree, build] : indexes_) {
+      index.tree = TRY(transaction.create_tree());
+      index.is_maintained = false;
+      TRY(build.load_entries(table, index));
+      proposal.proposed_trees.push_back(index.tree);
+      proposal.replaced_trees.push_back(private_tree);
+    }
+    for (const auto& entry : tables_) {
+      TableSchema table = entry.second;
+      transaction.mark_schema_change(table.get_clustered_index().tree);
+      // Writers already enforce a key that is only NOT VALID, with its actions.
+      std::erase_if(table.foreign_keys, [&](const ForeignKey& key) {
+        return find_equivalent_key(old_catalog_, *catalog_, {&table, &key}) != nullptr;
+      });
+      proposal.objects.emplace_back(std::move(table));
+    }
+    std::vector<StoredProposal> proposals = TRY(read_proposals(transaction));
+    proposals.push_back(std::move(proposal));
+    return write_proposals(transaction, proposals);
+  }
+
+  Result<void> validate_current_rows(const TableSchema& table) {
+    const RowValidator validator = TRY(RowValidator::create(context_, table));
+    if (!validator.has_constraints()) return {};
+    const std::span<const std::uint16_t> columns = validator.get_column_indexes();
+    const auto visit = [&](std::string_view row_key, std::vector<Value>& row) -> Result<void> {
+      Result<void> result = validator.validate_row(context_, row, ReadMode::kSnapshot);
+      if (result || !is_row_error(result.error()) || !has_written(table)) return result;
+      // The transaction may have corrected the row. If another has changed it, the lock conflicts.
+      const ContextScope scope(context_, transaction_, *catalog_);
+      const auto own_row = TRY(fetch_row(context_, table, columns, row_key, ReadMode::kExclusive));
+      return own_row ? validator.validate_row(context_, *own_row, ReadMode::kExclusive)
+                     : Result<void>();
+    };
+    TRY(scan_table(context_, table, columns, ReadMode::kSnapshot, visit));
+    return {};
+  }
+
+  Result<void> adopt_proposal() {
+    const std::unique_ptr<CatalogEditor> editor = TRY(CatalogEditor::create(context_, catalog_));
+    for (const ProposedIndex& index : indexes_) {
+      TableSchema table = editor->get_table(index.table.id);
+      std::ranges::find(table.indexes, index.schema.id, &IndexSchema::id)->tree = index.schema.tree;
+      TRY(editor->put_object(std::move(table)));
+    }
+    // Otherwise the publication, as a schema change of these trees, could abort the transaction.
+    for (const auto& [id, table] : tables_) {
+      transaction_.mark_schema_change(table.get_clustered_index().tree);
+    }
+    return decide_proposal(transaction_, id_, ProposalOutcome::kCommitted);
+  }
+
+  StatementContext& context_;
+  Transaction& transaction_;
+  const Catalog& old_catalog_;
+  std::shared_ptr<const Catalog> catalog_;
+  TransactionRunner& runner_;
+  std::string id_;
+  // In the form of SchemaProposal::catalog.
+  std::map<ObjectId, TableSchema> tables_;
+  std::list<ProposedIndex> indexes_;
+};
+
+Result<void> erase_stored_proposals(Transaction& transaction, std::span<const std::string> ids) {
+  const std::uint64_t change_count = TRY(read_catalog_header(transaction)).change_count;
+  std::vector<StoredProposal> remaining_proposals;
+  for (StoredProposal& proposal : TRY(read_proposals(transaction))) {
+    const bool applies = proposal.change_count == change_count;
+    if (applies && std::ranges::count(ids, proposal.id) == 0) {
+      remaining_proposals.push_back(std::move(proposal));
+      continue;
+    }
+    // The veto conflicts with a commit whose outcome is still unknown.
+    TRY(decide_proposal(transaction, proposal.id, ProposalOutcome::kVetoed));
+    const bool is_committed =
+        TRY(read_proposal_outcome(transaction, proposal.id)) == ProposalOutcome::kCommitted;
+    for (const TreeId tree : is_committed ? proposal.replaced_trees : proposal.proposed_trees) {
+      TRY(transaction.drop_tree(tree));
+    }
+    TRY(transaction.erase(kProposalOutcomeTree, proposal.id));
+    transaction.mark_schema_change(kProposalTree);
+  }
+  return write_proposals(transaction, remaining_proposals);
+}
+
+}  // namespace
+
+Result<void> cover_concurrent_writes(StatementContext& context, const UncommittedSchema& schema,
+                                     TransactionRunner& runner,
+                                     std::vector<std::string>& proposal_ids) {
+  Proposer proposer(context, schema, runner);
+  for (const TableSchema* table : schema.catalog->list_objects<TableSchema>()) {
+    if (std::ranges::count(schema.unlocked_table_ids, table->id) == 0) continue;
+    TRY(proposer.add_table(*table));
+  }
+  Result<void> result = proposer.run_proposal(proposal_ids);
+  if (result || result.error()->code != kProposalLost) return result;
+  // The commit now conflicts with the veto or with the other schema change, so the runner reports
+  // the conflict, or executes a one-shot transaction again.
+  return decide_proposal(*context.transaction, proposal_ids.back(), ProposalOutcome::kCommitted);
+}
+
+void erase_proposals(TransactionRunner& runner, std::span<const std::string> ids) {
+  // The transaction may have been cancelled.
+  runner.set_interrupt(std::nullopt);
+  const Result<void> result = runner.run_one_shot(
+      {}, [&](Transaction& transaction) { return erase_stored_proposals(transaction, ids); });
+  if (!result) spdlog::info("could not erase a schema proposal: {}", result.error()->message);
+}
+
+}  // namespace quorate

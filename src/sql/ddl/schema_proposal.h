@@ -1,0 +1,45 @@
+#pragma once
+
+// Lets a transaction add indexes and constraints to tables that others keep writing, and still
+// commit atomically. Its statements index and check only the rows of its snapshot. Then, before it
+// commits:
+//
+//   1. An independent transaction publishes the additions as a proposal, with a second tree for
+//      each new index. Once it has committed, every write goes through a ProposalWriter.
+//   2. Further transactions complete those trees and check the current rows.
+//   3. The transaction adopts the trees, and stores the proposal's outcome kCommitted.
+//
+// A write that violates a proposal succeeds, and stores the outcome kVetoed. Both outcomes have one
+// key, so at most one of the two transactions commits. Any committed schema change ends all
+// proposals. Clients therefore never see a proposal, even if its writer dies.
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sql/catalog/statement_context.h"
+#include "txn/transaction_manager.h"
+
+namespace quorate {
+
+struct UncommittedSchema {
+  // Without and with the changes of the transaction.
+  const Catalog& old_catalog;
+  std::shared_ptr<const Catalog> catalog;
+  // The DdlResult::unlocked_table_ids of its statements.
+  std::span<const ObjectId> unlocked_table_ids;
+};
+
+// Ensures that context.transaction commits only if its new indexes and constraints cover the rows
+// of concurrent transactions. Where a proposal cannot do that, locks the table. runner must have no
+// open transaction. Appends to proposal_ids, also on failure.
+Result<void> cover_concurrent_writes(StatementContext& context, const UncommittedSchema& schema,
+                                     TransactionRunner& runner,
+                                     std::vector<std::string>& proposal_ids);
+
+// Removes the given proposals, whose transaction has ended, and those that no longer apply. After a
+// failure, which is only logged, the next schema change removes them.
+void erase_proposals(TransactionRunner& runner, std::span<const std::string> ids);
+
+}  // namespace quorate
