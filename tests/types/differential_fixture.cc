@@ -13,40 +13,63 @@
 namespace quorate {
 namespace {
 
-// Matches "statement | expected outcome | actual outcome". docs/types.md lists each difference.
-constexpr auto kKnownDifferences = std::to_array<const char*>({
+struct KnownDifference {
+  // Matches the whole of "statement => PostgreSQL's outcome".
+  const char* pattern;
+  // The one outcome that is expected instead, or a SELECT that has it in PostgreSQL. \1 and \2 are
+  // groups of pattern.
+  const char* expectation;
+};
+
+// docs/types.md lists each difference.
+constexpr auto kKnownDifferences = std::to_array<KnownDifference>({
     // PostgreSQL overflows silently.
-    R"(^SELECT "age".*infinity.*actual error 22008)",
-    R"(^SELECT ("timezone".|.*::time without time zone).*'2562047788 hours')",
-    R"('2562047788 hours'::interval \+ .*::time without)",
-    R"('294276-.*expected type 1186.*actual error 22008)",
+    {R"(SELECT "age".*'-?infinity'.* => type 1186.*)", "error 22008"},
+    {R"(SELECT "timezone"\('2562047788 hours'.* => .*)", "error 22023"},
+    {R"(SELECT (.*::time without time zone [-+]) '2562047788 hours'::interval => .*)",
+     R"(SELECT \1 2562047788 % 24 * interval '1 hour')"},
+    {R"(SELECT '2562047788 hours'::interval (\+ .*::time without time zone) => .*)",
+     R"(SELECT 2562047788 % 24 * interval '1 hour' \1)"},
+    {R"(SELECT '294276-.* - .* => type 1186: <-10\d{7} days.*)", "error 22008"},
+    {R"(SELECT .* - '294276-.* => type 1186: <10\d{7} days.*)", "error 22008"},
     // PostgreSQL neither pads nor escapes in this one cast.
-    R"(('|351')::"char"(::character.3.|::bpchar|. RETURNING value AS target_1042) )",
+    {R"(SELECT ((?:''|E'\\\\351')::"char")(::character\(3\)|::bpchar) => .*)", R"(SELECT \1::text\2)"},
+    {R"(INSERT INTO target VALUES \(''::"char"\) .* => type 1042: <>)", "type 1042: <   >"},
+    {R"(INSERT .*351'::"char"\) .*_1042 => error 22021)", "error 22001"},
+    {R"(INSERT .*351'::"char"\) .* => type 1042: <\xE9>)", R"(type 1042: <\\351>)"},
+    // PostgreSQL drops the rest of the template after the overflow of a float without a fraction.
+    {R"(SELECT "to_char".*(?:real|precision), '90.9%'.* => type 25: < ##\.>)", "type 25: < ##.%>"},
     // The answer depends on types that only PostgreSQL has.
-    R"(expected type 2206: <[a-z_"].*actual type 2206: <\d+>)",
-    R"(^SELECT (NULL \S+ NULL|"trunc".NULL.) \| expected error 42725)",
-    R"((<@|@>) .*expected error 42725 \| actual error 42883)",
-    R"(^SELECT "pg_typeof".NULL. )",
-    // RE2 gives an ambiguous group its first alternative, and PostgreSQL its longest.
-    R"(\(a\|ab\)\(b\?\))",
+    {R"([^']*'\s*\+?(\d+)\s*'.* => type 2206: <[a-z_"].*)", R"(type 2206: <\1>)"},
+    {R"(SELECT "trunc"\(NULL\) => error 42725)", "type 701: NULL"},
+    {R"(SELECT NULL && NULL => error 42725)", "error 42804"},
+    {R"(SELECT NULL \?\| NULL => error 42725)", "type 16: NULL"},
+    {R"(SELECT (NULL::.* <@ NULL|NULL @> NULL::.*) => error 42725)", "error 42883"},
+    // The binder handles this call.
+    {R"(SELECT "pg_typeof"\(NULL\) => .*)", "type 2206: <text>"},
     // Arrays of json fail when the call is resolved, and in PostgreSQL when it is evaluated.
-    R"(^SELECT "array_.*NULL::json.*actual error 42883)",
-    // Of duplicate keys in json, only the last is searched for the rest of a path.
-    R"(("a".*"a"|"b".*"b"|"ab".*"ab"|"1".*"1").*::json( #>|, ).*actual type \d+: NULL$)",
-    // A LIKE pattern that ends in its escape character fails only if matching reaches that far.
-    R"(~~.*\\'::text \| expected (error 22025|type 16: <.> \| actual error 22025))",
+    {R"re(SELECT "array_(position|remove|replace)".*NULL::json\b.* => type \d+: NULL)re", "error 42883"},
     // Documented as unsupported.
-    R"(^SELECT "to_char".*(::interval|::real|::double|'NaN'|'Infinity'|'-inf').*error 0A000$)",
-    R"(^SELECT .(substring|regexp_replace)..NULL.*expected type 25: NULL \| actual error 0A000)",
-    R"(^SELECT array_agg.*\[\].*actual error 0A000)",
-    R"(^SELECT .*NULL::(bytea|numeric|time without).*expected type \d+: NULL \| actual error 0A000)",
-    R"(\[\].*expected error 42704 \| actual error 0A000)",
+    {R"(SELECT "to_char"\('[^']*(-|ago)[^']*'::interval.*)", "error 0A000"},
+    {R"(SELECT "to_char"\('(?i:nan|-?inf|-?infinity)'.*)", "error 0A000"},
+    {R"re(SELECT "(substring|regexp_replace)"\(NULL.* => type 25: NULL)re", "error 0A000"},
+    {R"re(SELECT "([blr]trim|like_escape|length)".*NULL::bytea.* => type \d+: NULL)re", "error 0A000"},
+    {R"re(SELECT "(gcd|lcm|pg_size_pretty)".*NULL::numeric.* => type \d+: NULL)re", "error 0A000"},
+    {R"re(SELECT "(overlaps|timezone)".*NULL::time without.* => type \d+: NULL)re", "error 0A000"},
+    {R"(SELECT (NULL::bytea !?~~ .*|.* !?~~ NULL::bytea) => type 16: NULL)", "error 0A000"},
+    {R"(SELECT array_agg.*\[\]\)\) input .*)", "error 0A000"},
+    {R"(SELECT "array_.*\[\].* => error 42704)", "error 0A000"},
 });
 
-bool is_known_difference(const std::string& difference) {
-  return std::ranges::any_of(kKnownDifferences, [&](const char* pattern) {
-    return RE2::PartialMatch(difference, RE2(pattern, RE2::Latin1));
-  });
+std::optional<std::string> find_expectation(const std::string& sql, const std::string& outcome) {
+  for (const auto [pattern, expectation] : kKnownDifferences) {
+    std::string result;
+    if (RE2::Extract(fmt::format("{} => {}", sql, outcome),
+                     RE2(fmt::format("^(?:{})$", pattern), RE2::Latin1), expectation, &result)) {
+      return result;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -114,10 +137,12 @@ std::string DifferentialTest::describe_outcome(Result<std::string> outcome) {
 }
 
 void DifferentialTest::expect_statement_outcome(const std::string& sql, const std::string& actual) {
-  const std::string expected = query_reference(sql);
+  std::string expected = query_reference(sql);
   if (actual == expected) return;
-  const std::string difference = fmt::format("{} | expected {} | actual {}", sql, expected, actual);
-  if (!is_known_difference(difference)) ADD_FAILURE() << difference;
+  if (const std::optional<std::string> expectation = find_expectation(sql, expected)) {
+    expected = expectation->starts_with("SELECT") ? query_reference(*expectation) : *expectation;
+  }
+  EXPECT_EQ(actual, expected) << sql;
 }
 
 void DifferentialTest::expect_outcome(const std::string& expression, const std::string& actual) {

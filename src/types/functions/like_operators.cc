@@ -58,11 +58,12 @@ Result<bool> match_like(std::string_view text, std::string_view pattern) {
     }
   }
   // PostgreSQL looks for the next literal after a %, even if no text is left for it.
-  const std::string_view rest = after_wildcard ? after_wildcard->pattern.get_remainder() : "";
-  if (rest.ends_with('\\') && rest.find_first_not_of("%_") == rest.size() - 1) {
-    return make_final_escape_error();
+  current.pattern.take_while([](char character) { return character == '%'; });
+  if (after_wildcard && current.pattern.get_remainder() == "\\") {
+    after_wildcard->pattern.take_while([](char character) { return character == '%' || character == '_'; });
+    if (after_wildcard->pattern.get_remainder() == "\\") return make_final_escape_error();
   }
-  return current.pattern.get_remainder().find_first_not_of('%') == std::string_view::npos;
+  return current.pattern.is_at_end();
 }
 
 template <bool kIgnoresCase, bool kIsNegated>

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
 #include "types/numeric/numeric.h"
 #include "types/numeric/numeric_format.h"
@@ -63,7 +62,7 @@ std::string format_integer_part(std::string_view patterns, std::string_view digi
   return text;
 }
 
-// text is a number with as many fraction digits as layout has.
+// text is a number with at most as many fraction digits as layout has.
 Result<std::string> apply_template(const NumberTemplate& layout, std::string_view text) {
   if (!is_digit(text.back())) {
     return make_error(ErrorCode::kFeatureNotSupported, "to_char of {} is not supported", text);
@@ -78,9 +77,10 @@ Result<std::string> apply_template(const NumberTemplate& layout, std::string_vie
   if (integer.size() > capacity) {
     integer.assign(capacity, '#');
     std::ranges::replace_if(fraction, is_digit, '#');
+    if (layout.has_point && fraction.empty()) fraction = ".";
   }
-  if (layout.is_unpadded && layout.has_point) {
-    const std::size_t required_size = layout.fraction_part.find_last_of('0') + 2;
+  if (layout.is_unpadded && !fraction.empty()) {
+    const std::size_t required_size = std::min(layout.fraction_part.find_last_of('0') + 2, fraction.size());
     fraction.resize(std::max(fraction.find_last_not_of('0') + 1, required_size));
   }
   if (integer == "0" && fraction.size() > 1) integer.clear();
@@ -102,14 +102,9 @@ Result<std::string> format_number_with_template(const Value& number, std::string
 Result<std::string> format_float_with_template(double number, int exact_digit_count,
                                                std::string_view format) {
   const NumberTemplate layout = TRY(parse_template(format));
-  const std::size_t scale = layout.fraction_part.size();
-  if (scale > 0 && std::cmp_greater(fmt::formatted_size("{:.0f}", std::abs(number)) + scale,
-                                    exact_digit_count)) {
-    return make_error(
-        ErrorCode::kFeatureNotSupported,
-        "to_char of more than {} digits of a float is not supported; cast it to numeric",
-        exact_digit_count);
-  }
+  // PostgreSQL omits the fraction digits that the type does not guarantee.
+  const auto integer_digit_count = static_cast<int>(fmt::formatted_size("{:.0f}", std::abs(number)));
+  const int scale = std::clamp(exact_digit_count - integer_digit_count, 0, static_cast<int>(layout.fraction_part.size()));
   return apply_template(layout, fmt::format("{:.{}f}", number, scale));
 }
 
