@@ -174,6 +174,10 @@ void sleep_fiber(Duration duration) {
   get_current_fiber().sleep(duration);
 }
 
+void yield_fiber() {
+  if (current_fiber != nullptr) current_fiber->sleep(Duration::zero());
+}
+
 EventLoop* find_current_loop() {
   return current_fiber == nullptr ? nullptr : &current_fiber->get_loop();
 }

@@ -64,6 +64,9 @@ class Waiter {
 // other fibers run.
 void sleep_fiber(Duration duration);
 
+// Lets pending input and other fibers run. Does nothing outside a fiber.
+void yield_fiber();
+
 // Returns the loop of the current fiber, or nullptr outside a fiber.
 [[nodiscard]] EventLoop* find_current_loop();
 

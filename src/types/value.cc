@@ -53,9 +53,7 @@ std::span<const Value> Value::get_array() const {
   return {array.get_data(), array.size};
 }
 
-std::size_t Value::get_heap_size() const {
-  if (!is_shared()) return 0;
-  if (get_kind() == Kind::kSharedString) return sizeof(Block) + get_string().size();
+std::size_t Value::get_array_heap_size() const {
   std::size_t size = sizeof(Block);
   for (const Value& element : get_array()) {
     size += sizeof(Value) + element.get_heap_size();

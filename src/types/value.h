@@ -92,7 +92,15 @@ class Value {
   [[nodiscard]] std::span<const Value> get_array() const;
 
   // Returns the bytes held outside this object, for memory accounting.
-  [[nodiscard]] std::size_t get_heap_size() const;
+  [[nodiscard]] std::size_t get_heap_size() const {
+    return get_kind() == Kind::kSharedArray ? get_array_heap_size() : get_string_heap_size();
+  }
+  // The same in constant time, but 0 for an array.
+  [[nodiscard]] std::size_t get_string_heap_size() const {
+    return get_kind() == Kind::kSharedString ? sizeof(Block) + load<SharedRange<char>>().size : 0;
+  }
+  // Returns whether another Value shares this one's allocation.
+  [[nodiscard]] bool has_copies() const { return is_shared() && get_block()->reference_count > 1; }
 
   // A form for temporary files, which needs no type and is valid within this process only.
   void serialize(std::string& output) const;
@@ -169,6 +177,7 @@ class Value {
   [[nodiscard]] bool is_shared() const { return get_kind() >= Kind::kSharedString; }
   [[nodiscard]] Block* get_block() const { return load<SharedRange<char>>().block; }
   void release_block() noexcept;
+  [[nodiscard]] std::size_t get_array_heap_size() const;
 
   Storage storage_{};
 };

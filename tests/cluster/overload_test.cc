@@ -8,6 +8,17 @@ namespace {
 
 using OverloadTest = ClusterTest;
 
+void expect_stable_epochs(const LocalCluster& cluster) {
+  const auto status = nlohmann::json::parse(
+      run_quorate({"cluster", "status", "--json", "--data-dir", cluster.get_directory()}).value());
+  for (const nlohmann::json& node : status.at("nodes")) {
+    // A stall of the machine may cause one false suspicion, which ends an epoch and opens another.
+    if (node.at("role") == "writer") {
+      EXPECT_LE(node.at("metrics").at("epoch"), 3) << node.at("name");
+    }
+  }
+}
+
 TEST_F(OverloadTest, StatusNamesStalledAndFullDisksWhileCommitsContinue) {
   ASSERT_TRUE(is_success(cluster_.inject_fault({"stall-disk", "storage-1"})));
   ASSERT_TRUE(is_success(cluster_.inject_fault({"fill-disk", "storage-2"})));
@@ -29,15 +40,20 @@ TEST_F(OverloadTest, SaturatedWritersDoNotFenceEachOtherRepeatedly) {
   ASSERT_TRUE(run_bench({"run", "--clients", "300", "--warmup", "0", "--seconds", "6", "--routing",
                          "random", "--timeout-ms", "60000", "--bulk-update-interval", "1"}));
 
-  const auto status = nlohmann::json::parse(
-      run_quorate({"cluster", "status", "--json", "--data-dir", cluster_.get_directory()}).value());
-  for (const nlohmann::json& node : status.at("nodes")) {
-    // A stall of the machine may cause one false suspicion, which ends an epoch and opens another.
-    if (node.at("role") == "writer") {
-      EXPECT_LE(node.at("metrics").at("epoch"), 3) << node.at("name");
-    }
-  }
+  expect_stable_epochs(cluster_);
   EXPECT_TRUE(run_bench({"check"}));
+}
+
+TEST_F(OverloadTest, InsertOfAMillionValuesRowsKeepsTheEpoch) {
+  SqlClient client = connect_to(0);
+  client.execute_checked("CREATE TABLE parcel (id int PRIMARY KEY, label text)");
+  std::string sql = "INSERT INTO parcel VALUES (0, '')";
+  for (int id = 1; id < 1'000'000; ++id) {
+    sql += fmt::format(", ({0}, 'the parcel with number {0}')", id);
+  }
+  client.execute_checked(sql);
+  EXPECT_EQ(client.execute("SELECT count(*) FROM parcel"), "1000000");
+  expect_stable_epochs(cluster_);
 }
 
 }  // namespace

@@ -33,7 +33,8 @@ constexpr auto kKnownDifferences = std::to_array<KnownDifference>({
     {R"(SELECT '294276-.* - .* => type 1186: <-10\d{7} days.*)", "error 22008"},
     {R"(SELECT .* - '294276-.* => type 1186: <10\d{7} days.*)", "error 22008"},
     // PostgreSQL neither pads nor escapes in this one cast.
-    {R"(SELECT ((?:''|E'\\\\351')::"char")(::character\(3\)|::bpchar) => .*)", R"(SELECT \1::text\2)"},
+    {R"(SELECT ((?:''|E'\\\\351')::"char")(::character\(3\)|::bpchar) => .*)",
+     R"(SELECT \1::text\2)"},
     {R"(INSERT INTO target VALUES \(''::"char"\) .* => type 1042: <>)", "type 1042: <   >"},
     {R"(INSERT .*351'::"char"\) .*_1042 => error 22021)", "error 22001"},
     {R"(INSERT .*351'::"char"\) .* => type 1042: <\xE9>)", R"(type 1042: <\\351>)"},
@@ -48,12 +49,14 @@ constexpr auto kKnownDifferences = std::to_array<KnownDifference>({
     // The binder handles this call.
     {R"(SELECT "pg_typeof"\(NULL\) => .*)", "type 2206: <text>"},
     // Arrays of json fail when the call is resolved, and in PostgreSQL when it is evaluated.
-    {R"re(SELECT "array_(position|remove|replace)".*NULL::json\b.* => type \d+: NULL)re", "error 42883"},
+    {R"re(SELECT "array_(position|remove|replace)".*NULL::json\b.* => type \d+: NULL)re",
+     "error 42883"},
     // Documented as unsupported.
     {R"(SELECT "to_char"\('[^']*(-|ago)[^']*'::interval.*)", "error 0A000"},
     {R"(SELECT "to_char"\('(?i:nan|-?inf|-?infinity)'.*)", "error 0A000"},
     {R"re(SELECT "(substring|regexp_replace)"\(NULL.* => type 25: NULL)re", "error 0A000"},
-    {R"re(SELECT "([blr]trim|like_escape|length)".*NULL::bytea.* => type \d+: NULL)re", "error 0A000"},
+    {R"re(SELECT "([blr]trim|like_escape|length)".*NULL::bytea.* => type \d+: NULL)re",
+     "error 0A000"},
     {R"re(SELECT "(gcd|lcm|pg_size_pretty)".*NULL::numeric.* => type \d+: NULL)re", "error 0A000"},
     {R"re(SELECT "(overlaps|timezone)".*NULL::time without.* => type \d+: NULL)re", "error 0A000"},
     {R"(SELECT (NULL::bytea !?~~ .*|.* !?~~ NULL::bytea) => type 16: NULL)", "error 0A000"},

@@ -1,8 +1,8 @@
 #include "sql/binder/statement_state.h"
 
-#include "runtime/fiber.h"
 #include "sql/binder/binder.h"
 #include "sql/parser/parser.h"
+#include "sql/plan/yield.h"
 
 namespace quorate::binder {
 namespace {
@@ -40,12 +40,10 @@ int StatementState::measure_depth(absl::FunctionRef<void()> bind) {
   return std::exchange(max_depth_, std::max(max_depth_, outer_max_depth)) - depth_;
 }
 
-Result<void> StatementState::yield_fiber() {
+Result<void> StatementState::end_time_slice() {
   next_yield_step_count_ = step_count_ + kStepsPerTimeSlice;
   plan.is_large = true;
-  sleep_fiber(Duration::zero());
-  return context.transaction == nullptr ? Result<void>()
-                                        : context.transaction->check_for_interrupt();
+  return yield_statement(context);
 }
 
 bool StatementState::reserve_folded_bytes(std::size_t byte_count) {

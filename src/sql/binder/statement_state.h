@@ -59,7 +59,7 @@ class StatementState {
 
   // Counts one step. After many, lets other fibers run, and fails if the statement is interrupted.
   Result<void> check_for_interrupt() {
-    return ++step_count_ < next_yield_step_count_ ? Result<void>() : yield_fiber();
+    return ++step_count_ < next_yield_step_count_ ? Result<void>() : end_time_slice();
   }
 
   // Returns false once constant folding has added too many bytes to the plan.
@@ -104,7 +104,7 @@ class StatementState {
  private:
   static constexpr std::size_t kStepsPerTimeSlice = 4096;
 
-  Result<void> yield_fiber();
+  Result<void> end_time_slice();
 
   std::size_t step_count_ = 0;
   std::size_t next_yield_step_count_ = kStepsPerTimeSlice;

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "page/page_id.h"
+#include "types/size_limits.h"
 #include "types/type.h"
 
 namespace quorate {
@@ -18,7 +19,6 @@ namespace quorate {
 using ObjectId = std::uint32_t;
 
 inline constexpr ObjectId kFirstUserObjectId = 16384;
-inline constexpr std::size_t kMaxNameBytes = 63;
 inline constexpr std::string_view kUserNamespace = "public";
 inline constexpr std::string_view kSystemNamespace = "pg_catalog";
 

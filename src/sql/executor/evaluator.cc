@@ -138,7 +138,9 @@ struct ValueEvaluator {
   Result<Value> operator()(const plan::FunctionCall& call) const {
     Arguments arguments;
     TRY(evaluate_row(frame, expression.operands, arguments));
-    return call.function->evaluate(arguments, frame.context->evaluation);
+    Result<Value> result = call.function->evaluate(arguments, frame.context->evaluation);
+    if (result) TRY(frame.count_new_value(*result));
+    return result;
   }
 
   Result<Value> operator()(plan::SystemCall call) const {
@@ -237,10 +239,12 @@ Result<Truth> evaluate_condition(Frame& frame, const Expression& condition) {
 }
 
 Result<void> evaluate_assignments(Frame& frame, std::span<const plan::Assignment> assignments) {
+  std::size_t byte_count = 0;
   for (const plan::Assignment& assignment : assignments) {
     TRY(evaluate_into(frame, assignment.value, frame.slots[assignment.slot]));
+    byte_count += frame.slots[assignment.slot].get_string_heap_size();
   }
-  return {};
+  return frame.count_row_bytes(byte_count);
 }
 
 Result<bool> evaluate_conjuncts(Frame& frame, std::span<const Expression> conjuncts) {

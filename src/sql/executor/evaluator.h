@@ -61,10 +61,13 @@ inline Result<void> evaluate_into(Frame& frame, const Expression& expression, Va
 template <typename Values>
 Result<void> evaluate_row(Frame& frame, std::span<const Expression> expressions, Values& row) {
   row.resize(expressions.size());
-  for (std::size_t index = 0; index < expressions.size(); ++index) {
+  std::size_t byte_count = 0;
+  for (std::size_t index = 0; index < expressions.size() && byte_count <= kMaxRowValueBytes;
+       ++index) {
     TRY(evaluate_into(frame, expressions[index], row[index]));
+    byte_count += row[index].get_string_heap_size();
   }
-  return {};
+  return frame.count_row_bytes(byte_count);
 }
 
 Result<void> evaluate_assignments(Frame& frame, std::span<const plan::Assignment> assignments);

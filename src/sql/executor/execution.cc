@@ -38,6 +38,7 @@ class Execution::State {
     executor::QueryReader& reader = get_reader();
     if (!TRY(reader.advance())) return false;
     row_ = reader.get_row();
+    TRY(frame_.count_row_bytes(get_memory_size(row_)));
     ++row_count_;
     return true;
   }
@@ -72,6 +73,7 @@ class Execution::State {
   Result<void> run_operators(executor::QueryReader& reader, bool keeps_rows) {
     while (TRY(reader.advance())) {
       ++row_count_;
+      TRY(frame_.count_row_bytes(get_memory_size(reader.get_row())));
       if (keeps_rows) TRY(buffered_rows_.append_row(reader.get_row()));
     }
     // As in PostgreSQL, the last common table is finished first.

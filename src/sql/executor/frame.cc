@@ -4,6 +4,8 @@
 
 #include "sql/executor/common_table.h"
 #include "sql/executor/subquery.h"
+#include "sql/plan/yield.h"
+#include "types/size_limits.h"
 
 namespace quorate::executor {
 
@@ -31,6 +33,12 @@ CommonTable& Frame::get_common_table(std::uint32_t index) {
   return *table;
 }
 
+Result<void> Frame::end_time_slice(std::size_t row_bytes) {
+  TRY(check_row_size(row_bytes));
+  processed_bytes_ = 0;
+  return yield_statement(*context);
+}
+
 void Frame::reset() {
   for (const std::unique_ptr<Subquery>& subquery : subqueries_) {
     if (subquery) subquery->close();
@@ -42,6 +50,8 @@ void Frame::reset() {
     value = Value();
   }
   parameters.clear();
+  processed_bytes_ = 0;
+  large_values_.clear();
   std::ranges::fill(cached_values, std::nullopt);
   if (statistics) statistics->clear();
   clear_and_trim(write_runs);

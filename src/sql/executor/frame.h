@@ -7,6 +7,7 @@
 
 #include "sql/catalog/statement_context.h"
 #include "sql/executor/key_table.h"
+#include "sql/executor/large_values.h"
 #include "sql/plan/plan.h"
 #include "sql/planner/explain.h"
 
@@ -33,6 +34,19 @@ class Frame {
 
   [[nodiscard]] Result<void> check_for_interrupt() const {
     return context->transaction->check_for_interrupt();
+  }
+
+  // Takes the size of a row or argument list that is being evaluated. Fails if it is too large.
+  // Also lets other fibers run after enough bytes, since check_for_interrupt assumes small steps.
+  Result<void> count_row_bytes(std::size_t byte_count) {
+    processed_bytes_ += byte_count;
+    return processed_bytes_ < kBytesPerTimeSlice ? Result<void>() : end_time_slice(byte_count);
+  }
+
+  // Takes a value that was just computed or read.
+  Result<void> count_new_value(const Value& value) {
+    TRY(large_values_.track_value(value));
+    return count_row_bytes(value.get_string_heap_size());
   }
 
   // Copies the values of source_slots to row, and returns it.
@@ -82,6 +96,12 @@ class Frame {
   std::optional<KeyTable> written_keys;
 
  private:
+  static constexpr std::size_t kBytesPerTimeSlice = std::size_t{1} << 20U;
+
+  Result<void> end_time_slice(std::size_t row_bytes);
+
+  std::size_t processed_bytes_ = 0;
+  LargeValues large_values_{memory_limits};
   std::vector<std::unique_ptr<Subquery>> subqueries_;
   std::vector<std::unique_ptr<CommonTable>> common_tables_;
 };

@@ -98,6 +98,12 @@ class TableScanOperator final : public Operator {
       if (kind == plan::SearchKey::Kind::kNull) range_.null_positions |= 1U << position;
     }
     range_.excludes_null = scan.excludes_null;
+    for (std::size_t index = 0; index < row_.size(); ++index) {
+      if (scan.needed_columns[index] &&
+          get_type_info(scan.table->columns[index].type.id).length < 0) {
+        large_columns_.push_back(index);
+      }
+    }
   }
 
   Result<void> open() override {
@@ -122,6 +128,9 @@ class TableScanOperator final : public Operator {
         open_reader();
       }
     } while (!TRY(run_filter_stages()));
+    for (const std::size_t index : large_columns_) {
+      TRY(get_frame().count_new_value(row_[index]));
+    }
     if (scan_.needs_key) {
       get_frame().slots[scan_.get_key_slot()] = Value::from_string(reader_.get_stored_row().key);
     }
@@ -169,6 +178,8 @@ class TableScanOperator final : public Operator {
   std::vector<FilterStage> stages_;
   TableReader reader_;
   std::span<Value> row_;
+  // The needed columns whose values can be large.
+  absl::InlinedVector<std::uint16_t, 8> large_columns_;
   absl::InlinedVector<Value, 3> prefix_;
   IndexRange range_;
   // The list of the last index column, which varies fastest, comes first.

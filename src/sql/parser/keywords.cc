@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "runtime/background.h"
 #include "sql/parser/preprocessor.h"
 
 namespace quorate {
@@ -59,7 +60,10 @@ std::string replace_string_literals(std::string_view statement,
                                     const std::map<int, std::string>& values) {
   std::string result;
   std::size_t copied_size = 0;
-  for (const auto& [kind, text] : scan_tokens(statement)) {
+  std::vector<Token> tokens;
+  call_in_background_if(statement.size() > kMaxForegroundTextBytes,
+                        [&] { tokens = scan_tokens(statement); });
+  for (const auto& [kind, text] : tokens) {
     const auto offset = static_cast<int>(text.data() - statement.data());
     const auto value = values.find(offset + 1);
     if (kind != PG_QUERY__TOKEN__SCONST || value == values.end()) continue;

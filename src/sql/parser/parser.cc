@@ -12,9 +12,6 @@
 namespace quorate {
 namespace {
 
-// A text of this size takes a few milliseconds to parse.
-constexpr std::size_t kMaxForegroundTextBytes = std::size_t{64} << 10U;
-
 // To locate an error, the grammar descends a chain such as 1+1+... without a limit on the depth.
 // A level takes one frame, and at least one token.
 constexpr std::size_t kStackBytesPerToken = 64;

@@ -11,6 +11,9 @@ namespace quorate {
 // Bounds the memory of the syntax trees and the plan, which need about 150 bytes for each token.
 inline constexpr std::size_t kMaxTokenCount = 25'000'000;
 
+// A text of this size takes a few milliseconds to parse.
+inline constexpr std::size_t kMaxForegroundTextBytes = std::size_t{64} << 10U;
+
 struct PreprocessedText {
   // The input with spaces in place of its comments, so every position is unchanged.
   std::string text;

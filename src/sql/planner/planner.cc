@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "runtime/background.h"
 #include "sql/binder/binder.h"
 #include "sql/plan/traversal.h"
 #include "sql/planner/finalize.h"
@@ -134,7 +135,8 @@ Result<std::shared_ptr<const Plan>> plan_query(const ast::Query& query, Statemen
                                                std::span<const Type> parameter_types,
                                                ExplainMode explain_mode) {
   auto plan = std::make_shared<Plan>(TRY(bind_statement(query, context, parameter_types)));
-  StatementPlanner(*plan).plan_statement();
+  // Nothing else shares the values of plan yet, so another thread may use them.
+  call_in_background_if(plan->is_large, [&] { StatementPlanner(*plan).plan_statement(); });
   if (explain_mode != ExplainMode::kNone) make_explain_plan(explain_mode, *plan);
   return plan;
 }

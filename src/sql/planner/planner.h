@@ -10,8 +10,8 @@
 
 namespace quorate {
 
-// Binds and optimizes query against context.catalog. Does not use context.transaction, and does
-// not suspend. A parameter that is beyond parameter_types, or has the unknown type there, gets the
+// Binds and optimizes query against context.catalog. Reads no table, but suspends for a large
+// query. A parameter that is beyond parameter_types, or has the unknown type there, gets the
 // type that its first use implies.
 Result<std::shared_ptr<const Plan>> plan_query(const ast::Query& query, StatementContext& context,
                                                std::span<const Type> parameter_types = {},

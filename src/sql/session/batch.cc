@@ -1,10 +1,14 @@
 #include "sql/session/batch.h"
 
 #include "base/prefetch.h"
+#include "runtime/fiber.h"
 #include "types/utf8.h"
 
 namespace quorate {
 namespace {
+
+// Steps that read no page would otherwise never let other connections run.
+constexpr std::size_t kStepsPerTimeSlice = 1024;
 
 // After these failures, nothing that a one-shot transaction read is known to be committed.
 bool invalidates_output(ErrorCode code) {
@@ -93,6 +97,7 @@ Batch::Segment Batch::find_segment(std::size_t begin) {
 
 Result<void> Batch::execute_steps(std::size_t begin, std::size_t end) {
   for (std::size_t step_index = begin; step_index < end; ++step_index) {
+    if ((step_index + 1) % kStepsPerTimeSlice == 0) yield_fiber();
     TRY(execute_step(step_index));
   }
   return {};

@@ -193,7 +193,13 @@ class ExtendedQuery final : public Batch {
   }
 
   Result<std::shared_ptr<ParsedStatement>> parse_statement(const ParseRequest& request) {
-    return context_.shared.statements.get_statement(request.sql, request.parameter_type_oids);
+    StatementCache& cache = context_.shared.statements;
+    if (StatementCache::is_cacheable(request.sql)) {
+      return cache.get_statement(request.sql, request.parameter_type_oids);
+    }
+    std::shared_ptr<ParsedStatement>& statement = large_statements_[&request];
+    if (!statement) statement = TRY(cache.get_statement(request.sql, request.parameter_type_oids));
+    return statement;
   }
 
   Result<void> prepare_statement(const ParseRequest& request) {
@@ -239,6 +245,8 @@ class ExtendedQuery final : public Batch {
   std::span<const Request> requests_;
   EffectMap statement_effects_;
   EffectMap portal_effects_;
+  // Saves parsing them again for the inspection and for each execution.
+  std::map<const ParseRequest*, std::shared_ptr<ParsedStatement>> large_statements_;
   bool has_inspected_prepare_ = false;
 };
 

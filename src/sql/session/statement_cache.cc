@@ -173,9 +173,13 @@ Result<std::shared_ptr<CachedPlan>> ParsedStatement::create_plan(
   return cached;
 }
 
+bool StatementCache::is_cacheable(std::string_view sql) {
+  return sql.size() <= kMaxCachedBytes / 16;
+}
+
 Result<std::shared_ptr<ParsedStatement>> StatementCache::get_statement(
     std::string_view sql, std::span<const std::uint32_t> parameter_type_oids) {
-  if (sql.size() > kMaxCachedBytes / 16) return parse_statement(sql, parameter_type_oids);
+  if (!is_cacheable(sql)) return parse_statement(sql, parameter_type_oids);
   key_.clear();
   encode_to(key_, parameter_type_oids);
   key_.append(sql);

@@ -108,6 +108,8 @@ class ParsedStatement {
 // The statements that the sessions of one writer have prepared, by text and parameter types.
 class StatementCache {
  public:
+  [[nodiscard]] static bool is_cacheable(std::string_view sql);
+
   // sql has at most one statement. A type OID of 0 leaves the type to inference.
   Result<std::shared_ptr<ParsedStatement>> get_statement(
       std::string_view sql, std::span<const std::uint32_t> parameter_type_oids);

@@ -49,6 +49,7 @@ Result<void> RowDecoder::decode_row(StatementContext& context, const StoredRow& 
     TRY(decode_key_columns(*table_, table_->get_clustered_index(), key_selection_, key, row));
   }
   std::size_t field_count = 0;
+  std::size_t overflow_bytes = 0;
   std::string_view fields = stored_row.value;
   for (const auto& [column_index, field_index, decoder] : value_columns_) {
     Field field;
@@ -63,6 +64,8 @@ Result<void> RowDecoder::decode_row(StatementContext& context, const StoredRow& 
       value = Value();
     } else if (field.is_overflow) {
       TRY(decode_overflow_field(context, *table_, decoder, field.payload, value));
+      overflow_bytes += value.get_heap_size();
+      TRY(check_row_size(overflow_bytes));
     } else {
       TRY(decoder.decode_value(field.payload, value));
     }

@@ -60,7 +60,8 @@ Result<bool> match_like(std::string_view text, std::string_view pattern) {
   // PostgreSQL looks for the next literal after a %, even if no text is left for it.
   current.pattern.take_while([](char character) { return character == '%'; });
   if (after_wildcard && current.pattern.get_remainder() == "\\") {
-    after_wildcard->pattern.take_while([](char character) { return character == '%' || character == '_'; });
+    after_wildcard->pattern.take_while(
+        [](char character) { return character == '%' || character == '_'; });
     if (after_wildcard->pattern.get_remainder() == "\\") return make_final_escape_error();
   }
   return current.pattern.is_at_end();

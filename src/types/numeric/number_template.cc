@@ -80,7 +80,8 @@ Result<std::string> apply_template(const NumberTemplate& layout, std::string_vie
     if (layout.has_point && fraction.empty()) fraction = ".";
   }
   if (layout.is_unpadded && !fraction.empty()) {
-    const std::size_t required_size = std::min(layout.fraction_part.find_last_of('0') + 2, fraction.size());
+    const std::size_t required_size =
+        std::min(layout.fraction_part.find_last_of('0') + 2, fraction.size());
     fraction.resize(std::max(fraction.find_last_not_of('0') + 1, required_size));
   }
   if (integer == "0" && fraction.size() > 1) integer.clear();
@@ -103,8 +104,10 @@ Result<std::string> format_float_with_template(double number, int exact_digit_co
                                                std::string_view format) {
   const NumberTemplate layout = TRY(parse_template(format));
   // PostgreSQL omits the fraction digits that the type does not guarantee.
-  const auto integer_digit_count = static_cast<int>(fmt::formatted_size("{:.0f}", std::abs(number)));
-  const int scale = std::clamp(exact_digit_count - integer_digit_count, 0, static_cast<int>(layout.fraction_part.size()));
+  const auto integer_digit_count =
+      static_cast<int>(fmt::formatted_size("{:.0f}", std::abs(number)));
+  const int scale = std::clamp(exact_digit_count - integer_digit_count, 0,
+                               static_cast<int>(layout.fraction_part.size()));
   return apply_template(layout, fmt::format("{:.{}f}", number, scale));
 }
 

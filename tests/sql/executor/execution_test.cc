@@ -5,6 +5,7 @@
 #include "sql/parser/parser.h"
 #include "sql/planner/planner.h"
 #include "tests/support/engine/test_writer.h"
+#include "tests/support/manual_event_loop.h"
 #include "tests/support/result_assertions.h"
 
 namespace quorate {
@@ -20,9 +21,12 @@ class ExecutionTest : public testing::Test, private StatementContext {
     transaction = transaction_.get();
   }
 
+  Result<std::shared_ptr<const Plan>> plan_statement(std::string_view sql) {
+    return plan_query(*parse_query(sql).value(), *this, std::array{Type{TypeId::kInt4}});
+  }
+
   Execution create_execution(std::string_view sql) {
-    const std::array parameter_types{Type{TypeId::kInt4}};
-    return Execution(plan_query(*parse_query(sql).value(), *this, parameter_types).value());
+    return Execution(plan_statement(sql).value());
   }
 
   // Returns the SQLSTATE of a complete run.
@@ -75,6 +79,27 @@ TEST_F(ExecutionTest, EveryBufferCountsAgainstTheMemoryLimit) {
       EXPECT_EQ(run_execution(execution, 500), "00000");
     }
   }
+}
+
+TEST_F(ExecutionTest, LargeValuesCountOnlyWhileTheyLive) {
+  Execution successive =
+      create_execution("SELECT length(repeat('x', $1 + n)) FROM generate_series(1, 50) n");
+  EXPECT_EQ(run_execution(successive, 70'000), "00000");
+  Execution simultaneous = create_execution("SELECT repeat('x', $1) = repeat('y', $1)");
+  EXPECT_EQ(run_execution(simultaneous, 70'000), "53200");
+}
+
+TEST_F(ExecutionTest, LongBindingYieldsAndCanBeInterrupted) {
+  std::string sql = "VALUES (0)";
+  while (sql.size() < 50'000) {
+    sql += ",(1)";
+  }
+  ManualEventLoop loop;
+  const auto plan = loop.run_on_fiber([&] {
+    loop.post([&] { runner_->set_interrupt(Error({.code = ErrorCode::kQueryCanceled})); });
+    return plan_statement(sql);
+  });
+  EXPECT_EQ(get_result_sqlstate(plan), "57014");
 }
 
 TEST_F(ExecutionTest, SortBelowLimitKeepsOnlyTheFirstRows) {
