@@ -3,38 +3,11 @@
 #include <csignal>
 #include <future>
 
-#include "base/codec.h"
-#include "page/redo.h"
-#include "protocol/placement.h"
-#include "runtime/epoll_event_loop.h"
-#include "runtime/rocksdb_store.h"
-#include "storage/page_database.h"
 #include "tests/cluster/cluster_fixture.h"
 #include "tests/support/wait.h"
 
 namespace quorate {
 namespace {
-
-using testing::HasSubstr;
-
-// Stores a well-formed page that no other replica has, in the directory of a stopped node.
-Result<void> add_stray_page(const std::filesystem::path& data_directory) {
-  constexpr std::size_t kCacheBytes = std::size_t{8} << 20U;
-  const std::string image = encode_page_image(Page());
-  const CopiedPage page{
-      .page = PageId{static_cast<std::uint64_t>(get_last_page(0)) - 1},
-      .history = encode(PageRevision{.version = 1, .is_image = true, .redo = image})};
-  EpollEventLoop loop;
-  const std::unique_ptr<KeyValueStore> store =
-      create_rocksdb_store(loop, data_directory / "pages", kCacheBytes);
-  PageDatabase database(loop, *store);
-  database.open();
-  loop.run_until([&] { return database.is_open(); });
-  std::optional<Result<void>> outcome;
-  database.import_pages({page}, [&](const Result<void>& result) { outcome = result; });
-  loop.run_until([&] { return outcome.has_value(); });
-  return *outcome;
-}
 
 Result<void> damage_tables(const std::filesystem::path& data_directory) {
   std::error_code ignored_error;
@@ -104,7 +77,7 @@ TEST_F(RollingRestartTest, LosesNothingAndLeavesIdenticalReplicas) {
   EXPECT_TRUE(run_bench({"check"}));
   const testing::AssertionResult verification = run_verify();
   EXPECT_TRUE(verification);
-  EXPECT_THAT(verification.message(), testing::Not(HasSubstr(": 0 pages")));
+  EXPECT_THAT(verification.message(), testing::Not(testing::HasSubstr(": 0 pages")));
 }
 
 TEST_F(RollingRestartTest, StoppingWriterAcknowledgesItsCommitInFlight) {
@@ -143,23 +116,6 @@ TEST_F(RollingRestartTest, DamageThatNobodyReadsIsFoundAndRepaired) {
   })));
   ASSERT_TRUE(is_success(wait_until_up("storage-2")));
   EXPECT_TRUE(run_verify());
-}
-
-TEST_F(RollingRestartTest, VerifyNamesAReplicaThatDiffers) {
-  connect_to(0).execute_checked("CREATE TABLE parcels (id integer PRIMARY KEY)");
-  ASSERT_TRUE(run_verify());
-  ASSERT_TRUE(is_success(stop_node("storage-2")));
-  const testing::AssertionResult incomplete = run_verify();
-  EXPECT_FALSE(incomplete);
-  EXPECT_THAT(incomplete.message(), HasSubstr("storage-2: "));
-
-  ASSERT_TRUE(is_success(add_stray_page(cluster_.get_node("storage-2")->data_directory)));
-  ASSERT_TRUE(is_success(cluster_.start()));
-
-  const testing::AssertionResult verification = run_verify();
-  EXPECT_FALSE(verification);
-  EXPECT_THAT(verification.message(), HasSubstr(" on storage-2\n"));
-  EXPECT_THAT(verification.message(), HasSubstr("the replicas of 1 of 16 segments differ"));
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "runtime/file.h"
+#include "runtime/rocksdb_options.h"
 #include "tests/runtime/real_loop.h"
 #include "tests/support/file_damage.h"
 #include "tests/support/result_assertions.h"
@@ -163,6 +164,42 @@ TEST_F(RocksDbStoreTest, ErasedRangeStaysErasedAndAcceptsNewValues) {
 
   EXPECT_EQ(scan_keys("", "z", 100).value(), "acd");
   EXPECT_EQ(read_value("c").value(), "5");
+}
+
+TEST_F(RocksDbStoreTest, RangesThatAreErasedAndWrittenAgainKeepTheirNewValues) {
+  std::mt19937 random(1);
+  Entries expected;
+  for (int step = 0; step < 400; ++step) {
+    const std::string prefix(1, static_cast<char>('a' + random() % 8));
+    Entries entries;
+    if (random() % 4 == 0) {
+      ASSERT_TRUE(is_success(erase_range(prefix, prefix + "~")));
+      expected.erase(expected.lower_bound(prefix), expected.lower_bound(prefix + "~"));
+    } else if (random() % 2 == 0) {
+      entries["0"] = "c";
+    }
+    entries[prefix + std::to_string(random() % 10)] = std::to_string(step);
+    ASSERT_TRUE(is_success(write_entries(entries)));
+    for (const auto& [key, value] : entries) {
+      expected[key] += value;
+    }
+    for (const auto& [key, value] : expected) {
+      ASSERT_TRUE(step % 10 != 0 || read_value(key).value() == value) << key << " at " << step;
+    }
+  }
+}
+
+TEST_F(RocksDbStoreTest, UnreadableSectorIsDamage) {
+  const Entries entries = generate_entries(0, 100);
+  ASSERT_TRUE(is_success(write_entries(entries)));
+  const std::string table = find_file(".sst");
+  const rocksdb::Status status =
+      rocksdb::Status::IOError("While pread offset 0 len 9: " + table, "Input/output error");
+  const auto fail = [&](auto& /*reader*/) { return convert_status(status).map([] { return 0; }); };
+  EXPECT_EQ(get_result_sqlstate(run_query<int>(fail)), "XX001");
+
+  EXPECT_EQ(count_lost_entries(entries), 0);
+  EXPECT_FALSE(std::filesystem::exists(table));
 }
 
 TEST_F(RocksDbStoreTest, ScanRespectsRangeAndByteLimit) {

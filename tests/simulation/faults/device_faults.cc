@@ -23,13 +23,6 @@ void corrupt_file(DeviceImage& image, Random& random) {
   }
 }
 
-void corrupt_store_key(FaultContext& context, NodeId target) {
-  const NodeId node = context.draw_storage_nodes(target, 1).front();
-  DeviceImage& image = context.cluster.get_device(node).image;
-  if (image.store_entries.empty() || !context.budget.record_loss(node)) return;
-  image.corrupt_keys.insert(context.random.draw_element(image.store_entries).first);
-}
-
 template <bool DeviceConditions::* kCondition>
 void disable_devices(FaultContext& context, NodeId target) {
   for (const NodeId node : context.draw_storage_nodes(target, 3)) {
@@ -81,7 +74,6 @@ std::span<const FaultKind> get_device_faults() {
   static constexpr std::array kFaults = {
       FaultKind{"hang_devices", disable_devices<&DeviceConditions::is_hung>, 1},
       FaultKind{"fill_devices", disable_devices<&DeviceConditions::is_full>, 1},
-      FaultKind{"corrupt_store_key", corrupt_store_key, 0.5},
       FaultKind{"slow_files", slow_devices<&DeviceConditions::file_latency>, 0.7, true},
       FaultKind{"slow_stores", slow_devices<&DeviceConditions::store_latency>, 0.5, true},
   };

@@ -1,5 +1,7 @@
 #include "tests/simulation/faults/fault_budget.h"
 
+#include "tests/simulation/faults/fault_kinds.h"
+
 namespace quorate::simulation {
 namespace {
 
@@ -14,6 +16,14 @@ bool FaultBudget::record_loss(NodeId node) {
   return true;
 }
 
+bool FaultBudget::record_disjoint_losses() {
+  if (get_lost_nodes().any()) return false;
+  for (const NodeId node : cluster_.get_storage_nodes()) {
+    lost_.set(get_node_index(node));
+  }
+  return true;
+}
+
 NodeSet FaultBudget::get_lost_nodes() {
   NodeSet retired_nodes;
   NodeSet successors;
@@ -24,9 +34,10 @@ NodeSet FaultBudget::get_lost_nodes() {
     }
   }
   for (const NodeId node : cluster_.get_storage_nodes()) {
+    DeviceImage& image = cluster_.get_device(node).image;
     // What a retired node has lost is recovered by its successor.
     if (!retired_nodes.test(get_node_index(node)) && cluster_.is_ready(node) &&
-        cluster_.get_device(node).image.corrupt_keys.empty()) {
+        image.corrupt_keys.empty() && !has_omitted_values(image)) {
       lost_.reset(get_node_index(node));
     }
     // M8: a successor that fails before it has recovered loses its predecessor.

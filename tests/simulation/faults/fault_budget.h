@@ -10,9 +10,12 @@ class FaultBudget {
  public:
   explicit FaultBudget(SimulatedCluster& cluster) : cluster_(cluster) {}
 
-  // The node counts as lost until it has recovered. Requires that it is down or has corrupt keys.
-  // Returns false, and has no effect, if the limit would be exceeded.
+  // The node counts as lost until it has recovered. Requires that it is down or its store is
+  // damaged. Returns false, and has no effect, if the limit would be exceeded.
   bool record_loss(NodeId node);
+
+  // Like record_loss for every node, where no two lose the same page. Permitted if none is lost.
+  bool record_disjoint_losses();
 
   // Returns the nodes that have not recovered from a loss or a promotion.
   NodeSet get_lost_nodes();

@@ -14,7 +14,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Random random, FaultProf
                std::min<Duration>(mean_interval_ * random.draw_size(10, 100), 8s)),
       trigger_probability_(random.draw_one_of({0.0, 0.5, 0.9})) {
   if (profile == FaultProfile::kNone) return;
-  for (const auto kinds : {get_process_faults(), get_network_faults(), get_device_faults()}) {
+  for (const auto kinds :
+       {get_process_faults(), get_network_faults(), get_device_faults(), get_store_faults()}) {
     std::ranges::copy_if(kinds, std::back_inserter(kinds_), [&](const FaultKind& kind) {
       return kind.is_slowness || profile == FaultProfile::kAll;
     });

@@ -21,7 +21,11 @@ struct FaultKind {
 std::span<const FaultKind> get_process_faults();
 std::span<const FaultKind> get_network_faults();
 std::span<const FaultKind> get_device_faults();
+std::span<const FaultKind> get_store_faults();
 std::span<const FaultKind> get_membership_faults();
+
+// Returns whether the store still lacks values that it has dropped without an error.
+bool has_omitted_values(DeviceImage& image);
 
 // Crashes node and restarts it after downtime.
 void restart_node(FaultContext& context, NodeId node, Duration downtime);

@@ -9,6 +9,12 @@ constexpr Duration kHangPollInterval = 10ms;
 
 }  // namespace
 
+void lose_store_values(DeviceImage& image, const std::string& key, Random& random) {
+  std::vector<std::string>& values = image.store_entries[key].values;
+  std::erase_if(values, [&](const std::string& /*value*/) { return random.draw_bool(0.7); });
+  if (values.empty()) image.store_entries.erase(key);
+}
+
 void OperationQueue::schedule_step() {
   const Duration half_latency = std::max(latency_ / 2, 1us);
   const Duration delay =

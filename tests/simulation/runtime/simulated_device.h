@@ -28,7 +28,12 @@ struct DeviceImage {
   bool is_store_corrupt = false;
   // What the store reports as lost.
   std::vector<KeyInterval> lost_keys;
+  // Keys that may lack values, of which the store reports nothing.
+  std::set<std::string> omitted_keys;
 };
+
+// The values of a key are in different files, so some may survive.
+void lose_store_values(DeviceImage& image, const std::string& key, Random& random);
 
 struct DeviceConditions {
   // The latency of an operation is uniform in [latency, 2 * latency].

@@ -63,22 +63,15 @@ Result<std::vector<KeyInterval>> SimulatedKeyValueStore::execute_open() {
     image.lost_keys.push_back(get_all_keys());
     const double loss_probability = random_.draw_one_of({0.0, 0.1, 0.5, 1.0});
     for (const auto& [key, entry] : std::map(image.store_entries)) {
-      if (random_.draw_bool(loss_probability)) lose_values(key);
+      if (random_.draw_bool(loss_probability)) lose_store_values(image, key, random_);
     }
   }
   for (const std::string& key : std::exchange(image.corrupt_keys, {})) {
     image.lost_keys.push_back({.first = key, .last = key});
-    lose_values(key);
+    lose_store_values(image, key, random_);
   }
   is_open_ = true;
   return image.lost_keys;
-}
-
-// The values of a key are in different files, so some may survive.
-void SimulatedKeyValueStore::lose_values(const std::string& key) {
-  std::vector<std::string>& values = device_.image.store_entries[key].values;
-  std::erase_if(values, [this](const std::string& /*value*/) { return random_.draw_bool(0.7); });
-  if (values.empty()) device_.image.store_entries.erase(key);
 }
 
 void SimulatedKeyValueStore::clear_quarantine(Completion<void> completion) {
@@ -102,10 +95,12 @@ void SimulatedKeyValueStore::erase_range(std::string begin, std::string end,
   auto erase = [this, begin = std::move(begin), end = std::move(end)]() -> Result<void> {
     if (device_.conditions.is_full) return make_error(ErrorCode::kDiskFull, "no space left");
     DeviceImage& image = device_.image;
-    image.store_entries.erase(image.store_entries.lower_bound(begin),
-                              image.store_entries.lower_bound(end));
-    image.corrupt_keys.erase(image.corrupt_keys.lower_bound(begin),
-                             image.corrupt_keys.lower_bound(end));
+    const auto erase_keys = [&](auto& keys) {
+      keys.erase(keys.lower_bound(begin), keys.lower_bound(end));
+    };
+    erase_keys(image.store_entries);
+    erase_keys(image.corrupt_keys);
+    erase_keys(image.omitted_keys);
     return {};
   };
   writes_.submit<void>(std::move(erase), std::move(completion));

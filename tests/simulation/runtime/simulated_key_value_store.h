@@ -29,7 +29,6 @@ class SimulatedKeyValueStore final : public KeyValueStore, private KeyValueStore
   Result<std::vector<KeyValue>> scan(const std::string& begin, const std::string& end,
                                      std::size_t byte_limit) override;
   Result<std::string> read(const std::string& key) override;
-  void lose_values(const std::string& key);
   void merge_random_run(const std::string& key, std::vector<std::string>& values);
 
   SimulatedDevice& device_;
