@@ -21,12 +21,12 @@ void ClientFiber::set_interrupt(std::optional<Error> error) {
   waiter_->notify();
 }
 
-void ClientFiber::wait_for_outcome(Attempt& attempt, std::uint64_t tick_count) {
+void ClientFiber::wait_for_outcome(const Attempt& attempt, std::uint64_t tick_count) {
   const NodeContext& context = writer_.get_context();
   const std::uint64_t timeout_tick = context.get_tick_count() + tick_count;
-  attempt.on_settled.add(waiter_);
+  attempt.get_waiters().add(waiter_);
   wait_until(writer_.get_progress_waiters(),
-             [&] { return attempt.is_settled() || context.get_tick_count() >= timeout_tick; });
+             [&] { return attempt.has_result() || context.get_tick_count() >= timeout_tick; });
 }
 
 Result<void> ClientFiber::wait_until_available() {

@@ -35,8 +35,8 @@ class ClientFiber {
     return get_interrupt();
   }
 
-  // Suspends until attempt is settled, or for tick_count ticks. Ignores interrupts.
-  void wait_for_outcome(Attempt& attempt, std::uint64_t tick_count);
+  // Suspends until attempt has a result, or for tick_count ticks. Ignores interrupts.
+  void wait_for_outcome(const Attempt& attempt, std::uint64_t tick_count);
 
   // Waits briefly for a writer that is recovering. Fails with kUnavailable.
   Result<void> wait_until_available();

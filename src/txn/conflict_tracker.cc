@@ -32,7 +32,7 @@ void ConflictTracker::record_conflict(const PageAccess& loser, std::optional<Slo
   record(loser, Cost::kReExecution, rival);
 }
 
-void ConflictTracker::record_interactive_loss(const Attempt& loser,
+void ConflictTracker::record_interactive_loss(const WriteSet& loser,
                                               std::span<const PageId> lost_pages,
                                               std::optional<Slot> rival) {
   std::size_t analysed_count = 0;
@@ -45,7 +45,7 @@ void ConflictTracker::record_interactive_loss(const Attempt& loser,
   }
 }
 
-void ConflictTracker::record_cascade(const Attempt& victim) {
+void ConflictTracker::record_cascade(const WriteSet& victim) {
   for (const PageAccess& access : victim.pages) {
     const CommittedPage* const newest = writer_.get_cache().find_version(access.page);
     if (!access.is_private && newest != nullptr && newest->version < access.base_version) {

@@ -23,12 +23,12 @@ class ConflictTracker {
   void record_conflict(const PageAccess& loser, std::optional<Slot> rival);
 
   // Records a conflict on every page of loser that is in lost_pages or has a newer version.
-  void record_interactive_loss(const Attempt& loser, std::span<const PageId> lost_pages,
+  void record_interactive_loss(const WriteSet& loser, std::span<const PageId> lost_pages,
                                std::optional<Slot> rival);
 
   // Records a conflict on the pages on which victim followed an attempt that was aborted. Splitting
   // them shortens the chains that one rejection aborts.
-  void record_cascade(const Attempt& victim);
+  void record_cascade(const WriteSet& victim);
 
   // Returns the pages with the highest conflict rates, highest first.
   [[nodiscard]] std::vector<HotPage> get_hot_pages(std::size_t max_count) const;

@@ -80,12 +80,12 @@ void ContentionScheduler::replace_claim(PageId page, PageQueue& queue) {
   changed_claims_.insert(page);
 }
 
-std::vector<PageId> ContentionScheduler::find_blocked_pages(const Attempt& attempt,
+std::vector<PageId> ContentionScheduler::find_blocked_pages(const WriteSet& write_set,
                                                             bool avoids_rivals) const {
   std::vector<PageId> pages;
-  for (const PageAccess& access : attempt.pages) {
+  for (const PageAccess& access : write_set.pages) {
     const auto queue = queues_.find(access.page);
-    if (queue != queues_.end() && is_blocked(queue->second, attempt.priority, avoids_rivals)) {
+    if (queue != queues_.end() && is_blocked(queue->second, write_set.priority, avoids_rivals)) {
       pages.push_back(access.page);
     }
   }
@@ -129,7 +129,7 @@ bool ContentionScheduler::has_page_turn(PageId page, const PageQueue& queue) con
            writer_.get_context().get_tick_count() > *queue.first_notice_tick;
   }
   const PageVersion version =
-      writer_.get_speculations().find_version(page).value_or(newest->version);
+      writer_.get_pipeline().get_speculations().find_version(page).value_or(newest->version);
   const auto is_satisfied = [&](const std::optional<TurnNotice>& notice) {
     return notice && notice->version <= version;
   };
@@ -137,7 +137,7 @@ bool ContentionScheduler::has_page_turn(PageId page, const PageQueue& queue) con
 }
 
 bool ContentionScheduler::can_grant(const Ticket& ticket) const {
-  const UndecidedPages& undecided = writer_.get_undecided();
+  const UndecidedPages& undecided = writer_.get_pipeline().get_undecided();
   return std::ranges::all_of(ticket.pages_, [&](PageId page) {
     const PageQueue& queue = queues_.at(page);
     if (queue.holder || !has_page_turn(page, queue)) return false;
@@ -185,7 +185,7 @@ void ContentionScheduler::speculate(PageId page) {
     };
     if (notice && notice->redo_base_version &&
         std::cmp_greater_equal(std::ranges::count_if(queue.notices, agrees), kQuorum)) {
-      writer_.get_speculations().start(*notice);
+      writer_.get_pipeline().get_speculations().start(*notice);
       return;
     }
   }
@@ -215,7 +215,7 @@ void ContentionScheduler::run_queues() {
 void ContentionScheduler::send_claims() {
   if (changed_claims_.empty()) return;
   // The records of a turn must reach the replicas before the release of its claim.
-  writer_.flush_votes();
+  writer_.get_pipeline().flush_votes();
   NodeContext& context = writer_.get_context();
   for (const std::vector<NodeId>& nodes : context.get_placement().get_node_classes()) {
     ClaimUpdate update{.slot = writer_.get_slot()};

@@ -73,9 +73,9 @@ class ContentionScheduler {
   // Requires that no other ticket has the same priority.
   std::unique_ptr<Ticket> enqueue(Request request);
 
-  // Returns the pages of attempt for which it should queue instead of being submitted now. With
+  // Returns the pages of write_set for which it should queue instead of being submitted now. With
   // avoids_rivals, that includes pages for which other writers have competed recently.
-  [[nodiscard]] std::vector<PageId> find_blocked_pages(const Attempt& attempt,
+  [[nodiscard]] std::vector<PageId> find_blocked_pages(const WriteSet& write_set,
                                                        bool avoids_rivals) const;
 
   void handle(NodeId sender, const TurnNotice& notice);

@@ -9,7 +9,7 @@ FreshnessCheck::FreshnessCheck(TransactionServices& services, ClientFiber& fiber
     : services_(services),
       fiber_(fiber),
       view_(view),
-      schema_version_(services.writer.get_schema().get_version()),
+      schema_version_(services.writer.get_pipeline().get_schema().get_version()),
       state_(is_required ? State::kRecording : State::kFresh) {}
 
 void FreshnessCheck::set_fresh() {

@@ -25,7 +25,7 @@ PageSpiller::PageSpiller(Writer& writer, ClientFiber& fiber, ReadView& view, Wri
       view_(view),
       buffer_(buffer),
       registry_(registry),
-      recovery_count_(writer.get_recovery_count()),
+      recovery_count_(writer.get_pipeline().get_recovery_count()),
       next_spill_page_count_(registry.get_spill_page_count()) {}
 
 PageSpiller::~PageSpiller() {
@@ -37,7 +37,7 @@ PageSpiller::~PageSpiller() {
 PageId PageSpiller::allocate_page() {
   const std::uint64_t generation = buffer_.get_savepoint_generation();
   const bool is_reserved = !reserved_pages_.empty() && reservation_generation_ == generation;
-  const PageId id = is_reserved ? reserved_pages_.back() : writer_.allocate_page();
+  const PageId id = is_reserved ? reserved_pages_.back() : writer_.get_pipeline().allocate_page();
   if (is_reserved) reserved_pages_.pop_back();
   allocations_.emplace(id, Allocation{generation, is_reserved});
   return id;
@@ -94,7 +94,7 @@ Result<void> PageSpiller::register_pages(PageSource& source, const std::vector<P
   // Doubles the pages of the transaction, so that a small one leaves few ids unused.
   reserved_pages_.resize(std::min(allocations_.size(), registry_.get_spill_page_count()));
   for (PageId& page : std::views::reverse(reserved_pages_)) {
-    page = new_pages.emplace_back(writer_.allocate_page());
+    page = new_pages.emplace_back(writer_.get_pipeline().allocate_page());
   }
   reservation_generation_ = buffer_.get_savepoint_generation();
   if (!registry_.register_pages(witness, new_pages)) return make_spill_error();
@@ -103,26 +103,27 @@ Result<void> PageSpiller::register_pages(PageSource& source, const std::vector<P
 
 Result<void> PageSpiller::submit_pages(std::span<PageAccess> pages) {
   PROBE("txn.spilled_pages");
-  const auto attempt = std::make_shared<Attempt>();
+  WriteSet write_set;
   for (PageAccess& access : pages) {
     // Each byte is sent to every replica twice, and to every writer.
     compress_redo(access.redo);
-    attempt->pages.push_back(std::move(access));
+    write_set.pages.push_back(std::move(access));
   }
   TRY(wait_for_spill());
-  if (writer_.get_recovery_count() != recovery_count_) return view_.request_restart();
-  pending_spill_ = attempt;
-  writer_.submit(attempt);
+  if (writer_.get_pipeline().get_recovery_count() != recovery_count_)
+    return view_.request_restart();
+  write_set.start = writer_.get_pipeline().get_execution_start();
+  pending_spill_ = writer_.get_pipeline().try_submit(std::move(write_set));
   return {};
 }
 
 Result<void> PageSpiller::wait_for_spill() {
   const AttemptRef attempt = std::exchange(pending_spill_, nullptr);
   if (!attempt) return {};
-  fiber_.wait_until(attempt->on_settled, [&] { return attempt->is_settled(); });
-  if (attempt->state == AttemptState::kCommitted) return {};
+  fiber_.wait_until(attempt->get_waiters(), [&] { return attempt->has_result(); });
+  if (attempt->is_committed()) return {};
   has_lost_pages_ = true;
-  if (attempt->abort_reason && attempt->abort_reason->cause != AbortCause::kNoQuorum) {
+  if (attempt->is_aborted() && attempt->get_abort_reason().cause != AbortCause::kNoQuorum) {
     return view_.request_restart();
   }
   return make_spill_error();
@@ -134,7 +135,8 @@ Result<PageHandle> PageSpiller::read_spilled_page(PageId id) {
   if (has_lost_pages_) return view_.request_restart();
   PageHandle page = TRY(view_.read_newest_page(id));
   // Once the epoch has ended, any writer may free the page.
-  if (writer_.get_recovery_count() != recovery_count_) return view_.request_restart();
+  if (writer_.get_pipeline().get_recovery_count() != recovery_count_)
+    return view_.request_restart();
   page.is_committed = false;
   return page;
 }

@@ -38,7 +38,7 @@ class PageSpiller {
   // Call after each write. source is the transaction, through which a witness is written.
   Result<void> spill_if_due(PageSource& source);
 
-  // Suspends until the last spill is settled. Fails unless it has committed.
+  // Suspends until the last spill has a result. Fails unless it has committed.
   Result<void> wait_for_spill();
 
   // Requires a private page that is not in the write buffer.

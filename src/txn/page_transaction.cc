@@ -53,9 +53,8 @@ PageTransaction::PageTransaction(TransactionServices& services, ClientFiber& fib
       is_read_committed_(options.is_read_committed),
       validates_all_reads_(options.is_serializable),
       start_time_(writer_.get_context().get_time()),
-      recovery_count_(writer_.get_recovery_count()),
+      start_(writer_.get_pipeline().get_execution_start()),
       cache_generation_(writer_.get_cache().get_generation()),
-      schema_version_(writer_.get_schema().get_version()),
       view_(writer_, fiber, visibility),
       spiller_(writer_, fiber, view_, buffer_, services.spills),
       freshness_(services, fiber, view_, options.requires_current_data && !options.is_strong) {
@@ -106,11 +105,6 @@ Result<void> PageTransaction::begin_statement(StatementKind kind) {
     }
   }
   return {};
-}
-
-void PageTransaction::inherit_start(const PageTransaction& original) {
-  recovery_count_ = original.recovery_count_;
-  schema_version_ = original.schema_version_;
 }
 
 Result<std::optional<std::string_view>> PageTransaction::get(TreeId tree, std::string_view key,
@@ -276,62 +270,31 @@ void PageTransaction::report_underfull_leaf(TreeId tree, PageId leaf, std::strin
 Result<PreparedAttempt> PageTransaction::prepare_attempt() {
   // A stall of this process must not cost a transaction that has already done its work.
   if (has_pages() && !writer_.is_available()) TRY(fiber_.wait_until_available());
-  // find_conflict reports a failure through has_lost_pages.
+  // A failure shows in has_lost_pages.
   static_cast<void>(spiller_.wait_for_spill());
-  PreparedAttempt prepared{.attempt = std::make_shared<Attempt>(), .splits = buffer_.get_splits()};
-  const AttemptRef& attempt = prepared.attempt;
+  PreparedAttempt prepared{.splits = buffer_.get_splits()};
+  WriteSet& write_set = prepared.write_set;
   for (const LeafRead& read : freshness_.get_unconfirmed_reads()) {
     if (has_pages() && buffer_.validate_page(read)) prepared.confirming_pages.push_back(read.page);
   }
   if (view_.is_speculative()) {
     std::ranges::copy_if(
-        view_.get_leaf_reads(), std::back_inserter(attempt->speculative_reads),
+        view_.get_leaf_reads(), std::back_inserter(write_set.speculative_reads),
         [&](const PageRead& read) { return buffer_.find_access(read.page) == nullptr; });
+    // A speculation that has ended meanwhile has not checked these reads.
+    if (view_.is_outdated()) prepared.abort_cause = AbortCause::kPredecessorAborted;
   }
-  buffer_.move_into(*attempt);
-  if (attempt->get_redo_bytes() > kMaxRedoBytes) {
+  if (spiller_.has_lost_pages()) prepared.abort_cause = AbortCause::kWriterRecovered;
+  buffer_.move_into(write_set);
+  if (write_set.get_redo_bytes() > kMaxRedoBytes) {
     return make_error(ErrorCode::kProgramLimitExceeded,
                       "transaction changes {} bytes of existing pages, more than the maximum of {}",
-                      attempt->get_redo_bytes(), kMaxRedoBytes);
+                      write_set.get_redo_bytes(), kMaxRedoBytes);
   }
-  attempt->is_hidden = is_hidden_ || !attempt->altered_trees.empty();
-  attempt->predecessors = view_.get_predecessors();
-  if (!attempt->pages.empty() || !attempt->altered_trees.empty()) {
-    attempt->abort_reason = find_conflict(*attempt);
-  }
+  write_set.start = start_;
+  write_set.is_hidden = is_hidden_ || !write_set.altered_trees.empty();
+  write_set.predecessors = view_.get_predecessors();
   return prepared;
-}
-
-std::optional<AbortReason> PageTransaction::find_conflict(const Attempt& attempt) const {
-  if (has_writer_recovered() || spiller_.has_lost_pages()) {
-    return AbortReason{.cause = AbortCause::kWriterRecovered};
-  }
-  const auto is_aborted = [](const AttemptRef& other) {
-    return other->state == AttemptState::kAborted;
-  };
-  // A speculation that settled before this bind has not checked this attempt's reads.
-  if (std::ranges::any_of(attempt.predecessors, is_aborted) ||
-      (view_.is_speculative() && view_.is_outdated())) {
-    return AbortReason{.cause = AbortCause::kPredecessorAborted};
-  }
-  for (const PageAccess& access : attempt.pages) {
-    if (writer_.get_schema().has_changed_since(access.tree, schema_version_) &&
-        std::ranges::count(attempt.altered_trees, access.tree) == 0) {
-      return AbortReason{.cause = AbortCause::kSchemaChanged};
-    }
-    if (access.is_private) continue;
-    if (const auto* const write = writer_.get_undecided().find_newest_write(access.page)) {
-      if (write->page->base_version + 1 == access.base_version) continue;
-      return AbortReason{.page = access.page, .rival = writer_.get_slot()};
-    }
-    // A page that is not cached was read at a version that was already superseded.
-    const CommittedPage* const newest = writer_.get_cache().find_version(access.page);
-    if (newest == nullptr) return AbortReason{.page = access.page};
-    if (newest->version != access.base_version) {
-      return AbortReason{.page = access.page, .rival = newest->origin.slot};
-    }
-  }
-  return std::nullopt;
 }
 
 }  // namespace quorate

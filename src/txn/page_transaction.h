@@ -11,8 +11,9 @@ namespace quorate {
 
 // What an execution leaves to be committed.
 struct PreparedAttempt {
-  // Has an abort_reason if it cannot be submitted (W1, C1).
-  AttemptRef attempt;
+  WriteSet write_set;
+  // Set if it must not be submitted.
+  std::optional<AbortCause> abort_cause;
   // To be added to their parents once the attempt has committed.
   std::vector<Separator> splits;
   // The pages that are in the attempt only to confirm that its snapshot was fresh enough (W10).
@@ -57,7 +58,7 @@ class PageTransaction final : public Transaction, private PageSource {
   void roll_back_to(SavepointId savepoint) override;
   void release_savepoint(SavepointId savepoint) override { buffer_.release_savepoint(savepoint); }
   void mark_schema_change(TreeId tree) override { buffer_.mark_schema_change(tree); }
-  [[nodiscard]] std::uint64_t get_schema_version() const override { return schema_version_; }
+  [[nodiscard]] std::uint64_t get_schema_version() const override { return start_.schema_version; }
   Result<void> check_for_interrupt() override;
 
   // Runs a B-link tree algorithm on tree.
@@ -73,10 +74,10 @@ class PageTransaction final : public Transaction, private PageSource {
 
   // Subjects this execution to the schema changes and recoveries since the start of original, whose
   // writes it repeats.
-  void inherit_start(const PageTransaction& original);
+  void inherit_start(const PageTransaction& original) { start_ = original.start_; }
 
   [[nodiscard]] bool has_writer_recovered() const {
-    return writer_.get_recovery_count() != recovery_count_;
+    return writer_.get_pipeline().get_recovery_count() != start_.recovery_count;
   }
   [[nodiscard]] bool validates_all_reads() const { return validates_all_reads_; }
 
@@ -123,7 +124,6 @@ class PageTransaction final : public Transaction, private PageSource {
   Result<void> observe_key(TreeId tree, std::string_view key);
   void add_to_write_set(TreeId tree, const PageHandle& page);
   void pin_page(PageId page);
-  [[nodiscard]] std::optional<AbortReason> find_conflict(const Attempt& attempt) const;
 
   Writer& writer_;
   ClientFiber& fiber_;
@@ -131,9 +131,8 @@ class PageTransaction final : public Transaction, private PageSource {
   bool is_read_committed_;
   bool validates_all_reads_;
   MonotonicTime start_time_;
-  std::uint64_t recovery_count_;
+  ExecutionStart start_;
   std::uint64_t cache_generation_;
-  std::uint64_t schema_version_;
   ReadView view_;
   WriteBuffer buffer_;
   PageSpiller spiller_;

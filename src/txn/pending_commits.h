@@ -16,7 +16,9 @@ namespace quorate {
 // This writer's undecided attempts that views may include. Closed under predecessors.
 class PendingCommits {
  public:
-  // Sets attempt->is_awaitable if it qualifies. Requires that it has just been submitted.
+  static bool is_awaitable(const WriteSet& write_set);
+
+  // Requires that attempt has just been submitted.
   void add(const AttemptRef& attempt);
 
   // Returns the oldest attempts, in submission order.
@@ -31,7 +33,8 @@ class IncludedCommits {
  public:
   IncludedCommits() = default;
   IncludedCommits(const Writer& writer, const PendingCommits& pending)
-      : attempts_(pending.list_attempts()), recovery_count_(writer.get_recovery_count()) {}
+      : attempts_(pending.list_attempts()),
+        recovery_count_(writer.get_pipeline().get_recovery_count()) {}
 
   // Returns the last version of page that the included attempts commit, or nothing if the version
   // at snapshot is the one to read. May suspend fiber briefly.

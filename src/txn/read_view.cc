@@ -24,7 +24,7 @@ ReadView::ReadView(Writer& writer, ClientFiber& fiber, Visibility visibility)
       visibility_(visibility),
       change_count_(writer.get_change_count()),
       may_speculate_(visibility != Visibility::kCommitted &&
-                     !writer.get_speculations().is_empty()) {}
+                     !writer.get_pipeline().get_speculations().is_empty()) {}
 
 void ReadView::move_to(SyncPointRef point) {
   CHECK(predecessors_.empty());
@@ -59,7 +59,8 @@ Failure ReadView::request_restart() {
 }
 
 std::optional<PageHandle> ReadView::find_undecided(PageId page) {
-  const UndecidedPages::Access* const write = writer_.get_undecided().find_readable_write(page);
+  const UndecidedPages::Access* const write =
+      writer_.get_pipeline().get_undecided().find_readable_write(page);
   if (write == nullptr) return std::nullopt;
   if (!write->page->image->is_leaf()) {
     // A committed leaf under an undecided internal page is a root that is being split.

@@ -60,7 +60,9 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
 }
 
 Result<void> RowPlacer::check_schema(TreeId tree) {
-  if (!writer_.get_schema().has_changed_since(tree, transaction_.get_schema_version())) return {};
+  if (!writer_.get_pipeline().get_schema().has_changed_since(tree,
+                                                             transaction_.get_schema_version()))
+    return {};
   conflict_ = {.cause = AbortCause::kSchemaChanged};
   return make_conflict_error("a concurrent schema change");
 }
@@ -138,7 +140,7 @@ Result<std::optional<std::string>> RowPlacer::repeat_read(const KeyRead& read,
 }
 
 Failure RowPlacer::record_conflict(TreeId tree, PageId page) {
-  conflict_ = {.page = page, .rival = writer_.find_last_writer(page)};
+  conflict_ = {.page = page, .conflicting_slot = writer_.find_last_writer(page)};
   conflicting_tree_ = tree;
   return make_conflict_error("a concurrent update");
 }

@@ -9,7 +9,7 @@ namespace quorate {
 class RowPlacer {
  public:
   // first_attempt has the pages that transaction wrote at its snapshot.
-  RowPlacer(const Writer& writer, RowTransaction& transaction, const Attempt& first_attempt)
+  RowPlacer(const Writer& writer, RowTransaction& transaction, const WriteSet& first_attempt)
       : writer_(writer),
         transaction_(transaction),
         view_(transaction.get_pages().get_view()),
@@ -34,7 +34,7 @@ class RowPlacer {
   const Writer& writer_;
   RowTransaction& transaction_;
   ReadView& view_;
-  const Attempt& first_attempt_;
+  const WriteSet& first_attempt_;
   std::optional<AbortReason> conflict_;
   TreeId conflicting_tree_ = PageId::kNone;
 };

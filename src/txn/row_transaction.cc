@@ -163,7 +163,8 @@ Result<void> RowTransaction::compare_reads(std::uint64_t first_number, const Syn
   for (const KeyRead& read : get_reads_from(first_number)) {
     if (is_stale_ || read.has_same_leaves(later_view)) continue;
     // A tree whose definition has changed may have been freed.
-    is_stale_ = services_.writer.get_schema().has_changed_since(read.tree, get_schema_version()) &&
+    is_stale_ = services_.writer.get_pipeline().get_schema().has_changed_since(
+                    read.tree, get_schema_version()) &&
                 point->schema_version != get_schema_version();
     if (!is_stale_) is_stale_ = TRY(read.find_changed_key(view, later_view)).has_value();
   }

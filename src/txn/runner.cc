@@ -72,21 +72,24 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, Contend
   PageTransaction& pages = transaction.get_pages();
   contender.duration = writer_.get_context().get_time() - pages.get_start_time();
   PreparedAttempt prepared = TRY(pages.prepare_attempt());
-  const bool is_outdated = prepared.attempt->abort_reason.has_value();
-  Outcome outcome{.kind = Outcome::Kind::kAborted, .attempt = prepared.attempt};
-  if (!is_outdated) {
+  const bool is_outdated =
+      writer_.get_pipeline().validate_write_set(prepared.write_set).has_value();
+  Outcome outcome{.kind = Outcome::Kind::kAborted};
+  if (is_outdated && transaction.is_placeable()) {
+    outcome.write_set = std::make_shared<WriteSet>(std::move(prepared.write_set));
+  } else {
     outcome = TRY(try_commit(std::move(prepared), contender, transaction.is_placeable()));
   }
   const std::uint32_t loss_count = outcome.kind == Outcome::Kind::kAborted && !is_outdated ? 1 : 0;
   const std::uint32_t max_retries = transaction.get_options().max_retries;
   if (outcome.kind == Outcome::Kind::kCommitted || !transaction.is_placeable() ||
-      loss_count > max_retries || outcome.get_cause() == AbortCause::kNoQuorum) {
+      loss_count > max_retries || outcome.reason.cause == AbortCause::kNoQuorum) {
     return outcome;
   }
 
   Contender placement{.priority = contender.priority, .ticket = std::move(contender.ticket)};
   if (!is_outdated) enqueue(placement, outcome, kOneShotWaitTimeout);
-  RowPlacer placer(writer_, transaction, *outcome.attempt);
+  RowPlacer placer(writer_, transaction, *outcome.write_set);
   Result<void> result = run_with_retries(
       {.requires_current_data = pages.get_freshness().is_unconfirmed(),
        .max_retries = max_retries - loss_count},
@@ -95,9 +98,9 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, Contend
   if (!placer.get_conflict() || result.error()->code != ErrorCode::kSerializationFailure) {
     return Failure(std::move(result.error()));
   }
-  outcome.attempt->abort_reason = placer.get_conflict();
   return Outcome{.kind = Outcome::Kind::kAborted,
-                 .attempt = outcome.attempt,
+                 .write_set = outcome.write_set,
+                 .reason = *placer.get_conflict(),
                  .lost_tree = placer.get_conflicting_tree()};
 }
 
@@ -111,8 +114,8 @@ Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
   if (outcome.kind == Outcome::Kind::kCommitted) return {};
   PROBE("txn.interactive_loss");
   if (const std::vector<PageId> pages = outcome.get_lost_pages(); !pages.empty()) {
-    services_.conflicts.record_interactive_loss(*outcome.attempt, pages,
-                                                outcome.get_reason().rival);
+    services_.conflicts.record_interactive_loss(*outcome.write_set, pages,
+                                                outcome.reason.conflicting_slot);
   }
   Failure error = make_loss_error(outcome);
   if (delays_conflict_error) {
@@ -205,17 +208,17 @@ Result<void> Runner::run_with_retries(TransactionOptions options, Contender& con
       continue;
     }
     if (outcome.kind == Outcome::Kind::kAborted) {
-      if (outcome.get_cause() == AbortCause::kNoQuorum || retry_count++ == options.max_retries) {
+      if (outcome.reason.cause == AbortCause::kNoQuorum || retry_count++ == options.max_retries) {
         return make_loss_error(outcome);
       }
       PROBE("txn.re_executed");
-      if (outcome.get_cause() == AbortCause::kPredecessorAborted) {
-        services_.conflicts.record_cascade(*outcome.attempt);
+      if (outcome.reason.cause == AbortCause::kPredecessorAborted) {
+        services_.conflicts.record_cascade(*outcome.write_set);
       }
-      if (outcome.get_cause() == AbortCause::kWriterRecovered) TRY(fiber_.synchronize());
+      if (outcome.reason.cause == AbortCause::kWriterRecovered) TRY(fiber_.synchronize());
     }
     if (const PageAccess* const access = outcome.find_lost_access()) {
-      services_.conflicts.record_conflict(*access, outcome.get_reason().rival);
+      services_.conflicts.record_conflict(*access, outcome.reason.conflicting_slot);
     }
     enqueue(contender, outcome, kOneShotWaitTimeout);
   }
@@ -229,7 +232,8 @@ Result<Runner::Outcome> Runner::try_commit(PreparedAttempt prepared, Contender& 
   if (std::ranges::any_of(prepared.confirming_pages,
                           [&](PageId page) { return policy.is_contended(page); })) {
     contender.ticket.reset();
-    return Outcome{.kind = Outcome::Kind::kUnconfirmed, .attempt = prepared.attempt};
+    return Outcome{.kind = Outcome::Kind::kUnconfirmed,
+                   .write_set = std::make_shared<WriteSet>(std::move(prepared.write_set))};
   }
   Outcome outcome = TRY(submit(prepared, contender, can_retry));
   if (outcome.kind == Outcome::Kind::kCommitted) {
@@ -249,53 +253,64 @@ Result<Runner::Outcome> Runner::try_commit(PreparedAttempt prepared, Contender& 
   return outcome;
 }
 
-Result<Runner::Outcome> Runner::submit(const PreparedAttempt& prepared, Contender& contender,
+Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, Contender& contender,
                                        bool can_retry) {
-  Outcome outcome{.kind = Outcome::Kind::kAborted, .attempt = prepared.attempt};
-  Attempt& attempt = *outcome.attempt;
-  attempt.priority = contender.priority;
+  using enum Outcome::Kind;
+  WriteSet& write_set = prepared.write_set;
+  const auto take_write_set = [&] { return std::make_shared<WriteSet>(std::move(write_set)); };
   auto ticket = std::move(contender.ticket);
-  if (attempt.abort_reason) return outcome;
-
-  const auto predecessors = attempt.predecessors;
-  if (!attempt.pages.empty() || !attempt.altered_trees.empty()) {
-    if (!can_retry || !ticket || !ticket->has_timed_out()) {
-      outcome.blocked_pages = services_.scheduler.find_blocked_pages(attempt, can_retry);
-    }
-    if (!outcome.blocked_pages.empty()) {
-      outcome.kind = Outcome::Kind::kBlocked;
-      return outcome;
-    }
-
-    attempt.is_urgent = ticket && ticket->has_rivals();
-    writer_.submit(outcome.attempt);
-    services_.pending_commits.add(outcome.attempt);
+  const auto predecessors = write_set.predecessors;
+  if (write_set.is_empty()) {
     ticket.reset();
-    TRY(wait_for_commit(attempt));
-    if (attempt.state == AttemptState::kAborted) return outcome;
+    if (TRY(wait_for_predecessors(predecessors))) return Outcome{.kind = kCommitted};
+    prepared.abort_cause = AbortCause::kPredecessorAborted;
+  }
+  if (prepared.abort_cause) {
+    return Outcome{.kind = kAborted,
+                   .write_set = take_write_set(),
+                   .reason = {.cause = *prepared.abort_cause}};
+  }
+  write_set.priority = contender.priority;
+  if (!can_retry || !ticket || !ticket->has_timed_out()) {
+    std::vector<PageId> pages = services_.scheduler.find_blocked_pages(write_set, can_retry);
+    if (!pages.empty()) {
+      return Outcome{
+          .kind = kBlocked, .write_set = take_write_set(), .blocked_pages = std::move(pages)};
+    }
+  }
+
+  write_set.is_urgent = ticket && ticket->has_rivals();
+  write_set.is_awaitable = PendingCommits::is_awaitable(write_set);
+  const AttemptRef attempt = writer_.get_pipeline().try_submit(std::move(write_set));
+  services_.pending_commits.add(attempt);
+  ticket.reset();
+  TRY(wait_for_commit(*attempt));
+  if (attempt->is_aborted()) {
+    return Outcome{.kind = kAborted, .write_set = attempt, .reason = attempt->get_abort_reason()};
   }
   if (!TRY(wait_for_predecessors(predecessors))) {
-    attempt.abort_reason = {.cause = AbortCause::kPredecessorAborted};
-    return outcome;
+    return Outcome{.kind = kAborted,
+                   .write_set = attempt,
+                   .reason = {.cause = AbortCause::kPredecessorAborted}};
   }
-  if (!attempt.pages.empty()) services_.conflicts.record_commit();
-  if (!attempt.altered_trees.empty()) TRY(wait_for_schema_change(attempt));
-  return Outcome{.kind = Outcome::Kind::kCommitted};
+  if (!attempt->pages.empty()) services_.conflicts.record_commit();
+  if (!attempt->altered_trees.empty()) TRY(wait_for_schema_change(*attempt));
+  return Outcome{.kind = kCommitted};
 }
 
 // As in PostgreSQL, an interrupt that races with a healthy commit loses. One that finds the attempt
 // appended has to wait, because it could not be reported as aborted.
-Result<void> Runner::wait_for_commit(Attempt& attempt) {
-  const auto is_settled = [&] { return attempt.is_settled(); };
-  Result<void> interrupt = fiber_.wait_interruptibly(attempt.on_settled, is_settled);
+Result<void> Runner::wait_for_commit(const Attempt& attempt) {
+  const auto has_result = [&] { return attempt.has_result(); };
+  Result<void> interrupt = fiber_.wait_interruptibly(attempt.get_waiters(), has_result);
   if (!interrupt) fiber_.wait_for_outcome(attempt, kInterruptDelayTicks);
-  if (attempt.state == AttemptState::kVoting) {
+  if (attempt.is_voting()) {
     PROBE("commit.interrupted");
-    writer_.abort(attempt, AbortCause::kInterrupted);
+    writer_.get_pipeline().abort_attempt(attempt, AbortCause::kInterrupted);
     return interrupt;
   }
-  fiber_.wait_until(attempt.on_settled, is_settled);
-  if (attempt.state == AttemptState::kCommitted || attempt.state == AttemptState::kAborted) {
+  fiber_.wait_until(attempt.get_waiters(), has_result);
+  if (attempt.is_committed() || attempt.is_aborted()) {
     return {};
   }
   return make_unknown_outcome_error("its log entry did not reach a quorum in time");
@@ -303,9 +318,9 @@ Result<void> Runner::wait_for_commit(Attempt& attempt) {
 
 Result<bool> Runner::wait_for_predecessors(std::span<const AttemptRef> predecessors) {
   for (const AttemptRef& predecessor : predecessors) {
-    fiber_.wait_until(predecessor->on_settled, [&] { return predecessor->is_settled(); });
-    if (predecessor->state == AttemptState::kAborted) return false;
-    if (predecessor->state != AttemptState::kCommitted) {
+    fiber_.wait_until(predecessor->get_waiters(), [&] { return predecessor->has_result(); });
+    if (predecessor->is_aborted()) return false;
+    if (!predecessor->is_committed()) {
       return make_error(ErrorCode::kUnavailable, "this writer's log has no quorum");
     }
   }
@@ -317,7 +332,8 @@ Result<void> Runner::wait_for_schema_change(const Attempt& attempt) {
   const std::uint64_t round = writer_.get_sync().request_round();
   const auto is_acknowledged = [&] {
     return writer_.get_sync().is_complete(round) &&
-           writer_.is_acknowledged_by_all({.slot = writer_.get_slot(), .index = attempt.log_index});
+           writer_.is_acknowledged_by_all(
+               {.slot = writer_.get_slot(), .index = attempt.get_log_index()});
   };
   const MonotonicTime deadline = writer_.get_context().get_time() + kSchemaChangeTimeout;
   fiber_.wait_until(writer_.get_progress_waiters(), [&] {
@@ -334,14 +350,15 @@ void Runner::enqueue(Contender& contender, const Outcome& outcome, Duration time
   if (lost_pages.empty()) return;
   std::vector<PageId>& pages = contender.pages;
   // A split may have moved its rows since an earlier loss.
-  std::erase_if(pages, [&](PageId page) { return outcome.attempt->find_access(page) == nullptr; });
+  std::erase_if(pages,
+                [&](PageId page) { return outcome.write_set->find_access(page) == nullptr; });
   if (outcome.kind == Outcome::Kind::kAborted && !std::ranges::includes(pages, lost_pages)) {
     ++contender.loss_count;
   }
   std::ranges::copy(lost_pages, std::back_inserter(pages));
   // A transaction that keeps losing may do so on a different page each time.
-  if (contender.loss_count > (outcome.attempt->pages.size() > kLargePageCount ? 0 : 1)) {
-    for (const PageAccess& access : outcome.attempt->pages) {
+  if (contender.loss_count > (outcome.write_set->pages.size() > kLargePageCount ? 0 : 1)) {
+    for (const PageAccess& access : outcome.write_set->pages) {
       if (!access.is_private && pages.size() < kMaxClaimedPageCount) pages.push_back(access.page);
     }
   }
@@ -363,10 +380,10 @@ Result<void> Runner::wait_for_turn(const Contender& contender) {
 }
 
 Failure Runner::make_loss_error(const Outcome& outcome) const {
-  const AbortReason reason =
-      outcome.kind == Outcome::Kind::kBlocked
-          ? AbortReason{.page = outcome.blocked_pages.front(), .rival = writer_.get_slot()}
-          : outcome.get_reason();
+  const AbortReason reason = outcome.kind == Outcome::Kind::kBlocked
+                                 ? AbortReason{.page = outcome.blocked_pages.front(),
+                                               .conflicting_slot = writer_.get_slot()}
+                                 : outcome.reason;
   switch (reason.cause) {
     case AbortCause::kNoQuorum:
       return make_error(ErrorCode::kUnavailable, "no write quorum; nothing was written");
@@ -384,7 +401,7 @@ Failure Runner::make_loss_error(const Outcome& outcome) const {
   }
   const PageAccess* const access = outcome.find_lost_access();
   const TreeId tree = access != nullptr ? access->tree : outcome.lost_tree;
-  const std::string rival = writer_.get_writer_name(reason.rival);
+  const std::string rival = writer_.get_writer_name(reason.conflicting_slot);
   return make_conflict_error(fmt::format(
       "concurrent update of {} on {}",
       tree != PageId::kNone && services_.describe_tree ? services_.describe_tree(tree) : "a page",
@@ -393,14 +410,13 @@ Failure Runner::make_loss_error(const Outcome& outcome) const {
 
 std::vector<PageId> Runner::Outcome::get_lost_pages() const {
   if (kind == Kind::kBlocked) return blocked_pages;
-  if (kind == Kind::kAborted && get_cause() == AbortCause::kPageConflict)
-    return {get_reason().page};
+  if (kind == Kind::kAborted && reason.cause == AbortCause::kPageConflict) return {reason.page};
   return {};
 }
 
 const PageAccess* Runner::Outcome::find_lost_access() const {
-  const PageId page = kind == Kind::kBlocked ? blocked_pages.front() : get_reason().page;
-  const PageAccess* const access = attempt->find_access(page);
+  const PageId page = kind == Kind::kBlocked ? blocked_pages.front() : reason.page;
+  const PageAccess* const access = write_set->find_access(page);
   return access == nullptr || access->is_private ? nullptr : access;
 }
 

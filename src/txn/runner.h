@@ -56,7 +56,8 @@ class Runner final : public TransactionRunner {
       kAborted,
     };
     Kind kind = Kind::kCommitted;
-    AttemptRef attempt;
+    std::shared_ptr<const WriteSet> write_set;
+    AbortReason reason;
     std::vector<PageId> blocked_pages;
     // Of the lost page, if the attempt does not have that page.
     TreeId lost_tree = PageId::kNone;
@@ -65,12 +66,6 @@ class Runner final : public TransactionRunner {
     [[nodiscard]] std::vector<PageId> get_lost_pages() const;
     // Returns the access to the page that was lost or blocked, or nullptr.
     [[nodiscard]] const PageAccess* find_lost_access() const;
-
-    // Unless kAborted, these describe a conflict with an unknown rival.
-    [[nodiscard]] AbortReason get_reason() const {
-      return attempt->abort_reason.value_or(AbortReason());
-    }
-    [[nodiscard]] AbortCause get_cause() const { return get_reason().cause; }
   };
 
   Result<void> run_without_spilling(const TransactionOptions& options, Contender contender,
@@ -82,10 +77,10 @@ class Runner final : public TransactionRunner {
 
   // can_retry states that the caller queues and tries again after Outcome::Kind::kBlocked.
   Result<Outcome> try_commit(PreparedAttempt prepared, Contender& contender, bool can_retry);
-  Result<Outcome> submit(const PreparedAttempt& prepared, Contender& contender, bool can_retry);
+  Result<Outcome> submit(PreparedAttempt& prepared, Contender& contender, bool can_retry);
 
   // Fails unless the submitted attempt is then committed or aborted.
-  Result<void> wait_for_commit(Attempt& attempt);
+  Result<void> wait_for_commit(const Attempt& attempt);
   // Returns whether every attempt committed (W6).
   Result<bool> wait_for_predecessors(std::span<const AttemptRef> predecessors);
   Result<void> wait_for_schema_change(const Attempt& attempt);

@@ -30,7 +30,7 @@ void SyncPoints::handle_sync_completion() {
     if (!writer_.get_sync().is_complete(point->round)) return;
     point->snapshot.emplace(writer_.get_snapshots(), writer_.get_applier().get_snapshot(),
                             writer_.get_context().get_time());
-    point->schema_version = writer_.get_schema().get_version();
+    point->schema_version = writer_.get_pipeline().get_schema().get_version();
   }
 }
 

@@ -117,13 +117,13 @@ std::vector<PageAccess> WriteBuffer::take_pages(absl::FunctionRef<bool(PageId)> 
   return accesses;
 }
 
-void WriteBuffer::move_into(Attempt& attempt) {
-  attempt.pages.reserve(pages_.size());
+void WriteBuffer::move_into(WriteSet& write_set) {
+  write_set.pages.reserve(pages_.size());
   for (auto& [id, page] : pages_) {
-    attempt.pages.push_back(finish_page(std::move(page)));
+    write_set.pages.push_back(finish_page(std::move(page)));
   }
   pages_.clear();
-  attempt.altered_trees = std::move(altered_trees_);
+  write_set.altered_trees = std::move(altered_trees_);
 }
 
 }  // namespace quorate

@@ -8,7 +8,7 @@
 
 #include "btree/page_source.h"
 #include "txn/transaction.h"
-#include "writer/attempt.h"
+#include "writer/write_set.h"
 
 namespace quorate {
 
@@ -56,8 +56,8 @@ class WriteBuffer {
   // Removes the written pages for which is_selected holds and returns them ready to commit.
   std::vector<PageAccess> take_pages(absl::FunctionRef<bool(PageId)> is_selected);
 
-  // Moves everything into attempt.
-  void move_into(Attempt& attempt);
+  // Moves everything into write_set.
+  void move_into(WriteSet& write_set);
 
  private:
   struct BufferedPage {

@@ -1,40 +1,15 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
-#include <algorithm>
-#include <memory>
 #include <optional>
-#include <string>
-#include <vector>
 
-#include "page/page.h"
-#include "protocol/log_entry.h"
+#include "base/check.h"
 #include "writer/wait_list.h"
+#include "writer/write_set.h"
 
 namespace quorate {
 
-// What an attempt does to one page.
-struct PageAccess {
-  PageId page = PageId::kNone;
-  TreeId tree = PageId::kNone;
-  PageVersion base_version = 0;
-  RecordKind kind = RecordKind::kWrite;
-  // Allocated by the transaction, so no other one can touch it.
-  bool is_private = false;
-  // For a write: the page before, the change, and the page after.
-  PageRef base_image;
-  std::string redo;
-  PageRef image;
-
-  [[nodiscard]] Record to_record() const { return {page, base_version, kind, redo}; }
-};
-
-struct PageRead {
-  PageId page = PageId::kNone;
-  PageVersion version = 0;
-};
-
+//   kVoting --> kAppended --> kCommitted, kAborted or kUnknown
+//           \-> kAborted, or kCommitted if it has no writes
 enum class AttemptState : std::uint8_t {
   kVoting,
   // In a log entry that is not known to be chosen.
@@ -61,63 +36,89 @@ struct AbortReason {
   AbortCause cause = AbortCause::kPageConflict;
   // Set for kPageConflict.
   PageId page = PageId::kNone;
-  std::optional<Slot> rival;
+  std::optional<Slot> conflicting_slot;
 };
 
-struct Attempt;
-using AttemptRef = std::shared_ptr<Attempt>;
+// One try at committing a write set. Only CommitPipeline and its parts can change one.
+class Attempt : public WriteSet {
+ public:
+  Attempt(WriteSet&& write_set, AttemptSequence sequence)
+      : WriteSet(std::move(write_set)), sequence_(sequence) {}
 
-// One try at committing a transaction.
-struct Attempt {
-  // --- Set by the submitter ---
-  Priority priority = 0;
-  // At most one per page, in page order.
-  absl::InlinedVector<PageAccess, 4> pages;
-  std::vector<TreeId> altered_trees;
-  // No transaction may read its pages before it commits.
-  bool is_hidden = false;
-  // Other writers are probably waiting for it, so its messages are not held back for batching.
-  bool is_urgent = false;
-  // The undecided attempts whose pages it read (W3). Cleared when it leaves kVoting.
-  absl::InlinedVector<AttemptRef, 2> predecessors;
+  [[nodiscard]] AttemptSequence get_sequence() const { return sequence_; }
+  [[nodiscard]] bool is_voting() const { return state_ == AttemptState::kVoting; }
+  [[nodiscard]] bool is_undecided() const { return state_ <= AttemptState::kAppended; }
+  [[nodiscard]] bool is_committed() const { return state_ == AttemptState::kCommitted; }
+  [[nodiscard]] bool is_aborted() const { return state_ == AttemptState::kAborted; }
 
-  // If it may have built on a speculation: the leaves that it read and did not write.
-  std::vector<PageRead> speculative_reads;
+  // Returns whether its client can be answered, if only that the outcome is unknown.
+  [[nodiscard]] bool has_result() const { return !is_undecided() || has_timed_out_; }
+  // Notified when has_result becomes true.
+  [[nodiscard]] WaitList& get_waiters() const { return waiters_; }
 
-  // --- Set by the commit pipeline ---
-  AttemptSequence sequence = 0;
-  AttemptState state = AttemptState::kVoting;
-  // See PendingCommits.
-  bool is_awaitable = false;
-  // Appended long ago. It may still commit.
-  bool is_overdue = false;
-  // Set ahead of the state, to mark the attempt for the next sweep.
-  std::optional<AbortReason> abort_reason;
-  LogIndex log_index = 0;
-  // Notified when is_settled becomes true.
-  WaitList on_settled;
+  // Zero unless it has been appended.
+  [[nodiscard]] LogIndex get_log_index() const { return log_index_; }
 
-  [[nodiscard]] bool is_settled() const { return state > AttemptState::kAppended || is_overdue; }
-
-  // Returns nullptr unless the attempt writes or validates page.
-  [[nodiscard]] const PageAccess* find_access(PageId page) const {
-    const auto* const access = std::ranges::lower_bound(pages, page, {}, &PageAccess::page);
-    return access != pages.end() && access->page == page ? access : nullptr;
+  [[nodiscard]] const AbortReason& get_abort_reason() const {
+    CHECK(is_aborted());
+    return abort_reason_;
   }
 
-  [[nodiscard]] std::size_t get_redo_bytes() const {
-    std::size_t bytes = 0;
-    for (const PageAccess& access : pages) {
-      bytes += sizeof(Record) + access.redo.size();
-    }
-    return bytes;
-  }
-
-  void settle(AttemptState final_state) {
-    state = final_state;
+  void set_appended(LogIndex log_index) {
+    CHECK(is_voting());
+    check_predecessors_have_won();
+    state_ = AttemptState::kAppended;
+    log_index_ = log_index;
     predecessors.clear();
-    on_settled.notify_all();
   }
+
+  // Its entry was appended long ago, and may still be chosen.
+  void set_timed_out() {
+    CHECK(state_ == AttemptState::kAppended);
+    has_timed_out_ = true;
+    waiters_.notify_all();
+  }
+
+  void set_committed() {
+    check_predecessors_have_won();
+    set_final_state(AttemptState::kCommitted);
+  }
+
+  void set_aborted(const AbortReason& reason) {
+    CHECK(is_voting() || reason.cause == AbortCause::kWriterRecovered,
+          "W3: only the end of its epoch aborts an appended attempt");
+    abort_reason_ = reason;
+    set_final_state(AttemptState::kAborted);
+  }
+
+  void set_unknown() {
+    CHECK(state_ == AttemptState::kAppended);
+    set_final_state(AttemptState::kUnknown);
+  }
+
+ private:
+  void check_predecessors_have_won() const {
+    for (const AttemptRef& predecessor : predecessors) {
+      CHECK(!predecessor->is_voting() && !predecessor->is_aborted(),
+            "W3: attempt {} passes its predecessor {}", sequence_, predecessor->sequence_);
+    }
+  }
+
+  void set_final_state(AttemptState state) {
+    CHECK(is_undecided());
+    state_ = state;
+    predecessors.clear();
+    waiters_.notify_all();
+  }
+
+  AttemptSequence sequence_;
+  AttemptState state_ = AttemptState::kVoting;
+  bool has_timed_out_ = false;
+  AbortReason abort_reason_;
+  LogIndex log_index_ = 0;
+  mutable WaitList waiters_;
 };
+
+using MutableAttemptRef = std::shared_ptr<Attempt>;
 
 }  // namespace quorate

@@ -11,7 +11,7 @@ namespace quorate {
 namespace {
 
 constexpr std::uint64_t kResendTicks = 3;
-constexpr std::uint64_t kOverdueTicks = 250;
+constexpr std::uint64_t kTimeoutTicks = 250;
 
 }  // namespace
 
@@ -43,19 +43,19 @@ void LogAppender::start_epoch(const EntryHeader& marker) {
   reset_back_links(marker.position.index);
 }
 
-bool LogAppender::is_overdue() const {
-  return !pending_.empty() && context_.get_tick_count() >= pending_.front().overdue_tick;
+bool LogAppender::has_timed_out() const {
+  return !pending_.empty() && context_.get_tick_count() >= pending_.front().timeout_tick;
 }
 
-void LogAppender::append(EntryHeader header, std::vector<AttemptRef> attempts) {
+void LogAppender::append(EntryHeader header, std::vector<MutableAttemptRef> attempts) {
   const LogPosition previous = last_header_.position;
   header.position = {.epoch = previous.epoch, .index = previous.index + 1};
   header.membership_version = context_.get_placement().get_version();
   std::string encoded;
-  for (const AttemptRef& attempt : attempts) {
-    attempt->log_index = header.position.index;
+  for (const MutableAttemptRef& attempt : attempts) {
+    CHECK(attempt->get_log_index() == header.position.index);
     std::ranges::copy(attempt->altered_trees, std::back_inserter(header.altered_trees));
-    AttemptRecords logged{.sequence = attempt->sequence};
+    AttemptRecords logged{.sequence = attempt->get_sequence()};
     for (const PageAccess& access : attempt->pages) {
       if (access.kind == RecordKind::kWrite) logged.records.push_back(access.to_record());
     }
@@ -64,14 +64,14 @@ void LogAppender::append(EntryHeader header, std::vector<AttemptRef> attempts) {
   last_header_ = header;
   const std::uint64_t now = context_.get_tick_count();
   // An entry is transferred, and chosen, only after those before it.
-  const std::uint64_t overdue_tick =
-      std::max(now + kOverdueTicks, pending_.empty() ? 0 : pending_.back().overdue_tick) +
+  const std::uint64_t timeout_tick =
+      std::max(now + kTimeoutTicks, pending_.empty() ? 0 : pending_.back().timeout_tick) +
       encoded.size() / kBytesPerTick;
   pending_.push_back({.request = {slot_, previous, {std::move(header), std::move(encoded)}},
                       .position = last_header_.position,
                       .attempts = std::move(attempts),
                       .append_tick = now,
-                      .overdue_tick = overdue_tick});
+                      .timeout_tick = timeout_tick});
   send_queued_notices();
   send_entry(pending_.back());
 }
@@ -87,11 +87,10 @@ void LogAppender::tick() {
   const std::uint64_t now = context_.get_tick_count();
   for (PendingEntry& pending : pending_) {
     if (is_sending_ && !pending.is_chosen && now >= pending.resend_tick) send_entry(pending);
-    if (now != pending.overdue_tick) continue;
-    for (const AttemptRef& attempt : pending.attempts) {
+    if (now != pending.timeout_tick) continue;
+    for (const MutableAttemptRef& attempt : pending.attempts) {
       PROBE("commit.outcome_overdue");
-      attempt->is_overdue = true;
-      attempt->on_settled.notify_all();
+      attempt->set_timed_out();
     }
   }
   // Nodes that recent entries did not concern learn here that they are up to date.
@@ -114,19 +113,18 @@ std::vector<LogEntry> LogAppender::handle(NodeId sender, const LogStatusReport& 
   return entries;
 }
 
-std::optional<std::vector<AttemptRef>> LogAppender::resolve(LogEntry& chosen) {
+std::optional<std::vector<MutableAttemptRef>> LogAppender::complete_entry(LogEntry& chosen) {
   if (pending_.empty() || chosen.header.position < pending_.front().position) return std::nullopt;
   if (chosen.header.position != pending_.front().position) {
     for (const PendingEntry& pending : std::exchange(pending_, {})) {
-      for (const AttemptRef& attempt : pending.attempts) {
+      for (const MutableAttemptRef& attempt : pending.attempts) {
         PROBE("commit.entry_lost_with_epoch");
-        attempt->abort_reason = {.cause = AbortCause::kWriterRecovered};
-        attempt->settle(AttemptState::kAborted);
+        attempt->set_aborted({.cause = AbortCause::kWriterRecovered});
       }
     }
     return std::nullopt;
   }
-  std::vector<AttemptRef> attempts = std::move(pending_.front().attempts);
+  std::vector<MutableAttemptRef> attempts = std::move(pending_.front().attempts);
   pending_.pop_front();
   queue_commit_notices(chosen.header, attempts);
   if (std::ranges::any_of(attempts, &Attempt::is_urgent)) send_queued_notices();
@@ -134,13 +132,17 @@ std::optional<std::vector<AttemptRef>> LogAppender::resolve(LogEntry& chosen) {
   return attempts;
 }
 
-std::vector<AttemptRef> LogAppender::resolve_skipped(const EntryHeader& header) {
-  std::vector<AttemptRef> attempts;
+std::vector<MutableAttemptRef> LogAppender::complete_skipped_entries(const EntryHeader& header) {
+  std::vector<MutableAttemptRef> attempts;
   for (; !pending_.empty() && pending_.front().position <= header.position; pending_.pop_front()) {
     const bool is_committed = pending_.front().position.epoch == header.position.epoch;
-    for (AttemptRef& attempt : pending_.front().attempts) {
+    for (MutableAttemptRef& attempt : pending_.front().attempts) {
       PROBE("commit.own_entry_skipped");
-      attempt->settle(is_committed ? AttemptState::kCommitted : AttemptState::kUnknown);
+      if (is_committed) {
+        attempt->set_committed();
+      } else {
+        attempt->set_unknown();
+      }
       attempts.push_back(std::move(attempt));
     }
     reset_back_links(header.position.index);
@@ -149,7 +151,7 @@ std::vector<AttemptRef> LogAppender::resolve_skipped(const EntryHeader& header) 
 }
 
 void LogAppender::queue_commit_notices(const EntryHeader& header,
-                                       const std::vector<AttemptRef>& attempts) {
+                                       const std::vector<MutableAttemptRef>& attempts) {
   last_notice_.position = header.position;
   last_notice_.low_water_mark = header.low_water_mark;
   const Placement& placement = context_.get_placement();
@@ -159,9 +161,9 @@ void LogAppender::queue_commit_notices(const EntryHeader& header,
   for (const std::size_t index : placement.get_log_classes(slot_)) {
     sequences_by_class.try_emplace(index);
   }
-  for (const AttemptRef& attempt : attempts) {
+  for (const MutableAttemptRef& attempt : attempts) {
     for (const std::size_t index : find_node_classes(placement, *attempt)) {
-      sequences_by_class[index].push_back(attempt->sequence);
+      sequences_by_class[index].push_back(attempt->get_sequence());
     }
   }
   for (auto& [index, sequences] : sequences_by_class) {

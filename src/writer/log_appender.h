@@ -25,22 +25,22 @@ class LogAppender {
   [[nodiscard]] const EntryHeader& get_last_header() const { return last_header_; }
 
   // Returns whether the oldest pending entry has waited so long that its clients were answered.
-  [[nodiscard]] bool is_overdue() const;
+  [[nodiscard]] bool has_timed_out() const;
 
   // Sets the position, membership version and altered trees of header, and appends the entry.
-  void append(EntryHeader header, std::vector<AttemptRef> attempts);
+  void append(EntryHeader header, std::vector<MutableAttemptRef> attempts);
 
   // Returns the pending entries that report shows to be chosen, once each.
   std::vector<LogEntry> handle(NodeId sender, const LogStatusReport& report);
 
   // Call with each chosen entry of this slot, in order. If it is a pending one, publishes it and
-  // returns its attempts, for the caller to apply and settle. An entry of a later epoch aborts the
+  // returns its attempts, for the caller to apply and commit. An entry of a later epoch aborts the
   // pending attempts.
-  std::optional<std::vector<AttemptRef>> resolve(LogEntry& chosen);
+  std::optional<std::vector<MutableAttemptRef>> complete_entry(LogEntry& chosen);
 
-  // Call when the entries up to header are skipped. Settles the pending attempts that it decides,
+  // Call when the entries up to header are skipped. Ends the pending attempts that it decides,
   // or makes unknowable, and returns them.
-  std::vector<AttemptRef> resolve_skipped(const EntryHeader& header);
+  std::vector<MutableAttemptRef> complete_skipped_entries(const EntryHeader& header);
 
   void handle_membership_change();
   void tick();
@@ -50,17 +50,18 @@ class LogAppender {
     // The entry is moved out when it is chosen.
     AppendRequest request;
     LogPosition position;
-    std::vector<AttemptRef> attempts;
+    std::vector<MutableAttemptRef> attempts;
     bool is_chosen = false;
     std::uint64_t append_tick = 0;
     std::uint64_t resend_tick = 0;
-    std::uint64_t overdue_tick = 0;
+    std::uint64_t timeout_tick = 0;
   };
 
   // Makes the next notices show a gap to every node that has not applied the entry at index.
   void reset_back_links(LogIndex index);
   void send_entry(PendingEntry& pending);
-  void queue_commit_notices(const EntryHeader& header, const std::vector<AttemptRef>& attempts);
+  void queue_commit_notices(const EntryHeader& header,
+                            const std::vector<MutableAttemptRef>& attempts);
   void queue_commit_notice(std::size_t class_index, std::vector<AttemptSequence> sequences);
   void send_queued_notices();
 

@@ -30,9 +30,10 @@ void Speculations::start(const TurnNotice& notice) {
     return;
   }
   PROBE("speculation.started");
-  const auto attempt = std::make_shared<Attempt>();
-  attempt->pages.push_back(
+  WriteSet write_set;
+  write_set.pages.push_back(
       {.page = notice.page, .base_version = notice.version - 1, .image = std::move(image)});
+  const auto attempt = std::make_shared<Attempt>(std::move(write_set), /*sequence=*/0);
   undecided_.add(attempt);
   pages_[notice.page] = {.attempt = attempt,
                          .author = notice.author,
@@ -41,7 +42,7 @@ void Speculations::start(const TurnNotice& notice) {
                          .timeout_tick = context_.get_tick_count() + kTimeoutTicks};
 }
 
-bool Speculations::absorb(const Record& record) {
+bool Speculations::match_committed_record(const Record& record) {
   const auto speculation = pages_.find(record.page);
   if (speculation == pages_.end()) return false;
   if (record.base_version + 1 < speculation->second.version) return true;
@@ -49,7 +50,7 @@ bool Speculations::absorb(const Record& record) {
   const Page& expected = *speculation->second.attempt->pages.front().image;
   const bool is_confirmed =
       committed != nullptr && encode_page_image(*committed->image) == encode_page_image(expected);
-  settle(speculation, is_confirmed ? AttemptState::kCommitted : AttemptState::kAborted);
+  end_speculation(speculation, is_confirmed);
   return true;
 }
 
@@ -60,12 +61,16 @@ bool Speculations::has_stale_read(const Attempt& attempt) const {
   });
 }
 
-Speculations::Pages::iterator Speculations::settle(Pages::iterator speculation,
-                                                   AttemptState state) {
-  if (state == AttemptState::kAborted) PROBE("speculation.refuted");
-  has_settled_ = true;
+Speculations::Pages::iterator Speculations::end_speculation(Pages::iterator speculation,
+                                                            bool is_confirmed) {
+  has_ended_ = true;
   undecided_.remove(*speculation->second.attempt);
-  speculation->second.attempt->settle(state);
+  if (is_confirmed) {
+    speculation->second.attempt->set_committed();
+  } else {
+    PROBE("speculation.refuted");
+    speculation->second.attempt->set_aborted({.page = speculation->first});
+  }
   return pages_.erase(speculation);
 }
 
@@ -74,20 +79,20 @@ void Speculations::handle(const RivalAbortNotice& notice) {
   if (speculation != pages_.end() && speculation->second.author == notice.author &&
       notice.base_version >= speculation->second.base_version &&
       notice.base_version < speculation->second.version) {
-    settle(speculation, AttemptState::kAborted);
+    end_speculation(speculation, /*is_confirmed=*/false);
   }
 }
 
 void Speculations::abort_all() {
   while (!pages_.empty()) {
-    settle(pages_.begin(), AttemptState::kAborted);
+    end_speculation(pages_.begin(), /*is_confirmed=*/false);
   }
 }
 
 void Speculations::tick() {
   for (auto speculation = pages_.begin(); speculation != pages_.end();) {
     speculation = context_.get_tick_count() >= speculation->second.timeout_tick
-                      ? settle(speculation, AttemptState::kAborted)
+                      ? end_speculation(speculation, /*is_confirmed=*/false)
                       : std::next(speculation);
   }
 }

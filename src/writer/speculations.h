@@ -27,10 +27,10 @@ class Speculations {
 
   // Call after the cache has applied another writer's record. Returns whether the record is within
   // a speculation, and so no conflict.
-  bool absorb(const Record& record);
+  bool match_committed_record(const Record& record);
 
   // Returns whether a speculation has been confirmed or refuted since the last call.
-  bool take_has_settled() { return std::exchange(has_settled_, false); }
+  bool take_has_ended() { return std::exchange(has_ended_, false); }
 
   // Returns whether a page that attempt read has a later committed version (W9). A speculation
   // shows only one page of the rival's attempt, so this means that attempt may have seen part of
@@ -43,7 +43,7 @@ class Speculations {
 
  private:
   struct Speculation {
-    AttemptRef attempt;
+    MutableAttemptRef attempt;
     Slot author = 0;
     PageVersion base_version = 0;
     PageVersion version = 0;
@@ -51,13 +51,13 @@ class Speculations {
   };
   using Pages = absl::btree_map<PageId, Speculation>;
 
-  Pages::iterator settle(Pages::iterator speculation, AttemptState state);
+  Pages::iterator end_speculation(Pages::iterator speculation, bool is_confirmed);
 
   const NodeContext& context_;
   PageCache& cache_;
   UndecidedPages& undecided_;
   Pages pages_;
-  bool has_settled_ = false;
+  bool has_ended_ = false;
 };
 
 }  // namespace quorate

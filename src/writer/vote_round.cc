@@ -14,10 +14,6 @@ constexpr std::uint64_t kTimeoutTicks = 50;
 constexpr std::uint64_t kBusyTimeoutTicks = 150;
 constexpr std::size_t kMaxRequestBytes = std::size_t{4} << 20U;
 
-bool is_voting(const AttemptRef& attempt) {
-  return attempt->state == AttemptState::kVoting;
-}
-
 bool has_writes(const Attempt& attempt) {
   return std::ranges::count(attempt.pages, RecordKind::kWrite, &PageAccess::kind) > 0 ||
          !attempt.altered_trees.empty();
@@ -25,18 +21,17 @@ bool has_writes(const Attempt& attempt) {
 
 }  // namespace
 
-VoteRound::VoteRound(NodeContext& context, BatchTimer& batch_timer, Slot slot, LogApplier& applier,
-                     UndecidedPages& undecided, ChangeHandler on_change)
+VoteRound::VoteRound(NodeContext& context, BatchTimer& batch_timer, Slot slot,
+                     UndecidedPages& undecided, Observer& observer)
     : context_(context),
       batch_timer_(batch_timer),
       slot_(slot),
-      applier_(applier),
       undecided_(undecided),
-      on_change_(std::move(on_change)),
+      observer_(observer),
       flush_(batch_timer, [this] { flush(); }) {}
 
 void VoteRound::start_epoch(Epoch epoch) {
-  CHECK(ballots_.empty());
+  CHECK(trackers_.empty());
   flush();
   epoch_ = epoch;
   first_sequence_ = 0;
@@ -46,56 +41,57 @@ void VoteRound::start_epoch(Epoch epoch) {
 
 void VoteRound::handle_membership_change() {
   outboxes_.assign(context_.get_placement().get_node_classes().size(), {});
-  for (Ballot& ballot : ballots_) {
-    if (ballot.attempt) assign_replica_sets(ballot);
+  for (VoteTracker& tracker : trackers_) {
+    if (tracker.attempt) assign_replica_sets(tracker);
   }
   abort_if([](const Attempt&) { return AbortReason{.cause = AbortCause::kMembershipChanged}; });
 }
 
-void VoteRound::assign_replica_sets(Ballot& ballot) const {
-  ballot.replica_sets.clear();
-  for (const PageAccess& access : ballot.attempt->pages) {
+void VoteRound::assign_replica_sets(VoteTracker& tracker) const {
+  tracker.replica_sets.clear();
+  for (const PageAccess& access : tracker.attempt->pages) {
     const NodeSet& nodes = context_.get_placement().get_page_nodes(access.page);
-    if (std::ranges::none_of(ballot.replica_sets,
+    if (std::ranges::none_of(tracker.replica_sets,
                              [&](const NodeSet* set) { return *set == nodes; })) {
-      ballot.replica_sets.push_back(&nodes);
+      tracker.replica_sets.push_back(&nodes);
     }
   }
 }
 
-void VoteRound::submit(const AttemptRef& attempt) {
-  attempt->sequence = get_next_sequence();
-  Ballot& ballot = ballots_.emplace_back();
-  ballot.attempt = attempt;
-  ballot.submit_time = context_.get_time();
-  ballot.timeout_tick =
+void VoteRound::submit(const MutableAttemptRef& attempt) {
+  CHECK(attempt->get_sequence() == get_next_sequence());
+  VoteTracker& tracker = trackers_.emplace_back();
+  tracker.attempt = attempt;
+  tracker.submit_time = context_.get_time();
+  tracker.timeout_tick =
       context_.get_tick_count() + kTimeoutTicks + 4 * attempt->get_redo_bytes() / kBytesPerTick;
-  assign_replica_sets(ballot);
+  assign_replica_sets(tracker);
   for (const PageAccess& access : attempt->pages) {
     if (access.kind != RecordKind::kWrite) continue;
     // Readers before the previous write are ordered through that write, which is a predecessor.
     const auto earlier = undecided_.find_accesses(access.page);
     for (auto other = earlier.rbegin();
          other != earlier.rend() && other->page->kind == RecordKind::kRead; ++other) {
-      ballot.earlier_readers.push_back(other->attempt);
+      tracker.earlier_readers.push_back(other->attempt);
     }
   }
   undecided_.add(attempt);
-  ballot.has_quorum = ballot.replica_sets.empty();
-  if (ballot.has_quorum) on_change_(false);
+  tracker.has_quorum = tracker.replica_sets.empty();
+  if (tracker.has_quorum) observer_.handle_vote_change(false);
   flush_.request(attempt->is_urgent);
 }
 
-void VoteRound::enqueue_records(Ballot& ballot) {
-  const Attempt& attempt = *ballot.attempt;
-  ballot.resend_tick = context_.get_tick_count() + kResendTicks +
-                       attempt.get_redo_bytes() / kBytesPerTick +
-                       (context_.get_time() - ballot.submit_time) / kTickInterval;
+void VoteRound::enqueue_records(VoteTracker& tracker) {
+  const Attempt& attempt = *tracker.attempt;
+  tracker.resend_tick = context_.get_tick_count() + kResendTicks +
+                        attempt.get_redo_bytes() / kBytesPerTick +
+                        (context_.get_time() - tracker.submit_time) / kTickInterval;
   const Placement& placement = context_.get_placement();
   for (const std::size_t index : find_node_classes(placement, attempt)) {
     const std::vector<NodeId>& nodes = placement.get_node_classes()[index];
-    AttemptRecords part{
-        .sequence = attempt.sequence, .priority = attempt.priority, .is_hidden = attempt.is_hidden};
+    AttemptRecords part{.sequence = attempt.get_sequence(),
+                        .priority = attempt.priority,
+                        .is_hidden = attempt.is_hidden};
     for (const PageAccess& access : attempt.pages) {
       if (placement.stores_page(nodes.front(), access.page)) {
         part.records.push_back(access.to_record());
@@ -116,100 +112,108 @@ void VoteRound::send_outbox(std::size_t class_index) {
   }
   if (outbox.attempts.empty()) return;
   // The snapshot may have grown since the bind, but by W7 not on these pages.
-  context_.send(nodes, VoteRequest{slot_, epoch_, applier_.get_snapshot(), outbox.attempts});
+  context_.send(nodes,
+                VoteRequest{slot_, epoch_, observer_.get_applied_snapshot(), outbox.attempts});
   outbox.attempts.clear();
 }
 
 void VoteRound::flush() {
   for (; first_unsent_sequence_ < get_next_sequence(); ++first_unsent_sequence_) {
-    if (Ballot* const ballot = find_ballot(first_unsent_sequence_)) enqueue_records(*ballot);
+    if (VoteTracker* const tracker = find_tracker(first_unsent_sequence_))
+      enqueue_records(*tracker);
   }
   for (std::size_t index = 0; index < outboxes_.size(); ++index) {
     send_outbox(index);
   }
 }
 
-VoteRound::Ballot* VoteRound::find_ballot(AttemptSequence sequence) {
+VoteRound::VoteTracker* VoteRound::find_tracker(AttemptSequence sequence) {
   if (sequence < first_sequence_ || sequence >= get_next_sequence()) return nullptr;
-  Ballot& ballot = ballots_[sequence - first_sequence_];
-  return ballot.attempt ? &ballot : nullptr;
+  VoteTracker& tracker = trackers_[sequence - first_sequence_];
+  return tracker.attempt ? &tracker : nullptr;
 }
 
 void VoteRound::handle(NodeId sender, const VoteReply& reply) {
   if (reply.epoch != epoch_) return;
   for (const AttemptSequence sequence : reply.acceptances) {
-    if (Ballot* const ballot = find_ballot(sequence)) record_acceptance(*ballot, sender);
+    if (VoteTracker* const tracker = find_tracker(sequence)) record_acceptance(*tracker, sender);
   }
   if (reply.rejections.empty()) return;
   for (const Rejection& rejection : reply.rejections) {
-    applier_.get_fetcher().require(rejection.rival);
-    Ballot* const ballot = find_ballot(rejection.sequence);
-    if (ballot != nullptr && !ballot->has_quorum) record_rejection(*ballot, sender, rejection);
+    observer_.handle_conflicting_entry(rejection.rival);
+    VoteTracker* const tracker = find_tracker(rejection.sequence);
+    if (tracker != nullptr && !tracker->has_quorum) record_rejection(*tracker, sender, rejection);
   }
   abort_marked();
 }
 
-void VoteRound::record_acceptance(Ballot& ballot, NodeId sender) {
-  if (ballot.has_quorum) return;
-  ballot.acceptances.set(get_node_index(sender));
-  ballot.rejections.reset(get_node_index(sender));
-  ballot.has_quorum = std::ranges::all_of(ballot.replica_sets, [&](const NodeSet* replicas) {
-    return (ballot.acceptances & *replicas).count() >= kQuorum;
+void VoteRound::record_acceptance(VoteTracker& tracker, NodeId sender) {
+  if (tracker.has_quorum) return;
+  tracker.acceptances.set(get_node_index(sender));
+  tracker.rejections.reset(get_node_index(sender));
+  tracker.has_quorum = std::ranges::all_of(tracker.replica_sets, [&](const NodeSet* replicas) {
+    return (tracker.acceptances & *replicas).count() >= kQuorum;
   });
-  if (!ballot.has_quorum) return;
+  if (!tracker.has_quorum) return;
   round_trip_ +=
-      std::min(context_.get_time() - ballot.submit_time - round_trip_, kTickInterval) / 16;
+      std::min(context_.get_time() - tracker.submit_time - round_trip_, kTickInterval) / 16;
   batch_timer_.set_round_trip(round_trip_);
-  on_change_(ballot.attempt->is_urgent);
+  observer_.handle_vote_change(tracker.attempt->is_urgent);
 }
 
-void VoteRound::record_rejection(Ballot& ballot, NodeId sender, const Rejection& rejection) {
+void VoteRound::record_rejection(VoteTracker& tracker, NodeId sender, const Rejection& rejection) {
   const AbortReason reason =
       rejection.reason == RejectionReason::kBelowFloor
           ? AbortReason{.cause = AbortCause::kWriterRecovered}
-          : AbortReason{.page = rejection.page, .rival = rejection.rival.slot};
-  ballot.rejections.set(get_node_index(sender));
+          : AbortReason{.page = rejection.page, .conflicting_slot = rejection.rival.slot};
+  tracker.rejections.set(get_node_index(sender));
   const auto is_unreachable = [&](const NodeSet* replicas) {
-    return (ballot.rejections & *replicas).count() > kReplicaCount - kQuorum;
+    return (tracker.rejections & *replicas).count() > kReplicaCount - kQuorum;
   };
   if (rejection.reason == RejectionReason::kStaleBase ||
-      std::ranges::any_of(ballot.replica_sets, is_unreachable)) {
-    ballot.attempt->abort_reason = reason;
-  } else if (!ballot.first_rejection) {
+      std::ranges::any_of(tracker.replica_sets, is_unreachable)) {
+    tracker.abort_reason = reason;
+  } else if (!tracker.first_rejection) {
     // The replicas that could break the tie may be down.
-    const Duration delay = std::max(round_trip_, context_.get_time() - ballot.submit_time) * 3 / 2;
-    ballot.first_rejection = reason;
+    const Duration delay = std::max(round_trip_, context_.get_time() - tracker.submit_time) * 3 / 2;
+    tracker.first_rejection = reason;
     context_.get_loop().schedule(
         delay, [this, sequence = rejection.sequence] { abort_split_vote(sequence); });
   }
 }
 
 void VoteRound::abort_split_vote(AttemptSequence sequence) {
-  const Ballot* const ballot = find_ballot(sequence);
-  if (ballot == nullptr || ballot->has_quorum || !ballot->first_rejection) return;
+  VoteTracker* const tracker = find_tracker(sequence);
+  if (tracker == nullptr || tracker->has_quorum || !tracker->first_rejection) return;
   PROBE("commit.split_vote_timeout");
-  ballot->attempt->abort_reason = ballot->first_rejection;
+  tracker->abort_reason = tracker->first_rejection;
   abort_marked();
 }
 
 void VoteRound::tick(bool is_quorum_answering) {
   const std::uint64_t now = context_.get_tick_count();
-  for (Ballot& ballot : ballots_) {
-    if (!ballot.attempt || ballot.has_quorum ||
-        ballot.attempt->sequence >= first_unsent_sequence_) {
+  for (VoteTracker& tracker : trackers_) {
+    if (!tracker.attempt || tracker.has_quorum ||
+        tracker.attempt->get_sequence() >= first_unsent_sequence_) {
       continue;
     }
     // Restarted replicas answer, but do not vote until the attempts below their fence are decided.
-    const bool may_be_busy = is_quorum_answering && ballot.attempt->sequence >= fence_;
-    if (now >= ballot.timeout_tick + (may_be_busy ? kBusyTimeoutTicks : 0)) {
+    const bool may_be_busy = is_quorum_answering && tracker.attempt->get_sequence() >= fence_;
+    if (now >= tracker.timeout_tick + (may_be_busy ? kBusyTimeoutTicks : 0)) {
       PROBE("commit.vote_timeout");
-      ballot.attempt->abort_reason = {.cause = AbortCause::kNoQuorum};
-    } else if (now >= ballot.resend_tick) {
-      enqueue_records(ballot);
+      tracker.abort_reason = {.cause = AbortCause::kNoQuorum};
+    } else if (now >= tracker.resend_tick) {
+      enqueue_records(tracker);
     }
   }
   flush();
   abort_marked();
+}
+
+void VoteRound::mark_for_abort(const Attempt& attempt, const AbortReason& reason) {
+  VoteTracker* const tracker = find_tracker(attempt.get_sequence());
+  CHECK(tracker != nullptr && tracker->attempt.get() == &attempt);
+  if (!tracker->abort_reason) tracker->abort_reason = reason;
 }
 
 void VoteRound::abort_marked() {
@@ -217,65 +221,63 @@ void VoteRound::abort_marked() {
 }
 
 void VoteRound::abort_if(absl::FunctionRef<std::optional<AbortReason>(const Attempt&)> get_reason) {
-  const auto is_aborted = [](const AttemptRef& other) {
-    return other->state == AttemptState::kAborted;
-  };
   bool has_aborted = false;
-  for (Ballot& ballot : ballots_) {
-    if (!ballot.attempt) continue;
-    Attempt& attempt = *ballot.attempt;
-    if (!attempt.abort_reason) attempt.abort_reason = get_reason(attempt);
-    if (!attempt.abort_reason && std::ranges::any_of(attempt.predecessors, is_aborted)) {
+  for (VoteTracker& tracker : trackers_) {
+    if (!tracker.attempt) continue;
+    const Attempt& attempt = *tracker.attempt;
+    if (!tracker.abort_reason) tracker.abort_reason = get_reason(attempt);
+    if (!tracker.abort_reason && std::ranges::any_of(attempt.predecessors, &Attempt::is_aborted)) {
       PROBE("commit.cascading_abort");
-      attempt.abort_reason = {.cause = AbortCause::kPredecessorAborted};
+      tracker.abort_reason = {.cause = AbortCause::kPredecessorAborted};
     }
-    if (!attempt.abort_reason) continue;
+    if (!tracker.abort_reason) continue;
     PROBE("commit.aborted_attempt");
-    if (!ballot.has_quorum && ballot.acceptances.count() >= 2 && ballot.rejections.count() >= 2) {
+    if (!tracker.has_quorum && tracker.acceptances.count() >= 2 &&
+        tracker.rejections.count() >= 2) {
       PROBE("commit.split_vote");
     }
-    release_votes(ballot, AttemptState::kAborted);
+    release_votes(tracker)->set_aborted(*tracker.abort_reason);
     has_aborted = true;
   }
-  drop_finished_ballots();
-  if (has_aborted) on_change_(true);
+  drop_finished_trackers();
+  if (has_aborted) observer_.handle_vote_change(true);
 }
 
-void VoteRound::release_votes(Ballot& ballot, AttemptState final_state) {
-  const AttemptRef attempt = std::move(ballot.attempt);
+MutableAttemptRef VoteRound::release_votes(VoteTracker& tracker) {
+  MutableAttemptRef attempt = std::move(tracker.attempt);
   for (const std::size_t index : find_node_classes(context_.get_placement(), *attempt)) {
-    outboxes_[index].aborts.push_back(attempt->sequence);
+    outboxes_[index].aborts.push_back(attempt->get_sequence());
   }
   flush_.request(/*is_urgent=*/true);
   undecided_.remove(*attempt);
-  attempt->settle(final_state);
+  return attempt;
 }
 
-std::vector<AttemptRef> VoteRound::take_winners(std::size_t byte_limit) {
-  std::vector<AttemptRef> winners;
+std::vector<MutableAttemptRef> VoteRound::take_accepted_attempts(LogIndex log_index,
+                                                                 std::size_t byte_limit) {
+  std::vector<MutableAttemptRef> accepted;
   std::size_t bytes = 0;
-  for (Ballot& ballot : ballots_) {
+  for (VoteTracker& tracker : trackers_) {
     if (bytes >= byte_limit) break;
-    if (!ballot.attempt || !ballot.has_quorum ||
-        std::ranges::any_of(ballot.attempt->predecessors, is_voting) ||
-        std::ranges::any_of(ballot.earlier_readers, is_voting)) {
+    if (!tracker.attempt || !tracker.has_quorum ||
+        std::ranges::any_of(tracker.attempt->predecessors, &Attempt::is_voting) ||
+        std::ranges::any_of(tracker.earlier_readers, &Attempt::is_voting)) {
       continue;
     }
-    if (!has_writes(*ballot.attempt)) {
-      release_votes(ballot, AttemptState::kCommitted);
+    if (!has_writes(*tracker.attempt)) {
+      release_votes(tracker)->set_committed();
       continue;
     }
-    ballot.attempt->state = AttemptState::kAppended;
-    ballot.attempt->predecessors.clear();
-    bytes += ballot.attempt->get_redo_bytes();
-    winners.push_back(std::move(ballot.attempt));
+    tracker.attempt->set_appended(log_index);
+    bytes += tracker.attempt->get_redo_bytes();
+    accepted.push_back(std::move(tracker.attempt));
   }
-  drop_finished_ballots();
-  return winners;
+  drop_finished_trackers();
+  return accepted;
 }
 
-void VoteRound::drop_finished_ballots() {
-  for (; !ballots_.empty() && !ballots_.front().attempt; ballots_.pop_front()) {
+void VoteRound::drop_finished_trackers() {
+  for (; !trackers_.empty() && !trackers_.front().attempt; trackers_.pop_front()) {
     ++first_sequence_;
   }
 }

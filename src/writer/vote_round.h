@@ -6,7 +6,6 @@
 
 #include "protocol/node_context.h"
 #include "writer/batch_timer.h"
-#include "writer/log_applier.h"
 #include "writer/undecided_pages.h"
 
 namespace quorate {
@@ -15,33 +14,44 @@ namespace quorate {
 // replies, and aborts the losers together with everything built on them.
 class VoteRound {
  public:
-  // on_change is called when attempts may have won or have been aborted. Its argument says whether
-  // anyone is waiting for that beyond their own clients.
-  using ChangeHandler = absl::AnyInvocable<void(bool is_urgent)>;
-  VoteRound(NodeContext& context, BatchTimer& batch_timer, Slot slot, LogApplier& applier,
-            UndecidedPages& undecided, ChangeHandler on_change);
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    [[nodiscard]] virtual const Snapshot& get_applied_snapshot() const = 0;
+    // Attempts may have won or have been aborted. is_urgent says whether anyone is waiting for that
+    // beyond their own clients.
+    virtual void handle_vote_change(bool is_urgent) = 0;
+    // A replica has named an entry that conflicts with an attempt.
+    virtual void handle_conflicting_entry(EntryId entry) = 0;
+  };
+
+  VoteRound(NodeContext& context, BatchTimer& batch_timer, Slot slot, UndecidedPages& undecided,
+            Observer& observer);
 
   // Requires that no attempt is voting.
   void start_epoch(Epoch epoch);
 
   // Requires that the attempt's base versions are the newest, undecided ones included (W1).
-  void submit(const AttemptRef& attempt);
+  void submit(const MutableAttemptRef& attempt);
 
   // Sends the buffered requests and abort notices. Otherwise they leave when their batch closes.
   void flush();
 
   // Removes the attempts that may be logged now, up to about byte_limit, and returns them in log
-  // order (W2 to W4). Those without writes are committed instead.
-  std::vector<AttemptRef> take_winners(std::size_t byte_limit);
+  // order, for the entry at log_index (W2 to W4). Those without writes are committed instead.
+  std::vector<MutableAttemptRef> take_accepted_attempts(LogIndex log_index, std::size_t byte_limit);
 
-  // Aborts every voting attempt for which get_reason returns a reason or that has abort_reason set,
+  // Marks a voting attempt for the next abort_if or abort_marked. The first reason counts.
+  void mark_for_abort(const Attempt& attempt, const AbortReason& reason);
+
+  // Aborts every voting attempt for which get_reason returns a reason or that is marked,
   // and their successors.
   void abort_if(absl::FunctionRef<std::optional<AbortReason>(const Attempt&)> get_reason);
   void abort_marked();
 
   [[nodiscard]] AttemptSequence get_low_water_mark() const { return first_sequence_; }
   [[nodiscard]] AttemptSequence get_next_sequence() const {
-    return first_sequence_ + ballots_.size();
+    return first_sequence_ + trackers_.size();
   }
 
   // Returns the fence for a restarted replica (V6).
@@ -54,9 +64,10 @@ class VoteRound {
   void handle(NodeId sender, const VoteReply& reply);
 
  private:
-  struct Ballot {
+  struct VoteTracker {
     // Null once the attempt has left the round.
-    AttemptRef attempt;
+    MutableAttemptRef attempt;
+    std::optional<AbortReason> abort_reason;
     // The distinct replica sets of its pages.
     absl::InlinedVector<const NodeSet*, 1> replica_sets;
     // Earlier attempts that validated a page which this one overwrites (W4).
@@ -76,27 +87,26 @@ class VoteRound {
     std::vector<AttemptSequence> aborts;
   };
 
-  Ballot* find_ballot(AttemptSequence sequence);
-  void assign_replica_sets(Ballot& ballot) const;
-  void enqueue_records(Ballot& ballot);
+  VoteTracker* find_tracker(AttemptSequence sequence);
+  void assign_replica_sets(VoteTracker& tracker) const;
+  void enqueue_records(VoteTracker& tracker);
   void send_outbox(std::size_t class_index);
-  void record_acceptance(Ballot& ballot, NodeId sender);
-  void record_rejection(Ballot& ballot, NodeId sender, const Rejection& rejection);
+  void record_acceptance(VoteTracker& tracker, NodeId sender);
+  void record_rejection(VoteTracker& tracker, NodeId sender, const Rejection& rejection);
   void abort_split_vote(AttemptSequence sequence);
-  void release_votes(Ballot& ballot, AttemptState final_state);
-  void drop_finished_ballots();
+  MutableAttemptRef release_votes(VoteTracker& tracker);
+  void drop_finished_trackers();
 
   NodeContext& context_;
   BatchTimer& batch_timer_;
   Slot slot_;
-  LogApplier& applier_;
   UndecidedPages& undecided_;
-  ChangeHandler on_change_;
+  Observer& observer_;
   BatchedCall flush_;
 
   Epoch epoch_ = 0;
-  // ballots_[i] has sequence first_sequence_ + i.
-  std::deque<Ballot> ballots_;
+  // trackers_[i] has sequence first_sequence_ + i.
+  std::deque<VoteTracker> trackers_;
   AttemptSequence first_sequence_ = 0;
   // The attempts from here on have not been encoded yet.
   AttemptSequence first_unsent_sequence_ = 0;

@@ -2,19 +2,18 @@
 
 #include "protocol/epoch_election.h"
 #include "writer/batch_timer.h"
+#include "writer/commit_pipeline.h"
 #include "writer/commit_watcher.h"
-#include "writer/log_appender.h"
 #include "writer/log_sync.h"
 #include "writer/page_fetcher.h"
-#include "writer/schema_tracker.h"
-#include "writer/speculations.h"
-#include "writer/vote_round.h"
 
 namespace quorate {
 
 // The page-level half of a writer process: it owns a slot's epoch, commits attempts, and keeps a
 // cache of committed pages up to date with every log.
-class Writer final : private MessageReceiver, private LogApplier::Observer {
+class Writer final : private MessageReceiver,
+                     private LogApplier::Observer,
+                     private CommitPipeline::Host {
  public:
   // The layer above.
   class Observer {
@@ -52,9 +51,6 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
   // The epoch that the writer holds or last held.
   [[nodiscard]] Epoch get_epoch() const { return marker_.position.epoch; }
 
-  // Changes when the writer loses its epoch or skips entries. Work that began before cannot commit.
-  [[nodiscard]] std::uint64_t get_recovery_count() const { return recovery_count_; }
-
   // Notified at each tick, completed sync_logs round and applied schema acknowledgement.
   [[nodiscard]] WaitList& get_progress_waiters() { return progress_waiters_; }
 
@@ -68,13 +64,10 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
   [[nodiscard]] PageCache& get_cache() { return cache_; }
   [[nodiscard]] const PageCache& get_cache() const { return cache_; }
   [[nodiscard]] PageFetcher& get_page_fetcher() { return page_fetcher_; }
-  [[nodiscard]] const UndecidedPages& get_undecided() const { return undecided_; }
-  [[nodiscard]] Speculations& get_speculations() { return speculations_; }
-  [[nodiscard]] const SchemaTracker& get_schema() const { return schema_; }
 
   // Returns the newest version of page, committed or undecided, if it is known.
   [[nodiscard]] std::optional<PageVersion> find_newest_version(PageId page) const {
-    if (const auto* const write = undecided_.find_newest_write(page)) {
+    if (const auto* const write = pipeline_.get_undecided().find_newest_write(page)) {
       return write->page->base_version + 1;
     }
     const CommittedPage* const committed = cache_.find_version(page);
@@ -83,14 +76,14 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
 
   // Returns the slot that wrote that version, if it is known.
   [[nodiscard]] std::optional<Slot> find_last_writer(PageId page) const {
-    if (undecided_.find_newest_write(page) != nullptr) return slot_;
+    if (pipeline_.get_undecided().find_newest_write(page) != nullptr) return slot_;
     const CommittedPage* const committed = cache_.find_version(page);
     return committed == nullptr ? std::nullopt : std::optional(committed->origin.slot);
   }
 
   // Changes whenever the newest version of any page, committed or undecided, may have changed.
   [[nodiscard]] std::uint64_t get_change_count() const {
-    return applied_count_ + undecided_.get_change_count();
+    return applied_count_ + pipeline_.get_undecided().get_change_count();
   }
 
   // Returns whether every log is closed or has an applied entry that depends on entry (C2).
@@ -98,19 +91,8 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
 
   // --- Committing ---
 
-  PageId allocate_page() {
-    return context_.get_placement().make_page_id(slot_, next_page_number_++);
-  }
-
-  // Requires that the transaction began at the current recovery count, and VoteRound::submit's
-  // precondition.
-  void submit(const AttemptRef& attempt) { votes_.submit(attempt); }
-  // Requires that attempt is voting.
-  void abort(Attempt& attempt, AbortCause cause) {
-    attempt.abort_reason = {.cause = cause};
-    votes_.abort_marked();
-  }
-  void flush_votes() { votes_.flush(); }
+  [[nodiscard]] CommitPipeline& get_pipeline() { return pipeline_; }
+  [[nodiscard]] const CommitPipeline& get_pipeline() const { return pipeline_; }
 
  private:
   enum class Phase : std::uint8_t {
@@ -130,20 +112,17 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
   void handle_election(const EntryHeader& marker);
   void handle_sync_completion();
   void lose_epoch();
-  void abort_all();
-  // Aborts the attempts that a settled speculation has invalidated.
-  void check_speculative_attempts();
 
   void apply_entry(Slot slot, LogEntry& entry) override;
   void skip_entries(Slot slot, const EntryHeader& header) override;
   void handle_progress() override;
-  void prefetch_own_attempts(const std::vector<AttemptRef>& attempts) const;
-  void apply_own_attempts(EntryId origin, const std::vector<AttemptRef>& attempts);
-  void apply_foreign_attempts(EntryId origin, std::string_view encoded_attempts);
-  void apply_schema_change(const std::vector<TreeId>& trees);
 
-  void handle_vote_change(bool is_urgent);
-  void append_winners();
+  [[nodiscard]] const Snapshot& get_applied_snapshot() const override {
+    return applier_.get_snapshot();
+  }
+  [[nodiscard]] bool is_consistent() const override { return applier_.is_consistent(); }
+  void fetch_entries_through(EntryId entry) override { applier_.get_fetcher().require(entry); }
+  void handle_attempt_changes() override { observer_.handle_page_changes(); }
 
   Slot slot_;
   Network& network_;
@@ -157,23 +136,14 @@ class Writer final : private MessageReceiver, private LogApplier::Observer {
   LogApplier applier_;
   CommitWatcher watcher_;
   LogSync sync_;
-  UndecidedPages undecided_;
-  Speculations speculations_;
-  VoteRound votes_;
-  LogAppender appender_;
+  CommitPipeline pipeline_;
   EpochElection election_;
-  SchemaTracker schema_;
-  BatchedCall append_winners_;
   WaitList progress_waiters_;
 
   Phase phase_ = Phase::kElecting;
   EntryHeader marker_;
   std::uint64_t opening_round_ = 0;
-  std::uint64_t recovery_count_ = 0;
   std::uint64_t applied_count_ = 0;
-  std::uint64_t next_page_number_ = 0;
-  // An entry must be appended even if no attempt has won.
-  bool needs_entry_ = false;
   MonotonicTime last_available_time_;
 };
 

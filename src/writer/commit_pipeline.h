@@ -1,0 +1,120 @@
+#pragma once
+
+#include "writer/log_appender.h"
+#include "writer/schema_tracker.h"
+#include "writer/speculations.h"
+#include "writer/vote_round.h"
+
+namespace quorate {
+
+// Owns every attempt of a writer, from its validation through the vote and commit rounds to its
+// outcome (W1 to W9, C1). Write sets, replies, chosen entries and ticks go in; requests, own
+// entries and outcomes come out. It neither reads logs nor owns the epoch.
+class CommitPipeline final : private VoteRound::Observer {
+ public:
+  class Host {
+   public:
+    virtual ~Host() = default;
+    [[nodiscard]] virtual const Snapshot& get_applied_snapshot() const = 0;
+    // Returns whether the applied entries form a snapshot. They do not just after a skip (T3).
+    [[nodiscard]] virtual bool is_consistent() const = 0;
+    virtual void fetch_entries_through(EntryId entry) = 0;
+    // Attempts have been aborted or may have won.
+    virtual void handle_attempt_changes() = 0;
+  };
+
+  CommitPipeline(NodeContext& context, BatchTimer& batch_timer, Slot slot, PageCache& cache,
+                 Host& host);
+
+  // --- For transactions ---
+
+  [[nodiscard]] ExecutionStart get_execution_start() const {
+    return {.recovery_count = recovery_count_, .schema_version = schema_.get_version()};
+  }
+  // Changes when the writer loses its epoch or skips entries. Work that began before cannot commit.
+  [[nodiscard]] std::uint64_t get_recovery_count() const { return recovery_count_; }
+  [[nodiscard]] const SchemaTracker& get_schema() const { return schema_; }
+  [[nodiscard]] const UndecidedPages& get_undecided() const { return undecided_; }
+  [[nodiscard]] Speculations& get_speculations() { return speculations_; }
+
+  PageId allocate_page() {
+    return context_.get_placement().make_page_id(slot_, next_page_number_++);
+  }
+
+  // Starts the vote round. The result is already aborted unless write_set is based on the newest
+  // versions of its pages, undecided ones included (W1).
+  AttemptRef try_submit(WriteSet&& write_set);
+  [[nodiscard]] std::optional<AbortReason> validate_write_set(const WriteSet& write_set) const;
+
+  // Requires that attempt is voting.
+  void abort_attempt(const Attempt& attempt, AbortCause cause);
+
+  // Sends the buffered records now, instead of when their batch closes.
+  void flush_votes() { votes_.flush(); }
+
+  // --- For the writer ---
+
+  // Requires that everything before the chosen marker is applied.
+  void start_epoch(const EntryHeader& marker);
+  // The appended attempts keep waiting for their outcome, which the log will show.
+  void end_epoch();
+
+  // Call with each chosen entry of any slot, in dependency order. Updates the cache. Returns false
+  // if the entry shows that the epoch has ended.
+  [[nodiscard]] bool apply_entry(Slot slot, LogEntry& entry);
+  // Call instead for the entries up to header, if their effects are unknown (T3). Returns false if
+  // only a new epoch can decide the appended attempts.
+  [[nodiscard]] bool skip_entries(Slot slot, const EntryHeader& header);
+  // Call after one or more entries were applied or skipped.
+  void handle_progress() { handle_vote_change(/*is_urgent=*/false); }
+
+  void handle(NodeId sender, const VoteReply& reply) { votes_.handle(sender, reply); }
+  // Returns the own entries that report shows to be chosen. They come back through apply_entry.
+  std::vector<LogEntry> handle(NodeId sender, const LogStatusReport& report) {
+    return appender_.handle(sender, report);
+  }
+  void handle(const RivalAbortNotice& notice);
+  void handle_membership_change();
+  void tick(bool is_quorum_answering);
+
+  // Returns the fence for a restarted replica (V6).
+  AttemptSequence create_fence() { return votes_.create_fence(); }
+
+ private:
+  [[nodiscard]] const Snapshot& get_applied_snapshot() const override {
+    return host_.get_applied_snapshot();
+  }
+  void handle_vote_change(bool is_urgent) override;
+  void handle_conflicting_entry(EntryId entry) override { host_.fetch_entries_through(entry); }
+
+  void abort_all();
+  // Aborts the attempts that the end of a speculation has invalidated.
+  void check_speculative_attempts();
+
+  // Appends an entry even if no attempt has won.
+  void request_entry();
+  void append_entries();
+
+  void prefetch_own_attempts(const std::vector<MutableAttemptRef>& attempts) const;
+  void apply_own_attempts(EntryId origin, const std::vector<MutableAttemptRef>& attempts);
+  [[nodiscard]] bool apply_foreign_attempts(EntryId origin, std::string_view encoded_attempts);
+  void apply_schema_change(const std::vector<TreeId>& trees);
+
+  NodeContext& context_;
+  Slot slot_;
+  PageCache& cache_;
+  Host& host_;
+  UndecidedPages undecided_;
+  Speculations speculations_;
+  VoteRound votes_;
+  LogAppender appender_;
+  SchemaTracker schema_;
+  BatchedCall append_entries_;
+
+  bool has_epoch_ = false;
+  bool needs_entry_ = false;
+  std::uint64_t recovery_count_ = 0;
+  std::uint64_t next_page_number_ = 0;
+};
+
+}  // namespace quorate

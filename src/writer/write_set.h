@@ -1,0 +1,81 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "page/page.h"
+#include "protocol/log_entry.h"
+
+namespace quorate {
+
+// What an attempt does to one page.
+struct PageAccess {
+  PageId page = PageId::kNone;
+  TreeId tree = PageId::kNone;
+  PageVersion base_version = 0;
+  RecordKind kind = RecordKind::kWrite;
+  // Allocated by the transaction, so no other one can touch it.
+  bool is_private = false;
+  // For a write: the page before, the change, and the page after.
+  PageRef base_image;
+  std::string redo;
+  PageRef image;
+
+  [[nodiscard]] Record to_record() const { return {page, base_version, kind, redo}; }
+};
+
+struct PageRead {
+  PageId page = PageId::kNone;
+  PageVersion version = 0;
+};
+
+class Attempt;
+using AttemptRef = std::shared_ptr<const Attempt>;
+
+// The state of the writer in which an execution began. It cannot commit across a recovery, or
+// across a change to the definition of a tree that it uses (C1).
+struct ExecutionStart {
+  std::uint64_t recovery_count = 0;
+  std::uint64_t schema_version = 0;
+};
+
+// What one execution of a transaction asks to commit.
+struct WriteSet {
+  ExecutionStart start;
+  Priority priority = 0;
+  // At most one per page, in page order.
+  absl::InlinedVector<PageAccess, 4> pages;
+  std::vector<TreeId> altered_trees;
+  // No transaction may read its pages before it commits.
+  bool is_hidden = false;
+  // Other writers are probably waiting for it, so its messages are not held back for batching.
+  bool is_urgent = false;
+  // Snapshots may include it before it commits (S8).
+  bool is_awaitable = false;
+  // The undecided attempts whose pages it read (W3). Cleared when its own attempt stops voting.
+  absl::InlinedVector<AttemptRef, 2> predecessors;
+  // If it may have built on a speculation: the leaves that it read and did not write.
+  std::vector<PageRead> speculative_reads;
+
+  [[nodiscard]] bool is_empty() const { return pages.empty() && altered_trees.empty(); }
+
+  // Returns nullptr unless it writes or validates page.
+  [[nodiscard]] const PageAccess* find_access(PageId page) const {
+    const auto* const access = std::ranges::lower_bound(pages, page, {}, &PageAccess::page);
+    return access != pages.end() && access->page == page ? access : nullptr;
+  }
+
+  [[nodiscard]] std::size_t get_redo_bytes() const {
+    std::size_t bytes = 0;
+    for (const PageAccess& access : pages) {
+      bytes += sizeof(Record) + access.redo.size();
+    }
+    return bytes;
+  }
+};
+
+}  // namespace quorate
