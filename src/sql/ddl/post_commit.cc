@@ -101,10 +101,15 @@ class ConstraintTask {
     if (result) return {};
     // The failure being cleaned up may be a cancellation.
     runner_.set_interrupt(std::nullopt);
-    log_failure("drop an incomplete index or constraint",
-                run_step([&](CatalogEditor& editor, TableSchema&) {
-                  return drop_constraint(editor, constraint_, /*cascades=*/false);
-                }));
+    const Result<void> dropped = run_step([&](CatalogEditor& editor, TableSchema&) {
+      return drop_constraint(editor, constraint_, /*cascades=*/false);
+    });
+    if (!dropped && dropped.error()->code != ErrorCode::kObjectNotInPrerequisiteState) {
+      // The original error would tell the client that nothing was committed.
+      return make_error(ErrorCode::kOutcomeUnknown,
+                        "the index or constraint may remain, incomplete, after this failure: {}",
+                        result.error()->message);
+    }
     return result;
   }
 

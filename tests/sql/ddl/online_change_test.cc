@@ -122,5 +122,16 @@ INSTANTIATE_TEST_SUITE_P(
                     "BEGIN; ALTER TABLE parcel ADD FOREIGN KEY (depot_id) REFERENCES depot; COMMIT",
                     "REINDEX TABLE parcel; SELECT 1"));
 
+TEST_F(OnlineChangeTest, FailureThatLeavesTheConstraintHasAnUnknownOutcome) {
+  create_tables(1100);
+  writer_.before_commit = [&] { writer_.is_unavailable = true; };
+  EXPECT_THAT(session_.execute_query("ALTER TABLE parcel ADD CHECK (code > 0)"),
+              has_responses("ERROR 08007"));
+  writer_.before_commit = nullptr;
+  writer_.is_unavailable = false;
+  EXPECT_THAT(session_.execute_query("UPDATE parcel SET code = 0 WHERE id = 1"),
+              has_responses("ERROR 23514"));
+}
+
 }  // namespace
 }  // namespace quorate
