@@ -44,7 +44,10 @@ Result<Target> resolve_target(const BenchArguments& arguments) {
 Result<void> execute_load(const BenchArguments& arguments) {
   const Target target = TRY(resolve_target(arguments));
   const Clock::time_point start_time = Clock::now();
-  TRY(write_ledger(target.ledger_path, TRY(load_database(target.dsns, arguments.load))));
+  LoadOptions options = arguments.load;
+  std::ranges::copy(get_mixes().at(arguments.run.mix).features,
+                    std::back_inserter(options.features));
+  TRY(write_ledger(target.ledger_path, TRY(load_database(target.dsns, options))));
   fmt::print("{{\"scale\":{},\"seconds\":{:.1f}}}\n", arguments.load.scale,
              std::chrono::duration<double>(Clock::now() - start_time).count());
   return {};
@@ -68,7 +71,7 @@ Result<void> execute_run(const BenchArguments& arguments) {
       });
   TRY(write_ledger(target.ledger_path, ledger));
   print_run_table(TRY(statistics));
-  print_run_json(options, *statistics);
+  print_run_json(plan, *statistics);
   TRY(check_for_interrupt());
   return judge_run(*statistics);
 }
@@ -76,10 +79,25 @@ Result<void> execute_run(const BenchArguments& arguments) {
 Result<void> execute_check(const BenchArguments& arguments) {
   const Target target = TRY(resolve_target(arguments));
   const Ledger ledger = TRY(read_ledger(target.ledger_path));
+  TRY(find_mix(arguments.run.mix, ledger.features));
   const CheckReport report = TRY(check_invariants(target.dsns, ledger));
   print_check_list(report);
   print_check_json(report, ledger);
   return judge_check(report);
+}
+
+// Adds an option that selects value by name. The first of choices is the default.
+template <typename Enum>
+void add_choice_option(CLI::App& command, const std::string& name, Enum& value,
+                       const std::vector<std::pair<std::string, Enum>>& choices,
+                       const std::string& description) {
+  const std::map<std::string, Enum> values(choices.begin(), choices.end());
+  command
+      .add_option_function<std::string>(
+          name, [&value, values](const std::string& choice) { value = values.at(choice); },
+          description)
+      ->check(CLI::IsMember(values))
+      ->default_str(choices.front().first);
 }
 
 CLI::App& add_target_command(CLI::App& bench, const std::string& name,
@@ -91,6 +109,8 @@ CLI::App& add_target_command(CLI::App& bench, const std::string& name,
                     "Use the running writers of this local cluster");
   command.add_option("--ledger", arguments.ledger_path,
                      "File of acknowledged counts [bench-ledger.json, in --data-dir if given]");
+  command.add_option("--mix", arguments.run.mix, "The benchmark: its tables and its transactions")
+      ->check(CLI::IsMember(get_mixes()));
   return command;
 }
 
@@ -122,21 +142,16 @@ void add_load_shape_options(CLI::App& command, RunOptions& options) {
       ->default_str("");
   command.add_option("--region-skew", options.region_skew, "Zipf exponent of clients per region")
       ->check(CLI::Range(0.0, 10.0));
-  const std::map<std::string, Routing> routings = {
-      {"regional", Routing::kRegional}, {"random", Routing::kRandom}, {"single", Routing::kSingle}};
-  command
-      .add_option_function<std::string>(
-          "--routing",
-          [&options, routings](const std::string& name) { options.routing = routings.at(name); },
-          "The writer of each client")
-      ->check(CLI::IsMember(routings))
-      ->default_str("regional");
+  add_choice_option(command, "--routing", options.routing,
+                    {{"regional", Routing::kRegional},
+                     {"random", Routing::kRandom},
+                     {"single", Routing::kSingle}},
+                    "The writer of each client");
   command.add_option("--seed", options.seed, "Random seed");
 }
 
 void add_transaction_options(CLI::App& command, BenchArguments& arguments) {
   RunOptions& options = arguments.run;
-  command.add_option("--mix", options.mix, "Transaction mix")->check(CLI::IsMember(get_mixes()));
   command.add_option("--weight", arguments.weights, "CLASS=N: change one weight of the mix")
       ->delimiter('=')
       ->default_str("");
@@ -154,6 +169,17 @@ void add_transaction_options(CLI::App& command, BenchArguments& arguments) {
       ->check(CLI::IsMember({"one-shot", "interactive"}))
       ->default_str("one-shot")
       ->excludes(share);
+  command
+      .add_option("--one-shot-classes", options.one_shot_classes,
+                  "Classes that are never interactive, separated by commas")
+      ->delimiter(',')
+      ->default_str("");
+  add_choice_option(
+      command, "--retry", options.retry_policy,
+      {{"immediate", RetryPolicy::kImmediate},
+       {"backoff", RetryPolicy::kBackoff},
+       {"never", RetryPolicy::kNever}},
+      "After 40001: retry at once, after exponential backoff on another connection, or not at all");
   command.add_option("--set", options.settings, "NAME=VALUE: a session setting")->default_str("");
   command
       .add_option("--bulk-update-interval", options.bulk_update_interval_seconds,

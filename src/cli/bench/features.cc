@@ -97,6 +97,19 @@ Workload define_serial_keys() {
                           {"SELECT shipment_id, 1 FROM invoice_lines"}}}};
 }
 
+Workload define_foreign_keys() {
+  return {
+      .description = "foreign keys, two of which every scan checks and four every booking",
+      .constraints = {
+          "ALTER TABLE routes ADD FOREIGN KEY (depot_id) REFERENCES depots",
+          "ALTER TABLE shipments ADD FOREIGN KEY (region_id, account_id) REFERENCES accounts",
+          "ALTER TABLE shipments ADD FOREIGN KEY (region_id, route_id) REFERENCES routes",
+          "ALTER TABLE scan_events ADD FOREIGN KEY (region_id, shipment_id) REFERENCES shipments",
+          "ALTER TABLE scan_events ADD FOREIGN KEY (depot_id) REFERENCES depots",
+          "ALTER TABLE invoice_lines ADD FOREIGN KEY (region_id, shipment_id) REFERENCES shipments",
+          "ALTER TABLE invoice_lines ADD FOREIGN KEY (region_id, account_id) REFERENCES accounts"}};
+}
+
 // Deletes a client's events in its own region and in one other, except those of its last 1,000
 // requests.
 Workload define_purge() {
@@ -138,6 +151,7 @@ const std::map<std::string, Workload>& get_features() {
       {"status-index", define_status_index()},
       {"upserts", define_upserts()},
       {"serial-keys", define_serial_keys()},
+      {"foreign-keys", define_foreign_keys()},
       {"purge", define_purge()},
   };
   return kFeatures;

@@ -241,15 +241,4 @@ const Workload& get_freight_workload() {
   return kWorkload;
 }
 
-const std::map<std::string, Mix>& get_mixes() {
-  static const std::map<std::string, Mix> kMixes = {
-      {"freight",
-       {{"scan", 65}, {"book", 25}, {"cross_region_scan", 5}, {"hub_transfer", 4}, {"inspect", 1}}},
-      {"regional", {{"scan", 65}, {"book", 25}}},
-      {"hot", {{"hot", 1}}},
-      {"counters", {{"counters", 1}}},
-  };
-  return kMixes;
-}
-
 }  // namespace quorate::bench

@@ -19,6 +19,9 @@ constexpr auto kReconnectDelay = milliseconds(100);
 constexpr auto kResolutionTimeout = std::chrono::seconds(30);
 // Startup, when all clients connect at once, and bulk updates get this instead of timeout_ms.
 constexpr auto kLongTimeout = std::chrono::seconds(60);
+// The limit of the delay before a retry starts here and doubles with each conflict, up to 512 ms.
+constexpr auto kInitialBackoff = std::chrono::microseconds(2'000);
+constexpr int kMaxBackoffDoublings = 8;
 
 bool is_conflict(ErrorCode code) {
   return code == ErrorCode::kSerializationFailure || code == ErrorCode::kDeadlockDetected;
@@ -57,8 +60,13 @@ LoadClient::LoadClient(RunContext& context, const PlannedClient& client, FiberWa
 
 Result<void> LoadClient::open_connections() {
   TRY(connect_to_any_writer());
-  if (!context_.plan.options.opens_standby_connections) return {};
-  standby_connection_ = TRY(connect_to_writer(get_next_writer_index()));
+  const RunOptions& options = context_.plan.options;
+  if (options.opens_standby_connections) {
+    standby_connection_ = TRY(connect_to_writer(get_next_writer_index()));
+  }
+  if (options.retry_policy == RetryPolicy::kBackoff) {
+    spare_connection_ = TRY(connect_to_writer(writer_index_));
+  }
   waiter_.forget_socket();
   return {};
 }
@@ -97,14 +105,27 @@ Result<Connection> LoadClient::connect_to_writer(std::size_t writer_index) {
 
 void LoadClient::switch_writer() {
   connection_ = std::exchange(standby_connection_, std::nullopt);
+  spare_connection_.reset();
   waiter_.forget_socket();
   writer_index_ = get_next_writer_index();
 }
 
+void LoadClient::back_off(int conflict_count) {
+  const auto doubling_count =
+      static_cast<unsigned>(std::min(conflict_count - 1, kMaxBackoffDoublings));
+  const auto limit = kInitialBackoff * (1U << doubling_count);
+  waiter_.sleep_until(Clock::now() + limit * std::uniform_int_distribution(50, 100)(random_) / 100);
+  std::swap(connection_, spare_connection_);
+  waiter_.forget_socket();
+}
+
 void LoadClient::run_transaction(std::size_t class_index, Clock::time_point scheduled_time) {
-  TransactionResult result = {
-      .class_index = class_index, .region = region_, .scheduled_time = scheduled_time};
-  result.outcome = retry_until_decided(context_.plan.classes[class_index], result);
+  const PlannedClass& transaction = context_.plan.classes[class_index];
+  TransactionResult result = {.class_index = class_index,
+                              .is_read_only = transaction.commit_count_name.empty(),
+                              .region = region_,
+                              .scheduled_time = scheduled_time};
+  result.outcome = retry_until_decided(transaction, result);
   result.writer_index = writer_index_;
   result.finish_time = Clock::now();
   context_.statistics.record_transaction(result);
@@ -115,7 +136,7 @@ Outcome LoadClient::retry_until_decided(const PlannedClass& transaction,
   const RunOptions& options = context_.plan.options;
   const Variables& variables = variable_generator_.draw_variables();
   const bool is_interactive =
-      std::bernoulli_distribution(options.interactive_percent / 100)(random_);
+      std::bernoulli_distribution(transaction.interactive_probability)(random_);
   // Whether an earlier attempt may have committed.
   bool is_in_doubt = false;
   const auto run_attempt = [&]() -> Result<void> {
@@ -136,7 +157,11 @@ Outcome LoadClient::retry_until_decided(const PlannedClass& transaction,
 
     bool can_retry = true;
     if (is_conflict(code)) {
-      can_retry = ++result.conflict_count < options.max_tries || is_in_doubt;
+      result.conflict_causes.insert(get_conflict_cause(attempt.error()->message));
+      const int max_tries = options.retry_policy == RetryPolicy::kNever ? 1 : options.max_tries;
+      can_retry = ++result.conflict_count < max_tries || is_in_doubt;
+      if (can_retry && options.retry_policy == RetryPolicy::kBackoff)
+        back_off(result.conflict_count);
     } else if (hides_outcome(code) || code == ErrorCode::kUnavailable) {
       is_in_doubt |= hides_outcome(code) && is_commit_sent_;
       can_retry = is_in_doubt ? transaction.is_idempotent : Clock::now() < context_.end_time.load();

@@ -41,6 +41,7 @@ class LoadClient {
     return (writer_index_ + 1) % context_.plan.dsns.size();
   }
   void switch_writer();
+  void back_off(int conflict_count);
   Outcome retry_until_decided(const PlannedClass& transaction, TransactionResult& result);
   Result<void> execute_interactive(const PlannedClass& transaction, const Variables& variables);
   Result<void> execute_statements(std::span<const PlannedStatement> statements,
@@ -59,6 +60,8 @@ class LoadClient {
   // lock, so without it a failover measures the client (journal/failover.md). Off by default,
   // because it doubles the connection count.
   std::optional<Connection> standby_connection_;
+  // To the same writer. With RetryPolicy::kBackoff, each retry swaps it with connection_.
+  std::optional<Connection> spare_connection_;
   // Whether the current attempt has sent everything that a commit needs.
   bool is_commit_sent_ = false;
 };

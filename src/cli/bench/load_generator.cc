@@ -107,7 +107,7 @@ class LoadGenerator {
     context_.end_time = warmup_end + seconds(options.seconds);
     for (int second = 1 - options.warmup_seconds; second <= options.seconds; ++second) {
       std::this_thread::sleep_until(warmup_end + seconds(second));
-      if (!handle_progress(second, statistics_.take_recent_summary())) {
+      if (!handle_progress(second, statistics_.finish_second(second))) {
         context_.end_time = Clock::now();
         statistics_.set_measured_interval(std::min(warmup_end, Clock::now()), Clock::now());
         return;

@@ -70,6 +70,9 @@ Result<Ledger> load_database(const std::vector<std::string>& dsns, const LoadOpt
     }
     return {};
   }));
+  for (const std::string& statement : workload.constraints) {
+    TRY(schema_connection.execute(statement));
+  }
   return Ledger{
       .scale = options.scale, .region_count = options.region_count, .features = options.features};
 }

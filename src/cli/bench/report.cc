@@ -23,6 +23,13 @@ double get_commit_rate(const Summary& summary, const RunStatistics& statistics) 
   return interval_ms > 0 ? std::round(summary.commit_count * 10'000 / interval_ms) / 10 : 0;
 }
 
+// Returns count as a percentage of the transactions of summary, committed or not.
+double get_percentage(std::int64_t count, const Summary& summary) {
+  const double total_count =
+      static_cast<double>(summary.latencies.get_count()) + summary.failed_count;
+  return total_count > 0 ? std::round(count * 1e6 / total_count) / 1e4 : 0;
+}
+
 double get_client_cpu_us_per_commit(const RunStatistics& statistics) {
   std::int64_t commit_count = 0;
   for (const ClassStatistics& class_statistics : statistics.classes) {
@@ -33,11 +40,12 @@ double get_client_cpu_us_per_commit(const RunStatistics& statistics) {
 
 void print_table_row(std::string_view name, const Summary& summary,
                      const RunStatistics& statistics) {
-  fmt::print("{:<18}{:>10.1f}{:>9.2f}{:>9.2f}{:>9.2f}{:>9.1f}{:>9}{:>10}{:>8}{:>9.1f}\n", name,
-             get_commit_rate(summary, statistics), get_latency_ms(summary, 0.5),
+  fmt::print("{:<18}{:>10.1f}{:>9.2f}{:>9.2f}{:>9.2f}{:>9.1f}{:>9.2f}{:>9}{:>10}{:>8}{:>9.1f}\n",
+             name, get_commit_rate(summary, statistics), get_latency_ms(summary, 0.5),
              get_latency_ms(summary, 0.99), get_latency_ms(summary, 0.999),
-             get_latency_ms(summary, 1), summary.conflict_count, summary.failover_count,
-             summary.failed_count, get_milliseconds(summary.longest_gap));
+             get_latency_ms(summary, 1), get_percentage(summary.retried_count, summary),
+             summary.conflict_count, summary.failover_count, summary.failed_count,
+             get_milliseconds(summary.longest_gap));
 }
 
 Json convert_summary(const Summary& summary, const RunStatistics& statistics) {
@@ -47,10 +55,42 @@ Json convert_summary(const Summary& summary, const RunStatistics& statistics) {
           {"p999_ms", get_latency_ms(summary, 0.999)},
           {"max_ms", get_latency_ms(summary, 1)},
           {"retried", summary.retried_count},
+          {"retried_percent", get_percentage(summary.retried_count, summary)},
           {"retries", summary.conflict_count},
           {"failovers", summary.failover_count},
           {"failed", summary.failed_count},
+          {"failed_percent", get_percentage(summary.failed_count, summary)},
           {"longest_gap_ms", get_milliseconds(summary.longest_gap)}};
+}
+
+void print_conflict_causes(const RunStatistics& statistics) {
+  for (const ClassStatistics& class_statistics : statistics.classes) {
+    for (const auto& [cause, count] : class_statistics.conflict_cause_counts) {
+      fmt::print("Conflicts: {:>7.3f}% of {} on {}\n",
+                 get_percentage(count, class_statistics.summary), class_statistics.name, cause);
+    }
+  }
+}
+
+Json convert_conflict_causes(const std::map<std::string, std::int64_t>& counts,
+                             const Summary& summary) {
+  Json percentages = Json::object();
+  for (const auto& [cause, count] : counts) {
+    percentages[cause] = get_percentage(count, summary);
+  }
+  return percentages;
+}
+
+Json convert_timeline(const RunStatistics& statistics) {
+  Json timeline = Json::array();
+  for (const SecondSummary& entry : statistics.timeline) {
+    timeline.push_back({{"second", entry.second},
+                        {"commits", entry.writes.commit_count},
+                        {"p99_ms", get_latency_ms(entry.writes, 0.99)},
+                        {"reads", entry.reads.commit_count},
+                        {"read_p99_ms", get_latency_ms(entry.reads, 0.99)}});
+  }
+  return timeline;
 }
 
 void print_json(const Json& document) {
@@ -70,29 +110,34 @@ void print_progress(int second, const Summary& summary) {
 }
 
 void print_run_table(const RunStatistics& statistics) {
-  fmt::print("\n{:<18}{:>10}{:>9}{:>9}{:>9}{:>9}{:>9}{:>10}{:>8}{:>9}\n", "class", "commits/s",
-             "p50 ms", "p99 ms", "p99.9 ms", "max ms", "retries", "failovers", "failed", "gap ms");
+  fmt::print("\n{:<18}{:>10}{:>9}{:>9}{:>9}{:>9}{:>9}{:>9}{:>10}{:>8}{:>9}\n", "class", "commits/s",
+             "p50 ms", "p99 ms", "p99.9 ms", "max ms", "40001 %", "retries", "failovers", "failed",
+             "gap ms");
   for (const ClassStatistics& class_statistics : statistics.classes) {
     print_table_row(class_statistics.name, class_statistics.summary, statistics);
   }
-  print_table_row("all", statistics.total, statistics);
+  print_table_row("all writes", statistics.total, statistics);
+  if (statistics.reads.commit_count > 0) print_table_row("all reads", statistics.reads, statistics);
   fmt::print("\nCommits per writer: {}\n", fmt::join(statistics.writer_commit_counts, ", "));
   if (statistics.unsent_count > 0) {
     fmt::print("Scheduled but never sent: {}\n", statistics.unsent_count);
   }
+  print_conflict_causes(statistics);
   for (const auto& [sqlstate, errors] : statistics.errors) {
     fmt::print("SQLSTATE {} occurred {} times, first as: {}\n", sqlstate, errors.count,
                errors.first_message.substr(0, errors.first_message.find('\n')));
   }
 }
 
-void print_run_json(const RunOptions& options, const RunStatistics& statistics) {
+void print_run_json(const RunPlan& plan, const RunStatistics& statistics) {
+  const RunOptions& options = plan.options;
   Json document = {{"mix", options.mix},
-                   {"interactive_percent", options.interactive_percent},
+                   {"interactive_percent", plan.mix.interactive_percent},
                    {"clients", options.client_count},
                    {"seconds", options.seconds},
                    {"rate", options.rate}};
   document.update(convert_summary(statistics.total, statistics));
+  document["reads"] = convert_summary(statistics.reads, statistics);
   document["unsent"] = statistics.unsent_count;
   document["unexpected_results"] = statistics.unexpected_results.count;
   document["errors"] = Json::object();
@@ -101,14 +146,22 @@ void print_run_json(const RunOptions& options, const RunStatistics& statistics) 
   }
   document["writer_commits"] = statistics.writer_commit_counts;
   document["client_cpu_us_per_commit"] = get_client_cpu_us_per_commit(statistics);
+  std::map<std::string, std::int64_t> conflict_cause_counts;
   for (const ClassStatistics& class_statistics : statistics.classes) {
     Json& entry = document["classes"][class_statistics.name];
     entry = convert_summary(class_statistics.summary, statistics);
     entry["unresolved"] = class_statistics.unresolved_count;
+    entry["conflict_percent"] =
+        convert_conflict_causes(class_statistics.conflict_cause_counts, class_statistics.summary);
+    for (const auto& [cause, count] : class_statistics.conflict_cause_counts) {
+      conflict_cause_counts[cause] += count;
+    }
   }
+  document["conflict_percent"] = convert_conflict_causes(conflict_cause_counts, statistics.total);
   for (const Summary& region : statistics.regions) {
     document["regions"].push_back(convert_summary(region, statistics));
   }
+  document["timeline"] = convert_timeline(statistics);
   print_json(document);
 }
 

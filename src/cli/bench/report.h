@@ -2,7 +2,7 @@
 
 #include "base/result.h"
 #include "cli/bench/invariant_checker.h"
-#include "cli/bench/run_options.h"
+#include "cli/bench/run_plan.h"
 #include "cli/bench/statistics.h"
 
 namespace quorate::bench {
@@ -11,7 +11,7 @@ namespace quorate::bench {
 
 void print_progress(int second, const Summary& summary);
 void print_run_table(const RunStatistics& statistics);
-void print_run_json(const RunOptions& options, const RunStatistics& statistics);
+void print_run_json(const RunPlan& plan, const RunStatistics& statistics);
 void print_check_list(const CheckReport& report);
 void print_check_json(const CheckReport& report, const Ledger& ledger);
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,9 @@ inline constexpr int kMaxClientCount = 9'000;
 
 // The writer that a client connects to first.
 enum class Routing : std::uint8_t { kRegional, kRandom, kSingle };
+
+// What a client does after 40001 or 40P01.
+enum class RetryPolicy : std::uint8_t { kImmediate, kBackoff, kNever };
 
 // docs/bench.md describes each option.
 struct RunOptions {
@@ -24,17 +28,20 @@ struct RunOptions {
   std::string mix = "freight";
   // Replace or add to the weights of mix.
   std::map<std::string, int> weights;
-  double interactive_percent = 0;
+  // These two replace the values of mix.
+  std::optional<double> interactive_percent;
+  std::optional<double> region_skew;
+  // Classes that are never interactive.
+  std::vector<std::string> one_shot_classes;
   // Each is "name=value".
   std::vector<std::string> settings;
   Routing routing = Routing::kRegional;
-  // Region r gets clients in proportion to (r + 1)^-region_skew.
-  double region_skew = 0;
   // 0 runs no bulk update.
   double bulk_update_interval_seconds = 0;
   std::int64_t bulk_row_count = 100'000;
   int timeout_ms = 5'000;
   bool opens_standby_connections = false;
+  RetryPolicy retry_policy = RetryPolicy::kImmediate;
   int max_tries = 100;
   bool adds_idempotency_keys = true;
   std::uint64_t seed = 1;

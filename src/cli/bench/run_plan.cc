@@ -6,13 +6,12 @@
 #include <numeric>
 #include <regex>
 
-#include "cli/bench/workload.h"
-
 namespace quorate::bench {
 namespace {
 
 PlannedClass plan_class(const std::string& name, TransactionClass definition, int weight,
-                        const RunOptions& options) {
+                        const RunPlan& plan) {
+  const RunOptions& options = plan.options;
   bool is_idempotent = definition.has_idempotency_key || definition.commit_count_name.empty();
   if (!is_idempotent && options.adds_idempotency_keys) {
     // First, so that PostgreSQL holds no lock on a busy row while it runs.
@@ -21,6 +20,9 @@ PlannedClass plan_class(const std::string& name, TransactionClass definition, in
     is_idempotent = true;
   }
   PlannedClass planned = {name, definition.commit_count_name, {}, weight, is_idempotent};
+  if (std::ranges::count(options.one_shot_classes, name) == 0) {
+    planned.interactive_probability = plan.mix.interactive_percent / 100;
+  }
   for (const std::string& statement : definition.statements) {
     planned.statements.push_back(
         {fmt::format("{}_{}", name, planned.statements.size()), parameterize_sql(statement)});
@@ -28,22 +30,30 @@ PlannedClass plan_class(const std::string& name, TransactionClass definition, in
   return planned;
 }
 
-Result<std::vector<PlannedClass>> plan_mix(const Workload& workload, const RunOptions& options) {
-  const auto base_mix = get_mixes().find(options.mix);
-  if (base_mix == get_mixes().end()) {
-    return make_error(ErrorCode::kInvalidParameterValue, "unknown mix \"{}\"", options.mix);
+Mix apply_options(Mix mix, const RunOptions& options) {
+  for (const auto& [name, weight] : options.weights) {
+    mix.weights[name] = weight;
   }
-  Mix mix = options.weights;
-  mix.insert(base_mix->second.begin(), base_mix->second.end());
+  mix.interactive_percent = options.interactive_percent.value_or(mix.interactive_percent);
+  mix.region_skew = options.region_skew.value_or(mix.region_skew);
+  return mix;
+}
+
+Result<std::vector<PlannedClass>> plan_classes(const Workload& workload, const RunPlan& plan) {
+  for (const std::string& name : plan.options.one_shot_classes) {
+    if (plan.mix.weights.contains(name)) continue;
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "invalid one-shot class \"{}\": expected a class of the mix", name);
+  }
   std::vector<PlannedClass> classes;
-  for (const auto& [name, weight] : mix) {
+  for (const auto& [name, weight] : plan.mix.weights) {
     if (!workload.classes.contains(name) || name == kBulkUpdateClass || weight < 0) {
       return make_error(ErrorCode::kInvalidParameterValue,
                         "invalid weight {}={}: expected a class of the loaded features and a "
                         "weight of at least 0",
                         name, weight);
     }
-    if (weight > 0) classes.push_back(plan_class(name, workload.classes.at(name), weight, options));
+    if (weight > 0) classes.push_back(plan_class(name, workload.classes.at(name), weight, plan));
   }
   if (classes.empty()) return make_error(ErrorCode::kInvalidParameterValue, "every weight is 0");
   return classes;
@@ -61,7 +71,7 @@ Result<std::string> plan_setting(const std::string& setting) {
 
 std::int64_t choose_region(int client_index, const RunPlan& plan) {
   const RunOptions& options = plan.options;
-  std::vector<double> limits = compute_zipf_weights(plan.region_count, options.region_skew);
+  std::vector<double> limits = compute_zipf_weights(plan.region_count, plan.mix.region_skew);
   std::partial_sum(limits.begin(), limits.end(), limits.begin());
   const double position = (client_index + 0.5) / options.client_count * limits.back();
   // The bulk update client is past the end, and wraps around to region 0.
@@ -88,7 +98,7 @@ void add_bulk_update(RunPlan& plan, const Workload& workload, PlannedClient clie
   client.constants.bulk_row_count =
       std::min(plan.options.bulk_row_count, plan.scale * kShipmentsPerScale);
   plan.classes.push_back(
-      plan_class(kBulkUpdateClass, workload.classes.at(kBulkUpdateClass), 0, plan.options));
+      plan_class(kBulkUpdateClass, workload.classes.at(kBulkUpdateClass), 0, plan));
   plan.classes.back().statements.front().expected_row_count = client.constants.bulk_row_count;
   plan.clients.push_back(client);
 }
@@ -98,9 +108,13 @@ void add_bulk_update(RunPlan& plan, const Workload& workload, PlannedClient clie
 Result<RunPlan> plan_run(const std::vector<std::string>& dsns, const RunOptions& options,
                          const Ledger& ledger) {
   const Workload workload = TRY(build_workload(ledger.features));
-  RunPlan plan = {
-      .options = options, .dsns = dsns, .scale = ledger.scale, .region_count = ledger.region_count};
-  plan.classes = TRY(plan_mix(workload, options));
+  const Mix mix = TRY(find_mix(options.mix, ledger.features));
+  RunPlan plan = {.options = options,
+                  .mix = apply_options(mix, options),
+                  .dsns = dsns,
+                  .scale = ledger.scale,
+                  .region_count = ledger.region_count};
+  plan.classes = TRY(plan_classes(workload, plan));
   for (const std::string& setting : options.settings) {
     plan.set_statements.push_back(TRY(plan_setting(setting)));
   }

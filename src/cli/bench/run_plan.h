@@ -8,6 +8,7 @@
 #include "cli/bench/ledger.h"
 #include "cli/bench/run_options.h"
 #include "cli/bench/variables.h"
+#include "cli/bench/workload.h"
 
 namespace quorate::bench {
 
@@ -24,6 +25,7 @@ struct PlannedClass {
   int weight = 0;
   // Whether the transaction can be sent again when its outcome is unknown.
   bool is_idempotent = false;
+  double interactive_probability = 0;
 };
 
 struct PlannedClient {
@@ -35,6 +37,8 @@ struct PlannedClient {
 // What each client of one run does.
 struct RunPlan {
   RunOptions options;
+  // With the changes of options applied.
+  Mix mix;
   std::vector<std::string> dsns;
   int scale = 0;
   int region_count = 0;

@@ -31,6 +31,17 @@ void add_error(ErrorStatistics& errors, const std::string& message) {
 
 }  // namespace
 
+std::string get_conflict_cause(std::string_view message) {
+  const std::size_t name_start = message.find(" \"");
+  if (name_start != std::string_view::npos) {
+    const std::size_t kind_start = message.substr(0, name_start).rfind(' ') + 1;
+    const std::size_t name_end = message.find('"', name_start + 2);
+    return std::string(message.substr(kind_start, name_end + 1 - kind_start));
+  }
+  constexpr std::string_view kPrefix = "could not serialize access due to ";
+  return std::string(message.substr(message.starts_with(kPrefix) ? kPrefix.size() : 0));
+}
+
 StatisticsCollector::StatisticsCollector(const std::vector<std::string>& class_names,
                                          std::size_t region_count, std::size_t writer_count) {
   for (const std::string& name : class_names) {
@@ -53,16 +64,26 @@ void StatisticsCollector::record_transaction(const TransactionResult& result) {
   ClassStatistics& class_statistics = statistics_.classes[result.class_index];
   class_statistics.acknowledged_count += is_committed ? 1 : 0;
   class_statistics.unresolved_count += result.outcome == Outcome::kUnresolved ? 1 : 0;
-  add_transaction(recent_summary_, result, true);
+  add_transaction(result.is_read_only ? current_second_.reads : current_second_.writes, result,
+                  true);
   if (result.finish_time < statistics_.start_time) return;
 
   const bool is_in_interval = result.finish_time < statistics_.end_time;
-  if (is_committed && is_in_interval) ++statistics_.writer_commit_counts[result.writer_index];
-  for (Summary* summary :
-       {&statistics_.total, &class_statistics.summary, &statistics_.regions[result.region]}) {
-    add_transaction(*summary, result, is_in_interval);
-    if (is_committed) end_gap(*summary, result.finish_time, statistics_);
+  const auto add_to_summary = [&](Summary& summary) {
+    add_transaction(summary, result, is_in_interval);
+    if (is_committed) end_gap(summary, result.finish_time, statistics_);
+  };
+  add_to_summary(class_statistics.summary);
+  for (const std::string& cause : result.conflict_causes) {
+    ++class_statistics.conflict_cause_counts[cause];
   }
+  if (result.is_read_only) {
+    add_to_summary(statistics_.reads);
+    return;
+  }
+  add_to_summary(statistics_.total);
+  add_to_summary(statistics_.regions[result.region]);
+  if (is_committed && is_in_interval) ++statistics_.writer_commit_counts[result.writer_index];
 }
 
 void StatisticsCollector::record_error(const std::string& sqlstate, const std::string& message) {
@@ -75,15 +96,17 @@ void StatisticsCollector::record_unexpected_result(const std::string& message) {
   add_error(statistics_.unexpected_results, message);
 }
 
-Summary StatisticsCollector::take_recent_summary() {
+Summary StatisticsCollector::finish_second(int second) {
   const std::scoped_lock lock(mutex_);
-  return std::exchange(recent_summary_, {});
+  current_second_.second = second;
+  return statistics_.timeline.emplace_back(std::exchange(current_second_, {})).writes;
 }
 
 RunStatistics StatisticsCollector::get_statistics() {
   const std::scoped_lock lock(mutex_);
   RunStatistics statistics = statistics_;
   end_gap(statistics.total, statistics.end_time, statistics);
+  end_gap(statistics.reads, statistics.end_time, statistics);
   for (ClassStatistics& class_statistics : statistics.classes) {
     end_gap(class_statistics.summary, statistics.end_time, statistics);
   }

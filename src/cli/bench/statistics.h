@@ -3,7 +3,9 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
+#include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "cli/bench/histogram.h"
@@ -23,6 +25,7 @@ enum class Outcome : std::uint8_t {
 struct TransactionResult {
   Outcome outcome = Outcome::kFailed;
   std::size_t class_index = 0;
+  bool is_read_only = false;
   std::size_t region = 0;
   std::size_t writer_index = 0;
   Clock::time_point scheduled_time;
@@ -30,7 +33,13 @@ struct TransactionResult {
   // Retries after 40001 or 40P01, and retries on a new connection.
   int conflict_count = 0;
   int failover_count = 0;
+  // Results of get_conflict_cause.
+  std::set<std::string> conflict_causes;
 };
+
+// Returns the object that the message of a conflict error names, such as `index "by_time"`, or else
+// the reason that it gives.
+std::string get_conflict_cause(std::string_view message);
 
 // The transactions of one class, one region or the whole run that finished after the warm-up.
 struct Summary {
@@ -46,9 +55,19 @@ struct Summary {
   Clock::time_point last_commit_time;
 };
 
+// The transactions that finished in one second of a run.
+struct SecondSummary {
+  // 1 for the first second after the warm-up.
+  int second = 0;
+  Summary writes;
+  Summary reads;
+};
+
 struct ClassStatistics {
   std::string name;
   Summary summary;
+  // By cause, the transactions of summary that had such a conflict at least once.
+  std::map<std::string, std::int64_t> conflict_cause_counts;
   // Warm-up included.
   std::int64_t acknowledged_count = 0;
   std::int64_t unresolved_count = 0;
@@ -62,7 +81,10 @@ struct ErrorStatistics {
 struct RunStatistics {
   Clock::time_point start_time = Clock::time_point::max();
   Clock::time_point end_time = Clock::time_point::max();
+  // Read-only classes count in reads, and not in total, regions or writer_commit_counts.
   Summary total;
+  Summary reads;
+  std::vector<SecondSummary> timeline;
   std::vector<ClassStatistics> classes;
   std::vector<Summary> regions;
   std::vector<std::int64_t> writer_commit_counts;
@@ -87,15 +109,16 @@ class StatisticsCollector {
   void record_error(const std::string& sqlstate, const std::string& message);
   void record_unexpected_result(const std::string& message);
 
-  // Returns the transactions that finished since the last call, also during the warm-up.
-  Summary take_recent_summary();
+  // Adds the transactions that finished since the last call to the timeline, also during the
+  // warm-up, and returns those that wrote.
+  Summary finish_second(int second);
 
   RunStatistics get_statistics();
 
  private:
   std::mutex mutex_;
   RunStatistics statistics_;
-  Summary recent_summary_;
+  SecondSummary current_second_;
 };
 
 }  // namespace quorate::bench

@@ -13,6 +13,7 @@ void append_all(std::vector<T>& target, const std::vector<T>& source) {
 void add_feature(Workload& workload, const Workload& feature) {
   append_all(workload.schema, feature.schema);
   append_all(workload.tables, feature.tables);
+  append_all(workload.constraints, feature.constraints);
   append_all(workload.invariants, feature.invariants);
   append_all(workload.removed_invariants, feature.removed_invariants);
   for (const auto& [name, query] : feature.commit_counts) {

@@ -50,6 +50,8 @@ struct Workload {
   std::string description;
   std::vector<std::string> schema;
   std::vector<TableData> tables;
+  // Statements that run after the load, because the tables are filled in parallel.
+  std::vector<std::string> constraints;
   // A feature's statements are appended to the class of the same name, if there is one.
   std::map<std::string, TransactionClass> classes;
   // Queries for the number of transactions stored. A feature's replace those of the same name.
@@ -59,8 +61,15 @@ struct Workload {
   std::vector<std::string> removed_invariants;
 };
 
-// Maps the names of transaction classes to their relative frequencies.
-using Mix = std::map<std::string, int>;
+// A named benchmark: what `load` creates, and the defaults of `run`.
+struct Mix {
+  // Maps the names of transaction classes to their relative frequencies.
+  std::map<std::string, int> weights;
+  std::vector<std::string> features;
+  double interactive_percent = 0;
+  // Region r gets clients in proportion to (r + 1)^-region_skew.
+  double region_skew = 0;
+};
 
 // Has no weight in any mix: it runs periodically, on a connection of its own.
 inline constexpr const char* kBulkUpdateClass = "bulk_update";
@@ -68,6 +77,9 @@ inline constexpr const char* kBulkUpdateClass = "bulk_update";
 const Workload& get_freight_workload();
 const std::map<std::string, Workload>& get_features();
 const std::map<std::string, Mix>& get_mixes();
+
+// Fails if the mix is unknown or needs a feature that is not in loaded_features.
+Result<Mix> find_mix(const std::string& name, const std::vector<std::string>& loaded_features);
 
 // Returns the freight workload extended by the named features.
 Result<Workload> build_workload(const std::vector<std::string>& feature_names);

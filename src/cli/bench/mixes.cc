@@ -1,0 +1,54 @@
+#include <algorithm>
+
+#include "cli/bench/workload.h"
+
+namespace quorate::bench {
+namespace {
+
+Mix define_freight_mix() {
+  return {.weights = {{"scan", 65},
+                      {"book", 25},
+                      {"cross_region_scan", 5},
+                      {"hub_transfer", 4},
+                      {"inspect", 1}}};
+}
+
+// Freight as a typical service would send it, on a schema with its usual indexes and constraints.
+Mix define_application_mix() {
+  Mix mix = define_freight_mix();
+  mix.weights["track"] = 20;
+  mix.features = {"tracking", "random-index", "timestamp-index", "status-index",
+                  "upserts",  "serial-keys",  "foreign-keys"};
+  mix.interactive_percent = 50;
+  mix.region_skew = 0.5;
+  return mix;
+}
+
+}  // namespace
+
+const std::map<std::string, Mix>& get_mixes() {
+  static const std::map<std::string, Mix> kMixes = {
+      {"freight", define_freight_mix()},
+      {"application", define_application_mix()},
+      {"regional", {.weights = {{"scan", 65}, {"book", 25}}}},
+      {"hot", {.weights = {{"hot", 1}}}},
+      {"counters", {.weights = {{"counters", 1}}}},
+  };
+  return kMixes;
+}
+
+Result<Mix> find_mix(const std::string& name, const std::vector<std::string>& loaded_features) {
+  const auto mix = get_mixes().find(name);
+  if (mix == get_mixes().end()) {
+    return make_error(ErrorCode::kInvalidParameterValue, "unknown mix \"{}\"", name);
+  }
+  for (const std::string& feature : mix->second.features) {
+    if (std::ranges::count(loaded_features, feature) > 0) continue;
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      "mix \"{0}\" needs the feature \"{1}\"; load the database with --mix {0}",
+                      name, feature);
+  }
+  return mix->second;
+}
+
+}  // namespace quorate::bench
