@@ -166,6 +166,15 @@ struct Heartbeat {
   Snapshot oldest_snapshot;
 };
 
+// A long transaction of slot reads at snapshot. Sent by the writer, and while that is silent, among
+// the storage nodes.
+struct SnapshotHold {
+  Slot slot = 0;
+  Snapshot snapshot;
+  // The time since the writer sent it.
+  std::uint64_t age_ticks = 0;
+};
+
 // Stands in for the entries of an oversized reply. See TransferPacer.
 struct SizeAnnouncement {
   LogIndex after_index = 0;
@@ -382,6 +391,23 @@ struct MemberStatus {
   std::vector<SegmentId> incomplete_segments;
 };
 
+// --- Routing around failed links ---
+
+struct LinkReport {
+  // The nodes whose reports reach the sender, in ascending order.
+  std::vector<NodeId> heard_nodes;
+  // By node index, the length of the sender's path to that node, or zero without one.
+  std::vector<std::uint8_t> hop_counts;
+};
+
+struct RelayedPacket {
+  NodeId origin{};
+  NodeId destination{};
+  // The links that the packet has crossed when it arrives.
+  std::uint8_t hop_count = 1;
+  std::string_view packet;
+};
+
 // The order of the alternatives is part of the wire format.
 using Message =
     std::variant<VoteRequest, VoteReply, AbortNotice, CommitNotice, FenceRequest, FenceReply,
@@ -390,7 +416,7 @@ using Message =
                  FetchRequest, FetchReply, SyncRequest, SyncReply, PageRequest, PageReply,
                  CheckpointReport, CopyPagesRequest, CopyPagesReply, RivalAbortNotice, WatchRequest,
                  WatchReply, CheckpointRequest, MembershipNotice, MemberStatus, HandoverRequest,
-                 HandoverReply, PageComparison>;
+                 HandoverReply, PageComparison, SnapshotHold, LinkReport, RelayedPacket>;
 
 // What the network carries.
 struct Packet {

@@ -15,6 +15,19 @@ constexpr std::size_t kMaxPacketBytes = kMaxMessageBytes - 1024;
 constexpr Duration kLargePacketInterval = std::chrono::milliseconds(1);
 constexpr std::uint64_t kErrorIntervalTicks = 500;
 constexpr Duration kMinReportedStall = std::chrono::milliseconds(50);
+constexpr std::uint64_t kLinkReportIntervalTicks = 10;
+// Every node reports to every storage node, so the interval grows once per this many members.
+constexpr std::size_t kMembersPerLinkReportInterval = 64;
+
+// Of a writer's messages, only these are relayed. Its quorums so consist of direct links, and no
+// node carries another's commits.
+bool is_control_message(const Message& message) {
+  return std::holds_alternative<Heartbeat>(message) ||
+         std::holds_alternative<SnapshotHold>(message) ||
+         std::holds_alternative<FenceRequest>(message) ||
+         std::holds_alternative<FenceReply>(message) ||
+         std::holds_alternative<MemberStatus>(message);
+}
 
 }  // namespace
 
@@ -27,6 +40,7 @@ NodeContext::NodeContext(const Topology& topology, NodeId self, EventLoop& loop,
                          Task on_membership_change)
     : placement_(Membership{.segment_count = topology.segment_count}),
       on_membership_change_(std::move(on_membership_change)),
+      router_(self),
       process_(ProcessId{loop.generate_random() | 1U}),
       loop_(loop),
       network_(network) {
@@ -53,6 +67,7 @@ bool NodeContext::is_member() const {
 void NodeContext::start_ticking(Task tick) {
   is_heartbeat_tick_ = get_time() >= next_heartbeat_time_;
   if (is_heartbeat_tick_) next_heartbeat_time_ = get_time() + kTicksPerHeartbeat * kTickInterval;
+  if (tick_count_ >= next_link_report_tick_) send_link_report();
   tick();
   const MonotonicTime due_time = get_time() + kTickInterval;
   loop_.schedule(kTickInterval, [this, due_time, tick = std::move(tick)]() mutable {
@@ -77,15 +92,38 @@ void NodeContext::send(std::span<const NodeId> destinations, const Message& mess
     return;
   }
   for (const NodeId destination : destinations) {
-    send_encoded(destination, buffer_);
+    send_encoded(destination, buffer_, is_control_message(message));
   }
   if (buffer_.capacity() > kRetainedBufferBytes) std::string().swap(buffer_);
 }
 
-void NodeContext::send_encoded(NodeId destination, std::string_view packet) {
+void NodeContext::send_encoded(NodeId destination, std::string_view packet, bool is_control) {
   // Otherwise a node that has not heard of the change yet would drop the message.
   if (next_notice_ticks_.at(get_node_index(destination)) == 0) send_membership(destination);
+  const std::optional<NodeId> relay = router_.find_relay(destination);
+  if (relay && (is_control || (!self_.slot && is_storage_node(destination)))) {
+    send_to_hop(*relay, {.origin = self_.id, .destination = destination, .packet = packet});
+    // The route may be outdated, and a small duplicate costs little.
+    if (packet.size() > kBytesPerTick) return;
+  }
   network_.send(destination, packet);
+}
+
+bool NodeContext::is_storage_node(NodeId node) const {
+  return std::ranges::count(placement_.get_storage_nodes(), node) > 0;
+}
+
+void NodeContext::send_link_report() {
+  const std::size_t member_count = placement_.get_membership().members.size();
+  next_link_report_tick_ =
+      tick_count_ + kLinkReportIntervalTicks * (1 + member_count / kMembersPerLinkReportInterval);
+  const Message report = router_.start_interval();
+  send(placement_.get_storage_nodes(), report);
+  if (!self_.slot) send(placement_.get_writer_nodes(), report);
+}
+
+void NodeContext::send_to_hop(NodeId hop, const RelayedPacket& relayed) {
+  network_.send(hop, encode(Packet{placement_.get_id(), relayed}));
 }
 
 // Copying a large packet for every destination at once can stall the loop for longer than a lease.
@@ -93,7 +131,7 @@ void NodeContext::send_one_by_one(std::vector<NodeId> destinations, std::string 
   if (destinations.empty()) return;
   loop_.schedule(kLargePacketInterval, [this, destinations = std::move(destinations),
                                         packet = std::move(packet)]() mutable {
-    send_encoded(destinations.back(), packet);
+    send_encoded(destinations.back(), packet, /*is_control=*/false);
     destinations.pop_back();
     send_one_by_one(std::move(destinations), std::move(packet));
   });
@@ -111,7 +149,32 @@ void NodeContext::send_membership(NodeId destination) {
                 encode(Packet{placement_.get_id(), MembershipNotice{placement_.get_membership()}}));
 }
 
-std::optional<Message> NodeContext::receive(NodeId sender, std::string_view encoded) {
+std::optional<Message> NodeContext::receive(NodeId& sender, std::string_view encoded) {
+  std::optional<Message> message = decode_packet(sender, encoded);
+  if (!message) return message;
+  if (auto* const report = std::get_if<LinkReport>(&*message)) {
+    router_.handle(sender, std::move(*report));
+    return std::nullopt;
+  }
+  auto* const relayed = std::get_if<RelayedPacket>(&*message);
+  if (relayed == nullptr) return message;
+  const Membership& membership = placement_.get_membership();
+  if (membership.find_member(relayed->origin) == nullptr ||
+      membership.find_member(relayed->destination) == nullptr) {
+    return std::nullopt;
+  }
+  if (relayed->destination == self_.id) {
+    PROBE("network.received_relayed_packet");
+    sender = relayed->origin;
+    return decode_packet(sender, relayed->packet);
+  }
+  if (relayed->hop_count++ < Router::kMaxHopCount) {
+    send_to_hop(router_.find_relay(relayed->destination).value_or(relayed->destination), *relayed);
+  }
+  return std::nullopt;
+}
+
+std::optional<Message> NodeContext::decode_packet(NodeId sender, std::string_view encoded) {
   if (get_node_index(sender) >= kMaxNodeCount) return std::nullopt;
   Result<Packet> packet = decode<Packet>(encoded);
   if (!packet) {

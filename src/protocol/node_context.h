@@ -5,6 +5,7 @@
 
 #include "protocol/messages.h"
 #include "protocol/placement.h"
+#include "protocol/router.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
 
@@ -57,12 +58,17 @@ class NodeContext {
   // also sends it to every configured node, which answers with any newer membership.
   void send_status(const MemberStatus& status);
 
-  // Returns the message, unless it is invalid, belongs to another membership or is a membership.
-  std::optional<Message> receive(NodeId sender, std::string_view encoded);
+  // Returns the message, unless it is invalid, belongs to another membership or is handled here.
+  // For a relayed message, replaces sender by its origin.
+  std::optional<Message> receive(NodeId& sender, std::string_view encoded);
 
  private:
-  void send_encoded(NodeId destination, std::string_view packet);
+  [[nodiscard]] bool is_storage_node(NodeId node) const;
+  void send_encoded(NodeId destination, std::string_view packet, bool is_control);
   void send_one_by_one(std::vector<NodeId> destinations, std::string packet);
+  void send_link_report();
+  void send_to_hop(NodeId hop, const RelayedPacket& relayed);
+  std::optional<Message> decode_packet(NodeId sender, std::string_view encoded);
   void send_membership(NodeId destination);
   void handle_other_membership(NodeId sender, MembershipId membership);
 
@@ -72,6 +78,8 @@ class NodeContext {
   std::vector<NodeId> configured_nodes_;
   // Per node, when the current membership may be sent to it again. Zero if it never was.
   std::array<std::uint64_t, kMaxNodeCount> next_notice_ticks_{};
+  Router router_;
+  std::uint64_t next_link_report_tick_ = 0;
   ProcessId process_;
   EventLoop& loop_;
   Network& network_;

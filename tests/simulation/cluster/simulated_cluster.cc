@@ -148,6 +148,10 @@ bool SimulatedCluster::filter_message(NodeId sender, NodeId destination, std::st
     scheduler_.print_trace("{} -> {} v{} {}", get_node_index(sender), get_node_index(destination),
                            packet->membership.version, describe_message(packet->message));
   }
+  // Filters see a relayed message once, from its origin to its destination.
+  if (const auto* const relayed = std::get_if<RelayedPacket>(&packet->message)) {
+    return relayed->hop_count > 1 || filter_message(sender, relayed->destination, relayed->packet);
+  }
   if (const auto* const notice = std::get_if<MembershipNotice>(&packet->message)) {
     record_membership(notice->membership);
   }
