@@ -11,6 +11,9 @@ namespace {
 
 // Each reply becomes one file of the page store, so it is larger than a reply with log entries.
 constexpr std::size_t kTransferFactor = 16;
+// A longer history is sent as its newest version, so that the reply fits in a message. The other
+// replicas still serve the old versions (S7).
+constexpr std::size_t kMaxHistoryBytes = std::size_t{16} << 20U;
 // A sweep gives up after this many replies in a row whose senders have the same page damaged.
 constexpr std::size_t kMaxDamagedReplyCount = 10 * kReplicaCount;
 
@@ -28,6 +31,11 @@ CopyPagesReply make_copy_reply(PageScan scan, const CopyPagesRequest& request,
   std::erase_if(scan.pages, [&](const CopiedPage& page) {
     return !has_changed_since(page.history, request.since);
   });
+  for (auto& [page, history] : scan.pages) {
+    const std::string_view stored = history;
+    if (stored.size() <= kMaxHistoryBytes) continue;
+    history = compact_histories({&stored, 1}, make_unbounded_snapshot());
+  }
   return {.nonce = request.nonce,
           .held = held,
           .scanned_bytes = scan.byte_count,

@@ -32,7 +32,8 @@ void write_directory(KeyValueStore::Batch& batch, VersionRuns runs) {
   }
 }
 
-void write_redo(KeyValueStore::Batch& batch, const RedoBuffer& redo, VersionRuns runs) {
+void write_redo(KeyValueStore::Batch& batch, const RedoBuffer& redo, VersionRuns runs,
+                bool may_write_images) {
   const std::vector<PageId> pages = redo.get_sorted_pages();
   std::string history;
   for (const PageId page : pages) {
@@ -44,7 +45,7 @@ void write_redo(KeyValueStore::Batch& batch, const RedoBuffer& redo, VersionRuns
   for (const PageId page : pages) {
     history.clear();
     redo.append_history(page, history);
-    if (needs_new_image(history)) {
+    if (may_write_images && needs_new_image(history)) {
       batch.merge_eagerly(make_store_key(KeyKind::kPage, page), history);
     } else {
       batch.merge(make_store_key(KeyKind::kPage, page), history);
@@ -78,8 +79,7 @@ PageDatabase::PageDatabase(EventLoop& loop, KeyValueStore& store, Task on_open,
 void PageDatabase::open() {
   auto merge = [horizon = horizon_](std::string_view key,
                                     std::span<const std::string_view> values) {
-    const Snapshot snapshot = (std::scoped_lock(horizon->mutex), horizon->snapshot);
-    return merge_store_values(key, values, snapshot);
+    return merge_store_values(key, values, horizon->get_snapshot());
   };
   store_.open(std::move(merge), [this](Result<std::vector<KeyInterval>> lost_keys) {
     if (lost_keys) {
@@ -182,10 +182,13 @@ void PageDatabase::clear_quarantine() {
 
 void PageDatabase::write_checkpoint(std::shared_ptr<const RedoBuffer> redo,
                                     const Checkpoint& checkpoint, Completion<void> completion) {
-  auto fill = [redo = std::move(redo), checkpoint,
+  // While a long snapshot holds the horizon, rewriting a busy page would not shorten its history.
+  const Snapshot horizon = horizon_->get_snapshot();
+  const bool may_write_images = std::exchange(checkpoint_horizon_, horizon) != horizon;
+  auto fill = [redo = std::move(redo), checkpoint, may_write_images,
                runs = std::exchange(unlisted_runs_, {})](KeyValueStore::Batch& batch) mutable {
     batch.put(kCheckpointKey, encode_checkpoint(checkpoint));
-    write_redo(batch, *redo, std::move(runs));
+    write_redo(batch, *redo, std::move(runs), may_write_images);
   };
   run_operation<void>(
       [this, checkpoint, completion = std::move(completion)](Result<void> result) mutable {

@@ -86,6 +86,11 @@ class PageDatabase {
   struct Horizon {
     std::mutex mutex;
     Snapshot snapshot;  // Guarded by mutex.
+
+    Snapshot get_snapshot() {
+      const std::scoped_lock lock(mutex);
+      return snapshot;
+    }
   };
 
   void read_checkpoint(std::vector<KeyInterval> lost_keys);
@@ -105,6 +110,7 @@ class PageDatabase {
   Task on_open_;
   absl::AnyInvocable<Snapshot()> get_applied_;
   std::shared_ptr<Horizon> horizon_ = std::make_shared<Horizon>();
+  Snapshot checkpoint_horizon_;
   Checkpoint checkpoint_;
   bool is_open_ = false;
   std::string open_error_;

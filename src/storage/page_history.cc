@@ -22,9 +22,13 @@ Result<std::vector<PageRevision>> decode_revisions(std::span<const std::string_v
       return make_error(ErrorCode::kDataCorrupted, "invalid page revision");
     }
   }
-  std::ranges::sort(revisions, {}, [](const PageRevision& revision) {
+  // A long history is mostly the output of an earlier compaction, which is sorted.
+  const auto get_order = [](const PageRevision& revision) {
     return std::pair(revision.version, !revision.is_image);
-  });
+  };
+  const auto unsorted = std::ranges::is_sorted_until(revisions, {}, get_order);
+  std::ranges::sort(unsorted, revisions.end(), {}, get_order);
+  std::ranges::inplace_merge(revisions, unsorted, {}, get_order);
   revisions.erase(std::ranges::unique(revisions, {}, &PageRevision::version).begin(),
                   revisions.end());
   return revisions;

@@ -15,6 +15,8 @@ namespace {
 // one is still read within a day. By default it reaches its maximum, 26 MB/s, after 10 GB.
 constexpr std::uint64_t kPassBytesPerStepByte = 4096;
 constexpr std::size_t kMaxStepFactor = 20;
+// A step can exceed its limit by one history. Only a longer one than this delays the next step.
+constexpr std::size_t kLongHistoryBytes = std::size_t{128} << 10U;
 // Further comparisons are dropped, and left to the next pass.
 constexpr std::size_t kMaxComparisonCount = 2;
 
@@ -62,7 +64,7 @@ void PageScrubber::start_step() {
     is_reading_ = false;
     if (step) {
       next_page_ = get_next_page(step->last_page);
-      skipped_step_count_ = step->byte_count / (kMaxStepFactor * get_step_bytes());
+      skipped_step_count_ = step->byte_count / (get_step_bytes() + kLongHistoryBytes);
       pass_bytes_ += step->byte_count;
       scrubbed_bytes_ += step->byte_count;
       send_fingerprints(std::move(step->fingerprints));

@@ -48,7 +48,8 @@ void PageTransfer::send_request() {
   request_->timeout_tick =
       context_.get_tick_count() + std::clamp<std::uint64_t>(2 * reply_delay_ / kTickInterval,
                                                             kMinTimeoutTicks, kMaxTimeoutTicks);
-  context_.send(*source, request_->message);
+  // The reply would be dropped while the pages of a canceled request are being written.
+  if (!is_importing_) context_.send(*source, request_->message);
 }
 
 void PageTransfer::tick() {
