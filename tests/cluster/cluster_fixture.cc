@@ -14,8 +14,8 @@ namespace {
 
 constexpr auto kTimeout = std::chrono::seconds(60);
 
-bench::Connection open_connection(const std::string& dsn) {
-  Result<bench::Connection> connection = bench::Connection::open(dsn, kTimeout);
+client::Connection open_connection(const std::string& dsn) {
+  Result<client::Connection> connection = client::Connection::open(dsn, kTimeout);
   CHECK(connection, "{}", connection.error()->message);
   return std::move(*connection);
 }
@@ -25,12 +25,12 @@ bench::Connection open_connection(const std::string& dsn) {
 SqlClient::SqlClient(const std::string& dsn) : connection_(open_connection(dsn)) {}
 
 std::string SqlClient::execute(const std::string& sql) {
-  const Result<bench::Rows> rows = connection_.execute(sql);
+  const Result<client::Rows> rows = connection_.execute(sql);
   if (!rows) {
     last_error_message_ = fmt::format("{} {}", rows.error()->message, rows.error()->detail);
     return "ERROR " + get_sqlstate(rows.error()->code);
   }
-  return absl::StrJoin(*rows, "\n", [](std::string* output, const bench::Row& row) {
+  return absl::StrJoin(*rows, "\n", [](std::string* output, const client::Row& row) {
     *output += absl::StrJoin(row, "|");
   });
 }

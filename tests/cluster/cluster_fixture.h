@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cli/bench/connection.h"
+#include "cli/client/connection.h"
 #include "tests/support/local_cluster.h"
 #include "tests/support/result_assertions.h"
 
@@ -29,7 +29,7 @@ class SqlClient {
   [[nodiscard]] const std::string& get_last_error_message() const { return last_error_message_; }
 
  private:
-  bench::Connection connection_;
+  client::Connection connection_;
   std::string last_error_message_;
 };
 

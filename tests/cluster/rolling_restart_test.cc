@@ -92,7 +92,7 @@ TEST_F(RollingRestartTest, StoppingWriterAcknowledgesItsCommitInFlight) {
 
   ASSERT_TRUE(is_success(cluster_.signal_node("writer-1", SIGTERM)));
   EXPECT_TRUE(idle.wait_for_result("SELECT 1", "ERROR 08006"));
-  EXPECT_FALSE(bench::Connection::open(cluster_.get_dsn(0), kTimeout));
+  EXPECT_FALSE(client::Connection::open(cluster_.get_dsn(0), kTimeout));
   ASSERT_TRUE(is_success(cluster_.inject_fault({"heal", "storage"})));
 
   EXPECT_EQ(commit.get(), "");

@@ -49,7 +49,7 @@ TEST_F(TlsClusterTest, SighupReloadsCertificatesAndKeepsConnections) {
   SqlClient client = connect_to(0);
   const std::vector<LocalCluster::Node> nodes = cluster_.get_status().value();
   ASSERT_TRUE(is_success(create_certificates(tls_directory_, {{.name = "admin"}})));
-  EXPECT_FALSE(bench::Connection::open(cluster_.get_dsn(0), 60s));
+  EXPECT_FALSE(client::Connection::open(cluster_.get_dsn(0), 60s));
   for (const LocalCluster::Node& node : nodes) {
     ASSERT_TRUE(is_success(issue_certificates(tls_directory_, {{node.name, {"127.0.0.1"}}})));
     ASSERT_TRUE(send_sighup(node.name, "SIGHUP: reloaded the certificates"));

@@ -49,7 +49,7 @@ Key KeyGenerator::draw_read_key(bool is_serializable, std::mt19937_64& random) c
   return slot * kKeysPerSlot + std::max<Key>(append_counts_[slot] / kAppendsPerKey - age, 0);
 }
 
-Result<void> create_list_table(bench::Connection& connection) {
+Result<void> create_list_table(client::Connection& connection) {
   TRY(connection.execute("DROP TABLE IF EXISTS promise_lists"));
   TRY(connection.execute("CREATE TABLE promise_lists (list_id bigint PRIMARY KEY, items text)"));
   std::string rows;
@@ -72,17 +72,17 @@ std::string format_operation(const Operation& operation, TransactionId id) {
       operation.key, id);
 }
 
-void set_answer(Operation& operation, const bench::Rows& rows) {
+void set_answer(Operation& operation, const client::Rows& rows) {
   operation.is_answered = true;
   // Two rows for one key would show as a doubled commit or a lost update.
-  for (const bench::Row& row : rows) {
+  for (const client::Row& row : rows) {
     std::ranges::copy(parse_list(row.at(0)), std::back_inserter(operation.list));
   }
 }
 
-Result<std::map<Key, List>> read_all_lists(bench::Connection& connection) {
+Result<std::map<Key, List>> read_all_lists(client::Connection& connection) {
   std::map<Key, List> lists;
-  for (const bench::Row& row :
+  for (const client::Row& row :
        TRY(connection.execute("SELECT list_id, items FROM promise_lists"))) {
     std::ranges::copy(parse_list(row.at(1)), std::back_inserter(lists[parse_integer<Key>(row[0])]));
   }

@@ -6,7 +6,7 @@
 #include <random>
 #include <vector>
 
-#include "cli/bench/connection.h"
+#include "cli/client/connection.h"
 #include "tests/promises/history.h"
 
 namespace quorate::promises {
@@ -28,14 +28,14 @@ class KeyGenerator {
 };
 
 // Replaces the table of lists by an empty one in which no two slots share a page.
-Result<void> create_list_table(bench::Connection& connection);
+Result<void> create_list_table(client::Connection& connection);
 
 // Returns the statement that performs operation for the transaction id and returns the list.
 std::string format_operation(const Operation& operation, TransactionId id);
 
 // Stores the result of that statement in operation.
-void set_answer(Operation& operation, const bench::Rows& rows);
+void set_answer(Operation& operation, const client::Rows& rows);
 
-Result<std::map<Key, List>> read_all_lists(bench::Connection& connection);
+Result<std::map<Key, List>> read_all_lists(client::Connection& connection);
 
 }  // namespace quorate::promises

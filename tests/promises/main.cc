@@ -4,7 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "cli/bench/interrupt.h"
+#include "cli/client/interrupt.h"
 #include "cli/command_support.h"
 #include "tests/promises/checker.h"
 #include "tests/promises/failover_benchmark.h"
@@ -40,7 +40,7 @@ Result<void> run_scenarios(const Arguments& arguments) {
   for (const auto& [name, scenario] : get_scenarios()) {
     const auto& selection = arguments.scenario_names;
     if (!selection.empty() && std::ranges::count(selection, name) == 0) continue;
-    TRY(bench::check_for_interrupt());
+    TRY(client::check_for_interrupt());
     const Result<std::string> summary = run_scenario(name, arguments.scenario);
     failure_count += summary ? 0 : 1;
     fmt::print("{} {}: {}\n", summary ? "PASSED" : "FAILED", name,
@@ -62,7 +62,7 @@ Result<void> check_history_file(const std::string& path) {
 Result<void> record_history(const RecordOptions& options, const std::string& path) {
   const auto recorder =
       TRY(Recorder::start_recording(options.dsns, options.client_count, options.seed));
-  for (int second = 0; second < options.seconds && bench::check_for_interrupt(); ++second) {
+  for (int second = 0; second < options.seconds && client::check_for_interrupt(); ++second) {
     std::this_thread::sleep_for(std::chrono::seconds(1));
   }
   TRY(write_history(path, TRY(recorder->finish_recording())));
@@ -119,7 +119,7 @@ void add_failover_command(CLI::App& application, FailoverOptions& options) {
 }  // namespace quorate::promises
 
 int main(int argument_count, char** argument_values) {
-  quorate::bench::install_interrupt_handler();
+  quorate::client::install_interrupt_handler();
   quorate::promises::Arguments arguments;
   CLI::App application("Checks Quorate's promises from the outside", "promise_check");
   application.require_subcommand(1)->option_defaults()->always_capture_default();

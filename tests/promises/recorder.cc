@@ -33,7 +33,7 @@ std::vector<ClientProfile> choose_profiles(int client_count, int writer_count) {
 
 Result<std::unique_ptr<Recorder>> Recorder::start_recording(const std::vector<std::string>& dsns,
                                                             int client_count, std::uint64_t seed) {
-  bench::Connection connection = TRY(bench::Connection::open(dsns.front(), kRecoveryTimeout));
+  client::Connection connection = TRY(client::Connection::open(dsns.front(), kRecoveryTimeout));
   TRY(create_list_table(connection));
   auto recorder = std::make_unique<Recorder>();
   recorder->context_.dsns = dsns;
@@ -81,7 +81,7 @@ Result<void> Recorder::append_final_read(History& history, int writer_index) {
                               .is_final_read = true,
                               .start_time = get_current_time(),
                               .outcome = Outcome::kCommitted};
-  auto connection = TRY(bench::Connection::open(context_.dsns[writer_index], kRecoveryTimeout));
+  auto connection = TRY(client::Connection::open(context_.dsns[writer_index], kRecoveryTimeout));
   TRY(connection.execute("SET quorate.read_consistency = 'strong'"));
   std::map<Key, List> lists = TRY(read_all_lists(connection));
   record.end_time = get_current_time();

@@ -52,7 +52,7 @@ Result<void> RecordingClient::connect_to_random_writer() {
   record_template_.writer_index =
       profile_.observed_writer_index.value_or(static_cast<int>(random_() % context_.dsns.size()));
   connection_ =
-      TRY(bench::Connection::open(context_.dsns[record_template_.writer_index], profile_.timeout));
+      TRY(client::Connection::open(context_.dsns[record_template_.writer_index], profile_.timeout));
   is_new_connection_ = true;
   TRY(connection_->execute(
       fmt::format("SET default_transaction_isolation = '{}'; SET quorate.read_consistency = '{}'",
@@ -68,7 +68,7 @@ Result<void> RecordingClient::query_pending_statuses() {
     TransactionRecord& record = **entry;
     const auto rows =
         connection_->execute(fmt::format("SELECT pg_xact_status('{}')", record.server_id));
-    record.server_status = rows ? rows->at(0).at(0) : bench::describe_error(rows.error());
+    record.server_status = rows ? rows->at(0).at(0) : client::describe_error(rows.error());
     if (!rows && rows.error()->code == ErrorCode::kConnectionFailure) return Failure(rows.error());
     const bool is_decided =
         record.server_status == "committed" || record.server_status == "aborted";
@@ -112,7 +112,7 @@ Result<void> RecordingClient::execute_one_shot(TransactionRecord& record) {
   // A write that matches no row lets a reader see what writers see, yet leaves nothing to commit.
   const bool has_empty_write = draw_event(0.3);
   if (has_empty_write) sql += "DELETE FROM promise_lists WHERE list_id = -2";
-  std::vector<bench::Rows> results = TRY(connection_->execute_statements(sql));
+  std::vector<client::Rows> results = TRY(connection_->execute_statements(sql));
   if (has_empty_write && !results.empty()) results.pop_back();
   if (results.size() != record.operations.size()) {
     return make_error(ErrorCode::kProtocolViolation, "{} results for {} statements", results.size(),

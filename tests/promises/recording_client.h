@@ -5,7 +5,7 @@
 #include <optional>
 #include <random>
 
-#include "cli/bench/connection.h"
+#include "cli/client/connection.h"
 #include "tests/promises/history.h"
 #include "tests/promises/list_table.h"
 
@@ -21,7 +21,7 @@ struct RecordingContext {
 struct ClientProfile {
   bool is_serializable = false;
   bool is_strong = false;
-  bench::Clock::duration timeout{};
+  client::Clock::duration timeout{};
   // If set, the client only reads, and only on this writer. Clients that write wait for their
   // commits on a writer that is cut off, so they would not see whether it serves stale reads.
   std::optional<int> observed_writer_index;
@@ -57,7 +57,7 @@ class RecordingClient {
   // The fields that the next record inherits from this client and its connection.
   TransactionRecord record_template_;
   ClientProfile profile_;
-  std::optional<bench::Connection> connection_;
+  std::optional<client::Connection> connection_;
   // The keys of the last acknowledged write, which are read first on a new connection.
   std::vector<Key> last_appended_keys_;
   bool is_new_connection_ = false;

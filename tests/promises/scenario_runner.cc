@@ -85,7 +85,7 @@ Result<void> inject_rounds(Scenario scenario, FaultInjector& faults, int round_c
 Result<void> write_on_each_writer(const std::vector<std::string>& dsns) {
   for (const std::string& dsn : dsns) {
     TRY(retry_until_success(std::chrono::seconds(30), [&]() -> Result<void> {
-      auto connection = TRY(bench::Connection::open(dsn, std::chrono::seconds(30)));
+      auto connection = TRY(client::Connection::open(dsn, std::chrono::seconds(30)));
       TRY(connection.execute("UPDATE depots SET name = name || '.' WHERE depot_id = 0"));
       return {};
     }));

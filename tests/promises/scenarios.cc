@@ -4,14 +4,14 @@
 
 #include <future>
 
-#include "cli/bench/connection.h"
+#include "cli/client/connection.h"
 #include "tests/promises/membership_scenarios.h"
 #include "tests/support/wait.h"
 
 namespace quorate::promises {
 namespace {
 
-using bench::Connection;
+using client::Connection;
 
 constexpr auto kTimeout = std::chrono::seconds(30);
 
@@ -215,7 +215,7 @@ Result<void> require_refused_write(Connection& connection) {
   const auto result = connection.execute("INSERT INTO promise_lists VALUES (-1, '')");
   if (!result && result.error()->code == ErrorCode::kUnavailable) return {};
   return make_error(ErrorCode::kInternalError, "without a quorum, a write got {}, expected 57P03",
-                    result ? "no error" : bench::describe_error(result.error()));
+                    result ? "no error" : client::describe_error(result.error()));
 }
 
 Result<void> require_refused_connection(const std::string& dsn) {

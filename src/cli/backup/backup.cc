@@ -1,9 +1,9 @@
 #include "cli/backup/backup.h"
 
 #include "cli/backup/backup_file.h"
-#include "cli/backup/backup_session.h"
 #include "cli/backup/progress.h"
-#include "cli/bench/interrupt.h"
+#include "cli/client/interrupt.h"
+#include "cli/client/maintenance_session.h"
 
 namespace quorate {
 namespace {
@@ -15,12 +15,12 @@ constexpr std::size_t kMaxRowBytes = std::size_t{256} << 20U;
 
 class BackupJob {
  public:
-  BackupJob(bench::Connection connection, BackupWriter writer)
+  BackupJob(client::Connection connection, BackupWriter writer)
       : connection_(std::move(connection)), writer_(std::move(writer)) {}
 
   Result<void> run() {
     TRY(connection_.execute("BEGIN READ ONLY"));
-    for (const bench::Row& row : TRY(connection_.execute("TABLE quorate_restore_script"))) {
+    for (const client::Row& row : TRY(connection_.execute("TABLE quorate_restore_script"))) {
       BackupStep step{.stage = row.at(0), .table_name = row.at(1), .statement = row.at(2)};
       TRY(step.statement.empty() ? copy_table(step) : writer_.append_step(step));
     }
@@ -51,7 +51,7 @@ class BackupJob {
   }
 
   Result<void> flush_rows(BackupStep& step) {
-    TRY(bench::check_for_interrupt());
+    TRY(client::check_for_interrupt());
     if (step.row_count == 0) return {};
     TRY(writer_.append_step(step));
     row_count_ += std::exchange(step.row_count, 0);
@@ -62,7 +62,7 @@ class BackupJob {
     return {};
   }
 
-  bench::Connection connection_;
+  client::Connection connection_;
   BackupWriter writer_;
   ProgressPrinter progress_;
   std::size_t table_count_ = 0;
@@ -73,7 +73,7 @@ class BackupJob {
 
 Result<void> create_backup(const std::string& dsn, const std::filesystem::path& output_file) {
   BackupWriter writer = TRY(BackupWriter::create(output_file));
-  return BackupJob(TRY(open_backup_session(dsn)), std::move(writer)).run();
+  return BackupJob(TRY(open_maintenance_session(dsn)), std::move(writer)).run();
 }
 
 }  // namespace quorate

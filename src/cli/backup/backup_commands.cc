@@ -2,7 +2,7 @@
 
 #include "cli/backup/backup.h"
 #include "cli/backup/restore.h"
-#include "cli/bench/interrupt.h"
+#include "cli/client/interrupt.h"
 #include "cli/cluster/cluster_directory.h"
 #include "cli/cluster/status.h"
 #include "cli/cluster_commands.h"
@@ -71,7 +71,7 @@ void add_backup_command(CLI::App& application) {
   command.add_option("--output", *output_file, "File to create")->required();
   add_target_options(command, *source);
   set_action(command, [output_file, source]() -> Result<void> {
-    bench::install_interrupt_handler();
+    client::install_interrupt_handler();
     return create_backup(TRY(resolve_dsns(*source)).front(), *output_file);
   });
 }

@@ -3,8 +3,8 @@
 #include <atomic>
 #include <mutex>
 
-#include "cli/backup/backup_session.h"
-#include "cli/bench/parallel.h"
+#include "cli/client/maintenance_session.h"
+#include "cli/client/parallel.h"
 
 namespace quorate {
 namespace {
@@ -13,19 +13,19 @@ namespace {
 constexpr auto kStatementTimeout = std::chrono::hours(24);
 constexpr int kMaxAttemptCount = 100;
 
-Result<void> attempt_step(bench::Connection& connection, const BackupStep& step) {
+Result<void> attempt_step(client::Connection& connection, const BackupStep& step) {
   if (!step.statement.empty()) {
     connection.set_timeout(kStatementTimeout);
     TRY(connection.execute(step.statement));
     return {};
   }
-  connection.set_timeout(kBackupResponseTimeout);
+  connection.set_timeout(kMaintenanceResponseTimeout);
   // The header line keeps U+FEFF in the first value from being skipped as a byte order mark.
   return connection.copy_from(fmt::format("COPY {} FROM STDIN (HEADER)", step.table_name),
                               "header\n" + step.rows);
 }
 
-Result<void> execute_step(bench::Connection& connection, const BackupStep& step) {
+Result<void> execute_step(client::Connection& connection, const BackupStep& step) {
   for (int attempt_count = 1;; ++attempt_count) {
     Result<void> result = attempt_step(connection, step);
     if (result || result.error()->code != ErrorCode::kSerializationFailure ||
@@ -55,9 +55,9 @@ class RestoreJob {
 
   Result<void> connect(const std::vector<std::string>& dsns) {
     for (const std::string& dsn : dsns) {
-      connections_.push_back(TRY(open_backup_session(dsn)));
+      connections_.push_back(TRY(open_maintenance_session(dsn)));
     }
-    const bench::Rows steps = TRY(connections_.front().execute(
+    const client::Rows steps = TRY(connections_.front().execute(
         "SELECT 1 FROM quorate_restore_script WHERE stage NOT IN ('locale', 'settings') LIMIT 1"));
     if (steps.empty()) return {};
     return make_error(
@@ -75,7 +75,7 @@ class RestoreJob {
   Result<void> run_stage(const RestoreStage& stage) {
     finished_step_count_ = 0;
     std::atomic<std::size_t> next_task_index = 0;
-    TRY(bench::run_in_parallel(static_cast<int>(connections_.size()), [&](int connection_index) {
+    TRY(client::run_in_parallel(static_cast<int>(connections_.size()), [&](int connection_index) {
       Result<void> result;
       for (std::size_t index = 0; result && (index = next_task_index++) < stage.tasks.size();) {
         result = run_task(connections_[connection_index], stage, stage.tasks[index]);
@@ -90,7 +90,7 @@ class RestoreJob {
   [[nodiscard]] std::size_t get_rejection_count() const { return rejection_count_; }
 
  private:
-  Result<void> run_task(bench::Connection& connection, const RestoreStage& stage,
+  Result<void> run_task(client::Connection& connection, const RestoreStage& stage,
                         const RestoreTask& task) {
     for (BackupPosition position : task) {
       if (is_aborted_) break;
@@ -107,7 +107,7 @@ class RestoreJob {
     const std::scoped_lock lock(mutex_);
     if (!outcome) {
       const std::string message = fmt::format("{} failed with {}", describe_step(step),
-                                              bench::describe_error(outcome.error()));
+                                              client::describe_error(outcome.error()));
       if (step.statement.empty() || !is_rejection(outcome.error())) {
         return make_error(outcome.error()->code,
                           "{}; the database is incomplete, restore into a new one", message);
@@ -121,7 +121,7 @@ class RestoreJob {
   }
 
   const BackupReader& reader_;
-  std::vector<bench::Connection> connections_;
+  std::vector<client::Connection> connections_;
   std::atomic<bool> is_aborted_ = false;
 
   // Guards the members below while a stage runs.

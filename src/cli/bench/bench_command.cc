@@ -3,11 +3,11 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/bench/demo.h"
-#include "cli/bench/interrupt.h"
 #include "cli/bench/load_generator.h"
 #include "cli/bench/loader.h"
 #include "cli/bench/report.h"
 #include "cli/bench/workload.h"
+#include "cli/client/interrupt.h"
 #include "cli/command_support.h"
 #include "runtime/machine.h"
 
@@ -63,16 +63,16 @@ Result<void> execute_run(const BenchArguments& arguments) {
   Ledger unfinished_ledger = ledger;
   ++unfinished_ledger.started_run_count;
   TRY(write_ledger(target.ledger_path, unfinished_ledger));
-  install_interrupt_handler();
+  client::install_interrupt_handler();
   const Result<RunStatistics> statistics =
       run_workload(plan, ledger, [](int second, const Summary& summary) {
         print_progress(second, summary);
-        return check_for_interrupt().has_value();
+        return client::check_for_interrupt().has_value();
       });
   TRY(write_ledger(target.ledger_path, ledger));
   print_run_table(TRY(statistics));
   print_run_json(plan, *statistics);
-  TRY(check_for_interrupt());
+  TRY(client::check_for_interrupt());
   return judge_run(*statistics);
 }
 

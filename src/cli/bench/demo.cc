@@ -3,10 +3,10 @@
 #include <csignal>
 #include <cstring>
 
-#include "cli/bench/interrupt.h"
 #include "cli/bench/load_generator.h"
 #include "cli/bench/loader.h"
 #include "cli/bench/report.h"
+#include "cli/client/interrupt.h"
 #include "cli/cluster/launcher.h"
 #include "cli/cluster/status.h"
 
@@ -47,7 +47,7 @@ Result<void> run_with_crash(const std::filesystem::path& data_directory, const D
   const RunStatistics statistics =
       TRY(run_workload(plan, ledger, [&](int second, const Summary& summary) {
         print_progress(second, summary);
-        status = check_for_interrupt();
+        status = client::check_for_interrupt();
         if (status && second == options.seconds / 2) status = kill_first_writer(data_directory);
         return status.has_value();
       }));
@@ -62,7 +62,7 @@ Result<void> run_steps(const std::filesystem::path& data_directory, const DemoOp
   TRY(start_cluster({.data_directory = data_directory,
                      .writer_count = options.writer_count,
                      .base_port = options.base_port}));
-  TRY(check_for_interrupt());
+  TRY(client::check_for_interrupt());
 
   print_step(fmt::format("Loading {} shipments",
                          options.scale * kShipmentsPerScale * kDefaultRegionCount));
@@ -95,7 +95,7 @@ DemoOptions choose_demo_options(int core_count) {
 }
 
 Result<void> run_demo(const DemoOptions& options) {
-  install_interrupt_handler();
+  client::install_interrupt_handler();
   const std::filesystem::path data_directory = TRY(create_temporary_directory());
   const Result<void> result = run_steps(data_directory, options);
   const Result<void> stop_result = stop_cluster(data_directory);

@@ -51,12 +51,12 @@ class AsioWaiter final : public FiberWaiter {
     forget_socket();
   }
 
-  bool wait_for_socket(int socket, SocketEvent event, Clock::time_point deadline) override {
+  bool wait_for_socket(int socket, client::SocketEvent event, Clock::time_point deadline) override {
     boost::system::error_code error;
     // libpq closes its socket without notice, so Asio gets a duplicate that it can own.
     if (!descriptor_.is_open()) descriptor_.assign(fcntl(socket, F_DUPFD_CLOEXEC, 0), error);
     if (error) return false;
-    const bool is_duplex = event == SocketEvent::kReadableOrWritable;
+    const bool is_duplex = event == client::SocketEvent::kReadableOrWritable;
     // Asio waits in one direction. The rare duplex wait polls for input instead.
     timer_.expires_at(is_duplex ? Clock::now() + std::chrono::milliseconds(1) : deadline);
     timer_.async_wait([this](boost::system::error_code timer_error) {
@@ -65,7 +65,7 @@ class AsioWaiter final : public FiberWaiter {
       }
     });
     descriptor_.async_wait(
-        event == SocketEvent::kReadable ? Descriptor::wait_read : Descriptor::wait_write,
+        event == client::SocketEvent::kReadable ? Descriptor::wait_read : Descriptor::wait_write,
         (*yield_)[error]);
     timer_.cancel();
     return !error || Clock::now() < deadline;

@@ -3,12 +3,14 @@
 #include <functional>
 #include <vector>
 
-#include "cli/bench/socket_waiter.h"
+#include "cli/client/socket_waiter.h"
 
 namespace quorate::bench {
 
+using client::Clock;
+
 // The waits of one fiber. Each lets the other fibers of its thread run.
-class FiberWaiter : public SocketWaiter {
+class FiberWaiter : public client::SocketWaiter {
  public:
   virtual void sleep_until(Clock::time_point time) = 0;
 };

@@ -7,10 +7,10 @@
 #include <algorithm>
 #include <array>
 
-#include "cli/bench/connection.h"
-#include "cli/bench/interrupt.h"
-#include "cli/bench/parallel.h"
 #include "cli/bench/workload.h"
+#include "cli/client/connection.h"
+#include "cli/client/interrupt.h"
+#include "cli/client/parallel.h"
 
 namespace quorate::bench {
 namespace {
@@ -27,16 +27,17 @@ Result<double> parse_number(const std::string& text) {
 // Checks one share of the invariants, through one connection.
 class InvariantChecker {
  public:
-  InvariantChecker(Connection& connection, CheckReport& report)
+  InvariantChecker(client::Connection& connection, CheckReport& report)
       : connection_(connection), report_(report) {}
 
   Result<void> check_invariant(const Invariant& invariant, const Variables& variables,
                                std::string_view location) {
-    TRY(check_for_interrupt());
+    TRY(client::check_for_interrupt());
     absl::btree_map<std::string, std::array<double, 2>> sums;
     for (const std::size_t side : {0, 1}) {
       for (const auto& query : side == 0 ? invariant.left_queries : invariant.right_queries) {
-        for (const Row& row : TRY(connection_.execute(substitute_variables(query, variables)))) {
+        for (const client::Row& row :
+             TRY(connection_.execute(substitute_variables(query, variables)))) {
           sums[absl::StrJoin(row.begin(), row.end() - 1, ", ")][side] +=
               TRY(parse_number(row.back()));
         }
@@ -54,7 +55,7 @@ class InvariantChecker {
   Result<void> check_commit_counts(const Workload& workload, Ledger ledger,
                                    std::string_view location) {
     for (const auto& [name, query] : workload.commit_counts) {
-      const Rows rows = TRY(connection_.execute(query));
+      const client::Rows rows = TRY(connection_.execute(query));
       const auto stored =
           rows.empty() ? 0 : static_cast<std::int64_t>(TRY(parse_number(rows[0][0])));
       const std::int64_t acknowledged = ledger.acknowledged_counts[name];
@@ -71,14 +72,15 @@ class InvariantChecker {
   }
 
  private:
-  Connection& connection_;
+  client::Connection& connection_;
   CheckReport& report_;
 };
 
 // Task i checks region i and DSN i, where those exist, and a share of the other invariants.
 Result<void> run_task(int task_index, const std::vector<std::string>& dsns,
                       const Workload& workload, const Ledger& ledger, CheckReport& report) {
-  Connection connection = TRY(Connection::open(dsns[task_index % dsns.size()], kQueryTimeout));
+  client::Connection connection =
+      TRY(client::Connection::open(dsns[task_index % dsns.size()], kQueryTimeout));
   // PostgreSQL accepts any setting whose name has a prefix.
   TRY(connection.execute("SET quorate.read_consistency = 'strong'"));
   InvariantChecker checker(connection, report);
@@ -107,7 +109,7 @@ Result<CheckReport> check_invariants(const std::vector<std::string>& dsns, const
   const Workload workload = TRY(build_workload(ledger.features));
   const int task_count = std::max(ledger.region_count, static_cast<int>(dsns.size()));
   std::vector<CheckReport> task_reports(task_count);
-  TRY(run_in_parallel(task_count, [&](int task_index) {
+  TRY(client::run_in_parallel(task_count, [&](int task_index) {
     return run_task(task_index, dsns, workload, ledger, task_reports[task_index]);
   }));
   CheckReport report = {.stored_counts = task_reports.front().stored_counts};

@@ -31,7 +31,7 @@ bool hides_outcome(ErrorCode code) {
   return code == ErrorCode::kConnectionFailure || code == ErrorCode::kOutcomeUnknown;
 }
 
-Result<void> enqueue_statement(Connection& connection, const PlannedStatement& statement,
+Result<void> enqueue_statement(client::Connection& connection, const PlannedStatement& statement,
                                const Variables& variables) {
   constexpr std::size_t kInlineCount = 8;
   absl::InlinedVector<std::array<char, 24>, kInlineCount> texts(statement.sql.parameters.size());
@@ -73,7 +73,7 @@ Result<void> LoadClient::open_connections() {
 
 Result<void> LoadClient::connect_to_any_writer() {
   for (std::size_t try_count = 1;; ++try_count) {
-    Result<Connection> connection = connect_to_writer(writer_index_);
+    Result<client::Connection> connection = connect_to_writer(writer_index_);
     if (connection) {
       connection_ = std::move(*connection);
       return {};
@@ -83,10 +83,10 @@ Result<void> LoadClient::connect_to_any_writer() {
   }
 }
 
-Result<Connection> LoadClient::connect_to_writer(std::size_t writer_index) {
+Result<client::Connection> LoadClient::connect_to_writer(std::size_t writer_index) {
   const RunPlan& plan = context_.plan;
   const bool is_starting = context_.end_time.load() == Clock::time_point::max();
-  Connection connection = TRY(Connection::open(
+  client::Connection connection = TRY(client::Connection::open(
       plan.dsns[writer_index], is_starting ? kLongTimeout : milliseconds(plan.options.timeout_ms),
       waiter_));
   for (const std::string& statement : plan.set_statements) {
@@ -173,7 +173,7 @@ Outcome LoadClient::retry_until_decided(const PlannedClass& transaction,
       }
     } else {
       context_.statistics.record_unexpected_result(
-          fmt::format("{}: {}", transaction.name, describe_error(attempt.error())));
+          fmt::format("{}: {}", transaction.name, client::describe_error(attempt.error())));
       can_retry = false;
     }
     if (!can_retry || Clock::now() - kResolutionTimeout > context_.end_time.load()) {

@@ -4,10 +4,10 @@
 #include <optional>
 #include <random>
 
-#include "cli/bench/connection.h"
 #include "cli/bench/fiber_thread.h"
 #include "cli/bench/run_plan.h"
 #include "cli/bench/statistics.h"
+#include "cli/client/connection.h"
 
 namespace quorate::bench {
 
@@ -36,7 +36,7 @@ class LoadClient {
  private:
   // Connects to the first writer that accepts, starting with this client's.
   Result<void> connect_to_any_writer();
-  Result<Connection> connect_to_writer(std::size_t writer_index);
+  Result<client::Connection> connect_to_writer(std::size_t writer_index);
   [[nodiscard]] std::size_t get_next_writer_index() const {
     return (writer_index_ + 1) % context_.plan.dsns.size();
   }
@@ -55,13 +55,13 @@ class LoadClient {
   std::discrete_distribution<std::size_t> class_distribution_;
   std::size_t region_;
   std::size_t writer_index_;
-  std::optional<Connection> connection_;
+  std::optional<client::Connection> connection_;
   // To the next writer. libpq 15 computes for milliseconds per connection, under a process-wide
   // lock, so without it a failover measures the client (journal/failover.md). Off by default,
   // because it doubles the connection count.
-  std::optional<Connection> standby_connection_;
+  std::optional<client::Connection> standby_connection_;
   // To the same writer. With RetryPolicy::kBackoff, each retry swaps it with connection_.
-  std::optional<Connection> spare_connection_;
+  std::optional<client::Connection> spare_connection_;
   // Whether the current attempt has sent everything that a commit needs.
   bool is_commit_sent_ = false;
 };

@@ -1,9 +1,9 @@
 #include "cli/bench/loader.h"
 
-#include "cli/bench/connection.h"
-#include "cli/bench/interrupt.h"
-#include "cli/bench/parallel.h"
 #include "cli/bench/workload.h"
+#include "cli/client/connection.h"
+#include "cli/client/interrupt.h"
+#include "cli/client/parallel.h"
 
 namespace quorate::bench {
 namespace {
@@ -14,11 +14,12 @@ constexpr int kMaxTries = 100;
 
 // Neighbouring ranges can share a page, so their batches can conflict. A long load also outlasts a
 // short loss of the quorum.
-Result<void> copy_batch(Connection& connection, const TableData& table, std::string_view batch) {
+Result<void> copy_batch(client::Connection& connection, const TableData& table,
+                        std::string_view batch) {
   using enum ErrorCode;
   bool is_in_doubt = false;
   for (int try_count = 1;; ++try_count) {
-    TRY(check_for_interrupt());
+    TRY(client::check_for_interrupt());
     auto result = connection.copy_from(fmt::format("COPY {} FROM STDIN", table.table_name), batch);
     if (result) return {};
     const ErrorCode code = result.error()->code;
@@ -31,7 +32,7 @@ Result<void> copy_batch(Connection& connection, const TableData& table, std::str
 }
 
 // Loads the range of table that belongs to connection connection_index of region.
-Result<void> load_range(Connection& connection, const TableData& table, int region,
+Result<void> load_range(client::Connection& connection, const TableData& table, int region,
                         int connection_index, const LoadOptions& options) {
   const std::int64_t row_count = table.row_count + table.row_count_per_scale * options.scale;
   const std::int64_t first_row = row_count * connection_index / options.connection_count;
@@ -55,14 +56,16 @@ Result<void> load_range(Connection& connection, const TableData& table, int regi
 
 Result<Ledger> load_database(const std::vector<std::string>& dsns, const LoadOptions& options) {
   const Workload workload = TRY(build_workload(options.features));
-  Connection schema_connection = TRY(Connection::open(dsns.front(), kStatementTimeout));
+  client::Connection schema_connection =
+      TRY(client::Connection::open(dsns.front(), kStatementTimeout));
   for (const std::string& statement : workload.schema) {
     TRY(schema_connection.execute(statement));
   }
   const int task_count = options.region_count * options.connection_count;
-  TRY(run_in_parallel(task_count, [&](int task_index) -> Result<void> {
+  TRY(client::run_in_parallel(task_count, [&](int task_index) -> Result<void> {
     const int region = task_index / options.connection_count;
-    Connection connection = TRY(Connection::open(dsns[region % dsns.size()], kStatementTimeout));
+    client::Connection connection =
+        TRY(client::Connection::open(dsns[region % dsns.size()], kStatementTimeout));
     for (const TableData& table : workload.tables) {
       if (region == 0 || table.is_regional) {
         TRY(load_range(connection, table, region, task_index % options.connection_count, options));

@@ -9,9 +9,11 @@
 #include <vector>
 
 #include "cli/bench/histogram.h"
-#include "cli/bench/socket_waiter.h"
+#include "cli/client/socket_waiter.h"
 
 namespace quorate::bench {
+
+using client::Clock;
 
 enum class Outcome : std::uint8_t {
   kCommitted,

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <map>
 
-#include "cli/bench/connection.h"
+#include "cli/client/connection.h"
 #include "cli/cluster/status.h"
 #include "protocol/placement.h"
 
@@ -18,7 +18,7 @@ constexpr auto kCheckpointTimeout = std::chrono::seconds(60);
 
 // The open transaction keeps the storage nodes from collecting the page versions of snapshot.
 struct PinnedSnapshot {
-  bench::Connection connection;
+  client::Connection connection;
   Snapshot snapshot;
 };
 
@@ -28,8 +28,8 @@ struct ReplicaScan {
 };
 
 Result<PinnedSnapshot> pin_snapshot(const ClusterConfig& config, const NodeConfig& writer) {
-  bench::Connection connection =
-      TRY(bench::Connection::open(format_dsn(config, {&writer, 1}), kCallTimeout));
+  client::Connection connection =
+      TRY(client::Connection::open(format_dsn(config, {&writer, 1}), kCallTimeout));
   TRY(connection.execute("SET quorate.read_consistency = strong"));
   TRY(connection.execute("BEGIN READ ONLY; SELECT count(*) FROM pg_tables"));
   const NodeReport report = TRY(TRY(call_nodes(config, {{.node = writer}}, kCallTimeout)).front());
@@ -88,9 +88,9 @@ Result<std::map<PageDigest, std::vector<std::string>>> scan_segment(const Cluste
   const auto is_unfinished = [](const ReplicaScan& scan) {
     return scan.progress.next_page.has_value();
   };
-  for (auto advance_time = bench::Clock::now(); std::ranges::any_of(scans, is_unfinished);) {
-    if (TRY(advance_scans(config, snapshot, scans))) advance_time = bench::Clock::now();
-    if (bench::Clock::now() - advance_time > kCheckpointTimeout) {
+  for (auto advance_time = client::Clock::now(); std::ranges::any_of(scans, is_unfinished);) {
+    if (TRY(advance_scans(config, snapshot, scans))) advance_time = client::Clock::now();
+    if (client::Clock::now() - advance_time > kCheckpointTimeout) {
       return make_error(ErrorCode::kQueryCanceled, "{} has not stored the snapshot within {} s",
                         std::ranges::find_if(scans, is_unfinished)->node.name,
                         kCheckpointTimeout.count());

@@ -2,26 +2,26 @@
 
 #include <fmt/format.h>
 
-#include "cli/backup/backup_session.h"
+#include "cli/client/maintenance_session.h"
 
 namespace quorate {
 
 Result<void> verify_tables(const std::string& dsn) {
   constexpr auto kTableTimeout = std::chrono::hours(24);
-  bench::Connection connection = TRY(open_backup_session(dsn));
+  client::Connection connection = TRY(open_maintenance_session(dsn));
   connection.set_timeout(kTableTimeout);
   constexpr std::string_view kTables =
       "pg_class c JOIN pg_namespace n ON n.oid = relnamespace "
       "WHERE nspname = 'public' AND relkind = 'r'";
-  const bench::Rows tables =
+  const client::Rows tables =
       TRY(connection.execute(fmt::format("SELECT c.oid, relname FROM {} ORDER BY 2", kTables)));
   std::size_t damaged_count = 0;
-  for (const bench::Row& table : tables) {
+  for (const client::Row& table : tables) {
     // Each table has a snapshot of its own, in which it may have been dropped.
-    const bench::Rows problems = TRY(connection.execute(
+    const client::Rows problems = TRY(connection.execute(
         fmt::format("SELECT unnest(quorate_verify_table(c.oid::regclass)) FROM {} AND c.oid = {}",
                     kTables, table.at(0))));
-    for (const bench::Row& problem : problems) {
+    for (const client::Row& problem : problems) {
       fmt::print("{}\n", problem.at(0));
     }
     if (problems.empty()) {

@@ -5,7 +5,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "cli/bench/connection.h"
 #include "cli/bench/invariant_checker.h"
 #include "cli/bench/loader.h"
 #include "cli/bench/report.h"

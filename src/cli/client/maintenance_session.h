@@ -3,19 +3,19 @@
 #include <chrono>
 #include <string>
 
-#include "cli/bench/connection.h"
+#include "cli/client/connection.h"
 
 namespace quorate {
 
 // How long a writer may be silent, except during a schema change.
-inline constexpr auto kBackupResponseTimeout = std::chrono::minutes(5);
+inline constexpr auto kMaintenanceResponseTimeout = std::chrono::minutes(5);
 
 // Opens a connection that sees every acknowledged commit, and whose text output is exact whatever
 // settings dsn or the environment ask for.
-inline Result<bench::Connection> open_backup_session(const std::string& dsn) {
+inline Result<client::Connection> open_maintenance_session(const std::string& dsn) {
   constexpr auto kConnectTimeout = std::chrono::seconds(10);
-  bench::Connection connection = TRY(bench::Connection::open(dsn, kConnectTimeout));
-  connection.set_timeout(kBackupResponseTimeout);
+  client::Connection connection = TRY(client::Connection::open(dsn, kConnectTimeout));
+  connection.set_timeout(kMaintenanceResponseTimeout);
   TRY(connection.execute(
       "SET quorate.read_consistency = strong; SET TimeZone = 'UTC'; SET extra_float_digits = 1;"
       "SET default_transaction_isolation = 'repeatable read'; SET statement_timeout = 0;"

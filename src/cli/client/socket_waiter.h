@@ -5,7 +5,7 @@
 #include <chrono>
 #include <cstdint>
 
-namespace quorate::bench {
+namespace quorate::client {
 
 using Clock = std::chrono::steady_clock;
 
@@ -29,4 +29,4 @@ class SocketWaiter {
 // Returns a stateless waiter that blocks the calling thread.
 SocketWaiter& get_blocking_waiter();
 
-}  // namespace quorate::bench
+}  // namespace quorate::client

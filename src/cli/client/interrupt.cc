@@ -1,9 +1,9 @@
-#include "cli/bench/interrupt.h"
+#include "cli/client/interrupt.h"
 
 #include <atomic>
 #include <csignal>
 
-namespace quorate::bench {
+namespace quorate::client {
 namespace {
 
 std::atomic<bool> is_interrupted = false;
@@ -24,4 +24,4 @@ Result<void> check_for_interrupt() {
   return {};
 }
 
-}  // namespace quorate::bench
+}  // namespace quorate::client

@@ -7,7 +7,7 @@
 
 #include "base/result.h"
 
-namespace quorate::bench {
+namespace quorate::client {
 
 // Calls task with each index below task_count, each on its own thread. Returns the error of the
 // lowest failed index, after all calls have finished.
@@ -23,4 +23,4 @@ inline Result<void> run_in_parallel(int task_count, absl::FunctionRef<Result<voi
   return {};
 }
 
-}  // namespace quorate::bench
+}  // namespace quorate::client

@@ -11,9 +11,9 @@
 #include <vector>
 
 #include "base/result.h"
-#include "cli/bench/socket_waiter.h"
+#include "cli/client/socket_waiter.h"
 
-namespace quorate::bench {
+namespace quorate::client {
 
 // Values in text format. NULL is the empty string.
 using Row = std::vector<std::string>;
@@ -83,4 +83,4 @@ class Connection {
 // Formats error as "SQLSTATE: message".
 std::string describe_error(const Error& error);
 
-}  // namespace quorate::bench
+}  // namespace quorate::client

@@ -1,10 +1,10 @@
-#include "cli/bench/connection.h"
+#include "cli/client/connection.h"
 
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
 
-namespace quorate::bench {
+namespace quorate::client {
 namespace {
 
 std::string get_error_field(const PGresult& result, int field) {
@@ -215,4 +215,4 @@ std::string describe_error(const Error& error) {
   return fmt::format("{}: {}", get_sqlstate(error->code), error->message);
 }
 
-}  // namespace quorate::bench
+}  // namespace quorate::client

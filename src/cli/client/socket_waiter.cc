@@ -1,8 +1,8 @@
-#include "cli/bench/socket_waiter.h"
+#include "cli/client/socket_waiter.h"
 
 #include <poll.h>
 
-namespace quorate::bench {
+namespace quorate::client {
 namespace {
 
 class BlockingWaiter final : public SocketWaiter {
@@ -24,4 +24,4 @@ SocketWaiter& get_blocking_waiter() {
   return waiter;
 }
 
-}  // namespace quorate::bench
+}  // namespace quorate::client
