@@ -27,8 +27,13 @@ Result<std::vector<PageRevision>> decode_revisions(std::span<const std::string_v
     return std::pair(revision.version, !revision.is_image);
   };
   const auto unsorted = std::ranges::is_sorted_until(revisions, {}, get_order);
-  std::ranges::sort(unsorted, revisions.end(), {}, get_order);
-  std::ranges::inplace_merge(revisions, unsorted, {}, get_order);
+  if (unsorted != revisions.end()) {
+    std::ranges::sort(unsorted, revisions.end(), {}, get_order);
+    std::vector<PageRevision> merged(revisions.size());
+    std::ranges::merge(revisions.begin(), unsorted, unsorted, revisions.end(), merged.begin(), {},
+                       get_order, get_order);
+    revisions = std::move(merged);
+  }
   revisions.erase(std::ranges::unique(revisions, {}, &PageRevision::version).begin(),
                   revisions.end());
   return revisions;
