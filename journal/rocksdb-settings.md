@@ -44,6 +44,8 @@ Incremental compaction costs a fifth more writes and was chosen. In the complete
 It does not bound every compaction. RocksDB still merges all runs when they are of similar size, and
 a node with 0.8 GB was once sampled at 1.3 GB.
 
+Leveled compaction later replaced it, because of [two bugs](rocksdb-audit.md) in universal compaction.
+
 ## Full disks
 
 - Debian builds RocksDB with assertions. After one failed write to its own `LOG` file, the next log

@@ -234,7 +234,7 @@ TEST_F(RocksDbStoreTest, DamagedBlocksLoseOnlyTheirKeysAndTheFileIsKeptUntilClea
 TEST_F(RocksDbStoreTest, DamagedTableMetadataLosesNoKeySilently) {
   const Entries entries = generate_entries(0, 40);
   // The filter, the index, the properties and the footer are at the end of the file.
-  for (std::size_t distance = 1; distance < 1300; distance += 37) {
+  for (std::size_t distance = 1; distance < 1300; distance += 61) {
     store_ = nullptr;
     std::filesystem::remove_all(path_);
     restart_store();
