@@ -8,8 +8,8 @@ of them still commit under the old schema. Ordinary commits must not pay for tha
 ## Scanning existing rows
 
 **In the changing transaction, with exclusive reads.** Every old-schema write then conflicts with the
-change. This is simple and transactional, but it writes every leaf. It is used inside transaction
-blocks, for rewrites, and for tables of up to 1,000 rows. `pgbench -i -s 5` spent 2.5 s adding its
+change. This is simple and transactional, but it writes every leaf. It is used for rewrites, and
+for tables of up to 1,000 rows. `pgbench -i -s 5` spent 2.5 s adding its
 primary keys (500,000 rows) this way.
 
 **Online.** Commit the object as incomplete, wait for every writer, then process the rows in steps.
@@ -20,6 +20,41 @@ second and a machine load average near 88, two index builds took 5.0 s and 6.7 s
 A backfill step has to read exclusively; a validated read is not enough. A delete with an older
 snapshot finds no index entry to erase, so it writes only the row's leaf. If the step had merely
 validated that leaf and committed first, the delete would succeed and leave the entry behind.
+
+## Inside a transaction
+
+Migration tools put everything in one transaction, where the exclusive scan lost to any concurrent
+write: Django's `AddField` failed 5 of 5 times on 20,000 rows at 200 updates a second.
+
+| Option | Result |
+|---|---|
+| Commit, then build online | Not atomic: a duplicate or a crash leaves the migration recorded and its index missing |
+| Stop writes to the table, as PostgreSQL does | A lock that must survive its writer, and a stall as long as the build |
+| Commit hidden objects to the catalog first | The transaction has written the catalog's leaf and would conflict with them. After a crash they would refuse valid writes |
+| Publish a proposal in a tree of its own, which violating writes veto | Chosen (`src/sql/ddl/schema_proposal.h`) |
+
+The first veto was a write to the catalog header. A dead writer's proposal would then have failed every
+later schema change for as long as traffic violated it. With one outcome key per proposal, only the
+first violation writes. That key also tells the cleanup which of the two index trees to free; the
+catalog cannot, because the index may have been dropped since.
+
+Each index is built twice, because the transaction must be able to use it and cannot see a tree that is
+newer than its snapshot. For the same reason it cannot add its own rows to the shared tree, so writing
+the table falls back to the lock.
+
+One run on 10 million rows, with two writers taking about 660 updates, inserts, deletes and key changes
+a second and a load average between 25 and 60 on 32 cores. No write failed, and the tables verified:
+
+| In one transaction | Seconds |
+|---|---|
+| Nullable foreign key column with its index | 25.9 |
+| `CREATE INDEX` on the updated column | 33.9 |
+| `ADD COLUMN ... CHECK` | 6.3 |
+| `SET NOT NULL` | 3.1 |
+| Foreign key on an existing column | 11.9 |
+| Longer `varchar` | 0.5 |
+
+On 20,000 rows under eight contending interactive clients, 56 of 56 migrations committed.
 
 ## New foreign keys
 

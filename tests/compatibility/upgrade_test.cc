@@ -15,10 +15,10 @@ class UpgradeTest : public testing::TestWithParam<const char*> {
   }
 
   // Extracts the data directories and the cluster file, and starts the nodes on free ports.
-  void start_released_cluster() {
-    ASSERT_TRUE(run_to_success({"tar", "--extract", "--no-same-owner", "--file",
-                                get_fixture_path("cluster.tar.xz"), "--directory",
-                                cluster_.get_directory()}));
+  void start_released_cluster(const std::string& archive_name = "cluster.tar.xz") {
+    ASSERT_TRUE(
+        run_to_success({"tar", "--extract", "--no-same-owner", "--file",
+                        get_fixture_path(archive_name), "--directory", cluster_.get_directory()}));
     const std::filesystem::path cluster_file = cluster_.get_directory() / kClusterFileName;
     Result<ClusterConfig> config = load_cluster_file(cluster_file);
     ASSERT_TRUE(is_success(config));
@@ -82,6 +82,32 @@ TEST_P(UpgradeTest, RestoresBackup) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, UpgradeTest, testing::Values("0.1.0"));
+
+using DamagedTableTest = UpgradeTest;
+
+// See damaged.sql.
+TEST_P(DamagedTableTest, IsReportedAndRepaired) {
+  ASSERT_NO_FATAL_FAILURE(start_released_cluster("damaged_cluster.tar.xz"));
+  const Result<std::string> report = cluster_.run_command("verify", {"--tables"});
+  ASSERT_FALSE(report);
+  for (const char* problem : {R"("meter_reading_idx" has entries that match no row (count: 1))",
+                              R"(column "body" is unreadable (count: 1, first: Key (id)=(1)))",
+                              R"("document_code_key" is unique, but rows have duplicate keys)",
+                              R"("draft": overflow chunks belong to no row (count: 4))",
+                              R"("draft": overflow chunks belong to several rows (count: 4))"}) {
+    EXPECT_THAT(report.error()->message, testing::HasSubstr(problem));
+  }
+  SqlClient client(cluster_.get_dsn(0));
+  EXPECT_EQ(
+      client.execute(
+          "DELETE FROM document WHERE id = 1; CREATE TABLE saved AS TABLE draft; DELETE FROM draft;"
+          "INSERT INTO draft TABLE saved; REINDEX TABLE meter; REINDEX TABLE document;"
+          "REINDEX TABLE draft; SELECT sum(length(body)) FROM draft"),
+      "18000");
+  EXPECT_TRUE(is_success(cluster_.run_command("verify", {"--tables"})));
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, DamagedTableTest, testing::Values("0.1.0"));
 
 }  // namespace
 }  // namespace quorate

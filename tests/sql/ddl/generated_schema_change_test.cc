@@ -37,6 +37,7 @@ constexpr auto kSchemaChanges = std::to_array<std::string_view>({
     "ALTER TABLE <t> ADD CONSTRAINT <k> PRIMARY KEY (<c>, id)",
     "ALTER TABLE <t> ADD CONSTRAINT <k> CHECK (<c> <> <n>)",
     "ALTER TABLE child ADD CONSTRAINT <k> FOREIGN KEY (<c>) REFERENCES parent (id)",
+    "ALTER TABLE <t> ADD CONSTRAINT <k> FOREIGN KEY (<c>) REFERENCES parent (id) NOT VALID",
     "ALTER TABLE <t> DROP CONSTRAINT <k>",
     "CREATE INDEX <k> ON <t> (<c> DESC, <d>)",
     "CREATE UNIQUE INDEX <k> ON <t> ((<c> % 3)) WHERE <d> > 2",
@@ -88,6 +89,9 @@ TEST_P(GeneratedSchemaChangeTest, MatchesPostgres) {
     }
   }
   EXPECT_GT(success_count, 100);
+  EXPECT_EQ(
+      database.get_local_database().query_column("ROLLBACK; SELECT quorate_verify_tables()")[0],
+      "{}");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, GeneratedSchemaChangeTest, testing::Range(0, 8));
