@@ -161,7 +161,7 @@ TEST_F(SchemaChangeTest, WritesAllowForStaleAndMissingEntries) {
 
 TEST_F(SchemaChangeTest, BuildThatLosesItsWriterIsUnusedAndCanBeRepeated) {
   run_before_commit([this] { writer_.is_unavailable = true; }, /*skipped_count=*/2);
-  EXPECT_THAT(session_.execute_query(kCreateIndex), has_responses("ERROR 57P03"));
+  EXPECT_THAT(session_.execute_query(kCreateIndex), has_responses("ERROR 08007"));
   EXPECT_FALSE(uses_index());
   peer_.run_statements("UPDATE items SET code = 0 WHERE id % 2 = 0");
   peer_.run_statements(kCreateIndex);
