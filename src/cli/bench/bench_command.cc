@@ -87,11 +87,11 @@ Result<void> execute_check(const BenchArguments& arguments) {
 }
 
 // Adds an option that selects value by name. The first of choices is the default.
-template <typename Enum>
-void add_choice_option(CLI::App& command, const std::string& name, Enum& value,
-                       const std::vector<std::pair<std::string, Enum>>& choices,
+template <typename Value>
+void add_choice_option(CLI::App& command, const std::string& name, Value& value,
+                       const std::vector<std::pair<std::string, Value>>& choices,
                        const std::string& description) {
-  const std::map<std::string, Enum> values(choices.begin(), choices.end());
+  const std::map<std::string, Value> values(choices.begin(), choices.end());
   command
       .add_option_function<std::string>(
           name, [&value, values](const std::string& choice) { value = values.at(choice); },
@@ -117,7 +117,8 @@ CLI::App& add_target_command(CLI::App& bench, const std::string& name,
 void add_load_options(CLI::App& command, LoadOptions& options) {
   command.add_option("--scale", options.scale, "10,000 shipments per region and unit")
       ->check(CLI::Range(1, 50'000));
-  command.add_option("--regions", options.region_count, "Region count")->check(CLI::Range(1, 64));
+  command.add_option("--regions,--warehouses", options.region_count, "Region or warehouse count")
+      ->check(CLI::Range(1, 1000));
   command.add_option("--connections", options.connection_count, "Connections per region")
       ->check(CLI::Range(1, 16));
   std::string description = "Features to add, separated by commas:";
@@ -147,6 +148,8 @@ void add_load_shape_options(CLI::App& command, RunOptions& options) {
                      {"random", Routing::kRandom},
                      {"single", Routing::kSingle}},
                     "The writer of each client");
+  command.add_flag("--random-regions,--random-warehouses", options.draws_regions,
+                   "Draw the region of each transaction, instead of using the client's own");
   command.add_option("--seed", options.seed, "Random seed");
 }
 
@@ -180,6 +183,14 @@ void add_transaction_options(CLI::App& command, BenchArguments& arguments) {
        {"backoff", RetryPolicy::kBackoff},
        {"never", RetryPolicy::kNever}},
       "After 40001: retry at once, after exponential backoff on another connection, or not at all");
+  command.add_option("--commit-pause-ms", options.commit_pause_ms, "Pause before each COMMIT")
+      ->check(CLI::NonNegativeNumber);
+  add_choice_option(command, "--isolation", options.isolation_level,
+                    {{"default", ""},
+                     {"read-committed", "read committed"},
+                     {"repeatable-read", "repeatable read"},
+                     {"serializable", "serializable"}},
+                    "Isolation level");
   command.add_option("--set", options.settings, "NAME=VALUE: a session setting")->default_str("");
   command
       .add_option("--bulk-update-interval", options.bulk_update_interval_seconds,

@@ -1,7 +1,6 @@
 #include "cli/bench/load_client.h"
 
 #include <absl/container/inlined_vector.h>
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -92,8 +91,8 @@ Result<client::Connection> LoadClient::connect_to_writer(std::size_t writer_inde
   for (const std::string& statement : plan.set_statements) {
     TRY(connection.execute(statement));
   }
-  TRY(connection.enqueue_prepare("begin", "BEGIN"));
-  TRY(connection.enqueue_prepare("commit", "COMMIT"));
+  TRY(connection.enqueue_prepare("BEGIN", "BEGIN"));
+  TRY(connection.enqueue_prepare("COMMIT", "COMMIT"));
   for (const PlannedClass& transaction : plan.classes) {
     for (const PlannedStatement& statement : transaction.statements) {
       TRY(connection.enqueue_prepare(statement.name, statement.sql.sql));
@@ -134,23 +133,24 @@ void LoadClient::run_transaction(std::size_t class_index, Clock::time_point sche
 Outcome LoadClient::retry_until_decided(const PlannedClass& transaction,
                                         TransactionResult& result) {
   const RunOptions& options = context_.plan.options;
+  if (options.draws_regions) variable_generator_.draw_region();
   const Variables& variables = variable_generator_.draw_variables();
   const bool is_interactive =
       std::bernoulli_distribution(transaction.interactive_probability)(random_);
   // Whether an earlier attempt may have committed.
   bool is_in_doubt = false;
-  const auto run_attempt = [&]() -> Result<void> {
+  const auto run_attempt = [&]() -> Result<Completion> {
     is_commit_sent_ = false;
     if (!connection_) TRY(connect_to_any_writer());
     connection_->set_timeout(
         transaction.name == kBulkUpdateClass ? kLongTimeout : milliseconds(options.timeout_ms));
-    if (is_interactive) return execute_interactive(transaction, variables);
-    is_commit_sent_ = true;
-    return execute_statements(transaction.statements, variables);
+    return is_interactive ? execute_interactive(transaction, variables)
+                          : execute_one_shot(transaction, variables);
   };
   while (true) {
-    const Result<void> attempt = run_attempt();
-    if (attempt) return Outcome::kCommitted;
+    const Result<Completion> attempt = run_attempt();
+    if (attempt == Completion::kCommit) return Outcome::kCommitted;
+    if (attempt == Completion::kRollBack) return Outcome::kRolledBack;
     const ErrorCode code = attempt.error()->code;
     if (code == ErrorCode::kUniqueViolation && is_in_doubt) return Outcome::kCommitted;
     context_.statistics.record_error(get_sqlstate(code), attempt.error()->message);
@@ -182,18 +182,42 @@ Outcome LoadClient::retry_until_decided(const PlannedClass& transaction,
   }
 }
 
-Result<void> LoadClient::execute_interactive(const PlannedClass& transaction,
-                                             const Variables& variables) {
-  Result<void> result = execute_command("begin");
-  for (const PlannedStatement& statement : transaction.statements) {
-    if (result) result = execute_statements({&statement, 1}, variables);
-  }
-  if (result) {
+Result<Completion> LoadClient::execute_one_shot(const PlannedClass& transaction,
+                                                const Variables& variables) {
+  is_commit_sent_ = true;
+  if (transaction.procedure) return execute_procedure(transaction.procedure, variables);
+  TRY(execute_statements(transaction.statements, variables));
+  return Completion::kCommit;
+}
+
+Result<Completion> LoadClient::execute_interactive(const PlannedClass& transaction,
+                                                   const Variables& variables) {
+  Result<Completion> completion = execute_block(transaction, variables);
+  if (completion == Completion::kCommit) {
+    const milliseconds pause(context_.plan.options.commit_pause_ms);
+    if (pause.count() > 0) waiter_.sleep_until(Clock::now() + pause);
     is_commit_sent_ = true;
-    return execute_command("commit");
+    TRY(execute_command("COMMIT", transaction));
+  } else if (completion || completion.error()->code != ErrorCode::kConnectionFailure) {
+    TRY(connection_->roll_back());
   }
-  if (result.error()->code != ErrorCode::kConnectionFailure) TRY(connection_->roll_back());
-  return result;
+  return completion;
+}
+
+Result<Completion> LoadClient::execute_block(const PlannedClass& transaction,
+                                             const Variables& variables) {
+  TRY(execute_command("BEGIN", transaction));
+  if (transaction.procedure) return execute_procedure(transaction.procedure, variables);
+  for (const PlannedStatement& statement : transaction.statements) {
+    TRY(execute_statements({&statement, 1}, variables));
+  }
+  return Completion::kCommit;
+}
+
+Result<Completion> LoadClient::execute_procedure(const Procedure& procedure,
+                                                 const Variables& variables) {
+  ProcedureSession session(*connection_);
+  return procedure(session, variables);
 }
 
 Result<void> LoadClient::execute_statements(std::span<const PlannedStatement> statements,
@@ -203,9 +227,7 @@ Result<void> LoadClient::execute_statements(std::span<const PlannedStatement> st
   }
   auto statement = statements.begin();
   return connection_->run_pipeline([&](PGresult& result) {
-    std::int64_t row_count = 0;
-    if (!absl::SimpleAtoi(PQcmdTuples(&result), &row_count) ||
-        row_count != statement->expected_row_count) {
+    if (client::get_row_count(result) != statement->expected_row_count) {
       context_.statistics.record_unexpected_result(fmt::format(
           "statement {} returned \"{}\", expected {} rows (region_id {}, shipment_id {})",
           statement->name, PQcmdStatus(&result), statement->expected_row_count, variables.region_id,
@@ -215,8 +237,13 @@ Result<void> LoadClient::execute_statements(std::span<const PlannedStatement> st
   });
 }
 
-Result<void> LoadClient::execute_command(const std::string& statement_name) {
-  TRY(connection_->enqueue_execute(statement_name));
+Result<void> LoadClient::execute_command(const std::string& command,
+                                         const PlannedClass& transaction) {
+  if (transaction.procedure) {
+    TRY(connection_->execute(command));
+    return {};
+  }
+  TRY(connection_->enqueue_execute(command));
   return connection_->run_pipeline([](const PGresult& /*result*/) {});
 }
 

@@ -43,10 +43,16 @@ class LoadClient {
   void switch_writer();
   void back_off(int conflict_count);
   Outcome retry_until_decided(const PlannedClass& transaction, TransactionResult& result);
-  Result<void> execute_interactive(const PlannedClass& transaction, const Variables& variables);
+  Result<Completion> execute_one_shot(const PlannedClass& transaction, const Variables& variables);
+  Result<Completion> execute_interactive(const PlannedClass& transaction,
+                                         const Variables& variables);
+  // Runs BEGIN and the statements that follow it.
+  Result<Completion> execute_block(const PlannedClass& transaction, const Variables& variables);
+  Result<Completion> execute_procedure(const Procedure& procedure, const Variables& variables);
   Result<void> execute_statements(std::span<const PlannedStatement> statements,
                                   const Variables& variables);
-  Result<void> execute_command(const std::string& statement_name);
+  // Sends BEGIN or COMMIT, prepared if the statements of transaction are.
+  Result<void> execute_command(const std::string& command, const PlannedClass& transaction);
 
   RunContext& context_;
   FiberWaiter& waiter_;

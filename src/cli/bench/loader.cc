@@ -10,6 +10,7 @@ namespace {
 
 constexpr auto kStatementTimeout = std::chrono::minutes(5);
 constexpr std::int64_t kBatchRowCount = 20'000;
+constexpr std::size_t kBatchBytes = 5'000'000;
 constexpr int kMaxTries = 100;
 
 // Neighbouring ranges can share a page, so their batches can conflict. A long load also outlasts a
@@ -44,7 +45,7 @@ Result<void> load_range(client::Connection& connection, const TableData& table, 
   for (std::int64_t row_index = first_row; row_index < end_row;) {
     std::string batch;
     for (const std::int64_t batch_end = std::min(row_index + kBatchRowCount, end_row);
-         row_index < batch_end; ++row_index) {
+         row_index < batch_end && batch.size() < kBatchBytes; ++row_index) {
       batch += table.format_row(row_index, generator.draw_variables());
     }
     TRY(copy_batch(connection, table, batch));

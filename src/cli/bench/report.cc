@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
 
@@ -25,8 +26,8 @@ double get_commit_rate(const Summary& summary, const RunStatistics& statistics) 
 
 // Returns count as a percentage of the transactions of summary, committed or not.
 double get_percentage(std::int64_t count, const Summary& summary) {
-  const double total_count =
-      static_cast<double>(summary.latencies.get_count()) + summary.failed_count;
+  const double total_count = static_cast<double>(summary.latencies.get_count()) +
+                             summary.failed_count + summary.rolled_back_count;
   return total_count > 0 ? std::round(count * 1e6 / total_count) / 1e4 : 0;
 }
 
@@ -60,6 +61,7 @@ Json convert_summary(const Summary& summary, const RunStatistics& statistics) {
           {"failovers", summary.failover_count},
           {"failed", summary.failed_count},
           {"failed_percent", get_percentage(summary.failed_count, summary)},
+          {"rolled_back", summary.rolled_back_count},
           {"longest_gap_ms", get_milliseconds(summary.longest_gap)}};
 }
 
@@ -119,6 +121,11 @@ void print_run_table(const RunStatistics& statistics) {
   print_table_row("all writes", statistics.total, statistics);
   if (statistics.reads.commit_count > 0) print_table_row("all reads", statistics.reads, statistics);
   fmt::print("\nCommits per writer: {}\n", fmt::join(statistics.writer_commit_counts, ", "));
+  const auto new_orders =
+      std::ranges::find(statistics.classes, kNewOrderClass, &ClassStatistics::name);
+  if (new_orders != statistics.classes.end()) {
+    fmt::print("New orders/s: {:.1f}\n", get_commit_rate(new_orders->summary, statistics));
+  }
   if (statistics.unsent_count > 0) {
     fmt::print("Scheduled but never sent: {}\n", statistics.unsent_count);
   }

@@ -33,9 +33,15 @@ struct RunOptions {
   std::optional<double> region_skew;
   // Classes that are never interactive.
   std::vector<std::string> one_shot_classes;
+  // The pause of an interactive transaction before its COMMIT.
+  int commit_pause_ms = 0;
+  // As in SQL. Empty keeps the default of the server.
+  std::string isolation_level;
   // Each is "name=value".
   std::vector<std::string> settings;
   Routing routing = Routing::kRegional;
+  // Whether each transaction draws its region. A client's writer stays the same.
+  bool draws_regions = false;
   // 0 runs no bulk update.
   double bulk_update_interval_seconds = 0;
   std::int64_t bulk_row_count = 100'000;

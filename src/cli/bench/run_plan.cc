@@ -13,14 +13,20 @@ PlannedClass plan_class(const std::string& name, TransactionClass definition, in
                         const RunPlan& plan) {
   const RunOptions& options = plan.options;
   bool is_idempotent = definition.has_idempotency_key || definition.commit_count_name.empty();
-  if (!is_idempotent && options.adds_idempotency_keys) {
+  if (!is_idempotent && options.adds_idempotency_keys && !definition.procedure) {
     // First, so that PostgreSQL holds no lock on a busy row while it runs.
     definition.statements.insert(definition.statements.begin(),
                                  "INSERT INTO idempotency_keys VALUES (:request_id)");
     is_idempotent = true;
   }
-  PlannedClass planned = {name, definition.commit_count_name, {}, weight, is_idempotent};
-  if (std::ranges::count(options.one_shot_classes, name) == 0) {
+  PlannedClass planned = {.name = name,
+                          .commit_count_name = definition.commit_count_name,
+                          .weight = weight,
+                          .is_idempotent = is_idempotent,
+                          .procedure = definition.procedure};
+  if (definition.procedure && !definition.is_single_statement) {
+    planned.interactive_probability = 1;
+  } else if (std::ranges::count(options.one_shot_classes, name) == 0) {
     planned.interactive_probability = plan.mix.interactive_percent / 100;
   }
   for (const std::string& statement : definition.statements) {
@@ -88,6 +94,7 @@ PlannedClient plan_client(int client_index, const RunPlan& plan, std::int64_t ru
   if (options.routing == Routing::kRandom) writer_index = std::mt19937_64(~seed)();
   return {.constants = {.region_count = plan.region_count,
                         .region_id = region,
+                        .client_index = client_index,
                         .depot_id = region * kDepotsPerRegion + client_index % kDepotsPerRegion,
                         .request_id = client_number * kRequestIdsPerClient},
           .writer_index = writer_index % plan.dsns.size(),
@@ -115,6 +122,10 @@ Result<RunPlan> plan_run(const std::vector<std::string>& dsns, const RunOptions&
                   .scale = ledger.scale,
                   .region_count = ledger.region_count};
   plan.classes = TRY(plan_classes(workload, plan));
+  if (!options.isolation_level.empty()) {
+    plan.set_statements.push_back(
+        TRY(plan_setting("default_transaction_isolation=" + options.isolation_level)));
+  }
   for (const std::string& setting : options.settings) {
     plan.set_statements.push_back(TRY(plan_setting(setting)));
   }
@@ -123,6 +134,9 @@ Result<RunPlan> plan_run(const std::vector<std::string>& dsns, const RunOptions&
     plan.clients.push_back(plan_client(client_index, plan, run_number));
   }
   if (options.bulk_update_interval_seconds > 0) {
+    if (!workload.classes.contains(kBulkUpdateClass)) {
+      return make_error(ErrorCode::kInvalidParameterValue, "bulk updates need the freight tables");
+    }
     add_bulk_update(plan, workload, plan_client(options.client_count, plan, run_number));
   }
   return plan;

@@ -26,6 +26,7 @@ struct PlannedClass {
   // Whether the transaction can be sent again when its outcome is unknown.
   bool is_idempotent = false;
   double interactive_probability = 0;
+  Procedure procedure;
 };
 
 struct PlannedClient {

@@ -11,7 +11,7 @@ void add_transaction(Summary& summary, const TransactionResult& result, bool is_
   summary.conflict_count += result.conflict_count;
   summary.failover_count += result.failover_count;
   if (result.outcome != Outcome::kCommitted) {
-    ++summary.failed_count;
+    ++(result.outcome == Outcome::kRolledBack ? summary.rolled_back_count : summary.failed_count);
     return;
   }
   summary.commit_count += is_in_interval ? 1 : 0;

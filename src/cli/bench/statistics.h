@@ -17,6 +17,8 @@ using client::Clock;
 
 enum class Outcome : std::uint8_t {
   kCommitted,
+  // Rolled back by the client, as the workload requires.
+  kRolledBack,
   // Known not to have committed, and no longer retried.
   kFailed,
   // May have committed.
@@ -52,6 +54,7 @@ struct Summary {
   std::int64_t conflict_count = 0;
   std::int64_t failover_count = 0;
   std::int64_t failed_count = 0;
+  std::int64_t rolled_back_count = 0;
   // The longest part of the measured interval without a commit.
   Clock::duration longest_gap{};
   Clock::time_point last_commit_time;

@@ -22,6 +22,7 @@ struct Variables {
   std::int64_t region_id = 0;
   // Differs from region_id, unless region_count is 1.
   std::int64_t other_region_id = 0;
+  std::int64_t client_index = 0;
   std::int64_t depot_id = 0;
   // Loaded rows per region.
   std::int64_t shipment_count = 0;
@@ -53,8 +54,12 @@ using VariablePointer = std::int64_t Variables::*;
 // Draws the variables of one client's successive transactions.
 class VariableGenerator {
  public:
-  // Reads region_count, region_id, depot_id, request_id and bulk_row_count from constants.
+  // Reads region_count, region_id, client_index, depot_id, request_id and bulk_row_count from
+  // constants.
   VariableGenerator(const Variables& constants, int scale, std::uint64_t seed);
+
+  // Changes region_id for the following calls of draw_variables.
+  void draw_region() { variables_.region_id = draw_uniform(0, variables_.region_count - 1); }
 
   // The result is valid until the next call.
   const Variables& draw_variables();

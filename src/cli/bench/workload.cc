@@ -1,6 +1,9 @@
 #include "cli/bench/workload.h"
 
+#include <algorithm>
 #include <set>
+
+#include "cli/bench/workloads/definitions.h"
 
 namespace quorate::bench {
 namespace {
@@ -27,14 +30,34 @@ void add_feature(Workload& workload, const Workload& feature) {
 
 }  // namespace
 
+const std::map<std::string, Workload>& get_features() {
+  static const std::map<std::string, Workload> kFeatures = [] {
+    std::map<std::string, Workload> features = define_freight_features();
+    features.insert({{"tpcc", define_tpcc()},
+                     {"tpcc-foreign-keys", define_tpcc_foreign_keys()},
+                     {"inserts", define_inserts()},
+                     {"orm", define_orm()},
+                     {"batch-load", define_batch_load()}});
+    return features;
+  }();
+  return kFeatures;
+}
+
 Result<Workload> build_workload(const std::vector<std::string>& feature_names) {
-  Workload workload = get_freight_workload();
+  std::vector<const Workload*> features;
   for (const std::string& name : std::set(feature_names.begin(), feature_names.end())) {
     const auto feature = get_features().find(name);
     if (feature == get_features().end()) {
       return make_error(ErrorCode::kInvalidParameterValue, "unknown feature \"{}\"", name);
     }
-    add_feature(workload, feature->second);
+    features.push_back(&feature->second);
+  }
+  Workload workload;
+  if (features.empty() || std::ranges::any_of(features, &Workload::extends_freight)) {
+    workload = define_freight();
+  }
+  for (const Workload* feature : features) {
+    add_feature(workload, *feature);
   }
   for (const std::string& description : workload.removed_invariants) {
     std::erase_if(workload.invariants,

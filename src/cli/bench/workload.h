@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "cli/bench/procedure.h"
 #include "cli/bench/variables.h"
 
 namespace quorate::bench {
@@ -20,15 +21,19 @@ struct TableData {
   // Per region if is_regional. The row count is row_count + row_count_per_scale * scale.
   std::int64_t row_count = 0;
   std::int64_t row_count_per_scale = 0;
-  // Returns one line in COPY text format. Variables are drawn anew for each row.
+  // Returns the lines for row_index in COPY text format, usually one. The variables of a row_index
+  // have the same tracking_code in every table of a region.
   std::function<std::string(std::int64_t row_index, const Variables&)> format_row;
 };
 
 struct TransactionClass {
   // Each must return or change exactly one row; anything else counts as a wrong answer.
   std::vector<std::string> statements;
-  // Whether a statement inserts :request_id as a key. Other read-write classes get a further
-  // statement that does, so that a repeated transaction fails with 23505.
+  // Replaces statements. It is always interactive, unless it sends a single statement.
+  Procedure procedure;
+  bool is_single_statement = false;
+  // Whether a statement inserts :request_id or :tracking_code as a key. Other lists of statements
+  // that write get a further one that does, so that a repeated transaction fails with 23505.
   bool has_idempotency_key = false;
   // Names the entry of Workload::commit_counts that each commit raises. Empty if read-only.
   std::string commit_count_name;
@@ -48,6 +53,8 @@ struct Invariant {
 // A workload, or a feature that extends one.
 struct Workload {
   std::string description;
+  // Whether the feature needs the tables of the freight workload.
+  bool extends_freight = true;
   std::vector<std::string> schema;
   std::vector<TableData> tables;
   // Statements that run after the load, because the tables are filled in parallel.
@@ -73,15 +80,17 @@ struct Mix {
 
 // Has no weight in any mix: it runs periodically, on a connection of its own.
 inline constexpr const char* kBulkUpdateClass = "bulk_update";
+// Its commit rate is the result of TPC-C.
+inline constexpr const char* kNewOrderClass = "new_order";
 
-const Workload& get_freight_workload();
 const std::map<std::string, Workload>& get_features();
 const std::map<std::string, Mix>& get_mixes();
 
 // Fails if the mix is unknown or needs a feature that is not in loaded_features.
 Result<Mix> find_mix(const std::string& name, const std::vector<std::string>& loaded_features);
 
-// Returns the freight workload extended by the named features.
+// Returns the union of the named features. It includes the freight workload if one of them extends
+// it, or if none is named.
 Result<Workload> build_workload(const std::vector<std::string>& feature_names);
 
 }  // namespace quorate::bench

@@ -1,6 +1,7 @@
 #include "cli/client/connection.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
 
@@ -51,6 +52,11 @@ Rows read_rows(const PGresult& result) {
 
 }  // namespace
 
+std::int64_t get_row_count(PGresult& result) {
+  std::int64_t row_count = 0;
+  return absl::SimpleAtoi(PQcmdTuples(&result), &row_count) ? row_count : -1;
+}
+
 Result<Connection> Connection::open(const std::string& dsn, Clock::duration timeout,
                                     SocketWaiter& waiter) {
   Connection connection(Handle(PQconnectStart(dsn.c_str()), &PQfinish), timeout, waiter);
@@ -87,6 +93,14 @@ Result<std::vector<Rows>> Connection::execute_statements(const std::string& sql)
   std::vector<Rows> results;
   TRY(read_query_results([&](const PGresult& result) { results.push_back(read_rows(result)); }));
   return results;
+}
+
+Result<StatementResult> Connection::execute_statement(const std::string& sql) {
+  TRY(send_query(sql));
+  StatementResult statement;
+  TRY(read_query_results(
+      [&](PGresult& result) { statement = {read_rows(result), get_row_count(result)}; }));
+  return statement;
 }
 
 Result<void> Connection::copy_from(const std::string& sql, std::string_view data) {

@@ -19,6 +19,15 @@ namespace quorate::client {
 using Row = std::vector<std::string>;
 using Rows = std::vector<Row>;
 
+struct StatementResult {
+  Rows rows;
+  // The number of rows returned or changed.
+  std::int64_t row_count = 0;
+};
+
+// Returns the row count in the command tag of result, or -1 if it has none.
+std::int64_t get_row_count(PGresult& result);
+
 // A libpq connection on which every wait has a timeout.
 //
 // Server errors keep their SQLSTATE. A lost connection and an elapsed timeout fail with
@@ -38,6 +47,9 @@ class Connection {
 
   // Like execute, but returns each statement's rows separately.
   Result<std::vector<Rows>> execute_statements(const std::string& sql);
+
+  // Sends sql, which must be one statement, as a simple query.
+  Result<StatementResult> execute_statement(const std::string& sql);
 
   // Runs sql, a COPY FROM STDIN statement, with data as its input.
   Result<void> copy_from(const std::string& sql, std::string_view data);

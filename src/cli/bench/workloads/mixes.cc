@@ -33,6 +33,21 @@ const std::map<std::string, Mix>& get_mixes() {
       {"regional", {.weights = {{"scan", 65}, {"book", 25}}}},
       {"hot", {.weights = {{"hot", 1}}}},
       {"counters", {.weights = {{"counters", 1}}}},
+      {"tpcc",
+       {.weights = {{"new_order", 45},
+                    {"payment", 43},
+                    {"order_status", 4},
+                    {"delivery", 4},
+                    {"stock_level", 4}},
+        .features = {"tpcc"},
+        .interactive_percent = 100}},
+      {"inserts",
+       {.weights = {{"serial", 1}, {"identity", 1}, {"hidden", 1}},
+        .features = {"inserts"},
+        .interactive_percent = 100}},
+      {"orm",
+       {.weights = {{"scan_own_parcel", 1}}, .features = {"orm"}, .interactive_percent = 100}},
+      {"batch-load", {.weights = {{"insert_batch", 1}}, .features = {"batch-load"}}},
   };
   return kMixes;
 }

@@ -1,7 +1,7 @@
 // Optional extensions of the freight workload. Each adds a pattern that is common in applications
 // and hard for page-level optimistic concurrency.
 
-#include "cli/bench/workload.h"
+#include "cli/bench/workloads/definitions.h"
 
 namespace quorate::bench {
 namespace {
@@ -143,8 +143,8 @@ Workload define_purge() {
 
 }  // namespace
 
-const std::map<std::string, Workload>& get_features() {
-  static const std::map<std::string, Workload> kFeatures = {
+std::map<std::string, Workload> define_freight_features() {
+  return {
       {"tracking", define_tracking()},
       {"random-index", define_random_index()},
       {"timestamp-index", define_timestamp_index()},
@@ -154,7 +154,6 @@ const std::map<std::string, Workload>& get_features() {
       {"foreign-keys", define_foreign_keys()},
       {"purge", define_purge()},
   };
-  return kFeatures;
 }
 
 }  // namespace quorate::bench

@@ -1,6 +1,6 @@
 // The freight workload: a parcel network of 24 hubs and regions of 150 depots.
 
-#include "cli/bench/workload.h"
+#include "cli/bench/workloads/definitions.h"
 
 namespace quorate::bench {
 namespace {
@@ -225,20 +225,18 @@ std::vector<Invariant> define_invariants() {
 
 }  // namespace
 
-const Workload& get_freight_workload() {
-  static const Workload kWorkload = {
-      .schema = define_schema(),
-      .tables = define_tables(),
-      .classes = define_classes(),
-      .commit_counts = {{"scan", "SELECT count(*) FROM scan_events"},
-                        {"book", "SELECT count(*) FROM invoice_lines"},
-                        {"hub_transfer", "SELECT sum(movement_count) / 2 FROM hub_inventory"},
-                        {"inspect", "SELECT total FROM counters WHERE counter_id = 1"},
-                        {"hot", "SELECT total FROM counters WHERE counter_id = 2"},
-                        {"counters", "SELECT sum(total) FROM counters WHERE counter_id > 2"},
-                        {kBulkUpdateClass, "SELECT count(*) FROM bulk_updates"}},
-      .invariants = define_invariants()};
-  return kWorkload;
+Workload define_freight() {
+  return {.schema = define_schema(),
+          .tables = define_tables(),
+          .classes = define_classes(),
+          .commit_counts = {{"scan", "SELECT count(*) FROM scan_events"},
+                            {"book", "SELECT count(*) FROM invoice_lines"},
+                            {"hub_transfer", "SELECT sum(movement_count) / 2 FROM hub_inventory"},
+                            {"inspect", "SELECT total FROM counters WHERE counter_id = 1"},
+                            {"hot", "SELECT total FROM counters WHERE counter_id = 2"},
+                            {"counters", "SELECT sum(total) FROM counters WHERE counter_id > 2"},
+                            {kBulkUpdateClass, "SELECT count(*) FROM bulk_updates"}},
+          .invariants = define_invariants()};
 }
 
 }  // namespace quorate::bench

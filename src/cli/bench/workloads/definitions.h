@@ -1,0 +1,20 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "cli/bench/workload.h"
+
+namespace quorate::bench {
+
+Workload define_freight();
+std::map<std::string, Workload> define_freight_features();
+
+Workload define_tpcc();
+Workload define_tpcc_foreign_keys();
+
+Workload define_inserts();
+Workload define_orm();
+Workload define_batch_load();
+
+}  // namespace quorate::bench
