@@ -91,6 +91,21 @@ void LogFetcher::send_request(Slot slot) {
                                  log.pacer.start_request(received_index, context_.get_time())});
 }
 
+void LogFetcher::deliver_entry(Slot slot, LogEntry entry) {
+  const LogPosition received = consumer_.get_received(slot);
+  const LogPosition position = entry.header.position;
+  if (position.index != received.index + 1) return;
+  // E2: a marker starts each epoch. Any other successor belongs to a log that has lost `received`.
+  const bool is_successor = entry.header.kind == EntryKind::kCommit
+                                ? position.epoch == received.epoch
+                                : position.epoch > received.epoch;
+  if (is_successor) {
+    consumer_.receive_entry(slot, std::move(entry));
+  } else {
+    context_.get_history_guard().report_lost_entry(slot, received);
+  }
+}
+
 void LogFetcher::handle(FetchReply reply) {
   const Slot slot = reply.slot;
   LogState& log = logs_.at(slot);
@@ -105,12 +120,14 @@ void LogFetcher::handle(FetchReply reply) {
   const LogIndex last_index =
       reply.entries.empty() ? 0 : reply.entries.back().header.position.index;
   if (reply.skipped_through && reply.skipped_through->position.index > initial_index) {
+    if (!reply.skipped_through->position.can_extend(consumer_.get_received(slot))) {
+      context_.get_history_guard().report_lost_entry(slot, consumer_.get_received(slot));
+      return;
+    }
     consumer_.skip_through(slot, *reply.skipped_through);
   }
   for (LogEntry& entry : reply.entries) {
-    if (entry.header.position.index == consumer_.get_received(slot).index + 1) {
-      consumer_.receive_entry(slot, std::move(entry));
-    }
+    deliver_entry(slot, std::move(entry));
   }
   const LogIndex received_index = consumer_.get_received(slot).index;
   if (received_index > initial_index ||

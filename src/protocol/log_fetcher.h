@@ -39,7 +39,9 @@ class LogConsumer {
 class LogFetcher {
  public:
   LogFetcher(NodeContext& context, const ReplicaRanking& ranking, LogConsumer& consumer)
-      : context_(context), ranking_(ranking), consumer_(consumer) {}
+      : context_(context), ranking_(ranking), consumer_(consumer) {
+    context.get_history_guard().attach_consumer(consumer);
+  }
 
   // Fetches until the consumer has received position or a higher one, or the given entry.
   void require(Slot slot, LogPosition position);
@@ -49,6 +51,9 @@ class LogFetcher {
   void poll(Slot slot);
 
   void handle(FetchReply reply);
+
+  // Passes the chosen entry to the consumer, if it is the next one of its log.
+  void deliver_entry(Slot slot, LogEntry entry);
 
  private:
   struct LogState {

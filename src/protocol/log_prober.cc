@@ -6,6 +6,7 @@ namespace quorate {
 namespace {
 
 constexpr std::size_t kRetainedRoundCount = 64;
+constexpr std::uint64_t kQuorumExpiryTicks = 2 * kTicksPerHeartbeat;
 
 // A chosen entry is on four replicas, so at least two of any four report it.
 constexpr std::size_t kQuorumOverlap = 2 * kQuorum - kReplicaCount;
@@ -20,9 +21,13 @@ LogProber::LogProber(NodeContext& context, ReplicaRanking& ranking, TargetHandle
 
 void LogProber::start_round() {
   if (rounds_.size() == kRetainedRoundCount) rounds_.pop_front();
-  rounds_.push_back({.start_time = context_.get_time()});
-  context_.send(context_.get_placement().get_storage_nodes(),
-                SyncRequest{.nonce = nonce_offset_ + next_round_++});
+  rounds_.push_back(
+      {.start_time = context_.get_time(), .received = context_.get_history_guard().get_received_positions()});
+  SyncRequest request{.nonce = nonce_offset_ + next_round_++,
+                      .sender = context_.get_process(),
+                      .tick_count = context_.get_tick_count()};
+  if (request.tick_count >= quorum_expiry_tick_) request.applied = rounds_.back().received;
+  context_.send(context_.get_placement().get_storage_nodes(), request);
 }
 
 void LogProber::handle(NodeId sender, const SyncReply& reply) {
@@ -48,7 +53,12 @@ void LogProber::handle(NodeId sender, const SyncReply& reply) {
     auto& positions = round.last_positions.at(slot);
     std::ranges::sort(positions, std::ranges::greater());
     targets.positions.at(slot) = positions[kQuorumOverlap - 1];
+    if (!targets.positions.at(slot).can_extend(round.received.at(slot))) {
+      context_.get_history_guard().report_lost_entry(slot, round.received.at(slot));
+    }
   }
+  if (context_.get_history_guard().get_halt()) return;
+  quorum_expiry_tick_ = context_.get_tick_count() + kQuorumExpiryTicks;
   last_answered_round_ = number;
   on_targets_(targets);
 }

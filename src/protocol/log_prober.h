@@ -15,11 +15,12 @@ struct SyncTargets {
   MonotonicTime start_time;
   // Every entry that was chosen when the round started is at or below its log's position. Each
   // position will be reached or passed.
-  std::array<LogPosition, kSlotCount> positions{};
+  LogPositions positions{};
 };
 
 // Asks the replicas of every log for their last positions. Rounds overlap, and a later round makes
-// the earlier ones unnecessary, so nothing is retransmitted.
+// the earlier ones unnecessary, so nothing is retransmitted. A round whose targets lack an entry
+// that the node had received before it halts the node (E2).
 class LogProber {
  public:
   // Called with increasing round numbers.
@@ -46,6 +47,7 @@ class LogProber {
  private:
   struct Round {
     MonotonicTime start_time;
+    LogPositions received;
     NodeSet senders;
     std::array<absl::InlinedVector<LogPosition, kQuorum>, kSlotCount> last_positions;
   };
@@ -57,6 +59,8 @@ class LogProber {
   Nonce nonce_offset_;
   std::uint64_t next_round_ = 1;
   std::uint64_t last_answered_round_ = 0;
+  // From this tick on, the node is taken to lack a quorum.
+  std::uint64_t quorum_expiry_tick_ = 0;
   // The most recent rounds, ending at next_round_ - 1.
   std::deque<Round> rounds_;
 };

@@ -10,13 +10,11 @@
 #include <vector>
 
 #include "page/page_range.h"
+#include "protocol/history_messages.h"
 #include "protocol/incarnations.h"
 #include "protocol/log_entry.h"
 
 namespace quorate {
-
-// Random, and drawn anew at each start of a node.
-enum class ProcessId : std::uint64_t { kNone = 0 };
 
 // Random. Matches a reply to a request of this process.
 using Nonce = std::uint64_t;
@@ -287,6 +285,9 @@ struct SyncRequest {
   Nonce nonce = 0;
   // The last entries that the sender has applied. Only set while it lacks a quorum (E1).
   std::optional<LogPositions> applied;
+  // E3
+  ProcessId sender = ProcessId::kNone;
+  std::uint64_t tick_count = 0;
 };
 
 struct SyncReply {
@@ -389,6 +390,8 @@ struct MemberStatus {
   bool is_disk_stalled = false;
   FreeSpace free_space = FreeSpace::kAmple;
   std::vector<SegmentId> incomplete_segments;
+  bool is_voting = false;
+  bool accepts_appends = false;
 };
 
 // --- Routing around failed links ---
@@ -416,13 +419,15 @@ using Message =
                  FetchRequest, FetchReply, SyncRequest, SyncReply, PageRequest, PageReply,
                  CheckpointReport, CopyPagesRequest, CopyPagesReply, RivalAbortNotice, WatchRequest,
                  WatchReply, CheckpointRequest, MembershipNotice, MemberStatus, HandoverRequest,
-                 HandoverReply, PageComparison, SnapshotHold, LinkReport, RelayedPacket>;
+                 HandoverReply, PageComparison, SnapshotHold, LinkReport, RelayedPacket, LostEntryNotice, TickCountNotice, ForcedRestartList>;
 
 // What the network carries.
 struct Packet {
   // The sender's.
   MembershipId membership;
   Message message;
+  // The sender's (R6). See HistoryGuard::get_history_id.
+  std::uint32_t history_id = 0;
 };
 
 }  // namespace quorate

@@ -78,10 +78,11 @@ void NodeContext::start_ticking(Task tick) {
 }
 
 void NodeContext::send(std::span<const NodeId> destinations, const Message& message) {
-  if (destinations.empty()) return;
+  if (destinations.empty() || !history_guard_.permits_sending(message)) return;
   buffer_.clear();
   encode_to(buffer_, placement_.get_id());
   encode_to(buffer_, message);
+  encode_to(buffer_, history_guard_.get_history_id());
   if (buffer_.size() > kMaxPacketBytes) {
     spdlog::error("dropped a message of type {} with {} bytes, more than the maximum of {}",
                   message.index(), std::exchange(buffer_, {}).size(), kMaxPacketBytes);
@@ -123,7 +124,7 @@ void NodeContext::send_link_report() {
 }
 
 void NodeContext::send_to_hop(NodeId hop, const RelayedPacket& relayed) {
-  network_.send(hop, encode(Packet{placement_.get_id(), relayed}));
+  network_.send(hop, encode(Packet{placement_.get_id(), relayed, history_guard_.get_history_id()}));
 }
 
 // Copying a large packet for every destination at once can stall the loop for longer than a lease.
@@ -146,7 +147,7 @@ void NodeContext::send_membership(NodeId destination) {
   next_notice_ticks_.at(get_node_index(destination)) = tick_count_ + kTicksPerHeartbeat;
   if (placement_.get_version() == 0) return;
   network_.send(destination,
-                encode(Packet{placement_.get_id(), MembershipNotice{placement_.get_membership()}}));
+                encode(Packet{placement_.get_id(), MembershipNotice{placement_.get_membership()}, history_guard_.get_history_id()}));
 }
 
 std::optional<Message> NodeContext::receive(NodeId& sender, std::string_view encoded) {
@@ -180,6 +181,8 @@ std::optional<Message> NodeContext::decode_packet(NodeId sender, std::string_vie
   if (!packet) {
     spdlog::error("invalid message from node {}: {}", get_node_index(sender),
                   packet.error()->message);
+  } else if (!history_guard_.admit_packet(sender, *packet)) {
+    return std::nullopt;
   } else if (auto* const notice = std::get_if<MembershipNotice>(&packet->message)) {
     adopt_membership(std::move(notice->membership));
   } else if (packet->membership != placement_.get_id()) {

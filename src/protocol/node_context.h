@@ -3,6 +3,7 @@
 #include <span>
 #include <string>
 
+#include "protocol/history_guard.h"
 #include "protocol/messages.h"
 #include "protocol/placement.h"
 #include "protocol/router.h"
@@ -43,6 +44,9 @@ class NodeContext {
   [[nodiscard]] ProcessId get_process() const { return process_; }
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
   [[nodiscard]] MonotonicTime get_time() const { return loop_.get_time(); }
+
+  [[nodiscard]] HistoryGuard& get_history_guard() { return history_guard_; }
+  [[nodiscard]] const HistoryGuard& get_history_guard() const { return history_guard_; }
 
   // Calls tick now and then every kTickInterval.
   void start_ticking(Task tick);
@@ -87,6 +91,7 @@ class NodeContext {
   bool is_heartbeat_tick_ = false;
   MonotonicTime next_heartbeat_time_ = MonotonicTime::min();
   std::string buffer_;
+  HistoryGuard history_guard_{*this};
 };
 
 // Runs a function at the end of an event loop iteration, once however often it was requested.

@@ -18,6 +18,11 @@ struct LogPosition {
   Epoch epoch = 0;
   LogIndex index = 0;
 
+  // Returns whether a log that ends here can contain the entry at other.
+  [[nodiscard]] bool can_extend(LogPosition other) const {
+    return *this == other || (epoch >= other.epoch && index > other.index);
+  }
+
   auto operator<=>(const LogPosition&) const = default;
 };
 

@@ -9,6 +9,9 @@ namespace quorate {
 void ReplayedLog::apply(LogStateRecord record) {
   entries.erase(entries.upper_bound(record.last_index), entries.end());
   entries.erase(entries.begin(), entries.upper_bound(record.base.position.index));
+  may_lack_state = false;
+  // An empty state was written by a start that had met the gap.
+  if (entries.empty() || record.is_empty) may_lack_last_entry = false;
   state = std::move(record);
 }
 
@@ -16,15 +19,17 @@ void ReplayedLog::apply(LogEntryRecord record) {
   state.last_index = record.entry.header.position.index;
   entries.erase(entries.lower_bound(state.last_index), entries.end());
   entries.emplace(state.last_index, std::move(record));
+  may_lack_last_entry = false;
 }
 
-bool ReplayedLog::is_contiguous() const {
+bool ReplayedLog::drop_disconnected_entries() {
   LogPosition last = state.base.position;
   for (const auto& [index, record] : entries) {
-    if (record.previous != last) return false;
+    if (record.previous != last) break;
     last = record.entry.header.position;
   }
-  return last.index == state.last_index;
+  entries.erase(entries.upper_bound(last.index), entries.end());
+  return last.index == state.last_index && !may_lack_state && !may_lack_last_entry;
 }
 
 MembershipVersion ReplayedLog::get_latest_version() const {
@@ -44,12 +49,11 @@ DurableLog::DurableLog(Slot slot, WriteAheadLog& wal, ReplayedLog replayed)
       promised_epoch_(replayed.state.promised_epoch),
       incarnations_(replayed.state.incarnations) {
   log_.truncate_through(replayed.state.base);
-  if (!replayed.is_contiguous()) {
+  if (!replayed.drop_disconnected_entries()) {
     PROBE("log.found_damaged_wal");
-    spdlog::error("log {}: the WAL lacks entries between {} and {}", slot, log_.get_last().index,
-                  replayed.state.last_index);
+    spdlog::error("log {}: the WAL is damaged after entry {}, so this replica counts as lost", slot,
+                  log_.get_last().index + replayed.entries.size());
     is_empty_ = true;
-    replayed.entries.clear();
   }
   for (auto& [index, record] : replayed.entries) {
     append_in_memory(std::move(record.entry));

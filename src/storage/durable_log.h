@@ -30,22 +30,28 @@ struct LogEntryRecord {
 };
 
 // The order of the alternatives is part of the storage format.
-using WalRecord = std::variant<LogStateRecord, LogEntryRecord, Membership>;
+using WalRecord = std::variant<LogStateRecord, LogEntryRecord, Membership, ForcedRestartList>;
 
 // What the WAL holds of one log.
 struct ReplayedLog {
   void apply(LogStateRecord record);
   void apply(LogEntryRecord record);
+  // Records of this log may be absent at this point of the WAL.
+  void record_gap() { may_lack_state = may_lack_last_entry = true; }
 
-  // Returns false if a damaged frame took an entry with it. That leaves a gap, or brings back the
-  // entry that the lost one replaced.
-  [[nodiscard]] bool is_contiguous() const;
+  // Drops the entries from the first one that does not follow its predecessor. Returns whether the
+  // log is certainly as it was written.
+  bool drop_disconnected_entries();
 
   // Returns the latest membership version that the log mentions.
   [[nodiscard]] MembershipVersion get_latest_version() const;
 
   LogStateRecord state;
   std::map<LogIndex, LogEntryRecord> entries;
+  // No record after the last gap has made it irrelevant. The absence of an entry record would bring
+  // back the entry that it replaced.
+  bool may_lack_state = false;
+  bool may_lack_last_entry = false;
 };
 
 // The state of a log replica that survives a restart. Changes take effect at once and are appended

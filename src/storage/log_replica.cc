@@ -48,12 +48,20 @@ std::optional<LogPosition> LogReplica::get_durable_position() const {
 
 bool LogReplica::is_closed() const {
   const CommitLog& entries = log_.get_entries();
+  // R5: a marker after each forced restart passes every position that the restart has discarded.
   return entries.get_last_header().kind == EntryKind::kCloseMarker &&
+         entries.get_last().epoch >= context_.get_history_guard().get_boundary_epoch() &&
          entries.get_chosen() == entries.get_last();
 }
 
 ProcessId LogReplica::get_owner() const {
   return lease_.get_owner(log_.get_entries().get_last().epoch + (is_closed() ? 1 : 0));
+}
+
+void LogReplica::handle_forced_restart() {
+  log_.raise_promise(context_.get_history_guard().get_boundary_epoch());
+  tracker_ = {};
+  restart_.handle_forced_restart();
 }
 
 void LogReplica::tick() {

@@ -28,6 +28,7 @@ class LogReplica {
   void tick();
   // Requires that this replica's own assignment is unchanged.
   void handle_membership_change() { restart_.handle_membership_change(); }
+  void handle_forced_restart();
   void handle_disconnect(NodeId peer) { lease_.handle_disconnect(peer); }
   void handle_long_transfer(NodeId peer) { lease_.handle_long_transfer(peer); }
 

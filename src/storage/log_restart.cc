@@ -17,6 +17,8 @@ constexpr std::uint64_t kMergeTimeoutTicks = 15;
 constexpr std::uint64_t kHandoverTimeoutTicks = 15;
 // Marks the takeover. Only the one process that continues its predecessor ever registers with it.
 constexpr std::uint32_t kTakeoverStartCount = 1;
+// Each forced restart raises the start counts by this, which is more than a replica ever starts.
+constexpr std::uint32_t kStartCountsPerForcedRestart = 1U << 22U;
 
 }  // namespace
 
@@ -81,6 +83,24 @@ void LogRestart::tick() {
 
 void LogRestart::handle_membership_change() {
   if (phase_ <= Phase::kRegistering) start_exchange(phase_);
+}
+
+void LogRestart::handle_forced_restart() {
+  const auto restart_count = static_cast<std::uint32_t>(
+      context_.get_history_guard().get_forced_restarts().restarts.size());
+  const ReplicaGroup& group = context_.get_placement().get_membership().groups.at(slot_);
+  Incarnations incarnations;
+  std::ranges::transform(group.replicas, incarnations.begin(), [&](const Assignment& assignment) {
+    return Incarnation{assignment.version, restart_count * kStartCountsPerForcedRestart};
+  });
+  log_.learn_incarnations(incarnations);
+  applied_entry_ = {};
+  excluded_nodes_.reset();
+  if (checkpointed_) start_exchange(Phase::kQuerying);
+}
+
+void LogRestart::exclude_nodes(std::span<const NodeId> nodes) {
+  if (!is_active()) excluded_nodes_.emplace(nodes.begin(), nodes.end());
 }
 
 void LogRestart::handle(std::size_t sender_index, const RestartRequest& request) {
@@ -151,10 +171,16 @@ bool LogRestart::has_active_quorum() const {
   return active_count >= kPeerQuorum;
 }
 
+bool LogRestart::is_required_peer(std::size_t index) const {
+  const NodeId node = context_.get_placement().get_log_replicas(slot_).at(index);
+  return index != replica_index_ &&
+         (!excluded_nodes_ || std::ranges::count(*excluded_nodes_, node) == 0);
+}
+
 std::optional<LogRestart::Processes> LogRestart::find_all_repliers() const {
   Processes repliers{};
   for (std::size_t index = 0; index < kReplicaCount; ++index) {
-    if (index == replica_index_) continue;
+    if (!is_required_peer(index)) continue;
     const std::optional<RestartReply>& reply = replies_.at(index);
     if (!reply) return std::nullopt;
     repliers.at(index) = reply->sender;
@@ -163,6 +189,7 @@ std::optional<LogRestart::Processes> LogRestart::find_all_repliers() const {
 }
 
 bool LogRestart::has_enough_intact_disks() const {
+  if (excluded_nodes_) return true;
   // The promise includes those of the replies.
   const bool is_log_unused = log_.get_promised_epoch() == 0;
   const auto is_intact = [&](DiskState state) {
@@ -181,7 +208,7 @@ void LogRestart::add_obstacles(RestartObstacles& obstacles) const {
   if (phase_ > Phase::kRegistering) return;
   NodeSet missing_nodes;
   for (std::size_t index = 0; index < kReplicaCount; ++index) {
-    if (index != replica_index_ &&
+    if (is_required_peer(index) &&
         context_.get_tick_count() - last_reply_ticks_.at(index) > kMissingPeerTicks) {
       missing_nodes.set(get_node_index(context_.get_placement().get_log_replicas(slot_).at(index)));
     }
@@ -293,6 +320,7 @@ void LogRestart::check_merge() {
   log_.run_when_durable([this, nonce = nonce_] {
     if (nonce != nonce_) return;
     phase_ = Phase::kActive;
+    excluded_nodes_.reset();
     on_active_();
   });
 }

@@ -6,13 +6,6 @@
 
 namespace quorate {
 
-// Proves that position is chosen: witness has applied it.
-struct AppliedEntry {
-  NodeId witness{};
-  Slot slot = 0;
-  LogPosition position;
-};
-
 // Why log replicas do not become active.
 struct RestartObstacles {
   // The peers whose replies are needed, and have not arrived recently.
@@ -24,7 +17,7 @@ struct RestartObstacles {
 };
 
 // Brings a log replica from an old or empty disk to the point where it may take part in quorums
-// (R1 to R4, E1, M3), and answers the peers that are doing the same.
+// (R1 to R5, E1, M3), and answers the peers that are doing the same.
 class LogRestart {
  public:
   LogRestart(NodeContext& context, Slot slot, std::size_t replica_index, DurableLog& log,
@@ -40,6 +33,11 @@ class LogRestart {
   void start(LogPosition checkpointed, bool is_new_volume);
   // E1: the replica does not become active with a log that ends before position.
   void record_applied(NodeId witness, LogPosition position);
+
+  // Supersedes every earlier incarnation of the six replicas, and starts over.
+  void handle_forced_restart();
+  // R5: this one restart does not wait for nodes, and needs no intact disks.
+  void exclude_nodes(std::span<const NodeId> nodes);
 
   void tick();
   // Replies from a node that has left the group must not count.
@@ -70,6 +68,8 @@ class LogRestart {
   [[nodiscard]] bool has_taken_over() const;
   [[nodiscard]] DiskState get_disk_state() const;
   [[nodiscard]] bool has_active_quorum() const;
+  // Returns whether R4 needs a reply from the replica at index.
+  [[nodiscard]] bool is_required_peer(std::size_t index) const;
   // Returns the processes that have replied, once every peer has.
   [[nodiscard]] std::optional<Processes> find_all_repliers() const;
   [[nodiscard]] bool has_enough_intact_disks() const;
@@ -106,6 +106,8 @@ class LogRestart {
   // Only for add_obstacles.
   std::array<std::uint64_t, kReplicaCount> last_reply_ticks_{};
   bool is_new_volume_ = false;
+  // Set from exclude_nodes until the replica is active.
+  std::optional<std::vector<NodeId>> excluded_nodes_;
   // Restarting peers count this replica as active while it registers (M3).
   bool continues_predecessor_ = false;
   // Set by start.

@@ -14,10 +14,12 @@ Result<Membership> LogStore::open(const Topology& topology) {
         options_.log_retention_bytes);
   Membership membership;
   bool is_disk_empty = true;
+  HistoryGuard& guard = context_.get_history_guard();
   const auto apply =
       Overloaded{[&](Membership& logged) { membership = std::move(logged); },
+                 [&](ForcedRestartList& logged) { guard.set_forced_restarts(std::move(logged)); },
                  [&](auto& record) { replayed_logs_.at(record.slot).apply(std::move(record)); }};
-  TRY(wal_.replay([&](std::string_view records) -> Result<void> {
+  const auto apply_records = [&](std::string_view records) -> Result<void> {
     is_disk_empty = false;
     for (Decoder decoder(records); !decoder.is_at_end();) {
       WalRecord record;
@@ -25,7 +27,9 @@ Result<Membership> LogStore::open(const Topology& topology) {
       std::visit(apply, record);
     }
     return {};
-  }));
+  };
+  TRY(wal_.replay(apply_records,
+                  [&] { std::ranges::for_each(replayed_logs_, &ReplayedLog::record_gap); }));
   if (options_.creates_volume && is_disk_empty) return create_initial_membership(topology);
   // M5: damage took a membership record. The logs must not be served under an earlier version.
   if (std::ranges::any_of(replayed_logs_, [&](const ReplayedLog& log) {
@@ -101,6 +105,8 @@ void LogStore::drop_log(Slot slot) {
 // Makes every earlier WAL record obsolete, except those of the retained entries.
 void LogStore::write_state() {
   wal_.append(WalRecord(context_.get_placement().get_membership()));
+  const ForcedRestartList& forced_restarts = context_.get_history_guard().get_forced_restarts();
+  if (!forced_restarts.restarts.empty()) wal_.append(WalRecord(forced_restarts));
   for (const auto& [slot, log] : logs_) {
     log->write_state();
   }
@@ -158,6 +164,39 @@ RestartObstacles LogStore::get_restart_obstacles() const {
     replica.get_restart().add_obstacles(obstacles);
   }
   return obstacles;
+}
+
+LogPositions LogStore::get_last_positions() const {
+  LogPositions positions;
+  for (const auto& [slot, log] : logs_) {
+    positions.at(slot) = log->get_entries().get_last();
+  }
+  return positions;
+}
+
+std::vector<LogSummary> LogStore::get_summaries() const {
+  std::vector<LogSummary> summaries;
+  for (const auto& [slot, replica] : replicas_) {
+    const DurableLog& log = replica.get_log();
+    summaries.push_back({.slot = slot,
+                         .is_empty = log.is_empty(),
+                         .promised_epoch = log.get_promised_epoch(),
+                         .last_header = log.get_entries().get_last_header()});
+  }
+  return summaries;
+}
+
+void LogStore::handle_forced_restart() {
+  for (auto& [slot, replica] : replicas_) {
+    replica.handle_forced_restart();
+  }
+  write_state();
+}
+
+void LogStore::exclude_nodes(std::span<const NodeId> nodes) {
+  for (auto& [slot, replica] : replicas_) {
+    replica.get_restart().exclude_nodes(nodes);
+  }
 }
 
 void LogStore::record_applied(NodeId witness, const LogPositions& applied) {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "storage/cluster_progress.h"
+#include "storage/forced_restart.h"
 #include "storage/log_replica.h"
 #include "storage/retired_log.h"
 #include "storage/storage_options.h"
@@ -43,8 +44,15 @@ class LogStore {
   [[nodiscard]] std::size_t get_bytes() const;
   [[nodiscard]] bool is_active() const;
   [[nodiscard]] std::array<std::optional<LogPosition>, kSlotCount> get_durable_positions() const;
+  // Includes the retired logs, and entries that are not durable yet.
+  [[nodiscard]] LogPositions get_last_positions() const;
   [[nodiscard]] RestartObstacles get_restart_obstacles() const;
+  [[nodiscard]] std::vector<LogSummary> get_summaries() const;
 
+  // Logs the forced restarts that the node has adopted, and restarts every replica.
+  void handle_forced_restart();
+  // See LogRestart::exclude_nodes.
+  void exclude_nodes(std::span<const NodeId> nodes);
   // See LogRestart::record_applied.
   void record_applied(NodeId witness, const LogPositions& applied);
 

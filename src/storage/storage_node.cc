@@ -37,6 +37,7 @@ StorageNode::StorageNode(const Topology& topology, NodeId self, StorageOptions o
 
 Result<void> StorageNode::start() {
   network_.set_receiver(*this);
+  context_.get_history_guard().attach_storage(*this);
   context_.adopt_membership(TRY(logs_.open(topology_)));
   database_.open();
   context_.start_ticking([this] { tick(); });
@@ -52,6 +53,7 @@ void StorageNode::handle_membership_change() {
 
 void StorageNode::start_segments() {
   if (segments_ || !database_.is_open() || get_placement().get_version() == 0) return;
+  context_.get_history_guard().check_held_entries();
   logs_.start_replicas(get_positions(database_.get_checkpoint().logs));
   segments_.emplace(context_, options_, database_, progress_);
 }
@@ -65,21 +67,26 @@ void StorageNode::tick() {
                         .is_ready = status.is_ready,
                         .is_disk_stalled = status.is_disk_stalled,
                         .free_space = free_space_,
-                        .incomplete_segments = std::move(status.incomplete_segments)});
+                        .incomplete_segments = std::move(status.incomplete_segments),
+                        .is_voting = status.is_voting,
+                        .accepts_appends = logs_.has_room() && !is_stalled(logs_.get_wal().get_write_start_time())});
+}
+
+bool StorageNode::is_stalled(std::optional<MonotonicTime> write_start_time) const {
+  return write_start_time && context_.get_time() - *write_start_time > kDiskStallThreshold;
 }
 
 StorageStatus StorageNode::get_status() const {
-  const auto is_stalled = [now = context_.get_time()](std::optional<MonotonicTime> start_time) {
-    return start_time && now - *start_time > kDiskStallThreshold;
-  };
   StorageStatus status{.is_disk_stalled = is_stalled(logs_.get_wal().get_write_start_time()),
                        .log_bytes = logs_.get_bytes(),
                        .checkpointed = get_indexes(database_.get_checkpoint().logs),
                        .damaged_range_count = database_.get_damage().get_range_count(),
-                       .page_store_error = database_.get_open_error()};
+                       .page_store_error = database_.get_open_error(),
+                       .halt = context_.get_history_guard().get_halt()};
   if (segments_) {
     status.are_logs_active = logs_.is_active();
-    status.is_ready = status.are_logs_active && segments_->has_recovered();
+    status.is_ready = status.are_logs_active && segments_->has_recovered() && !status.halt;
+    status.is_voting = segments_->is_voting();
     status.is_disk_stalled |= is_stalled(segments_->get_pages().get_write_start_time());
     status.restart_obstacles = logs_.get_restart_obstacles();
     status.held_attempt_bytes = segments_->get_held_bytes();
@@ -90,6 +97,31 @@ StorageStatus StorageNode::get_status() const {
     status.page_mismatch_count = segments_->get_scrubber().get_mismatch_count();
   }
   return status;
+}
+
+std::optional<LogPositions> StorageNode::get_stored_positions() const {
+  if (!database_.is_open()) return std::nullopt;
+  LogPositions stored = get_positions(database_.get_checkpoint().logs);
+  std::ranges::transform(stored, logs_.get_last_positions(), stored.begin(), std::ranges::max);
+  return stored;
+}
+
+std::optional<DiskSummary> StorageNode::get_disk_summary() const {
+  const std::optional<LogPositions> held = context_.get_history_guard().get_held_positions();
+  if (!held) return std::nullopt;
+  return DiskSummary{.logs = logs_.get_summaries(),
+                     .held_positions = *held,
+                     .forced_restarts = context_.get_history_guard().get_forced_restarts()};
+}
+
+Result<void> StorageNode::force_restart(const ForcedRestartList& list) {
+  if (list.restarts.empty() || !segments_ ||
+      !context_.get_history_guard().adopt_forced_restarts(list)) {
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                      "the node's state has changed since the restart was planned");
+  }
+  logs_.exclude_nodes(list.restarts.back().excluded_nodes);
+  return {};
 }
 
 void StorageNode::handle_disconnect(NodeId peer) {

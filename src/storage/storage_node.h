@@ -32,10 +32,12 @@ struct StorageStatus {
   // Every log replica has completed its restart.
   bool are_logs_active = false;
   RestartObstacles restart_obstacles;
+  std::optional<Halt> halt;
+  bool is_voting = false;
 };
 
 // One storage process: replicas of commit logs and of segments.
-class StorageNode final : private MessageReceiver {
+class StorageNode final : private MessageReceiver, private HistoryGuard::Storage {
  public:
   StorageNode(const Topology& topology, NodeId self, StorageOptions options, EventLoop& loop,
               Network& network, Disk& disk, KeyValueStore& store);
@@ -48,6 +50,11 @@ class StorageNode final : private MessageReceiver {
   [[nodiscard]] StorageStatus get_status() const;
   [[nodiscard]] const Placement& get_placement() const { return context_.get_placement(); }
 
+  // Returns nothing until the page store is open.
+  [[nodiscard]] std::optional<DiskSummary> get_disk_summary() const;
+  // R5: restarts the logs without the nodes that the last element of list excludes.
+  Result<void> force_restart(const ForcedRestartList& list);
+
   void compute_digest(const DigestRequest& request, Completion<DigestReply> completion) {
     compute_page_digest(database_, request, std::move(completion));
   }
@@ -56,9 +63,12 @@ class StorageNode final : private MessageReceiver {
   void handle_message(NodeId sender, std::string_view encoded) override;
   void handle_disconnect(NodeId peer) override;
   void handle_long_transfer(NodeId peer) override { logs_.handle_long_transfer(peer); }
+  [[nodiscard]] std::optional<LogPositions> get_stored_positions() const override;
+  void handle_forced_restart() override { logs_.handle_forced_restart(); }
   void handle_membership_change();
   void start_segments();
   void tick();
+  [[nodiscard]] bool is_stalled(std::optional<MonotonicTime> write_start_time) const;
 
   template <typename T>
   void dispatch(NodeId sender, T& message);

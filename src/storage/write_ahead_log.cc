@@ -2,72 +2,26 @@
 
 #include <spdlog/spdlog.h>
 
-#include <bit>
-#include <cstring>
-
-#include "base/checksum.h"
 #include "base/probe.h"
+#include "storage/wal_frame.h"
 
 namespace quorate {
 namespace {
 
-constexpr std::uint32_t kFormatVersion = 1;
 constexpr std::string_view kFilePrefix = "wal-";
 constexpr std::size_t kMaxSpareFileCount = 16;
 constexpr std::size_t kMaxBacklogBytes = std::size_t{128} << 20U;
 constexpr std::size_t kMaxBacklogTaskCount = 16384;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
 
-// Starts each frame, on a block boundary.
-struct FrameHeader {
-  // Of the rest of the header, and the records.
-  std::uint32_t checksum = 0;
-  std::uint32_t format_version = kFormatVersion;
-  std::uint64_t file_sequence = 0;
-  std::uint64_t file_salt = 0;
-  std::uint64_t frame_bytes = 0;
-};
-static_assert(std::endian::native == std::endian::little, "FrameHeader is stored as it is");
-
-std::size_t round_up_to_block(std::size_t bytes) {
-  return (bytes + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;
-}
-
-std::uint32_t compute_frame_checksum(std::string_view frame) {
-  return compute_checksum(frame.substr(sizeof(FrameHeader::checksum)));
-}
-
-// Returns the header of the frame at the start of data, if that frame is intact.
-std::optional<FrameHeader> read_frame_header(std::string_view data) {
-  FrameHeader header;
-  if (data.size() < sizeof(header)) return std::nullopt;
-  std::memcpy(&header, data.data(), sizeof(header));
-  if (header.frame_bytes < sizeof(header) || header.frame_bytes > data.size() ||
-      header.checksum != compute_frame_checksum(data.substr(0, header.frame_bytes))) {
-    return std::nullopt;
-  }
-  return header;
-}
-
-Result<void> replay_file(std::string_view data,
-                         absl::FunctionRef<Result<void>(std::string_view)> visit) {
-  std::optional<FrameHeader> header = read_frame_header(data);
-  const std::uint64_t salt = header.value_or(FrameHeader()).file_salt;
-  for (; header && header->file_salt == salt; header = read_frame_header(data)) {
-    if (header->format_version != kFormatVersion) {
-      return make_error(ErrorCode::kFeatureNotSupported,
-                        "WAL format version {} is not supported, expected {}",
-                        header->format_version, kFormatVersion);
-    }
-    TRY(visit(data.substr(0, header->frame_bytes).substr(sizeof(FrameHeader))));
-    data.remove_prefix(std::min(data.size(), round_up_to_block(header->frame_bytes)));
-  }
-  return {};
+void report_damage(const std::string& file_name, std::size_t offset) {
+  PROBE("wal.found_damaged_frame");
+  spdlog::error("WAL file {} is damaged at offset {}", file_name, offset);
 }
 
 }  // namespace
 
-WriteAheadLog::Batch::Batch() : frame(sizeof(FrameHeader), '\0') {}
+WriteAheadLog::Batch::Batch() : frame(kWalFrameHeaderBytes, '\0') {}
 
 WriteAheadLog::WriteAheadLog(EventLoop& loop, Disk& disk, std::size_t file_bytes)
     : loop_(loop),
@@ -75,23 +29,51 @@ WriteAheadLog::WriteAheadLog(EventLoop& loop, Disk& disk, std::size_t file_bytes
       file_bytes_(file_bytes),
       start_write_(loop, [this] { start_write(); }) {}
 
-Result<void> WriteAheadLog::replay(absl::FunctionRef<Result<void>(std::string_view)> visit) {
-  std::map<FileSequence, std::string> contents;
+Result<void> WriteAheadLog::replay(RecordVisitor visit_records, GapVisitor visit_gap) {
+  struct ScannedFile {
+    std::string contents;
+    WalFileScan scan;
+  };
+  std::map<std::string, ScannedFile> files;
   for (std::string& name : TRY(disk_.list_files())) {
     if (!name.starts_with(kFilePrefix)) continue;
-    std::string data = TRY(disk_.read_file(name));
-    const std::optional<FrameHeader> header = read_frame_header(data);
-    if (header && contents.try_emplace(header->file_sequence, std::move(data)).second) {
-      full_files_.emplace(header->file_sequence, std::move(name));
-    } else {
+    auto& [contents, scan] = files[name];
+    contents = TRY(disk_.read_file(name));
+    scan = TRY(scan_wal_file(contents));
+    if (scan.frames.empty() || !full_files_.try_emplace(scan.file_sequence, name).second) {
       spare_files_.push_back(std::move(name));
     }
   }
-  for (auto& [sequence, data] : contents) {
-    TRY(replay_file(std::exchange(data, {}), visit));
+
+  FileSequence last_sequence = 0;
+  for (const auto& [sequence, name] : full_files_) {
+    if (sequence != std::exchange(last_sequence, sequence) + 1) visit_gap();
+    const WalFileScan& scan = files.at(name).scan;
+    for (const auto& [damage_offset, records] : scan.frames) {
+      if (damage_offset) {
+        report_damage(name, *damage_offset);
+        visit_gap();
+      }
+      TRY(visit_records(records));
+    }
+    if (scan.torn_frame_offset) {
+      spdlog::warn("WAL file {} ends in a torn or damaged frame at offset {}", name,
+                   *scan.torn_frame_offset);
+    }
+    files.erase(name);
+  }
+
+  const auto headless_file = std::ranges::find(spare_files_, last_sequence + 1, [&](auto& name) {
+    return files.at(name).scan.other_file_sequence;
+  });
+  if (headless_file != spare_files_.end()) {
+    report_damage(*headless_file, 0);
+    visit_gap();
+    full_files_.emplace(++last_sequence, std::move(*headless_file));
+    spare_files_.erase(headless_file);
   }
   // The last file may end in a torn frame, so it is never continued.
-  start_file(contents.empty() ? 1 : contents.rbegin()->first + 1);
+  start_file(last_sequence + 1);
   return {};
 }
 
@@ -120,7 +102,7 @@ void WriteAheadLog::release_files_before(FileSequence sequence) {
 }
 
 void WriteAheadLog::run_when_durable(const void* owner, Task task) {
-  if (pending_.frame.size() > sizeof(FrameHeader)) {
+  if (pending_.frame.size() > kWalFrameHeaderBytes) {
     pending_.tasks.push_back({owner, std::move(task)});
   } else if (writing_) {
     writing_->tasks.push_back({owner, std::move(task)});
@@ -141,15 +123,9 @@ bool WriteAheadLog::is_backlogged() const {
 }
 
 void WriteAheadLog::start_write() {
-  if (writing_ || pending_.frame.size() == sizeof(FrameHeader)) return;
+  if (writing_ || pending_.frame.size() == kWalFrameHeaderBytes) return;
   write_start_time_ = loop_.get_time();
-  std::string& frame = writing_.emplace(std::exchange(pending_, {})).frame;
-  FrameHeader header{
-      .file_sequence = file_.sequence, .file_salt = file_.salt, .frame_bytes = frame.size()};
-  std::memcpy(frame.data(), &header, sizeof(header));
-  header.checksum = compute_frame_checksum(frame);
-  std::memcpy(frame.data(), &header, sizeof(header));
-  frame.resize(round_up_to_block(frame.size()));
+  seal_wal_frame(writing_.emplace(std::exchange(pending_, {})).frame, file_.sequence, file_.salt);
   write_frame();
 }
 

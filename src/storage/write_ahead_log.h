@@ -22,9 +22,12 @@ class WriteAheadLog {
 
   WriteAheadLog(EventLoop& loop, Disk& disk, std::size_t file_bytes);
 
-  // Calls visit with the records of each intact frame, oldest first. A file ends at its first
-  // damaged frame. Released files may be included. Precedes every other call.
-  Result<void> replay(absl::FunctionRef<Result<void>(std::string_view records)> visit);
+  using RecordVisitor = absl::FunctionRef<Result<void>(std::string_view records)>;
+  using GapVisitor = absl::FunctionRef<void()>;
+
+  // Calls visit_records for each intact frame, oldest first, and visit_gap wherever frames are
+  // damaged or files absent. Released files may be included or absent. Precedes every other call.
+  Result<void> replay(RecordVisitor visit_records, GapVisitor visit_gap);
 
   template <typename WalRecord>
   void append(const WalRecord& record) {

@@ -17,7 +17,7 @@ LogPosition LogApplier::get_received(Slot slot) const {
 void LogApplier::offer_entry(Slot slot, LogEntry entry) {
   const LogPosition position = entry.header.position;
   logs_.at(slot).offered_index = position.index;
-  if (position.index == get_received(slot).index + 1) receive_entry(slot, std::move(entry));
+  fetcher_.deliver_entry(slot, std::move(entry));
   fetcher_.require(slot, position);
 }
 

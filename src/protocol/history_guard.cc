@@ -1,0 +1,160 @@
+#include "protocol/history_guard.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/checksum.h"
+#include "base/probe.h"
+#include "protocol/log_fetcher.h"
+
+namespace quorate {
+
+std::string describe_lost_entry(const AppliedEntry& entry, const Membership& membership) {
+  const Member* const witness = membership.find_member(entry.witness);
+  return fmt::format(
+      "commits are lost: the replicas of log {} lack entry {} of epoch {}, which {} has applied",
+      entry.slot, entry.position.index, entry.position.epoch,
+      witness != nullptr ? witness->info.name
+                         : fmt::format("node {}", get_node_index(entry.witness)));
+}
+
+Epoch HistoryGuard::get_boundary_epoch() const {
+  return forced_restarts_.restarts.empty() ? 0 : forced_restarts_.restarts.back().boundary_epoch;
+}
+
+LogPositions HistoryGuard::get_received_positions() const {
+  LogPositions positions;
+  for (Slot slot = 0; consumer_ != nullptr && slot < kSlotCount; ++slot) {
+    positions.at(slot) = consumer_->get_received(slot);
+  }
+  return positions;
+}
+
+std::optional<LogPositions> HistoryGuard::get_held_positions() const {
+  std::optional<LogPositions> held = storage_->get_stored_positions();
+  if (held) std::ranges::transform(*held, get_received_positions(), held->begin(), std::ranges::max);
+  return held;
+}
+
+void HistoryGuard::halt(HaltCause cause, std::string description) {
+  if (halt_ && halt_->cause >= cause) return;
+  spdlog::error("this node has stopped taking part in the cluster: {}", description);
+  halt_ = {cause, std::move(description)};
+}
+
+void HistoryGuard::halt_for_lost_entry(const AppliedEntry& entry) {
+  halt(HaltCause::kLostEntry,
+       describe_lost_entry(entry, context_.get_placement().get_membership()));
+}
+
+void HistoryGuard::report_lost_entry(Slot slot, LogPosition position) {
+  PROBE("history.found_lost_entry");
+  const AppliedEntry entry{context_.get_self(), slot, position};
+  halt_for_lost_entry(entry);
+  context_.send(context_.get_placement().get_storage_nodes(), LostEntryNotice{entry});
+}
+
+// A witness keeps probing the logs, so that it also halts the replicas that restart unrepaired.
+bool HistoryGuard::permits_sending(const Message& message) const {
+  return !halt_ || (halt_->cause == HaltCause::kLostEntry &&
+                    (std::holds_alternative<SyncRequest>(message) ||
+                     std::holds_alternative<LostEntryNotice>(message)));
+}
+
+bool HistoryGuard::admit_packet(NodeId sender, const Packet& packet) {
+  const Message& message = packet.message;
+  if (const auto* const list = std::get_if<ForcedRestartList>(&message)) {
+    adopt_forced_restarts(*list);
+  } else if (packet.history_id != history_id_) {
+    send_forced_restarts(sender);
+  } else if (const auto* const loss = std::get_if<LostEntryNotice>(&message)) {
+    halt_for_lost_entry(loss->entry);
+  } else if (const auto* const notice = std::get_if<TickCountNotice>(&message)) {
+    if (notice->process == context_.get_process() &&
+        notice->tick_count > context_.get_tick_count()) {
+      halt(HaltCause::kStaleProcess, "the process was resumed from a snapshot of its memory");
+    }
+  } else {
+    if (const auto* const request = std::get_if<SyncRequest>(&message)) {
+      check_tick_count(sender, *request);
+    }
+    return !halt_ || std::holds_alternative<SyncReply>(message);
+  }
+  return false;
+}
+
+// Only the sender can tell a reordered request from one that it sent after going back in time.
+void HistoryGuard::check_tick_count(NodeId sender, const SyncRequest& request) {
+  TickCountNotice& highest = peer_tick_counts_[sender];
+  if (request.sender == highest.process && request.tick_count < highest.tick_count) {
+    context_.send(sender, highest);
+  } else {
+    highest = {request.sender, request.tick_count};
+  }
+}
+
+void HistoryGuard::send_forced_restarts(NodeId destination) {
+  std::uint64_t& next_tick = next_notice_ticks_[destination];
+  if (history_id_ == 0 || context_.get_tick_count() < next_tick) return;
+  next_tick = context_.get_tick_count() + kTicksPerHeartbeat;
+  context_.send(destination, forced_restarts_);
+}
+
+void HistoryGuard::set_forced_restarts(ForcedRestartList list) {
+  forced_restarts_ = std::move(list);
+  history_id_ =
+      forced_restarts_.restarts.empty() ? 0 : compute_checksum(encode(forced_restarts_)) | 1U;
+}
+
+bool HistoryGuard::adopt_forced_restarts(const ForcedRestartList& list) {
+  const std::vector<ForcedRestart>& own = forced_restarts_.restarts;
+  if (list.restarts.size() <= own.size()) return list.restarts == own;
+  if (halt_ && halt_->cause != HaltCause::kLostEntry) return false;
+  const MembershipVersion version = context_.get_placement().get_version();
+  if (storage_ == nullptr) {
+    if (version > 0) {
+      halt(HaltCause::kStaleProcess, "the process is older than a forced restart");
+      return false;
+    }
+    set_forced_restarts(list);
+    return true;
+  }
+
+  const std::optional<LogPositions> held = get_held_positions();
+  if (!held) return false;
+  const auto [rival, first_new] = std::ranges::mismatch(own, list.restarts);
+  if (fence_if_discarded({first_new, list.restarts.end()})) return false;
+  // Of two concurrent restarts, one that has led to no entry can be replaced.
+  if (version > first_new->membership_version ||
+      (rival != own.end() && std::ranges::max(*held).epoch > rival->boundary_epoch)) {
+    halt(HaltCause::kFenced,
+         "fenced: the disk holds a membership or a restart that a forced restart has discarded");
+    return false;
+  }
+  PROBE("history.adopted_forced_restart");
+  spdlog::warn("adopted forced restart {}", list.restarts.size());
+  halt_.reset();
+  set_forced_restarts(list);
+  storage_->handle_forced_restart();
+  return true;
+}
+
+bool HistoryGuard::fence_if_discarded(std::span<const ForcedRestart> restarts) {
+  const LogPositions held = get_held_positions().value_or(LogPositions());
+  std::vector<std::string> ranges;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    const auto restart = std::ranges::find_if(restarts, [&](const ForcedRestart& candidate) {
+      return candidate.discards_entry(slot, held.at(slot));
+    });
+    if (restart == restarts.end()) continue;
+    ranges.push_back(fmt::format("log {} through entry {} (kept: {})", slot, held.at(slot).index,
+                                 restart->last_positions.at(slot).index));
+  }
+  if (ranges.empty()) return false;
+  PROBE("history.fenced_disk");
+  halt(HaltCause::kFenced,
+       fmt::format("fenced: the disk holds later entries than a forced restart has kept: {}",
+                   fmt::join(ranges, ", ")));
+  return true;
+}
+
+}  // namespace quorate

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "protocol/messages.h"
+
+namespace quorate {
+
+class LogConsumer;
+class NodeContext;
+
+enum class HaltCause : std::uint8_t {
+  // E2: the logs lack an entry that some node has applied.
+  kLostEntry,
+  // R6: the disk holds entries that a forced restart has discarded.
+  kFenced,
+  // E3, R6: the process's memory is out of date. A new process can take part.
+  kStaleProcess,
+};
+
+// Why a process no longer takes part in the cluster.
+struct Halt {
+  HaltCause cause = HaltCause::kLostEntry;
+  std::string description;
+};
+
+// Returns the text with which entry is reported as lost.
+[[nodiscard]] std::string describe_lost_entry(const AppliedEntry& entry,
+                                              const Membership& membership);
+
+// Keeps apart the nodes whose histories of the logs differ, which happens only beyond the fault
+// limit (E2, E3) or by a forced restart (R6). Every message of a node passes through it.
+class HistoryGuard {
+ public:
+  // The disk of a storage node.
+  class Storage {
+   public:
+    virtual ~Storage() = default;
+    // Returns the last entries in the WAL or the page store, or nothing until both are open.
+    [[nodiscard]] virtual std::optional<LogPositions> get_stored_positions() const = 0;
+    // The guard has adopted further forced restarts.
+    virtual void handle_forced_restart() = 0;
+  };
+
+  explicit HistoryGuard(NodeContext& context) : context_(context) {}
+
+  void attach_storage(Storage& storage) { storage_ = &storage; }
+  void attach_consumer(const LogConsumer& consumer) { consumer_ = &consumer; }
+  // Takes list without any check, as when it comes from the node's own WAL.
+  void set_forced_restarts(ForcedRestartList list);
+
+  [[nodiscard]] const std::optional<Halt>& get_halt() const { return halt_; }
+  [[nodiscard]] const ForcedRestartList& get_forced_restarts() const { return forced_restarts_; }
+  // Returns a checksum of the forced restarts, which is 0 if there are none.
+  [[nodiscard]] std::uint32_t get_history_id() const { return history_id_; }
+  // Returns that of the latest forced restart, or 0.
+  [[nodiscard]] Epoch get_boundary_epoch() const;
+
+  // Returns the last chosen entries that the node has received.
+  [[nodiscard]] LogPositions get_received_positions() const;
+  // Returns the last entries that a storage node has received or stored, once that is known.
+  [[nodiscard]] std::optional<LogPositions> get_held_positions() const;
+
+  // Halts this node and the storage nodes, because the log lacks an entry that this node has.
+  void report_lost_entry(Slot slot, LogPosition position);
+
+  // Returns whether the node now has list. Halts it if it holds what a new restart discards.
+  bool adopt_forced_restarts(const ForcedRestartList& list);
+  // Halts the node if its page store is older than a forced restart in its WAL, and holds what that
+  // restart discards. Requires that the page store is open.
+  void check_held_entries() { fence_if_discarded(forced_restarts_.restarts); }
+
+  [[nodiscard]] bool permits_sending(const Message& message) const;
+  // Returns false for a packet that the guard has handled, or that the node must ignore.
+  bool admit_packet(NodeId sender, const Packet& packet);
+
+ private:
+  void halt(HaltCause cause, std::string description);
+  void halt_for_lost_entry(const AppliedEntry& entry);
+  bool fence_if_discarded(std::span<const ForcedRestart> restarts);
+  void send_forced_restarts(NodeId destination);
+  void check_tick_count(NodeId sender, const SyncRequest& request);
+
+  NodeContext& context_;
+  // Null at a writer.
+  Storage* storage_ = nullptr;
+  const LogConsumer* consumer_ = nullptr;
+  std::optional<Halt> halt_;
+  ForcedRestartList forced_restarts_;
+  std::uint32_t history_id_ = 0;
+  // Per node, when the forced restarts may be sent to it again.
+  std::map<NodeId, std::uint64_t> next_notice_ticks_;
+  // Per node, the highest tick count that its latest process has sent.
+  std::map<NodeId, TickCountNotice> peer_tick_counts_;
+};
+
+}  // namespace quorate

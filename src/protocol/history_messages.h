@@ -1,0 +1,55 @@
+#pragma once
+
+// The messages about acknowledged history that is lost or was given up. See HistoryGuard.
+
+#include <vector>
+
+#include "protocol/membership.h"
+#include "protocol/snapshot.h"
+
+namespace quorate {
+
+// Random, and drawn anew at each start of a node.
+enum class ProcessId : std::uint64_t { kNone = 0 };
+
+// Proves that position is chosen: witness has applied it.
+struct AppliedEntry {
+  NodeId witness{};
+  Slot slot = 0;
+  LogPosition position;
+};
+
+// E2: a quorum of the log's replicas lacks entry.
+struct LostEntryNotice {
+  AppliedEntry entry;
+};
+
+// E3: the sender has had a message that process sent at tick_count.
+struct TickCountNotice {
+  ProcessId process = ProcessId::kNone;
+  std::uint64_t tick_count = 0;
+};
+
+// An operator's decision to continue the logs from last_positions (R5). Stored in the WAL.
+struct ForcedRestart {
+  LogPositions last_positions;
+  // No entry has this epoch. Those written after the restart have a higher one, and those written
+  // before it a lower one.
+  Epoch boundary_epoch = 0;
+  MembershipVersion membership_version = 0;
+  // The nodes that the restart does not wait for.
+  std::vector<NodeId> excluded_nodes;
+
+  [[nodiscard]] bool discards_entry(Slot slot, LogPosition position) const {
+    return position > last_positions.at(slot) && position.epoch < boundary_epoch;
+  }
+
+  bool operator==(const ForcedRestart&) const = default;
+};
+
+// Every forced restart of the volume, oldest first. Both a message and a WAL record.
+struct ForcedRestartList {
+  std::vector<ForcedRestart> restarts;
+};
+
+}  // namespace quorate
