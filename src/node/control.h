@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "node/cluster_config.h"
+#include "storage/forced_restart.h"
 #include "storage/page_digest.h"
 
 // The requests that commands send to running nodes, authenticated by the cluster secret.
@@ -28,6 +29,14 @@ struct NodeReport {
   Membership membership;
   // The answer to ControlRequest::digest.
   std::optional<DigestReply> digest;
+  // The nodes without whose replies a storage node's logs cannot restart.
+  std::vector<NodeId> awaited_nodes;
+  // The node refuses to work, because it has evidence that the fault limit was exceeded.
+  bool shows_loss = false;
+  // The node's disk holds what a forced restart has discarded.
+  bool is_fenced = false;
+  // The answer to ControlRequest::describes_disk.
+  std::optional<DiskSummary> disk;
 };
 
 enum class FaultKind { kDropOutgoing, kDropIncoming, kDelay, kStallDisk, kFillDisk, kHeal };
@@ -55,6 +64,9 @@ struct ControlRequest {
   std::vector<NodeId> removed_ids;
   // For a writer. Committed before the report is made.
   std::optional<MembershipChange> membership_change;
+  // For a storage node.
+  bool describes_disk = false;
+  std::optional<ForcedRestartList> forced_restarts;
 };
 
 struct ControlReply {

@@ -4,9 +4,11 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
+#include <cstring>
 #include <numeric>
 
 #include "base/codec.h"
@@ -47,6 +49,21 @@ std::vector<NodeAddress> get_node_addresses(const std::vector<NodeConfig>& nodes
   return addresses;
 }
 
+// Executes the program again with the same arguments and process id. Returns only on failure.
+Result<void> replace_process() {
+  spdlog::warn("restarting the process");
+  std::string command_line = TRY(read_whole_file("/proc/self/cmdline"));
+  std::vector<char*> arguments;
+  for (std::size_t offset = 0; offset < command_line.size();
+       offset += std::strlen(arguments.back()) + 1) {
+    arguments.push_back(&command_line[offset]);
+  }
+  arguments.push_back(nullptr);
+  const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe");
+  execv(program.c_str(), arguments.data());
+  return make_file_error("execute", program);
+}
+
 class NodeProcess {
  public:
   NodeProcess(NodeOptions options, ClusterConfig config, NodeConfig node, Credentials credentials,
@@ -78,10 +95,13 @@ class NodeProcess {
     return {};
   }
 
-  void run_until_shutdown() {
-    loop_.run_until(
-        [&] { return is_drain_timed_out_ || (is_draining_ && service_->is_drained()); });
+  Result<void> run_until_shutdown() {
+    loop_.run_until([&] {
+      return is_draining_ ? is_drain_timed_out_ || service_->is_drained() : service_->is_stale();
+    });
+    if (!is_draining_) return replace_process();
     spdlog::info("stopped");
+    return {};
   }
 
  private:
@@ -127,7 +147,12 @@ class NodeProcess {
       const Result<void> result = service_->change_membership(*request->membership_change);
       if (!result) return {.error = result.error()->message};
     }
+    if (request->forced_restarts) {
+      const Result<void> result = service_->force_restart(*request->forced_restarts);
+      if (!result) return {.error = result.error()->message};
+    }
     ControlReply reply{.report = get_report()};
+    if (request->describes_disk) reply.report.disk = service_->get_disk_summary();
     if (request->digest) {
       const Result<DigestReply> digest = service_->compute_digest(*request->digest);
       if (!digest) return {.error = digest.error()->message};
@@ -190,7 +215,7 @@ Result<void> run_node(NodeRole role, const NodeOptions& options) {
   NodeProcess process(options, std::move(config), std::move(node), std::move(credentials),
                       std::move(client_tls));
   TRY(process.start());
-  process.run_until_shutdown();
+  TRY(process.run_until_shutdown());
   // Everything acknowledged is durable already, and joining a thread on a hung disk would block.
   std::quick_exit(EXIT_SUCCESS);
 }

@@ -60,6 +60,15 @@ class NodeService {
     return make_error(ErrorCode::kFeatureNotSupported, "only a writer changes the membership");
   }
 
+  // See StorageNode.
+  [[nodiscard]] virtual std::optional<DiskSummary> get_disk_summary() const { return std::nullopt; }
+  virtual Result<void> force_restart(const ForcedRestartList& /*list*/) {
+    return make_error(ErrorCode::kFeatureNotSupported, "the node stores no logs");
+  }
+
+  // Once this holds, the process replaces itself with a new one. See HaltCause::kStaleProcess.
+  [[nodiscard]] virtual bool is_stale() const = 0;
+
   // Begins a graceful shutdown. The process exits once is_drained, or after a timeout.
   virtual void drain() {}
   [[nodiscard]] virtual bool is_drained() const { return true; }

@@ -53,17 +53,15 @@ class WriterService final : public NodeService {
 
   [[nodiscard]] NodeReport get_report() const override {
     const EngineStatus status = engine_.get_status();
-    NodeReport report{.is_ready = status.is_available && listener_->is_open(),
+    NodeReport report{.is_ready = !status.commit_obstacle && listener_->is_open(),
                       .metrics = {{"connections", server_.get_connection_count()},
                                   {"epoch", status.epoch},
                                   {"cache_bytes", status.cache_bytes},
                                   {"applied_entries", count_entries(status.applied)}},
                       .applied = status.applied,
                       .membership = engine_.get_placement().get_membership()};
-    if (!report.is_ready) {
-      report.detail =
-          status.is_available ? "not listening for clients" : "waiting for a storage quorum";
-    }
+    if (!report.is_ready) report.detail = status.commit_obstacle.value_or("not listening for clients");
+    report.shows_loss = engine_.get_history_guard().is_halted_by(HaltCause::kLostEntry);
     return report;
   }
 
@@ -73,6 +71,10 @@ class WriterService final : public NodeService {
     return change.kind == Kind::kRemoveWriter
                ? controller.remove_writer(change.node)
                : controller.set_draining(change.node, change.kind == Kind::kDrain);
+  }
+
+  [[nodiscard]] bool is_stale() const override {
+    return engine_.get_history_guard().is_halted_by(HaltCause::kStaleProcess);
   }
 
   void drain() override { server_.shut_down(); }

@@ -53,6 +53,7 @@ class HistoryGuard {
   void set_forced_restarts(ForcedRestartList list);
 
   [[nodiscard]] const std::optional<Halt>& get_halt() const { return halt_; }
+  [[nodiscard]] bool is_halted_by(HaltCause cause) const { return halt_ && halt_->cause == cause; }
   [[nodiscard]] const ForcedRestartList& get_forced_restarts() const { return forced_restarts_; }
   // Returns a checksum of the forced restarts, which is 0 if there are none.
   [[nodiscard]] std::uint32_t get_history_id() const { return history_id_; }

@@ -20,13 +20,9 @@ struct PresentLog {
 
 using PresentLogs = std::array<PresentLog, kSlotCount>;
 
-Failure make_refusal(const std::string& reason) {
-  return make_error(ErrorCode::kObjectNotInPrerequisiteState, "cannot force a restart: {}", reason);
-}
-
 Failure make_exclusion_request(const Membership& membership, NodeId node, Slot slot,
                                LogIndex index) {
-  return make_refusal(fmt::format(
+  return make_restart_refusal(fmt::format(
       "the data of {} depends on entry {} of log {}, which no remaining replica holds. Exclude "
       "that node too, or start it with an empty directory",
       membership.find_member(node)->info.name, index, slot));
@@ -36,13 +32,13 @@ Result<void> check_quorums(const PresentLogs& logs) {
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     // Two sides of a partition cannot both have a quorum.
     if (logs.at(slot).replica_count < kQuorum) {
-      return make_refusal(fmt::format(
+      return make_restart_refusal(fmt::format(
           "{} replicas of log {} remain, and {} are required. Start lost nodes with empty "
           "directories first",
           logs.at(slot).replica_count, slot, kQuorum));
     }
     if (!logs.at(slot).has_contents) {
-      return make_refusal(fmt::format("every remaining replica of log {} is empty", slot));
+      return make_restart_refusal(fmt::format("every remaining replica of log {} is empty", slot));
     }
   }
   return {};
@@ -68,6 +64,10 @@ Result<void> check_dependencies(const Membership& membership, const PresentLogs&
 }
 
 }  // namespace
+
+Failure make_restart_refusal(const std::string& reason) {
+  return make_error(ErrorCode::kObjectNotInPrerequisiteState, "cannot force a restart: {}", reason);
+}
 
 Result<ForcedRestartList> plan_forced_restart(const Membership& membership,
                                               const std::map<NodeId, DiskSummary>& disks) {

@@ -23,6 +23,8 @@ struct DiskSummary {
   ForcedRestartList forced_restarts;
 };
 
+[[nodiscard]] Failure make_restart_refusal(const std::string& reason);
+
 // Plans a restart of every log from the disks of the given storage nodes alone (R5). Returns the
 // earlier forced restarts followed by the new one, or why those nodes cannot continue by
 // themselves. Requires that they all have membership.

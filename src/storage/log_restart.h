@@ -3,18 +3,9 @@
 #include "protocol/node_context.h"
 #include "storage/durable_log.h"
 #include "storage/log_handover.h"
+#include "storage/restart_obstacles.h"
 
 namespace quorate {
-
-// Why log replicas do not become active.
-struct RestartObstacles {
-  // The peers whose replies are needed, and have not arrived recently.
-  NodeSet missing_nodes;
-  // All six replicas answer, but more than three have lost their disks.
-  bool lacks_intact_disks = false;
-  // No replica holds this entry (E1).
-  std::optional<AppliedEntry> lost_entry;
-};
 
 // Brings a log replica from an old or empty disk to the point where it may take part in quorums
 // (R1 to R5, E1, M3), and answers the peers that are doing the same.

@@ -1,5 +1,7 @@
 #include "storage/log_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/overloaded.h"
@@ -160,6 +162,8 @@ std::array<std::optional<LogPosition>, kSlotCount> LogStore::get_durable_positio
 
 RestartObstacles LogStore::get_restart_obstacles() const {
   RestartObstacles obstacles;
+  // A halted node hears no peer.
+  if (context_.get_history_guard().get_halt()) return obstacles;
   for (const auto& [slot, replica] : replicas_) {
     replica.get_restart().add_obstacles(obstacles);
   }
@@ -225,10 +229,18 @@ void LogStore::tick() {
     log.tick();
   }
   if (context_.is_heartbeat_tick()) {
+    report_obstacles();
     truncate_logs();
     if (!wal_.is_backlogged()) release_wal_files();
     if (is_full()) request_checkpoints();
   }
+}
+
+void LogStore::report_obstacles() {
+  const RestartObstacles obstacles = get_restart_obstacles();
+  const std::string text = obstacles.format_description(context_.get_placement().get_membership());
+  if (std::exchange(reported_obstacles_, text) == text || text.empty()) return;
+  spdlog::log(obstacles.shows_loss() ? spdlog::level::err : spdlog::level::warn, "{}", text);
 }
 
 void LogStore::request_checkpoints() {

@@ -73,6 +73,7 @@ class LogStore {
   void retire_replica(Slot slot, ReplayedLog replayed);
   void drop_log(Slot slot);
   void write_state();
+  void report_obstacles();
   void truncate_logs();
   void request_checkpoints();
   void release_wal_files();
@@ -88,6 +89,7 @@ class LogStore {
   // The logs of replicas_ and retired_logs_, whose slots are disjoint.
   std::map<Slot, DurableLog*> logs_;
   bool are_replicas_started_ = false;
+  std::string reported_obstacles_;
   std::deque<FileBoundary> file_boundaries_;
   WriteAheadLog::FileSequence last_seen_file_ = 0;
 };

@@ -19,7 +19,14 @@ EngineStatus Engine::get_status() const {
   return {.is_available = writer_.is_available(),
           .epoch = writer_.get_epoch(),
           .cache_bytes = writer_.get_cache().get_bytes(),
-          .applied = writer_.get_applier().get_snapshot()};
+          .applied = writer_.get_applier().get_snapshot(),
+          .commit_obstacle = find_commit_obstacle()};
+}
+
+std::optional<std::string> Engine::find_commit_obstacle() const {
+  if (const std::optional<Halt>& halt = get_history_guard().get_halt()) return halt->description;
+  if (!writer_.is_available()) return "waiting for a storage quorum";
+  return storage_monitor_.find_commit_obstacle();
 }
 
 std::unique_ptr<TransactionRunner> Engine::create_runner() {

@@ -2,6 +2,7 @@
 
 #include "txn/membership_controller.h"
 #include "txn/tree_maintainer.h"
+#include "writer/storage_monitor.h"
 
 namespace quorate {
 
@@ -19,6 +20,8 @@ struct EngineStatus {
   Epoch epoch = 0;
   std::size_t cache_bytes = 0;
   Snapshot applied;
+  // Why commits would fail now, if they would.
+  std::optional<std::string> commit_obstacle;
 };
 
 // A writer process below SQL: transactions over the page-level writer.
@@ -33,6 +36,9 @@ class Engine final : public TransactionManager, private Writer::Observer {
   [[nodiscard]] EngineStatus get_status() const;
   [[nodiscard]] const Placement& get_placement() const {
     return writer_.get_context().get_placement();
+  }
+  [[nodiscard]] const HistoryGuard& get_history_guard() const {
+    return writer_.get_context().get_history_guard();
   }
   [[nodiscard]] MembershipController& get_membership_controller() { return membership_controller_; }
 
@@ -57,11 +63,14 @@ class Engine final : public TransactionManager, private Writer::Observer {
     services_.scheduler.handle(sender, notice);
   }
   void handle(NodeId sender, MemberStatus status) override {
+    storage_monitor_.record_status(sender, status);
     membership_controller_.handle(sender, std::move(status));
   }
   void tick() override;
+  [[nodiscard]] std::optional<std::string> find_commit_obstacle() const;
 
   Writer writer_;
+  StorageMonitor storage_monitor_{writer_.get_context(), writer_.get_slot()};
   TransactionServices services_;
   // Last, so that their fibers are unwound first.
   TreeMaintainer maintainer_;

@@ -135,6 +135,11 @@ class Launcher {
                node.state != NodeState::kUp;
       });
       if (pending == status.nodes.end()) return {};
+      const auto witness = std::ranges::find_if(status.nodes, &NodeStatus::shows_loss);
+      if (witness != status.nodes.end() && elapsed_time > kStorageGracePeriod) {
+        return make_error(ErrorCode::kDataCorrupted, "{} refuses to work: {}", witness->node.name,
+                          witness->detail);
+      }
       if (elapsed_time > kStartTimeout) {
         return make_error(ErrorCode::kUnavailable, "{} is not ready after {} s: {} (log: {})",
                           pending->node.name, kStartTimeout / std::chrono::seconds(1),

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "cli/cluster/cluster_directory.h"
 #include "node/cluster_file.h"
@@ -18,6 +19,7 @@ constexpr Duration kStatusTimeout = std::chrono::milliseconds(1200);
 
 std::string_view get_state_name(NodeState state) {
   if (state == NodeState::kDown) return "down";
+  if (state == NodeState::kFenced) return "fenced";
   return state == NodeState::kUp ? "up" : "recovering";
 }
 
@@ -27,9 +29,22 @@ NodeStatus create_node_status(const ClusterConfig& config, const NodeConfig& nod
   if (node.role == NodeRole::kWriter) status.dsn = format_dsn(config, {&node, 1});
   if (report) {
     status.state = report->is_ready ? NodeState::kUp : NodeState::kRecovering;
+    if (report->is_fenced) status.state = NodeState::kFenced;
     status.metrics = report->metrics;
+    status.shows_loss = report->shows_loss;
+    for (const NodeId awaited : report->awaited_nodes) {
+      status.awaited_names.push_back(report->membership.find_member(awaited)->info.name);
+    }
   }
   return status;
+}
+
+std::set<std::string> get_awaited_names(const ClusterStatus& status) {
+  std::set<std::string> names;
+  for (const NodeStatus& node : status.nodes) {
+    names.insert(node.awaited_names.begin(), node.awaited_names.end());
+  }
+  return names;
 }
 
 void count_segments(ClusterStatus& status) {
@@ -85,6 +100,7 @@ Json convert_node_status(const NodeStatus& status, const Membership& membership)
   if (status.node.role == NodeRole::kStorage) {
     json["replicas"] = membership.count_groups(status.node.id);
     json["draining"] = is_draining(membership, status.node.id);
+    json["restart_waits_for"] = status.awaited_names;
   }
   json["detail"] = status.detail;
   json["metrics"] = Json::object();
@@ -148,7 +164,8 @@ std::string format_status_json(const ClusterStatus& status) {
   Json json = {{"nodes", Json::array()},
                {"segments_by_replicas_up", status.segment_counts},
                {"membership_version", status.membership.version},
-               {"moves", Json::array()}};
+               {"moves", Json::array()},
+ {"restart_waits_for", get_awaited_names(status)}};
   for (const auto& [nodes, count] : count_moves(status.membership)) {
     json["moves"].push_back({{"from", nodes.first}, {"to", nodes.second}, {"replicas", count}});
   }
@@ -187,6 +204,14 @@ std::string format_status_table(const ClusterStatus& status) {
   }
   for (const auto& [nodes, count] : count_moves(status.membership)) {
     text += fmt::format("{} replicas moving from {} to {}\n", count, nodes.first, nodes.second);
+  }
+  if (const std::set<std::string> names = get_awaited_names(status); !names.empty()) {
+    text += fmt::format(
+        "A restart waits for {}, which may hold the only copies of commits.
+If they cannot "
+        "return, see `quorate cluster force-restart --help`.
+",
+        fmt::join(names, ", "));
   }
   return text;
 }

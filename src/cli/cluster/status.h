@@ -11,7 +11,7 @@
 
 namespace quorate {
 
-enum class NodeState { kUp, kRecovering, kDown };
+enum class NodeState { kUp, kRecovering, kFenced, kDown };
 
 struct NodeStatus {
   NodeConfig node;
@@ -19,6 +19,10 @@ struct NodeStatus {
   NodeState state = NodeState::kDown;
   std::string detail;
   std::vector<Metric> metrics;
+  // The nodes for which a restart of this node's logs waits.
+  std::vector<std::string> awaited_names;
+  // See NodeReport.
+  bool shows_loss = false;
   // Empty for a storage node.
   std::string dsn;
   // For a local cluster only.

@@ -156,7 +156,7 @@ bool SimulatedCluster::filter_message(NodeId sender, NodeId destination, std::st
     record_membership(notice->membership);
   }
   const Envelope envelope{sender, destination, packet->message, encoded};
-  observer_.observe(envelope);
+  if (is_observing_) observer_.observe(envelope);
   bool is_delivered = true;
   for (const auto& [id, filter] : filters_) {
     is_delivered = filter(envelope) && is_delivered;

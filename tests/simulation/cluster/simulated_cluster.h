@@ -85,6 +85,8 @@ class SimulatedCluster {
   SimulatedNetwork& get_network() { return network_; }
   SimulatedDevice& get_device(NodeId node) { return devices_.at(get_node_index(node)); }
   [[nodiscard]] const ProtocolObserver& get_observer() const { return observer_; }
+  // The observer's invariants hold only within the fault limit.
+  void set_observing(bool is_observing) { is_observing_ = is_observing; }
 
   // These return null if the node is down.
   Process* find_process(NodeId node) { return processes_.at(get_node_index(node)).get(); }
@@ -103,6 +105,8 @@ class SimulatedCluster {
 
   // Has no effect if the node is running.
   void start_node(NodeId node);
+  // Requires that the node is down.
+  void start_storage_node(NodeId node, bool creates_volume);
   // Has no effect if the node is down.
   void crash_node(NodeId node, CrashKind kind = CrashKind::kKill);
 
@@ -117,7 +121,6 @@ class SimulatedCluster {
   bool is_healthy();
 
  private:
-  void start_storage_node(NodeId node, bool creates_volume);
   void record_membership(const Membership& membership);
   bool filter_message(NodeId sender, NodeId destination, std::string_view encoded);
 
@@ -134,6 +137,7 @@ class SimulatedCluster {
   Scheduler scheduler_;
   SimulatedNetwork network_;
   ProtocolObserver observer_;
+  bool is_observing_ = true;
   std::map<FilterId, Filter> filters_;
   std::size_t filter_count_ = 0;
   std::vector<SimulatedDevice> devices_;

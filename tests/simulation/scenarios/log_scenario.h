@@ -57,6 +57,35 @@ class LogScenario : public Scenario {
       get_cluster().get_device(node).image = image;
     }
   }
+
+  RestartObstacles get_obstacles(NodeId node) { return get_storage_status(node).restart_obstacles; }
+
+  void expect_refusal() {
+    for (const NodeId writer : get_cluster().get_writers()) {
+      if (get_cluster().find_writer(writer) == nullptr) continue;
+      EXPECT_FALSE(get_cluster().is_ready(writer));
+      EXPECT_EQ(read_number(writer, kX, /*is_strong=*/false), std::nullopt);
+      EXPECT_EQ(run(writer, plan_increment({kX})), Outcome::kFailed);
+    }
+  }
+
+  // Returns the description of the node's halt, or an empty string.
+  std::string get_halt_description(NodeId node) {
+    return get_storage_status(node).halt.value_or(Halt()).description;
+  }
+
+  // For a script that loses commits, after which the checks of a random seed cannot hold.
+  void disable_history_checks() {
+    checks_history_ = false;
+    get_cluster().set_observing(false);
+  }
+
+  void TearDown() override {
+    if (checks_history_) Scenario::TearDown();
+  }
+
+ private:
+  bool checks_history_ = true;
 };
 
 }  // namespace quorate::simulation

@@ -1,4 +1,4 @@
-// Restarts with fewer than three active peers (R4), and losses beyond the limit (E1, E2).
+// Restarts with fewer than three active peers (R4).
 
 #include "tests/simulation/scenarios/log_scenario.h"
 
@@ -8,19 +8,7 @@ namespace {
 // Far longer than any timeout of the protocol.
 constexpr Duration kLongAbsence = 20s;
 
-class RestartTest : public LogScenario {
- protected:
-  RestartObstacles get_obstacles(NodeId node) { return get_storage_status(node).restart_obstacles; }
-
-  void expect_refusal() {
-    for (const NodeId writer : get_cluster().get_writers()) {
-      if (get_cluster().find_writer(writer) == nullptr) continue;
-      EXPECT_FALSE(get_cluster().is_ready(writer));
-      EXPECT_EQ(read_number(writer, kX, /*is_strong=*/false), std::nullopt);
-      EXPECT_EQ(run(writer, plan_increment({kX})), Outcome::kFailed);
-    }
-  }
-};
+using RestartTest = LogScenario;
 
 TEST_F(RestartTest, ColdStartWaitsForTheOnlyReplicaThatWasNotRolledBack) {
   const NodeId holder = get_storage_id(3);
@@ -57,6 +45,86 @@ TEST_F(RestartTest, TwoOldDisksAndTwoLaggingReplicasWaitForThePausedOnes) {
   set_paused(paused.front(), false);
   wait_until_ready({kWriterB});
   EXPECT_EQ(read_number(kWriterB, kX), 1);
+}
+
+TEST_F(RestartTest, RepliesFromDifferentTimesDoNotAddUp) {
+  const NodeId replica = get_storage_id(0);
+  // The replica sees its peers only while they are restarting, and one at a time.
+  add_rule<RestartReply>(kAnyNode, {replica}, [](const Envelope& envelope) {
+    return !envelope.get_if<RestartReply>()->is_active;
+  });
+  add_rule<RestartRequest>({replica}, kAnyNode, [](const Envelope& envelope) {
+    EXPECT_EQ(envelope.get_if<RestartRequest>()->incarnation, Incarnation());
+    return true;
+  });
+  restart({replica});
+  for (const NodeId peer : get_other_storage({replica})) {
+    const RuleId no_replies = drop<RestartReply>(kAnyNode, {peer});
+    restart({peer});
+    run_for(300ms);
+    remove_rule(no_replies);
+    wait_until_ready({peer});
+  }
+}
+
+TEST_F(RestartTest, DiskMarkedAsNewIsNotIntactInAUsedVolume) {
+  commit(kWriterA, plan_increment({kX}));
+  const Nodes replaced = select_storage({0, 1, 2, 3});
+  crash(get_cluster().get_all_nodes());
+  const DeviceImages images = save_images(replaced);
+  wipe(replaced);
+  for (const NodeId node : replaced) {
+    get_cluster().start_storage_node(node, /*creates_volume=*/true);
+  }
+  restart({get_storage_id(4), get_storage_id(5), kWriterA});
+  run_for(2s);
+  expect_refusal();
+  EXPECT_TRUE(get_obstacles(get_storage_id(4)).lacks_intact_disks);
+  restore_images(images);
+}
+
+TEST_F(RestartTest, WalWithAFlippedBitIsNotIntact) {
+  const Nodes damaged = select_storage({0, 1, 2, 3});
+  for (int count = 0; count < 5; ++count) {
+    commit(kWriterA, plan_increment({kX}));
+  }
+  crash(get_cluster().get_all_nodes());
+  const DeviceImages intact_image = save_images({damaged.front()});
+  for (const NodeId node : damaged) {
+    std::string& file = get_cluster().get_device(node).image.files.begin()->second;
+    file.at((file.size() / kDiskBlockBytes - 4) * kDiskBlockBytes + 40) ^= 1;
+  }
+  restart(get_cluster().get_storage_nodes());
+  restart({kWriterA});
+  run_for(2s);
+  expect_refusal();
+  EXPECT_TRUE(get_obstacles(get_storage_id(4)).lacks_intact_disks);
+
+  restore_images(intact_image);
+  restart({damaged.front()});
+  wait_until_ready({kWriterA});
+  EXPECT_EQ(read_number(kWriterA, kX), 5);
+}
+
+TEST_F(RestartTest, WriterReportsThatItCannotCommitWithThreeHungDisks) {
+  const Engine& engine = get_cluster().find_writer(kWriterA)->engine;
+  wait_until([&] { return !engine.get_status().commit_obstacle; });
+  for (const NodeId node : select_storage({0, 1, 2})) {
+    get_device_conditions(node).is_hung = true;
+  }
+  start(kWriterB, plan_increment({kX}));
+  run_for(6s);
+  EXPECT_TRUE(engine.get_status().commit_obstacle);
+}
+
+TEST_F(RestartTest, WriterReportsThatItCannotCommitWithThreeVoters) {
+  const Nodes restarted = select_storage({0, 1, 2});
+  drop<SyncReply>(kAnyNode, restarted);
+  restart(restarted);
+  run_for(3s);
+  const EngineStatus status = get_cluster().find_writer(kWriterA)->engine.get_status();
+  EXPECT_TRUE(status.is_available);
+  EXPECT_EQ(status.commit_obstacle, "fewer than 4 replicas of segment 0 are voting");
 }
 
 }  // namespace

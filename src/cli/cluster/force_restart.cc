@@ -1,0 +1,151 @@
+#include "cli/cluster/force_restart.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "node/control.h"
+#include "protocol/placement.h"
+
+namespace quorate {
+namespace {
+
+constexpr Duration kCallTimeout = std::chrono::seconds(3);
+constexpr Duration kRestartTimeout = std::chrono::seconds(60);
+constexpr Duration kPollInterval = std::chrono::milliseconds(100);
+
+// A storage node that is not excluded.
+struct Participant {
+  NodeConfig node;
+  NodeReport report;
+};
+
+Result<std::vector<NodeConfig>> select_participants(const ClusterConfig& config,
+                                                    const ForceRestartOptions& options) {
+  std::vector<NodeConfig> nodes = get_nodes(config, NodeRole::kStorage);
+  for (const std::string& name : options.excluded_names) {
+    const NodeConfig excluded = TRY(find_node(config, name));
+    if (excluded.role != NodeRole::kStorage) {
+      return make_restart_refusal(fmt::format("{} is not a storage node", name));
+    }
+    std::erase(nodes, excluded);
+  }
+  if (nodes.size() < kQuorum) {
+    return make_restart_refusal(fmt::format(
+        "{} storage nodes remain, and {} are required. Start lost nodes with empty directories "
+        "first",
+        nodes.size(), kQuorum));
+  }
+  return nodes;
+}
+
+// Fails unless every node answers.
+Result<std::vector<Participant>> call_participants(const ClusterConfig& config,
+                                                   const std::vector<NodeConfig>& nodes,
+                                                   const ControlRequest& request) {
+  std::vector<ControlCall> calls;
+  calls.reserve(nodes.size());
+  for (const NodeConfig& node : nodes) {
+    calls.push_back({node, request});
+  }
+  std::vector<Result<NodeReport>> reports = TRY(call_nodes(config, calls, kCallTimeout));
+  std::vector<Participant> participants;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    if (!reports[index]) {
+      return make_error(ErrorCode::kUnavailable, "{}, which --without does not name, fails: {}",
+                        nodes[index].name, reports[index].error()->message);
+    }
+    participants.push_back({nodes[index], std::move(*reports[index])});
+  }
+  return participants;
+}
+
+Result<void> check_participant(const Participant& participant,
+                               const std::vector<Participant>& participants) {
+  const auto& [node, report] = participant;
+  if (report.is_fenced) return make_restart_refusal(fmt::format("{} is fenced", node.name));
+  for (const Participant& peer : participants) {
+    if (std::ranges::count(report.awaited_nodes, peer.node.id) > 0 && !peer.report.shows_loss) {
+      return make_restart_refusal(fmt::format("{} does not reach {}", node.name, peer.node.name));
+    }
+    if (report.membership != peer.report.membership) {
+      return make_restart_refusal(fmt::format("{} and {} have different memberships, at versions {} and {}",
+                                              node.name, peer.node.name, report.membership.version,
+                                              peer.report.membership.version));
+    }
+  }
+  return {};
+}
+
+Result<ForcedRestartList> plan_restart(const std::vector<Participant>& participants) {
+  std::map<NodeId, DiskSummary> disks;
+  bool is_blocked = false;
+  for (const Participant& participant : participants) {
+    const auto& [node, report] = participant;
+    TRY(check_participant(participant, participants));
+    if (!report.disk) {
+      return make_restart_refusal(fmt::format("{} has not opened its page store", node.name));
+    }
+    if (report.membership.find_member(node.id) != nullptr) disks[node.id] = *report.disk;
+    is_blocked |= report.shows_loss || !report.awaited_nodes.empty();
+  }
+  if (!is_blocked) return make_restart_refusal("none of the remaining nodes is waiting for one");
+  return plan_forced_restart(participants.front().report.membership, disks);
+}
+
+void print_warning(const ForceRestartOptions& options, const ForcedRestart& restart) {
+  fmt::print(stderr, "WARNING: a forced restart can lose acknowledged commits.\n");
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (const LogIndex index = restart.last_positions.at(slot).index; index > 0) {
+      fmt::print(stderr, "  log {} is kept through entry {}\n", slot, index);
+    }
+  }
+  fmt::print(stderr,
+             "Any later commit is lost. There is none if three of the remaining replicas of each "
+             "log have disks that were not wiped, damaged or restored from a copy.\n");
+  if (options.excluded_names.empty()) return;
+  fmt::print(stderr,
+             "Fencing {}: a node that returns with later entries keeps its disk, takes no part, "
+             "and reports them in `cluster status`.\n",
+             fmt::join(options.excluded_names, ", "));
+}
+
+Result<void> wait_for_markers(const ClusterConfig& config, const std::vector<NodeConfig>& nodes,
+                              Epoch boundary_epoch) {
+  const auto has_markers = [&](const Participant& participant) {
+    const std::optional<DiskSummary>& disk = participant.report.disk;
+    return disk && std::ranges::all_of(disk->logs, [&](const LogSummary& log) {
+             return log.last_header.position.epoch > boundary_epoch;
+           });
+  };
+  const auto deadline = std::chrono::steady_clock::now() + kRestartTimeout;
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    const auto participants = TRY(call_participants(config, nodes, {.describes_disk = true}));
+    const auto pending = std::ranges::find_if_not(participants, has_markers);
+    if (pending == participants.end()) return {};
+    if (std::chrono::steady_clock::now() > deadline) {
+      return make_error(ErrorCode::kUnavailable, "the logs of {} have not restarted after {} s: {}",
+                        pending->node.name, kRestartTimeout / std::chrono::seconds(1),
+                        pending->report.detail);
+    }
+  }
+}
+
+}  // namespace
+
+Result<void> force_restart(const ClusterConfig& config, const ForceRestartOptions& options) {
+  const std::vector<NodeConfig> nodes = TRY(select_participants(config, options));
+  const auto participants = TRY(call_participants(config, nodes, {.describes_disk = true}));
+  const ForcedRestartList list = TRY(plan_restart(participants));
+  print_warning(options, list.restarts.back());
+  if (!options.accepts_data_loss) {
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                      "nothing was changed; add --accept-data-loss to continue");
+  }
+  TRY(call_participants(config, nodes, {.forced_restarts = list}));
+  TRY(wait_for_markers(config, nodes, list.restarts.back().boundary_epoch));
+  fmt::print("the commit logs have restarted\n");
+  return {};
+}
+
+}  // namespace quorate

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "protocol/history_messages.h"
+#include "protocol/placement.h"
+
+namespace quorate {
+
+// Why the log replicas of a node do not become active.
+struct RestartObstacles {
+  // The peers whose replies are needed, and have not arrived recently.
+  NodeSet missing_nodes;
+  // All six replicas answer, but more than three have lost their disks.
+  bool lacks_intact_disks = false;
+  // No replica holds this entry (E1).
+  std::optional<AppliedEntry> lost_entry;
+
+  // Returns whether the fault limit was exceeded, so that waiting does not help.
+  [[nodiscard]] bool shows_loss() const { return lacks_intact_disks || lost_entry; }
+
+  // Returns an empty string if there is no obstacle.
+  [[nodiscard]] std::string format_description(const Membership& membership) const;
+};
+
+}  // namespace quorate

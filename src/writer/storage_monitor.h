@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/node_context.h"
+
+namespace quorate {
+
+// Tells from the storage nodes' reports whether this writer can commit. The answer is for
+// operators and load balancers; no transaction depends on it.
+class StorageMonitor {
+ public:
+  StorageMonitor(const NodeContext& context, Slot slot) : context_(context), slot_(slot) {}
+
+  void record_status(NodeId sender, const MemberStatus& status);
+
+  // Returns why some commits cannot succeed, or nothing if all can.
+  [[nodiscard]] std::optional<std::string> find_commit_obstacle() const;
+
+ private:
+  // Each capability counts until the given tick, so that brief back pressure does not show.
+  struct NodeState {
+    std::uint64_t reporting_expiry = 0;
+    std::uint64_t voting_expiry = 0;
+    std::uint64_t appending_expiry = 0;
+    std::vector<SegmentId> incomplete_segments;
+  };
+
+  template <typename Predicate>
+  [[nodiscard]] std::size_t count_nodes(const ReplicaSet& nodes, Predicate is_counted) const;
+
+  const NodeContext& context_;
+  Slot slot_;
+  std::map<NodeId, NodeState> nodes_;
+};
+
+}  // namespace quorate

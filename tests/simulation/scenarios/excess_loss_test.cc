@@ -1,0 +1,149 @@
+// Losses beyond the limit, of which some node holds evidence (E1 to E3).
+
+#include <gmock/gmock.h>
+
+#include "tests/simulation/scenarios/log_scenario.h"
+
+namespace quorate::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+class ExcessLossTest : public LogScenario {
+ protected:
+  // Commits increments through writer A, and returns the disks from before them.
+  DeviceImages commit_after_copying_disks(int commit_count) {
+    commit(kWriterA, plan_increment({kX}));
+    run_for(1s);
+    DeviceImages old_images = save_images(get_storage());
+    for (int count = 0; count < commit_count; ++count) {
+      commit(kWriterA, plan_increment({kX}));
+    }
+    run_for(1s);
+    disable_history_checks();
+    return old_images;
+  }
+
+  // Rolls back every disk and restarts writer A, while writer C alone remembers the lost commits.
+  void roll_back_behind_paused_writer(int commit_count) {
+    const DeviceImages old_images = commit_after_copying_disks(commit_count);
+    set_paused(kWriterC, true);
+    isolation_ = isolate({kWriterC});
+    crash({kWriterA, kWriterB});
+    restore_images(old_images);
+    run_for(100ms);
+    restart(get_storage());
+    restart({kWriterA});
+    wait_until_ready({kWriterA});
+  }
+
+  // Makes the new history of log 0 longer than the lost one, then resumes writer C.
+  void overtake_paused_writer() {
+    for (int count = 0; count < 10; ++count) {
+      commit(kWriterA, plan_increment({kX}));
+    }
+    resume_paused_writer();
+  }
+
+  void resume_paused_writer() {
+    remove_rules(isolation_);
+    set_paused(kWriterC, false);
+    run_for(2s);
+  }
+
+  void expect_halt() {
+    expect_refusal();
+    for (const NodeId node : get_storage()) {
+      EXPECT_THAT(get_halt_description(node), HasSubstr("commits are lost"));
+    }
+  }
+
+  const Nodes& get_storage() { return get_cluster().get_storage_nodes(); }
+
+ private:
+  std::vector<RuleId> isolation_;
+};
+
+TEST_F(ExcessLossTest, OneCheckpointAheadOfEveryWalPreventsTheRestart) {
+  const NodeId witness = get_storage_id(5);
+  DeviceImages old_images = commit_after_copying_disks(3);
+  crash(get_cluster().get_all_nodes());
+  const DeviceImages current_images = save_images(get_storage());
+  old_images.at(witness).store_entries = current_images.at(witness).store_entries;
+  restore_images(old_images);
+  const RuleId no_probes = drop<SyncRequest>({witness}, kAnyNode);
+  restart(get_storage());
+  restart({kWriterB});
+  run_for(2s);
+  expect_refusal();
+  for (const NodeId node : get_storage()) {
+    EXPECT_EQ(get_obstacles(node).lost_entry.value_or(AppliedEntry()).witness, witness);
+  }
+
+  remove_rule(no_probes);
+  restore_images(current_images);
+  restart(get_storage());
+  wait_until_ready({kWriterB});
+  EXPECT_EQ(read_number(kWriterB, kX), 4);
+}
+
+TEST_F(ExcessLossTest, RunningWriterPreventsTheRestartAndOutlastsTheRepair) {
+  const DeviceImages old_images = commit_after_copying_disks(3);
+  const DeviceImages current_images = save_images(get_storage());
+  restore_images(old_images);
+  restart(select_storage({0, 1, 2, 3, 4}));
+  run_for(1s);
+  restart(select_storage({5}));
+  run_for(2s);
+  expect_refusal();
+  EXPECT_TRUE(get_obstacles(get_storage_id(0)).lost_entry);
+
+  restore_images(current_images);
+  restart(get_storage());
+  wait_until_ready({kWriterB});
+  EXPECT_EQ(read_number(kWriterB, kX), 4);
+}
+
+TEST_F(ExcessLossTest, NewEpochDoesNotHideTheLossFromALateWitness) {
+  roll_back_behind_paused_writer(10);
+  resume_paused_writer();
+  expect_halt();
+
+  restart(get_storage());
+  run_for(2s);
+  expect_refusal();
+}
+
+TEST_F(ExcessLossTest, WitnessRejectsTheEntriesOfALongerHistory) {
+  roll_back_behind_paused_writer(5);
+  // The logs are not truncated, so the witness reads the entry after its last one.
+  drop<CheckpointReport>(kAnyNode, kAnyNode);
+  overtake_paused_writer();
+  expect_halt();
+}
+
+TEST_F(ExcessLossTest, ProcessHaltsIfAPeerHasHeardFromItsFuture) {
+  const NodeId node = get_storage_id(0);
+  SyncRequest request;
+  wait_for_message<SyncRequest>({node}, [&](const SyncRequest& sent) {
+    request = sent;
+    return true;
+  });
+  const auto deliver_request = [&] {
+    get_cluster().get_network().inject(
+        node, get_storage_id(1), encode(Packet{get_cluster().get_placement().get_id(), request}));
+    run_for(300ms);
+  };
+  run_for(1s);
+  deliver_request();
+  EXPECT_TRUE(get_cluster().is_ready(node));
+
+  // To its peer, the process now looks as if it had been resumed from a snapshot of a minute ago.
+  request.tick_count += 1min / kTickInterval;
+  deliver_request();
+  EXPECT_THAT(get_halt_description(node), HasSubstr("snapshot of its memory"));
+  restart({node});
+}
+
+}  // namespace
+}  // namespace quorate::simulation
