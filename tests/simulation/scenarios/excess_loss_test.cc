@@ -139,7 +139,7 @@ TEST_F(ExcessLossTest, ProcessHaltsIfAPeerHasHeardFromItsFuture) {
   EXPECT_TRUE(get_cluster().is_ready(node));
 
   // To its peer, the process now looks as if it had been resumed from a snapshot of a minute ago.
-  request.tick_count += 1min / kTickInterval;
+  request.tick_count += 60s / kTickInterval;
   deliver_request();
   EXPECT_THAT(get_halt_description(node), HasSubstr("snapshot of its memory"));
   restart({node});

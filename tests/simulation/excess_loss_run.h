@@ -1,0 +1,31 @@
+#pragma once
+
+#include "tests/simulation/simulation.h"
+
+namespace quorate::simulation {
+
+// Loses the disks of more than three replicas, while at least one node keeps evidence of every
+// commit. Reads must then be right or be refused with a reason. Puts the disks back afterwards.
+class ExcessLossRun {
+ public:
+  // Copies each disk at a random time within duration.
+  ExcessLossRun(Simulation& simulation, Random random, Duration duration);
+
+  // Returns whether the cluster refused. Requires an idle cluster, as after check_final_state,
+  // which must be called again to check the reads.
+  Result<bool> inject_and_check();
+
+ private:
+  // Returns the node that keeps the evidence.
+  NodeId lose_disks();
+  void lose_disk(NodeId node, bool keeps_pages);
+  Result<bool> check_reads();
+  bool is_refusal_explained();
+
+  Simulation& simulation_;
+  SimulatedCluster& cluster_;
+  Random random_;
+  std::map<NodeId, DeviceImage> old_images_;
+};
+
+}  // namespace quorate::simulation

@@ -1,0 +1,53 @@
+#include "storage/durable_log.h"
+
+#include <gtest/gtest.h>
+
+namespace quorate {
+namespace {
+
+LogEntryRecord make_entry_record(LogPosition previous, Epoch epoch) {
+  return {.previous = previous, .entry = {.header = {.position = {epoch, previous.index + 1}}}};
+}
+
+// Holds entries 1 and 2 of epoch 1, followed by a gap in the WAL.
+ReplayedLog make_log_with_gap() {
+  ReplayedLog log;
+  log.apply(make_entry_record({}, 1));
+  log.apply(make_entry_record({1, 1}, 1));
+  log.record_gap();
+  return log;
+}
+
+TEST(ReplayedLogTest, EntriesBeforeALostOneAreKept) {
+  ReplayedLog log = make_log_with_gap();
+  log.apply(make_entry_record({1, 3}, 1));
+  log.apply(LogStateRecord{.is_empty = false, .last_index = 4});
+
+  EXPECT_FALSE(log.drop_disconnected_entries());
+  EXPECT_EQ(log.entries.size(), 2);
+}
+
+TEST(ReplayedLogTest, GapMayHoldAPromise) {
+  ReplayedLog log = make_log_with_gap();
+  log.apply(make_entry_record({1, 2}, 1));
+
+  EXPECT_FALSE(log.drop_disconnected_entries());
+}
+
+TEST(ReplayedLogTest, GapMayHoldAReplacementOfTheLastEntry) {
+  ReplayedLog log = make_log_with_gap();
+  log.apply(LogStateRecord{.is_empty = false, .last_index = 2});
+
+  EXPECT_FALSE(log.drop_disconnected_entries());
+}
+
+TEST(ReplayedLogTest, LaterStateAndEntryShowThatTheGapHeldNothingNeeded) {
+  ReplayedLog log = make_log_with_gap();
+  log.apply(make_entry_record({1, 2}, 1));
+  log.apply(LogStateRecord{.is_empty = false, .last_index = 3});
+
+  EXPECT_TRUE(log.drop_disconnected_entries());
+}
+
+}  // namespace
+}  // namespace quorate
