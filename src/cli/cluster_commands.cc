@@ -1,6 +1,7 @@
 #include "cli/cluster_commands.h"
 
 #include "cli/cluster/fault.h"
+#include "cli/cluster/force_restart.h"
 #include "cli/cluster/init.h"
 #include "cli/cluster/launcher.h"
 #include "cli/cluster/status.h"
@@ -87,6 +88,25 @@ void add_verify_command(CLI::App& cluster) {
   });
 }
 
+void add_force_restart_command(CLI::App& cluster) {
+  struct Options : ClusterLocation, ForceRestartOptions {};
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *cluster.add_subcommand(
+      "force-restart", "Continue without storage nodes that cannot return; may lose commits");
+  command.footer(
+      "For a cluster whose status says that a restart waits, or that commits are lost.
+Four "
+      "replicas of each log must be running, if necessary with empty directories.");
+  add_location_options(command, *options);
+  command.add_option("--without", options->excluded_names, "Storage nodes to fence")
+      ->delimiter(',');
+  command.add_flag("--accept-data-loss", options->accepts_data_loss,
+                   "Restart, instead of only showing what would be kept");
+  set_action(command, [options]() -> Result<void> {
+    return force_restart(TRY(options->load_config()), *options);
+  });
+}
+
 void add_fault_command(CLI::App& cluster) {
   const auto options = std::make_shared<ClusterFaultOptions>();
   CLI::App& fault = *cluster.add_subcommand("fault", "Inject faults into a running local cluster");
@@ -165,6 +185,7 @@ void add_cluster_commands(CLI::App& application) {
   add_stop_command(cluster);
   add_status_command(cluster);
   add_verify_command(cluster);
+  add_force_restart_command(cluster);
   add_fault_command(cluster);
   add_init_command(cluster);
   add_membership_commands(cluster);

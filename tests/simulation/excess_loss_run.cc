@@ -25,6 +25,7 @@ ExcessLossRun::ExcessLossRun(Simulation& simulation, Random random, Duration dur
 
 Result<bool> ExcessLossRun::inject_and_check() {
   Scheduler& scheduler = cluster_.get_scheduler();
+  TRY(simulation_.check_convergence());
   std::map<NodeId, DeviceImage> current_images;
   for (const NodeId node : cluster_.get_storage_nodes()) {
     cluster_.crash_node(node);
@@ -40,7 +41,7 @@ Result<bool> ExcessLossRun::inject_and_check() {
   for (const NodeId node : cluster_.get_storage_nodes()) {
     cluster_.start_node(node);
   }
-  if (random_.draw_bool()) scheduler.run_for(random_.draw_duration(1ms, 3s));
+  scheduler.run_for(random_.draw_duration(1ms, 3s));
   cluster_.remove_filter(isolation);
   scheduler.run_for(kDetectionBound);
   const bool has_refused = TRY(check_reads());
@@ -77,7 +78,7 @@ NodeId ExcessLossRun::lose_disks() {
 
 void ExcessLossRun::lose_disk(NodeId node, bool keeps_pages) {
   DeviceImage& image = cluster_.get_device(node).image;
-  const DeviceImage replacement = random_.draw_bool(0.25) ? DeviceImage() : old_images_.at(node);
+  const DeviceImage replacement = random_.draw_bool(wipe_probability_) ? DeviceImage() : old_images_.at(node);
   if (keeps_pages) {
     image.files = replacement.files;
   } else {

@@ -11,8 +11,8 @@ class ExcessLossRun {
   // Copies each disk at a random time within duration.
   ExcessLossRun(Simulation& simulation, Random random, Duration duration);
 
-  // Returns whether the cluster refused. Requires an idle cluster, as after check_final_state,
-  // which must be called again to check the reads.
+  // Returns whether the cluster refused. Requires that the clients have finished. The next
+  // check_final_state checks the results of the reads.
   Result<bool> inject_and_check();
 
  private:
@@ -25,6 +25,7 @@ class ExcessLossRun {
   Simulation& simulation_;
   SimulatedCluster& cluster_;
   Random random_;
+  double wipe_probability_ = random_.draw_one_of({0.0, 0.2, 0.7});
   std::map<NodeId, DeviceImage> old_images_;
 };
 

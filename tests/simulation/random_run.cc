@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "tests/simulation/excess_loss_run.h"
 #include "tests/simulation/faults/fault_injector.h"
 #include "tests/simulation/simulation.h"
 #include "tests/simulation/workload/client_pool.h"
@@ -156,6 +157,10 @@ Result<RunSummary> run_seed(std::uint64_t seed, bool prints_trace) {
   ClientPool clients(cluster, simulation.get_recorder(), random.fork(), random.draw_size(100, 800),
                      duration);
   FaultInjector injector(cluster, random.fork(), profile);
+  std::optional<ExcessLossRun> excess_loss;
+  if (profile == FaultProfile::kAll && !options.changes_membership && random.draw_bool(0.25)) {
+    excess_loss.emplace(simulation, random.fork(), duration);
+  }
   cluster.get_scheduler().run_for(duration);
   injector.stop();
   const auto is_executing = [&] {
@@ -172,7 +177,13 @@ Result<RunSummary> run_seed(std::uint64_t seed, bool prints_trace) {
   }
   TRY(simulation.check_final_state());
   if (profile != FaultProfile::kAll) TRY(check_stability(simulation, profile, initial_epochs));
-  return summarize_run(simulation, injector);
+  if (!excess_loss) return summarize_run(simulation, injector);
+
+  const bool has_refused = TRY(excess_loss->inject_and_check());
+  TRY(simulation.check_final_state());
+  RunSummary summary = summarize_run(simulation, injector);
+  ++summary.counters[has_refused ? "losses beyond the limit refused" : "losses beyond the limit survived"];
+  return summary;
 }
 
 }  // namespace quorate::simulation

@@ -57,6 +57,9 @@ class Simulation {
   // nodes that are not draining, and that no other node keeps their pages.
   Result<void> check_membership_settles();
 
+  // Checks that every node checkpoints every entry, and then retains none.
+  Result<void> check_convergence();
+
   // Checks that the replicas converge, that nothing accumulates, and that the whole history keeps
   // every promise. Requires that all nodes are running, all faults have been repaired, and no long
   // transaction is running.
@@ -66,7 +69,6 @@ class Simulation {
   // Checks that each of writers commits an increment of registers within the recovery bound.
   Result<void> check_progress(std::span<const NodeId> writers,
                               const std::vector<RegisterId>& registers);
-  Result<void> check_convergence();
   Result<void> check_pages_are_freed(const Execution& final_read);
 
   Time copy_end_time_{};

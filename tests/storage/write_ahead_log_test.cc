@@ -99,9 +99,10 @@ TEST_F(WriteAheadLogTest, TornLastFrameIsNoGap) {
 TEST_F(WriteAheadLogTest, FramesOfAnEarlierUseAreNoDamage) {
   wal_->release_files_before(2);
   write_letters("jklm");
-  EXPECT_EQ(replay_letters(), "defghijklm");
+  // The only gap stands for the released file.
+  EXPECT_EQ(replay_letters(), "?defghijklm");
   flip_bit(0, 0, kFrameBitCount - 1);
-  EXPECT_EQ(replay_letters(), "defghijkl");
+  EXPECT_EQ(replay_letters(), "?defghijkl");
 }
 
 }  // namespace

@@ -36,6 +36,7 @@ class ForcedRestartTest : public LogScenario {
     run_for(1s);
     const DeviceImages old_images = save_images(select_storage({0, 1}));
     const std::vector<RuleId> rules = commit_on_four_replicas();
+    run_for(50ms);
     disable_history_checks();
     crash(get_cluster().get_writers());
     restore_images(old_images);
