@@ -34,7 +34,6 @@ inline step_log_replica() {
   :: d_step { IS_SERVING(self) && SELF.incarnations != 0 -> report_entries(true); skip }
   :: d_step { MAY_RESTART(INTACT) -> restart_log_replica(INTACT) }
   :: d_step { MAY_RESTART(ROLLED_BACK) -> restart_log_replica(ROLLED_BACK) }
-  :: d_step { MAY_RESTART(WIPED) -> restart_log_replica(WIPED) }
 #endif
   :: else
   fi

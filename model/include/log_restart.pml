@@ -3,8 +3,8 @@
 #ifndef LOG_RESTART_LIMIT
 #define LOG_RESTART_LIMIT RESTARTABLE_COUNT
 #endif
-/* Whether a restart may also find an intact or a wiped disk. A rolled-back one is the worst case:
- * it has lost as much as a wiped one, and R4 cannot tell. */
+/* Whether a restart may also find an intact disk. A rolled-back one stands for a wiped one too: it
+ * has lost as much, and within the limit R4 treats them alike. */
 #ifndef ALL_DISK_STATES
 #define ALL_DISK_STATES 0
 #endif
@@ -19,15 +19,16 @@
 #endif
 #define FAULT_LIMIT 3
 #define PEER_QUORUM (3 - REMOVED(R1_THREE_PEERS))
+#define COLD_START_QUORUM (5 - REMOVED(R4_ALL_PEERS))
 
-/* What a restarting replica has learnt from one exchange. The three sets are of repliers. */
+/* What a restarting replica has learnt from one exchange. */
 typedef Exchange {
   unsigned promise : 3;
   unsigned log : 15;
   unsigned incarnations : 8;
-  unsigned restarting : 4;
-  unsigned wiped : 4;
-  unsigned rolled_back : 4  /* History: disks that look intact but were not, at some time. */
+  unsigned inactive : 4;       /* The repliers that were restarting, or are superseded. */
+  unsigned new_processes : 4;  /* The peers that have restarted since their last reply. */
+  unsigned is_repetition : 1   /* Each replier so far also answered a complete previous exchange. */
 };
 
 Exchange exchange[2 * RESTARTABLE_COUNT + 1];
@@ -53,9 +54,9 @@ inline discard_replies(replica) {
      EXCHANGE_OF(replica).promise = 0;
      EXCHANGE_OF(replica).log = 0;
      EXCHANGE_OF(replica).incarnations = 0;
-     EXCHANGE_OF(replica).restarting = 0;
-     EXCHANGE_OF(replica).wiped = 0;
-     EXCHANGE_OF(replica).rolled_back = 0
+     EXCHANGE_OF(replica).inactive = 0;
+     EXCHANGE_OF(replica).new_processes = 0;
+     EXCHANGE_OF(replica).is_repetition = false
   :: else
   fi
 }
@@ -69,18 +70,19 @@ inline discard_replies(replica) {
 
 hidden byte restarted, peer;
 
-/* A replica that loses its disk counts as faulty in every exchange that holds its reply. */
-inline mark_replies_faulty(replica) {
+/* Stands for the process id in a reply. */
+inline record_new_process(replica) {
   for (peer : 0 .. restarted_count - 1) {
     if
-    :: log_replica[peer].phase != ACTIVE && IS_COUNTED(replica, TALLY_OF(peer)) && !REMOVED(R4_WINDOW) ->
-       EXCHANGE_OF(peer).rolled_back = EXCHANGE_OF(peer).rolled_back | BIT(replica)
+    :: log_replica[peer].phase != ACTIVE &&
+       (IS_COUNTED(replica, TALLY_OF(peer)) || EXCHANGE_OF(peer).is_repetition) ->
+       EXCHANGE_OF(peer).new_processes = EXCHANGE_OF(peer).new_processes | BIT(replica)
     :: else
     fi
   }
 }
 
-/* A rolled-back disk returns to the initial state, and differs from a wiped one in looking intact. */
+/* A rolled-back disk returns to the initial state. */
 inline restart_log_replica(disk_state) {
   log_restart_count++;
   restarted = MIN(self, restarted_count);
@@ -90,10 +92,10 @@ inline restart_log_replica(disk_state) {
     now.log_replica[PLogReplicaProcess->_pid] = displaced;
   }
   discard_replies(restarted);
+  record_new_process(restarted);
   log_replica[restarted].phase = QUERYING;
   if
   :: disk_state != INTACT ->
-     mark_replies_faulty(restarted);
      log_replica[restarted].disk = disk_state;
      log_replica[restarted].promise = 1;
      log_replica[restarted].log = 0;
@@ -138,6 +140,8 @@ inline clear_unused_incarnations() {
    (isolated_requesters & ~BIT(requester)) == 0 &&                                              \
    (!IS_COUNTED(self, TALLY_OF(requester)) || self < restarted_count || REMOVED(R1_RANDOM_ID)))
 
+hidden byte repliers;
+
 /* This replica answers the current exchange of `requester`. */
 inline answer_restarting_peer(requester) {
   isolated_requesters = ISOLATES_EXCHANGES << requester;
@@ -157,49 +161,56 @@ inline answer_restarting_peer(requester) {
      fi
   :: else
   fi;
-  EXCHANGE_OF(requester).restarting =
-      WITH_MEMBER(EXCHANGE_OF(requester).restarting, self, SELF.phase != ACTIVE);
-  EXCHANGE_OF(requester).wiped = WITH_MEMBER(EXCHANGE_OF(requester).wiped, self, SELF.disk == WIPED);
-  EXCHANGE_OF(requester).rolled_back =
-      WITH_MEMBER(EXCHANGE_OF(requester).rolled_back, self, SELF.disk == ROLLED_BACK);
+  EXCHANGE_OF(requester).is_repetition =
+      EXCHANGE_OF(requester).is_repetition && !HAS(EXCHANGE_OF(requester).new_processes, self);
+  EXCHANGE_OF(requester).new_processes = EXCHANGE_OF(requester).new_processes & ~BIT(self);
+  EXCHANGE_OF(requester).inactive =
+      WITH_MEMBER(EXCHANGE_OF(requester).inactive, self, SELF.phase != ACTIVE);
   merge_incarnations(EXCHANGE_OF(requester).incarnations, SELF.incarnations);
-  /* R3 applies among active peers only: a peer that has lost its disk always looks superseded. */
+  repliers = BIT(self);
+  for (peer : 0 .. restarted_count - 1) {
+    repliers = repliers | (IS_COUNTED(peer, TALLY_OF(requester)) << peer)
+  }
   if
   :: SELF.phase == ACTIVE -> count_reply(TALLY_OF(requester), self)
   :: else
   fi;
+  /* A reply that R3 drops still counts for R4: a peer that has lost its disk looks superseded. */
   for (peer : 0 .. restarted_count - 1) {
-    log_replica[peer].counted_in = log_replica[peer].counted_in |
-                                   (HAS(EXCHANGE_OF(requester).restarting, peer) << TALLY_OF(requester))
+    if
+    :: HAS(repliers, peer) && !IS_COUNTED(peer, TALLY_OF(requester)) ->
+       EXCHANGE_OF(requester).inactive = EXCHANGE_OF(requester).inactive | BIT(peer);
+       log_replica[peer].counted_in = log_replica[peer].counted_in | BIT(TALLY_OF(requester))
+    :: else
+    fi
   }
 }
 
-hidden byte peer_count, active_count, non_empty_count, intact_count, is_exchange_complete;
+hidden byte peer_count, active_count, is_exchange_complete, new_process_set;
 
-/* R1 and R4. The grace period is an assumption about the environment: when it expires, the
- * replicas that have not answered are unreachable and count towards FAULT_LIMIT. The assumption
- * is made only if a rolled-back disk takes part, because R4 detects an excess of wiped ones. */
+/* R1 and R4. Nothing limits how many replicas never answer. */
 inline evaluate_exchange(replica) {
   peer_count = 0;
   active_count = 0;
-  non_empty_count = (log_replica[replica].disk != WIPED);
-  intact_count = (log_replica[replica].disk == INTACT);
   for (peer : 0 .. REPLICA_COUNT - 1) {
     if
     :: IS_COUNTED(peer, TALLY_OF(replica)) ->
        peer_count++;
-       active_count = active_count + !HAS(EXCHANGE_OF(replica).restarting, peer);
-       non_empty_count = non_empty_count + !HAS(EXCHANGE_OF(replica).wiped, peer);
-       intact_count = intact_count +
-                      !HAS(EXCHANGE_OF(replica).wiped | EXCHANGE_OF(replica).rolled_back, peer)
+       active_count = active_count + !HAS(EXCHANGE_OF(replica).inactive, peer)
     :: else
     fi
   }
   is_exchange_complete =
       active_count >= PEER_QUORUM ||
-      (peer_count >= PEER_QUORUM && (non_empty_count >= 3 || REMOVED(R4_NON_EMPTY)) &&
-       (peer_count == REPLICA_COUNT - 1 || intact_count == non_empty_count ||
-        intact_count >= REPLICA_COUNT - FAULT_LIMIT || REMOVED(R4_GRACE)))
+      (peer_count >= COLD_START_QUORUM && (EXCHANGE_OF(replica).is_repetition || REMOVED(R4_REPEAT)));
+  if
+  :: !is_exchange_complete && peer_count >= COLD_START_QUORUM ->
+     new_process_set = EXCHANGE_OF(replica).new_processes;
+     discard_replies(replica);
+     EXCHANGE_OF(replica).new_processes = new_process_set;
+     EXCHANGE_OF(replica).is_repetition = true
+  :: else
+  fi
 }
 
 hidden byte highest_incarnation;

@@ -23,7 +23,7 @@ mtype = {
   L1, L2_PROMISE, L2_RAISE, L2_PREDECESSOR, L2_KEEP_CHOSEN, L3_QUORUM, L3_PROMISE, L3_ENTRY_EPOCH,
   L4_QUORUM, L4_HIGHEST, L5_HIGHER, L5_ALL_AT_ONCE, L5_RAISE,
   R1_RAISE, R1_REGISTER, R1_RANDOM_ID, R1_THREE_PEERS, R2_PROMISE, R2_LOG, R2_INCARNATIONS, R2_WAIT,
-  R3, R4_GRACE, R4_NON_EMPTY, R4_WINDOW, S2
+  R3, R4_ALL_PEERS, R4_REPEAT, S2
 };
 
 /* A log is a number with one octal digit per entry: the entry's epoch, index 1 in the lowest digit.
@@ -53,7 +53,6 @@ mtype = {
 
 #define INTACT 0
 #define ROLLED_BACK 1
-#define WIPED 2
 
 typedef LogReplica {
   unsigned phase : 2;
