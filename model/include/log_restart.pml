@@ -17,6 +17,10 @@
 #ifndef ISOLATES_EXCHANGES
 #define ISOLATES_EXCHANGES 0
 #endif
+/* This many different replicas restart before any exchange. With 4, one of them needs R4. */
+#ifndef INITIAL_RESTART_COUNT
+#define INITIAL_RESTART_COUNT 0
+#endif
 #define FAULT_LIMIT 3
 #define PEER_QUORUM (3 - REMOVED(R1_THREE_PEERS))
 #define COLD_START_QUORUM (5 - REMOVED(R4_ALL_PEERS))
@@ -65,6 +69,7 @@ inline discard_replies(replica) {
 #define MAY_RESTART(disk_state)                                             \
   ((self < restarted_count || restarted_count < RESTARTABLE_COUNT) &&       \
    log_restart_count < LOG_RESTART_LIMIT &&                                 \
+   (self >= restarted_count || restarted_count >= INITIAL_RESTART_COUNT) && \
    (ALL_DISK_STATES || disk_state == NEXT_DISK_STATE) &&                    \
    (disk_state == INTACT || IS_FAULTY(self) || FAULTY_COUNT < FAULT_LIMIT))
 
@@ -137,7 +142,7 @@ inline clear_unused_incarnations() {
 
 #define MAY_ANSWER(requester)                                                                   \
   (requester < restarted_count && requester != self && log_replica[requester].phase != ACTIVE && \
-   (isolated_requesters & ~BIT(requester)) == 0 &&                                              \
+   log_restart_count >= INITIAL_RESTART_COUNT && (isolated_requesters & ~BIT(requester)) == 0 && \
    (!IS_COUNTED(self, TALLY_OF(requester)) || self < restarted_count || REMOVED(R1_RANDOM_ID)))
 
 hidden byte repliers;

@@ -1,0 +1,85 @@
+# Restarting a log without trusting time
+
+## Problem
+
+R4 let a replica restart from three peers of any kind after one second. Two restored disks and two
+lagging replicas then formed a quorum while the two current ones were paused: 90 of 180 commits
+vanished without a log line. The simulator and the model had missed it because both counted an
+unreachable node towards the limit of three, which was the rule's own assumption.
+
+## What can prove that the replicas present are current
+
+A chosen entry is on four replicas. Two may never have had it, and three may have lost it. An active
+replica has lost nothing, so three active peers include a holder. With at most two active ones, any
+five replicas can be the two and the three. Only all six are enough.
+
+| Further evidence | Verdict |
+|---|---|
+| A disk that knows it is empty uses up part of the limit | No gain. With three such disks, the other two present may be the two that never had the entry |
+| A mark written at a clean shutdown | Unsound. Copies are usually made of cleanly stopped nodes |
+| Inode numbers or creation times of the WAL files | Unsound. A volume snapshot keeps them |
+| A running writer vouches for its own log | Unsound. A close marker that replaced its last entry may be on the three old disks and the absent one. It also says nothing about the other 15 logs |
+| The WAL's position in shared memory, which outlives the process | Not built. It is wrong once the node has run on another machine, and does not help after a power loss, the common reason for four restarts at once |
+| Only the page store is damaged | Used: the log replica stays active |
+| WAL damage that later records make irrelevant | Used: a later state record, and a later entry or an empty log, fix the state exactly |
+| The node that a promoted replica replaces | Used (M3) |
+| An applied position, in a page store or a writer | Proves loss, never its absence. Used for E1 and E2 |
+
+## Other reliance on time
+
+Every timeout in `protocol/`, `storage/` and `writer/` was read for what happens if it fires at once or never.
+
+| Timeout | Finding |
+|---|---|
+| Replies of restarting peers expired after 50 ticks | Safety relied on it. Peers could each reply from a lost disk and then recover, so that one exchange held more than three lost disks. A paused requester has no ticks. The exchange is now repeated until the same five processes have answered twice, so that all ran at one instant |
+| Owner leases, election and merge timeouts, the handover timeout | They only start an exchange whose quorum decides |
+| Votes | Never released by time (V4) |
+| Storage forgets a silent writer's snapshots | The read fails (S7) |
+| Claims, turns, S8's 100 ms | Hints, or an older consistent snapshot |
+| S4's second | It is the staleness bound itself, and needs a monotonic clock that runs while the process is paused |
+| Replacing a silent node | Goes through M1 to M7, which assume that the node is alive |
+
+## Evidence of loss
+
+The earlier check compared a checkpoint with the first `sync_logs` by position. A close marker in a new
+epoch is a higher position with a lower index, and usually came first. Now:
+
+- Checkpoints travel in the restart replies, so rolled-back logs never become active and write no marker.
+  Putting the right WALs back then needs no repair.
+- Each `sync_logs` round of each node requires targets that can extend what it had received, by epoch and index.
+- An entry must be able to follow the last one received: only a marker changes the epoch.
+
+A witness that stays away until the new history is longer, and has been truncated past its position, sees
+none of these. A hash chain over the entries would not help either, because a skip has no predecessor to check.
+It would take a durable table of every epoch's first index. That was left: it is beyond the limit, and changes the stored entry.
+
+## The operator's command
+
+| Option | Verdict |
+|---|---|
+| A membership version that removes the absent nodes | Versions are chosen by commits. The absent nodes may hold another one with the same number |
+| Fence node ids | The id must return with an empty disk, and writers and page stores hold lost entries too |
+| Fence by content | Chosen. The restart records where each log was cut and skips 4,096 epochs. Any disk can then decide for itself whether it holds a discarded entry, and one that holds none rejoins |
+
+Letting a running writer adopt the restart would need its acknowledgements, targets and cache reset.
+It executes itself again instead. The margin was first 65,536 epochs, until it turned out that
+transaction ids have room for only 262,144.
+
+The ends of the logs need not be a closed snapshot: a lagging replica can hold an entry of one log
+without the entry of another that it builds on. Cutting the first log back would destroy an
+acknowledged entry, so the command refuses and names the node.
+
+## Failures on the way
+
+- With all five peers required, a cold start during a move never ended (seed 103): M3 kept the promoted
+  replica from answering, and its takeover needed four active peers.
+- Ignoring restart requests until the page store had opened added a retransmission, 100 ms, to every start.
+  The exchange now starts when the store opens.
+- The model's cold start had been reached with two restarts. It now needs four, and so its own cases.
+
+## WAL damage
+
+A frame is written only after the previous one is durable, so an intact frame with the file's salt after an
+unreadable one proves damage. An unreadable last frame cannot be told from a torn write: it is logged, and counts
+as a rollback. Replaying the frames of a file whose first header is destroyed was rejected, because the salt is what
+keeps a stored value that looks like a frame from being replayed.
