@@ -23,6 +23,21 @@ StorageOptions get_storage_options(const NodeEnvironment& environment) {
   return options;
 }
 
+void add_restart_state(const StorageStatus& status, NodeReport& report) {
+  const RestartObstacles& obstacles = status.restart_obstacles;
+  for (const Member& member : report.membership.members) {
+    if (obstacles.missing_nodes.test(get_node_index(member.info.id))) {
+      report.awaited_nodes.push_back(member.info.id);
+    }
+  }
+  report.shows_loss =
+      obstacles.shows_loss() || (status.halt && status.halt->cause == HaltCause::kLostEntry);
+  report.is_fenced = status.halt && status.halt->cause == HaltCause::kFenced;
+  const std::string detail =
+      status.halt ? status.halt->description : obstacles.format_description(report.membership);
+  if (!detail.empty()) report.detail = detail;
+}
+
 class StorageService final : public NodeService {
  public:
   StorageService(const NodeEnvironment& environment, std::unique_ptr<Disk> disk,
@@ -70,6 +85,7 @@ class StorageService final : public NodeService {
     if (!status.page_store_error.empty()) report.detail = status.page_store_error;
     if (report.membership.version == 0) report.detail = "waiting for the membership from a peer";
     if (status.is_disk_stalled) report.detail = "disk is stalled or full";
+    add_restart_state(status, report);
     return report;
   }
 
@@ -83,6 +99,16 @@ class StorageService final : public NodeService {
       reply.next_page = step.next_page;
     }
     return reply;
+  }
+
+  [[nodiscard]] std::optional<DiskSummary> get_disk_summary() const override {
+    return node_.get_disk_summary();
+  }
+  Result<void> force_restart(const ForcedRestartList& list) override {
+    return node_.force_restart(list);
+  }
+  [[nodiscard]] bool is_stale() const override {
+    return node_.get_history_guard().is_halted_by(HaltCause::kStaleProcess);
   }
 
  private:
