@@ -94,8 +94,7 @@ void add_force_restart_command(CLI::App& cluster) {
   CLI::App& command = *cluster.add_subcommand(
       "force-restart", "Continue without storage nodes that cannot return; may lose commits");
   command.footer(
-      "For a cluster whose status says that a restart waits, or that commits are lost.
-Four "
+      "For a cluster whose status says that a restart waits, or that commits are lost.\nFour "
       "replicas of each log must be running, if necessary with empty directories.");
   add_location_options(command, *options);
   command.add_option("--without", options->excluded_names, "Storage nodes to fence")

@@ -391,6 +391,7 @@ struct MemberStatus {
   FreeSpace free_space = FreeSpace::kAmple;
   std::vector<SegmentId> incomplete_segments;
   bool is_voting = false;
+  bool is_serving_pages = false;
   bool accepts_appends = false;
 };
 

@@ -68,7 +68,7 @@ void StorageNode::tick() {
                         .is_disk_stalled = status.is_disk_stalled,
                         .free_space = free_space_,
                         .incomplete_segments = std::move(status.incomplete_segments),
-                        .is_voting = status.is_voting,
+                        .is_voting = status.is_voting, .is_serving_pages = status.is_serving_pages,
                         .accepts_appends = logs_.has_room() && !is_stalled(logs_.get_wal().get_write_start_time())});
 }
 
@@ -87,6 +87,7 @@ StorageStatus StorageNode::get_status() const {
     status.are_logs_active = logs_.is_active();
     status.is_ready = status.are_logs_active && segments_->has_recovered() && !status.halt;
     status.is_voting = segments_->is_voting();
+    status.is_serving_pages = segments_->is_serving_pages();
     status.is_disk_stalled |= is_stalled(segments_->get_pages().get_write_start_time());
     status.restart_obstacles = logs_.get_restart_obstacles();
     status.held_attempt_bytes = segments_->get_held_bytes();

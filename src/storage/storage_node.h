@@ -34,6 +34,8 @@ struct StorageStatus {
   RestartObstacles restart_obstacles;
   std::optional<Halt> halt;
   bool is_voting = false;
+  // No segment has a gap, though pages may be damaged.
+  bool is_serving_pages = false;
 };
 
 // One storage process: replicas of commit logs and of segments.

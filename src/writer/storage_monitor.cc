@@ -14,7 +14,8 @@ void StorageMonitor::record_status(NodeId sender, const MemberStatus& status) {
   node.reporting_expiry = context_.get_tick_count() + kReportLifetimeTicks;
   if (status.is_voting) node.voting_expiry = node.reporting_expiry;
   if (status.accepts_appends) node.appending_expiry = node.reporting_expiry;
-  node.incomplete_segments = status.incomplete_segments;
+  // A damaged page fails only the transactions that read it.
+  node.incomplete_segments = status.is_serving_pages ? std::vector<SegmentId>() : status.incomplete_segments;
 }
 
 template <typename Predicate>

@@ -1,6 +1,7 @@
 #include "cli/cluster/status.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <map>
@@ -207,10 +208,8 @@ std::string format_status_table(const ClusterStatus& status) {
   }
   if (const std::set<std::string> names = get_awaited_names(status); !names.empty()) {
     text += fmt::format(
-        "A restart waits for {}, which may hold the only copies of commits.
-If they cannot "
-        "return, see `quorate cluster force-restart --help`.
-",
+        "A restart waits for {}, which may hold the only copies of commits.\nIf they cannot "
+        "return, see `quorate cluster force-restart --help`.\n",
         fmt::join(names, ", "));
   }
   return text;
