@@ -60,7 +60,8 @@ class WriterService final : public NodeService {
                                   {"applied_entries", count_entries(status.applied)}},
                       .applied = status.applied,
                       .membership = engine_.get_placement().get_membership()};
-    if (!report.is_ready) report.detail = status.commit_obstacle.value_or("not listening for clients");
+    if (!report.is_ready)
+      report.detail = status.commit_obstacle.value_or("not listening for clients");
     report.shows_loss = engine_.get_history_guard().is_halted_by(HaltCause::kLostEntry);
     return report;
   }

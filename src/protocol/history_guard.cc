@@ -31,7 +31,8 @@ LogPositions HistoryGuard::get_received_positions() const {
 
 std::optional<LogPositions> HistoryGuard::get_held_positions() const {
   std::optional<LogPositions> held = storage_->get_stored_positions();
-  if (held) std::ranges::transform(*held, get_received_positions(), held->begin(), std::ranges::max);
+  if (held)
+    std::ranges::transform(*held, get_received_positions(), held->begin(), std::ranges::max);
   return held;
 }
 
@@ -122,7 +123,7 @@ bool HistoryGuard::adopt_forced_restarts(const ForcedRestartList& list) {
   const std::optional<LogPositions> held = get_held_positions();
   if (!held) return false;
   const auto [rival, first_new] = std::ranges::mismatch(own, list.restarts);
-  if (fence_if_discarded({first_new, list.restarts.end()})) return false;
+  if (fence_if_discarded(*held, {first_new, list.restarts.end()})) return false;
   // Of two concurrent restarts, one that has led to no entry can be replaced.
   if (version > first_new->membership_version ||
       (rival != own.end() && std::ranges::max(*held).epoch > rival->boundary_epoch)) {
@@ -138,8 +139,8 @@ bool HistoryGuard::adopt_forced_restarts(const ForcedRestartList& list) {
   return true;
 }
 
-bool HistoryGuard::fence_if_discarded(std::span<const ForcedRestart> restarts) {
-  const LogPositions held = get_held_positions().value_or(LogPositions());
+bool HistoryGuard::fence_if_discarded(const LogPositions& held,
+                                      std::span<const ForcedRestart> restarts) {
   std::vector<std::string> ranges;
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     const auto restart = std::ranges::find_if(restarts, [&](const ForcedRestart& candidate) {

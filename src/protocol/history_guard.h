@@ -70,9 +70,10 @@ class HistoryGuard {
 
   // Returns whether the node now has list. Halts it if it holds what a new restart discards.
   bool adopt_forced_restarts(const ForcedRestartList& list);
-  // Halts the node if its page store is older than a forced restart in its WAL, and holds what that
-  // restart discards. Requires that the page store is open.
-  void check_held_entries() { fence_if_discarded(forced_restarts_.restarts); }
+  // Halts the node if its page store holds what a forced restart in its WAL has discarded.
+  void check_page_store(const LogPositions& checkpointed) {
+    fence_if_discarded(checkpointed, forced_restarts_.restarts);
+  }
 
   [[nodiscard]] bool permits_sending(const Message& message) const;
   // Returns false for a packet that the guard has handled, or that the node must ignore.
@@ -81,7 +82,7 @@ class HistoryGuard {
  private:
   void halt(HaltCause cause, std::string description);
   void halt_for_lost_entry(const AppliedEntry& entry);
-  bool fence_if_discarded(std::span<const ForcedRestart> restarts);
+  bool fence_if_discarded(const LogPositions& held, std::span<const ForcedRestart> restarts);
   void send_forced_restarts(NodeId destination);
   void check_tick_count(NodeId sender, const SyncRequest& request);
 

@@ -21,8 +21,8 @@ LogProber::LogProber(NodeContext& context, ReplicaRanking& ranking, TargetHandle
 
 void LogProber::start_round() {
   if (rounds_.size() == kRetainedRoundCount) rounds_.pop_front();
-  rounds_.push_back(
-      {.start_time = context_.get_time(), .received = context_.get_history_guard().get_received_positions()});
+  rounds_.push_back({.start_time = context_.get_time(),
+                     .received = context_.get_history_guard().get_received_positions()});
   SyncRequest request{.nonce = nonce_offset_ + next_round_++,
                       .sender = context_.get_process(),
                       .tick_count = context_.get_tick_count()};

@@ -420,7 +420,8 @@ using Message =
                  FetchRequest, FetchReply, SyncRequest, SyncReply, PageRequest, PageReply,
                  CheckpointReport, CopyPagesRequest, CopyPagesReply, RivalAbortNotice, WatchRequest,
                  WatchReply, CheckpointRequest, MembershipNotice, MemberStatus, HandoverRequest,
-                 HandoverReply, PageComparison, SnapshotHold, LinkReport, RelayedPacket, LostEntryNotice, TickCountNotice, ForcedRestartList>;
+                 HandoverReply, PageComparison, SnapshotHold, LinkReport, RelayedPacket,
+                 LostEntryNotice, TickCountNotice, ForcedRestartList>;
 
 // What the network carries.
 struct Packet {

@@ -53,8 +53,9 @@ void StorageNode::handle_membership_change() {
 
 void StorageNode::start_segments() {
   if (segments_ || !database_.is_open() || get_placement().get_version() == 0) return;
-  context_.get_history_guard().check_held_entries();
-  logs_.start_replicas(get_positions(database_.get_checkpoint().logs));
+  const LogPositions checkpointed = get_positions(database_.get_checkpoint().logs);
+  context_.get_history_guard().check_page_store(checkpointed);
+  logs_.start_replicas(checkpointed);
   segments_.emplace(context_, options_, database_, progress_);
 }
 
@@ -63,13 +64,15 @@ void StorageNode::tick() {
   if (segments_) segments_->tick();
   if (!context_.is_heartbeat_tick()) return;
   StorageStatus status = get_status();
-  context_.send_status({.info = context_.get_info(),
-                        .is_ready = status.is_ready,
-                        .is_disk_stalled = status.is_disk_stalled,
-                        .free_space = free_space_,
-                        .incomplete_segments = std::move(status.incomplete_segments),
-                        .is_voting = status.is_voting, .is_serving_pages = status.is_serving_pages,
-                        .accepts_appends = logs_.has_room() && !is_stalled(logs_.get_wal().get_write_start_time())});
+  context_.send_status(
+      {.info = context_.get_info(),
+       .is_ready = status.is_ready,
+       .is_disk_stalled = status.is_disk_stalled,
+       .free_space = free_space_,
+       .incomplete_segments = std::move(status.incomplete_segments),
+       .is_voting = status.is_voting,
+       .is_serving_pages = status.is_serving_pages,
+       .accepts_appends = logs_.has_room() && !is_stalled(logs_.get_wal().get_write_start_time())});
 }
 
 bool StorageNode::is_stalled(std::optional<MonotonicTime> write_start_time) const {

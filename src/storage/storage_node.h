@@ -51,7 +51,9 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
 
   [[nodiscard]] StorageStatus get_status() const;
   [[nodiscard]] const Placement& get_placement() const { return context_.get_placement(); }
-  [[nodiscard]] const HistoryGuard& get_history_guard() const { return context_.get_history_guard(); }
+  [[nodiscard]] const HistoryGuard& get_history_guard() const {
+    return context_.get_history_guard();
+  }
 
   // Returns nothing until the page store is open.
   [[nodiscard]] std::optional<DiskSummary> get_disk_summary() const;

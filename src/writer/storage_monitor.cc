@@ -15,7 +15,8 @@ void StorageMonitor::record_status(NodeId sender, const MemberStatus& status) {
   if (status.is_voting) node.voting_expiry = node.reporting_expiry;
   if (status.accepts_appends) node.appending_expiry = node.reporting_expiry;
   // A damaged page fails only the transactions that read it.
-  node.incomplete_segments = status.is_serving_pages ? std::vector<SegmentId>() : status.incomplete_segments;
+  node.incomplete_segments =
+      status.is_serving_pages ? std::vector<SegmentId>() : status.incomplete_segments;
 }
 
 template <typename Predicate>

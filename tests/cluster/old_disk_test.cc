@@ -133,9 +133,9 @@ TEST_F(OldDiskTest, ForcedRestartFencesThePausedZone) {
               HasSubstr("4 are required"));
   EXPECT_THAT(force_restart({"--without", "storage-2,storage-5"}),
               HasSubstr("can lose acknowledged commits"));
-  EXPECT_TRUE(is_success(run_quorate(
-      {"cluster", "force-restart", "--cluster-file", cluster_.get_directory() / "cluster.toml",
-       "--without", "storage-2,storage-5", "--accept-data-loss"})));
+  EXPECT_TRUE(is_success(run_quorate({"cluster", "force-restart", "--cluster-file",
+                                      cluster_.get_directory() / "cluster.toml", "--without",
+                                      "storage-2,storage-5", "--accept-data-loss"})));
   ASSERT_TRUE(is_success(start.get()));
   expect_row_count(90);
   insert_rows(120);

@@ -62,8 +62,8 @@ Result<bool> ExcessLossRun::inject_and_check() {
 }
 
 NodeId ExcessLossRun::lose_disks() {
-  const NodeId witness = random_.draw_element(random_.draw_bool(0.4) ? cluster_.get_writers()
-                                                                     : cluster_.get_storage_nodes());
+  const NodeId witness = random_.draw_element(
+      random_.draw_bool(0.4) ? cluster_.get_writers() : cluster_.get_storage_nodes());
   for (const NodeId writer : cluster_.get_writers()) {
     if (writer != witness) cluster_.crash_node(writer);
   }
@@ -78,7 +78,8 @@ NodeId ExcessLossRun::lose_disks() {
 
 void ExcessLossRun::lose_disk(NodeId node, bool keeps_pages) {
   DeviceImage& image = cluster_.get_device(node).image;
-  const DeviceImage replacement = random_.draw_bool(wipe_probability_) ? DeviceImage() : old_images_.at(node);
+  const DeviceImage replacement =
+      random_.draw_bool(wipe_probability_) ? DeviceImage() : old_images_.at(node);
   if (keeps_pages) {
     image.files = replacement.files;
   } else {
@@ -96,10 +97,10 @@ Result<bool> ExcessLossRun::check_reads() {
   const bool is_explained = is_refusal_explained();
   bool has_refused = false;
   for (const NodeId writer : cluster_.get_writers()) {
-    const TransactionRecord& read = simulation_.start_transaction(
-        writer, {.name = "read after excess loss",
-                 .body = read_everything,
-                 .options = {.is_strong = true}});
+    const TransactionRecord& read =
+        simulation_.start_transaction(writer, {.name = "read after excess loss",
+                                               .body = read_everything,
+                                               .options = {.is_strong = true}});
     if (!simulation_.wait_for_end(read, kReadTimeout)) {
       return make_violation("a read hangs after a loss beyond the limit");
     }

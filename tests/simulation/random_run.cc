@@ -182,7 +182,8 @@ Result<RunSummary> run_seed(std::uint64_t seed, bool prints_trace) {
   const bool has_refused = TRY(excess_loss->inject_and_check());
   TRY(simulation.check_final_state());
   RunSummary summary = summarize_run(simulation, injector);
-  ++summary.counters[has_refused ? "losses beyond the limit refused" : "losses beyond the limit survived"];
+  ++summary.counters[has_refused ? "losses beyond the limit refused"
+                                 : "losses beyond the limit survived"];
   return summary;
 }
 

@@ -69,9 +69,9 @@ Result<void> check_participant(const Participant& participant,
       return make_restart_refusal(fmt::format("{} does not reach {}", node.name, peer.node.name));
     }
     if (report.membership != peer.report.membership) {
-      return make_restart_refusal(fmt::format("{} and {} have different memberships, at versions {} and {}",
-                                              node.name, peer.node.name, report.membership.version,
-                                              peer.report.membership.version));
+      return make_restart_refusal(
+          fmt::format("{} and {} have different memberships, at versions {} and {}", node.name,
+                      peer.node.name, report.membership.version, peer.report.membership.version));
     }
   }
   return {};

@@ -166,7 +166,7 @@ std::string format_status_json(const ClusterStatus& status) {
                {"segments_by_replicas_up", status.segment_counts},
                {"membership_version", status.membership.version},
                {"moves", Json::array()},
- {"restart_waits_for", get_awaited_names(status)}};
+               {"restart_waits_for", get_awaited_names(status)}};
   for (const auto& [nodes, count] : count_moves(status.membership)) {
     json["moves"].push_back({{"from", nodes.first}, {"to", nodes.second}, {"replicas", count}});
   }
