@@ -54,10 +54,7 @@ std::optional<Change> find_single_change(const Page& base, const Page& changed) 
   return std::nullopt;
 }
 
-}  // namespace
-
-std::vector<std::string> find_isolating_keys(const Page& base, const Page& changed) {
-  const std::optional<Change> change = find_single_change(base, changed);
+std::vector<std::string> find_keys_around(const Page& base, const std::optional<Change>& change) {
   if (!change || change->position == 2 * base.get_entry_count()) return {};
   std::vector<std::string> keys;
   // A split needs an entry below it.
@@ -67,6 +64,22 @@ std::vector<std::string> find_isolating_keys(const Page& base, const Page& chang
     keys.emplace_back(base.get_key(next_index));
   }
   return keys;
+}
+
+}  // namespace
+
+std::vector<std::string> find_isolating_keys(const Page& base, const Page& changed) {
+  return find_keys_around(base, find_single_change(base, changed));
+}
+
+std::vector<std::string> find_isolating_keys(const Page& leaf, std::span<const std::string_view> keys) {
+  const auto find_position = [&](std::string_view key) {
+    const std::size_t index = leaf.find_lower_bound(key);
+    return 2 * index + (index < leaf.get_entry_count() && leaf.get_key(index) == key ? 1 : 0);
+  };
+  const auto [first_key, last_key] = std::ranges::minmax(keys);
+  if (find_position(first_key) != find_position(last_key)) return {};
+  return find_keys_around(leaf, Change{.position = find_position(first_key), .key = first_key});
 }
 
 std::vector<std::string> find_dividing_keys(const Page& leaf, std::size_t part_count) {

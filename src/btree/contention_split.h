@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,9 @@ namespace quorate {
 // follow it, wherever the leaf is split. Returns none for several rows, because rows that are
 // written together do better on one page.
 std::vector<std::string> find_isolating_keys(const Page& base, const Page& changed);
+
+// The same for a transaction that writes keys, which leaf covers, without an image of the result.
+std::vector<std::string> find_isolating_keys(const Page& leaf, std::span<const std::string_view> keys);
 
 // Returns the split keys that divide leaf into at most part_count even parts.
 std::vector<std::string> find_dividing_keys(const Page& leaf, std::size_t part_count);

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 
 namespace quorate {
 
@@ -17,7 +18,16 @@ inline constexpr std::size_t kMaxEntryBytes = 2688;
 struct KeyRange {
   std::string begin;
   std::optional<std::string> end;
+
+  [[nodiscard]] bool contains(std::string_view key) const {
+    return begin <= key && (!end || key < *end);
+  }
 };
+
+// Returns the lowest key above key.
+inline std::string get_next_key(std::string_view key) {
+  return std::string(key) + '\0';
+}
 
 enum class ScanDirection : std::uint8_t { kForward, kBackward };
 

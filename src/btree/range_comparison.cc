@@ -1,8 +1,18 @@
 #include "btree/range_comparison.h"
 
+#include "btree/search.h"
 #include "btree/tree_cursor.h"
 
 namespace quorate {
+namespace {
+
+bool is_relinked_once(const PageHandle& before, const PageHandle& after) {
+  return after.version == before.version + 1 &&
+         (!after.image->is_leaf() ||
+          after.image->get_right_sibling() != before.image->get_right_sibling());
+}
+
+}  // namespace
 
 Result<std::optional<std::string>> find_first_difference(TreeReader& left, TreeReader& right,
                                                          TreeId tree, const KeyRange& range) {
@@ -20,6 +30,34 @@ Result<std::optional<std::string>> find_first_difference(TreeReader& left, TreeR
       return std::string(std::min(left_cursor.get_key(), right_cursor.get_key()));
     }
   }
+}
+
+// A lock, or a write that another one undoes, changes the version of a leaf but not its entries. So
+// the entries must be equal, and a change of links must explain each version.
+Result<bool> is_only_restructured(TreeReader& older, TreeReader& newer, TreeId tree, PageId leaf) {
+  const PageHandle before = TRY(older.read_page(leaf));
+  const PageHandle after = TRY(newer.read_page(leaf));
+  if (after.version == before.version) return true;
+  if (!is_relinked_once(before, after)) return false;
+
+  KeyRange range;
+  if (before.image->get_right_sibling() != PageId::kNone) range.end = before.image->get_high_key();
+  TRY(find_leaf_below(older, tree, range.end, range.begin));
+  PageHandle part = TRY(find_position(newer, tree, range.begin)).page;
+  if (is_freed(*after.image)) {
+    // A merge has moved the entries to the left sibling.
+    std::string low_key;
+    const PageHandle left = TRY(find_leaf_below(older, tree, range.begin, low_key));
+    if (left.id != part.id || !is_relinked_once(left, part)) return false;
+  } else {
+    while (true) {
+      if (part.id != leaf && part.version > 1) return false;
+      const PageId next = part.image->get_right_sibling();
+      if (next == PageId::kNone || (range.end && part.image->get_high_key() >= *range.end)) break;
+      part = TRY(newer.read_page(next));
+    }
+  }
+  return !TRY(find_first_difference(older, newer, tree, range));
 }
 
 }  // namespace quorate

@@ -10,4 +10,8 @@ namespace quorate {
 Result<std::optional<std::string>> find_first_difference(TreeReader& left, TreeReader& right,
                                                          TreeId tree, const KeyRange& range);
 
+// Returns true if a leaf of the older view is unchanged in the newer one, apart from one split or
+// merge. Otherwise a transaction may have written or locked one of its entries.
+Result<bool> is_only_restructured(TreeReader& older, TreeReader& newer, TreeId tree, PageId leaf);
+
 }  // namespace quorate

@@ -120,14 +120,14 @@ Result<EntryPosition> find_position(TreeReader& source, TreeId tree, std::string
                     : descend(source, tree, {.key = key}, level, nullptr);
 }
 
-Result<void> prefetch_leaves(TreeReader& source, TreeId tree,
+Result<std::vector<PageId>> list_leaves(TreeReader& source, TreeId tree,
                              std::span<const std::string_view> keys) {
   std::vector<PageId> leaves;
   leaves.reserve(keys.size());
   for (auto key = keys.begin(); key != keys.end();) {
     const auto [parent, index] = TRY(find_position(source, tree, *key, 1));
     const Page& image = *parent.image;
-    if (image.is_leaf()) return {};
+    if (image.is_leaf()) break;
     const std::size_t child_index = choose_child(image, index, {*key});
     leaves.push_back(TRY(get_child(image, child_index)));
     const auto is_in_other_leaf = [&](std::string_view next_key) {
@@ -136,6 +136,11 @@ Result<void> prefetch_leaves(TreeReader& source, TreeId tree,
     };
     key = std::find_if(key + 1, keys.end(), is_in_other_leaf);
   }
+  return leaves;
+}
+
+Result<void> prefetch_leaves(TreeReader& source, TreeId tree, std::span<const std::string_view> keys) {
+  const std::vector<PageId> leaves = TRY(list_leaves(source, tree, keys));
   source.prefetch_pages(leaves);
   if (keys.size() < kMinKeysPerDenseLeaf * leaves.size()) return {};
   for (const PageId leaf : leaves) {

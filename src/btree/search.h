@@ -38,7 +38,12 @@ Result<PageHandle> read_linked_page(TreeReader& source, const PageHandle& referr
 Result<EntryPosition> find_position(TreeReader& source, TreeId tree, std::string_view key,
                                     std::uint8_t level = 0);
 
-// Prefetches the leaves that searches for keys, which are in ascending order, will end at.
+// Returns the leaves that searches for keys, which are in ascending order, will reach from their
+// parents. Reads none of them.
+Result<std::vector<PageId>> list_leaves(TreeReader& source, TreeId tree,
+                                        std::span<const std::string_view> keys);
+
+// Prefetches those leaves.
 Result<void> prefetch_leaves(TreeReader& source, TreeId tree,
                              std::span<const std::string_view> keys);
 

@@ -125,4 +125,29 @@ Result<void> split_at_key(PageSource& source, TreeId tree, std::string_view key)
   return {};
 }
 
+Result<bool> split_around_gap(PageSource& source, TreeId tree, std::string_view key) {
+  EntryPosition position = TRY(find_position(source, tree, key));
+  std::string low_key;
+  if (position.index == 0 &&
+      TRY(find_leaf_below(source, tree, std::string(key), low_key)).id != position.page.id) {
+    return false;
+  }
+  SplitPoint point{position.index, std::string(key)};
+  // The left page needs room for the separator.
+  while (count_bytes_below(*position.page.image, point.index) + point.separator.size() >
+         Page::kCapacity) {
+    point.separator = position.page.image->get_key(--point.index);
+  }
+  split_page(source, tree, std::move(position.page), std::move(point));
+
+  position = TRY(find_position(source, tree, key));
+  source.report_underfull_leaf(tree, position.page.id, key);
+  if (position.index < position.page.image->get_entry_count()) {
+    const std::string next_key(position.page.image->get_key(position.index));
+    split_page(source, tree, std::move(position.page), {position.index, next_key});
+    source.report_underfull_leaf(tree, TRY(find_position(source, tree, next_key)).page.id, next_key);
+  }
+  return true;
+}
+
 }  // namespace quorate

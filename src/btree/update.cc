@@ -50,8 +50,7 @@ Result<bool> store_at_level(PageSource& source, TreeId tree, std::uint8_t level,
 
 }  // namespace
 
-Result<bool> store_entry(PageSource& source, TreeId tree, std::string_view key,
-                         std::string_view value, OnExistingKey on_existing_key) {
+Result<void> check_entry_size(std::string_view key, std::string_view value) {
   if (key.size() > kMaxKeyBytes) {
     return make_error(ErrorCode::kProgramLimitExceeded,
                       "key size {} exceeds the maximum of {} bytes", key.size(), kMaxKeyBytes);
@@ -61,6 +60,12 @@ Result<bool> store_entry(PageSource& source, TreeId tree, std::string_view key,
                       "entry size {} exceeds the maximum of {} bytes", key.size() + value.size(),
                       kMaxEntryBytes);
   }
+  return {};
+}
+
+Result<bool> store_entry(PageSource& source, TreeId tree, std::string_view key,
+                         std::string_view value, OnExistingKey on_existing_key) {
+  TRY(check_entry_size(key, value));
   return store_at_level(source, tree, 0, key, value, on_existing_key);
 }
 

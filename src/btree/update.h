@@ -8,8 +8,11 @@ namespace quorate {
 
 enum class OnExistingKey : std::uint8_t { kKeep, kReplace };
 
-// Stores an entry, splitting pages as needed. Returns whether key was absent. Fails with
-// kProgramLimitExceeded above kMaxKeyBytes or kMaxEntryBytes.
+// Fails with kProgramLimitExceeded above kMaxKeyBytes or kMaxEntryBytes.
+Result<void> check_entry_size(std::string_view key, std::string_view value);
+
+// Checks the size of an entry and stores it, splitting pages as needed. Returns whether key was
+// absent.
 Result<bool> store_entry(PageSource& source, TreeId tree, std::string_view key,
                          std::string_view value, OnExistingKey on_existing_key);
 

@@ -10,8 +10,6 @@ namespace {
 
 constexpr std::size_t kMaxPageCount = 32'768;
 constexpr std::uint64_t kHalvingTicks = 250;
-// Of one interactive loser.
-constexpr std::size_t kMaxAnalysedPageCount = 32;
 
 // At this cost, the loser's row gets a leaf of its own. If one conflict sufficed, chance collisions
 // would in time leave one row on every leaf.
@@ -29,42 +27,36 @@ constexpr std::uint64_t kCommitsPerSplit = 256;
 }  // namespace
 
 void ConflictTracker::record_conflict(const PageAccess& loser, std::optional<Slot> rival) {
-  record(loser, Cost::kReExecution, rival);
+  record(loser.tree, loser.page, Cost::kReExecution, rival, [&](const Page& image) {
+    // A loss to a split is no reason for another one.
+    const bool may_split = loser.kind == RecordKind::kWrite && rival != writer_.get_slot() &&
+                           image.get_right_sibling() == loser.base_image->get_right_sibling();
+    return may_split ? find_isolating_keys(*loser.base_image, *loser.image)
+                     : std::vector<std::string>();
+  });
 }
 
-void ConflictTracker::record_interactive_loss(const WriteSet& loser,
-                                              std::span<const PageId> lost_pages,
-                                              std::optional<Slot> rival) {
-  std::size_t analysed_count = 0;
-  for (const PageAccess& access : loser.pages) {
-    if (access.is_private) continue;
-    const bool is_lost = std::ranges::binary_search(lost_pages, access.page);
-    if (!is_lost && writer_.find_newest_version(access.page) <= access.base_version) continue;
-    if (++analysed_count > kMaxAnalysedPageCount) return;
-    record(access, Cost::kClientError, is_lost ? rival : std::nullopt);
-  }
+void ConflictTracker::record_interactive_loss(TreeId tree, PageId leaf,
+                                              std::span<const std::string_view> keys) {
+  record(tree, leaf, Cost::kClientError, writer_.find_last_writer(leaf), [&](const Page& image) {
+    const bool has_keys = image.is_leaf() && (image.get_right_sibling() == PageId::kNone ||
+                                              std::ranges::max(keys) < image.get_high_key());
+    return has_keys ? find_isolating_keys(image, keys) : std::vector<std::string>();
+  });
 }
 
-void ConflictTracker::record_cascade(const WriteSet& victim) {
-  for (const PageAccess& access : victim.pages) {
-    const CommittedPage* const newest = writer_.get_cache().find_version(access.page);
-    if (!access.is_private && newest != nullptr && newest->version < access.base_version) {
-      record(access, Cost::kReExecution, std::nullopt);
-    }
-  }
-}
-
-void ConflictTracker::record(const PageAccess& loser, Cost cost, std::optional<Slot> rival) {
-  if (pages_.size() >= kMaxPageCount && !pages_.contains(loser.page)) return;
-  PageConflicts& conflicts = pages_[loser.page];
-  conflicts.tree = loser.tree;
+void ConflictTracker::record(TreeId tree, PageId page, Cost cost, std::optional<Slot> rival,
+                             KeyFinder find_keys) {
+  if (pages_.size() >= kMaxPageCount && !pages_.contains(page)) return;
+  PageConflicts& conflicts = pages_[page];
+  conflicts.tree = tree;
   ++conflicts.count;
   if (rival) conflicts.rival = rival;
 
   // Comparing images is slow, and a hot page that no split can help has many conflicts per tick.
   const std::uint64_t now = writer_.get_context().get_tick_count();
   if (conflicts.indivisible_tick == now) return;
-  const CommittedPage* const newest = writer_.get_cache().find_version(loser.page);
+  const CommittedPage* const newest = writer_.get_cache().find_version(page);
   if (newest == nullptr || !newest->image) return;
   const Page& image = *newest->image;
   if (!rival && newest->origin.slot != writer_.get_slot()) conflicts.rival = newest->origin.slot;
@@ -72,35 +64,30 @@ void ConflictTracker::record(const PageAccess& loser, Cost cost, std::optional<S
     conflicts.first_key = image.get_key(0);
     conflicts.last_key = image.get_key(image.get_entry_count() - 1);
   }
-  // A loss to a split is no reason for another one.
-  if (loser.kind == RecordKind::kWrite &&
-      image.get_right_sibling() == loser.base_image->get_right_sibling()) {
-    consider_splits(conflicts, loser, cost);
-  }
+  consider_splits(page, image, cost, find_keys(image));
 }
 
-void ConflictTracker::consider_splits(PageConflicts& conflicts, const PageAccess& loser,
-                                      Cost cost) {
-  const Page& base = *loser.base_image;
-  std::vector<std::string> keys = find_isolating_keys(base, *loser.image);
+void ConflictTracker::consider_splits(PageId page, const Page& image, Cost cost,
+                                      std::vector<std::string> keys) {
+  PageConflicts& conflicts = pages_.at(page);
   if (keys.empty()) {
     conflicts.indivisible_tick = writer_.get_context().get_tick_count();
     return;
   }
-  TreeConflicts& tree = trees_[loser.tree];
+  TreeConflicts& tree = trees_[conflicts.tree];
   tree.cost += static_cast<std::uint64_t>(cost);
   conflicts.cost += static_cast<std::uint64_t>(cost);
   if (tree.cost >= std::max(kMinTreeCost, commit_count_ / kCommitsPerTolerableCost) &&
       tree.split_count < kMaxSplitBurst / 2) {
-    std::ranges::move(find_dividing_keys(base, kPartCount), std::back_inserter(keys));
+    std::ranges::move(find_dividing_keys(image, kPartCount), std::back_inserter(keys));
   } else if (conflicts.cost < kPageCostThreshold) {
     return;
   }
   conflicts.cost = 0;
   for (std::string& key : keys) {
     if (tree.split_count < kMaxSplitBurst &&
-        maintenance_.get_contention_splits().add(loser.page,
-                                                 {.tree = loser.tree, .key = std::move(key)})) {
+        maintenance_.get_contention_splits().add(page,
+                                                 {.tree = conflicts.tree, .key = std::move(key)})) {
       PROBE("contention.requested_split");
       ++tree.split_count;
     }

@@ -22,13 +22,9 @@ class ConflictTracker {
   // Records that a one-shot transaction lost on a page, or has to wait for it.
   void record_conflict(const PageAccess& loser, std::optional<Slot> rival);
 
-  // Records a conflict on every page of loser that is in lost_pages or has a newer version.
-  void record_interactive_loss(const WriteSet& loser, std::span<const PageId> lost_pages,
-                               std::optional<Slot> rival);
-
-  // Records a conflict on the pages on which victim followed an attempt that was aborted. Splitting
-  // them shortens the chains that one rejection aborts.
-  void record_cascade(const WriteSet& victim);
+  // Records that an interactive transaction wrote keys of a leaf, and failed because another one
+  // wrote that leaf too.
+  void record_interactive_loss(TreeId tree, PageId leaf, std::span<const std::string_view> keys);
 
   // Returns the pages with the highest conflict rates, highest first.
   [[nodiscard]] std::vector<HotPage> get_hot_pages(std::size_t max_count) const;
@@ -60,8 +56,10 @@ class ConflictTracker {
     std::uint64_t split_count = 0;
   };
 
-  void record(const PageAccess& loser, Cost cost, std::optional<Slot> rival);
-  void consider_splits(PageConflicts& conflicts, const PageAccess& loser, Cost cost);
+  using KeyFinder = absl::FunctionRef<std::vector<std::string>(const Page& newest_image)>;
+
+  void record(TreeId tree, PageId page, Cost cost, std::optional<Slot> rival, KeyFinder find_keys);
+  void consider_splits(PageId page, const Page& image, Cost cost, std::vector<std::string> keys);
 
   const Writer& writer_;
   MaintenanceQueue& maintenance_;

@@ -152,17 +152,6 @@ bool ContentionScheduler::can_grant(const Ticket& ticket) const {
   });
 }
 
-bool ContentionScheduler::is_next(const Ticket& ticket) const {
-  return ticket.kind_ == TurnKind::kExclusive &&
-         std::ranges::all_of(ticket.pages_, [&](PageId page) {
-           const PageQueue& queue = queues_.at(page);
-           return *queue.priorities.begin() == ticket.priority_ && queue.granted_count == 0 &&
-                  std::cmp_greater_equal(
-                      std::ranges::count_if(queue.notices, &std::optional<TurnNotice>::has_value),
-                      kQuorum);
-         });
-}
-
 void ContentionScheduler::grant(Ticket& ticket) {
   ticket.state_ = Ticket::State::kGranted;
   ticket.deadline_ = writer_.get_context().get_time() + ticket.turn_duration_;
@@ -199,13 +188,7 @@ void ContentionScheduler::run_queues() {
         if (*queues_.at(page).priorities.begin() == priority) speculate(page);
       }
     }
-    if (can_grant(*ticket)) {
-      grant(*ticket);
-    } else if (!ticket->is_next_ && is_next(*ticket)) {
-      PROBE("contention.next_in_queue");
-      ticket->is_next_ = true;
-      ticket->waiters_.notify_all();
-    }
+    if (can_grant(*ticket)) grant(*ticket);
   }
   if (!changed_claims_.empty()) {
     send_claims_.request(std::exchange(has_ended_contended_turn_, false));

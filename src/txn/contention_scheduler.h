@@ -29,9 +29,7 @@ class ContentionScheduler {
     ~Ticket() { scheduler_.remove(*this); }
 
     [[nodiscard]] bool is_waiting() const { return state_ == State::kWaiting; }
-    // Returns whether only the commit of the previous turn precedes this exclusive one.
-    [[nodiscard]] bool is_next() const { return is_next_; }
-    // Notified when is_next becomes true, and when the turn has come or the wait has timed out.
+    // Notified when the turn has come or the wait has timed out.
     [[nodiscard]] WaitList& get_waiters() { return waiters_; }
     // Returns whether other writers are probably waiting for this turn to end.
     [[nodiscard]] bool has_rivals() const { return has_rivals_; }
@@ -49,7 +47,6 @@ class ContentionScheduler {
     std::vector<PageId> pages_;
     Duration turn_duration_{};
     State state_ = State::kWaiting;
-    bool is_next_ = false;
     bool has_rivals_ = false;
     // The end of the wait, and then of the turn.
     MonotonicTime deadline_;
@@ -103,7 +100,6 @@ class ContentionScheduler {
                                 bool avoids_rivals) const;
   [[nodiscard]] bool has_page_turn(PageId page, const PageQueue& queue) const;
   [[nodiscard]] bool can_grant(const Ticket& ticket) const;
-  [[nodiscard]] bool is_next(const Ticket& ticket) const;
   void grant(Ticket& ticket);
   void remove(Ticket& ticket);
   // Discards the notices of the page and asks for new ones.

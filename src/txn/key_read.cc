@@ -14,6 +14,8 @@ Result<std::optional<std::string>> KeyRead::find_changed_key(ReadView& view,
                                                              ReadView& later_view) const {
   if (kind == Kind::kRange) return find_first_difference(view, later_view, tree, range);
   const std::string& key = range.begin;
+  const ReadView::PointRead first_read(view, key);
+  const ReadView::PointRead later_read(later_view, key);
   const EntryPosition before = TRY(find_position(view, tree, key));
   const EntryPosition after = TRY(find_position(later_view, tree, key));
   const bool existed = before.has_key(key);
@@ -23,6 +25,17 @@ Result<std::optional<std::string>> KeyRead::find_changed_key(ReadView& view,
     return key;
   }
   return std::nullopt;
+}
+
+Result<void> KeyRead::repeat_in(Transaction& target) const {
+  if (kind != Kind::kRange) {
+    TRY(target.contains(tree, range.begin, mode));
+    return {};
+  }
+  const std::unique_ptr<Cursor> cursor = target.scan(tree, range, ScanDirection::kForward, mode);
+  while (TRY(cursor->advance())) {
+  }
+  return {};
 }
 
 }  // namespace quorate

@@ -17,15 +17,19 @@ struct KeyRead {
     kPresence,
     // Also its value.
     kValue,
-    // Also that no other transaction has locked it, which only the version of its leaf shows.
-    kSharedLock,
     // Every entry in range.
     kRange,
   };
 
+  // What follows if a concurrent transaction has written another row of its leaf.
+  enum class LeafConflict : std::uint8_t { kIgnore, kFail, kMoveToNewLeaf };
+
   TreeId tree = PageId::kNone;
   Kind kind = Kind::kValue;
   ReadMode mode = ReadMode::kSnapshot;
+  LeafConflict on_leaf_conflict = LeafConflict::kIgnore;
+  // The transaction writes the key, which votes on its leaf.
+  bool is_written = false;
   KeyRange range;
   // The leaves that were searched. While they are unchanged, no entries have to be compared.
   absl::InlinedVector<PageRead, 1> leaves;
@@ -34,6 +38,9 @@ struct KeyRead {
 
   // Returns a key for which later_view gives another result than view, in which the read was made.
   Result<std::optional<std::string>> find_changed_key(ReadView& view, ReadView& later_view) const;
+
+  // Makes target validate or lock the leaves that hold the keys now.
+  Result<void> repeat_in(Transaction& target) const;
 };
 
 }  // namespace quorate

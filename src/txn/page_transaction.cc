@@ -74,7 +74,7 @@ PageTransaction::~PageTransaction() {
 // --- Transaction ---
 
 Result<void> PageTransaction::check_for_interrupt() {
-  if (fiber_.yield_if_due()) has_yielded_ = true;
+  if (may_yield_ && fiber_.yield_if_due()) has_yielded_ = true;
   return fiber_.get_interrupt();
 }
 
@@ -148,6 +148,13 @@ Result<bool> PageTransaction::erase(TreeId tree, std::string_view key) {
   const bool is_erased = TRY(erase_entry(*this, tree, key));
   if (!is_erased) TRY(observe_key(tree, key));
   return is_erased;
+}
+
+Result<void> PageTransaction::write_derived(TreeId tree, std::string_view key,
+                                            std::optional<std::string_view> value) {
+  if (value) return put(tree, key, *value);
+  TRY(erase(tree, key));
+  return {};
 }
 
 Result<TreeId> PageTransaction::create_tree() {

@@ -52,6 +52,14 @@ class PageTransaction final : public Transaction, private PageSource {
   Result<bool> insert(TreeId tree, std::string_view key, std::string_view value) override;
   Result<void> put(TreeId tree, std::string_view key, std::string_view value) override;
   Result<bool> erase(TreeId tree, std::string_view key) override;
+  Result<bool> insert_generated(TreeId tree, std::string_view key, std::string_view value) override {
+    return insert(tree, key, value);
+  }
+  Result<bool> insert_derived(TreeId tree, std::string_view key, std::string_view value) override {
+    return insert(tree, key, value);
+  }
+  Result<void> write_derived(TreeId tree, std::string_view key,
+                             std::optional<std::string_view> value) override;
   Result<TreeId> create_tree() override;
   Result<void> drop_tree(TreeId tree) override;
   SavepointId create_savepoint() override { return buffer_.create_savepoint(); }
@@ -68,6 +76,8 @@ class PageTransaction final : public Transaction, private PageSource {
   void hide_until_committed() { is_hidden_ = true; }
 
   void disable_spilling() { spiller_.disable_spilling(); }
+
+  void disable_yielding() { may_yield_ = false; }
 
   // Declares that results have been sent, so the execution is never restarted for being stale.
   void make_interactive(LeafObserver& observer) { observer_ = &observer; }
@@ -87,7 +97,7 @@ class PageTransaction final : public Transaction, private PageSource {
 
   [[nodiscard]] bool has_pages() const { return !buffer_.is_empty(); }
 
-  [[nodiscard]] bool has_spilled() const { return spiller_.has_spilled(); }
+  [[nodiscard]] bool has_allocated(PageId page) const { return spiller_.is_private(page); }
 
   // Returns whether the execution outlasted a time slice or spilled pages.
   [[nodiscard]] bool is_long() const { return has_yielded_ || spiller_.has_spilled(); }
@@ -152,6 +162,7 @@ class PageTransaction final : public Transaction, private PageSource {
   // Splits in trees whose root this transaction has written, to be added to their parents by
   // itself.
   std::vector<Separator> unposted_splits_;
+  bool may_yield_ = true;
   bool has_yielded_ = false;
   bool is_hidden_ = false;
 };

@@ -18,6 +18,18 @@ const PageAccess* find_write(const Attempt& attempt, PageId page) {
   return access != nullptr && access->kind == RecordKind::kWrite ? access : nullptr;
 }
 
+std::optional<std::string_view> find_value(const Page& leaf, std::string_view key) {
+  const std::size_t index = leaf.find_lower_bound(key);
+  if (index == leaf.get_entry_count() || leaf.get_key(index) != key) return std::nullopt;
+  return leaf.get_value(index);
+}
+
+bool affects_key(const PageAccess& write, std::string_view key) {
+  return write.is_private ||
+         write.base_image->get_right_sibling() != write.image->get_right_sibling() ||
+         find_value(*write.base_image, key) != find_value(*write.image, key);
+}
+
 }  // namespace
 
 bool PendingCommits::is_awaitable(const WriteSet& write_set) {
@@ -50,7 +62,7 @@ std::vector<AttemptRef> PendingCommits::list_attempts() const {
 }
 
 std::optional<PageHandle> IncludedCommits::read_page(const Writer& writer, ClientFiber& fiber,
-                                                     const Snapshot& snapshot, PageId page) {
+                                                     const Snapshot& snapshot, PageId page, std::optional<std::string_view> key) {
   // A recovery removes appended attempts from the undecided pages, although they may still commit.
   if (writer.get_pipeline().get_recovery_count() != recovery_count_) exclude_uncommitted();
   const CommittedPage* const newest = writer.get_cache().find_version(page);
@@ -60,7 +72,8 @@ std::optional<PageHandle> IncludedCommits::read_page(const Writer& writer, Clien
   }
   while (true) {
     const auto last = std::find_if(attempts_.rbegin(), attempts_.rend(), [&](const auto& attempt) {
-      return !attempt->is_aborted() && find_write(*attempt, page) != nullptr;
+      const PageAccess* const write = attempt->is_aborted() ? nullptr : find_write(*attempt, page);
+      return write != nullptr && (attempt->is_committed() || !key || affects_key(*write, *key));
     });
     if (last == attempts_.rend()) return std::nullopt;
     const Attempt& attempt = **last;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "btree/search.h"
 
 namespace quorate {
 namespace {
@@ -91,7 +92,7 @@ Result<PageHandle> ReadView::find_page_version(PageId page) {
   PageCache& cache = writer_.get_cache();
   const Snapshot& snapshot = *snapshot_;
   if (!included_commits_.is_empty()) {
-    if (auto handle = included_commits_.read_page(writer_, fiber_, snapshot, page)) {
+    if (auto handle = included_commits_.read_page(writer_, fiber_, snapshot, page, point_key_)) {
       return std::move(*handle);
     }
   }
@@ -129,6 +130,15 @@ void ReadView::prefetch_pages(std::span<const PageId> pages) {
   }
   std::ranges::for_each(images, &Page::prefetch_header);
   std::ranges::for_each(images, &Page::prefetch_search_keys);
+}
+
+Result<void> ReadView::load_leaves(TreeId tree, std::span<const std::string_view> keys) {
+  const std::vector<PageId> leaves = TRY(list_leaves(*this, tree, keys));
+  prefetch_pages(leaves);
+  for (const PageId leaf : leaves) {
+    TRY(read_newest_page(leaf));
+  }
+  return {};
 }
 
 Result<PageHandle> ReadView::read_newest_page(PageId page) {

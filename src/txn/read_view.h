@@ -24,6 +24,21 @@ enum class Visibility : std::uint8_t {
 // has must be restarted.
 class ReadView final : public TreeReader {
  public:
+  // While this exists, only the entry of one key is of interest. A read then passes over the pending
+  // commits that leave that entry unchanged, and may return an older version of its leaf.
+  class PointRead {
+   public:
+    PointRead(ReadView& view, std::optional<std::string_view> key) : view_(view) {
+      view.point_key_ = key;
+    }
+    PointRead(const PointRead&) = delete;
+    PointRead& operator=(const PointRead&) = delete;
+    ~PointRead() { view_.point_key_.reset(); }
+
+   private:
+    ReadView& view_;
+  };
+
   // Requires an available writer.
   ReadView(Writer& writer, ClientFiber& fiber, Visibility visibility);
 
@@ -44,6 +59,9 @@ class ReadView final : public TreeReader {
 
   // Starts loading pages from storage, or from the page cache into the processor's.
   void prefetch_pages(std::span<const PageId> pages) override;
+
+  // Waits until the leaves that cover the ascending keys are cached.
+  Result<void> load_leaves(TreeId tree, std::span<const std::string_view> keys);
 
   // Returns the newest committed version, whatever the snapshot.
   Result<PageHandle> read_newest_page(PageId page);
@@ -84,6 +102,7 @@ class ReadView final : public TreeReader {
   bool needs_restart_ = false;
   absl::InlinedVector<AttemptRef, 2> predecessors_;
   IncludedCommits included_commits_;
+  std::optional<std::string_view> point_key_;
   // Recently fetched versions that are too old for the shared cache.
   absl::flat_hash_map<PageId, CommittedPage> old_pages_;
 };

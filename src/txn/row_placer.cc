@@ -1,148 +1,176 @@
 #include "txn/row_placer.h"
 
+#include <absl/container/btree_map.h>
+
 #include "base/probe.h"
 #include "btree/range_comparison.h"
 #include "btree/search.h"
+#include "btree/split.h"
 #include "txn/conflict_error.h"
 
 namespace quorate {
 namespace {
 
-// Returns a range with every key that the leaf has in any of the three images. A leaf does not
-// store the start of its key range.
-KeyRange get_leaf_range(const PageAccess& access, const Page& newer_image) {
-  const Page& base = *access.base_image;
-  std::optional<std::string_view> begin;
-  for (const Page* const image : {&base, access.image.get(), &newer_image}) {
-    if (image->get_entry_count() > 0 && (!begin || image->get_key(0) < *begin)) {
-      begin = image->get_key(0);
-    }
-  }
-  KeyRange range{.begin = std::string(begin.value_or(""))};
-  if (base.get_right_sibling() != PageId::kNone) range.end = base.get_high_key();
-  return range;
-}
+using enum KeyRead::LeafConflict;
+
+// A placement of up to this many reads and writes takes a few milliseconds. It does not yield, so
+// that it can follow the writer's undecided attempts.
+constexpr std::size_t kMaxAtomicOperationCount = 32'768;
+constexpr std::size_t kMaxReportedLeafCount = 32;
 
 }  // namespace
+
+Result<void> RowPlacer::load_leaves() {
+  absl::InlinedVector<std::string_view, 4> keys;
+  for (std::size_t index = 0; index < writes_.size(); ++index) {
+    const TreeId tree = writes_[index]->tree;
+    keys.push_back(writes_[index]->key);
+    if (index + 1 < writes_.size() && writes_[index + 1]->tree == tree) continue;
+    TRY(view_.load_leaves(tree, keys));
+    keys.clear();
+  }
+  return {};
+}
 
 Result<void> RowPlacer::place_rows(PageTransaction& target) {
   PROBE("txn.placed_rows");
   conflict_.reset();
+  restructured_leaf_ = PageId::kNone;
+  const std::span<const KeyRead> reads = transaction_.get_reads();
   target.inherit_start(transaction_.get_pages());
-  if (target.has_writer_recovered()) {
-    conflict_ = {.cause = AbortCause::kWriterRecovered};
-    return make_conflict_error("a recovery of this writer");
+  if (target.has_writer_recovered()) return record_conflict(AbortCause::kWriterRecovered);
+  if (reads.size() + writes_.size() <= kMaxAtomicOperationCount) {
+    target.disable_yielding();
+    target.disable_spilling();
   }
-  const RowLog& log = transaction_.get_log();
-  for (const PageAccess& access : first_attempt_.pages) {
-    TRY(check_schema(access.tree));
-    if (access.kind == RecordKind::kWrite && !access.is_private && access.base_image->is_leaf()) {
-      TRY(check_written_leaf(access, target.get_view()));
-    }
-  }
-  for (const KeyRead& read : log.reads) {
-    if (read.mode == ReadMode::kSnapshot) continue;
-    if (const std::optional<std::string> key = TRY(repeat_read(read, target))) {
-      PROBE("txn.validated_key_changed");
-      return record_conflict(read.tree,
-                             TRY(find_position(target.get_view(), read.tree, *key)).page.id);
-    }
+
+  const bool is_replayed = transaction_.get_options().is_replayed;
+  const bool compares_all_reads = is_replayed && has_changed_leaf(target.get_view());
+  for (const KeyRead& read : reads) {
+    if (!is_replayed && read.on_leaf_conflict == kFail) TRY(check_leaves(read, target.get_view()));
+    if (compares_all_reads || read.mode > ReadMode::kSnapshot) TRY(check_keys(read, target));
   }
   TRY(confirm_plain_reads(target));
-  for (const KeyWrite& write : log.writes) {
-    if (write.value) {
-      TRY(target.put(write.tree, write.key, *write.value));
-    } else {
-      TRY(target.erase(write.tree, write.key));
-    }
+  for (const KeyRead& read : reads) {
+    if (!is_replayed && read.on_leaf_conflict == kMoveToNewLeaf) TRY(move_generated_key(read, target));
+  }
+  for (const RowBuffer::Write* const write : writes_) {
+    TRY(check_schema(write->tree));
+    TRY(write->apply_to(target));
   }
   return {};
+}
+
+bool RowPlacer::has_changed_leaf(ReadView& new_view) const {
+  return std::ranges::any_of(transaction_.get_reads(), [&](const KeyRead& read) {
+    return read.on_leaf_conflict != kIgnore && !read.has_same_leaves(new_view);
+  });
 }
 
 Result<void> RowPlacer::check_schema(TreeId tree) {
-  if (!writer_.get_pipeline().get_schema().has_changed_since(tree,
-                                                             transaction_.get_schema_version()))
-    return {};
-  conflict_ = {.cause = AbortCause::kSchemaChanged};
-  return make_conflict_error("a concurrent schema change");
+  const SchemaTracker& schema = writer_.get_pipeline().get_schema();
+  if (!schema.has_changed_since(tree, transaction_.get_schema_version())) return {};
+  return record_conflict(AbortCause::kSchemaChanged);
 }
 
-// Of two concurrent transactions that write one leaf, at most one commits.
-Result<void> RowPlacer::check_written_leaf(const PageAccess& access, ReadView& new_view) {
-  if (new_view.has_version({access.page, access.base_version})) return {};
-  if (!TRY(is_only_restructured(access, new_view)))
-    return record_conflict(access.tree, access.page);
+// Of two concurrent transactions that write one table leaf, at most one commits.
+Result<void> RowPlacer::check_leaves(const KeyRead& read, ReadView& new_view) {
+  TRY(check_schema(read.tree));
+  for (const PageRead& leaf : read.leaves) {
+    if (leaf.page == restructured_leaf_ || new_view.has_version(leaf)) continue;
+    if (!TRY(is_only_restructured(view_, new_view, read.tree, leaf.page))) {
+      return record_conflict(read.tree, leaf.page);
+    }
+    PROBE("txn.placed_after_restructuring");
+    restructured_leaf_ = leaf.page;
+  }
   return {};
 }
 
-// A lock, or a write that another one undoes, changes the version of a leaf but not its entries. So
-// the entries must be equal, and each version must be explained by one split or merge.
-Result<bool> RowPlacer::is_only_restructured(const PageAccess& access, ReadView& new_view) {
-  const auto is_relinked_once = [](const PageHandle& leaf, PageVersion version, const Page& image) {
-    return leaf.version == version + 1 &&
-           (!leaf.image->is_leaf() || leaf.image->get_right_sibling() != image.get_right_sibling());
-  };
-  const PageHandle newer = TRY(new_view.read_page(access.page));
-  if (newer.version == access.base_version) return true;
-  if (!is_relinked_once(newer, access.base_version, *access.base_image)) return false;
-
-  const KeyRange range = get_leaf_range(access, *newer.image);
-  PageHandle leaf = TRY(find_position(new_view, access.tree, range.begin)).page;
-  while (true) {
-    if (leaf.id != access.page && leaf.version > 1) {
-      // Only a merge moves entries to a leaf that existed before, and it frees their old one.
-      if (!is_freed(*newer.image)) return false;
-      std::string low_key;
-      TRY(find_leaf_below(view_, access.tree, range.end, low_key));
-      const PageHandle left =
-          TRY(find_leaf_below(view_, access.tree, std::string(low_key), low_key));
-      if (left.id != leaf.id || !is_relinked_once(leaf, left.version, *left.image)) return false;
-    }
-    const PageId next = leaf.image->get_right_sibling();
-    if (next == PageId::kNone || (range.end && leaf.image->get_high_key() >= *range.end)) break;
-    leaf = TRY(new_view.read_page(next));
+// A connection's generated keys ascend, so its next ones find the new leaf too.
+Result<void> RowPlacer::move_generated_key(const KeyRead& read, PageTransaction& target) {
+  if (read.has_same_leaves(target.get_view()) ||
+      TRY(is_only_restructured(view_, target.get_view(), read.tree, read.leaves.front().page))) {
+    return {};
   }
-  if (TRY(find_first_difference(view_, new_view, access.tree, range))) return false;
-  PROBE("txn.placed_after_restructuring");
-  return true;
+  return target.restructure(read.tree, [&](PageSource& source) -> Result<void> {
+    const PageId leaf = TRY(find_position(source, read.tree, read.range.begin)).page.id;
+    if (target.has_allocated(leaf)) return {};
+    PROBE("txn.moved_generated_key");
+    if (TRY(split_around_gap(source, read.tree, read.range.begin))) return {};
+    return record_conflict(read.tree, leaf);
+  });
+}
+
+Result<void> RowPlacer::check_keys(const KeyRead& read, PageTransaction& target) {
+  ReadView& new_view = target.get_view();
+  if (const std::optional<std::string> key = TRY(find_changed_key(read, new_view))) {
+    PROBE("txn.validated_key_changed");
+    return record_conflict(read.tree, TRY(find_position(new_view, read.tree, *key)).page.id);
+  }
+  if (read.is_written || read.mode == ReadMode::kSnapshot) return {};
+  return read.repeat_in(target);
 }
 
 // Reads that are unchanged in target are confirmed with it. Otherwise the sync point tells whether
 // the change came before the transaction or after it.
 Result<void> RowPlacer::confirm_plain_reads(PageTransaction& target) {
   const FreshnessCheck& freshness = transaction_.get_pages().get_freshness();
-  for (const KeyRead& read : transaction_.get_log().reads) {
+  for (const KeyRead& read : transaction_.get_reads()) {
     if (!freshness.is_unconfirmed()) break;
     if (read.mode != ReadMode::kSnapshot) continue;
-    if (freshness.has_sync_point() || TRY(repeat_read(read, target))) {
-      TRY(transaction_.confirm_execution());
-    }
+    const bool is_changed = freshness.has_sync_point() || TRY(find_changed_key(read, target.get_view()));
+    TRY(is_changed ? transaction_.confirm_execution() : read.repeat_in(target));
   }
   if (!freshness.is_unconfirmed()) target.get_freshness().set_fresh();
   return {};
 }
 
-Result<std::optional<std::string>> RowPlacer::repeat_read(const KeyRead& read,
-                                                          PageTransaction& target) {
+Result<std::optional<std::string>> RowPlacer::find_changed_key(const KeyRead& read,
+                                                               ReadView& new_view) {
   TRY(check_schema(read.tree));
-  if (!read.has_same_leaves(target.get_view())) {
-    if (read.kind == KeyRead::Kind::kSharedLock) return read.range.begin;
-    if (auto key = TRY(read.find_changed_key(view_, target.get_view()))) return key;
-  }
-  if (read.kind == KeyRead::Kind::kRange) {
-    const auto cursor = target.scan(read.tree, read.range, ScanDirection::kForward, read.mode);
-    while (TRY(cursor->advance())) {
-    }
-  } else {
-    TRY(target.contains(read.tree, read.range.begin, read.mode));
-  }
-  return std::nullopt;
+  if (read.has_same_leaves(new_view)) return std::nullopt;
+  return read.find_changed_key(view_, new_view);
 }
 
 Failure RowPlacer::record_conflict(TreeId tree, PageId page) {
-  conflict_ = {.page = page, .conflicting_slot = writer_.find_last_writer(page)};
-  conflicting_tree_ = tree;
+  conflict_ = {{.page = page, .conflicting_slot = writer_.find_last_writer(page)}, tree};
   return make_conflict_error("a concurrent update");
+}
+
+Failure RowPlacer::record_conflict(AbortCause cause) {
+  conflict_ = {.reason = {.cause = cause}};
+  return make_conflict_error("a change of the schema or of the writer's epoch");
+}
+
+WriteSet RowPlacer::list_checked_leaves() const {
+  absl::btree_map<PageId, TreeId> trees = {{conflict_->reason.page, conflict_->tree}};
+  for (const KeyRead& read : transaction_.get_reads()) {
+    for (const PageRead& leaf : read.leaves) {
+      if (read.on_leaf_conflict == kFail || (read.mode == ReadMode::kValidated && read.kind != KeyRead::Kind::kPresence)) trees[leaf.page] = read.tree;
+    }
+  }
+  WriteSet leaves;
+  for (const auto& [page, tree] : trees) {
+    leaves.pages.push_back({.page = page, .tree = tree, .kind = RecordKind::kRead});
+  }
+  return leaves;
+}
+
+void RowPlacer::report_lost_leaves() {
+  absl::btree_map<std::pair<TreeId, PageId>, std::vector<std::string_view>> keys_by_leaf;
+  for (const KeyRead& read : transaction_.get_reads()) {
+    if (read.on_leaf_conflict != kFail || read.kind == KeyRead::Kind::kRange) continue;
+    for (const PageRead& leaf : read.leaves) {
+      if (writer_.find_newest_version(leaf.page) > leaf.version &&
+          keys_by_leaf.size() < kMaxReportedLeafCount) {
+        keys_by_leaf[{read.tree, leaf.page}].push_back(read.range.begin);
+      }
+    }
+  }
+  for (const auto& [leaf, keys] : keys_by_leaf) {
+    services_.conflicts.record_interactive_loss(leaf.first, leaf.second, keys);
+  }
 }
 
 }  // namespace quorate

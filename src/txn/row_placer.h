@@ -4,39 +4,56 @@
 
 namespace quorate {
 
-// Repeats the writes of an interactive transaction on newer pages, if what it depends on is
-// unchanged there (W11). No SQL is executed.
+// Turns the buffered writes of a transaction into page redo on the newest pages, if what it depends
+// on is unchanged there (W11). No SQL is executed.
 class RowPlacer {
  public:
-  // first_attempt has the pages that transaction wrote at its snapshot.
-  RowPlacer(const Writer& writer, RowTransaction& transaction, const WriteSet& first_attempt)
-      : writer_(writer),
+  struct Conflict {
+    AbortReason reason;
+    TreeId tree = PageId::kNone;
+  };
+
+  RowPlacer(TransactionServices& services, RowTransaction& transaction)
+      : services_(services),
+        writer_(services.writer),
         transaction_(transaction),
         view_(transaction.get_pages().get_view()),
-        first_attempt_(first_attempt) {}
+        writes_(transaction.get_writes().list_last_writes()) {}
+
+  // Loads the leaves that the writes go to, because a cache miss would restart place_rows.
+  Result<void> load_leaves();
 
   // The body of a one-shot transaction. Fails with kSerializationFailure after a conflict.
   Result<void> place_rows(PageTransaction& target);
 
   // Returns what made the last place_rows fail, if that was a conflict.
-  [[nodiscard]] const std::optional<AbortReason>& get_conflict() const { return conflict_; }
-  [[nodiscard]] TreeId get_conflicting_tree() const { return conflicting_tree_; }
+  [[nodiscard]] const std::optional<Conflict>& get_conflict() const { return conflict_; }
+
+  // Returns the leaves on which the transaction can lose, without their contents. Requires a conflict.
+  [[nodiscard]] WriteSet list_checked_leaves() const;
+
+  // Tells the ConflictTracker of each leaf that a concurrent transaction has written too.
+  void report_lost_leaves();
 
  private:
+  [[nodiscard]] bool has_changed_leaf(ReadView& new_view) const;
   Result<void> check_schema(TreeId tree);
-  Result<void> check_written_leaf(const PageAccess& access, ReadView& new_view);
-  Result<bool> is_only_restructured(const PageAccess& access, ReadView& new_view);
+  Result<void> check_leaves(const KeyRead& read, ReadView& new_view);
+  Result<void> move_generated_key(const KeyRead& read, PageTransaction& target);
+  Result<void> check_keys(const KeyRead& read, PageTransaction& target);
   Result<void> confirm_plain_reads(PageTransaction& target);
-  // Returns the key at which read has another result in target. Otherwise repeats it there.
-  Result<std::optional<std::string>> repeat_read(const KeyRead& read, PageTransaction& target);
+  Result<std::optional<std::string>> find_changed_key(const KeyRead& read, ReadView& new_view);
   Failure record_conflict(TreeId tree, PageId page);
+  Failure record_conflict(AbortCause cause);
 
+  TransactionServices& services_;
   const Writer& writer_;
   RowTransaction& transaction_;
   ReadView& view_;
-  const WriteSet& first_attempt_;
-  std::optional<AbortReason> conflict_;
-  TreeId conflicting_tree_ = PageId::kNone;
+  std::vector<const RowBuffer::Write*> writes_;
+  std::optional<Conflict> conflict_;
+  // The last leaf of the current placement that was found to be only split or merged.
+  PageId restructured_leaf_ = PageId::kNone;
 };
 
 }  // namespace quorate

@@ -1,12 +1,15 @@
 #include "txn/row_transaction.h"
 
 #include "base/probe.h"
+#include "btree/update.h"
 #include "txn/conflict_error.h"
 
 namespace quorate {
 namespace {
 
-// A transaction beyond these limits commits on the pages that it wrote, or not at all.
+using enum KeyRead::LeafConflict;
+
+// A transaction stops buffering beyond these limits.
 constexpr std::size_t kMaxReadCount = 65'536;
 constexpr std::size_t kMaxWriteBytes = std::size_t{16} << 20U;
 
@@ -15,58 +18,12 @@ constexpr Duration kConfirmationInterval = std::chrono::milliseconds(500);
 
 }  // namespace
 
-class RowTransaction::LoggingCursor final : public Cursor {
- public:
-  LoggingCursor(RowTransaction& transaction, KeyRead read, ScanDirection direction)
-      : transaction_(transaction),
-        read_(std::move(read)),
-        direction_(direction),
-        cursor_(transaction.pages_->scan(read_.tree, read_.range, direction, read_.mode)) {}
-  LoggingCursor(const LoggingCursor&) = delete;
-  LoggingCursor& operator=(const LoggingCursor&) = delete;
-
-  // The transaction does not depend on the entries after the last one that it saw.
-  ~LoggingCursor() override {
-    if (!is_at_entry_ || !is_logged()) return;
-    KeyRange& range = transaction_.get_reads_from(*read_number_).front().range;
-    if (direction_ == ScanDirection::kForward) {
-      range.end.emplace(cursor_->get_key()).push_back('\0');
-    } else {
-      range.begin = cursor_->get_key();
-    }
-  }
-
-  Result<bool> advance() override {
-    is_at_entry_ = false;
-    if (!is_logged()) [[unlikely]] {
-      TRY(transaction_.log_read(read_));
-      read_number_ = transaction_.current_read_;
-    }
-    transaction_.current_read_ = read_number_;
-    is_at_entry_ = TRY(cursor_->advance());
-    return is_at_entry_;
-  }
-
-  [[nodiscard]] std::string_view get_key() const override { return cursor_->get_key(); }
-  [[nodiscard]] std::string_view get_value() const override { return cursor_->get_value(); }
-
- private:
-  [[nodiscard]] bool is_logged() const { return read_number_ >= transaction_.dropped_read_count_; }
-
-  RowTransaction& transaction_;
-  KeyRead read_;
-  ScanDirection direction_;
-  std::unique_ptr<Cursor> cursor_;
-  std::optional<std::uint64_t> read_number_;
-  bool is_at_entry_ = false;
-};
-
 RowTransaction::RowTransaction(TransactionServices& services, ClientFiber& fiber,
                                const TransactionOptions& options)
     : services_(services),
       fiber_(fiber),
       options_(options),
-      is_placeable_(options.requires_current_data) {
+      is_buffering_(options.requires_current_data) {
   take_snapshot(options.is_strong);
 }
 
@@ -76,7 +33,7 @@ void RowTransaction::take_snapshot(bool is_strong) {
   TransactionOptions options = options_;
   options.is_strong = is_strong;
   pages_.emplace(services_, fiber_, options, Visibility::kCommitted);
-  pages_->make_interactive(*this);
+  pages_->make_interactive(reads_);
   pages_->get_freshness().request_sync_point();
   last_confirmation_time_ = pages_->get_start_time();
 }
@@ -89,10 +46,10 @@ Result<void> RowTransaction::renew_snapshot(StatementKind kind) {
   if (is_strong) TRY(fiber_.synchronize());
   TRY(fiber_.wait_until_available());
   PROBE("txn.renewed_snapshot");
-  drop_reads();
+  reads_.drop_reads();
   statement_count_ = 0;
   take_snapshot(is_strong);
-  for (std::size_t count = 0; count < savepoints_.size(); ++count) {
+  for (std::size_t count = 0; has_page_savepoints() && count < savepoints_.size(); ++count) {
     pages_->create_savepoint();
   }
   return {};
@@ -107,7 +64,7 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
       TRY(confirm_statement());
     }
   }
-  first_read_of_statement_ = get_read_count();
+  first_read_of_statement_ = reads_.get_next_number();
   if (++statement_count_ == 2 && !options_.is_serializable) {
     first_read_of_second_statement_ = first_read_of_statement_;
   }
@@ -129,15 +86,22 @@ Result<void> RowTransaction::confirm_statement() {
   return {};
 }
 
+bool RowTransaction::has_buffered_work() {
+  const auto is_checked = [](const KeyRead& read) { return read.mode > ReadMode::kSnapshot; };
+  return is_buffering_ &&
+         (writes_.get_write_count() > 0 || std::ranges::any_of(get_reads(), is_checked));
+}
+
 Result<void> RowTransaction::finish_execution() {
+  TRY(enforce_limits());
   if (pages_->validates_all_reads()) {
-    for (KeyRead& read : get_reads_from(first_read_of_second_statement_)) {
+    for (KeyRead& read : reads_.get_reads_from(first_read_of_second_statement_)) {
       read.mode = std::max(read.mode, ReadMode::kValidated);
     }
   }
-  if (!has_tried_to_write_ && !pages_->has_pages()) return {};
+  if (!has_tried_to_write_ && !has_buffered_work() && !pages_->has_pages()) return {};
   const FreshnessCheck& freshness = pages_->get_freshness();
-  const bool can_vote = pages_->has_pages() && is_placeable() && freshness.has_all_reads();
+  const bool can_vote = has_buffered_work() && freshness.has_all_reads();
   if (can_vote && !is_stale_ && !freshness.has_sync_point()) return {};
   return confirm_execution();
 }
@@ -160,7 +124,7 @@ Result<void> RowTransaction::compare_reads(std::uint64_t first_number, const Syn
   ReadView later_view(services_.writer, fiber_, Visibility::kCommitted);
   later_view.include_commits_of(view);
   later_view.move_to(point);
-  for (const KeyRead& read : get_reads_from(first_number)) {
+  for (const KeyRead& read : reads_.get_reads_from(first_number)) {
     if (is_stale_ || read.has_same_leaves(later_view)) continue;
     // A tree whose definition has changed may have been freed.
     is_stale_ = services_.writer.get_pipeline().get_schema().has_changed_since(
@@ -180,132 +144,202 @@ Failure RowTransaction::make_stale_error() {
 
 // --- Reads ---
 
-std::span<KeyRead> RowTransaction::get_reads_from(std::uint64_t number) {
-  return std::span(log_.reads).subspan(number - std::min(number, dropped_read_count_));
+bool RowTransaction::is_logging(ReadMode mode) {
+  return options_.requires_current_data && mode != ReadMode::kUntracked &&
+         (is_buffering_ || pages_->get_freshness().is_unconfirmed() || pages_->validates_all_reads());
 }
 
-void RowTransaction::drop_reads() {
-  dropped_read_count_ = get_read_count();
-  log_.reads.clear();
-  current_read_.reset();
+// Another transaction's lock on a row shows only in the version of its leaf.
+KeyRead RowTransaction::make_read(TreeId tree, KeyRead::Kind kind, ReadMode mode) {
+  const bool is_lock = mode == ReadMode::kExclusive ||
+                       (mode == ReadMode::kValidated && kind == KeyRead::Kind::kValue);
+  return {.tree = tree, .kind = kind, .mode = mode, .on_leaf_conflict = is_lock ? kFail : kIgnore};
 }
 
-Result<void> RowTransaction::log_read(KeyRead read) {
-  if (log_.reads.size() == kMaxReadCount) {
-    TRY(confirm_reads(0));
-    drop_reads();
-    is_placeable_ = false;
+Result<std::optional<std::string_view>> RowTransaction::read_key(KeyRead read, std::string_view key) {
+  const TreeId tree = read.tree;
+  const ReadMode mode = read.mode;
+  const bool needs_leaf = !is_buffering_ || (read.on_leaf_conflict == kFail && !options_.is_replayed);
+  if (const RowBuffer::Write* const write = is_buffering_ ? writes_.find_write(tree, key) : nullptr) {
+    return write->value;
   }
-  current_read_ = get_read_count();
-  log_.reads.push_back(std::move(read));
-  return {};
-}
-
-Result<void> RowTransaction::log_key_read(TreeId tree, std::string_view key, KeyRead::Kind kind,
-                                          ReadMode mode) {
-  if (!options_.requires_current_data || mode == ReadMode::kUntracked) return {};
-  return log_read({.tree = tree, .kind = kind, .mode = mode, .range = {.begin = std::string(key)}});
-}
-
-void RowTransaction::handle_leaf(const LeafRead& read) {
-  if (!current_read_) return;
-  auto& leaves = get_reads_from(*current_read_).front().leaves;
-  if (leaves.empty() || leaves.back().page != read.page)
-    leaves.push_back({read.page, read.version});
+  reads_.end_read();
+  if (is_logging(mode)) reads_.add_read(std::move(read)).range.begin = key;
+  const ReadView::PointRead point_read(pages_->get_view(),
+                                       needs_leaf ? std::nullopt : std::optional(key));
+  return pages_->get(tree, key, get_page_mode(mode));
 }
 
 Result<std::optional<std::string_view>> RowTransaction::get(TreeId tree, std::string_view key,
                                                             ReadMode mode) {
-  using enum KeyRead::Kind;
-  TRY(log_key_read(tree, key, mode == ReadMode::kValidated ? kSharedLock : kValue, mode));
-  return pages_->get(tree, key, mode);
+  TRY(enforce_limits());
+  return read_key(make_read(tree, KeyRead::Kind::kValue, mode), key);
 }
 
 Result<bool> RowTransaction::contains(TreeId tree, std::string_view key, ReadMode mode) {
-  TRY(log_key_read(tree, key, KeyRead::Kind::kPresence, mode));
-  return pages_->contains(tree, key, mode);
+  TRY(enforce_limits());
+  return TRY(read_key(make_read(tree, KeyRead::Kind::kPresence, mode), key)).has_value();
 }
 
 std::unique_ptr<Cursor> RowTransaction::scan(TreeId tree, KeyRange range, ScanDirection direction,
                                              ReadMode mode) {
-  if (!options_.requires_current_data || mode == ReadMode::kUntracked) {
+  if (!is_buffering_ && !is_logging(mode)) {
     return pages_->scan(tree, std::move(range), direction, mode);
   }
-  return std::make_unique<LoggingCursor>(
-      *this,
-      KeyRead{.tree = tree, .kind = KeyRead::Kind::kRange, .mode = mode, .range = std::move(range)},
-      direction);
+  std::unique_ptr<Cursor> cursor = pages_->scan(tree, range, direction, get_page_mode(mode));
+  if (is_buffering_) cursor = writes_.overlay_cursor(std::move(cursor), tree, range, direction);
+  if (!is_logging(mode)) return cursor;
+  KeyRead read = make_read(tree, KeyRead::Kind::kRange, mode);
+  read.range = std::move(range);
+  return reads_.log_cursor(std::move(cursor), std::move(read), direction);
 }
 
 // --- Writes ---
 
-void RowTransaction::log_write(TreeId tree, std::string_view key,
-                               std::optional<std::string_view> value) {
-  // The write depends on whether the key existed.
-  if (current_read_) get_reads_from(*current_read_).front().mode = ReadMode::kExclusive;
-  write_bytes_ += sizeof(KeyWrite) + key.size() + value.value_or("").size();
-  is_placeable_ &= write_bytes_ <= kMaxWriteBytes;
-  if (is_placeable_) {
-    log_.writes.push_back({tree, std::string(key), std::optional<std::string>(value)});
+Result<bool> RowTransaction::write_if(KeyRead read, std::string_view key,
+                                      std::optional<bool> expects_key,
+                                      std::optional<std::string_view> value) {
+  TRY(enforce_limits());
+  if (value) TRY(check_entry_size(key, *value));
+  const TreeId tree = read.tree;
+  const std::uint64_t read_number = reads_.get_next_number();
+  const bool has_key = TRY(read_key(std::move(read), key)).has_value();
+  const bool is_written = expects_key.value_or(has_key) == has_key;
+  for (KeyRead& logged : reads_.get_reads_from(read_number)) {
+    logged.is_written = is_written;
+    logged.mode = is_written ? ReadMode::kExclusive : ReadMode::kSnapshot;
+    if (!is_written) logged.on_leaf_conflict = kIgnore;
   }
+  if (is_written) TRY(write_derived(tree, key, value));
+  return is_written;
 }
 
 Result<bool> RowTransaction::insert(TreeId tree, std::string_view key, std::string_view value) {
-  TRY(log_key_read(tree, key, KeyRead::Kind::kPresence, ReadMode::kSnapshot));
-  if (!TRY(pages_->insert(tree, key, value))) return false;
-  log_write(tree, key, value);
-  return true;
+  return insert_key(tree, key, value, kFail);
+}
+
+Result<bool> RowTransaction::insert_generated(TreeId tree, std::string_view key,
+                                              std::string_view value) {
+  return insert_key(tree, key, value, kMoveToNewLeaf);
+}
+
+Result<bool> RowTransaction::insert_derived(TreeId tree, std::string_view key,
+                                            std::string_view value) {
+  return insert_key(tree, key, value, kIgnore);
+}
+
+Result<bool> RowTransaction::insert_key(TreeId tree, std::string_view key, std::string_view value,
+                                        KeyRead::LeafConflict on_leaf_conflict) {
+  // This saves a bulk load the second search for each key.
+  if (status_ && !is_logging(ReadMode::kSnapshot)) return pages_->insert(tree, key, value);
+  return write_if(
+      {.tree = tree, .kind = KeyRead::Kind::kPresence, .on_leaf_conflict = on_leaf_conflict}, key,
+      /*expects_key=*/false, value);
 }
 
 Result<void> RowTransaction::put(TreeId tree, std::string_view key, std::string_view value) {
-  current_read_.reset();
-  TRY(pages_->put(tree, key, value));
-  log_write(tree, key, value);
+  TRY(write_if({.tree = tree, .on_leaf_conflict = kFail}, key, std::nullopt, value));
   return {};
 }
 
 Result<bool> RowTransaction::erase(TreeId tree, std::string_view key) {
-  TRY(log_key_read(tree, key, KeyRead::Kind::kPresence, ReadMode::kSnapshot));
-  if (!TRY(pages_->erase(tree, key))) return false;
-  log_write(tree, key, std::nullopt);
-  return true;
+  return write_if({.tree = tree, .on_leaf_conflict = kFail}, key, /*expects_key=*/true, std::nullopt);
+}
+
+Result<void> RowTransaction::write_derived(TreeId tree, std::string_view key,
+                                           std::optional<std::string_view> value) {
+  TRY(enforce_limits());
+  has_tried_to_write_ = true;
+  reads_.end_read();
+  if (!is_buffering_) return pages_->write_derived(tree, key, value);
+  if (value) TRY(check_entry_size(key, *value));
+  writes_.add_write(tree, key, value);
+  return {};
 }
 
 Result<TreeId> RowTransaction::create_tree() {
-  is_placeable_ = false;
+  TRY(stop_buffering());
   return pages_->create_tree();
 }
 
 Result<void> RowTransaction::drop_tree(TreeId tree) {
-  is_placeable_ = false;
+  TRY(stop_buffering());
   return pages_->drop_tree(tree);
 }
 
 void RowTransaction::mark_schema_change(TreeId tree) {
-  is_placeable_ = false;
-  pages_->mark_schema_change(tree);
+  if (is_buffering_) {
+    altered_trees_.push_back(tree);
+  } else {
+    pages_->mark_schema_change(tree);
+  }
+}
+
+Result<void> RowTransaction::enforce_limits() {
+  if (is_buffering_ && (writes_.get_bytes() > kMaxWriteBytes || !altered_trees_.empty())) TRY(stop_buffering());
+  if (reads_.get_size() >= kMaxReadCount) {
+    TRY(stop_buffering());
+    TRY(confirm_reads(0));
+    reads_.drop_reads();
+  }
+  return status_;
+}
+
+Result<void> RowTransaction::stop_buffering() {
+  reads_.end_read();
+  if (std::exchange(is_buffering_, false)) status_ = move_to_pages();
+  return status_;
+}
+
+// Open cursors still refer to the buffered writes, so those are kept.
+Result<void> RowTransaction::move_to_pages() {
+  PROBE("txn.stopped_buffering");
+  for (const KeyRead& read : get_reads()) {
+    if (read.mode > ReadMode::kSnapshot && !read.is_written) TRY(read.repeat_in(*pages_));
+  }
+  Savepoint applied;
+  const auto apply_until = [&](const Savepoint& end) -> Result<void> {
+    while (applied.write_count < end.write_count) {
+      TRY(writes_.get_write(applied.write_count++).apply_to(*pages_));
+    }
+    while (applied.altered_tree_count < end.altered_tree_count) {
+      pages_->mark_schema_change(altered_trees_[applied.altered_tree_count++]);
+    }
+    return {};
+  };
+  for (const Savepoint& savepoint : savepoints_) {
+    TRY(apply_until(savepoint));
+    pages_->create_savepoint();
+  }
+  return apply_until(
+      {.write_count = writes_.get_write_count(), .altered_tree_count = altered_trees_.size()});
 }
 
 // --- Savepoints ---
 
 SavepointId RowTransaction::create_savepoint() {
-  savepoints_.push_back({.read_count = get_read_count(), .write_count = log_.writes.size()});
-  return pages_->create_savepoint();
+  if (has_page_savepoints()) pages_->create_savepoint();
+  savepoints_.push_back({reads_.get_next_number(), writes_.get_write_count(), altered_trees_.size()});
+  return SavepointId{savepoints_.size() - 1};
 }
 
 // The reads stay, because the client may have seen their results. Only their locks are released.
 void RowTransaction::roll_back_to(SavepointId savepoint) {
-  pages_->roll_back_to(savepoint);
+  if (has_page_savepoints()) pages_->roll_back_to(savepoint);
   savepoints_.resize(static_cast<std::size_t>(savepoint) + 1);
   Savepoint& target = savepoints_.back();
-  log_.writes.resize(target.write_count);
-  for (KeyRead& read : get_reads_from(std::exchange(target.read_count, get_read_count()))) {
+  writes_.roll_back_to(target.write_count);
+  altered_trees_.resize(target.altered_tree_count);
+  for (KeyRead& read : reads_.get_reads_from(target.first_read_number)) {
     if (read.mode == ReadMode::kExclusive) read.mode = ReadMode::kSnapshot;
+    read.on_leaf_conflict = kIgnore;
+    read.is_written = false;
   }
+  target.first_read_number = reads_.get_next_number();
 }
 
 void RowTransaction::release_savepoint(SavepointId savepoint) {
-  pages_->release_savepoint(savepoint);
+  if (has_page_savepoints()) pages_->release_savepoint(savepoint);
   savepoints_.resize(static_cast<std::size_t>(savepoint));
 }
 

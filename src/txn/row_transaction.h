@@ -2,15 +2,17 @@
 
 #include <memory>
 
-#include "txn/page_transaction.h"
-#include "txn/row_log.h"
+#include "txn/read_log.h"
+#include "txn/row_buffer.h"
 
 namespace quorate {
 
-// An interactive transaction. It executes on private pages, like any other, and also logs its reads
-// and writes by key. Its results have been sent, so it cannot be executed again, but the log shows
-// whether they still hold on newer pages, and RowPlacer can then repeat the writes there.
-class RowTransaction final : public Transaction, private PageTransaction::LeafObserver {
+// A transaction that reads a snapshot, and keeps its reads and writes by key. RowPlacer turns them
+// into page redo at the commit, on the pages as they are then. See journal/row-placement.md.
+//
+// One that grows large or changes a schema moves its writes to private copies of the snapshot's
+// pages instead, and commits only if those are unchanged.
+class RowTransaction final : public Transaction {
  public:
   // Requires an available writer. options is as for PageTransaction.
   RowTransaction(TransactionServices& services, ClientFiber& fiber,
@@ -29,6 +31,10 @@ class RowTransaction final : public Transaction, private PageTransaction::LeafOb
   Result<bool> insert(TreeId tree, std::string_view key, std::string_view value) override;
   Result<void> put(TreeId tree, std::string_view key, std::string_view value) override;
   Result<bool> erase(TreeId tree, std::string_view key) override;
+  Result<bool> insert_generated(TreeId tree, std::string_view key, std::string_view value) override;
+  Result<bool> insert_derived(TreeId tree, std::string_view key, std::string_view value) override;
+  Result<void> write_derived(TreeId tree, std::string_view key,
+                             std::optional<std::string_view> value) override;
   Result<TreeId> create_tree() override;
   Result<void> drop_tree(TreeId tree) override;
   SavepointId create_savepoint() override;
@@ -50,33 +56,41 @@ class RowTransaction final : public Transaction, private PageTransaction::LeafOb
   [[nodiscard]] const TransactionOptions& get_options() const { return options_; }
   [[nodiscard]] PageTransaction& get_pages() { return *pages_; }
 
-  // Returns whether get_log describes the whole transaction.
-  [[nodiscard]] bool is_placeable() const { return is_placeable_ && !pages_->has_spilled(); }
-  [[nodiscard]] const RowLog& get_log() const { return log_; }
+  // Returns whether the commit needs RowPlacer. Otherwise get_pages has all that is to be committed.
+  // Requires finish_execution.
+  [[nodiscard]] bool has_buffered_work();
+  [[nodiscard]] std::span<const KeyRead> get_reads() { return reads_.get_reads_from(0); }
+  [[nodiscard]] const RowBuffer& get_writes() const { return writes_; }
 
  private:
-  class LoggingCursor;
-
   struct Savepoint {
-    std::uint64_t read_count = 0;
+    std::uint64_t first_read_number = 0;
     std::size_t write_count = 0;
+    std::size_t altered_tree_count = 0;
   };
-
-  void handle_leaf(const LeafRead& read) override;
 
   void take_snapshot(bool is_strong);
   Result<void> renew_snapshot(StatementKind kind);
 
-  // Reads are numbered from the start of the transaction, including those dropped from the log.
-  [[nodiscard]] std::uint64_t get_read_count() const {
-    return dropped_read_count_ + log_.reads.size();
+  [[nodiscard]] bool is_logging(ReadMode mode);
+  // While the transaction buffers, RowPlacer locks and validates.
+  [[nodiscard]] ReadMode get_page_mode(ReadMode mode) const {
+    return is_buffering_ ? std::min(mode, ReadMode::kSnapshot) : mode;
   }
-  std::span<KeyRead> get_reads_from(std::uint64_t number);
-  // The leaves of the following operation are added to read.
-  Result<void> log_read(KeyRead read);
-  Result<void> log_key_read(TreeId tree, std::string_view key, KeyRead::Kind kind, ReadMode mode);
-  void drop_reads();
-  void log_write(TreeId tree, std::string_view key, std::optional<std::string_view> value);
+  // Returns the read for a lock or validation that is requested with mode.
+  [[nodiscard]] static KeyRead make_read(TreeId tree, KeyRead::Kind kind, ReadMode mode);
+  // Returns the value of key, and logs read unless the value is a buffered one.
+  Result<std::optional<std::string_view>> read_key(KeyRead read, std::string_view key);
+  // Like read_key, and then writes value if key is present, or absent, as expected.
+  Result<bool> write_if(KeyRead read, std::string_view key, std::optional<bool> expects_key,
+                        std::optional<std::string_view> value);
+  Result<bool> insert_key(TreeId tree, std::string_view key, std::string_view value, KeyRead::LeafConflict on_leaf_conflict);
+
+  // Call before each operation.
+  Result<void> enforce_limits();
+  Result<void> stop_buffering();
+  Result<void> move_to_pages();
+  [[nodiscard]] bool has_page_savepoints() const { return !is_buffering_ && status_; }
 
   // Sets is_stale_ if a read from first_number on gives another result at point.
   Result<void> compare_reads(std::uint64_t first_number, const SyncPointRef& point);
@@ -88,12 +102,12 @@ class RowTransaction final : public Transaction, private PageTransaction::LeafOb
   TransactionOptions options_;
   std::optional<PageTransaction> pages_;
 
-  RowLog log_;
-  std::uint64_t dropped_read_count_ = 0;
-  // The read to which the running operation's leaves belong.
-  std::optional<std::uint64_t> current_read_;
-  std::size_t write_bytes_ = 0;
-  bool is_placeable_;
+  ReadLog reads_;
+  RowBuffer writes_;
+  std::vector<TreeId> altered_trees_;
+  bool is_buffering_;
+  // Set if stop_buffering has failed halfway.
+  Result<void> status_;
   std::vector<Savepoint> savepoints_;
 
   // Since the snapshot was taken.

@@ -60,75 +60,61 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
       options.requires_current_data && services_.sync_policy.should_synchronize();
   if (effective_options.is_strong) TRY(fiber_.synchronize());
   Contender contender = take_contender(TurnKind::kExclusive);
+  if (!contender.pages.empty()) request_turn(contender, kInteractiveWaitTimeout);
   TRY(wait_for_turn(contender));
   TRY(fiber_.wait_until_available());
   contender_ = std::move(contender);
   return std::make_unique<RowTransaction>(services_, fiber_, effective_options);
 }
 
-// The first attempt has the pages of the execution. Later ones place its rows on newer pages.
-Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, Contender& contender) {
-  TRY(transaction.finish_execution());
-  PageTransaction& pages = transaction.get_pages();
-  contender.duration = writer_.get_context().get_time() - pages.get_start_time();
-  PreparedAttempt prepared = TRY(pages.prepare_attempt());
-  const bool is_outdated =
-      writer_.get_pipeline().validate_write_set(prepared.write_set).has_value();
-  Outcome outcome{.kind = Outcome::Kind::kAborted};
-  if (is_outdated && transaction.is_placeable()) {
-    outcome.write_set = std::make_shared<WriteSet>(std::move(prepared.write_set));
-  } else {
-    outcome = TRY(try_commit(std::move(prepared), contender, transaction.is_placeable()));
-  }
-  const std::uint32_t loss_count = outcome.kind == Outcome::Kind::kAborted && !is_outdated ? 1 : 0;
-  const std::uint32_t max_retries = transaction.get_options().max_retries;
-  if (outcome.kind == Outcome::Kind::kCommitted || !transaction.is_placeable() ||
-      loss_count > max_retries || outcome.reason.cause == AbortCause::kNoQuorum) {
-    return outcome;
-  }
+Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
+  Contender contender = std::exchange(contender_, {});
+  auto& rows = dynamic_cast<RowTransaction&>(*transaction);
+  TRY(rows.finish_execution());
+  contender.duration = writer_.get_context().get_time() - rows.get_pages().get_start_time();
+  const Outcome outcome =
+      rows.has_buffered_work()
+          ? TRY(place_rows(rows, contender))
+          : TRY(try_commit(TRY(rows.get_pages().prepare_attempt()), contender, /*can_retry=*/false));
+  if (outcome.kind == Outcome::Kind::kCommitted) return {};
 
+  PROBE("txn.interactive_loss");
+  if (const PageAccess* const access = outcome.find_lost_access(); access != nullptr && access->image) {
+    services_.conflicts.record_conflict(*access, outcome.reason.conflicting_slot);
+  }
+  // The client may retry late, on another connection or never, so no page is reserved until its next
+  // transaction begins. Even then, one loss on a page that is not known to be hot is no reason to.
+  std::vector<PageId> lost_pages = outcome.get_lost_pages();
+  if (!rows.get_options().is_replayed &&
+      (std::exchange(contender.is_retry, true) || lost_pages == last_lost_pages_)) {
+    add_lost_pages(contender, outcome);
+  }
+  last_lost_pages_ = std::move(lost_pages);
+  contender_ = std::move(contender);
+  retry_deadline_ = writer_.get_context().get_time() + kRetryWindow;
+  return make_loss_error(outcome);
+}
+
+// The placement is a one-shot transaction, so it follows the writer's undecided attempts, and is
+// repeated after a lost vote.
+Result<Runner::Outcome> Runner::place_rows(RowTransaction& transaction, Contender& contender) {
+  RowPlacer placer(services_, transaction);
+  TRY(placer.load_leaves());
   Contender placement{.priority = contender.priority, .ticket = std::move(contender.ticket)};
-  if (!is_outdated) enqueue(placement, outcome, kOneShotWaitTimeout);
-  RowPlacer placer(writer_, transaction, *outcome.write_set);
   Result<void> result = run_with_retries(
-      {.requires_current_data = pages.get_freshness().is_unconfirmed(),
-       .max_retries = max_retries - loss_count},
+      {.requires_current_data = transaction.get_pages().get_freshness().is_unconfirmed(),
+       .max_retries = transaction.get_options().max_retries,
+       .is_replayed = transaction.get_options().is_replayed},
       placement, [&](PageTransaction& target) { return placer.place_rows(target); });
   if (result) return Outcome{.kind = Outcome::Kind::kCommitted};
   if (!placer.get_conflict() || result.error()->code != ErrorCode::kSerializationFailure) {
     return Failure(std::move(result.error()));
   }
+  contender.ticket = std::move(placement.ticket);
+  if (!transaction.get_options().is_replayed) placer.report_lost_leaves();
   return Outcome{.kind = Outcome::Kind::kAborted,
-                 .write_set = outcome.write_set,
-                 .reason = *placer.get_conflict(),
-                 .lost_tree = placer.get_conflicting_tree()};
-}
-
-Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
-  Contender contender = std::exchange(contender_, {});
-  auto& rows = dynamic_cast<RowTransaction&>(*transaction);
-  const bool delays_conflict_error = rows.get_options().delays_conflict_error;
-  const Outcome outcome = TRY(commit_rows(rows, contender));
-  transaction.reset();
-  contender.ticket.reset();
-  if (outcome.kind == Outcome::Kind::kCommitted) return {};
-  PROBE("txn.interactive_loss");
-  if (const std::vector<PageId> pages = outcome.get_lost_pages(); !pages.empty()) {
-    services_.conflicts.record_interactive_loss(*outcome.write_set, pages,
-                                                outcome.reason.conflicting_slot);
-  }
-  Failure error = make_loss_error(outcome);
-  if (delays_conflict_error) {
-    enqueue(contender, outcome, kInteractiveWaitTimeout);
-    // The round trips to the first statement of the retry overlap the commit of the previous turn.
-    if (const auto& ticket = contender.ticket) {
-      TRY(fiber_.wait_interruptibly(ticket->get_waiters(),
-                                    [&] { return ticket->is_next() || !ticket->is_waiting(); }));
-    }
-    contender_ = std::move(contender);
-    retry_deadline_ = writer_.get_context().get_time() + kRetryWindow;
-  }
-  return error;
+                 .write_set = std::make_shared<WriteSet>(placer.list_checked_leaves()),
+                 .reason = placer.get_conflict()->reason};
 }
 
 // --- One-shot transactions ---
@@ -175,6 +161,10 @@ Result<void> Runner::run_with_retries(TransactionOptions options, Contender& con
       contender.kind = TurnKind::kExclusive;
     }
     if (needs_restart) continue;
+    if (options.is_replayed && !result && result.error()->code == ErrorCode::kSerializationFailure) {
+      // The replay joins the chain at once, in the same turn, whatever becomes of the predecessors.
+      return result;
+    }
     if (transaction->get_view().is_speculative() && (!result || !transaction->has_pages())) {
       // Without an attempt, nothing would validate its reads.
       contender.kind = TurnKind::kExclusive;
@@ -212,15 +202,12 @@ Result<void> Runner::run_with_retries(TransactionOptions options, Contender& con
         return make_loss_error(outcome);
       }
       PROBE("txn.re_executed");
-      if (outcome.reason.cause == AbortCause::kPredecessorAborted) {
-        services_.conflicts.record_cascade(*outcome.write_set);
-      }
       if (outcome.reason.cause == AbortCause::kWriterRecovered) TRY(fiber_.synchronize());
     }
     if (const PageAccess* const access = outcome.find_lost_access()) {
       services_.conflicts.record_conflict(*access, outcome.reason.conflicting_slot);
     }
-    enqueue(contender, outcome, kOneShotWaitTimeout);
+    if (add_lost_pages(contender, outcome)) request_turn(contender, kOneShotWaitTimeout);
   }
 }
 
@@ -345,9 +332,9 @@ Result<void> Runner::wait_for_schema_change(const Attempt& attempt) {
 
 // --- Losing ---
 
-void Runner::enqueue(Contender& contender, const Outcome& outcome, Duration timeout) {
+bool Runner::add_lost_pages(Contender& contender, const Outcome& outcome) {
   const std::vector<PageId> lost_pages = outcome.get_lost_pages();
-  if (lost_pages.empty()) return;
+  if (lost_pages.empty()) return false;
   std::vector<PageId>& pages = contender.pages;
   // A split may have moved its rows since an earlier loss.
   std::erase_if(pages,
@@ -364,11 +351,15 @@ void Runner::enqueue(Contender& contender, const Outcome& outcome, Duration time
   }
   std::ranges::sort(pages);
   pages.erase(std::ranges::unique(pages).begin(), pages.end());
+  return true;
+}
 
+void Runner::request_turn(Contender& contender, Duration timeout) {
+  contender.ticket.reset();
   contender.ticket = services_.scheduler.enqueue(
       {.priority = contender.priority,
        .kind = contender.kind,
-       .pages = pages,
+       .pages = contender.pages,
        .wait_timeout = timeout,
        .turn_duration = std::min(2 * contender.duration + kTurnSlack, kMaxTurnDuration)});
 }
@@ -400,11 +391,10 @@ Failure Runner::make_loss_error(const Outcome& outcome) const {
       break;
   }
   const PageAccess* const access = outcome.find_lost_access();
-  const TreeId tree = access != nullptr ? access->tree : outcome.lost_tree;
   const std::string rival = writer_.get_writer_name(reason.conflicting_slot);
   return make_conflict_error(fmt::format(
       "concurrent update of {} on {}",
-      tree != PageId::kNone && services_.describe_tree ? services_.describe_tree(tree) : "a page",
+      access != nullptr && services_.describe_tree ? services_.describe_tree(access->tree) : "a page",
       rival.empty() ? "an unknown writer" : rival));
 }
 

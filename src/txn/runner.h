@@ -36,6 +36,8 @@ class Runner final : public TransactionRunner {
   struct Contender {
     Priority priority = 0;
     TurnKind kind = TurnKind::kShared;
+    // An interactive transaction has failed, and this is probably its retry.
+    bool is_retry = false;
     // Losses on pages for which it had not queued.
     std::uint32_t loss_count = 0;
     // The pages for which it queues.
@@ -59,8 +61,6 @@ class Runner final : public TransactionRunner {
     std::shared_ptr<const WriteSet> write_set;
     AbortReason reason;
     std::vector<PageId> blocked_pages;
-    // Of the lost page, if the attempt does not have that page.
-    TreeId lost_tree = PageId::kNone;
 
     // Returns blocked_pages, or the page of a conflict. Empty after any other abort.
     [[nodiscard]] std::vector<PageId> get_lost_pages() const;
@@ -71,7 +71,7 @@ class Runner final : public TransactionRunner {
   Result<void> run_without_spilling(const TransactionOptions& options, Contender contender,
                                     PageBody body);
   Result<void> run_with_retries(TransactionOptions options, Contender& contender, PageBody body);
-  Result<Outcome> commit_rows(RowTransaction& transaction, Contender& contender);
+  Result<Outcome> place_rows(RowTransaction& transaction, Contender& contender);
 
   Contender take_contender(TurnKind kind);
 
@@ -84,8 +84,9 @@ class Runner final : public TransactionRunner {
   // Returns whether every attempt committed (W6).
   Result<bool> wait_for_predecessors(std::span<const AttemptRef> predecessors);
   Result<void> wait_for_schema_change(const Attempt& attempt);
-  // Sets contender.ticket, unless the outcome has no lost page.
-  void enqueue(Contender& contender, const Outcome& outcome, Duration timeout);
+  // Returns false if the outcome has no lost page.
+  static bool add_lost_pages(Contender& contender, const Outcome& outcome);
+  void request_turn(Contender& contender, Duration timeout);
   Result<void> wait_for_turn(const Contender& contender);
   [[nodiscard]] Failure make_loss_error(const Outcome& outcome) const;
 
@@ -97,6 +98,8 @@ class Runner final : public TransactionRunner {
   // deadline.
   Contender contender_;
   MonotonicTime retry_deadline_ = MonotonicTime::min();
+  // Of the client's last interactive loser.
+  std::vector<PageId> last_lost_pages_;
 };
 
 }  // namespace quorate

@@ -93,6 +93,21 @@ class Transaction {
   // Returns false if key does not exist.
   virtual Result<bool> erase(TreeId tree, std::string_view key) = 0;
 
+  // Of two concurrent transactions that change one leaf with the functions above, at most one commits.
+  // The following ones conflict by key.
+
+  // Like insert, for a row whose key comes from a generator. If a concurrent transaction writes its
+  // leaf, it goes to a new one.
+  virtual Result<bool> insert_generated(TreeId tree, std::string_view key,
+                                        std::string_view value) = 0;
+  // Like insert, for an entry that is derived from a row, such as that of a unique index.
+  virtual Result<bool> insert_derived(TreeId tree, std::string_view key,
+                                      std::string_view value) = 0;
+  // Stores a derived entry, or without a value erases it. It reads nothing, so only the writers of
+  // one row may use key.
+  virtual Result<void> write_derived(TreeId tree, std::string_view key,
+                                     std::optional<std::string_view> value) = 0;
+
   virtual Result<TreeId> create_tree() = 0;
 
   // Declares that nothing refers to tree once this transaction commits. Its pages are then freed in

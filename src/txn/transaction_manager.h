@@ -28,11 +28,11 @@ struct TransactionOptions {
   // The snapshot of an interactive transaction includes this writer's commits that are in progress,
   // so it does not lose to them, but a read may wait for one. Set this if it is likely to write.
   bool includes_pending_commits = false;
-  // Re-executions of a one-shot transaction after lost conflicts.
+  // Re-executions of a one-shot transaction, or placements of an interactive one, after lost votes.
   std::uint32_t max_retries = 100;
-  // An interactive loser's kSerializationFailure waits until its pages are free, and the runner's
-  // next transaction inherits its claim. Clear this when the caller re-executes at once.
-  bool delays_conflict_error = true;
+  // The caller executes an interactive loser again, at once. So if all that it read is unchanged, it
+  // commits even if concurrent transactions have written other rows of its leaves.
+  bool is_replayed = false;
 };
 
 // Runs the transactions of one client, one at a time, on the calling fiber. Failures:

@@ -53,7 +53,7 @@ Result<void> TransactionController::acquire_snapshot() {
   options.includes_pending_commits =
       state_.status == TransactionStatus::kInBlock && !context_.settings.is_read_only();
   if (context_.settings.get_values().replays_on_conflict) {
-    options.delays_conflict_error = false;
+    options.is_replayed = true;
     state_.replay_log.start_recording();
   }
   state_.release_count_at_start = context_.shared.outcomes.get_release_count();

@@ -118,14 +118,26 @@ Result<std::optional<std::string_view>> find_index_entry(StatementContext& conte
 
 Result<bool> insert_index_entry(StatementContext& context, const IndexSchema& index,
                                 std::string_view key, std::string_view value) {
-  if (!index.is_sharded) return context.transaction->insert(index.tree, key, value);
-  return context.transaction->insert(index.tree, make_shard_key(context.writer_slot, key), value);
+  Transaction& transaction = *context.transaction;
+  std::string shard_key;
+  if (index.is_sharded) key = shard_key = make_shard_key(context.writer_slot, key);
+  // While an index is built, the build writes its entries too.
+  if (!index.is_readable) return transaction.insert(index.tree, key, value);
+  if (index.is_unique()) return transaction.insert_derived(index.tree, key, value);
+  TRY(transaction.write_derived(index.tree, key, value));
+  return true;
 }
 
 Result<void> erase_index_entry(StatementContext& context, const IndexSchema& index,
                                std::string_view key) {
-  const auto erase_key = [&](std::string_view stored_key) {
-    return context.transaction->erase(index.tree, stored_key);
+  const auto erase_key = [&](std::string_view stored_key) -> Result<bool> {
+    Transaction& transaction = *context.transaction;
+    if (!index.is_readable) return transaction.erase(index.tree, stored_key);
+    if (index.is_sharded && !TRY(transaction.contains(index.tree, stored_key, ReadMode::kSnapshot))) {
+      return false;
+    }
+    TRY(transaction.write_derived(index.tree, stored_key, std::nullopt));
+    return true;
   };
   if (index.is_sharded) return search_shards(context, index.tree, key, erase_key);
   TRY(erase_key(key));

@@ -21,7 +21,7 @@ Result<std::optional<std::string_view>> find_index_entry(StatementContext& conte
                                                          const IndexSchema& index,
                                                          std::string_view key);
 
-// Returns false if key exists. In a sharded index, requires that it does not.
+// Returns false if key exists in a unique or incomplete index.
 Result<bool> insert_index_entry(StatementContext& context, const IndexSchema& index,
                                 std::string_view key, std::string_view value);
 

@@ -31,6 +31,15 @@ ColumnMask get_key_columns(const TableSchema& table) {
   return columns;
 }
 
+// Returns whether the row key is hidden, or has a column that a sequence or a UUID generator fills.
+bool has_generated_key(const TableSchema& table) {
+  const std::vector<std::uint16_t> columns = table.get_clustered_index().get_column_indexes();
+  return columns.empty() || std::ranges::any_of(columns, [&](std::uint16_t column_index) {
+           const std::string& sql = table.columns[column_index].default_sql;
+           return sql.starts_with("nextval(") || sql.starts_with("gen_random_uuid(");
+         });
+}
+
 // Consumes one field of an old row, and frees its overflow value.
 Result<void> discard_field(StatementContext& context, const TableSchema& table,
                            std::string_view& fields) {
@@ -81,6 +90,7 @@ TableWriter::TableWriter(const Catalog& catalog, const TableSchema& table,
       proposal_writers_.emplace_back(proposal, *proposed_table);
     }
   }
+  has_generated_key_ = has_generated_key(table);
   updates_row_key_ = is_index_updated(table.get_clustered_index());
   for (const IndexSchema& index : get_secondary_indexes(table)) {
     if (index.is_maintained && (updates_row_key_ || is_index_updated(index))) {
@@ -284,7 +294,10 @@ Result<void> TableWriter::insert_encoded_row(StatementContext& context,
                                              std::span<const Value> row) {
   TRY(fit_row(context));
   const IndexSchema& index = table_->get_clustered_index();
-  if (TRY(context.transaction->insert(index.tree, row_key_, row_value_))) return {};
+  Transaction& transaction = *context.transaction;
+  if (TRY(has_generated_key_ ? transaction.insert_generated(index.tree, row_key_, row_value_) : transaction.insert(index.tree, row_key_, row_value_))) {
+ return {};
+}
   return make_unique_violation(context, *table_, index,
                                TRY(get_encoder(index).describe_key(context, row)));
 }

@@ -80,6 +80,7 @@ class TableWriter {
   // For each column, where an update takes its field from.
   std::vector<FieldSource> field_sources_;
   std::vector<std::uint16_t> updated_columns_;
+  bool has_generated_key_ = false;
   bool updates_row_key_ = false;
   // The secondary indexes that an update can change.
   std::vector<const IndexSchema*> updated_indexes_;

@@ -57,9 +57,21 @@ class BlockingTransaction final : public Transaction {
   }
 
   Result<bool> insert(TreeId tree, std::string_view key, std::string_view value) override {
-    const bool is_inserted = TRY(run_operation([&] { return target_.insert(tree, key, value); }));
-    if (is_inserted) record_write(tree, key);
-    return is_inserted;
+    return run_write(tree, key, [&] { return target_.insert(tree, key, value); });
+  }
+
+  Result<bool> insert_generated(TreeId tree, std::string_view key, std::string_view value) override {
+    return run_write(tree, key, [&] { return target_.insert_generated(tree, key, value); });
+  }
+
+  Result<bool> insert_derived(TreeId tree, std::string_view key, std::string_view value) override {
+    return run_write(tree, key, [&] { return target_.insert_derived(tree, key, value); });
+  }
+
+  Result<void> write_derived(TreeId tree, std::string_view key,
+                             std::optional<std::string_view> value) override {
+    record_write(tree, key);
+    return run_operation([&] { return target_.write_derived(tree, key, value); });
   }
 
   Result<void> put(TreeId tree, std::string_view key, std::string_view value) override {
@@ -68,9 +80,7 @@ class BlockingTransaction final : public Transaction {
   }
 
   Result<bool> erase(TreeId tree, std::string_view key) override {
-    const bool is_erased = TRY(run_operation([&] { return target_.erase(tree, key); }));
-    if (is_erased) record_write(tree, key);
-    return is_erased;
+    return run_write(tree, key, [&] { return target_.erase(tree, key); });
   }
 
   Result<TreeId> create_tree() override {
@@ -130,6 +140,12 @@ class BlockingTransaction final : public Transaction {
   std::invoke_result_t<Function&> run_operation(Function function) {
     if (writer_.on_interrupt_check) writer_.on_interrupt_check();
     return caller_.run_call(function);
+  }
+
+  Result<bool> run_write(TreeId tree, std::string_view key, absl::FunctionRef<Result<bool>()> write) {
+    const bool is_written = TRY(run_operation(write));
+    if (is_written) record_write(tree, key);
+    return is_written;
   }
 
   void record_read(TreeId tree, ReadMode mode) {
