@@ -72,7 +72,8 @@ std::vector<std::string> find_isolating_keys(const Page& base, const Page& chang
   return find_keys_around(base, find_single_change(base, changed));
 }
 
-std::vector<std::string> find_isolating_keys(const Page& leaf, std::span<const std::string_view> keys) {
+std::vector<std::string> find_isolating_keys(const Page& leaf,
+                                             std::span<const std::string_view> keys) {
   const auto find_position = [&](std::string_view key) {
     const std::size_t index = leaf.find_lower_bound(key);
     return 2 * index + (index < leaf.get_entry_count() && leaf.get_key(index) == key ? 1 : 0);

@@ -18,7 +18,8 @@ namespace quorate {
 std::vector<std::string> find_isolating_keys(const Page& base, const Page& changed);
 
 // The same for a transaction that writes keys, which leaf covers, without an image of the result.
-std::vector<std::string> find_isolating_keys(const Page& leaf, std::span<const std::string_view> keys);
+std::vector<std::string> find_isolating_keys(const Page& leaf,
+                                             std::span<const std::string_view> keys);
 
 // Returns the split keys that divide leaf into at most part_count even parts.
 std::vector<std::string> find_dividing_keys(const Page& leaf, std::size_t part_count);

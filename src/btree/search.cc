@@ -121,7 +121,7 @@ Result<EntryPosition> find_position(TreeReader& source, TreeId tree, std::string
 }
 
 Result<std::vector<PageId>> list_leaves(TreeReader& source, TreeId tree,
-                             std::span<const std::string_view> keys) {
+                                        std::span<const std::string_view> keys) {
   std::vector<PageId> leaves;
   leaves.reserve(keys.size());
   for (auto key = keys.begin(); key != keys.end();) {
@@ -139,7 +139,8 @@ Result<std::vector<PageId>> list_leaves(TreeReader& source, TreeId tree,
   return leaves;
 }
 
-Result<void> prefetch_leaves(TreeReader& source, TreeId tree, std::span<const std::string_view> keys) {
+Result<void> prefetch_leaves(TreeReader& source, TreeId tree,
+                             std::span<const std::string_view> keys) {
   const std::vector<PageId> leaves = TRY(list_leaves(source, tree, keys));
   source.prefetch_pages(leaves);
   if (keys.size() < kMinKeysPerDenseLeaf * leaves.size()) return {};

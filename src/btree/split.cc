@@ -145,7 +145,8 @@ Result<bool> split_around_gap(PageSource& source, TreeId tree, std::string_view 
   if (position.index < position.page.image->get_entry_count()) {
     const std::string next_key(position.page.image->get_key(position.index));
     split_page(source, tree, std::move(position.page), {position.index, next_key});
-    source.report_underfull_leaf(tree, TRY(find_position(source, tree, next_key)).page.id, next_key);
+    source.report_underfull_leaf(tree, TRY(find_position(source, tree, next_key)).page.id,
+                                 next_key);
   }
   return true;
 }

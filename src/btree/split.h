@@ -14,8 +14,9 @@ void split_for_insertion(PageSource& source, TreeId tree, PageHandle page, std::
 // key has no entry below it, so a repeated call has no effect.
 Result<void> split_at_key(PageSource& source, TreeId tree, std::string_view key);
 
-// Splits the leaf that covers the absent key, so that an insertion of key goes to a new leaf, without
-// the higher entries. Returns false, and does nothing, if the key range of the leaf starts at key.
+// Splits the leaf that covers the absent key, so that an insertion of key goes to a new leaf,
+// without the higher entries. Returns false, and does nothing, if the key range of the leaf starts
+// at key.
 Result<bool> split_around_gap(PageSource& source, TreeId tree, std::string_view key);
 
 }  // namespace quorate

@@ -52,7 +52,8 @@ class PageTransaction final : public Transaction, private PageSource {
   Result<bool> insert(TreeId tree, std::string_view key, std::string_view value) override;
   Result<void> put(TreeId tree, std::string_view key, std::string_view value) override;
   Result<bool> erase(TreeId tree, std::string_view key) override;
-  Result<bool> insert_generated(TreeId tree, std::string_view key, std::string_view value) override {
+  Result<bool> insert_generated(TreeId tree, std::string_view key,
+                                std::string_view value) override {
     return insert(tree, key, value);
   }
   Result<bool> insert_derived(TreeId tree, std::string_view key, std::string_view value) override {

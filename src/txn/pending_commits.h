@@ -39,7 +39,8 @@ class IncludedCommits {
   // Returns the last version of page that the included attempts commit, or nothing if the version
   // at snapshot is the one to read. May suspend fiber briefly. For key, see ReadView::PointRead.
   std::optional<PageHandle> read_page(const Writer& writer, ClientFiber& fiber,
-                                      const Snapshot& snapshot, PageId page, std::optional<std::string_view> key);
+                                      const Snapshot& snapshot, PageId page,
+                                      std::optional<std::string_view> key);
 
   // Call when the view moves to snapshot, which may have later versions of their pages.
   void remove_applied(const Writer& writer, const Snapshot& snapshot);

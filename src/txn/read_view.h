@@ -24,8 +24,8 @@ enum class Visibility : std::uint8_t {
 // has must be restarted.
 class ReadView final : public TreeReader {
  public:
-  // While this exists, only the entry of one key is of interest. A read then passes over the pending
-  // commits that leave that entry unchanged, and may return an older version of its leaf.
+  // While this exists, only the entry of one key is of interest. A read then passes over the
+  // pending commits that leave that entry unchanged, and may return an older version of its leaf.
   class PointRead {
    public:
     PointRead(ReadView& view, std::optional<std::string_view> key) : view_(view) {

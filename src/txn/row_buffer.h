@@ -23,7 +23,9 @@ class RowBuffer {
     std::size_t index = 0;
     const Write* previous = nullptr;
 
-    Result<void> apply_to(Transaction& target) const { return target.write_derived(tree, key, value); }
+    Result<void> apply_to(Transaction& target) const {
+      return target.write_derived(tree, key, value);
+    }
   };
 
   [[nodiscard]] std::size_t get_write_count() const { return writes_.size(); }

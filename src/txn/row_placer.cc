@@ -52,7 +52,8 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
   }
   TRY(confirm_plain_reads(target));
   for (const KeyRead& read : reads) {
-    if (!is_replayed && read.on_leaf_conflict == kMoveToNewLeaf) TRY(move_generated_key(read, target));
+    if (!is_replayed && read.on_leaf_conflict == kMoveToNewLeaf)
+      TRY(move_generated_key(read, target));
   }
   for (const RowBuffer::Write* const write : writes_) {
     TRY(check_schema(write->tree));
@@ -119,7 +120,8 @@ Result<void> RowPlacer::confirm_plain_reads(PageTransaction& target) {
   for (const KeyRead& read : transaction_.get_reads()) {
     if (!freshness.is_unconfirmed()) break;
     if (read.mode != ReadMode::kSnapshot) continue;
-    const bool is_changed = freshness.has_sync_point() || TRY(find_changed_key(read, target.get_view()));
+    const bool is_changed =
+        freshness.has_sync_point() || TRY(find_changed_key(read, target.get_view()));
     TRY(is_changed ? transaction_.confirm_execution() : read.repeat_in(target));
   }
   if (!freshness.is_unconfirmed()) target.get_freshness().set_fresh();
@@ -147,7 +149,9 @@ WriteSet RowPlacer::list_checked_leaves() const {
   absl::btree_map<PageId, TreeId> trees = {{conflict_->reason.page, conflict_->tree}};
   for (const KeyRead& read : transaction_.get_reads()) {
     for (const PageRead& leaf : read.leaves) {
-      if (read.on_leaf_conflict == kFail || (read.mode == ReadMode::kValidated && read.kind != KeyRead::Kind::kPresence)) trees[leaf.page] = read.tree;
+      if (read.on_leaf_conflict == kFail ||
+          (read.mode == ReadMode::kValidated && read.kind != KeyRead::Kind::kPresence))
+        trees[leaf.page] = read.tree;
     }
   }
   WriteSet leaves;

@@ -29,7 +29,8 @@ class RowPlacer {
   // Returns what made the last place_rows fail, if that was a conflict.
   [[nodiscard]] const std::optional<Conflict>& get_conflict() const { return conflict_; }
 
-  // Returns the leaves on which the transaction can lose, without their contents. Requires a conflict.
+  // Returns the leaves on which the transaction can lose, without their contents. Requires a
+  // conflict.
   [[nodiscard]] WriteSet list_checked_leaves() const;
 
   // Tells the ConflictTracker of each leaf that a concurrent transaction has written too.

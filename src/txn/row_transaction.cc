@@ -146,7 +146,8 @@ Failure RowTransaction::make_stale_error() {
 
 bool RowTransaction::is_logging(ReadMode mode) {
   return options_.requires_current_data && mode != ReadMode::kUntracked &&
-         (is_buffering_ || pages_->get_freshness().is_unconfirmed() || pages_->validates_all_reads());
+         (is_buffering_ || pages_->get_freshness().is_unconfirmed() ||
+          pages_->validates_all_reads());
 }
 
 // Another transaction's lock on a row shows only in the version of its leaf.
@@ -156,11 +157,14 @@ KeyRead RowTransaction::make_read(TreeId tree, KeyRead::Kind kind, ReadMode mode
   return {.tree = tree, .kind = kind, .mode = mode, .on_leaf_conflict = is_lock ? kFail : kIgnore};
 }
 
-Result<std::optional<std::string_view>> RowTransaction::read_key(KeyRead read, std::string_view key) {
+Result<std::optional<std::string_view>> RowTransaction::read_key(KeyRead read,
+                                                                 std::string_view key) {
   const TreeId tree = read.tree;
   const ReadMode mode = read.mode;
-  const bool needs_leaf = !is_buffering_ || (read.on_leaf_conflict == kFail && !options_.is_replayed);
-  if (const RowBuffer::Write* const write = is_buffering_ ? writes_.find_write(tree, key) : nullptr) {
+  const bool needs_leaf =
+      !is_buffering_ || (read.on_leaf_conflict == kFail && !options_.is_replayed);
+  if (const RowBuffer::Write* const write =
+          is_buffering_ ? writes_.find_write(tree, key) : nullptr) {
     return write->value;
   }
   reads_.end_read();
@@ -243,7 +247,8 @@ Result<void> RowTransaction::put(TreeId tree, std::string_view key, std::string_
 }
 
 Result<bool> RowTransaction::erase(TreeId tree, std::string_view key) {
-  return write_if({.tree = tree, .on_leaf_conflict = kFail}, key, /*expects_key=*/true, std::nullopt);
+  return write_if({.tree = tree, .on_leaf_conflict = kFail}, key, /*expects_key=*/true,
+                  std::nullopt);
 }
 
 Result<void> RowTransaction::write_derived(TreeId tree, std::string_view key,
@@ -276,7 +281,8 @@ void RowTransaction::mark_schema_change(TreeId tree) {
 }
 
 Result<void> RowTransaction::enforce_limits() {
-  if (is_buffering_ && (writes_.get_bytes() > kMaxWriteBytes || !altered_trees_.empty())) TRY(stop_buffering());
+  if (is_buffering_ && (writes_.get_bytes() > kMaxWriteBytes || !altered_trees_.empty()))
+    TRY(stop_buffering());
   if (reads_.get_size() >= kMaxReadCount) {
     TRY(stop_buffering());
     TRY(confirm_reads(0));
@@ -319,7 +325,8 @@ Result<void> RowTransaction::move_to_pages() {
 
 SavepointId RowTransaction::create_savepoint() {
   if (has_page_savepoints()) pages_->create_savepoint();
-  savepoints_.push_back({reads_.get_next_number(), writes_.get_write_count(), altered_trees_.size()});
+  savepoints_.push_back(
+      {reads_.get_next_number(), writes_.get_write_count(), altered_trees_.size()});
   return SavepointId{savepoints_.size() - 1};
 }
 

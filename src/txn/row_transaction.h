@@ -56,8 +56,8 @@ class RowTransaction final : public Transaction {
   [[nodiscard]] const TransactionOptions& get_options() const { return options_; }
   [[nodiscard]] PageTransaction& get_pages() { return *pages_; }
 
-  // Returns whether the commit needs RowPlacer. Otherwise get_pages has all that is to be committed.
-  // Requires finish_execution.
+  // Returns whether the commit needs RowPlacer. Otherwise get_pages has all that is to be
+  // committed. Requires finish_execution.
   [[nodiscard]] bool has_buffered_work();
   [[nodiscard]] std::span<const KeyRead> get_reads() { return reads_.get_reads_from(0); }
   [[nodiscard]] const RowBuffer& get_writes() const { return writes_; }
@@ -84,7 +84,8 @@ class RowTransaction final : public Transaction {
   // Like read_key, and then writes value if key is present, or absent, as expected.
   Result<bool> write_if(KeyRead read, std::string_view key, std::optional<bool> expects_key,
                         std::optional<std::string_view> value);
-  Result<bool> insert_key(TreeId tree, std::string_view key, std::string_view value, KeyRead::LeafConflict on_leaf_conflict);
+  Result<bool> insert_key(TreeId tree, std::string_view key, std::string_view value,
+                          KeyRead::LeafConflict on_leaf_conflict);
 
   // Call before each operation.
   Result<void> enforce_limits();

@@ -72,18 +72,20 @@ Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
   auto& rows = dynamic_cast<RowTransaction&>(*transaction);
   TRY(rows.finish_execution());
   contender.duration = writer_.get_context().get_time() - rows.get_pages().get_start_time();
-  const Outcome outcome =
-      rows.has_buffered_work()
-          ? TRY(place_rows(rows, contender))
-          : TRY(try_commit(TRY(rows.get_pages().prepare_attempt()), contender, /*can_retry=*/false));
+  const Outcome outcome = rows.has_buffered_work()
+                              ? TRY(place_rows(rows, contender))
+                              : TRY(try_commit(TRY(rows.get_pages().prepare_attempt()), contender,
+                                               /*can_retry=*/false));
   if (outcome.kind == Outcome::Kind::kCommitted) return {};
 
   PROBE("txn.interactive_loss");
-  if (const PageAccess* const access = outcome.find_lost_access(); access != nullptr && access->image) {
+  if (const PageAccess* const access = outcome.find_lost_access();
+      access != nullptr && access->image) {
     services_.conflicts.record_conflict(*access, outcome.reason.conflicting_slot);
   }
-  // The client may retry late, on another connection or never, so no page is reserved until its next
-  // transaction begins. Even then, one loss on a page that is not known to be hot is no reason to.
+  // The client may retry late, on another connection or never, so no page is reserved until its
+  // next transaction begins. Even then, one loss on a page that is not known to be hot is no reason
+  // to.
   std::vector<PageId> lost_pages = outcome.get_lost_pages();
   if (!rows.get_options().is_replayed &&
       (std::exchange(contender.is_retry, true) || lost_pages == last_lost_pages_)) {
@@ -161,7 +163,8 @@ Result<void> Runner::run_with_retries(TransactionOptions options, Contender& con
       contender.kind = TurnKind::kExclusive;
     }
     if (needs_restart) continue;
-    if (options.is_replayed && !result && result.error()->code == ErrorCode::kSerializationFailure) {
+    if (options.is_replayed && !result &&
+        result.error()->code == ErrorCode::kSerializationFailure) {
       // The replay joins the chain at once, in the same turn, whatever becomes of the predecessors.
       return result;
     }
@@ -392,10 +395,11 @@ Failure Runner::make_loss_error(const Outcome& outcome) const {
   }
   const PageAccess* const access = outcome.find_lost_access();
   const std::string rival = writer_.get_writer_name(reason.conflicting_slot);
-  return make_conflict_error(fmt::format(
-      "concurrent update of {} on {}",
-      access != nullptr && services_.describe_tree ? services_.describe_tree(access->tree) : "a page",
-      rival.empty() ? "an unknown writer" : rival));
+  return make_conflict_error(fmt::format("concurrent update of {} on {}",
+                                         access != nullptr && services_.describe_tree
+                                             ? services_.describe_tree(access->tree)
+                                             : "a page",
+                                         rival.empty() ? "an unknown writer" : rival));
 }
 
 std::vector<PageId> Runner::Outcome::get_lost_pages() const {

@@ -93,8 +93,8 @@ class Transaction {
   // Returns false if key does not exist.
   virtual Result<bool> erase(TreeId tree, std::string_view key) = 0;
 
-  // Of two concurrent transactions that change one leaf with the functions above, at most one commits.
-  // The following ones conflict by key.
+  // Of two concurrent transactions that change one leaf with the functions above, at most one
+  // commits. The following ones conflict by key.
 
   // Like insert, for a row whose key comes from a generator. If a concurrent transaction writes its
   // leaf, it goes to a new one.

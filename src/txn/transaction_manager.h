@@ -30,8 +30,8 @@ struct TransactionOptions {
   bool includes_pending_commits = false;
   // Re-executions of a one-shot transaction, or placements of an interactive one, after lost votes.
   std::uint32_t max_retries = 100;
-  // The caller executes an interactive loser again, at once. So if all that it read is unchanged, it
-  // commits even if concurrent transactions have written other rows of its leaves.
+  // The caller executes an interactive loser again, at once. So if all that it read is unchanged,
+  // it commits even if concurrent transactions have written other rows of its leaves.
   bool is_replayed = false;
 };
 

@@ -133,7 +133,8 @@ Result<void> erase_index_entry(StatementContext& context, const IndexSchema& ind
   const auto erase_key = [&](std::string_view stored_key) -> Result<bool> {
     Transaction& transaction = *context.transaction;
     if (!index.is_readable) return transaction.erase(index.tree, stored_key);
-    if (index.is_sharded && !TRY(transaction.contains(index.tree, stored_key, ReadMode::kSnapshot))) {
+    if (index.is_sharded &&
+        !TRY(transaction.contains(index.tree, stored_key, ReadMode::kSnapshot))) {
       return false;
     }
     TRY(transaction.write_derived(index.tree, stored_key, std::nullopt));

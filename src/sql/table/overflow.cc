@@ -34,7 +34,7 @@ Result<std::string> write_overflow_value(StatementContext& context, const TableS
   const OverflowReference reference{.id = {id.data(), id.size()}, .size = bytes.size()};
   for (std::size_t offset = 0; offset < bytes.size(); offset += kChunkBytes) {
     TRY(context.transaction->write_derived(table.overflow_tree, make_chunk_key(reference, offset),
-                                 bytes.substr(offset, kChunkBytes)));
+                                           bytes.substr(offset, kChunkBytes)));
   }
   return encode(reference);
 }
@@ -102,7 +102,8 @@ Result<void> erase_overflow_value(StatementContext& context, const TableSchema& 
                                   std::string_view reference) {
   const auto decoded = TRY(decode<OverflowReference>(reference));
   for (std::size_t offset = 0; offset < decoded.size; offset += kChunkBytes) {
-    TRY(context.transaction->write_derived(table.overflow_tree, make_chunk_key(decoded, offset), std::nullopt));
+    TRY(context.transaction->write_derived(table.overflow_tree, make_chunk_key(decoded, offset),
+                                           std::nullopt));
   }
   return {};
 }

@@ -295,9 +295,10 @@ Result<void> TableWriter::insert_encoded_row(StatementContext& context,
   TRY(fit_row(context));
   const IndexSchema& index = table_->get_clustered_index();
   Transaction& transaction = *context.transaction;
-  if (TRY(has_generated_key_ ? transaction.insert_generated(index.tree, row_key_, row_value_) : transaction.insert(index.tree, row_key_, row_value_))) {
- return {};
-}
+  if (TRY(has_generated_key_ ? transaction.insert_generated(index.tree, row_key_, row_value_)
+                             : transaction.insert(index.tree, row_key_, row_value_))) {
+    return {};
+  }
   return make_unique_violation(context, *table_, index,
                                TRY(get_encoder(index).describe_key(context, row)));
 }

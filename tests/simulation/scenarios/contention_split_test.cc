@@ -21,9 +21,11 @@ class ContentionSplitScenario : public Scenario {
   // time. Returns the number of losers.
   std::size_t run_round(const ClientWrite& write) {
     const auto plan_write = [&](std::size_t client) {
-      return make_interactive({.body = [write, client](RecordingTransaction& recording) {
-        return write(recording.get_transaction(), client);
-      }, .options = {.requires_current_data = true}});
+      return make_interactive({.body =
+                                   [write, client](RecordingTransaction& recording) {
+                                     return write(recording.get_transaction(), client);
+                                   },
+                               .options = {.requires_current_data = true}});
     };
     std::vector<const TransactionRecord*> transactions;
     for (std::size_t client = 0; client < kClientCount; ++client) {

@@ -60,7 +60,8 @@ class BlockingTransaction final : public Transaction {
     return run_write(tree, key, [&] { return target_.insert(tree, key, value); });
   }
 
-  Result<bool> insert_generated(TreeId tree, std::string_view key, std::string_view value) override {
+  Result<bool> insert_generated(TreeId tree, std::string_view key,
+                                std::string_view value) override {
     return run_write(tree, key, [&] { return target_.insert_generated(tree, key, value); });
   }
 
@@ -142,7 +143,8 @@ class BlockingTransaction final : public Transaction {
     return caller_.run_call(function);
   }
 
-  Result<bool> run_write(TreeId tree, std::string_view key, absl::FunctionRef<Result<bool>()> write) {
+  Result<bool> run_write(TreeId tree, std::string_view key,
+                         absl::FunctionRef<Result<bool>()> write) {
     const bool is_written = TRY(run_operation(write));
     if (is_written) record_write(tree, key);
     return is_written;
