@@ -4,8 +4,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cache, partial
 
-from clients import (Client, make_pgbench_client, make_pgbench_initializer, make_psql_client,
-                     make_sysbench_client, run_sysbench)
+from interface_clients import (Client, make_pgbench_client, make_pgbench_initializer,
+                               make_psql_client, make_sysbench_client, run_sysbench)
 from servers import Server
 
 ORDER_COUNT = 300_000

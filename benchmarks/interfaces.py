@@ -1,3 +1,4 @@
+#!/usr/bin/env python3
 """Times each SQL feature and client interface on Quorate and on PostgreSQL 15, alternately.
 
 Starts both servers in a temporary directory, and exits with 1 if their answers differ. A ratio
@@ -8,13 +9,12 @@ import argparse
 import re
 import signal
 import sys
-import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 from statistics import median
 
-from cases import Case, list_cases
-from servers import Server, start_postgresql, start_quorate
+from interface_cases import Case, list_cases
+from servers import PostgresqlOptions, Server, start_postgresql, start_quorate
 
 # The resolution of /proc/PID/stat.
 MIN_CPU_SECONDS = 0.01
@@ -57,7 +57,7 @@ def compare_servers(case: Case, quorate: Server, postgresql: Server, run_count: 
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser("benchmarks/interfaces", description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="the quorate executable")
     parser.add_argument("--filter", default="", help="a regular expression for the case names")
     parser.add_argument("--runs", type=int, default=3, help="per case and server (default: 3)")
@@ -73,14 +73,10 @@ def main() -> None:
     cases = [case for case in list_cases() if re.search(arguments.filter, case.name)]
     # Stops the servers on SIGTERM too.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    with tempfile.TemporaryDirectory(prefix="quorate-interfaces-") as directory_name:
-        directory = Path(directory_name)
-        directory.chmod(0o711)
-        with (start_quorate(arguments.binary.resolve(), directory / "quorate",
-                            arguments.base_port) as quorate,
-              start_postgresql(directory / "postgresql", arguments.base_port + 100,
-                               0 if arguments.unreplicated else 5) as postgresql):
-            rows = [compare_servers(case, quorate, postgresql, arguments.runs) for case in cases]
+    options = PostgresqlOptions(standby_count=0 if arguments.unreplicated else 5)
+    with (start_quorate(arguments.binary, arguments.base_port) as quorate,
+          start_postgresql(arguments.base_port + 100, options) as postgresql):
+        rows = [compare_servers(case, quorate, postgresql, arguments.runs) for case in cases]
     print(f"\n{'case':18} {'ms':>8} speed worst   CPU", *rows, sep="\n")
 
 
