@@ -36,6 +36,28 @@ TEST_F(WorkloadTest, EveryFeatureKeepsTheInvariants) {
   EXPECT_TRUE(run_bench({"check"}));
 }
 
+TEST_F(WorkloadTest, ApplicationMixesKeepTheInvariants) {
+  ASSERT_TRUE(run_bench({"load", "--scale", "1", "--regions", "2", "--mix", "application", "--with",
+                         "inserts,orm,batch-load"}));
+  ASSERT_TRUE(run_briefly({"--mix", "application", "--retry", "backoff"}));
+  ASSERT_TRUE(
+      run_briefly({"--mix", "inserts", "--weight", "scan_own_parcel=1", "--retry", "never"}));
+  ASSERT_TRUE(run_bench({"run", "--mix", "batch-load", "--clients", "3", "--warmup", "0",
+                         "--seconds", "1", "--timeout-ms", "60000"}));
+  EXPECT_TRUE(run_bench({"check"}));
+}
+
+TEST_F(WorkloadTest, TpccKeepsItsConsistencyConditions) {
+  ASSERT_TRUE(run_bench({"load", "--mix", "tpcc", "--warehouses", "1"}));
+  for (const char* option : {"--isolation=repeatable-read", "--isolation=read-committed",
+                             "--set=quorate.on_conflict=replay"}) {
+    ASSERT_TRUE(run_bench({"run", "--mix", "tpcc", "--clients", "4", "--routing", "random",
+                           "--warmup", "0", "--seconds", "1", option}))
+        << option;
+  }
+  EXPECT_TRUE(run_bench({"check"}));
+}
+
 TEST(DemoTest, PassesAndRemovesItsDirectory) {
   const PortRange ports;
   const TemporaryDirectory directory;

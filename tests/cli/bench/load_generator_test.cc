@@ -43,6 +43,19 @@ class LoadGeneratorTest : public testing::Test {
     return check_invariants(dsns_, ledger_).value().violations;
   }
 
+  // Each anomaly is a statement and a part of the violation that it causes. The anomalies
+  // accumulate, so each must produce a violation that the earlier ones did not.
+  void expect_detection(const std::vector<std::pair<std::string, std::string>>& anomalies) {
+    std::vector<std::string> violations = find_violations();
+    ASSERT_THAT(violations, IsEmpty());
+    for (const auto& [sql, expected_text] : anomalies) {
+      EXPECT_THAT(violations, testing::Not(Contains(HasSubstr(expected_text))));
+      execute_sql(sql);
+      violations = find_violations();
+      EXPECT_THAT(violations, Contains(HasSubstr(expected_text))) << sql;
+    }
+  }
+
   PostgresServer server_;
   std::vector<std::string> dsns_ = {server_.get_connection_string()};
   Ledger ledger_;
@@ -108,10 +121,7 @@ TEST_F(LoadGeneratorTest, CheckerDetectsEachAnomaly) {
                                                 .weights = {{"track", 10}},
                                                 .bulk_update_interval_seconds = 0.5,
                                                 .bulk_row_count = 1000}))));
-  ASSERT_THAT(find_violations(), IsEmpty());
-
-  // The anomalies accumulate, so each must produce a violation that the earlier ones did not.
-  const std::vector<std::pair<std::string, std::string>> anomalies = {
+  expect_detection({
       {"UPDATE counters SET total = 1 WHERE counter_id = 2", "1 hot transactions are stored"},
       {"UPDATE shipments SET scan_count = scan_count + 1 WHERE shipment_id = 7", "scan counts"},
       {"UPDATE accounts SET balance = balance + 0.01 WHERE account_id = 7", "balances"},
@@ -124,13 +134,58 @@ TEST_F(LoadGeneratorTest, CheckerDetectsEachAnomaly) {
       {"INSERT INTO audit_log (shipment_id) VALUES (7)", "audit log"},
       {"INSERT INTO invoice_lines VALUES (0, 7, 7, 0)", "one invoice line"},
       {"DELETE FROM scan_events", "0 scan transactions are stored"},
-  };
-  std::vector<std::string> violations;
-  for (const auto& [sql, expected_text] : anomalies) {
-    EXPECT_THAT(violations, testing::Not(Contains(HasSubstr(expected_text))));
-    execute_sql(sql);
-    violations = find_violations();
-    EXPECT_THAT(violations, Contains(HasSubstr(expected_text))) << sql;
+  });
+}
+
+TEST_F(LoadGeneratorTest, RetryPolicyDecidesWhetherAConflictFailsTheTransaction) {
+  load_features({});
+  RunOptions options = {.client_count = 3,
+                        .seconds = 1,
+                        .mix = "hot",
+                        .interactive_percent = 100,
+                        .commit_pause_ms = 50,
+                        .isolation_level = "repeatable read",
+                        .retry_policy = RetryPolicy::kBackoff};
+  const Summary with_backoff = run_clients(options).total;
+  EXPECT_GT(with_backoff.conflict_count, 0);
+  EXPECT_EQ(with_backoff.failed_count, 0);
+
+  options.retry_policy = RetryPolicy::kNever;
+  const Summary without_retries = run_clients(options).total;
+  EXPECT_GT(without_retries.conflict_count, 0);
+  EXPECT_EQ(without_retries.failed_count, without_retries.conflict_count);
+  EXPECT_THAT(find_violations(), IsEmpty());
+}
+
+TEST_F(LoadGeneratorTest, DisjointWritesHaveNoRowConflicts) {
+  const std::vector<std::string> mixes = {"inserts", "orm", "batch-load"};
+  load_features(mixes);
+  for (const std::string& mix : mixes) {
+    const RunStatistics statistics = run_clients(
+        {.client_count = 2, .seconds = 1, .mix = mix, .isolation_level = "repeatable read"});
+    EXPECT_TRUE(is_success(judge_run(statistics))) << mix;
+    EXPECT_EQ(statistics.total.conflict_count, 0) << mix;
+  }
+  expect_detection(
+      {{"INSERT INTO hidden_readings VALUES (0, 0, 0, 0, now())", "hidden transactions"},
+       {"UPDATE parcels SET scan_count = 1 WHERE id = 7", "scans per parcel"},
+       {"DELETE FROM sales WHERE line_number = 7", "every batch is complete"}});
+}
+
+TEST_F(LoadGeneratorTest, TpccKeepsItsConditionsAndTheCheckerDetectsEachViolation) {
+  ledger_ = load_database(dsns_, {.region_count = 2, .features = {"tpcc"}}).value();
+  ASSERT_TRUE(is_success(judge_run(run_clients({.client_count = 6, .seconds = 2, .mix = "tpcc"}))));
+  ASSERT_THAT(find_violations(), IsEmpty());
+
+  execute_sql(R"(
+      UPDATE district SET d_ytd = d_ytd + 0.01, d_next_o_id = d_next_o_id + 1 WHERE d_id = 1;
+      DELETE FROM new_order WHERE no_o_id = 2999;
+      DELETE FROM order_line WHERE ol_o_id = 2998 AND ol_number = 1;
+      UPDATE customer SET c_ytd_payment = c_ytd_payment + 0.01 WHERE c_id = 7;
+      UPDATE stock SET s_ytd = s_ytd + 1 WHERE s_i_id = 7)");
+  const std::vector<std::string> violations = find_violations();
+  for (const Invariant& invariant : get_features().at("tpcc").invariants) {
+    EXPECT_THAT(violations, Contains(HasSubstr(invariant.description)));
   }
 }
 

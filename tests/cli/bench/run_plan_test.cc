@@ -55,6 +55,8 @@ TEST(RunPlanTest, RequestIdRangesOfSuccessiveRunsAreDisjoint) {
 
 TEST(RunPlanTest, RejectsInvalidOptions) {
   for (const RunOptions& options : std::vector<RunOptions>{{.mix = "none"},
+                                                           {.mix = "application"},
+                                                           {.one_shot_classes = {"none"}},
                                                            {.weights = {{"track", 1}}},
                                                            {.weights = {{"scan", -1}}},
                                                            {.mix = "hot", .weights = {{"hot", 0}}},

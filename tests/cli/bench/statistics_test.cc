@@ -32,5 +32,33 @@ TEST(StatisticsTest, SeparatesWarmupIntervalAndDrain) {
   EXPECT_EQ(statistics.classes[1].summary.longest_gap, seconds(10));
 }
 
+TEST(StatisticsTest, CountsOnlyWritesAsCommits) {
+  StatisticsCollector collector({"scan", "track"}, 1, 1);
+  collector.set_measured_interval(make_time(0), make_time(1));
+  collector.record_transaction(
+      {.outcome = Outcome::kCommitted, .conflict_count = 3, .conflict_causes = {"a", "b"}});
+  collector.record_transaction({.outcome = Outcome::kRolledBack});
+  collector.record_transaction(
+      {.outcome = Outcome::kCommitted, .class_index = 1, .is_read_only = true});
+
+  EXPECT_EQ(collector.finish_second(1).commit_count, 1);
+  const RunStatistics statistics = collector.get_statistics();
+
+  EXPECT_EQ(statistics.total.commit_count, 1);
+  EXPECT_EQ(statistics.total.failed_count, 0);
+  EXPECT_EQ(statistics.reads.commit_count, 1);
+  EXPECT_EQ(statistics.timeline.at(0).reads.commit_count, 1);
+  EXPECT_EQ(statistics.classes[0].conflict_cause_counts.at("b"), 1);
+}
+
+TEST(StatisticsTest, AttributesConflictsToTheNamedObject) {
+  const std::string prefix = "could not serialize access due to concurrent update";
+  EXPECT_EQ(get_conflict_cause(prefix + R"( of index "i" of table "t" on writer-1)"),
+            R"(index "i")");
+  EXPECT_EQ(get_conflict_cause(prefix + R"( of table "t" on writer-2)"), R"(table "t")");
+  EXPECT_EQ(get_conflict_cause(prefix), "concurrent update");
+  EXPECT_EQ(get_conflict_cause("deadlock detected"), "deadlock detected");
+}
+
 }  // namespace
 }  // namespace quorate::bench
