@@ -4,7 +4,8 @@
 
 A replacement looks like a restart from an empty disk, except that the old node may keep running,
 unaware, together with stale writers and wiped peers. The design was modelled while it was being
-implemented. Below, A is the retired replica, N its successor, and P1 to P5 are the peers.
+implemented. Below, A is the retired replica, N its successor, and P1 to P5 are the peers. This was
+the design without a [handover](membership-handover.md).
 
 ## Flaws
 

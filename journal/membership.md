@@ -17,9 +17,9 @@ None of the rejected options was built, so they have no figures.
 | Hand the replica over at once, and copy the pages afterwards | A planned move would run at five copies for the whole copy, which is hours at 2 TB |
 | A version field in the few messages that depend on placement | Six messages needed one, each with its own comparison. One version in every packet, compared for equality, replaced them all |
 
-## Chosen
+## First design
 
-A move has two versions. The first names a learner, which copies the segment while the old replica
+[A handover](membership-handover.md) has since replaced its promotion. A move had two versions. The first names a learner, which copies the segment while the old replica
 keeps working, and which can be cancelled. The second gives the learner the replica's index. From
 there on it *is* a restart from an empty disk, which the protocol already survives, with two
 additions: it registers with four peers instead of three (M3), and its fence waits for an entry of

@@ -1,4 +1,4 @@
-/* Replacing the replicas of one log (M1, M3, M5), together with restarts (R1 to R4).
+/* Replacing the replicas of one log (M1, M3, M5, M8), together with restarts (R1 to R4).
  *
  * The log has one entry. It stands for anything that four replicas confirm and R2 recovers: an
  * append or a promise. log.pml checks what the protocol builds from those.
@@ -10,6 +10,7 @@
 #include "include/common.pml"
 #include "include/replacement_state.pml"
 #include "include/replacement_restart.pml"
+#include "include/replacement_handover.pml"
 
 /* The version at which the entry is sent. With 0 there is no entry, which allows more restarts. */
 #ifndef ENTRY_STAMP
@@ -106,6 +107,8 @@ active proctype ClusterProcess() {
           if
           :: d_step { !IS_SUSPENDED && MAY_APPEND -> append_and_report(); skip }
           :: d_step { !IS_SUSPENDED && MAY_PROMOTE -> promote_replica() }
+          :: d_step { !IS_SUSPENDED && MAY_COPY -> copy_retired_log(); skip }
+          :: d_step { !IS_SUSPENDED && MAY_FINISH_HANDOVER -> finish_handover(); skip }
           :: d_step { !IS_SUSPENDED && MAY_RESTART(INTACT) -> restart_replica(INTACT); skip }
           :: d_step { !IS_SUSPENDED && MAY_RESTART(ROLLED_BACK) -> restart_replica(ROLLED_BACK); skip }
           :: d_step { !IS_SUSPENDED && MAY_RESTART(WIPED) -> restart_replica(WIPED); skip }
@@ -122,6 +125,7 @@ active proctype ClusterProcess() {
           fi;
           d_step {
             clear_unused_counts();
+            count_faulty_replicas();
             check_sync_logs();
             check_superseded_versions();
             SORT_REPLICAS(replica, now.named_count)

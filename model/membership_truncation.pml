@@ -1,10 +1,10 @@
-/* Truncation and page copy while segment replicas are replaced (M6, T1, T2), with any number of disk
+/* Truncation and page copy while segment replicas are replaced (M6, M8, T1, T2), with any number of disk
  * losses. The log has one chosen entry, stamped with the first version, and with one revision of a
  * page. As in truncation.pml, a replica applies the entry and checkpoints in one step. */
 
 #include "include/common.pml"
 
-mtype = { M4_RECOVERY, M6_LEARNER, M6_VERSION };
+mtype = { M6_LEARNER, M6_VERSION, M8 };
 
 #define STEP_COUNT 3
 #define FAULT_LIMIT 3
@@ -13,10 +13,12 @@ mtype = { M4_RECOVERY, M6_LEARNER, M6_VERSION };
 #define VOTER 0
 #define LEARNER 1
 #define RETIRED 2
-#define SPARE 3
+#define RELEASED 3
+#define SPARE 4
 
 typedef Node {
-  unsigned role : 2;
+  unsigned role : 3;
+  unsigned is_successor : 1;  /* Of the node that is RETIRED. */
   unsigned has_revision : 1;
   unsigned has_reported : 1;  /* At any time: a report may arrive after a loss. */
   unsigned is_lost : 1        /* Counts towards FAULT_LIMIT. */
@@ -26,15 +28,16 @@ Node node[NODE_COUNT];
 bool is_truncated;
 
 hidden byte truncated_entry_has_source;
-hidden byte peer, source_count, report_count, lost_count, learner;
+hidden byte peer, source_count, report_count, lost_count, learner, successor, retired;
 
 #define SELF node[self]
-#define STORES_SEGMENT (SELF.role == VOTER || SELF.role == LEARNER)
+#define STORES_SEGMENT (SELF.role <= RETIRED)
+#define IS_SOURCE(role) (role == VOTER || role == RETIRED)
 
 /* M6. A report of a retired node is one of an earlier version. */
 #define COUNTS_IN_T1(role)                                       \
   (role == VOTER || (role == LEARNER && REMOVED(M6_LEARNER)) ||  \
-   (role == RETIRED && REMOVED(M6_VERSION)))
+   (role >= RETIRED && REMOVED(M6_VERSION)))
 
 /* T1 drops the entry as soon as it may. A log replica that stays at an earlier version, with reports
  * that the retired nodes send later, is equivalent to one that dropped it before the steps. */
@@ -42,7 +45,7 @@ inline finish_step() {
   source_count = 0;
   report_count = 0;
   for (peer : 0 .. NODE_COUNT - 1) {
-    source_count = source_count + (node[peer].role == VOTER && node[peer].has_revision);
+    source_count = source_count + (IS_SOURCE(node[peer].role) && node[peer].has_revision);
     report_count = report_count + (node[peer].has_reported && COUNTS_IN_T1(node[peer].role))
   }
   is_truncated = is_truncated || report_count >= QUORUM;
@@ -50,12 +53,19 @@ inline finish_step() {
   SORT_REPLICAS(node, 0)
 }
 
+/* The loss of a retired node's disk is recorded at its successor, since the two count as one. */
+#define IS_OTHER_REPLICA(index) (index != self && !(SELF.role == RETIRED && node[index].is_successor))
+
 inline count_lost_peers() {
   lost_count = 0;
   learner = NODE_COUNT;
+  successor = NODE_COUNT;
+  retired = NODE_COUNT;
   for (peer : 0 .. NODE_COUNT - 1) {
-    lost_count = lost_count + (peer != self && node[peer].role == VOTER && node[peer].is_lost);
-    learner = (node[peer].role == LEARNER -> peer : learner)
+    lost_count = lost_count + (IS_OTHER_REPLICA(peer) && node[peer].is_lost);
+    learner = (node[peer].role == LEARNER -> peer : learner);
+    successor = (node[peer].is_successor -> peer : successor);
+    retired = (node[peer].role == RETIRED -> peer : retired)
   }
 }
 
@@ -74,24 +84,38 @@ inline skip_entry() { SELF.has_reported = true }
 inline add_learner() {
   count_lost_peers();
   if
-  :: learner == NODE_COUNT -> SELF.role = LEARNER
+  :: learner == NODE_COUNT && retired == NODE_COUNT -> SELF.role = LEARNER
   :: else
   fi
 }
 
 /* The learner replaces this voter. Even a learner that was complete may lack the entry, which a
- * writer at the earlier version can commit after the promotion. It therefore counts as lost until it
- * has checkpointed through its fence (M4). */
+ * writer at the earlier version can commit after the promotion. */
 inline promote_learner() {
   count_lost_peers();
   if
-  :: learner < NODE_COUNT && lost_count < FAULT_LIMIT ->
-     COVER(promoted_without_revision, is_truncated && !node[learner].has_revision && lost_count == 2);
+  :: learner < NODE_COUNT ->
      node[learner].role = VOTER;
-     node[learner].is_lost = !node[learner].has_revision && !REMOVED(M4_RECOVERY);
+     node[learner].is_successor = true;
+     node[learner].has_reported = node[learner].has_reported && REMOVED(M6_VERSION);
+     node[learner].is_lost = SELF.is_lost && !node[learner].has_revision;
      SELF.role = RETIRED;
-     SELF.has_revision = false;
      SELF.is_lost = false
+  :: else
+  fi
+}
+
+/* M8. A successor has recovered once it has checkpointed through its fence, which includes the entry.
+ * One that is declared failed before that counts as lost. */
+inline release_retired_node() {
+  count_lost_peers();
+  COVER(three_peers_lost_before_release, is_truncated && !node[successor].has_revision && lost_count == 3);
+  if
+  :: node[successor].has_revision || lost_count < FAULT_LIMIT || REMOVED(M8) ->
+     node[successor].is_successor = false;
+     node[successor].is_lost = !node[successor].has_revision && !REMOVED(M8);
+     SELF.role = RELEASED;
+     SELF.has_revision = false
   :: else
   fi
 }
@@ -101,7 +125,11 @@ inline lose_disk() {
   if
   :: SELF.role == LEARNER || lost_count < FAULT_LIMIT ->
      SELF.has_revision = false;
-     SELF.is_lost = SELF.role == VOTER
+     SELF.is_lost = SELF.role == VOTER;
+     if
+     :: SELF.role == RETIRED -> node[successor].is_lost = !node[successor].has_revision
+     :: else
+     fi
   :: else
   fi
 }
@@ -118,6 +146,7 @@ active proctype ClusterProcess() {
        :: d_step { STORES_SEGMENT -> lose_disk(); skip }
        :: d_step { SELF.role == SPARE -> add_learner(); skip }
        :: d_step { SELF.role == VOTER -> promote_learner(); skip }
+       :: d_step { SELF.role == RETIRED -> release_retired_node(); skip }
        :: else
        fi;
        d_step { self = 0; finish_step() }

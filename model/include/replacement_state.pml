@@ -13,7 +13,8 @@
 
 mtype = {
   M1_FILTER, M5_DURABLE, M1_SYNC, M3_INCARNATION, M3_FOUR_PEERS, M3_ACTIVE_PEERS, M3_SUPERSEDED, M3_RESUME,
-  M3_ADOPTION, M3_EMPTY, M3_SILENT, R4_RETIRED
+  M3_ADOPTION, M3_SILENT, M3_COPY, M3_MERGE, M3_CONFIRMED_REPLY, M3_CONFIRMED_TAKEOVER,
+  M3_REPEATED_QUERY, M3_OLD_INCARNATION
 };
 
 /* Replica s < STEP_COUNT is the one that step s assigns. The six of version 1 follow. */
@@ -48,6 +49,8 @@ mtype = {
 #define INTACT 0
 #define ROLLED_BACK 1
 #define WIPED 2
+#define UNUSED 3  /* Empty, but not lost: the retired node holds the state. */
+#define AS_NON_EMPTY(disk) (disk == UNUSED -> INTACT : MIN(disk, ROLLED_BACK))
 
 typedef Replica {
   unsigned phase : 3;

@@ -152,6 +152,13 @@ TEST_F(MembershipFaultTest, ImagesOfRemovedNodesFormNoQuorumWithEmptyMembers) {
   for (const char* zone : {"a", "b", "c"}) {
     ASSERT_TRUE(is_success(cluster_.run_command("add-node", {"storage", "--zone", zone})));
   }
+  const ClusterConfig config = directory_.load_config().value();
+  ASSERT_TRUE(is_success(wait_for_membership([&](const Membership& membership) {
+    return membership.members.size() == config.nodes.size();
+  })));
+  for (const std::string& name : removed) {
+    ASSERT_TRUE(is_success(set_node_draining(config, find_node(config, name).value(), true)));
+  }
   for (const std::string& name : removed) {
     ASSERT_TRUE(is_success(cluster_.run_command("remove-node", {name})));
   }
