@@ -8,6 +8,7 @@
 #include <deque>
 #include <optional>
 #include <random>
+#include <thread>
 #include <tuple>
 #include <variant>
 #include <vector>
@@ -98,7 +99,7 @@ class EpollEventLoop::State {
 
   Poller poller;
   std::optional<SignalWatch> signal_watch;
-  std::mt19937_64 random = create_random_generator();
+  const std::thread::id thread_id = std::this_thread::get_id();
   std::deque<Task> posted_tasks;
   std::deque<Task> deferred_tasks;
   std::deque<Task> output_tasks;
@@ -189,11 +190,20 @@ WallTime EpollEventLoop::get_wall_time() const {
 }
 
 std::uint64_t EpollEventLoop::generate_random() {
-  return state_->random();
+  thread_local std::mt19937_64 generator = create_random_generator();
+  return generator();
+}
+
+bool EpollEventLoop::is_current_thread() const {
+  return std::this_thread::get_id() == state_->thread_id;
 }
 
 void EpollEventLoop::post(Task task) {
-  state_->posted_tasks.push_back(std::move(task));
+  if (is_current_thread()) {
+    state_->posted_tasks.push_back(std::move(task));
+  } else {
+    post_from_any_thread(std::move(task));
+  }
 }
 
 void EpollEventLoop::defer(Task task) {

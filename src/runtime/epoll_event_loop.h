@@ -22,13 +22,15 @@ enum class PeerKind : std::uint8_t { kNode, kClient };
 // from another node waits only that long.
 class EpollEventLoop final : public EventLoop {
  public:
-  // core_count limits the threads for socket I/O and TLS. With 1, the loop does all socket I/O.
+  // The loop runs on the thread that constructs it. core_count limits the threads for socket I/O
+  // and TLS. With 1, the loop does all socket I/O.
   explicit EpollEventLoop(std::size_t core_count = get_core_count());
   ~EpollEventLoop() override;
 
   [[nodiscard]] MonotonicTime get_time() const override;
   [[nodiscard]] WallTime get_wall_time() const override;
   std::uint64_t generate_random() override;
+  [[nodiscard]] bool is_current_thread() const override;
   void post(Task task) override;
   void defer(Task task) override;
   void defer_until_idle(Task task) override;
@@ -44,7 +46,7 @@ class EpollEventLoop final : public EventLoop {
   // Returns whether requests had to wait for a later iteration.
   [[nodiscard]] bool is_saturated() const;
 
-  // Like post, but thread-safe.
+  // Like post on another thread.
   void post_from_any_thread(Task task);
 
   // Posts task when the process first receives one of signals. Call at most once, and before the

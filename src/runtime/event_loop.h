@@ -18,8 +18,8 @@ using WallTime = std::chrono::time_point<std::chrono::system_clock, Duration>;
 
 using Task = absl::AnyInvocable<void()>;
 
-// The thread on which all of a node's logic runs, with its sources of nondeterminism. The
-// simulator supplies a seeded implementation. Not thread-safe.
+// A thread on which a node's logic runs, with its sources of nondeterminism. The simulator supplies
+// a seeded implementation. The functions from get_time through dispatch are thread-safe.
 //
 // Tasks cannot be cancelled. An object that passes itself to a task lives as long as the loop runs.
 class EventLoop {
@@ -32,8 +32,15 @@ class EventLoop {
   // Returns 64 random bits, distinct between processes. Not for cryptography.
   virtual std::uint64_t generate_random() = 0;
 
-  // Runs task in the current iteration, after the tasks already posted.
+  // Returns whether the caller is on the thread that runs this loop.
+  [[nodiscard]] virtual bool is_current_thread() const { return true; }
+
+  // Runs task after the tasks that the calling thread has already posted. On the loop's own thread,
+  // that is in the current iteration.
   virtual void post(Task task) = 0;
+
+  // Runs task at once on the loop's own thread, and otherwise posts it.
+  void dispatch(Task task) { is_current_thread() ? task() : post(std::move(task)); }
 
   // Runs task at the end of the current iteration: after all ready input and posted tasks, and
   // before buffered output is written. Batches are closed here.

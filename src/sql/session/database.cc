@@ -10,7 +10,18 @@ namespace quorate {
 
 Database::Database(EventLoop& loop, TransactionManager& transaction_manager,
                    TemporaryStorage* temporary_storage)
-    : state_(std::make_unique<SharedState>(loop, transaction_manager, temporary_storage)) {
+    : Database(loop, transaction_manager, temporary_storage,
+               std::make_shared<WriterState>(loop, transaction_manager)) {}
+
+Database::Database(EventLoop& loop, const Database& sibling, TemporaryStorage* temporary_storage)
+    : Database(loop, sibling.state_->transaction_manager, temporary_storage,
+               sibling.writer_state_) {}
+
+Database::Database(EventLoop& loop, TransactionManager& transaction_manager,
+                   TemporaryStorage* temporary_storage, std::shared_ptr<WriterState> writer_state)
+    : writer_state_(std::move(writer_state)),
+      state_(std::make_unique<SharedState>(loop, transaction_manager, temporary_storage,
+                                           *writer_state_)) {
   add_system_catalog(state_->system_objects);
   add_monitoring_tables(state_->system_objects, transaction_manager);
   add_session_objects(state_->system_objects);

@@ -13,14 +13,17 @@
 namespace quorate {
 
 struct SharedState;
+struct WriterState;
 
-// The SQL layer of one writer: the state that its sessions share. Not thread-safe.
+// The SQL layer of one thread of a writer: the state that its sessions share. Not thread-safe.
 class Database {
  public:
   // The arguments must outlive the database, which must outlive its sessions. Without
   // temporary_storage, statements keep all their data in memory.
   Database(EventLoop& loop, TransactionManager& transaction_manager,
            TemporaryStorage* temporary_storage = nullptr);
+  // For another thread of the writer to which sibling belongs.
+  Database(EventLoop& loop, const Database& sibling, TemporaryStorage* temporary_storage = nullptr);
   Database(const Database&) = delete;
   Database& operator=(const Database&) = delete;
   ~Database();
@@ -37,6 +40,10 @@ class Database {
  private:
   friend class Session;
 
+  Database(EventLoop& loop, TransactionManager& transaction_manager,
+           TemporaryStorage* temporary_storage, std::shared_ptr<WriterState> writer_state);
+
+  std::shared_ptr<WriterState> writer_state_;
   std::unique_ptr<SharedState> state_;
 };
 

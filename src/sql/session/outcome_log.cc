@@ -69,11 +69,13 @@ TransactionId TransactionId::unpack(std::int64_t packed) {
 }
 
 OutcomeLog::OutcomeLog(EventLoop& loop, TransactionManager& manager)
-    : manager_(manager), background_fibers_(loop, kBackgroundStackBytes) {}
+    : loop_(loop), manager_(manager), background_fibers_(loop, kBackgroundStackBytes) {}
 
 Result<TransactionId> OutcomeLog::allocate_id(std::uint64_t release_count_at_start) {
-  if (tenure_ != manager_.get_tenure()) {
-    tenure_ = manager_.get_tenure();
+  const WriterTenure tenure = manager_.get_tenure();
+  const MutexLock lock(mutex_);
+  if (tenure_ < tenure) {
+    tenure_ = tenure;
     lanes_.clear();
     free_lanes_.clear();
   }
@@ -102,32 +104,49 @@ bool OutcomeLog::is_current(TransactionId id) const {
   return id.tenure == manager_.get_tenure();
 }
 
+OutcomeLog::Lane* OutcomeLog::find_lane(TransactionId id) {
+  return id.tenure == tenure_ && id.lane_index < lanes_.size() ? &lanes_[id.lane_index] : nullptr;
+}
+
+std::optional<std::string> OutcomeLog::find_run_key(TransactionId id) {
+  if (!is_current(id)) return std::nullopt;
+  const MutexLock lock(mutex_);
+  const Lane* const lane = find_lane(id);
+  if (lane == nullptr) return std::nullopt;
+  return make_run_key(id.tenure.epoch, lane->run_start);
+}
+
 Result<void> OutcomeLog::record_commit(Transaction& transaction, TransactionId id) {
+  const std::optional<std::string> run_key = find_run_key(id);
   // Other writers may already have reported the id as aborted.
-  if (!is_current(id)) {
+  if (!run_key) {
     return make_error(ErrorCode::kSerializationFailure,
                       "transaction id {} belongs to epoch {} of this writer, which has ended",
                       id.pack(), id.tenure.epoch);
   }
-  return transaction.put(get_lane_tree(id),
-                         make_run_key(id.tenure.epoch, lanes_[id.lane_index].run_start),
-                         encode(id.counter + 1));
+  return transaction.put(get_lane_tree(id), *run_key, encode(id.counter + 1));
 }
 
 void OutcomeLog::release_id(TransactionId id, TransactionOutcome outcome) {
   if (!is_current(id)) return;
   if (outcome == TransactionOutcome::kCommitted) {
-    free_lane(id.lane_index);
+    free_lane(id, /*starts_run=*/false);
     return;
   }
-  lanes_[id.lane_index].is_aborting = outcome == TransactionOutcome::kAborted;
-  background_fibers_.spawn([this, id] { end_run(id); });
+  if (outcome == TransactionOutcome::kAborted) {
+    const MutexLock lock(mutex_);
+    if (Lane* const lane = find_lane(id)) lane->is_aborting = true;
+  }
+  loop_.dispatch([this, id] { background_fibers_.spawn([this, id] { end_run(id); }); });
 }
 
 Result<TransactionOutcome> OutcomeLog::read_outcome(TransactionRunner& runner, TransactionId id) {
-  if (id.tenure == tenure_ && id.lane_index < lanes_.size()) {
-    const Lane& lane = lanes_[id.lane_index];
-    if (lane.is_aborting && lane.counter == id.counter) return TransactionOutcome::kAborted;
+  {
+    const MutexLock lock(mutex_);
+    const Lane* const lane = find_lane(id);
+    if (lane != nullptr && lane->is_aborting && lane->counter == id.counter) {
+      return TransactionOutcome::kAborted;
+    }
   }
   // Asked before the snapshot is taken, so that the snapshot has every commit of the tenure.
   const bool has_ended = manager_.has_ended(id.tenure);
@@ -141,26 +160,27 @@ void OutcomeLog::end_run(TransactionId id) {
   const std::unique_ptr<TransactionRunner> runner = manager_.create_runner();
   const std::uint32_t next_counter = id.counter + 1;
   const auto start_empty_run = [&](Transaction& transaction) -> Result<void> {
-    if (!is_current(id)) return {};
+    const std::optional<std::string> run_key = find_run_key(id);
+    if (!run_key) return {};
     // If the outcome of id is unknown, its commit record now precedes this one or never appears.
-    TRY(transaction.get(get_lane_tree(id),
-                        make_run_key(id.tenure.epoch, lanes_[id.lane_index].run_start),
-                        ReadMode::kExclusive));
+    TRY(transaction.get(get_lane_tree(id), *run_key, ReadMode::kExclusive));
     return transaction.put(get_lane_tree(id), make_run_key(id.tenure.epoch, next_counter),
                            encode(next_counter));
   };
   while (!runner->run_one_shot({}, start_empty_run)) {
     sleep_fiber(kRetryDelay);
   }
-  if (!is_current(id)) return;
-  lanes_[id.lane_index].run_start = next_counter;
-  free_lane(id.lane_index);
+  free_lane(id, /*starts_run=*/true);
 }
 
-void OutcomeLog::free_lane(std::uint32_t lane_index) {
-  Lane& lane = lanes_[lane_index];
-  lane.is_aborting = false;
-  if (++lane.counter < kCounterCount) free_lanes_.push_back({++release_count_, lane_index});
+void OutcomeLog::free_lane(TransactionId id, bool starts_run) {
+  const MutexLock lock(mutex_);
+  Lane* const lane = find_lane(id);
+  if (lane == nullptr) return;
+  lane->is_aborting = false;
+  ++lane->counter;
+  if (starts_run) lane->run_start = lane->counter;
+  if (lane->counter < kCounterCount) free_lanes_.push_back({++release_count_, id.lane_index});
 }
 
 }  // namespace quorate

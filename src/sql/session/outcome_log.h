@@ -1,9 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <optional>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "runtime/fiber.h"
 #include "txn/transaction_manager.h"
@@ -29,6 +31,8 @@ enum class TransactionOutcome : std::uint8_t { kInProgress, kCommitted, kAborted
 // meanwhile, so the commit record that it adds there never conflicts. An entry of a lane is a run
 // of committed counters, and a commit extends the last run. An abort starts a new, empty run. So a
 // counter that is in no run is aborted if a later run exists, or if its tenure has ended.
+//
+// Thread-safe.
 class OutcomeLog {
  public:
   OutcomeLog(EventLoop& loop, TransactionManager& manager);
@@ -67,16 +71,23 @@ class OutcomeLog {
     std::uint32_t lane_index;
   };
 
+  // Returns nullptr if the lanes belong to a later tenure than id.
+  Lane* find_lane(TransactionId id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns the key of the last run in the lane of id, unless its tenure has ended.
+  std::optional<std::string> find_run_key(TransactionId id);
   void end_run(TransactionId id);
-  void free_lane(std::uint32_t lane_index);
+  void free_lane(TransactionId id, bool starts_run);
 
+  EventLoop& loop_;
   TransactionManager& manager_;
+  Mutex mutex_;
   // The tenure that lanes_ belong to.
-  WriterTenure tenure_;
-  std::vector<Lane> lanes_;
+  WriterTenure tenure_ ABSL_GUARDED_BY(mutex_);
+  std::vector<Lane> lanes_ ABSL_GUARDED_BY(mutex_);
   // In the order of release.
-  std::vector<FreeLane> free_lanes_;
-  std::uint64_t release_count_ = 0;
+  std::vector<FreeLane> free_lanes_ ABSL_GUARDED_BY(mutex_);
+  std::atomic<std::uint64_t> release_count_ = 0;
+  // Belongs to the thread of loop_.
   FiberGroup background_fibers_;
 };
 

@@ -34,7 +34,9 @@ SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sin
 // No two processes have the same tenure, so ids need no coordination. Each session numbers its ids
 // from a block of its own, so that concurrent inserts land on different leaves.
 UniqueId SessionContext::generate_unique_id() {
-  if (next_id_number_ % kIdBlockSize == 0) next_id_number_ = shared.id_block_count++ * kIdBlockSize;
+  if (next_id_number_ % kIdBlockSize == 0) {
+    next_id_number_ = shared.writer.id_block_count++ * kIdBlockSize;
+  }
   const WriterTenure tenure = shared.transaction_manager.get_tenure();
   std::array<unsigned char, sizeof(UniqueId)> id{};
   boost::endian::store_big_u32(id.data(), tenure.epoch);

@@ -10,32 +10,31 @@
 #include "sql/catalog/catalog_cache.h"
 #include "sql/catalog/statement_context.h"
 #include "sql/session/name_resolver.h"
-#include "sql/session/outcome_log.h"
 #include "sql/session/result_sink.h"
 #include "sql/session/sequence_cache.h"
 #include "sql/session/settings.h"
 #include "sql/session/statement_cache.h"
 #include "sql/session/transaction_state.h"
+#include "sql/session/writer_state.h"
 
 namespace quorate {
 
 using PreparedStatementMap = absl::flat_hash_map<std::string, std::shared_ptr<PreparedStatement>>;
 
-// What the sessions of one writer share.
+// What the sessions on one thread of a writer share.
 struct SharedState {
   EventLoop& loop;
   TransactionManager& transaction_manager;
   TemporaryStorage* temporary_storage;
+  WriterState& writer;
   SystemObjects system_objects{};
   CatalogCache catalogs{system_objects};
   StatementCache statements{};
-  OutcomeLog outcomes{loop, transaction_manager};
+  OutcomeLog& outcomes = writer.outcomes;
   // Of the last session. The connections of a pool then keep one copy in the processor's cache.
   std::shared_ptr<const SettingValues> initial_settings{};
   // For each size, the named statements of the last session that reached it.
   std::array<std::weak_ptr<PreparedStatementMap>, 128> statement_maps_by_size{};
-  // The number of blocks of unique ids that sessions have taken.
-  std::uint64_t id_block_count = 0;
 };
 
 // The state of a session that its statements and functions can use.
