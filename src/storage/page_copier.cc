@@ -34,7 +34,7 @@ CopyPagesReply make_copy_reply(PageScan scan, const CopyPagesRequest& request,
   for (auto& [page, history] : scan.pages) {
     const std::string_view stored = history;
     if (stored.size() <= kMaxHistoryBytes) continue;
-    history = compact_histories({&stored, 1}, make_unbounded_snapshot());
+    history = compact_histories({&stored, 1}, {.horizon = make_unbounded_snapshot()});
   }
   return {.nonce = request.nonce,
           .held = held,

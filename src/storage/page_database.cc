@@ -32,8 +32,7 @@ void write_directory(KeyValueStore::Batch& batch, VersionRuns runs) {
   }
 }
 
-void write_redo(KeyValueStore::Batch& batch, const RedoBuffer& redo, VersionRuns runs,
-                bool may_write_images) {
+void write_redo(KeyValueStore::Batch& batch, const RedoBuffer& redo, VersionRuns runs) {
   const std::vector<PageId> pages = redo.get_sorted_pages();
   std::string history;
   for (const PageId page : pages) {
@@ -45,7 +44,7 @@ void write_redo(KeyValueStore::Batch& batch, const RedoBuffer& redo, VersionRuns
   for (const PageId page : pages) {
     history.clear();
     redo.append_history(page, history);
-    if (may_write_images && needs_new_image(history)) {
+    if (needs_new_image(history)) {
       batch.merge_eagerly(make_store_key(KeyKind::kPage, page), history);
     } else {
       batch.merge(make_store_key(KeyKind::kPage, page), history);
@@ -77,9 +76,10 @@ PageDatabase::PageDatabase(EventLoop& loop, KeyValueStore& store, Task on_open,
       get_applied_(std::move(get_applied)) {}
 
 void PageDatabase::open() {
-  auto merge = [horizon = horizon_](std::string_view key,
+  auto merge = [retention = retention_](std::string_view key,
                                     std::span<const std::string_view> values) {
-    return merge_store_values(key, values, horizon->get_snapshot());
+    const auto retained = (std::scoped_lock(retention->mutex), retention->snapshots);
+    return merge_store_values(key, values, *retained);
   };
   store_.open(std::move(merge), [this](Result<std::vector<KeyInterval>> lost_keys) {
     if (lost_keys) {
@@ -121,9 +121,9 @@ void PageDatabase::retry_open(const Error& error) {
   spdlog::error("cannot open the page store: {}", open_error_);
 }
 
-void PageDatabase::set_horizon(const Snapshot& horizon) {
-  const std::scoped_lock lock(horizon_->mutex);
-  horizon_->snapshot = horizon;
+void PageDatabase::set_retained_snapshots(RetainedSnapshots retained) {
+  const std::scoped_lock lock(retention_->mutex);
+  retention_->snapshots = std::make_shared<RetainedSnapshots>(std::move(retained));
 }
 
 void PageDatabase::report_damage(PageRange pages, std::string_view cause) {
@@ -182,13 +182,10 @@ void PageDatabase::clear_quarantine() {
 
 void PageDatabase::write_checkpoint(std::shared_ptr<const RedoBuffer> redo,
                                     const Checkpoint& checkpoint, Completion<void> completion) {
-  // While a long snapshot holds the horizon, rewriting a busy page would not shorten its history.
-  const Snapshot horizon = horizon_->get_snapshot();
-  const bool may_write_images = std::exchange(checkpoint_horizon_, horizon) != horizon;
-  auto fill = [redo = std::move(redo), checkpoint, may_write_images,
+  auto fill = [redo = std::move(redo), checkpoint,
                runs = std::exchange(unlisted_runs_, {})](KeyValueStore::Batch& batch) mutable {
     batch.put(kCheckpointKey, encode_checkpoint(checkpoint));
-    write_redo(batch, *redo, std::move(runs), may_write_images);
+    write_redo(batch, *redo, std::move(runs));
   };
   run_operation<void>(
       [this, checkpoint, completion = std::move(completion)](Result<void> result) mutable {

@@ -32,8 +32,9 @@ class PageDatabase {
   [[nodiscard]] const std::string& get_open_error() const { return open_error_; }
   [[nodiscard]] const Checkpoint& get_checkpoint() const { return checkpoint_; }
 
-  // Lets compaction collect the versions that are older than the closed snapshot horizon.
-  void set_horizon(const Snapshot& horizon);
+  // Lets compaction collect the versions that other snapshots would read.
+  void set_retained_snapshots(RetainedSnapshots retained);
+  void set_horizon(const Snapshot& horizon) { set_retained_snapshots({.horizon = horizon}); }
 
   // Returns whether scans have found versions that the next checkpoint will add to the directory.
   [[nodiscard]] bool has_unlisted_versions() const { return !unlisted_runs_.empty(); }
@@ -83,14 +84,10 @@ class PageDatabase {
 
  private:
   // Read by compaction threads.
-  struct Horizon {
+  struct SharedRetention {
     std::mutex mutex;
-    Snapshot snapshot;  // Guarded by mutex.
-
-    Snapshot get_snapshot() {
-      const std::scoped_lock lock(mutex);
-      return snapshot;
-    }
+    // Guarded by mutex.
+    std::shared_ptr<const RetainedSnapshots> snapshots = std::make_shared<RetainedSnapshots>();
   };
 
   void read_checkpoint(std::vector<KeyInterval> lost_keys);
@@ -109,8 +106,7 @@ class PageDatabase {
   KeyValueStore& store_;
   Task on_open_;
   absl::AnyInvocable<Snapshot()> get_applied_;
-  std::shared_ptr<Horizon> horizon_ = std::make_shared<Horizon>();
-  Snapshot checkpoint_horizon_;
+  std::shared_ptr<SharedRetention> retention_ = std::make_shared<SharedRetention>();
   Checkpoint checkpoint_;
   bool is_open_ = false;
   std::string open_error_;

@@ -12,6 +12,11 @@ namespace {
 // About as many small updates as have the size of an image.
 constexpr PageVersion kVersionsPerImage = 256;
 
+// This many versions stay on each side of a retained snapshot, for the page loads and digests that
+// read just beside one.
+constexpr std::size_t kMarginVersionCount = 1024;
+constexpr std::size_t kMaxSeriesVersionCount = 4 * kMarginVersionCount;
+
 using Revisions = std::span<const PageRevision>;
 
 // Returns one revision per version, in ascending order, preferring images.
@@ -75,21 +80,50 @@ Result<MaterializedPage> build_page(Revisions revisions, Chain chain) {
   return result;
 }
 
-Result<std::string> try_compact(std::span<const std::string_view> histories,
-                                const Snapshot& horizon) {
-  const std::vector<PageRevision> revisions = TRY(decode_revisions(histories));
-  const Chain chain = find_chain(revisions, horizon);
-  std::string history;
-  if (chain.end > 0) {
-    const MaterializedPage page = TRY(build_page(revisions, chain));
-    encode_to(
-        history,
-        PageRevision{
-            .version = page.version, .origin = page.origin, .is_image = true, .redo = page.image});
-  }
-  for (const PageRevision& revision : Revisions(revisions).subspan(chain.end)) {
+Result<void> append_image(Revisions revisions, Chain chain, std::string& history) {
+  const MaterializedPage page = TRY(build_page(revisions, chain));
+  encode_to(history, PageRevision{.version = page.version, .origin = page.origin, .is_image = true, .redo = page.image});
+  return {};
+}
+
+void append_revisions(Revisions revisions, std::string& history) {
+  for (const PageRevision& revision : revisions) {
     encode_to(history, revision);
   }
+}
+
+// Returns where the chains of the pinned snapshots and of the recent one end, in ascending order.
+std::vector<std::size_t> find_retained_ends(Revisions revisions, const RetainedSnapshots& retained) {
+  std::vector<std::size_t> ends = {find_chain(revisions, retained.recent).end};
+  for (const Snapshot& snapshot : retained.pinned) {
+    ends.push_back(std::min(ends.front(), find_chain(revisions, snapshot).end));
+  }
+  std::ranges::sort(ends);
+  return ends;
+}
+
+Result<std::string> try_compact(std::span<const std::string_view> histories,
+                                const RetainedSnapshots& retained) {
+  const std::vector<PageRevision> decoded = TRY(decode_revisions(histories));
+  const Revisions revisions = decoded;
+  const Chain base = find_chain(revisions, retained.horizon);
+  std::string history;
+  if (base.end > 0) TRY(append_image(revisions, base, history));
+  std::size_t next_index = base.end;
+  if (revisions.size() > base.end + kMaxSeriesVersionCount) {
+    std::size_t series_begin = base.end;
+    for (const std::size_t end : find_retained_ends(revisions, retained)) {
+      if (end > series_begin + kMaxSeriesVersionCount) {
+        const Chain chain = find_chain(revisions.first(end - kMarginVersionCount), retained.recent);
+        const std::size_t margin_end = series_begin + kMarginVersionCount;
+        append_revisions(revisions.first(margin_end).subspan(next_index), history);
+        if (chain.end > margin_end) TRY(append_image(revisions, chain, history));
+        next_index = std::max(chain.end, margin_end);
+      }
+      series_begin = std::max(series_begin, end);
+    }
+  }
+  append_revisions(revisions.subspan(next_index), history);
   return history;
 }
 
@@ -124,8 +158,8 @@ Result<MaterializedPage> materialize_page(std::string_view history, const Snapsh
 }
 
 std::string compact_histories(std::span<const std::string_view> histories,
-                              const Snapshot& horizon) {
-  Result<std::string> history = try_compact(histories, horizon);
+                              const RetainedSnapshots& retained) {
+  Result<std::string> history = try_compact(histories, retained);
   if (history) return std::move(*history);
   if (const auto replacement = find_replacement(histories); !replacement.empty()) {
     histories = replacement;

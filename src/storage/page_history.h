@@ -12,7 +12,7 @@
 #include "base/codec.h"
 #include "base/result.h"
 #include "page/page.h"
-#include "protocol/snapshot.h"
+#include "storage/retained_snapshots.h"
 
 namespace quorate {
 
@@ -46,10 +46,12 @@ bool for_each_revision(std::string_view history, Visitor visit) {
 // Fails with kSnapshotTooOld if that version has been collected (S7), or with kDataCorrupted.
 Result<MaterializedPage> materialize_page(std::string_view history, const Snapshot& snapshot);
 
-// Combines histories, and replaces the revisions that horizon includes by one image if their base
-// is among them. Leaves damaged input as it is, for a reader to detect, until a later history
-// holds the page from its first version on.
-std::string compact_histories(std::span<const std::string_view> histories, const Snapshot& horizon);
+// Combines histories. If their base is among them, it replaces the revisions up to the horizon by
+// one image, and likewise each long series of revisions between two retained snapshots. Leaves
+// damaged input as it is, for a reader to detect, until a later history holds the page from its
+// first version on.
+std::string compact_histories(std::span<const std::string_view> histories,
+                              const RetainedSnapshots& retained);
 
 // Returns whether revisions, which are new, should be merged with the page's stored history at
 // once. Compaction reaches a page's image less often as the data grows, so without this the history

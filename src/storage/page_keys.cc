@@ -69,11 +69,11 @@ Result<Checkpoint> decode_checkpoint(std::string_view encoded) {
 }
 
 std::string merge_store_values(std::string_view key, std::span<const std::string_view> values,
-                               const Snapshot& horizon) {
+                               const RetainedSnapshots& retained) {
   // Only a salvaged checkpoint is merged. Any that was ever written is true, but may be outdated.
   if (key == kCheckpointKey) return std::string(std::ranges::max(values, {}, rank_checkpoint));
   if (key.starts_with(static_cast<char>(KeyKind::kBucket))) return merge_buckets(values);
-  return compact_histories(values, horizon);
+  return compact_histories(values, retained);
 }
 
 }  // namespace quorate

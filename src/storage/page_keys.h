@@ -7,6 +7,7 @@
 #include "page/page_range.h"
 #include "runtime/key_value_store.h"
 #include "storage/checkpoint.h"
+#include "storage/retained_snapshots.h"
 
 namespace quorate {
 
@@ -25,8 +26,8 @@ std::string encode_checkpoint(const Checkpoint& checkpoint);
 // An empty string is the checkpoint of a new store.
 Result<Checkpoint> decode_checkpoint(std::string_view encoded);
 
-// The store's merge function. See compact_histories for horizon.
+// The store's merge function.
 std::string merge_store_values(std::string_view key, std::span<const std::string_view> values,
-                               const Snapshot& horizon);
+                               const RetainedSnapshots& retained);
 
 }  // namespace quorate

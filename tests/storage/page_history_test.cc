@@ -21,7 +21,7 @@ Snapshot make_snapshot(LogIndex index) {
 }
 
 std::string compact(std::string_view history, LogIndex horizon) {
-  return compact_histories({&history, 1}, make_snapshot(horizon));
+  return compact_histories({&history, 1}, {.horizon = make_snapshot(horizon)});
 }
 
 Result<std::size_t> count_entries(std::string_view history, LogIndex snapshot_index) {
@@ -58,6 +58,32 @@ TEST(PageHistoryTest, OldVersionIsNotServedInPlaceOfOneThatACopiedImageReplaced)
 
 TEST(PageHistoryTest, GapBeyondTheSnapshotDoesNotFailTheRead) {
   EXPECT_EQ(count_entries(make_revision(1) + make_revision(3), 1).value(), 1);
+}
+
+TEST(PageHistoryTest, LongSnapshotsKeepOnlyTheVersionsNearThem) {
+  const auto make_image = [](PageVersion version) {
+    return encode(PageOperation(FormatPage{.right_sibling = PageId{version}}));
+  };
+  constexpr PageVersion kVersionCount = 100'000;
+  std::string history;
+  for (PageVersion version = 1; version <= kVersionCount; ++version) {
+    encode_to(history, PageRevision{version, {.index = version}, false, make_image(version)});
+    if (version % 5000 != 0) continue;
+    const std::string_view stored = history;
+    history = compact_histories({&stored, 1}, {.horizon = make_snapshot(10),
+                                               .recent = make_snapshot(version - 3000),
+                                               .pinned = {make_snapshot(50'000)}});
+  }
+
+  std::size_t revision_count = 0;
+  for_each_revision(history, [&](const PageRevision& /*revision*/) { ++revision_count; });
+  EXPECT_LT(revision_count, 10'000);
+  for (const PageVersion version : {10, 1000, 49'000, 50'000, 51'000, 96'000, 98'500, 100'000}) {
+    EXPECT_EQ(materialize_page(history, make_snapshot(version)).value().image, make_image(version));
+  }
+  for (const LogIndex index : {25'000, 75'000}) {
+    EXPECT_EQ(count_entries(history, index).error()->code, ErrorCode::kSnapshotTooOld);
+  }
 }
 
 TEST(PageHistoryTest, OneVersionIn256NeedsANewImage) {

@@ -24,7 +24,7 @@ TEST(PageKeysTest, SalvagedCheckpointReplacesOnlyAnOlderOne) {
   const std::string newer = encode_checkpoint(checkpoint);
 
   for (const auto& values : {std::array<std::string_view, 2>{older, newer}, {newer, older}}) {
-    EXPECT_EQ(merge_store_values(kCheckpointKey, values, /*horizon=*/{}), newer);
+    EXPECT_EQ(merge_store_values(kCheckpointKey, values, /*retained=*/{}), newer);
   }
 }
 
