@@ -77,7 +77,7 @@ PageDatabase::PageDatabase(EventLoop& loop, KeyValueStore& store, Task on_open,
 
 void PageDatabase::open() {
   auto merge = [retention = retention_](std::string_view key,
-                                    std::span<const std::string_view> values) {
+                                        std::span<const std::string_view> values) {
     const auto retained = (std::scoped_lock(retention->mutex), retention->snapshots);
     return merge_store_values(key, values, *retained);
   };

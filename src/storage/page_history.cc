@@ -82,7 +82,10 @@ Result<MaterializedPage> build_page(Revisions revisions, Chain chain) {
 
 Result<void> append_image(Revisions revisions, Chain chain, std::string& history) {
   const MaterializedPage page = TRY(build_page(revisions, chain));
-  encode_to(history, PageRevision{.version = page.version, .origin = page.origin, .is_image = true, .redo = page.image});
+  encode_to(
+      history,
+      PageRevision{
+          .version = page.version, .origin = page.origin, .is_image = true, .redo = page.image});
   return {};
 }
 
@@ -93,7 +96,8 @@ void append_revisions(Revisions revisions, std::string& history) {
 }
 
 // Returns where the chains of the pinned snapshots and of the recent one end, in ascending order.
-std::vector<std::size_t> find_retained_ends(Revisions revisions, const RetainedSnapshots& retained) {
+std::vector<std::size_t> find_retained_ends(Revisions revisions,
+                                            const RetainedSnapshots& retained) {
   std::vector<std::size_t> ends = {find_chain(revisions, retained.recent).end};
   for (const Snapshot& snapshot : retained.pinned) {
     ends.push_back(std::min(ends.front(), find_chain(revisions, snapshot).end));

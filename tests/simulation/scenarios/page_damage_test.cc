@@ -132,6 +132,21 @@ TEST_F(PageDamageTest, ReplicaThatIsBehindDoesNotCompleteARepair) {
   EXPECT_EQ(read_from_replica(kVictim, kX), std::nullopt);
 }
 
+TEST_F(PageDamageTest, ReplicasWithTheSameDamageDoNotRepairEachOther) {
+  const Nodes victims = select_storage({0, 1});
+  drop<PageComparison>(kAnyNode, kAnyNode);
+  drop<CopyPagesRequest>(kAnyNode, get_other_storage(victims));
+  crash(victims);
+  for (const NodeId node : victims) {
+    erase_directory(node);
+    get_image(node).store_entries.erase(counter_key_);
+    get_image(node).corrupt_keys.insert(counter_key_);
+  }
+  restart(victims);
+
+  EXPECT_EQ(read_from_replica(kVictim, kX), std::nullopt);
+}
+
 TEST_F(PageDamageTest, OmittedPageOrNewestVersionIsFoundByTheRead) {
   drop<PageComparison>(kAnyNode, kAnyNode);
   auto& entries = get_image(kVictim).store_entries;
