@@ -9,25 +9,11 @@
 
 #include <gtest/gtest.h>
 
-#include <algorithm>
-#include <filesystem>
-#include <fstream>
-
 #include "tests/sql/support/differential_database.h"
+#include "tests/sql/support/script.h"
 
 namespace quorate {
 namespace {
-
-const std::filesystem::path kScriptDirectory = QUORATE_SOURCE_DIRECTORY "/tests/sql/scripts";
-
-std::vector<std::string> list_script_names() {
-  std::vector<std::string> names;
-  for (const auto& entry : std::filesystem::directory_iterator(kScriptDirectory)) {
-    names.push_back(entry.path().stem());
-  }
-  std::ranges::sort(names);
-  return names;
-}
 
 testing::AssertionResult check_statement(DifferentialDatabase& database, const std::string& sql,
                                          std::string_view directive) {
@@ -49,26 +35,13 @@ testing::AssertionResult check_statement(DifferentialDatabase& database, const s
 class ScriptTest : public testing::TestWithParam<std::string> {};
 
 TEST_P(ScriptTest, MatchesPostgres) {
-  const std::filesystem::path path = kScriptDirectory / (GetParam() + ".sql");
-  std::ifstream script(path);
-  ASSERT_TRUE(script.is_open());
+  const std::filesystem::path path = get_script_path(GetParam());
   DifferentialDatabase database;
-  std::string directive;
-  std::string sql;
-  int line_number = 0;
-  for (std::string line; std::getline(script, line);) {
-    ++line_number;
-    if (line.empty() || line == "-- errors" || line == "-- unsupported" || line == "-- describe") {
-      directive = line;
-    } else if (!line.starts_with("--")) {
-      sql += (sql.empty() ? "" : "\n") + line;
-    }
-    if (!sql.ends_with(';')) continue;
-    if (const auto result = check_statement(database, std::exchange(sql, {}), directive); !result) {
+  for (const auto& [sql, directive, line_number] : read_script(path)) {
+    if (const auto result = check_statement(database, sql, directive); !result) {
       ADD_FAILURE_AT(path.c_str(), line_number) << result.message();
     }
   }
-  EXPECT_EQ(sql, "") << "the last statement has no semicolon";
 }
 
 INSTANTIATE_TEST_SUITE_P(Scripts, ScriptTest, testing::ValuesIn(list_script_names()),
