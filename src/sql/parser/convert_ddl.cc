@@ -114,17 +114,6 @@ Result<ast::DdlStatement> convert_create_index(const IndexStmt& statement) {
   return ast::DdlStatement{std::move(result), "CREATE INDEX"};
 }
 
-// Every view is a security barrier, and reads with the privileges of its owner.
-Result<void> check_security_option(const DefElem& option) {
-  const std::string_view name = option.defname;
-  if (option.defnamespace == nullptr &&
-      (name == "security_barrier" || name == "security_invoker")) {
-    const bool is_enabled = TRY(convert_boolean_option(option));
-    if (name == "security_barrier" || !is_enabled) return {};
-  }
-  return make_unsupported_error(fmt::format("view option \"{}\"", name), option.location);
-}
-
 Result<std::vector<std::pair<std::string, std::uint16_t>>> convert_view_options(
     const List* options) {
   std::vector<std::pair<std::string, std::uint16_t>> column_counts;
@@ -308,6 +297,16 @@ Result<std::optional<ast::DdlStatement>> convert_rename(const RenameStmt& statem
 }
 
 }  // namespace
+
+Result<void> check_security_option(const DefElem& option) {
+  const std::string_view name = option.defname;
+  if (option.defnamespace == nullptr &&
+      (name == "security_barrier" || name == "security_invoker")) {
+    const bool is_enabled = TRY(convert_boolean_option(option));
+    if (name == "security_barrier" || !is_enabled) return {};
+  }
+  return make_unsupported_error(fmt::format("view option \"{}\"", name), option.location);
+}
 
 Result<void> reject_unsupported(std::initializer_list<UnsupportedSyntax> syntax) {
   const auto* used = std::ranges::find_if(syntax, &UnsupportedSyntax::is_used);

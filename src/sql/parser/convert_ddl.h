@@ -54,4 +54,8 @@ Result<std::optional<ast::DdlStatement>> convert_enum_statement(const Node* node
 // For AT_AddIdentity and AT_SetIdentity.
 Result<ast::SetColumnIdentity> convert_identity_change(const AlterTableCmd& command);
 
+// Accepts the options that need no action: every view is a security barrier, and reads with the
+// privileges of its owner.
+Result<void> check_security_option(const DefElem& option);
+
 }  // namespace quorate

@@ -161,6 +161,18 @@ Result<ast::NoOperation> convert_create_schema(const CreateSchemaStmt& statement
   return ast::NoOperation{.tag = "CREATE SCHEMA"};
 }
 
+Result<ast::NoOperation> convert_alter_view(const AlterTableStmt& statement) {
+  for (const AlterTableCmd* command : get_elements<AlterTableCmd>(statement.cmds)) {
+    TRY(reject_unsupported({{command->subtype != AT_SetRelOptions, "this form of ALTER VIEW"}}));
+    for (const DefElem* option : get_elements<DefElem>(&cast_node<List>(command->def))) {
+      TRY(check_security_option(*option));
+    }
+  }
+  ast::NoOperation result{.tag = "ALTER VIEW"};
+  if (!statement.missing_ok) result.tables.push_back(TRY(convert_table_name(*statement.relation)));
+  return result;
+}
+
 Result<ast::NoOperation> convert_lock(const LockStmt& statement) {
   TRY(reject_unsupported(
       {{statement.mode != kAccessShareLockMode, "LOCK TABLE in a mode other than ACCESS SHARE"}}));
@@ -173,6 +185,9 @@ Result<ast::NoOperation> convert_lock(const LockStmt& statement) {
 Result<ast::UtilityStatement> convert_utility_statement(const Node* node,
                                                         std::string_view statement_text) {
   using Statement = ast::UtilityStatement;
+  if (get_tag(node) == T_AlterTableStmt && cast_node<AlterTableStmt>(node).objtype == OBJECT_VIEW) {
+    return wrap_statement(convert_alter_view(cast_node<AlterTableStmt>(node)));
+  }
   switch (get_tag(node)) {
     case T_TransactionStmt:
       return convert_transaction_statement(cast_node<TransactionStmt>(node));

@@ -6,11 +6,15 @@
 
 #include "runtime/background.h"
 #include "runtime/execution_context.h"
+#include "runtime/fiber.h"
 #include "sql/parser/convert.h"
 #include "sql/parser/preprocessor.h"
 
 namespace quorate {
 namespace {
+
+// The syntax tree of this much text takes a few milliseconds to destroy.
+constexpr std::size_t kMinSlowlyDestroyedBytes = std::size_t{1} << 20U;
 
 // To locate an error, the grammar descends a chain such as 1+1+... without a limit on the depth.
 // A level takes one frame, and at least one token.
@@ -129,6 +133,13 @@ Result<std::vector<ast::Statement>> parse_statements(std::string_view text) {
   Result<std::vector<ast::Statement>> statements;
   call_in_background_if(text.size() > kMaxForegroundTextBytes,
                         [&] { statements = parse_on_current_thread(text); });
+  if (!statements || text.size() < kMinSlowlyDestroyedBytes || find_current_loop() == nullptr) return statements;
+  for (ast::Statement& statement : *statements) {
+    auto* query = std::get_if<ast::QueryPointer>(&statement.body);
+    if (query != nullptr && statement.length >= kMinSlowlyDestroyedBytes) {
+      *query = destroy_in_background(*find_current_loop(), std::move(*query));
+    }
+  }
   return statements;
 }
 

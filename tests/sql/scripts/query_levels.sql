@@ -91,6 +91,7 @@ WITH RECURSIVE r (n) AS (SELECT 1 UNION TABLE r ORDER BY 1) TABLE r;
 
 -- The row of a table or view keeps its field names under column aliases.
 CREATE VIEW shelves (number) AS SELECT shelf FROM crate;
+ALTER VIEW shelves SET (security_barrier = true);
 SELECT to_jsonb(c) ? 'id' FROM crate AS c (renamed) WHERE renamed = 1;
 SELECT row_to_json(c.*), json_build_array(s) FROM crate AS c (x, y), shelves AS s (z);
 SELECT to_json(s) FROM (TABLE crate) AS s (renamed);
