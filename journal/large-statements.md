@@ -30,17 +30,22 @@ that reference is the only one.
 
 ## Result
 
-One writer, one run each, on a shared machine. The stall is the longest response time of a second
+Single runs on one writer, at a load average of about 70 on 32 cores.
+The stall is the longest response time of a second
 connection that sent `SHOW` every 5 ms.
 
 | Statement | Time | Stall | Stall before |
 |---|---|---|---|
-@TABLE@
+| `INSERT` of 1,000,000 rows of four columns (two runs) | 6.0 s, 10.9 s | 0.09 s, 0.27 s | Lost epochs |
+| 30,000 comments | 0.01 s | 0.01 s | 4.5 s |
+| 200,000 statements in one message | 1.6 s | 0.33 s | 2.6 s |
+| 30 columns of 60 MB (`54000`) | 0.67 s | 0.05 s | 4.2 s |
+| 100,000 `AND` terms on 100 rows | 1.2 s | 0.03 s | 0.46 s until lists counted as work |
 
 ## What went wrong
 
 - The extended protocol parsed the 41 MB twice, once to classify the batch and once to execute it,
   because the statement cache skips large texts.
 - `check_for_interrupt` reads the clock at every 64th call, which assumes small steps. Work on values
-  now also yields after each MiB. One function call still cannot be interrupted.
+  and long lists now yields by itself. One function call still cannot be interrupted.
 - Memory is still about 40 times the text, because a syntax node has the size of its largest kind.

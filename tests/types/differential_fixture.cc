@@ -38,8 +38,6 @@ constexpr auto kKnownDifferences = std::to_array<KnownDifference>({
     {R"(INSERT INTO target VALUES \(''::"char"\) .* => type 1042: <>)", "type 1042: <   >"},
     {R"(INSERT .*351'::"char"\) .*_1042 => error 22021)", "error 22001"},
     {R"(INSERT .*351'::"char"\) .* => type 1042: <\xE9>)", R"(type 1042: <\\351>)"},
-    // PostgreSQL drops the rest of the template after the overflow of a float without a fraction.
-    {R"(SELECT "to_char".*(?:real|precision), '90.9%'.* => type 25: < ##\.>)", "type 25: < ##.%>"},
     // The answer depends on types that only PostgreSQL has.
     {R"([^']*'\s*\+?(\d+)\s*'.* => type 2206: <[a-z_"].*)", R"(type 2206: <\1>)"},
     {R"(SELECT "trunc"\(NULL\) => error 42725)", "type 701: NULL"},
@@ -62,6 +60,8 @@ constexpr auto kKnownDifferences = std::to_array<KnownDifference>({
     {R"(SELECT (NULL::bytea !?~~ .*|.* !?~~ NULL::bytea) => type 16: NULL)", "error 0A000"},
     {R"(SELECT array_agg.*\[\]\)\) input .*)", "error 0A000"},
     {R"(SELECT "array_.*\[\].* => error 42704)", "error 0A000"},
+    // PostgreSQL drops the rest of the template after the overflow of a float without a fraction.
+    {R"(SELECT "to_char".*(?:real|precision), '90.9%'.* => type 25: < ##\.>)", "type 25: < ##.%>"},
 });
 
 std::optional<std::string> find_expectation(const std::string& sql, const std::string& outcome) {

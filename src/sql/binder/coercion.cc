@@ -201,6 +201,7 @@ Result<Type> coerce_to_common_type(StatementState& state, std::span<Expression* 
   std::vector<Type> types;
   types.reserve(expressions.size());
   for (const Expression* expression : expressions) {
+    TRY(state.check_for_interrupt());
     types.push_back(expression->type);
   }
   const Type common_type = TRY(select_common_type(types, construct));

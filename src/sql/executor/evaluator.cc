@@ -62,6 +62,7 @@ Result<Truth> compare_with_array(Frame& frame, const plan::ArrayComparison& comp
   if (comparison.is_sorted) {
     return search_sorted_array(get_equality(comparison.predicate)->type, value, array.get_array());
   }
+  TRY(frame.count_elements(array.get_array().size()));
   TruthFold fold(comparison.is_all);
   for (const Value& element : array.get_array()) {
     if (fold.add_value(TRY(evaluate_predicate(frame, comparison.predicate, value, element)))) break;
@@ -70,6 +71,7 @@ Result<Truth> compare_with_array(Frame& frame, const plan::ArrayComparison& comp
 }
 
 Result<Truth> evaluate_connective(Frame& frame, const Expression& expression, bool is_conjunction) {
+  TRY(frame.count_elements(expression.operands.size()));
   TruthFold fold(is_conjunction);
   for (const Expression& operand : expression.operands) {
     if (fold.add_value(TRY(evaluate_condition(frame, operand)))) break;
@@ -168,6 +170,7 @@ struct ValueEvaluator {
   }
 
   Result<Value> operator()(Construct construct) const {
+    TRY(frame.count_elements(expression.operands.size()));
     switch (construct) {
       case Construct::kCase:
         return evaluate_case(frame, expression.operands);
@@ -248,6 +251,7 @@ Result<void> evaluate_assignments(Frame& frame, std::span<const plan::Assignment
 }
 
 Result<bool> evaluate_conjuncts(Frame& frame, std::span<const Expression> conjuncts) {
+  TRY(frame.count_elements(conjuncts.size()));
   for (const Expression& conjunct : conjuncts) {
     if (TRY(evaluate_condition(frame, conjunct)) != Truth::kTrue) return false;
   }

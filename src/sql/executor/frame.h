@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <span>
@@ -41,6 +42,11 @@ class Frame {
   Result<void> count_row_bytes(std::size_t byte_count) {
     processed_bytes_ += byte_count;
     return processed_bytes_ < kBytesPerTimeSlice ? Result<void>() : end_time_slice(byte_count);
+  }
+
+  // Like count_row_bytes, for the elements of a list that is evaluated for each row.
+  Result<void> count_elements(std::size_t element_count) {
+    return count_row_bytes(std::min(element_count * kBytesPerElement, kBytesPerTimeSlice));
   }
 
   // Takes a value that was just computed or read.
@@ -97,6 +103,7 @@ class Frame {
 
  private:
   static constexpr std::size_t kBytesPerTimeSlice = std::size_t{1} << 20U;
+  static constexpr std::size_t kBytesPerElement = 16;
 
   Result<void> end_time_slice(std::size_t row_bytes);
 

@@ -133,7 +133,8 @@ Result<std::vector<ast::Statement>> parse_statements(std::string_view text) {
   Result<std::vector<ast::Statement>> statements;
   call_in_background_if(text.size() > kMaxForegroundTextBytes,
                         [&] { statements = parse_on_current_thread(text); });
-  if (!statements || text.size() < kMinSlowlyDestroyedBytes || find_current_loop() == nullptr) return statements;
+  if (!statements || text.size() < kMinSlowlyDestroyedBytes || find_current_loop() == nullptr)
+    return statements;
   for (ast::Statement& statement : *statements) {
     auto* query = std::get_if<ast::QueryPointer>(&statement.body);
     if (query != nullptr && statement.length >= kMinSlowlyDestroyedBytes) {

@@ -7,10 +7,11 @@
 //   -- unsupported    Each must fail with 0A000, and is not sent to PostgreSQL.
 //   -- describe       Each is only prepared, and may fail. Parameter and column types are compared.
 
+#include "tests/sql/support/script.h"
+
 #include <gtest/gtest.h>
 
 #include "tests/sql/support/differential_database.h"
-#include "tests/sql/support/script.h"
 
 namespace quorate {
 namespace {

@@ -40,6 +40,16 @@ class ExecutionTest : public testing::Test, private StatementContext {
     return get_result_sqlstate(has_row);
   }
 
+  // Returns the result of run_statement, which is called on a fiber.
+  std::string cancel_at_first_yield(absl::FunctionRef<std::string()> run_statement) {
+    runner_->set_interrupt(std::nullopt);
+    ManualEventLoop loop;
+    return loop.run_on_fiber([&] {
+      loop.post([&] { runner_->set_interrupt(Error({.code = ErrorCode::kQueryCanceled})); });
+      return run_statement();
+    });
+  }
+
   TestWriter manager_;
   std::unique_ptr<TransactionRunner> runner_ = manager_.create_runner();
 
@@ -94,12 +104,18 @@ TEST_F(ExecutionTest, LongBindingYieldsAndCanBeInterrupted) {
   while (sql.size() < 50'000) {
     sql += ",(1)";
   }
-  ManualEventLoop loop;
-  const auto plan = loop.run_on_fiber([&] {
-    loop.post([&] { runner_->set_interrupt(Error({.code = ErrorCode::kQueryCanceled})); });
-    return plan_statement(sql);
-  });
-  EXPECT_EQ(get_result_sqlstate(plan), "57014");
+  EXPECT_EQ(cancel_at_first_yield([&] { return get_result_sqlstate(plan_statement(sql)); }),
+            "57014");
+}
+
+TEST_F(ExecutionTest, LongWorkOnOneRowYields) {
+  for (const char* sql :
+       {"SELECT md5(repeat('0123456789', $1 + n)) FROM generate_series(1, 60) n",
+        "SELECT 'y' = ANY (string_to_array(repeat('x', $1), NULL)) FROM generate_series(1, 60)"}) {
+    Execution execution = create_execution(sql);
+    EXPECT_EQ(cancel_at_first_yield([&] { return run_execution(execution, 2000); }), "57014")
+        << sql;
+  }
 }
 
 TEST_F(ExecutionTest, SortBelowLimitKeepsOnlyTheFirstRows) {

@@ -17,7 +17,9 @@ class EncodingSink final : public ResultSink, private CopyChannel {
   std::size_t parameter_count = 0;
 
  private:
-  void add_parameter_description(std::span<const Type> types) override { parameter_count = types.size(); }
+  void add_parameter_description(std::span<const Type> types) override {
+    parameter_count = types.size();
+  }
 
   Result<void> add_row(std::span<const Value> row, std::span<const ResultColumn> columns,
                        FormatList /*formats*/) override {
@@ -31,8 +33,10 @@ class EncodingSink final : public ResultSink, private CopyChannel {
   }
 
   void add_acknowledgement(Acknowledgement /*acknowledgement*/) override {}
-  void add_row_description(std::span<const ResultColumn> /*columns*/, FormatList /*formats*/) override {}
-  void add_command_complete(std::string_view /*tag*/, std::optional<std::uint64_t> /*row_count*/) override {}
+  void add_row_description(std::span<const ResultColumn> /*columns*/,
+                           FormatList /*formats*/) override {}
+  void add_command_complete(std::string_view /*tag*/,
+                            std::optional<std::uint64_t> /*row_count*/) override {}
   void add_notice(NoticeSeverity /*severity*/, const ErrorFields& /*notice*/) override {}
   void begin_withholding() override {}
   void discard_withheld_output() override {}
@@ -47,7 +51,9 @@ class EncodingSink final : public ResultSink, private CopyChannel {
     unread_chunk_ = copy_input_;
     return {};
   }
-  Result<std::optional<std::string_view>> read_chunk() override { return std::exchange(unread_chunk_, {}); }
+  Result<std::optional<std::string_view>> read_chunk() override {
+    return std::exchange(unread_chunk_, {});
+  }
   Result<bool> is_followed_by_sync() override { return true; }
   void begin_copy_out(ValueFormat /*format*/, std::size_t /*column_count*/) override {}
   Result<void> write_chunk(std::string_view /*chunk*/) override { return {}; }

@@ -38,16 +38,19 @@ class FunctionFuzzTest : public testing::Test {
       return;
     }
     ++success_count_;
-    EXPECT_TRUE(validate_utf8(result->is_null() ? "" : format_value(type, *result, context_))) << name;
+    EXPECT_TRUE(validate_utf8(result->is_null() ? "" : format_value(type, *result, context_)))
+        << name;
   }
 
-  void fuzz_overload(const std::string& name, const Overload& overload, decltype(resolve_function) resolve) {
+  void fuzz_overload(const std::string& name, const Overload& overload,
+                     decltype(resolve_function) resolve) {
     // Each overload has its own generator, because their order differs between runs.
     std::mt19937_64 random(GTEST_FLAG_GET(random_seed));
     for (int count = 0; count < kCallsPerOverload; ++count) {
       std::vector<TypeId> types = overload.parameter_types;
       for (TypeId& type : types) {
-        if (!values_.contains(type)) type = random() % 3 == 0 ? TypeId::kUnknown : types_[random() % types_.size()];
+        if (!values_.contains(type))
+          type = random() % 3 == 0 ? TypeId::kUnknown : types_[random() % types_.size()];
       }
       const Result<Function> function = resolve(name, types);
       if (!function) continue;
@@ -66,12 +69,14 @@ class FunctionFuzzTest : public testing::Test {
 };
 
 TEST_F(FunctionFuzzTest, FunctionsAndOperatorsSurviveBoundaryValues) {
-  get_registry().functions.visit_overloads([this](const std::string& name, const Overload& overload, bool) {
-    fuzz_overload(name, overload, resolve_function);
-  });
-  get_registry().operators.visit_overloads([this](const std::string& name, const Overload& overload, bool) {
-    fuzz_overload(name, overload, resolve_operator);
-  });
+  get_registry().functions.visit_overloads(
+      [this](const std::string& name, const Overload& overload, bool) {
+        fuzz_overload(name, overload, resolve_function);
+      });
+  get_registry().operators.visit_overloads(
+      [this](const std::string& name, const Overload& overload, bool) {
+        fuzz_overload(name, overload, resolve_operator);
+      });
   EXPECT_GT(success_count_, 50'000);
 }
 
@@ -81,7 +86,8 @@ TEST_F(FunctionFuzzTest, CastsSurviveBoundaryValues) {
       const std::optional<Cast> cast = find_cast({source}, {target}, CastContext::kExplicit);
       if (!cast) continue;
       for (const Value& value : values) {
-        check_result(format_type({source}) + " to " + format_type({target}), target, cast->apply(value, context_));
+        check_result(format_type({source}) + " to " + format_type({target}), target,
+                     cast->apply(value, context_));
       }
     }
   }

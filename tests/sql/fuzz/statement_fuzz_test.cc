@@ -27,8 +27,9 @@ constexpr const char* kStatementKindsName = "statement_kinds";
 // Prints the current input if the process aborts or faults during the object's life.
 class CrashReporter {
  public:
-  CrashReporter() : abort_handler_(std::signal(SIGABRT, report_signal)),
-                    fault_handler_(std::signal(SIGSEGV, report_signal)) {}
+  CrashReporter()
+      : abort_handler_(std::signal(SIGABRT, report_signal)),
+        fault_handler_(std::signal(SIGSEGV, report_signal)) {}
   CrashReporter(const CrashReporter&) = delete;
   CrashReporter& operator=(const CrashReporter&) = delete;
   ~CrashReporter() {
@@ -61,15 +62,20 @@ class StatementFuzzTest : public testing::TestWithParam<std::string> {
 
   // Executes the script, and before each statement calls try_variants with its tokens.
   void fuzz_script(absl::FunctionRef<void(const Tokens&)> try_variants) {
-    const std::vector<ScriptStatement> script = read_script(
-        GetParam() == kStatementKindsName ? QUORATE_SOURCE_DIRECTORY "/tests/sql/fuzz/statement_kinds.sql"
-                                          : get_script_path(GetParam()));
+    const std::vector<ScriptStatement> script =
+        read_script(GetParam() == kStatementKindsName ? QUORATE_SOURCE_DIRECTORY
+                        "/tests/sql/fuzz/statement_kinds.sql"
+                                                      : get_script_path(GetParam()));
     for (const ScriptStatement& statement : script) {
       mutator_.add_example(split_tokens(statement.sql));
     }
     loop_.run_on_fiber([&] {
-      session_ = Session::create(database_, sink_, {.user_name = "quorate", .superuser_name = "quorate",
-                                  .database_name = "quorate", .settings = {{"statement_timeout", "1s"}}}).value();
+      session_ = Session::create(database_, sink_,
+                                 {.user_name = "quorate",
+                                  .superuser_name = "quorate",
+                                  .database_name = "quorate",
+                                  .settings = {{"statement_timeout", "1s"}}})
+                     .value();
       for (const ScriptStatement& statement : script) {
         try_variants(split_tokens(statement.sql));
         execute_simple_query(statement.sql);
@@ -109,27 +115,32 @@ class StatementFuzzTest : public testing::TestWithParam<std::string> {
   }
 
   bool execute_batch(const std::string& description, const std::vector<Request>& requests) {
-    return run_request(description, [&] { return session_->execute_batch(requests, BatchEnd::kSync); });
+    return run_request(description,
+                       [&] { return session_->execute_batch(requests, BatchEnd::kSync); });
   }
 
   bool execute_extended_query(const std::string& sql) {
     const std::span<const TypeInfo> types = get_all_types();
     std::vector<std::uint32_t> oids;
-    if (mutator_.choose_index(4) == 0) oids.push_back(get_oid(types[mutator_.choose_index(types.size())].id));
+    if (mutator_.choose_index(4) == 0)
+      oids.push_back(get_oid(types[mutator_.choose_index(types.size())].id));
     std::string description = fmt::format("{} -- types: {}", sql, fmt::join(oids, ", "));
-    if (!execute_batch(description, {ParseRequest{.sql = sql, .parameter_type_oids = oids}, DescribeRequest{}})) {
+    if (!execute_batch(description, {ParseRequest{.sql = sql, .parameter_type_oids = oids},
+                                     DescribeRequest{}})) {
       return false;
     }
-    const std::array formats = {mutator_.choose_index(8) == 0 ? ValueFormat::kBinary : ValueFormat::kText};
+    const std::array formats = {mutator_.choose_index(8) == 0 ? ValueFormat::kBinary
+                                                              : ValueFormat::kText};
     description += formats[0] == ValueFormat::kBinary ? "; binary values:" : "; values:";
     std::vector<std::optional<std::string_view>> parameters(sink_.parameter_count);
     for (std::optional<std::string_view>& parameter : parameters) {
       if (mutator_.choose_index(5) != 0) parameter = mutator_.choose_value_text();
       description += fmt::format(" <{}>", parameter.value_or("NULL"));
     }
-    return execute_batch(description, {BindRequest{.parameter_formats = formats, .parameters = parameters},
-                                       DescribeRequest{.target = RequestTarget::kPortal},
-                                       ExecuteRequest{.row_limit = mutator_.choose_index(2) * 3}});
+    return execute_batch(description,
+                         {BindRequest{.parameter_formats = formats, .parameters = parameters},
+                          DescribeRequest{.target = RequestTarget::kPortal},
+                          ExecuteRequest{.row_limit = mutator_.choose_index(2) * 3}});
   }
 
   CrashReporter crash_reporter_;

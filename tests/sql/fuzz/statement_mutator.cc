@@ -15,7 +15,8 @@ namespace {
 // Separated by vertical bars.
 constexpr const char* kValueTexts =
     "|0|1|-1|2|0.5|32767|2147483647|-2147483648|4294967295|9223372036854775807|"
-    "-9223372036854775808|1e308|1e-320|NaN|infinity|-infinity|t|é|%|\\|(|{}|{NULL}|{1,NULL}|[]|null|"
+    "-9223372036854775808|1e308|1e-320|NaN|infinity|-infinity|t|é|%|\\|(|{}|{NULL}|{1,NULL}|[]|"
+    "null|"
     "{\"a\": [1]}|4714-11-24 BC|294276-12-31 23:59:59.999999|5874897-12-31|24:00|178000000 years|"
     "-2147483648 days|pg_class|t.a|day|UTC";
 
@@ -96,19 +97,32 @@ std::string_view StatementMutator::choose_value_text() {
 }
 
 std::string StatementMutator::generate_operand() {
-  constexpr std::array kOperands = {"$1", "$1", "$2", "NULL", "DEFAULT", "0", "-1", "2147483647",
-                                    "9223372036854775807", "random()", "count(*)", "*"};
+  constexpr std::array kOperands = {"$1",       "$1",         "$2",
+                                    "NULL",     "DEFAULT",    "0",
+                                    "-1",       "2147483647", "9223372036854775807",
+                                    "random()", "count(*)",   "*"};
   if (choose_index(2) == 0) return kOperands.at(choose_index(kOperands.size()));
   const std::string literal = fmt::format("'{}'", choose_value_text());
   const std::span<const TypeInfo> types = get_all_types();
-  return choose_index(2) == 0 ? literal
-                              : fmt::format("{}::{}", literal, types[choose_index(types.size())].sql_name);
+  return choose_index(2) == 0
+             ? literal
+             : fmt::format("{}::{}", literal, types[choose_index(types.size())].sql_name);
 }
 
 void StatementMutator::apply_mutation(Tokens& statement) {
   // {0} is the replaced operand, {1} a new one, and {2} the name of a function.
-  constexpr std::array kReplacements = {"{1}", "{1}", "{1}", "{2}({0})", "{2}({0}, {1})", "(SELECT {0})",
-      "max({0})", "max({0}) OVER ()", "unnest(ARRAY[{0}, {1}])", "coalesce({0}, {1})", "({0}, {1})", "{0}, {0}"};
+  constexpr std::array kReplacements = {"{1}",
+                                        "{1}",
+                                        "{1}",
+                                        "{2}({0})",
+                                        "{2}({0}, {1})",
+                                        "(SELECT {0})",
+                                        "max({0})",
+                                        "max({0}) OVER ()",
+                                        "unnest(ARRAY[{0}, {1}])",
+                                        "coalesce({0}, {1})",
+                                        "({0}, {1})",
+                                        "{0}, {0}"};
   std::size_t index = choose_index(statement.size());
   if (choose_index(2) == 0 || std::ranges::none_of(statement, is_operand)) {
     splice_example(statement, index + 1);
@@ -120,21 +134,24 @@ void StatementMutator::apply_mutation(Tokens& statement) {
   const std::string operand = generate_operand();
   const std::string& function_name = function_names_[choose_index(function_names_.size())];
   const bool is_called = index + 1 < statement.size() && statement[index + 1] == "(";
-  const char* replacement = is_called ? "{2}" : kReplacements.at(choose_index(kReplacements.size()));
-  statement[index] = fmt::format(fmt::runtime(replacement), statement[index], operand, function_name);
+  const char* replacement =
+      is_called ? "{2}" : kReplacements.at(choose_index(kReplacements.size()));
+  statement[index] =
+      fmt::format(fmt::runtime(replacement), statement[index], operand, function_name);
 }
 
 void StatementMutator::splice_example(Tokens& statement, std::size_t index) {
   const auto successors = successors_.find(statement[index - 1]);
   if (successors == successors_.end()) return;
-  const auto [example_index, token_index] = successors->second[choose_index(successors->second.size())];
+  const auto [example_index, token_index] =
+      successors->second[choose_index(successors->second.size())];
   const Tokens& example = examples_[example_index];
   constexpr auto kElementCounts = std::to_array<std::size_t>({0, 1, 1, 1, 2, 3, 100, 100});
   const std::size_t removed_count = kElementCounts.at(choose_index(kElementCounts.size()));
   const std::size_t inserted_count =
       choose_index(3) != 0 ? removed_count : kElementCounts.at(choose_index(kElementCounts.size()));
-  const auto position =
-      statement.erase(skip_elements(statement, index, 0), skip_elements(statement, index, removed_count));
+  const auto position = statement.erase(skip_elements(statement, index, 0),
+                                        skip_elements(statement, index, removed_count));
   statement.insert(position, skip_elements(example, token_index, 0),
                    skip_elements(example, token_index, inserted_count));
 }
