@@ -64,7 +64,7 @@ void LogStore::handle_membership_change() {
   write_state();
 }
 
-void LogStore::assign_replica(Slot slot, ReplayedLog replayed) {
+void LogStore::assign_replica(Slot slot, ReplayedLog&& replayed) {
   const auto [entry, is_new] = replicas_.try_emplace(slot, context_, slot, wal_,
                                                      std::move(replayed), options_.transfer_bytes);
   LogReplica& replica = entry->second;

@@ -69,7 +69,7 @@ class LogStore {
 
   [[nodiscard]] bool is_full() const;
   // These use replayed unless the log is in memory.
-  void assign_replica(Slot slot, ReplayedLog replayed);
+  void assign_replica(Slot slot, ReplayedLog&& replayed);
   void retire_replica(Slot slot, ReplayedLog replayed);
   void drop_log(Slot slot);
   void write_state();

@@ -36,7 +36,7 @@ bool concerns_other_log(const T& message) {
 }
 
 template <typename T>
-MoveStep make_step(std::string name, std::function<bool(const T&)> is_match = {}) {
+MoveStep make_step(std::string name, const std::function<bool(const T&)>& is_match = {}) {
   return {std::move(name), [is_match](const Envelope& envelope) {
             const T* const message = envelope.get_if<T>();
             return (envelope.sender == kLearner || envelope.destination == kLearner) &&
