@@ -1,19 +1,21 @@
 #pragma once
 
+#include <atomic>
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <new>
+#include <optional>
 
 namespace quorate {
 
 // Append-only memory for the entries of a page. The versions of the page share it, so a new version
-// costs only the bytes that it adds. Belongs to one thread.
+// costs only the bytes that it adds. Thread-safe.
 class CellHeap {
  public:
   // allocation_bytes includes this header, and is below 64 KiB.
   static boost::intrusive_ptr<CellHeap> create(std::size_t allocation_bytes) {
-    return new (::operator new(allocation_bytes)) CellHeap(allocation_bytes);
+    return {new (::operator new(allocation_bytes)) CellHeap(allocation_bytes), /*add_ref=*/false};
   }
 
   // Offsets count from the start of the allocation.
@@ -23,17 +25,27 @@ class CellHeap {
 
   [[nodiscard]] std::size_t get_allocation_bytes() const { return allocation_bytes_; }
   [[nodiscard]] std::size_t get_end_offset() const { return end_; }
-  [[nodiscard]] std::size_t get_free_bytes() const { return allocation_bytes_ - end_; }
 
-  // Returns the offset of byte_count new bytes. Requires that many free bytes.
-  std::uint16_t allocate(std::size_t byte_count) {
-    const std::uint16_t offset = end_;
-    end_ += byte_count;
-    return offset;
+  // Allocates everything below offset. Requires that the heap is not shared.
+  void set_end_offset(std::size_t offset) { end_.store(offset, std::memory_order_relaxed); }
+
+  // Returns the offset of byte_count new bytes, unless fewer are free.
+  std::optional<std::uint16_t> try_allocate(std::size_t byte_count) {
+    const bool is_exclusive = reference_count_ == 1;
+    for (std::uint16_t offset = end_; offset + byte_count <= allocation_bytes_;) {
+      if (is_exclusive) set_end_offset(offset + byte_count);
+      if (is_exclusive || end_.compare_exchange_weak(offset, offset + byte_count)) return offset;
+    }
+    return std::nullopt;
   }
 
   // Call when a version is copied.
-  void mark_shared() { shared_end_ = end_; }
+  void mark_shared() {
+    const std::uint16_t end = end_;
+    std::uint16_t shared_end = shared_end_;
+    while (shared_end < end && !shared_end_.compare_exchange_weak(shared_end, end)) {
+    }
+  }
 
   // Returns whether a version other than the caller may refer to the caller's cell at offset.
   [[nodiscard]] bool is_shared(std::size_t offset) const {
@@ -48,11 +60,11 @@ class CellHeap {
     if (--heap->reference_count_ == 0) ::operator delete(heap, heap->get_allocation_bytes());
   }
 
-  std::uint32_t reference_count_ = 0;
+  std::atomic<std::uint32_t> reference_count_ = 1;
   std::uint16_t allocation_bytes_;
-  std::uint16_t end_ = sizeof(CellHeap);
+  std::atomic<std::uint16_t> end_ = sizeof(CellHeap);
   // Each cell from here on was added since the last copy, so only its author refers to it.
-  std::uint16_t shared_end_ = 0;
+  std::atomic<std::uint16_t> shared_end_ = 0;
 };
 
 }  // namespace quorate

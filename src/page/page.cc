@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
+
 namespace quorate {
 namespace {
 
@@ -87,12 +89,13 @@ void Page::set_prefix(std::string_view first_key, std::string_view second_key) {
   }
 }
 
-std::uint16_t Page::append_cell(Cell cell) {
+std::optional<std::uint16_t> Page::try_append_cell(Cell cell) {
   const CellHeader header{.key_bytes = static_cast<std::uint16_t>(cell.key.size()),
                           .value_bytes = static_cast<std::uint16_t>(cell.value.size())};
-  const std::uint16_t offset =
-      heap_->allocate(sizeof(header) + cell.key.size() + cell.value.size());
-  char* const address = heap_->get_address(offset);
+  const std::optional<std::uint16_t> offset =
+      heap_->try_allocate(sizeof(header) + cell.key.size() + cell.value.size());
+  if (!offset) return std::nullopt;
+  char* const address = heap_->get_address(*offset);
   std::memcpy(address, &header, sizeof(header));
   std::ranges::copy(cell.value, std::ranges::copy(cell.key, address + sizeof(header)).out);
   return offset;
@@ -100,11 +103,11 @@ std::uint16_t Page::append_cell(Cell cell) {
 
 void Page::replace_heap(std::size_t allocation_bytes, std::string_view high_key) {
   prefetch();
-  const boost::intrusive_ptr<CellHeap> heap = CellHeap::create(allocation_bytes);
+  boost::intrusive_ptr<CellHeap> heap = CellHeap::create(allocation_bytes);
+  std::size_t end_offset = heap->get_end_offset();
   const auto append = [&](const char* source, std::size_t byte_count) {
-    const std::uint16_t offset = heap->allocate(byte_count);
-    std::copy_n(source, byte_count, heap->get_address(offset));
-    return offset;
+    std::copy_n(source, byte_count, heap->get_address(end_offset));
+    return std::exchange(end_offset, end_offset + byte_count);
   };
   high_key_offset_ = append(high_key.data(), high_key.size());
   high_key_bytes_ = high_key.size();
@@ -115,7 +118,8 @@ void Page::replace_heap(std::size_t allocation_bytes, std::string_view high_key)
     slot.offset = append(heap_->get_address(slot.offset), sizeof(CellHeader) + entry_bytes);
     used_bytes_ += kEntryOverhead + entry_bytes;
   }
-  heap_ = heap;
+  heap->set_end_offset(end_offset);
+  heap_ = std::move(heap);
 }
 
 void Page::format(std::uint8_t level, PageId right_sibling, std::string_view high_key) {
@@ -124,16 +128,18 @@ void Page::format(std::uint8_t level, PageId right_sibling, std::string_view hig
 }
 
 void Page::insert_entry(std::size_t index, std::string_view key, std::string_view value) {
-  if (heap_->get_free_bytes() < sizeof(CellHeader) + key.size() + value.size()) {
+  std::optional<std::uint16_t> offset = try_append_cell({key, value});
+  if (!offset) {
     replace_heap(kUpdatedHeapBytes, get_high_key());
+    offset = try_append_cell({key, value});
   }
+  CHECK(offset);
   if (slots_.empty()) {
     set_prefix(key, key);
   } else if (!key.starts_with(get_prefix())) {
     set_prefix(get_prefix(), key);
   }
-  slots_.insert(slots_.nth(index),
-                EntrySlot{.offset = append_cell({key, value}), .head = get_key_head(key)});
+  slots_.insert(slots_.nth(index), EntrySlot{.offset = *offset, .head = get_key_head(key)});
   used_bytes_ += kEntryOverhead + key.size() + value.size();
   newest_index_ = index;
 }
@@ -149,8 +155,8 @@ void Page::erase_entry(std::size_t index) {
 void Page::patch_value(std::size_t index, std::size_t offset, std::string_view bytes) {
   EntrySlot& slot = slots_[index];
   if (heap_->is_shared(slot.offset)) {
-    if (heap_->get_free_bytes() >= get_entry_bytes(index)) {
-      slot.offset = append_cell(read_cell(slot.offset));
+    if (const std::optional<std::uint16_t> copy_offset = try_append_cell(read_cell(slot.offset))) {
+      slot.offset = *copy_offset;
     } else {
       replace_heap(kUpdatedHeapBytes, get_high_key());
     }

@@ -21,9 +21,9 @@ inline constexpr std::size_t kPageBytes = 8192;
 // whether an entry fits depends only on the logical contents, so every node reaches the same
 // result.
 //
-// A copy has its own slots and shares the cells (journal/page-versions.md). The reference counts
-// are not atomic: a page and its copies belong to one thread.
-class Page : public boost::intrusive_ref_counter<Page, boost::thread_unsafe_counter> {
+// A copy has its own slots and shares the cells (journal/page-versions.md). Any thread may read
+// or copy a shared page.
+class Page : public boost::intrusive_ref_counter<Page, boost::thread_safe_counter> {
  public:
   // The bytes available to entries and the high key. Part of the storage format.
   static constexpr std::size_t kCapacity = 8160;
@@ -138,7 +138,8 @@ class Page : public boost::intrusive_ref_counter<Page, boost::thread_unsafe_coun
   // Sets the prefix to the common one of the two keys, and recomputes the heads.
   void set_prefix(std::string_view first_key, std::string_view second_key);
 
-  std::uint16_t append_cell(Cell cell);
+  // Returns the offset of the new cell, unless the heap is full.
+  std::optional<std::uint16_t> try_append_cell(Cell cell);
 
   // Copies the cells to an unshared heap, in key order, leaving out those of other versions.
   void replace_heap(std::size_t allocation_bytes, std::string_view high_key);

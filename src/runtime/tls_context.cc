@@ -2,10 +2,13 @@
 
 #include <boost/asio/ssl/context.hpp>
 
+#include "base/mutex.h"
 #include "runtime/file.h"
 
 namespace quorate {
 namespace {
+
+constinit Mutex replacement_mutex;
 
 namespace ssl = boost::asio::ssl;
 
@@ -52,7 +55,13 @@ Result<TlsContext> load_tls_context(const TlsFiles& files, TlsPeerVerification v
 
 // A session holds its own reference to the SSL_CTX that created it.
 void replace_tls_context(const TlsContext& context, const TlsContext& replacement) {
+  const MutexLock lock(replacement_mutex);
   std::swap(*context, *replacement);
+}
+
+SSL* create_tls_connection(const TlsContext& context) {
+  const MutexLock lock(replacement_mutex);
+  return SSL_new(context->native_handle());
 }
 
 std::string get_common_name(const X509* certificate) {

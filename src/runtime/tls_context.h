@@ -36,6 +36,9 @@ Result<TlsContext> load_tls_context(const TlsFiles& files, TlsPeerVerification v
 // Makes all holders of context use replacement for new sessions. Open sessions are unaffected.
 void replace_tls_context(const TlsContext& context, const TlsContext& replacement);
 
+// Returns a connection that the caller owns. Thread-safe, also against replace_tls_context.
+[[nodiscard]] SSL* create_tls_connection(const TlsContext& context);
+
 // Returns the subject's common name, or an empty string if certificate is null or has none.
 [[nodiscard]] std::string get_common_name(const X509* certificate);
 [[nodiscard]] std::string get_common_name(const TlsContext& context);

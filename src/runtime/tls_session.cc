@@ -11,7 +11,7 @@
 namespace quorate {
 
 TlsSession::TlsSession(const TlsContext& context, TlsRole role)
-    : ssl_(SSL_new(context->native_handle())) {
+    : ssl_(create_tls_connection(context)) {
   CHECK(ssl_ != nullptr);
   BIO* const bio = create_bio(this);
   SSL_set_bio(ssl_, bio, bio);

@@ -198,13 +198,14 @@ void CommitPipeline::apply_own_attempts(EntryId origin,
   prefetch_own_attempts(attempts);
   for (const MutableAttemptRef& attempt : attempts) {
     PROBE("commit.committed_attempt");
-    undecided_.remove(*attempt);
     for (PageAccess& access : attempt->pages) {
       if (access.kind != RecordKind::kWrite) continue;
       access.base_image.reset();
       // After a skip, the cache stays empty until the applied state is consistent.
       cache_.apply(access.to_record(), origin, host_.is_consistent() ? access.image : nullptr);
     }
+    // A concurrent read that no longer finds the attempt must find its pages in the cache.
+    undecided_.remove_applied(*attempt);
     attempt->set_committed();
   }
 }
@@ -220,7 +221,7 @@ bool CommitPipeline::apply_foreign_attempts(EntryId origin, std::string_view enc
     for (const Record& record : records) {
       cache_.apply(record, origin, nullptr);
       if (speculations_.match_committed_record(record)) continue;
-      for (const auto& [own, access] : undecided_.find_accesses(record.page)) {
+      for (const auto& [own, access, change_count] : undecided_.find_accesses(record.page)) {
         if (own->is_voting()) {
           has_conflict = true;  // W7
           votes_.mark_for_abort(*own, {.page = record.page, .conflicting_slot = origin.slot});

@@ -23,14 +23,21 @@ PageId EvictionPolicy::evict_page(absl::FunctionRef<Usage&(PageId)> get_usage) {
     std::deque<PageId>& queue = is_on_probation ? probation_ : main_;
     const PageId page = queue.front();
     queue.pop_front();
-    Usage& usage = get_usage(page);
-    if (usage.access_count == 0) {
+    const std::atomic_ref access_count(get_usage(page).access_count);
+    if (access_count == 0) {
       if (is_on_probation) add_ghost(page);
       return page;
     }
-    --usage.access_count;
+    --access_count;
     main_.push_back(page);
   }
+}
+
+void EvictionPolicy::clear() {
+  probation_.clear();
+  main_.clear();
+  ghosts_.clear();
+  ghost_queue_.clear();
 }
 
 void EvictionPolicy::add_ghost(PageId page) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <cstdint>
 #include <deque>
 
@@ -29,14 +30,19 @@ class EvictionPolicy {
 
   [[nodiscard]] Usage admit_page(PageId page);
 
+  // Thread-safe. Of concurrent accesses, some may not count.
   void record_access(Usage& usage) const {
-    if (usage.access_count < kMaxAccessCount && admission_count_ >= usage.maturity) {
-      ++usage.access_count;
+    const std::atomic_ref access_count(usage.access_count);
+    if (const std::uint8_t count = access_count;
+        count < kMaxAccessCount && admission_count_ >= usage.maturity) {
+      access_count.store(count + 1, std::memory_order_relaxed);
     }
   }
 
   // Removes a page and returns it. Requires get_page_count() > 0.
   PageId evict_page(absl::FunctionRef<Usage&(PageId)> get_usage);
+
+  void clear();
 
   [[nodiscard]] std::size_t get_page_count() const { return probation_.size() + main_.size(); }
 
@@ -46,7 +52,7 @@ class EvictionPolicy {
   void add_ghost(PageId page);
 
   std::size_t capacity_pages_;
-  std::uint64_t admission_count_ = 0;
+  std::atomic<std::uint64_t> admission_count_ = 0;
   std::deque<PageId> probation_;
   std::deque<PageId> main_;
   // The pages last evicted from probation. The queue keeps those that were readmitted since.

@@ -29,26 +29,38 @@ const CommittedPage* PageCache::find_at(PageId page, const Snapshot& snapshot) {
   return old_versions_.find_at(page, snapshot);
 }
 
+CommittedPage PageCache::copy_newest(PageId page) const {
+  const auto shard = entries_.latch_shard(page);
+  Entry* const entry = shard->find(page);
+  if (entry == nullptr || !entry->newest.image) return {};
+  entry->newest.image->prefetch_header();
+  policy_.record_access(entry->usage);
+  return entry->newest;
+}
+
 const CommittedPage* PageCache::find_version(PageId page) const {
   const Entry* const entry = entries_.find(page);
   return entry == nullptr ? nullptr : &entry->newest;
 }
 
-bool PageCache::pin(PageId page) {
-  Entry* const entry = entries_.find(page);
-  if (entry == nullptr) return false;
+bool PageCache::pin(PageId page, std::uint64_t generation) {
+  const auto shard = entries_.latch_shard(page);
+  Entry* const entry = shard->find(page);
+  if (entry == nullptr || generation != generation_) return false;
   ++entry->pin_count;
   return true;
 }
 
 bool PageCache::is_pinned(PageId page) const {
-  const Entry* const entry = entries_.find(page);
+  const auto shard = entries_.latch_shard(page);
+  const Entry* const entry = shard->find(page);
   return entry != nullptr && entry->pin_count > 0;
 }
 
 void PageCache::unpin(PageId page) {
-  Entry& entry = *entries_.find(page);
-  if (--entry.pin_count == 0 && !entry.newest.image) entries_.erase(page);
+  const auto shard = entries_.latch_shard(page);
+  Entry& entry = *shard->find(page);
+  if (--entry.pin_count == 0 && !entry.newest.image) shard->erase(page);
 }
 
 // Each loop depends on the loads of the one before, and its own cache misses overlap.
@@ -72,10 +84,11 @@ void PageCache::apply(const Record& record, EntryId origin, PageRef image) {
   if (const auto load = loads_.find(record.page); load != loads_.end()) {
     load->second.push_back({record.base_version, origin, std::string(record.redo)});
   }
-  Entry* entry = entries_.find(record.page);
+  if (!image && entries_.find(record.page) == nullptr) return;
+  const auto shard = entries_.latch_shard(record.page);
+  Entry* entry = shard->find(record.page);
   if (entry == nullptr) {
-    if (!image) return;
-    entry = &entries_[record.page];
+    entry = &(*shard)[record.page];
     entry->newest.version = record.base_version;
   }
   advance(record.page, *entry, record, origin, std::move(image));
@@ -120,7 +133,8 @@ void PageCache::update_bytes(Entry& entry) {
 void PageCache::finish_load(PageId page, std::optional<CommittedPage> loaded) {
   const auto load = loads_.extract(page);
   if (!loaded || find_newest(page) != nullptr) return;
-  Entry& entry = entries_[page];
+  const auto shard = entries_.latch_shard(page);
+  Entry& entry = (*shard)[page];
   entry.newest = {.version = loaded->version, .origin = loaded->origin};
   set_image(page, entry, std::move(loaded->image));
   for (const BufferedRecord& record : load.mapped()) {
@@ -139,7 +153,7 @@ void PageCache::clear() {
   ++generation_;
   entries_.clear();
   image_bytes_ = 0;
-  policy_ = EvictionPolicy(capacity_pages_);
+  policy_.clear();
   old_versions_ = {};
   loads_.clear();
 }
@@ -152,12 +166,13 @@ void PageCache::evict() {
   // The last page stays, even if it is larger than the capacity.
   while (is_overfull() && policy_.get_page_count() > 1) {
     const PageId page = policy_.evict_page(get_usage);
-    Entry& entry = *entries_.find(page);
+    const auto shard = entries_.latch_shard(page);
+    Entry& entry = *shard->find(page);
     entry.newest.image.reset();
     image_bytes_ -= std::exchange(entry.bytes, 0);
     if (entry.pin_count > 0) continue;
     PROBE("cache.evicted_page");
-    entries_.erase(page);
+    shard->erase(page);
   }
 }
 

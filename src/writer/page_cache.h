@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "page/page.h"
-#include "page/page_map.h"
 #include "protocol/node_context.h"
 #include "writer/eviction_policy.h"
+#include "writer/latched_page_map.h"
 #include "writer/old_versions.h"
 #include "writer/snapshot_registry.h"
 
@@ -18,6 +18,7 @@ namespace quorate {
 
 // Committed page versions: the newest as of the applied snapshot, and superseded ones that a
 // running transaction may still read. Pointers into the cache are valid until it is next changed.
+// Functions that are not marked as thread-safe require the writer's lock.
 class PageCache {
  public:
   PageCache(EventLoop& loop, std::size_t capacity_bytes, const SnapshotRegistry& snapshots);
@@ -26,12 +27,17 @@ class PageCache {
   const CommittedPage* find_newest(PageId page);
   const CommittedPage* find_at(PageId page, const Snapshot& snapshot);
 
+  // Like find_newest, but thread-safe. The result has no image unless that is cached.
+  CommittedPage copy_newest(PageId page) const;
+
   // Like find_newest, but the result has no image if the page is only pinned.
   [[nodiscard]] const CommittedPage* find_version(PageId page) const;
 
   // Keeps the version of a cached page tracked even if its image is evicted. Returns false if the
-  // page is not cached. Pins do not survive clear; get_generation tells.
-  bool pin(PageId page);
+  // page is not cached. Pins do not survive clear, so this also fails if get_generation is no
+  // longer generation. Thread-safe, unlike unpin.
+  bool pin(PageId page, std::uint64_t generation);
+  bool pin(PageId page) { return pin(page, generation_); }
   void unpin(PageId page);
   [[nodiscard]] bool is_pinned(PageId page) const;
   [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
@@ -59,6 +65,7 @@ class PageCache {
  private:
   struct Entry {
     CommittedPage newest;
+    // Needs the latch even for reading.
     std::uint32_t pin_count = 0;
     // Its share of image_bytes_.
     std::uint32_t bytes = 0;
@@ -81,10 +88,10 @@ class PageCache {
   const SnapshotRegistry& snapshots_;
   // Deferred, so that a page outlives the wake-up of the fibers that waited for it.
   DeferredCall evict_;
-  std::uint64_t generation_ = 0;
+  std::atomic<std::uint64_t> generation_ = 0;
 
   // Reserved, because growing it would stall every connection.
-  PageMap<Entry> entries_{capacity_pages_};
+  LatchedPageMap<Entry> entries_{capacity_pages_};
   std::size_t image_bytes_ = 0;
   // Holds the pages that have an image.
   EvictionPolicy policy_{capacity_pages_};

@@ -33,26 +33,42 @@ const Access* UndecidedPages::find_readable_write(PageId page) const {
                          [](const Attempt& attempt) { return !attempt.is_hidden; });
 }
 
+std::optional<Access> UndecidedPages::copy_readable_write(PageId page) const {
+  const auto shard = pages_.latch_shard(page);
+  const Access* const write = find_readable_write(page);
+  return write == nullptr ? std::nullopt : std::optional(*write);
+}
+
 void UndecidedPages::add(const AttemptRef& attempt) {
   ++change_count_;
   for (const PageAccess& access : attempt->pages) {
-    pages_[access.page].push_back({.attempt = attempt, .page = &access});
+    const auto shard = pages_.latch_shard(access.page);
+    (*shard)[access.page].push_back({attempt, &access, change_count_});
   }
 }
 
 void UndecidedPages::remove(const Attempt& attempt) {
+  if (std::ranges::count(attempt.pages, RecordKind::kWrite, &PageAccess::kind) > 0) {
+    ++removal_count_;
+  }
+  remove_applied(attempt);
+}
+
+void UndecidedPages::remove_applied(const Attempt& attempt) {
   ++change_count_;
   for (const PageAccess& access : attempt.pages) {
-    auto* const accesses = pages_.find(access.page);
+    const auto shard = pages_.latch_shard(access.page);
+    auto* const accesses = shard->find(access.page);
     if (accesses == nullptr) continue;
     const auto* const own = std::ranges::find(*accesses, &access, &Access::page);
     if (own != accesses->end()) accesses->erase(own);
-    if (accesses->empty()) pages_.erase(access.page);
+    if (accesses->empty()) shard->erase(access.page);
   }
 }
 
 void UndecidedPages::clear() {
   ++change_count_;
+  ++removal_count_;
   pages_.clear();
 }
 

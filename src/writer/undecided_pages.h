@@ -1,18 +1,22 @@
 #pragma once
 
+#include <atomic>
 #include <span>
 
-#include "page/page_map.h"
 #include "writer/attempt.h"
+#include "writer/latched_page_map.h"
 
 namespace quorate {
 
-// Finds this writer's undecided attempts by page.
+// Finds this writer's undecided attempts by page. Functions that are not marked as thread-safe
+// require the writer's lock.
 class UndecidedPages {
  public:
   struct Access {
     AttemptRef attempt;
     const PageAccess* page = nullptr;
+    // The result of get_change_count after the attempt was added.
+    std::uint64_t change_count = 0;
   };
 
   // Returns the accesses to page, oldest first. The writes among them form a chain of versions.
@@ -23,22 +27,31 @@ class UndecidedPages {
 
   // Like find_newest_write, but ignores a hidden attempt.
   [[nodiscard]] const Access* find_readable_write(PageId page) const;
+  // Like find_readable_write, but thread-safe.
+  [[nodiscard]] std::optional<Access> copy_readable_write(PageId page) const;
 
   void prefetch(PageId page) const { pages_.prefetch(page); }
 
   void add(const AttemptRef& attempt);
   // Has no effect on an attempt that is absent.
   void remove(const Attempt& attempt);
+  // Like remove, for an attempt whose pages have been applied to the cache.
+  void remove_applied(const Attempt& attempt);
   void clear();
 
   // Changes whenever an attempt is added or removed.
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
 
+  // Changes before any write is removed, except by remove_applied. Thread-safe.
+  [[nodiscard]] std::uint64_t get_removal_count() const { return removal_count_; }
+
  private:
   static constexpr std::size_t kReservedPageCount = 256;
 
-  PageMap<absl::InlinedVector<Access, 1>> pages_{kReservedPageCount};
+  LatchedPageMap<absl::InlinedVector<Access, 1>> pages_{kReservedPageCount};
   std::uint64_t change_count_ = 0;
+  // Every read of a page loads this, so it does not share the cache line of change_count_.
+  alignas(64) std::atomic<std::uint64_t> removal_count_ = 0;
 };
 
 }  // namespace quorate

@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 #include <string>
+#include <thread>
 #include <vector>
 
 namespace quorate {
@@ -77,6 +78,34 @@ TEST(PageTest, VersionsThatShareCellsDoNotSeeEachOthersChanges) {
         }
       }
     }
+  }
+}
+
+TEST(PageTest, ThreadsChangeCopiesOfOnePageIndependently) {
+  std::vector<PageRef> originals(2000);
+  for (PageRef& original : originals) {
+    original = create_empty_page();
+    make_exclusive(original).insert_entry(0, "key", "original");
+  }
+  const auto change_copies = [&](std::string_view value) {
+    std::vector<PageRef> copies = originals;
+    for (PageRef& copy : copies) {
+      make_exclusive(copy).patch_value(0, 0, value);
+      for (int count = 0; count < 100; ++count) {
+        make_exclusive(copy).insert_entry(1, "last", value);
+      }
+    }
+    for (const PageRef& copy : copies) {
+      for (std::size_t index = 0; index < copy->get_entry_count(); ++index) {
+        ASSERT_EQ(copy->get_value(index), value);
+      }
+    }
+  };
+  std::thread other_thread(change_copies, "thread 1");
+  change_copies("thread 0");
+  other_thread.join();
+  for (const PageRef& original : originals) {
+    ASSERT_EQ(original->get_value(0), "original");
   }
 }
 

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <array>
+
+#include "base/mutex.h"
+#include "page/page_map.h"
+
+namespace quorate {
+
+// A PageMap that only the holder of the writer's lock changes, and that every thread can read. The
+// holder reads without a latch. Any other access needs the latch of the page's shard.
+template <typename Value>
+class LatchedPageMap {
+  struct alignas(64) Shard {
+    Mutex mutex;
+    PageMap<Value> pages;
+  };
+
+ public:
+  // Gives access to one shard, while it holds its latch.
+  class Latch {
+   public:
+    explicit Latch(Shard& shard) : lock_(shard.mutex), pages_(shard.pages) {}
+
+    PageMap<Value>& operator*() const { return pages_; }
+    PageMap<Value>* operator->() const { return &pages_; }
+
+   private:
+    MutexLock lock_;
+    PageMap<Value>& pages_;
+  };
+
+  explicit LatchedPageMap(std::size_t reserved_count) {
+    for (Shard& shard : shards_) {
+      shard.pages = PageMap<Value>(reserved_count / shards_.size());
+    }
+  }
+
+  [[nodiscard]] Latch latch_shard(PageId page) const { return Latch(get_shard(page)); }
+
+  // These require the writer's lock.
+
+  [[nodiscard]] Value* find(PageId page) const { return get_shard(page).pages.find(page); }
+
+  void prefetch(PageId page) const {
+    const Shard& shard = get_shard(page);
+    __builtin_prefetch(&shard, /*for writing*/ 1);
+    shard.pages.prefetch(page);
+  }
+
+  void clear() {
+    for (Shard& shard : shards_) {
+      Latch(shard)->clear();
+    }
+  }
+
+ private:
+  static constexpr unsigned kShardBits = 7;
+
+  // The multiplier differs from that of PageMap, so that the pages of a shard use all its buckets.
+  Shard& get_shard(PageId page) const {
+    return shards_[(static_cast<std::uint64_t>(page) * 0xD6E8FEB86659FD93ULL) >> (64 - kShardBits)];
+  }
+
+  mutable std::array<Shard, 1U << kShardBits> shards_;
+};
+
+}  // namespace quorate
