@@ -76,6 +76,8 @@ acknowledged entry, so the command refuses and names the node.
 - Ignoring restart requests until the page store had opened added a retransmission, 100 ms, to every start.
   The exchange now starts when the store opens.
 - The model's cold start had been reached with two restarts. It now needs four, and so its own cases.
+  With a fifth restart and the repeated exchange, the search ran out of memory after 44 million states without
+  a violation. The repetition therefore rests on the argument above, not on the model.
 
 ## WAL damage
 

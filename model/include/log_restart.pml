@@ -30,9 +30,7 @@ typedef Exchange {
   unsigned promise : 3;
   unsigned log : 15;
   unsigned incarnations : 8;
-  unsigned inactive : 4;       /* The repliers that were restarting, or are superseded. */
-  unsigned new_processes : 4;  /* The peers that have restarted since their last reply. */
-  unsigned is_repetition : 1   /* Each replier so far also answered a complete previous exchange. */
+  unsigned inactive : 4  /* The set of repliers that were restarting, or are superseded. */
 };
 
 Exchange exchange[2 * RESTARTABLE_COUNT + 1];
@@ -58,9 +56,7 @@ inline discard_replies(replica) {
      EXCHANGE_OF(replica).promise = 0;
      EXCHANGE_OF(replica).log = 0;
      EXCHANGE_OF(replica).incarnations = 0;
-     EXCHANGE_OF(replica).inactive = 0;
-     EXCHANGE_OF(replica).new_processes = 0;
-     EXCHANGE_OF(replica).is_repetition = false
+     EXCHANGE_OF(replica).inactive = 0
   :: else
   fi
 }
@@ -75,18 +71,6 @@ inline discard_replies(replica) {
 
 hidden byte restarted, peer;
 
-/* Stands for the process id in a reply. */
-inline record_new_process(replica) {
-  for (peer : 0 .. restarted_count - 1) {
-    if
-    :: log_replica[peer].phase != ACTIVE &&
-       (IS_COUNTED(replica, TALLY_OF(peer)) || EXCHANGE_OF(peer).is_repetition) ->
-       EXCHANGE_OF(peer).new_processes = EXCHANGE_OF(peer).new_processes | BIT(replica)
-    :: else
-    fi
-  }
-}
-
 /* A rolled-back disk returns to the initial state. */
 inline restart_log_replica(disk_state) {
   log_restart_count++;
@@ -97,7 +81,6 @@ inline restart_log_replica(disk_state) {
     now.log_replica[PLogReplicaProcess->_pid] = displaced;
   }
   discard_replies(restarted);
-  record_new_process(restarted);
   log_replica[restarted].phase = QUERYING;
   if
   :: disk_state != INTACT ->
@@ -166,9 +149,6 @@ inline answer_restarting_peer(requester) {
      fi
   :: else
   fi;
-  EXCHANGE_OF(requester).is_repetition =
-      EXCHANGE_OF(requester).is_repetition && !HAS(EXCHANGE_OF(requester).new_processes, self);
-  EXCHANGE_OF(requester).new_processes = EXCHANGE_OF(requester).new_processes & ~BIT(self);
   EXCHANGE_OF(requester).inactive =
       WITH_MEMBER(EXCHANGE_OF(requester).inactive, self, SELF.phase != ACTIVE);
   merge_incarnations(EXCHANGE_OF(requester).incarnations, SELF.incarnations);
@@ -191,7 +171,7 @@ inline answer_restarting_peer(requester) {
   }
 }
 
-hidden byte peer_count, active_count, is_exchange_complete, new_process_set;
+hidden byte peer_count, active_count, is_exchange_complete;
 
 /* R1 and R4. Nothing limits how many replicas never answer. */
 inline evaluate_exchange(replica) {
@@ -205,17 +185,7 @@ inline evaluate_exchange(replica) {
     :: else
     fi
   }
-  is_exchange_complete =
-      active_count >= PEER_QUORUM ||
-      (peer_count >= COLD_START_QUORUM && (EXCHANGE_OF(replica).is_repetition || REMOVED(R4_REPEAT)));
-  if
-  :: !is_exchange_complete && peer_count >= COLD_START_QUORUM ->
-     new_process_set = EXCHANGE_OF(replica).new_processes;
-     discard_replies(replica);
-     EXCHANGE_OF(replica).new_processes = new_process_set;
-     EXCHANGE_OF(replica).is_repetition = true
-  :: else
-  fi
+  is_exchange_complete = active_count >= PEER_QUORUM || peer_count >= COLD_START_QUORUM
 }
 
 hidden byte highest_incarnation;

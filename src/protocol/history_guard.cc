@@ -110,9 +110,11 @@ bool HistoryGuard::adopt_forced_restarts(const ForcedRestartList& list) {
   const std::vector<ForcedRestart>& own = forced_restarts_.restarts;
   if (list.restarts.size() <= own.size()) return list.restarts == own;
   if (halt_ && halt_->cause != HaltCause::kLostEntry) return false;
-  const MembershipVersion version = context_.get_placement().get_version();
+  const auto [rival, first_new] = std::ranges::mismatch(own, list.restarts);
+  const bool has_discarded_membership =
+      context_.get_placement().get_version() > first_new->membership_version;
   if (storage_ == nullptr) {
-    if (version > 0) {
+    if (has_discarded_membership || get_received_positions() != LogPositions()) {
       halt(HaltCause::kStaleProcess, "the process is older than a forced restart");
       return false;
     }
@@ -122,10 +124,9 @@ bool HistoryGuard::adopt_forced_restarts(const ForcedRestartList& list) {
 
   const std::optional<LogPositions> held = get_held_positions();
   if (!held) return false;
-  const auto [rival, first_new] = std::ranges::mismatch(own, list.restarts);
   if (fence_if_discarded(*held, {first_new, list.restarts.end()})) return false;
   // Of two concurrent restarts, one that has led to no entry can be replaced.
-  if (version > first_new->membership_version ||
+  if (has_discarded_membership ||
       (rival != own.end() && std::ranges::max(*held).epoch > rival->boundary_epoch)) {
     halt(HaltCause::kFenced,
          "fenced: the disk holds a membership or a restart that a forced restart has discarded");

@@ -49,5 +49,15 @@ TEST(ReplayedLogTest, LaterStateAndEntryShowThatTheGapHeldNothingNeeded) {
   EXPECT_TRUE(log.drop_disconnected_entries());
 }
 
+TEST(WalRecordTest, ForcedRestartListKeepsItsStoredBytes) {
+  const ForcedRestart restart{.last_positions = {{{.epoch = 2, .index = 4}}},
+                              .boundary_epoch = 5,
+                              .membership_version = 6,
+                              .excluded_nodes = {NodeId{17}}};
+
+  EXPECT_EQ(encode(WalRecord(ForcedRestartList{{restart}})),
+            "\x03\x01\x02\x04" + std::string(30, '\0') + "\x05\x06\x01\x11");
+}
+
 }  // namespace
 }  // namespace quorate

@@ -60,12 +60,23 @@ Result<std::vector<Participant>> call_participants(const ClusterConfig& config,
   return participants;
 }
 
+// A halted node does not answer, and a promoted one only after its retired node has (M3).
+bool may_withhold_replies(const Participant& participant) {
+  const auto is_promoted_in = [&](const ReplicaGroup& group) {
+    const Retirement* const retirement = group.find_retirement();
+    return retirement != nullptr &&
+           group.replicas.at(retirement->replica_index).node == participant.node.id;
+  };
+  return participant.report.shows_loss ||
+         std::ranges::any_of(participant.report.membership.groups, is_promoted_in);
+}
+
 Result<void> check_participant(const Participant& participant,
                                const std::vector<Participant>& participants) {
   const auto& [node, report] = participant;
   if (report.is_fenced) return make_restart_refusal(fmt::format("{} is fenced", node.name));
   for (const Participant& peer : participants) {
-    if (std::ranges::count(report.awaited_nodes, peer.node.id) > 0 && !peer.report.shows_loss) {
+    if (std::ranges::count(report.awaited_nodes, peer.node.id) > 0 && !may_withhold_replies(peer)) {
       return make_restart_refusal(fmt::format("{} does not reach {}", node.name, peer.node.name));
     }
     if (report.membership != peer.report.membership) {

@@ -3,33 +3,34 @@
 #include <gmock/gmock.h>
 
 #include "tests/simulation/scenarios/log_scenario.h"
+#include "tests/simulation/scenarios/membership_scenario.h"
 
 namespace quorate::simulation {
 namespace {
 
 using testing::HasSubstr;
 
+Result<ForcedRestartList> plan_restart(SimulatedCluster& cluster, const Nodes& participants) {
+  std::map<NodeId, DiskSummary> disks;
+  for (const NodeId node : participants) {
+    disks[node] = cluster.find_storage(node)->storage_node.get_disk_summary().value_or(DiskSummary());
+  }
+  return plan_forced_restart(cluster.get_placement().get_membership(), disks);
+}
+
+// Returns the error's message, or an empty string.
+std::string force_restart(SimulatedCluster& cluster, const Nodes& participants) {
+  const Result<ForcedRestartList> list = plan_restart(cluster, participants);
+  if (!list) return list.error()->message;
+  for (const NodeId node : participants) {
+    const Result<void> result = cluster.find_storage(node)->storage_node.force_restart(*list);
+    if (!result) return result.error()->message;
+  }
+  return "";
+}
+
 class ForcedRestartTest : public LogScenario {
  protected:
-  Result<ForcedRestartList> plan_restart(const Nodes& participants) {
-    std::map<NodeId, DiskSummary> disks;
-    for (const NodeId node : participants) {
-      disks[node] = get_node(node).get_disk_summary().value_or(DiskSummary());
-    }
-    return plan_forced_restart(get_cluster().get_placement().get_membership(), disks);
-  }
-
-  // Returns the error's message, or an empty string.
-  std::string force_restart(const Nodes& participants) {
-    const Result<ForcedRestartList> list = plan_restart(participants);
-    if (!list) return list.error()->message;
-    for (const NodeId node : participants) {
-      const Result<void> result = get_node(node).force_restart(*list);
-      if (!result) return result.error()->message;
-    }
-    return "";
-  }
-
   // Leaves remaining_ waiting for absent_, which are paused and alone hold a second increment.
   void lose_second_increment() {
     commit(kWriterA, plan_increment({kX}));
@@ -72,7 +73,7 @@ class ForcedRestartTest : public LogScenario {
 
 TEST_F(ForcedRestartTest, NodesWithLaterEntriesAreFencedAndKeepThem) {
   lose_second_increment();
-  ASSERT_EQ(force_restart(remaining_), "");
+  ASSERT_EQ(force_restart(get_cluster(), remaining_), "");
   EXPECT_EQ(increment_through_new_writer(), 2);
 
   set_paused(absent_.front(), false);
@@ -94,7 +95,7 @@ TEST_F(ForcedRestartTest, NodesWithLaterEntriesAreFencedAndKeepThem) {
 
 TEST_F(ForcedRestartTest, NodesWithoutLaterEntriesRejoin) {
   lose_power();
-  ASSERT_EQ(force_restart(remaining_), "");
+  ASSERT_EQ(force_restart(get_cluster(), remaining_), "");
   EXPECT_EQ(increment_through_new_writer(), 2);
   restart(absent_);
   wait_until_ready(absent_);
@@ -102,14 +103,14 @@ TEST_F(ForcedRestartTest, NodesWithoutLaterEntriesRejoin) {
 
 TEST_F(ForcedRestartTest, FenceSurvivesAPowerLossAndTheExclusionDoesNot) {
   lose_second_increment();
-  ASSERT_EQ(force_restart(remaining_), "");
+  ASSERT_EQ(force_restart(get_cluster(), remaining_), "");
   EXPECT_EQ(increment_through_new_writer(), 2);
   restart(get_cluster().get_storage_nodes());
   run_for(3s);
   expect_refusal();
   EXPECT_THAT(get_halt_description(absent_.front()), HasSubstr("fenced"));
 
-  ASSERT_EQ(force_restart(remaining_), "");
+  ASSERT_EQ(force_restart(get_cluster(), remaining_), "");
   EXPECT_EQ(increment_through_new_writer(), 3);
 }
 
@@ -122,7 +123,7 @@ TEST_F(ForcedRestartTest, PageStoreOfAFencedDiskIsFencedBesideACurrentWal) {
   const DeviceImage fenced_image = get_cluster().get_device(node).image;
   wipe({node});
   remove_rules(isolation);
-  ASSERT_EQ(force_restart(remaining_), "");
+  ASSERT_EQ(force_restart(get_cluster(), remaining_), "");
   restart({node});
   wait_until_ready({node});
 
@@ -143,7 +144,7 @@ TEST_F(ForcedRestartTest, WriterFromBeforeTheRestartHaltsOnlyItself) {
   run_for(100ms);
   restart(remaining_);
   run_for(1s);
-  ASSERT_EQ(force_restart(remaining_), "");
+  ASSERT_EQ(force_restart(get_cluster(), remaining_), "");
 
   EXPECT_EQ(increment_through_new_writer(), 1);
   run_for(1s);
@@ -154,7 +155,7 @@ TEST_F(ForcedRestartTest, WriterFromBeforeTheRestartHaltsOnlyItself) {
 
 TEST_F(ForcedRestartTest, ThreeReplicasAreRefused) {
   lose_power();
-  EXPECT_THAT(force_restart(select_storage({0, 1, 4})), HasSubstr("3 replicas of log 0 remain"));
+  EXPECT_THAT(force_restart(get_cluster(), select_storage({0, 1, 4})), HasSubstr("3 replicas of log 0 remain"));
 }
 
 TEST_F(ForcedRestartTest, OfTwoConcurrentOrdersNeitherSucceedsAndAThirdDoes) {
@@ -164,7 +165,7 @@ TEST_F(ForcedRestartTest, OfTwoConcurrentOrdersNeitherSucceedsAndAThirdDoes) {
   lose_power();
   restart(absent_);
   run_for(1s);
-  const std::array lists = {plan_restart(remaining_).value(), plan_restart(other_side).value()};
+  const std::array lists = {plan_restart(get_cluster(), remaining_).value(), plan_restart(get_cluster(), other_side).value()};
   for (const NodeId node : select_storage({0, 1, 4})) {
     ASSERT_TRUE(get_node(node).force_restart(lists[0]));
   }
@@ -178,7 +179,7 @@ TEST_F(ForcedRestartTest, OfTwoConcurrentOrdersNeitherSucceedsAndAThirdDoes) {
   run_for(2s);
   expect_refusal();
 
-  ASSERT_EQ(force_restart(get_cluster().get_storage_nodes()), "");
+  ASSERT_EQ(force_restart(get_cluster(), get_cluster().get_storage_nodes()), "");
   EXPECT_EQ(increment_through_new_writer(), 2);
 }
 
@@ -202,13 +203,13 @@ TEST_F(ForcedRestartTest, EntryThatDependsOnALostOneIsRefused) {
   restore_images(old_images);
   restart(remaining_);
   run_for(1s);
-  EXPECT_THAT(force_restart(remaining_), HasSubstr("which no remaining replica holds"));
+  EXPECT_THAT(force_restart(get_cluster(), remaining_), HasSubstr("which no remaining replica holds"));
 
   restore_images(old_images);
   wipe({holder});
   restart(remaining_);
   run_for(1s);
-  ASSERT_EQ(force_restart(remaining_), "");
+  ASSERT_EQ(force_restart(get_cluster(), remaining_), "");
   EXPECT_EQ(increment_through_new_writer(), 2);
 }
 
@@ -223,8 +224,31 @@ TEST_F(ForcedRestartTest, OneIntactDiskIsSalvaged) {
   run_for(2s);
   EXPECT_TRUE(get_obstacles(get_storage_id(5)).lacks_intact_disks);
 
-  ASSERT_EQ(force_restart(get_cluster().get_storage_nodes()), "");
+  ASSERT_EQ(force_restart(get_cluster(), get_cluster().get_storage_nodes()), "");
   EXPECT_EQ(increment_through_new_writer(), 3);
+}
+
+using ForcedHandoverTest = MembershipScenario;
+
+TEST_F(ForcedHandoverTest, RestartContinuesWithoutTheRetiredNodeAndAPeer) {
+  const Nodes remaining = get_other_storage({kOldNode, get_storage_id(3)});
+  commit(kWriterA, plan_increment({kX}));
+  run_for(1s);
+  crash(get_cluster().get_all_nodes());
+  restart(remaining);
+  promote_and_retain(kOldNode, kNewNode);
+  publish();
+  run_for(2s);
+  EXPECT_TRUE(
+      get_storage_status(kNewNode).restart_obstacles.missing_nodes.test(get_node_index(kOldNode)));
+
+  ASSERT_EQ(force_restart(get_cluster(), remaining), "");
+  restart({kWriterB});
+  commit(kWriterB, plan_increment({kX}));
+  EXPECT_EQ(read_number(kWriterB, kX), 2);
+  wait_until_ready({kNewNode});
+  release_retired_nodes();
+  publish();
 }
 
 }  // namespace

@@ -63,10 +63,12 @@ void MembershipScenario::publish(const Nodes& nodes) {
   for (Member& member : membership_.members) {
     member.is_draining = !member.info.slot && membership_.count_groups(member.info.id) == 0;
   }
-  const std::string notice =
-      encode(Packet{Placement(membership_).get_id(), MembershipNotice{membership_}});
+  Packet notice{Placement(membership_).get_id(), MembershipNotice{membership_}};
   for (const NodeId node : nodes) {
-    get_cluster().get_network().inject(node, node, notice);
+    if (const StorageProcess* const process = get_cluster().find_storage(node)) {
+      notice.history_id = process->storage_node.get_history_guard().get_history_id();
+    }
+    get_cluster().get_network().inject(node, node, encode(notice));
   }
   run_for(1ms);
 }
