@@ -13,7 +13,8 @@ using testing::HasSubstr;
 Result<ForcedRestartList> plan_restart(SimulatedCluster& cluster, const Nodes& participants) {
   std::map<NodeId, DiskSummary> disks;
   for (const NodeId node : participants) {
-    disks[node] = cluster.find_storage(node)->storage_node.get_disk_summary().value_or(DiskSummary());
+    disks[node] =
+        cluster.find_storage(node)->storage_node.get_disk_summary().value_or(DiskSummary());
   }
   return plan_forced_restart(cluster.get_placement().get_membership(), disks);
 }
@@ -155,7 +156,8 @@ TEST_F(ForcedRestartTest, WriterFromBeforeTheRestartHaltsOnlyItself) {
 
 TEST_F(ForcedRestartTest, ThreeReplicasAreRefused) {
   lose_power();
-  EXPECT_THAT(force_restart(get_cluster(), select_storage({0, 1, 4})), HasSubstr("3 replicas of log 0 remain"));
+  EXPECT_THAT(force_restart(get_cluster(), select_storage({0, 1, 4})),
+              HasSubstr("3 replicas of log 0 remain"));
 }
 
 TEST_F(ForcedRestartTest, OfTwoConcurrentOrdersNeitherSucceedsAndAThirdDoes) {
@@ -165,7 +167,8 @@ TEST_F(ForcedRestartTest, OfTwoConcurrentOrdersNeitherSucceedsAndAThirdDoes) {
   lose_power();
   restart(absent_);
   run_for(1s);
-  const std::array lists = {plan_restart(get_cluster(), remaining_).value(), plan_restart(get_cluster(), other_side).value()};
+  const std::array lists = {plan_restart(get_cluster(), remaining_).value(),
+                            plan_restart(get_cluster(), other_side).value()};
   for (const NodeId node : select_storage({0, 1, 4})) {
     ASSERT_TRUE(get_node(node).force_restart(lists[0]));
   }
@@ -203,7 +206,8 @@ TEST_F(ForcedRestartTest, EntryThatDependsOnALostOneIsRefused) {
   restore_images(old_images);
   restart(remaining_);
   run_for(1s);
-  EXPECT_THAT(force_restart(get_cluster(), remaining_), HasSubstr("which no remaining replica holds"));
+  EXPECT_THAT(force_restart(get_cluster(), remaining_),
+              HasSubstr("which no remaining replica holds"));
 
   restore_images(old_images);
   wipe({holder});
