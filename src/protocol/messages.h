@@ -86,6 +86,8 @@ struct Claim {
   // Distinguishes this claim from the writer's earlier ones on the page.
   std::uint64_t id = 0;
   Priority priority = 0;
+  // Claims to validate the page do not exclude each other.
+  RecordKind kind = RecordKind::kWrite;
 };
 
 // Releases claims, then places or renews claims.

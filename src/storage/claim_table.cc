@@ -16,13 +16,19 @@ ClaimTable::ClaimTable(NodeContext& context, NoticeBuilder build_notice)
       build_notice_(std::move(build_notice)),
       send_notices_(context.get_loop(), [this] { send_notices(); }) {}
 
-std::optional<Slot> ClaimTable::find_older_claimant(PageId page, Slot slot,
+std::optional<Slot> ClaimTable::find_older_claimant(const Record& record, Slot slot,
                                                     Priority priority) const {
-  const auto claimants = pages_.find(page);
-  if (claimants == pages_.end() || claimants->second.empty()) return std::nullopt;
-  const Claimant& oldest = claimants->second.front();
-  if (oldest.slot == slot || oldest.claim.priority > priority) return std::nullopt;
-  return oldest.slot;
+  const auto claimants = pages_.find(record.page);
+  if (claimants == pages_.end()) return std::nullopt;
+  for (const Claimant& claimant : claimants->second) {
+    if (record.kind == RecordKind::kRead && claimant.claim.kind == RecordKind::kRead &&
+        claimant.slot != slot) {
+      continue;
+    }
+    if (claimant.slot == slot || claimant.claim.priority > priority) break;
+    return claimant.slot;
+  }
+  return std::nullopt;
 }
 
 void ClaimTable::mark_changed(PageId page) {
@@ -77,13 +83,24 @@ void ClaimTable::send_notices() {
       pages_.erase(claimants);
       continue;
     }
-    Claimant& oldest = claimants->second.front();
-    std::optional<TurnNotice> notice = build_notice_(page, oldest.slot);
-    if (!notice || oldest.notified_version == notice->version) continue;
-    oldest.notified_version = notice->version;
-    notice->claim_id = oldest.claim.id;
-    notice->has_rivals |= claimants->second.size() > 1;
-    context_.send(oldest.node, std::move(*notice));
+    notify_claimants(claimants->second);
+  }
+}
+
+// The turn goes to the oldest claim, and with a claim to validate, to those of its kind that
+// follow.
+void ClaimTable::notify_claimants(Claimants& claimants) {
+  auto* const first_write = std::ranges::find_if(claimants, [](const Claimant& claimant) {
+    return claimant.claim.kind == RecordKind::kWrite;
+  });
+  for (Claimant& claimant :
+       std::span(claimants.begin(), std::max(first_write, claimants.begin() + 1))) {
+    std::optional<TurnNotice> notice = build_notice_(claimant.claim, claimant.slot);
+    if (!notice || claimant.notified_version == notice->version) continue;
+    claimant.notified_version = notice->version;
+    notice->claim_id = claimant.claim.id;
+    notice->has_rivals |= claimants.size() > 1 && first_write != claimants.end();
+    context_.send(claimant.node, std::move(*notice));
   }
 }
 

@@ -12,12 +12,13 @@ namespace quorate {
 class ClaimTable {
  public:
   // Returns what claimant must wait for, or nothing while that is not a version.
-  using NoticeBuilder = absl::AnyInvocable<std::optional<TurnNotice>(PageId page, Slot claimant)>;
+  using NoticeBuilder =
+      absl::AnyInvocable<std::optional<TurnNotice>(const Claim& claim, Slot claimant)>;
 
   ClaimTable(NodeContext& context, NoticeBuilder build_notice);
 
   // Returns the slot whose claim takes precedence over a record of slot with priority, if any.
-  [[nodiscard]] std::optional<Slot> find_older_claimant(PageId page, Slot slot,
+  [[nodiscard]] std::optional<Slot> find_older_claimant(const Record& record, Slot slot,
                                                         Priority priority) const;
 
   [[nodiscard]] bool is_claimed(PageId page) const { return pages_.contains(page); }
@@ -42,6 +43,7 @@ class ClaimTable {
 
   void remove_claim(PageId page, Slot slot);
   void send_notices();
+  void notify_claimants(Claimants& claimants);
 
   NodeContext& context_;
   NoticeBuilder build_notice_;

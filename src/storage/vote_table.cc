@@ -13,8 +13,8 @@ constexpr std::size_t kMaxAnnouncedRedoBytes = 2 * kPageBytes;
 }  // namespace
 
 VoteTable::VoteTable(NodeContext& context, const PageStore& pages)
-    : context_(context), pages_(pages), claims_(context, [this](PageId page, Slot claimant) {
-        return build_notice(page, claimant);
+    : context_(context), pages_(pages), claims_(context, [this](const Claim& claim, Slot claimant) {
+        return build_notice(claim, claimant);
       }) {}
 
 std::unique_ptr<VoteTable::HeldAttempt> VoteTable::decode_attempt(Decoder& decoder, Epoch epoch) {
@@ -119,7 +119,7 @@ std::optional<Rejection> VoteTable::judge_record(const VoteRequest& request, Pri
       return reject(RejectionReason::kConflictingVote, {.slot = vote.slot});
     }
   }
-  if (const auto claimant = claims_.find_older_claimant(record.page, request.slot, priority)) {
+  if (const auto claimant = claims_.find_older_claimant(record, request.slot, priority)) {
     PROBE("votes.rejected_claimed_page");
     return reject(RejectionReason::kClaimed, {.slot = *claimant});
   }
@@ -188,11 +188,13 @@ void VoteTable::handle(const AbortNotice& notice) {
   }
 }
 
-std::optional<TurnNotice> VoteTable::build_notice(PageId page, Slot claimant) const {
+std::optional<TurnNotice> VoteTable::build_notice(const Claim& claim, Slot claimant) const {
+  const PageId page = claim.page;
   const KnownVersion known = pages_.get_newest_version(page);
   TurnNotice notice{.page = page, .version = known.version, .author = known.origin.slot};
   for (const Vote& vote : find_votes(page)) {
     if (vote.slot == claimant || vote.base_version < known.version) continue;
+    if (vote.kind == RecordKind::kRead && claim.kind == RecordKind::kRead) continue;
     if (vote.kind == RecordKind::kRead) return std::nullopt;
     if (vote.base_version < notice.version) continue;
     // Only the last rival's chain is announced, so the claimant stays at most one turn ahead.

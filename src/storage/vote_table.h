@@ -69,7 +69,7 @@ class VoteTable {
   [[nodiscard]] std::optional<Rejection> judge_record(const VoteRequest& request, Priority priority,
                                                       const Record& record) const;
   HeldAttempts::iterator release(Slot slot, HeldAttempts::iterator attempt);
-  [[nodiscard]] std::optional<TurnNotice> build_notice(PageId page, Slot claimant) const;
+  [[nodiscard]] std::optional<TurnNotice> build_notice(const Claim& claim, Slot claimant) const;
   [[nodiscard]] bool has_rivals(PageId page, Slot slot) const;
 
   NodeContext& context_;

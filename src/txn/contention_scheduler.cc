@@ -31,6 +31,7 @@ std::unique_ptr<ContentionScheduler::Ticket> ContentionScheduler::enqueue(Reques
   ticket->priority_ = request.priority;
   ticket->kind_ = request.kind;
   ticket->pages_ = std::move(request.pages);
+  ticket->validated_pages_ = std::move(request.validated_pages);
   ticket->turn_duration_ = request.turn_duration;
   ticket->deadline_ = writer_.get_context().get_time() + request.wait_timeout;
   CHECK(tickets_.emplace(request.priority, ticket.get()).second);
@@ -39,7 +40,10 @@ std::unique_ptr<ContentionScheduler::Ticket> ContentionScheduler::enqueue(Reques
   for (const PageId page : ticket->pages_) {
     PageQueue& queue = queues_[page];
     // During a turn, the replicas may have passed the page on to an older claim.
-    if (queue.priorities.empty() || queue.granted_count > 0) replace_claim(page, queue);
+    const bool is_first_write =
+        !std::ranges::binary_search(ticket->validated_pages_, page) && queue.write_count++ == 0;
+    if (queue.priorities.empty() || queue.granted_count > 0 || is_first_write)
+      replace_claim(page, queue);
     if (queue.pin_generation != cache.get_generation() && cache.pin(page)) {
       queue.pin_generation = cache.get_generation();
     }
@@ -52,6 +56,11 @@ std::unique_ptr<ContentionScheduler::Ticket> ContentionScheduler::enqueue(Reques
   return ticket;
 }
 
+void ContentionScheduler::record_lost_vote(PageId page) {
+  std::uint64_t& end_tick = queues_[page].rivalry_end_tick;
+  end_tick = std::max(end_tick, writer_.get_context().get_tick_count() + 1);
+}
+
 void ContentionScheduler::remove(Ticket& ticket) {
   if (ticket.state_ > Ticket::State::kGranted) return;
   const bool was_granted = ticket.state_ == Ticket::State::kGranted;
@@ -62,6 +71,7 @@ void ContentionScheduler::remove(Ticket& ticket) {
     const bool was_oldest = *queue.priorities.begin() == ticket.priority_;
     queue.priorities.erase(ticket.priority_);
     queue.exclusive_priorities.erase(ticket.priority_);
+    if (!std::ranges::binary_search(ticket.validated_pages_, page)) --queue.write_count;
     if (was_granted) {
       has_ended_contended_turn_ |= ticket.has_rivals_;
       --queue.granted_count;
@@ -96,7 +106,10 @@ bool ContentionScheduler::is_blocked(const PageQueue& queue, Priority priority,
                                      bool avoids_rivals) const {
   if (queue.holder) return *queue.holder != priority;
   if (queue.granted_count > 0) return false;
-  if (!queue.priorities.empty() && *queue.priorities.begin() < priority) return true;
+  // A transaction that passes a waiting shared one costs it nothing, because they form a chain. If
+  // it queued instead, the queue of a busy page would never empty.
+  const auto& older = avoids_rivals ? queue.exclusive_priorities : queue.priorities;
+  if (!older.empty() && *older.begin() < priority) return true;
   return avoids_rivals && writer_.get_context().get_tick_count() < queue.rivalry_end_tick;
 }
 
@@ -208,7 +221,9 @@ void ContentionScheduler::send_claims() {
       if (queue == queues_.end() || queue->second.priorities.empty()) {
         update.releases.push_back(page);
       } else {
-        update.claims.push_back({page, queue->second.claim_id, *queue->second.priorities.begin()});
+        update.claims.push_back(
+            {page, queue->second.claim_id, *queue->second.priorities.begin(),
+             queue->second.write_count > 0 ? RecordKind::kWrite : RecordKind::kRead});
       }
     }
     if (!update.releases.empty() || !update.claims.empty()) context.send(nodes, std::move(update));

@@ -45,6 +45,7 @@ class ContentionScheduler {
     Priority priority_ = 0;
     TurnKind kind_ = TurnKind::kShared;
     std::vector<PageId> pages_;
+    std::vector<PageId> validated_pages_;
     Duration turn_duration_{};
     State state_ = State::kWaiting;
     bool has_rivals_ = false;
@@ -56,8 +57,10 @@ class ContentionScheduler {
   struct Request {
     Priority priority = 0;
     TurnKind kind = TurnKind::kShared;
-    // Distinct.
+    // Distinct and sorted.
     std::vector<PageId> pages;
+    // Those of pages that it does not write. Several writers can have a turn to validate a page.
+    std::vector<PageId> validated_pages;
     Duration wait_timeout{};
     Duration turn_duration{};
   };
@@ -69,6 +72,9 @@ class ContentionScheduler {
 
   // Requires that no other ticket has the same priority.
   std::unique_ptr<Ticket> enqueue(Request request);
+
+  // Makes transactions queue for page until the replicas have said whether it is still contended.
+  void record_lost_vote(PageId page);
 
   // Returns the pages of write_set for which it should queue instead of being submitted now. With
   // avoids_rivals, that includes pages for which other writers have competed recently.
@@ -85,6 +91,8 @@ class ContentionScheduler {
     absl::btree_set<Priority> priorities;
     absl::btree_set<Priority> exclusive_priorities;
     std::size_t granted_count = 0;
+    // The tickets that write the page.
+    std::size_t write_count = 0;
     // Set during an exclusive turn.
     std::optional<Priority> holder;
     std::uint64_t claim_id = 0;

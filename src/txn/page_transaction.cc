@@ -54,7 +54,7 @@ PageTransaction::PageTransaction(TransactionServices& services, ClientFiber& fib
       validates_all_reads_(options.is_serializable),
       start_time_(writer_.get_context().get_time()),
       start_(writer_.get_pipeline().get_execution_start()),
-      cache_generation_(writer_.get_cache().get_generation()),
+      pins_(writer_.get_cache()),
       view_(writer_, fiber, visibility),
       spiller_(writer_, fiber, view_, buffer_, services.spills),
       freshness_(services, fiber, view_, options.requires_current_data && !options.is_strong) {
@@ -62,13 +62,6 @@ PageTransaction::PageTransaction(TransactionServices& services, ClientFiber& fib
     view_.include_commits(services.pending_commits);
   }
   fiber.start_time_slice();
-}
-
-PageTransaction::~PageTransaction() {
-  if (writer_.get_cache().get_generation() != cache_generation_) return;
-  for (const PageId page : pinned_pages_) {
-    writer_.get_cache().unpin(page);
-  }
 }
 
 // --- Transaction ---
@@ -80,6 +73,7 @@ Result<void> PageTransaction::check_for_interrupt() {
 
 Result<void> PageTransaction::begin_operation(TreeId tree) {
   tree_ = tree;
+  ++operation_count_;
   if (buffer_.get_page_count() > kMaxPageCount) {
     return make_error(ErrorCode::kProgramLimitExceeded,
                       "transaction writes or validates more than {} pages", kMaxPageCount);
@@ -193,7 +187,7 @@ void PageTransaction::observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode
 
 void PageTransaction::record_read(const LeafRead& read, ReadMode mode) {
   if (mode == ReadMode::kValidated || validates_all_reads_) {
-    if (buffer_.validate_page(read)) pin_page(read.page);
+    if (buffer_.validate_page(read)) pins_.pin_page(read.page);
   } else if (statement_count_ > 1 && later_reads_.size() < kMaxLaterReadCount &&
              (later_reads_.empty() || later_reads_.back().page != read.page)) {
     later_reads_.push_back(read);
@@ -235,12 +229,7 @@ void PageTransaction::prefetch_pages(std::span<const PageId> ids) {
 
 void PageTransaction::add_to_write_set(TreeId tree, const PageHandle& page) {
   const bool is_private = spiller_.is_private(page.id);
-  if (buffer_.add_to_write_set(tree, page, is_private) && !is_private) pin_page(page.id);
-}
-
-void PageTransaction::pin_page(PageId page) {
-  PageCache& cache = writer_.get_cache();
-  if (cache.get_generation() == cache_generation_ && cache.pin(page)) pinned_pages_.push_back(page);
+  if (buffer_.add_to_write_set(tree, page, is_private) && !is_private) pins_.pin_page(page.id);
 }
 
 PageEditor PageTransaction::edit_page(PageHandle handle) {
@@ -279,7 +268,7 @@ Result<PreparedAttempt> PageTransaction::prepare_attempt() {
   if (has_pages() && !writer_.is_available()) TRY(fiber_.wait_until_available());
   // A failure shows in has_lost_pages.
   static_cast<void>(spiller_.wait_for_spill());
-  PreparedAttempt prepared{.splits = buffer_.get_splits()};
+  PreparedAttempt prepared{.pins = std::move(pins_), .splits = buffer_.get_splits()};
   WriteSet& write_set = prepared.write_set;
   for (const LeafRead& read : freshness_.get_unconfirmed_reads()) {
     if (has_pages() && buffer_.validate_page(read)) prepared.confirming_pages.push_back(read.page);

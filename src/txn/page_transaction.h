@@ -6,12 +6,15 @@
 #include "txn/transaction_manager.h"
 #include "txn/transaction_services.h"
 #include "txn/write_buffer.h"
+#include "writer/page_pins.h"
 
 namespace quorate {
 
 // What an execution leaves to be committed.
 struct PreparedAttempt {
   WriteSet write_set;
+  // Needed until write_set has been validated.
+  PagePins pins;
   // Set if it must not be submitted.
   std::optional<AbortCause> abort_cause;
   // To be added to their parents once the attempt has committed.
@@ -36,7 +39,7 @@ class PageTransaction final : public Transaction, private PageSource {
                   const TransactionOptions& options, Visibility visibility);
   PageTransaction(const PageTransaction&) = delete;
   PageTransaction& operator=(const PageTransaction&) = delete;
-  ~PageTransaction() override;
+  ~PageTransaction() override = default;
 
   Result<void> begin_statement(StatementKind kind) override;
   // The runner of a one-shot transaction confirms its results before they are sent.
@@ -100,6 +103,8 @@ class PageTransaction final : public Transaction, private PageSource {
 
   [[nodiscard]] bool has_allocated(PageId page) const { return spiller_.is_private(page); }
 
+  [[nodiscard]] std::size_t get_operation_count() const { return operation_count_; }
+
   // Returns whether the execution outlasted a time slice or spilled pages.
   [[nodiscard]] bool is_long() const { return has_yielded_ || spiller_.has_spilled(); }
 
@@ -134,7 +139,6 @@ class PageTransaction final : public Transaction, private PageSource {
   void record_read(const LeafRead& read, ReadMode mode);
   Result<void> observe_key(TreeId tree, std::string_view key);
   void add_to_write_set(TreeId tree, const PageHandle& page);
-  void pin_page(PageId page);
 
   Writer& writer_;
   ClientFiber& fiber_;
@@ -143,7 +147,7 @@ class PageTransaction final : public Transaction, private PageSource {
   bool validates_all_reads_;
   MonotonicTime start_time_;
   ExecutionStart start_;
-  std::uint64_t cache_generation_;
+  PagePins pins_;
   ReadView view_;
   WriteBuffer buffer_;
   PageSpiller spiller_;
@@ -159,10 +163,10 @@ class PageTransaction final : public Transaction, private PageSource {
   TreeId tree_ = PageId::kNone;
   // Keeps the result of get valid.
   PageRef last_leaf_;
-  absl::InlinedVector<PageId, 4> pinned_pages_;
   // Splits in trees whose root this transaction has written, to be added to their parents by
   // itself.
   std::vector<Separator> unposted_splits_;
+  std::size_t operation_count_ = 0;
   bool may_yield_ = true;
   bool has_yielded_ = false;
   bool is_hidden_ = false;

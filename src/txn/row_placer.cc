@@ -13,9 +13,6 @@ namespace {
 
 using enum KeyRead::LeafConflict;
 
-// A placement of up to this many reads and writes takes a few milliseconds. It does not yield, so
-// that it can follow the writer's undecided attempts.
-constexpr std::size_t kMaxAtomicOperationCount = 32'768;
 constexpr std::size_t kMaxReportedLeafCount = 32;
 
 }  // namespace

@@ -8,6 +8,10 @@ namespace quorate {
 // on is unchanged there (W11). No SQL is executed.
 class RowPlacer {
  public:
+  // A placement of up to this many reads and writes takes a few milliseconds. It does not yield, so
+  // that it can follow the writer's undecided attempts.
+  static constexpr std::size_t kMaxAtomicOperationCount = 32'768;
+
   struct Conflict {
     AbortReason reason;
     TreeId tree = PageId::kNone;

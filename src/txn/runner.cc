@@ -12,7 +12,7 @@ namespace {
 using std::chrono_literals::operator""ms;
 
 // After this many restarts, a one-shot transaction stops reading undecided versions.
-constexpr std::uint32_t kMaxRestartCount = 3;
+constexpr std::uint32_t kMaxRestartCount = 16;
 // A transaction with more pages than this claims them all after its first loss.
 constexpr std::size_t kLargePageCount = 16;
 constexpr std::size_t kMaxClaimedPageCount = 32'768;
@@ -32,6 +32,12 @@ constexpr Duration kMaxTurnDuration = 5000ms;
 
 Failure make_unknown_outcome_error(std::string_view cause) {
   return make_error(ErrorCode::kOutcomeUnknown, "the outcome of the commit is unknown: {}", cause);
+}
+
+// Returns whether an execution is too long to follow undecided attempts, but its placement is not.
+bool is_bufferable(const PageTransaction& pages, std::size_t write_count) {
+  return pages.is_long() &&
+         pages.get_operation_count() + write_count <= RowPlacer::kMaxAtomicOperationCount / 2;
 }
 
 // Returns whether result, of a one-shot body, tells the client something about the data.
@@ -71,18 +77,11 @@ Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
   Contender contender = std::exchange(contender_, {});
   auto& rows = dynamic_cast<RowTransaction&>(*transaction);
   TRY(rows.finish_execution());
-  contender.duration = writer_.get_context().get_time() - rows.get_pages().get_start_time();
-  const Outcome outcome = rows.has_buffered_work()
-                              ? TRY(place_rows(rows, contender))
-                              : TRY(try_commit(TRY(rows.get_pages().prepare_attempt()), contender,
-                                               /*can_retry=*/false));
+  const Outcome outcome = TRY(commit_rows(rows, contender));
   if (outcome.kind == Outcome::Kind::kCommitted) return {};
 
   PROBE("txn.interactive_loss");
-  if (const PageAccess* const access = outcome.find_lost_access();
-      access != nullptr && access->image) {
-    services_.conflicts.record_conflict(*access, outcome.reason.conflicting_slot);
-  }
+  if (!rows.has_buffered_work()) record_conflict(outcome);
   // The client may retry late, on another connection or never, so no page is reserved until its
   // next transaction begins. Even then, one loss on a page that is not known to be hot is no reason
   // to.
@@ -97,9 +96,14 @@ Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
   return make_loss_error(outcome);
 }
 
-// The placement is a one-shot transaction, so it follows the writer's undecided attempts, and is
-// repeated after a lost vote.
-Result<Runner::Outcome> Runner::place_rows(RowTransaction& transaction, Contender& contender) {
+Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, Contender& contender) {
+  PageTransaction& pages = transaction.get_pages();
+  contender.duration = writer_.get_context().get_time() - pages.get_start_time();
+  if (!transaction.has_buffered_work()) {
+    return try_commit(TRY(pages.prepare_attempt()), contender, /*can_retry=*/false);
+  }
+  // The placement is a one-shot transaction, so it follows the writer's undecided attempts, and is
+  // repeated after a lost vote.
   RowPlacer placer(services_, transaction);
   TRY(placer.load_leaves());
   Contender placement{.priority = contender.priority, .ticket = std::move(contender.ticket)};
@@ -123,8 +127,10 @@ Result<Runner::Outcome> Runner::place_rows(RowTransaction& transaction, Contende
 
 Result<void> Runner::run_one_shot(const TransactionOptions& options, Body body) {
   Contender contender = take_contender(TurnKind::kShared);
-  return run_with_retries(options, contender,
-                          [&](PageTransaction& transaction) { return body(transaction); });
+  return run_with_retries(
+      options, contender, [&](PageTransaction& transaction) { return body(transaction); },
+      options.requires_current_data && options.max_retries > 0 ? std::optional(body)
+                                                               : std::nullopt);
 }
 
 Result<void> Runner::run_with_precedence(PageBody body) {
@@ -143,75 +149,124 @@ Result<void> Runner::run_without_spilling(const TransactionOptions& options, Con
 }
 
 Result<void> Runner::run_with_retries(TransactionOptions options, Contender& contender,
-                                      PageBody body) {
+                                      PageBody body, std::optional<Body> row_body) {
+  using enum Outcome::Kind;
   const std::uint64_t arrival_round = writer_.get_sync().get_next_round();
   if (options.is_strong) TRY(fiber_.synchronize());
   options.includes_pending_commits = true;
   std::uint32_t retry_count = 0;
   std::uint32_t restart_count = 0;
   while (true) {
+    const bool is_buffered = row_body && buffers_long_transactions_;
+    if (is_buffered && !writer_.get_sync().is_complete(arrival_round)) TRY(fiber_.synchronize());
     TRY(wait_for_turn(contender));
     TRY(fiber_.wait_until_available());
     options.is_strong = writer_.get_sync().is_complete(arrival_round);
-    std::optional<PageTransaction> transaction(std::in_place, services_, fiber_, options,
-                                               contender.kind == TurnKind::kShared
-                                                   ? Visibility::kUndecidedLeaves
-                                                   : Visibility::kCommitted);
-    Result<void> result = body(*transaction);
-    const bool needs_restart = transaction->get_view().needs_restart();
-    if (transaction->is_long() || (needs_restart && ++restart_count == kMaxRestartCount)) {
+    const Outcome outcome = TRY(is_buffered ? execute_buffered(options, contender, *row_body)
+                                            : execute_on_pages(options, contender, body));
+    if (outcome.kind == kCommitted) return {};
+    if (outcome.kind == kRestarted && ++restart_count >= kMaxRestartCount) {
       contender.kind = TurnKind::kExclusive;
     }
-    if (needs_restart) continue;
-    if (options.is_replayed && !result &&
-        result.error()->code == ErrorCode::kSerializationFailure) {
-      // The replay joins the chain at once, in the same turn, whatever becomes of the predecessors.
-      return result;
-    }
-    if (transaction->get_view().is_speculative() && (!result || !transaction->has_pages())) {
-      // Without an attempt, nothing would validate its reads.
-      contender.kind = TurnKind::kExclusive;
-      continue;
-    }
-
-    if (FreshnessCheck& freshness = transaction->get_freshness();
-        (!result || !transaction->has_pages()) && !freshness.get_unconfirmed_reads().empty() &&
-        depends_on_data(result)) {
-      contender.ticket.reset();
-      if (!TRY(freshness.confirm_leaves())) continue;
-    }
-    if (!result) {
-      const auto predecessors = transaction->get_view().get_predecessors();
-      transaction.reset();
-      contender.ticket.reset();
-      if (TRY(wait_for_predecessors(predecessors))) return result;
-      // Reading committed versions makes the next failure final.
-      contender.kind = TurnKind::kExclusive;
-      continue;
-    }
-
-    contender.duration = writer_.get_context().get_time() - transaction->get_start_time();
-    PreparedAttempt prepared = TRY(transaction->prepare_attempt());
-    // Its snapshot is not retained during the commit.
-    transaction.reset();
-    const Outcome outcome = TRY(try_commit(std::move(prepared), contender, /*can_retry=*/true));
-    if (outcome.kind == Outcome::Kind::kCommitted) return {};
-    if (outcome.kind == Outcome::Kind::kUnconfirmed) {
-      TRY(fiber_.synchronize());
-      continue;
-    }
-    if (outcome.kind == Outcome::Kind::kAborted) {
+    if (outcome.kind == kUnconfirmed) TRY(fiber_.synchronize());
+    if (outcome.kind == kAborted) {
       if (outcome.reason.cause == AbortCause::kNoQuorum || retry_count++ == options.max_retries) {
         return make_loss_error(outcome);
       }
       PROBE("txn.re_executed");
       if (outcome.reason.cause == AbortCause::kWriterRecovered) TRY(fiber_.synchronize());
     }
-    if (const PageAccess* const access = outcome.find_lost_access()) {
-      services_.conflicts.record_conflict(*access, outcome.reason.conflicting_slot);
+    record_conflict(outcome);
+    if (is_buffered) {
+      row_body.reset();
+    } else if (row_body && contender.is_bufferable) {
+      buffers_long_transactions_ = true;
+      contender.ticket.reset();
+      continue;
     }
-    if (add_lost_pages(contender, outcome)) request_turn(contender, kOneShotWaitTimeout);
+    if (!can_follow_winner(contender, outcome) && add_lost_pages(contender, outcome)) {
+      request_turn(contender, kOneShotWaitTimeout);
+    }
   }
+}
+
+Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& options,
+                                                 Contender& contender, PageBody body) {
+  const Outcome restart{.kind = Outcome::Kind::kRestarted};
+  std::optional<PageTransaction> transaction(
+      std::in_place, services_, fiber_, options,
+      contender.kind == TurnKind::kShared ? Visibility::kUndecidedLeaves : Visibility::kCommitted);
+  Result<void> result = body(*transaction);
+  if (transaction->is_long()) contender.kind = TurnKind::kExclusive;
+  contender.is_bufferable = is_bufferable(*transaction, /*write_count=*/0);
+  if (transaction->get_view().needs_restart()) return restart;
+
+  // Without an attempt, no vote round checks the reads.
+  if ((!result || !transaction->has_pages()) && depends_on_data(result)) {
+    if (transaction->get_view().is_speculative()) {
+      contender.kind = TurnKind::kExclusive;
+      return restart;
+    }
+    if (FreshnessCheck& freshness = transaction->get_freshness();
+        !freshness.get_unconfirmed_reads().empty()) {
+      contender.ticket.reset();
+      if (!TRY(freshness.confirm_leaves())) return restart;
+    }
+  }
+  if (!result) {
+    // A replay joins the chain at once, in the same turn, whatever becomes of the predecessors.
+    if (options.is_replayed && !depends_on_data(result)) return Failure(std::move(result.error()));
+    const auto predecessors = transaction->get_view().get_predecessors();
+    transaction.reset();
+    contender.ticket.reset();
+    if (!TRY(wait_for_predecessors(predecessors))) return restart;
+    return Failure(std::move(result.error()));
+  }
+
+  contender.duration = writer_.get_context().get_time() - transaction->get_start_time();
+  PreparedAttempt prepared = TRY(transaction->prepare_attempt());
+  // Its snapshot is not retained during the commit.
+  transaction.reset();
+  return try_commit(std::move(prepared), contender, /*can_retry=*/true);
+}
+
+// A long execution cannot follow undecided attempts, and would need its pages to itself. Placing
+// its rows afterwards is short, so long transactions that share only leaves run side by side.
+Result<Runner::Outcome> Runner::execute_buffered(TransactionOptions options, Contender& contender,
+                                                 Body body) {
+  PROBE("txn.buffered_one_shot");
+  options.is_replayed = true;
+  RowTransaction transaction(services_, fiber_, options);
+  Result<void> result = body(transaction);
+  if (result) result = transaction.finish_execution();
+  buffers_long_transactions_ =
+      transaction.has_buffered_work() &&
+      is_bufferable(transaction.get_pages(), transaction.get_writes().get_write_count());
+  if (transaction.get_pages().get_view().needs_restart()) {
+    return Outcome{.kind = Outcome::Kind::kRestarted};
+  }
+  TRY(std::move(result));
+  return commit_rows(transaction, contender);
+}
+
+// A short transaction loses to its own writer only if it was suspended, which a claim does not
+// help.
+bool Runner::can_follow_winner(const Contender& contender, const Outcome& outcome) const {
+  const UndecidedPages& undecided = writer_.get_pipeline().get_undecided();
+  return contender.kind == TurnKind::kShared && outcome.kind == Outcome::Kind::kAborted &&
+         outcome.reason.conflicting_slot == writer_.get_slot() &&
+         undecided.find_newest_write(outcome.reason.page) != nullptr &&
+         undecided.find_newest_write(outcome.reason.page) ==
+             undecided.find_readable_write(outcome.reason.page);
+}
+
+void Runner::record_conflict(const Outcome& outcome) {
+  if (outcome.get_lost_pages().empty()) return;
+  const PageAccess* const access = outcome.find_lost_access();
+  if (access == nullptr) return;
+  const std::optional<Slot> slot = outcome.reason.conflicting_slot;
+  services_.conflicts.record_conflict(*access, slot);
+  if (slot && slot != writer_.get_slot()) services_.scheduler.record_lost_vote(access->page);
 }
 
 // --- Committing ---
@@ -272,6 +327,7 @@ Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, Contender& con
   write_set.is_urgent = ticket && ticket->has_rivals();
   write_set.is_awaitable = PendingCommits::is_awaitable(write_set);
   const AttemptRef attempt = writer_.get_pipeline().try_submit(std::move(write_set));
+  prepared.pins.release_pages();
   services_.pending_commits.add(attempt);
   ticket.reset();
   TRY(wait_for_commit(*attempt));
@@ -354,6 +410,12 @@ bool Runner::add_lost_pages(Contender& contender, const Outcome& outcome) {
   }
   std::ranges::sort(pages);
   pages.erase(std::ranges::unique(pages).begin(), pages.end());
+  contender.validated_pages.clear();
+  std::ranges::copy_if(pages, std::back_inserter(contender.validated_pages), [&](PageId page) {
+    const PageAccess* const access = outcome.write_set->find_access(page);
+    return contender.kind == TurnKind::kShared && access != nullptr &&
+           access->kind == RecordKind::kRead;
+  });
   return true;
 }
 
@@ -363,6 +425,7 @@ void Runner::request_turn(Contender& contender, Duration timeout) {
       {.priority = contender.priority,
        .kind = contender.kind,
        .pages = contender.pages,
+       .validated_pages = contender.validated_pages,
        .wait_timeout = timeout,
        .turn_duration = std::min(2 * contender.duration + kTurnSlack, kMaxTurnDuration)});
 }

@@ -38,10 +38,13 @@ class Runner final : public TransactionRunner {
     TurnKind kind = TurnKind::kShared;
     // An interactive transaction has failed, and this is probably its retry.
     bool is_retry = false;
+    // Its last execution could have run as a RowTransaction.
+    bool is_bufferable = false;
     // Losses on pages for which it had not queued.
     std::uint32_t loss_count = 0;
-    // The pages for which it queues.
+    // The pages for which it queues, and those of them that it does not write.
     std::vector<PageId> pages;
+    std::vector<PageId> validated_pages;
     std::unique_ptr<ContentionScheduler::Ticket> ticket;
     // How long its last execution took.
     Duration duration{};
@@ -53,6 +56,8 @@ class Runner final : public TransactionRunner {
       kCommitted,
       // Not submitted, because older transactions are waiting for blocked_pages.
       kBlocked,
+      // It read versions that cannot be used, and submitted nothing.
+      kRestarted,
       // The vote round did not confirm that its reads were fresh (W10).
       kUnconfirmed,
       kAborted,
@@ -70,8 +75,13 @@ class Runner final : public TransactionRunner {
 
   Result<void> run_without_spilling(const TransactionOptions& options, Contender contender,
                                     PageBody body);
-  Result<void> run_with_retries(TransactionOptions options, Contender& contender, PageBody body);
-  Result<Outcome> place_rows(RowTransaction& transaction, Contender& contender);
+  // row_body is the same as body, if that can also run as a RowTransaction.
+  Result<void> run_with_retries(TransactionOptions options, Contender& contender, PageBody body,
+                                std::optional<Body> row_body = std::nullopt);
+  Result<Outcome> execute_on_pages(const TransactionOptions& options, Contender& contender,
+                                   PageBody body);
+  Result<Outcome> execute_buffered(TransactionOptions options, Contender& contender, Body body);
+  Result<Outcome> commit_rows(RowTransaction& transaction, Contender& contender);
 
   Contender take_contender(TurnKind kind);
 
@@ -84,6 +94,8 @@ class Runner final : public TransactionRunner {
   // Returns whether every attempt committed (W6).
   Result<bool> wait_for_predecessors(std::span<const AttemptRef> predecessors);
   Result<void> wait_for_schema_change(const Attempt& attempt);
+  void record_conflict(const Outcome& outcome);
+  [[nodiscard]] bool can_follow_winner(const Contender& contender, const Outcome& outcome) const;
   // Returns false if the outcome has no lost page.
   static bool add_lost_pages(Contender& contender, const Outcome& outcome);
   void request_turn(Contender& contender, Duration timeout);
@@ -98,6 +110,8 @@ class Runner final : public TransactionRunner {
   // deadline.
   Contender contender_;
   MonotonicTime retry_deadline_ = MonotonicTime::min();
+  // Set while the client's one-shot transactions are long, once one of them has had a conflict.
+  bool buffers_long_transactions_ = false;
   // Of the client's last interactive loser.
   std::vector<PageId> last_lost_pages_;
 };
