@@ -9,8 +9,7 @@ namespace {
 
 constexpr std::size_t kRetainedBufferBytes = std::size_t{4} << 20U;
 constexpr std::size_t kLargePacketBytes = std::size_t{16} << 20U;
-// Only the history of a page that a long snapshot retains can exceed this. The repair that
-// requested it completes once the snapshot has ended.
+// Leaves room for the header of a RelayedPacket.
 constexpr std::size_t kMaxPacketBytes = kMaxMessageBytes - 1024;
 constexpr Duration kLargePacketInterval = std::chrono::milliseconds(1);
 constexpr std::uint64_t kErrorIntervalTicks = 500;

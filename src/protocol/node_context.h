@@ -22,6 +22,9 @@ inline constexpr std::uint64_t kTicksPerHeartbeat = 5;
 // A large message gets one more tick per this many bytes before it is resent or times out.
 inline constexpr std::size_t kBytesPerTick = std::size_t{256} << 10U;
 
+// Storage keeps old page versions for snapshots up to this age.
+inline constexpr Duration kMaxSnapshotAge = std::chrono::minutes(30);
+
 // Logs a warning if duration is long enough to explain a latency spike.
 void report_stall(std::string_view subject, Duration duration);
 

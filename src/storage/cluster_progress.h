@@ -35,7 +35,7 @@ class ClusterProgress {
   [[nodiscard]] Snapshot get_consumed_entries() const;
 
   // Returns a closed snapshot that every snapshot of a recently heard writer includes, or nothing
-  // if there is no such writer. Acting on it early costs a reader an error, never a wrong answer.
+  // if there is no such writer. See SnapshotRetention for the snapshots of silent writers.
   [[nodiscard]] std::optional<Snapshot> get_oldest_snapshot() const;
 
  private:

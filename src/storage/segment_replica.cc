@@ -35,6 +35,7 @@ SegmentReplica::SegmentReplica(NodeContext& context, const StorageOptions& optio
       repairer_(context, options, database, inventory_, progress),
       scrubber_(context, database, options.scrub_bytes),
       reclaimer_(database, [this](SegmentId segment) { return is_obsolete(segment); }),
+      retention_(context, options.silent_writer_timeout),
       fence_(database.get_checkpoint().logs),
       ranking_(context),
       prober_(context, ranking_, [this](const SyncTargets& targets) { handle_targets(targets); }),
@@ -119,6 +120,7 @@ void SegmentReplica::tick() {
     prober_.start_round();
   }
   fence_.try_pass(applied_);
+  retention_.tick();
   votes_.get_claims().tick();
   copier_.tick();
   repair_damage();
@@ -138,8 +140,8 @@ void SegmentReplica::tick() {
   if (!context_.is_heartbeat_tick()) return;
   reclaimer_.start_step();
   scrubber_.start_step();
-  if (const std::optional<Snapshot> oldest = progress_.get_oldest_snapshot()) {
-    database_.set_horizon(*oldest);
+  if (const std::optional<Snapshot> horizon = retention_.find_horizon()) {
+    database_.set_horizon(*horizon);
   }
 }
 
@@ -183,6 +185,7 @@ void SegmentReplica::handle_targets(const SyncTargets& targets) {
 }
 
 void SegmentReplica::handle(NodeId sender, const Heartbeat& heartbeat) {
+  retention_.handle(heartbeat);
   if (fence_.needs_fence(heartbeat.slot, heartbeat.epoch)) {
     context_.send(sender, FenceRequest{.replica = context_.get_process()});
   }

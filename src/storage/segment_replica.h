@@ -7,6 +7,7 @@
 #include "storage/page_repairer.h"
 #include "storage/page_scrubber.h"
 #include "storage/segment_reclaimer.h"
+#include "storage/snapshot_retention.h"
 #include "storage/vote_table.h"
 #include "storage/voting_fence.h"
 
@@ -46,6 +47,7 @@ class SegmentReplica final : private LogConsumer {
   void handle(NodeId sender, const AbortNotice& notice);
   void handle(NodeId sender, const CommitNotice& notice);
   void handle(NodeId sender, const Heartbeat& heartbeat);
+  void handle(NodeId /*sender*/, const SnapshotHold& hold) { retention_.handle(hold); }
   void handle(NodeId sender, const FenceReply& reply);
   void handle(NodeId sender, const PageRequest& request);
   void handle(NodeId sender, const ClaimUpdate& update) {
@@ -108,6 +110,7 @@ class SegmentReplica final : private LogConsumer {
   PageRepairer repairer_;
   PageScrubber scrubber_;
   SegmentReclaimer reclaimer_;
+  SnapshotRetention retention_;
   VotingFence fence_;
   ReplicaRanking ranking_;
   LogProber prober_;

@@ -25,6 +25,9 @@ struct StorageOptions {
   Duration checkpoint_interval = std::chrono::seconds(3);
   std::size_t checkpoint_bytes = std::size_t{64} << 20U;
 
+  // The page versions that a writer could read stay for this long after its last heartbeat.
+  Duration silent_writer_timeout = std::chrono::minutes(1);
+
   // The payload of one reply that carries log entries, unless one is larger. A reader has one
   // request open per log, so this bounds how long a node that catches up can stall a peer.
   std::size_t transfer_bytes = std::size_t{256} << 10U;

@@ -9,8 +9,8 @@ namespace quorate {
 namespace {
 
 constexpr Duration kMaxStaleness = std::chrono::seconds(1);
-// Storage keeps old page versions for snapshots up to this age.
-constexpr Duration kMaxSnapshotAge = std::chrono::minutes(30);
+// A snapshot of this age is worth keeping through a long silence of its writer.
+constexpr Duration kLongSnapshotAge = std::chrono::seconds(1);
 
 NodeId find_writer(const Topology& topology, Slot slot) {
   const auto node = std::ranges::find(topology.nodes, slot, &NodeInfo::slot);
@@ -111,6 +111,7 @@ void Writer::tick() {
       send_heartbeat();
     }
   }
+  if (context_.is_heartbeat_tick()) send_snapshot_hold();
   election_.tick();
   pipeline_.tick(sync_.has_quorum());
   if (is_available()) last_available_time_ = context_.get_time();
@@ -126,6 +127,14 @@ void Writer::send_heartbeat() {
                 .owner = context_.get_process(),
                 .epoch = get_epoch(),
                 .oldest_snapshot = oldest != nullptr ? *oldest : applier_.get_snapshot()});
+}
+
+void Writer::send_snapshot_hold() {
+  const MonotonicTime now = context_.get_time();
+  const Snapshot* const oldest = snapshots_.find_oldest(now - kMaxSnapshotAge);
+  if (oldest == snapshots_.find_oldest(now - kLongSnapshotAge)) return;
+  context_.send(context_.get_placement().get_storage_nodes(),
+                SnapshotHold{.slot = slot_, .snapshot = *oldest});
 }
 
 // --- Epochs ---

@@ -108,6 +108,7 @@ class Writer final : private MessageReceiver,
   void handle_status(NodeId sender, const LogStatusReport& report);
   void tick();
   void send_heartbeat();
+  void send_snapshot_hold();
 
   void handle_election(const EntryHeader& marker);
   void handle_sync_completion();

@@ -2,7 +2,10 @@ file(GLOB_RECURSE library_sources CONFIGURE_DEPENDS *.cc)
 set(test_sources ${library_sources})
 list(FILTER test_sources INCLUDE REGEX "(scenario|_test)\\.cc$")
 file(GLOB cluster_sources CONFIGURE_DEPENDS cluster/*.cc runtime/*.cc)
-list(REMOVE_ITEM library_sources ${test_sources} ${cluster_sources}
+# Only the simulator links the SQL layer, so that the scripted tests build quickly.
+file(GLOB sql_sources CONFIGURE_DEPENDS sql/*.cc)
+list(FILTER sql_sources EXCLUDE REGEX "/sql_history[a-z_]*\\.cc$")
+list(REMOVE_ITEM library_sources ${test_sources} ${cluster_sources} ${sql_sources}
      ${CMAKE_CURRENT_SOURCE_DIR}/main.cc)
 
 add_library(quorate_simulated_cluster STATIC ${cluster_sources})
@@ -13,11 +16,14 @@ add_library(quorate_simulation STATIC ${library_sources})
 target_include_directories(quorate_simulation PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(quorate_simulation PUBLIC quorate_simulated_cluster)
 
-add_executable(quorate_simulator main.cc)
-target_link_libraries(quorate_simulator PRIVATE quorate_simulation CLI11::CLI11)
+add_executable(quorate_simulator main.cc ${sql_sources})
+target_link_libraries(quorate_simulator PRIVATE quorate_simulation quorate_sql_test_support
+                      CLI11::CLI11)
 add_test(NAME Simulator.QuickSeeds COMMAND quorate_simulator --seeds 200 --jobs 2)
-# COST starts it early, because it is the longest test under the sanitizers.
-set_tests_properties(Simulator.QuickSeeds PROPERTIES LABELS simulation PROCESSORS 2 COST 900)
+add_test(NAME Simulator.SqlSeeds COMMAND quorate_simulator --sql --seeds 40 --jobs 2)
+# COST starts them early, because they are the longest tests under the sanitizers.
+set_tests_properties(Simulator.QuickSeeds Simulator.SqlSeeds
+                     PROPERTIES LABELS simulation PROCESSORS 2 COST 900)
 
 add_executable(simulation_test ${test_sources})
 add_dependencies(simulation_test quorate_simulator)

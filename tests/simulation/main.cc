@@ -14,6 +14,7 @@
 #include "base/probe.h"
 #include "tests/simulation/random_run.h"
 #include "tests/simulation/simulation.h"
+#include "tests/simulation/sql/sql_run.h"
 
 namespace quorate::simulation {
 namespace {
@@ -27,6 +28,11 @@ struct Arguments {
   std::size_t job_count = 1;
   std::size_t max_failure_count = 20;
   bool prints_trace = false;
+  bool runs_sql = false;
+
+  [[nodiscard]] Result<RunSummary> run_workload(std::uint64_t seed) const {
+    return runs_sql ? run_sql_seed(seed, prints_trace) : run_seed(seed, prints_trace);
+  }
 };
 
 struct Counter {
@@ -51,7 +57,7 @@ std::vector<Counter> list_counters(const Map& values) {
 }
 
 int run_single_seed(const Arguments& arguments) {
-  const Result<RunSummary> summary = run_seed(arguments.first_seed, arguments.prints_trace);
+  const Result<RunSummary> summary = arguments.run_workload(arguments.first_seed);
   if (!summary) {
     fmt::print(stderr, "seed {} failed: {}\n", arguments.first_seed, summary.error()->message);
     return EXIT_FAILURE;
@@ -84,10 +90,10 @@ class SeedRunner {
     int output_descriptor = -1;
   };
 
-  [[noreturn]] static void run_child(const Child& child) {
+  [[noreturn]] void run_child(const Child& child) const {
     alarm(kSeedTimeoutSeconds);
     dup2(child.output_descriptor, STDERR_FILENO);
-    const Result<RunSummary> summary = run_seed(child.seed);
+    const Result<RunSummary> summary = arguments_.run_workload(child.seed);
     const std::string output = summary ? encode(SeedReport{list_counters(summary->counters),
                                                            list_counters(Probe::get_counts())})
                                        : summary.error()->message + "\n";
@@ -167,6 +173,7 @@ int main(int argc, char** argv) {
   app.add_option("--max-failures", arguments.max_failure_count,
                  "Start no seed after this many have failed")
       ->check(CLI::PositiveNumber);
+  app.add_flag("--sql", arguments.runs_sql, "Run the SQL workload instead of the key-value one");
   app.add_flag("--trace", arguments.prints_trace,
                "Print every fault, message and transaction of one seed")
       ->excludes(seeds);

@@ -3,7 +3,8 @@
 #include <ranges>
 
 #include "tests/simulation/excess_loss_run.h"
-#include "tests/simulation/faults/fault_injector.h"
+#include "tests/simulation/lasting_partition.h"
+#include "tests/simulation/random_cluster.h"
 #include "tests/simulation/simulation.h"
 #include "tests/simulation/workload/client_pool.h"
 #include "tests/simulation/workload/version_order.h"
@@ -14,45 +15,6 @@ namespace {
 // Counts only the time during which no transaction is pausing, spilling or receiving pages.
 constexpr Duration kClientDrainTimeout = 5s;
 constexpr Duration kColdStartBound = 2s;
-
-ClusterOptions draw_cluster_options(FaultProfile profile, Random& random) {
-  ClusterOptions options = {
-      .seed = random.draw_bits(),
-      .storage_node_count = random.draw_one_of<std::size_t>({6, 6, 6, 6, 6, 7, 9, 12}),
-      .writer_count = random.draw_one_of<std::size_t>({1, 2, 2, 2, 3, 3, 3, 4, 6}),
-      .segment_count = random.draw_one_of({1U, 1U, 2U, 3U, 5U})};
-  options.storage = {.wal_file_bytes = random.draw_size(kDiskBlockBytes, 256 * 1024),
-                     .checkpoint_interval = random.draw_duration(20ms, 1s),
-                     .transfer_bytes = random.draw_size(500, 256 * 1024),
-                     .scrub_bytes = random.draw_size(500, 16 * 1024)};
-  // Limits this low are faults in themselves: they refuse writes and cut off lagging writers.
-  if (profile == FaultProfile::kAll) {
-    options.storage.log_retention_bytes = random.draw_size(100, 1024 * 1024);
-    options.storage.max_log_bytes =
-        options.storage.log_retention_bytes + random.draw_size(16 * 1024, 16 * 1024 * 1024);
-    options.storage.checkpoint_bytes = random.draw_size(1024, 1024 * 1024);
-  }
-  options.engine = {.cache_bytes = random.draw_size(1, 1000) * kPageBytes,
-                    .merge_delay = random.draw_duration(1ms, 1s),
-                    .spill_page_count = random.draw_size(2, 200)};
-  options.changes_membership = profile == FaultProfile::kAll && random.draw_bool(0.35);
-  if (options.changes_membership) {
-    options.storage_node_count = random.draw_between(kReplicaCount, 12);
-    options.engine.membership = {.replacement_delay = random.draw_duration(300ms, 3s),
-                                 .change_interval = random.draw_duration(10ms, 300ms)};
-  }
-  return options;
-}
-
-void draw_latencies(SimulatedCluster& cluster, Random& random) {
-  NetworkConditions& network = cluster.get_network().get_conditions();
-  network.latency = random.draw_duration(20us, 2ms);
-  network.jitter = random.draw_duration(10us, 3ms);
-  for (const NodeId node : cluster.get_storage_nodes()) {
-    cluster.get_device(node).conditions = {.file_latency = random.draw_duration(50us, 3ms),
-                                           .store_latency = random.draw_duration(200us, 30ms)};
-  }
-}
 
 // Checks progress while up to two storage nodes and all writers but one stay down.
 Result<void> check_progress_of_survivors(Simulation& simulation,
@@ -140,9 +102,7 @@ RunSummary summarize_run(Simulation& simulation, const FaultInjector& injector) 
 
 Result<RunSummary> run_seed(std::uint64_t seed, bool prints_trace) {
   Random random(seed);
-  const FaultProfile profile =
-      random.draw_bool(0.85) ? FaultProfile::kAll
-                             : random.draw_one_of({FaultProfile::kNone, FaultProfile::kSlowness});
+  const FaultProfile profile = draw_fault_profile(random);
   ClusterOptions options = draw_cluster_options(profile, random);
   options.prints_trace = prints_trace;
   Simulation simulation(options, generate_dataset(random, options.segment_count));
@@ -174,6 +134,9 @@ Result<RunSummary> run_seed(std::uint64_t seed, bool prints_trace) {
   if (!simulation.poll_until([&] { return clients.has_finished(); }, kClientDrainTimeout,
                              is_executing)) {
     return make_violation("a transaction is still running long after the faults ended");
+  }
+  if (profile == FaultProfile::kAll && random.draw_bool(0.25)) {
+    TRY(check_progress_in_lasting_partition(simulation, is_executing, random));
   }
   TRY(simulation.check_final_state());
   if (profile != FaultProfile::kAll) TRY(check_stability(simulation, profile, initial_epochs));

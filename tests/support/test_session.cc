@@ -81,6 +81,7 @@ Result<void> TestSession::add_row(std::span<const Value> row, std::span<const Re
 void TestSession::add_command_complete(std::string_view tag,
                                        std::optional<std::uint64_t> row_count) {
   transcript_.push_back(row_count ? fmt::format("{} {}", tag, *row_count) : std::string(tag));
+  if (on_command_complete) on_command_complete(transcript_);
 }
 
 void TestSession::add_notice(NoticeSeverity severity, const ErrorFields& notice) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -41,6 +42,8 @@ class TestSession final : private ResultSink {
   std::vector<Type> last_parameter_types;
   // The number of rows that were added while output was not withheld.
   std::size_t streamed_row_count = 0;
+  // Receives the responses so far, withheld ones included, after each statement.
+  std::function<void(const Transcript&)> on_command_complete;
 
  private:
   TestSession() = default;

@@ -283,6 +283,7 @@ class TruncationTest : public LogTest {
   void adjust_options(ClusterOptions& options) override {
     options.storage.log_retention_bytes = 1;
     options.storage.wal_file_bytes = kDiskBlockBytes;
+    options.storage.silent_writer_timeout = 5s;
   }
 };
 
@@ -317,6 +318,7 @@ TEST_F(TruncationTest, ReadOfACollectedVersionFails) {
     run_for(1s);
   }
   drop<Heartbeat>({kWriterA}, kAnyNode);
+  drop<SnapshotHold>({kWriterA}, kAnyNode);
   remove_rules(rules);
 
   wait_for_outcome(reader);

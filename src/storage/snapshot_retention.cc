@@ -1,0 +1,59 @@
+#include "storage/snapshot_retention.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::uint64_t kGossipIntervalTicks = 25;
+
+void expire_holds(std::map<Slot, SnapshotHold>& holds, std::uint64_t max_age_ticks) {
+  for (auto& [slot, hold] : holds) {
+    ++hold.age_ticks;
+  }
+  std::erase_if(holds, [&](const auto& entry) { return entry.second.age_ticks > max_age_ticks; });
+}
+
+}  // namespace
+
+void SnapshotRetention::handle(const Heartbeat& heartbeat) {
+  short_holds_[heartbeat.slot] = {.snapshot = heartbeat.oldest_snapshot};
+  const auto hold = long_holds_.find(heartbeat.slot);
+  if (hold != long_holds_.end() && !hold->second.snapshot.includes(heartbeat.oldest_snapshot)) {
+    long_holds_.erase(hold);
+  }
+}
+
+void SnapshotRetention::handle(const SnapshotHold& hold) {
+  SnapshotHold& known = long_holds_.try_emplace(hold.slot, hold).first->second;
+  // Only the writer renews a hold, so that delayed copies do not keep each other from expiring.
+  if (hold.age_ticks == 0) known = hold;
+}
+
+void SnapshotRetention::tick() {
+  expire_holds(short_holds_, silence_ticks_);
+  expire_holds(long_holds_, kMaxSnapshotAge / kTickInterval);
+  // A peer that restarts cannot learn the hold from a silent writer.
+  for (const auto& [slot, hold] : long_holds_) {
+    if (hold.age_ticks % kGossipIntervalTicks != 0) continue;
+    context_.send(context_.get_placement().get_storage_nodes(), hold);
+  }
+}
+
+std::optional<Snapshot> SnapshotRetention::find_horizon() const {
+  const auto is_unheard_writer = [&](const Member& member) {
+    return member.info.slot && !short_holds_.contains(*member.info.slot);
+  };
+  if (context_.get_tick_count() < silence_ticks_ &&
+      std::ranges::any_of(context_.get_placement().get_membership().members, is_unheard_writer)) {
+    return std::nullopt;
+  }
+  std::optional<Snapshot> horizon;
+  for (const auto* const holds : {&short_holds_, &long_holds_}) {
+    for (const auto& [slot, hold] : *holds) {
+      if (!horizon) horizon = hold.snapshot;
+      horizon->intersect(hold.snapshot);
+    }
+  }
+  return horizon;
+}
+
+}  // namespace quorate

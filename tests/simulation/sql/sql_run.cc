@@ -1,0 +1,192 @@
+#include "tests/simulation/sql/sql_run.h"
+
+#include <absl/strings/match.h>
+
+#include "tests/simulation/random_cluster.h"
+#include "tests/simulation/sql/sql_programs.h"
+#include "tests/simulation/workload/version_order.h"
+#include "tests/support/memory_temporary_storage.h"
+
+namespace quorate::simulation {
+namespace {
+
+constexpr std::size_t kSessionStackBytes = std::size_t{1} << 20U;
+constexpr Duration kConnectInterval = 10ms;
+// With a small cache, a scan fetches every page, and a rewrite waits for a checkpoint per spill.
+constexpr Duration kPhaseTimeout = 300s;
+// Long enough for the writers to record the aborts that the faults delayed.
+constexpr Duration kSettlingDuration = 2s;
+constexpr std::size_t kMinCacheBytes = 16 * kPageBytes;
+
+// The SQL layer of one writer process.
+struct SqlWriter {
+  explicit SqlWriter(WriterProcess& process)
+      : database(process.loop, process.engine, &temporary_storage),
+        sessions(process.loop, kSessionStackBytes) {}
+
+  MemoryTemporaryStorage temporary_storage;
+  Database database;
+  FiberGroup sessions;
+};
+
+class SqlRun {
+ public:
+  SqlRun(const ClusterOptions& options, FaultProfile profile, Random random)
+      : profile_(profile),
+        random_(random),
+        dataset_{.client_count = random_.draw_size(2, 10),
+                 .account_count = random_.draw_size(2, 100),
+                 .code_count = random_.draw_size(2, 40),
+                 .item_count = random_.draw_size(20, 400),
+                 .padding_bytes = random_.draw_size(10, 4000)},
+        rows_per_scan_step_(random_.draw_size(2, dataset_.item_count / 4)),
+        program_weights_(random_.draw_swarm_weights(get_sql_programs())),
+        mean_pause_(random_.draw_duration(10ms, 100ms)),
+        cluster_(options) {
+    // A schema change is of interest only beside writes, so no program is disabled altogether.
+    for (std::size_t index = 0; index < program_weights_.size(); ++index) {
+      program_weights_[index] += get_sql_programs()[index].weight / 10;
+    }
+    for (std::size_t index = 0; index < dataset_.client_count; ++index) {
+      clients_.push_back({.state = {.index = index, .random = random_.fork()}});
+    }
+  }
+
+  Result<RunSummary> run() {
+    TRY(wait_until_healthy());
+    TRY(run_session(cluster_.get_writers().front(),
+                    [&](SqlClient& client) { return create_sql_dataset(client, dataset_); }));
+    draw_latencies(cluster_, random_);
+    const Duration duration = random_.draw_duration(1s, 6s);
+    end_time_ = scheduler_.get_time() + duration;
+    FaultInjector injector(cluster_, random_.fork(), profile_);
+    while (scheduler_.get_time() < end_time_) {
+      connect_clients();
+      scheduler_.run_for(kConnectInterval);
+    }
+    injector.stop();
+    TRY(wait_for_clients());
+    TRY(check_final_state());
+    return RunSummary{.trace_hash = scheduler_.get_trace_hash(), .counters = history_.counters};
+  }
+
+ private:
+  using Script = std::function<Result<void>(SqlClient&)>;
+
+  struct Client {
+    SqlClientState state;
+    // Shared with the fiber of its connection, which a crash destroys.
+    std::shared_ptr<Result<void>> result = std::make_shared<Result<void>>();
+
+    [[nodiscard]] bool is_connected() const { return result.use_count() > 1; }
+  };
+
+  void start_session(Client& client, WriterProcess& process, Script script) {
+    if (process.sql_layer == nullptr) {
+      process.sql_layer = std::make_shared<SqlWriter>(process);
+    }
+    SqlWriter& writer = *std::static_pointer_cast<SqlWriter>(process.sql_layer);
+    writer.sessions.spawn([&, result = client.result, script = std::move(script)] {
+      const SessionOptions options = {.user_name = "quorate",
+                                      .rows_per_scan_step = rows_per_scan_step_};
+      *result = TestSession::connect(writer.database, options).and_then([&](const auto& session) {
+        SqlClient connection(scheduler_, history_, client.state, *session);
+        return script(connection);
+      });
+    });
+  }
+
+  Result<void> run_session(NodeId writer, Script script) {
+    start_session(clients_.front(), *cluster_.find_writer(writer), std::move(script));
+    TRY(wait_for_clients());
+    return *clients_.front().result;
+  }
+
+  void connect_clients() {
+    for (Client& client : clients_) {
+      const Slot slot = get_slot(random_.draw_element(cluster_.get_writers()));
+      const NodeId writer = random_.draw_one_of({get_writer_id(slot), get_rival_writer_id(slot)});
+      if (client.is_connected() || !cluster_.is_ready(writer)) continue;
+      start_session(client, *cluster_.find_writer(writer),
+                    std::bind_front(&SqlRun::run_programs, this));
+    }
+  }
+
+  Result<void> run_programs(SqlClient& client) {
+    Random& random = client.random;
+    std::string general_errors =
+        profile_ == FaultProfile::kNone ? "40001" : "40001 57P03 08007 72000";
+    if (random.draw_bool(0.1)) {
+      TRY(client.query(fmt::format("SET statement_timeout = {}", random.draw_size(1, 300))));
+      general_errors += " 57014";
+    }
+    for (std::size_t count = random.draw_size(1, 200);
+         count > 0 && scheduler_.get_time() < end_time_; --count) {
+      const SqlProgram& program = get_sql_programs()[random.draw_weighted_index(program_weights_)];
+      const Result<void> result = program.run(client, dataset_);
+      const std::string sqlstate = result ? "00000" : get_sqlstate(result.error()->code);
+      CHECK(result || absl::StrContains(general_errors, sqlstate) ||
+                program.expected_errors.find(sqlstate) != std::string_view::npos,
+            "client {}: {} failed with {}: {}", client.state.index, program.name, sqlstate,
+            result.error()->message);
+      ++history_.counters[fmt::format("{} ended with {}", program.name, sqlstate)];
+      if (random.draw_bool()) sleep_fiber(random.draw_jitter(4 * mean_pause_));
+    }
+    return {};
+  }
+
+  Result<void> wait_for_clients() {
+    if (scheduler_.run_until([&] { return std::ranges::none_of(clients_, &Client::is_connected); },
+                             kPhaseTimeout)) {
+      return {};
+    }
+    return make_violation("a statement is still running long after the faults ended");
+  }
+
+  Result<void> wait_until_healthy() {
+    const Time deadline = scheduler_.get_time() + kPhaseTimeout;
+    while (!cluster_.is_healthy()) {
+      if (scheduler_.get_time() > deadline) return make_violation("the cluster does not recover");
+      scheduler_.run_for(kConnectInterval);
+    }
+    return {};
+  }
+
+  Result<void> check_final_state() {
+    TRY(wait_until_healthy());
+    scheduler_.run_for(kSettlingDuration);
+    for (const NodeId writer : cluster_.get_writers()) {
+      TRY(run_session(writer, [&](SqlClient& client) -> Result<void> {
+        return check_sql_history(history_, TRY(read_sql_state(client, dataset_)));
+      }));
+    }
+    cluster_.get_observer().check_served_pages();
+    return {};
+  }
+
+  FaultProfile profile_;
+  Random random_;
+  SqlDataset dataset_;
+  std::size_t rows_per_scan_step_;
+  std::vector<double> program_weights_;
+  Duration mean_pause_;
+  Time end_time_{};
+  SqlHistory history_;
+  std::deque<Client> clients_;
+  // After what its fibers refer to.
+  SimulatedCluster cluster_;
+  Scheduler& scheduler_ = cluster_.get_scheduler();
+};
+
+}  // namespace
+
+Result<RunSummary> run_sql_seed(std::uint64_t seed, bool prints_trace) {
+  Random random(seed);
+  const FaultProfile profile = draw_fault_profile(random);
+  ClusterOptions options = draw_cluster_options(profile, random);
+  options.engine.cache_bytes = std::max(options.engine.cache_bytes, kMinCacheBytes);
+  options.prints_trace = prints_trace;
+  return SqlRun(options, profile, random.fork()).run();
+}
+
+}  // namespace quorate::simulation
