@@ -103,6 +103,7 @@ enum class ErrorCode : std::uint64_t {
   kDiskFull = pack_sqlstate("53100"),
   kOutOfMemory = pack_sqlstate("53200"),
   kTooManyConnections = pack_sqlstate("53300"),
+  kConfigurationLimitExceeded = pack_sqlstate("53400"),
   kProgramLimitExceeded = pack_sqlstate("54000"),
   kStatementTooComplex = pack_sqlstate("54001"),
   kTooManyColumns = pack_sqlstate("54011"),

@@ -122,6 +122,12 @@ Result<std::string> store_memory_size(std::string_view text, SettingValues& valu
   return format_amount(*kilobytes, kMemoryUnits);
 }
 
+Result<std::string> store_temporary_file_limit(std::string_view text, SettingValues& values) {
+  if (text != "-1") return store_memory_size<&SettingValues::max_temporary_file_bytes>(text, values);
+  values.max_temporary_file_bytes = std::numeric_limits<std::uint64_t>::max();
+  return "-1";
+}
+
 template <auto Member>
 Result<std::string> store_timeout(std::string_view text, SettingValues& values) {
   const int milliseconds = TRY(parse_milliseconds(text));
@@ -303,6 +309,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"statement_timeout", "0", store_timeout<&Values::statement_timeout>},
     {"synchronize_seqscans", "off", accept_boolean},
     {"synchronous_commit", "on", store_commit_level},
+    {"temp_file_limit", "-1", store_temporary_file_limit},
     {"TimeZone", "UTC", store_time_zone, kReported},
     {"transaction_deferrable", "", store_boolean<&Values::is_deferrable>, kTransactionMode},
     {"transaction_isolation", "", store_isolation<&Values::isolation>, kTransactionMode},

@@ -35,6 +35,7 @@ struct SettingValues {
   Duration idle_session_timeout{};
   std::size_t work_memory_bytes = 0;
   std::size_t maintenance_memory_bytes = 0;
+  std::uint64_t max_temporary_file_bytes = 0;
   bool is_strong = false;
   bool replays_on_conflict = false;
   bool waits_for_remote_apply = false;

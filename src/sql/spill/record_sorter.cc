@@ -121,7 +121,7 @@ Result<void> RecordSorter::sort_records(Transaction& transaction) {
 }
 
 Result<void> RecordSorter::merge_runs(Transaction& transaction) {
-  SpillFile merged_file(memory_.get_limits());
+  SpillFile merged_file(memory_);
   std::vector<SortedRun> merged_runs;
   for (std::span remainder(runs_); !remainder.empty();) {
     const std::size_t run_count = std::min(remainder.size(), kMaxMergedRunCount);

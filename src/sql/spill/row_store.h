@@ -14,7 +14,7 @@ namespace quorate {
 class RowStore {
  public:
   RowStore(MemoryAccount& memory, std::size_t width)
-      : width_(width), first_rows_(memory, width), file_(memory.get_limits()) {}
+      : width_(width), first_rows_(memory, width), file_(memory) {}
 
   Result<void> append_row(std::span<const Value> row);
 

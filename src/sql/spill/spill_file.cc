@@ -21,30 +21,33 @@ Error add_hint(Error error) {
 }  // namespace
 
 std::size_t SpillFile::get_block_bytes() const {
-  return std::clamp(limits_->spill_threshold_bytes / kBlocksPerSpillThreshold, kMinBlockBytes,
+  return std::clamp(account_->get_spill_threshold() / kBlocksPerSpillThreshold, kMinBlockBytes,
                     kMaxBlockBytes);
 }
 
 Result<SpillFile::Block> SpillFile::append_block(std::string_view bytes) {
-  const Block block{.offset = written_size_ + unwritten_bytes_.size(), .size = bytes.size()};
+  const Block block{.offset = get_written_size() + unwritten_bytes_.size(), .size = bytes.size()};
   unwritten_bytes_.append(bytes);
   if (unwritten_bytes_.size() < std::min(kMaxBlocksPerWrite * get_block_bytes(), kMaxBlockBytes)) {
     return block;
   }
-  if (!file_) file_ = TRY(limits_->temporary_storage->create_file().map_error(add_hint));
-  TRY(file_->write_bytes(written_size_, std::exchange(unwritten_bytes_, {})).map_error(add_hint));
-  written_size_ = block.offset + block.size;
+  if (!written_) {
+    std::unique_ptr<TemporaryFile> file = TRY(account_->get_limits().temporary_storage->create_file().map_error(add_hint));
+    written_ = std::make_unique<WrittenFile>(*account_, std::move(file));
+  }
+  const std::uint64_t offset = std::exchange(written_->size, block.offset + block.size);
+  TRY(account_->add_file_bytes(unwritten_bytes_.size()));
+  TRY(written_->file->write_bytes(offset, std::exchange(unwritten_bytes_, {})).map_error(add_hint));
   return block;
 }
 
 Result<std::string> SpillFile::read_block(Block block) const {
-  if (block.offset < written_size_) return file_->read_bytes(block.offset, block.size);
-  return unwritten_bytes_.substr(block.offset - written_size_, block.size);
+  if (block.offset < get_written_size()) return written_->file->read_bytes(block.offset, block.size);
+  return unwritten_bytes_.substr(block.offset - get_written_size(), block.size);
 }
 
 void SpillFile::clear() {
-  file_.reset();
-  written_size_ = 0;
+  written_.reset();
   clear_and_trim(unwritten_bytes_);
 }
 

@@ -17,8 +17,8 @@ class SpillFile {
     std::size_t size = 0;
   };
 
-  // limits must outlive this object.
-  explicit SpillFile(const MemoryLimits& limits) : limits_(&limits) {}
+  // account must outlive this object.
+  explicit SpillFile(MemoryAccount& account) : account_(&account) {}
 
   // Returns the size at which a block is complete. A reader can hold dozens of them.
   [[nodiscard]] std::size_t get_block_bytes() const;
@@ -31,9 +31,19 @@ class SpillFile {
   void clear();
 
  private:
-  const MemoryLimits* limits_;
-  std::unique_ptr<TemporaryFile> file_;
-  std::uint64_t written_size_ = 0;
+  // Counts for account until it is destroyed.
+  struct WrittenFile {
+    ~WrittenFile() { account.release_file_bytes(size); }
+
+    MemoryAccount& account;
+    const std::unique_ptr<TemporaryFile> file;
+    std::uint64_t size = 0;
+  };
+
+  [[nodiscard]] std::uint64_t get_written_size() const { return written_ ? written_->size : 0; }
+
+  MemoryAccount* account_;
+  std::unique_ptr<WrittenFile> written_;
   // The last blocks, until there are enough to be worth a write.
   std::string unwritten_bytes_;
 };
