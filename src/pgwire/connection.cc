@@ -13,6 +13,12 @@
 #include "pgwire/startup.h"
 
 namespace quorate::pgwire {
+namespace {
+
+// A client may send its last statements and disconnect without waiting for their results.
+constexpr Duration kHangUpTimeout = std::chrono::seconds(1);
+
+}  // namespace
 
 Connection::Connection(ConnectionEnvironment& environment, std::unique_ptr<Stream> stream)
     : environment_(environment),
@@ -21,7 +27,12 @@ Connection::Connection(ConnectionEnvironment& environment, std::unique_ptr<Strea
       writer_(*stream_),
       copy_transfer_(reader_, writer_),
       result_encoder_(writer_, copy_transfer_),
-      cancel_key_(environment.registry.add_connection(*this)) {}
+      cancel_key_(environment.registry.add_connection(*this)),
+      hang_up_timer_(*environment.loop, [this] {
+        terminate(make_error(ErrorCode::kConnectionFailure, "connection to client lost").value());
+      }) {
+  stream_->set_hang_up_handler([this] { hang_up_timer_.start(kHangUpTimeout); });
+}
 
 Connection::~Connection() {
   environment_.registry.remove_connection(cancel_key_);

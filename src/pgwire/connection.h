@@ -9,6 +9,7 @@
 #include "pgwire/message_writer.h"
 #include "pgwire/result_encoder.h"
 #include "sql/session/session.h"
+#include "sql/session/statement_timer.h"
 
 namespace quorate::pgwire {
 
@@ -49,6 +50,7 @@ class Connection {
   CopyTransfer copy_transfer_;
   ResultEncoder result_encoder_;
   CancelKey cancel_key_;
+  StatementTimer hang_up_timer_;
   // Null until the client has authenticated.
   std::unique_ptr<Session> session_;
 };

@@ -50,7 +50,9 @@ void BufferedSocket::enable_tls(std::shared_ptr<TlsSession> session, std::string
 
 void BufferedSocket::handle_events(std::uint32_t events) {
   const std::lock_guard transport_lock(transport_mutex_);
-  has_hung_up_ |= (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+  if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0 && !std::exchange(has_hung_up_, true)) {
+    notify_observer<&SocketObserver::handle_hang_up>();
+  }
   if (is_output_blocked_) flush_locked();
   if ((has_hung_up_ || (events & EPOLLIN) != 0) && !is_input_paused_) receive_locked();
 }

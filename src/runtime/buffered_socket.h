@@ -23,6 +23,9 @@ class SocketObserver {
 
   // A full output buffer has room again, or output that had to wait has been sent or has failed.
   virtual void handle_output_progress() = 0;
+
+  // The peer has closed its side, or the connection has failed. Input may remain to be taken.
+  virtual void handle_hang_up() {}
 };
 
 // A connected socket with a bounded plaintext buffer for each direction. The event loop uses the

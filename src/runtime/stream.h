@@ -39,6 +39,10 @@ class Stream {
   // Like close, but writes still succeed. Data that has already arrived may still be read.
   virtual void close_input() { close(); }
 
+  // Makes the loop call handler once when the peer closes its side or the connection fails, even if
+  // no read is pending. handler must not suspend.
+  virtual void set_hang_up_handler(Task&& /*handler*/) {}
+
   [[nodiscard]] virtual bool supports_tls() const { return false; }
 
   // Performs the TLS handshake, after which all data is encrypted. Requires supports_tls().

@@ -77,6 +77,11 @@ class TcpStream final : public Stream, private SocketObserver {
     if (!is_closed()) shutdown(assignment_.socket->get_descriptor(), SHUT_RD);
   }
 
+  void set_hang_up_handler(Task&& handler) override {
+    hang_up_handler_ = std::move(handler);
+    if (has_hung_up_) hang_up_handler_();
+  }
+
   [[nodiscard]] bool supports_tls() const override { return tls_context_ != nullptr; }
 
   // The public-key operations run on a worker, so that a burst of connections delays neither
@@ -133,6 +138,11 @@ class TcpStream final : public Stream, private SocketObserver {
   }
 
   void handle_output_progress() override { write_waiter_.notify(); }
+
+  void handle_hang_up() override {
+    has_hung_up_ = true;
+    if (hang_up_handler_) hang_up_handler_();
+  }
 
   // Input from clients waits behind all other work.
   void admit_reader() {
@@ -201,6 +211,7 @@ class TcpStream final : public Stream, private SocketObserver {
   // The socket has reported input that has not been taken.
   bool has_input_ = false;
   bool is_reading_ = false;
+  bool has_hung_up_ = false;
   const TlsRole tls_role_;
   std::string input_;
   // A suffix of input_.
@@ -208,6 +219,7 @@ class TcpStream final : public Stream, private SocketObserver {
   std::optional<Error> input_end_;
   const TlsContext tls_context_;
   std::optional<TlsChannel> tls_channel_;
+  Task hang_up_handler_;
 };
 
 }  // namespace
