@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "runtime/execution_context.h"
+#include "runtime/time_slice.h"
 
 namespace quorate {
 namespace {
@@ -89,6 +90,7 @@ class Fiber : public std::enable_shared_from_this<Fiber> {
     if (context_ == nullptr) acquire_context();
     Fiber* const previous_fiber = std::exchange(current_fiber, this);
     is_running_ = true;
+TimeSliceClock::start_slice();
     context_->resume();
     is_running_ = false;
     current_fiber = previous_fiber;

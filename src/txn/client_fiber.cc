@@ -55,8 +55,8 @@ Result<void> ClientFiber::wait_for_round(std::uint64_t round) {
 bool ClientFiber::yield_if_slice_ended() {
   const MonotonicTime now = writer_.get_context().get_time();
   if (!slice_end_) slice_end_ = now + kTimeSlice;
-  if (now < *slice_end_) return false;
-  sleep_fiber(Duration::zero());
+  if (now < *slice_end_ && !TimeSliceClock::has_slice_expired()) return false;
+  yield_fiber();
   slice_end_.reset();
   return true;
 }

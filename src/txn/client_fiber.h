@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "runtime/time_slice.h"
 #include "writer/writer.h"
 
 namespace quorate {
@@ -48,7 +49,7 @@ class ClientFiber {
   void start_time_slice() { slice_end_.reset(); }
 
   // Lets other fibers run if this one has used up its time slice. Returns whether it did.
-  bool yield_if_due() { return ++call_count_ % kCallsPerClockRead == 0 && yield_if_slice_ended(); }
+  bool yield_if_due() { return (++call_count_ % kCallsPerClockRead == 0 || TimeSliceClock::has_slice_expired()) && yield_if_slice_ended(); }
 
  private:
   static constexpr std::uint32_t kCallsPerClockRead = 64;

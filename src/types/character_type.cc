@@ -14,6 +14,7 @@
 #include "base/check.h"
 #include "types/text.h"
 #include "types/utf8.h"
+#include "runtime/time_slice.h"
 
 namespace quorate {
 namespace {
@@ -47,6 +48,7 @@ std::string map_characters(std::string_view text, CharacterType type, Function m
   std::string result;
   result.reserve(text.size());
   while (!text.empty()) {
+yield_if_slice_expired();
     append_character(map_character(decode_first_character(pop_character(text)), locale), result);
   }
   return result;

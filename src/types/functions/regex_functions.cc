@@ -11,6 +11,8 @@
 #include "types/regex_translation.h"
 #include "types/text.h"
 #include "types/utf8.h"
+#include "runtime/time_slice.h"
+#include "runtime/background.h"
 
 // POSIX regular expressions, matched by RE2 in time linear in the text.
 
@@ -21,6 +23,8 @@ using enum TypeId;
 using std::string_view;
 
 constexpr std::size_t kMaxCachedPatterns = 64;
+// RE2 cannot yield, so a longer text is searched on another thread.
+constexpr std::size_t kMaxInlineSearchBytes = std::size_t{256} << 10U;
 
 struct Regex {
   Regex(TranslatedRegex translated, RE2::Options options)
@@ -39,7 +43,8 @@ struct Regex {
 // A pattern for either the ASCII texts or all others.
 struct CachedPattern {
   RegexAlphabet alphabet;
-  std::unique_ptr<Regex> regex;
+  // A matcher can outlive the cache entry, because it suspends.
+  std::shared_ptr<const Regex> regex;
 };
 
 Result<void> compile_pattern(string_view pattern, bool ignores_case, CachedPattern& cached) {
@@ -48,7 +53,7 @@ Result<void> compile_pattern(string_view pattern, bool ignores_case, CachedPatte
   options.set_log_errors(false);
   options.set_dot_nl(true);
   options.set_longest_match(!translation.has_lazy_quantifier);
-  auto regex = std::make_unique<Regex>(std::move(translation), options);
+  auto regex = std::make_shared<Regex>(std::move(translation), options);
   if (!regex->program.ok()) {
     // The rest of RE2's message quotes the translation.
     const string_view message = regex->program.error();
@@ -59,8 +64,8 @@ Result<void> compile_pattern(string_view pattern, bool ignores_case, CachedPatte
   return {};
 }
 
-// Sets encoded_text unless text is its own encoding. The result is valid until the next call.
-Result<const Regex*> prepare_match(string_view text, string_view pattern, bool ignores_case,
+// Sets encoded_text unless text is its own encoding.
+Result<std::shared_ptr<const Regex>> prepare_match(string_view text, string_view pattern, bool ignores_case,
                                    CharacterType type, std::string& encoded_text) {
   using Key = std::tuple<std::string, bool, CharacterType, bool>;
   thread_local absl::flat_hash_map<Key, CachedPattern> cache;
@@ -75,7 +80,7 @@ Result<const Regex*> prepare_match(string_view text, string_view pattern, bool i
     entry = cache.emplace(std::move(key), std::move(cached)).first;
   }
   CachedPattern& cached = entry->second;
-  if (is_ascii_text) return cached.regex.get();
+  if (is_ascii_text) return cached.regex;
 
   const std::size_t symbol_count = cached.alphabet.get_symbol_count();
   const Result<void> result = cached.alphabet.encode_text(text).and_then([&](std::string encoding) {
@@ -83,7 +88,7 @@ Result<const Regex*> prepare_match(string_view text, string_view pattern, bool i
     if (cached.alphabet.get_symbol_count() == symbol_count) return Result<void>();
     return compile_pattern(pattern, ignores_case, cached);
   });
-  if (result) return cached.regex.get();
+  if (result) return cached.regex;
   cache.erase(entry);
   if (is_new) return Failure(result.error());
   // The symbols of earlier texts must not make this one exceed a limit.
@@ -114,9 +119,10 @@ class Matcher {
     return matcher;
   }
 
-  [[nodiscard]] bool has_match() const { return RE2::PartialMatch(get_symbols(), regex_->program); }
+  [[nodiscard]] bool has_match() const { return search_symbols({}); }
 
   Result<bool> find_next() {
+yield_if_slice_expired();
     if (regex_->translation.has_mixed_greediness) {
       return make_error(ErrorCode::kFeatureNotSupported,
                         "locating a match is not supported for a regular expression that combines "
@@ -125,10 +131,8 @@ class Matcher {
     const string_view symbols = get_symbols();
     groups_.resize(1 + regex_->program.NumberOfCapturingGroups());
     if (search_offset_ > symbols.size() ||
-        !regex_->program.Match(symbols, search_offset_, symbols.size(), RE2::UNANCHORED,
-                               groups_.data(), static_cast<int>(groups_.size()))) {
-      return false;
-    }
+        !search_symbols(groups_)) return false;
+++match_count_;
     match_ = decode_symbols(groups_.front());
     match_offset_ = static_cast<std::size_t>(groups_.front().data() - symbols.data());
     search_offset_ = match_offset_ + groups_.front().size();
@@ -173,6 +177,17 @@ class Matcher {
     return encoded_text_.empty() ? text_ : encoded_text_;
   }
 
+  [[nodiscard]] bool search_symbols(std::span<re2::StringPiece> groups) const {
+    const string_view symbols = get_symbols();
+    // The distance between the earlier matches predicts that to the next.
+    const std::size_t expected_bytes = match_count_ == 0 ? symbols.size() : search_offset_ / match_count_;
+    bool is_found = false;
+    call_in_background_if(expected_bytes > kMaxInlineSearchBytes, [&] {
+      is_found = regex_->program.Match(symbols, search_offset_, symbols.size(), RE2::UNANCHORED, groups.data(), static_cast<int>(groups.size()));
+    });
+    return is_found;
+  }
+
   // Returns the part of text_ that symbols encode. They must not start before match_offset_.
   [[nodiscard]] string_view decode_symbols(re2::StringPiece symbols) const {
     if (encoded_text_.empty()) return {symbols.data(), symbols.size()};
@@ -208,11 +223,12 @@ class Matcher {
   string_view match_;
   // Empty if text_ is its own encoding.
   std::string encoded_text_;
-  const Regex* regex_ = nullptr;
+  std::shared_ptr<const Regex> regex_;
   // These three refer to the encoding.
   std::vector<re2::StringPiece> groups_;
   std::size_t match_offset_ = 0;
   std::size_t search_offset_ = 0;
+  std::size_t match_count_ = 0;
 };
 
 bool is_global(std::optional<string_view> flags) {
