@@ -15,6 +15,8 @@ PageHandle make_handle(PageId id, const CommittedPage& page) {
   return {.id = id, .version = page.version, .image = page.image, .is_committed = true};
 }
 
+bool has_failed(const PageFetch& fetch) { return fetch.result && !*fetch.result; }
+
 }  // namespace
 
 ReadView::ReadView(Writer& writer, ClientFiber& fiber, Visibility visibility)
@@ -101,8 +103,8 @@ Result<PageHandle> ReadView::find_page_version(PageId page) {
   }
   // No undecided attempt had written the page when the view was taken, so from here on the version
   // at the snapshot is right even if the wait brings changes.
-  if (const auto old = old_pages_.find(page); old != old_pages_.end()) {
-    return make_handle(page, old->second);
+  if (const auto old = old_pages_.find(page); old != old_pages_.end() && !has_failed(*old->second)) {
+    return make_handle(page, TRY(wait_for_page(std::shared_ptr(old->second))));
   }
   if (cache.find_newest(page) == nullptr && writer_.get_applier().is_consistent()) {
     TRY(load_page(page));
@@ -111,14 +113,28 @@ Result<PageHandle> ReadView::find_page_version(PageId page) {
     }
   }
   PROBE("txn.fetched_old_version");
-  const CommittedPage old = TRY(wait_for_page(writer_.get_page_fetcher().fetch(page, snapshot)));
-  if (old_pages_.size() == kMaxOldPageCount) old_pages_.clear();
-  old_pages_.emplace(page, old);
-  return make_handle(page, old);
+  return make_handle(page, TRY(wait_for_page(fetch_old_versions(page))));
+}
+
+// Only the newest version of a page shows whether an older one is needed. So the hint loads that,
+// and the first page that needs an older one starts the fetches for the pages after it.
+std::shared_ptr<PageFetch> ReadView::fetch_old_versions(PageId page) {
+  if (old_pages_.size() >= kMaxOldPageCount) old_pages_.clear();
+  PageFetcher& fetcher = writer_.get_page_fetcher();
+  PageCache& cache = writer_.get_cache();
+  std::shared_ptr<PageFetch> fetch = old_pages_[page] = fetcher.fetch(page, *snapshot_);
+  const std::span next_pages(std::ranges::find(hinted_pages_, page), hinted_pages_.end());
+  for (const PageId next_page : next_pages.first(std::min(next_pages.size(), kMaxOldPageCount))) {
+    if (!old_pages_.contains(next_page) && cache.find_at(next_page, *snapshot_) == nullptr) {
+      old_pages_[next_page] = fetcher.fetch(next_page, *snapshot_);
+    }
+  }
+  return fetch;
 }
 
 // Each loop depends on the loads of the one before, and its own cache misses overlap.
 void ReadView::prefetch_pages(std::span<const PageId> pages) {
+  if (pages.size() > 1 && is_outdated()) hinted_pages_.assign(pages.begin(), pages.end());
   absl::InlinedVector<const Page*, 64> images;
   for (const PageId page : pages) {
     if (const CommittedPage* const cached = writer_.get_cache().find_newest(page)) {

@@ -88,6 +88,7 @@ class ReadView final : public TreeReader {
   std::optional<PageHandle> find_undecided(PageId page);
   Result<void> check_for_changes();
   Result<void> load_page(PageId page);
+  std::shared_ptr<PageFetch> fetch_old_versions(PageId page);
   Result<CommittedPage> wait_for_page(const std::shared_ptr<PageFetch>& fetch);
 
   Writer& writer_;
@@ -104,7 +105,9 @@ class ReadView final : public TreeReader {
   IncludedCommits included_commits_;
   std::optional<std::string_view> point_key_;
   // Recently fetched versions that are too old for the shared cache.
-  absl::flat_hash_map<PageId, CommittedPage> old_pages_;
+  absl::flat_hash_map<PageId, std::shared_ptr<PageFetch>> old_pages_;
+  // From a recent prefetch_pages, in the order in which they will be read.
+  std::vector<PageId> hinted_pages_;
 };
 
 }  // namespace quorate

@@ -39,6 +39,19 @@ Result<std::string> write_overflow_value(StatementContext& context, const TableS
   return encode(reference);
 }
 
+// Is called before each chunk is read. Keeps between half a window and a whole one ahead of offset.
+Result<void> prefetch_chunks(Transaction& transaction, TreeId tree, const OverflowReference& reference, std::size_t offset) {
+  constexpr std::size_t kMinValueBytes = 8 * kChunkBytes;
+  constexpr std::size_t kWindowBytes = 512 * kChunkBytes;
+  if (reference.size < kMinValueBytes || offset % (kWindowBytes / 2) != 0) return {};
+  std::vector<std::string> keys;
+  const std::size_t end_offset = std::min(offset + kWindowBytes, reference.size);
+  for (; offset < end_offset; offset += kChunkBytes) {
+    keys.push_back(make_chunk_key(reference, offset));
+  }
+  return transaction.prefetch_keys(tree, std::vector<std::string_view>(keys.begin(), keys.end()));
+}
+
 }  // namespace
 
 Result<void> move_fields_to_overflow(StatementContext& context, const TableSchema& table,
@@ -72,6 +85,7 @@ Result<std::string> read_overflow_value(StatementContext& context, const TableSc
   const auto decoded = TRY(decode<OverflowReference>(reference));
   std::string bytes;
   while (bytes.size() < decoded.size) {
+    TRY(prefetch_chunks(*context.transaction, table.overflow_tree, decoded, bytes.size()));
     // Chunks never change while their row refers to them, so the read of the row covers them.
     const std::optional<std::string_view> chunk = TRY(context.transaction->get(
         table.overflow_tree, make_chunk_key(decoded, bytes.size()), ReadMode::kSnapshot));
