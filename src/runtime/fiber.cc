@@ -90,7 +90,7 @@ class Fiber : public std::enable_shared_from_this<Fiber> {
     if (context_ == nullptr) acquire_context();
     Fiber* const previous_fiber = std::exchange(current_fiber, this);
     is_running_ = true;
-TimeSliceClock::start_slice();
+    TimeSliceClock::start_slice();
     context_->resume();
     is_running_ = false;
     current_fiber = previous_fiber;

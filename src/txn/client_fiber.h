@@ -49,7 +49,10 @@ class ClientFiber {
   void start_time_slice() { slice_end_.reset(); }
 
   // Lets other fibers run if this one has used up its time slice. Returns whether it did.
-  bool yield_if_due() { return (++call_count_ % kCallsPerClockRead == 0 || TimeSliceClock::has_slice_expired()) && yield_if_slice_ended(); }
+  bool yield_if_due() {
+    return (++call_count_ % kCallsPerClockRead == 0 || TimeSliceClock::has_slice_expired()) &&
+           yield_if_slice_ended();
+  }
 
  private:
   static constexpr std::uint32_t kCallsPerClockRead = 64;

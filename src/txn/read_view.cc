@@ -15,7 +15,9 @@ PageHandle make_handle(PageId id, const CommittedPage& page) {
   return {.id = id, .version = page.version, .image = page.image, .is_committed = true};
 }
 
-bool has_failed(const PageFetch& fetch) { return fetch.result && !*fetch.result; }
+bool has_failed(const PageFetch& fetch) {
+  return fetch.result && !*fetch.result;
+}
 
 }  // namespace
 
@@ -103,7 +105,8 @@ Result<PageHandle> ReadView::find_page_version(PageId page) {
   }
   // No undecided attempt had written the page when the view was taken, so from here on the version
   // at the snapshot is right even if the wait brings changes.
-  if (const auto old = old_pages_.find(page); old != old_pages_.end() && !has_failed(*old->second)) {
+  if (const auto old = old_pages_.find(page);
+      old != old_pages_.end() && !has_failed(*old->second)) {
     return make_handle(page, TRY(wait_for_page(std::shared_ptr(old->second))));
   }
   if (cache.find_newest(page) == nullptr && writer_.get_applier().is_consistent()) {

@@ -12,9 +12,9 @@
 #include <vector>
 
 #include "base/check.h"
+#include "runtime/time_slice.h"
 #include "types/text.h"
 #include "types/utf8.h"
-#include "runtime/time_slice.h"
 
 namespace quorate {
 namespace {
@@ -48,7 +48,7 @@ std::string map_characters(std::string_view text, CharacterType type, Function m
   std::string result;
   result.reserve(text.size());
   while (!text.empty()) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     append_character(map_character(decode_first_character(pop_character(text)), locale), result);
   }
   return result;

@@ -33,20 +33,6 @@ const plan::BoundIndex* find_bound_index(const TableScan& scan, const IndexSchem
   return bound == scan.bound_indexes.end() ? nullptr : &*bound;
 }
 
-// Returns whether every row that satisfies conjuncts is known to satisfy required.
-bool is_implied(const Expression& required, const ConjunctList& conjuncts) {
-  const bool is_null_test =
-      required.is(plan::Construct::kNot) && required.operands[0].is(plan::Construct::kIsNull);
-  const auto is_tested_value = [&](const Expression& operand) {
-    return is_equivalent(operand, required.operands[0].operands[0]);
-  };
-  return std::ranges::any_of(conjuncts, [&](const Expression* conjunct) {
-    return is_equivalent(*conjunct, required) ||
-           (is_null_test && conjunct->get_if<plan::Comparison>() != nullptr &&
-            std::ranges::any_of(conjunct->operands, is_tested_value));
-  });
-}
-
 // Returns whether the index has an entry for every row that satisfies conjuncts.
 bool is_usable(const TableScan& scan, const IndexSchema& index, const ConjunctList& conjuncts) {
   const plan::BoundIndex* bound = find_bound_index(scan, index);
@@ -327,6 +313,19 @@ std::optional<plan::SearchBound> make_bound(const TableScan& scan,
 }
 
 }  // namespace
+
+bool is_implied(const Expression& required, const ConjunctList& conjuncts) {
+  const bool is_null_test =
+      required.is(plan::Construct::kNot) && required.operands[0].is(plan::Construct::kIsNull);
+  const auto is_tested_value = [&](const Expression& operand) {
+    return is_equivalent(operand, required.operands[0].operands[0]);
+  };
+  return std::ranges::any_of(conjuncts, [&](const Expression* conjunct) {
+    return is_equivalent(*conjunct, required) ||
+           (is_null_test && conjunct->get_if<plan::Comparison>() != nullptr &&
+            std::ranges::any_of(conjunct->operands, is_tested_value));
+  });
+}
 
 double apply_selectivity(double row_count, std::size_t conjunct_count) {
   return std::max(row_count * std::pow(kFilterSelectivity, conjunct_count),

@@ -56,6 +56,9 @@ struct AccessPath {
   Estimate estimate;
 };
 
+// Returns whether every row that satisfies conjuncts is known to satisfy required.
+[[nodiscard]] bool is_implied(const Expression& required, const ConjunctList& conjuncts);
+
 // Returns the estimated rows that remain of row_count after conjunct_count conditions.
 [[nodiscard]] double apply_selectivity(double row_count, std::size_t conjunct_count);
 

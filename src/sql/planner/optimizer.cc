@@ -124,10 +124,11 @@ class NodeOptimizer {
       : plan_(plan), node_(node), conjuncts_(conjuncts), order_(order) {}
 
   PlannedNode operator()(plan::TableScan& scan) {
-    if (std::optional<PlannedNode> result =
-            plan_optional_filter(plan_, node_, conjuncts_, order_)) {
-      conjuncts_.clear();
-      return std::move(*result);
+    for (const auto plan_cases : {plan_optional_filter, plan_guarded_partial_index}) {
+      if (std::optional<PlannedNode> result = plan_cases(plan_, node_, conjuncts_, order_)) {
+        conjuncts_.clear();
+        return std::move(*result);
+      }
     }
     const ConjunctList conjuncts = list_conjuncts(conjuncts_);
     const AccessPath path = choose_access_path(scan, conjuncts, order_);

@@ -13,4 +13,10 @@ namespace quorate::planner {
     const Plan& plan, const Node& scan, const std::vector<Expression>& conjuncts,
     const OrderRequest& order);
 
+// Does the same if a parameter's value decides whether a partial index serves the scan, as with
+// `state = $1` and an index on the rows with `state = 'ready'`.
+[[nodiscard]] std::optional<PlannedNode> plan_guarded_partial_index(
+    const Plan& plan, const Node& scan, const std::vector<Expression>& conjuncts,
+    const OrderRequest& order);
+
 }  // namespace quorate::planner

@@ -123,7 +123,8 @@ Result<std::string> store_memory_size(std::string_view text, SettingValues& valu
 }
 
 Result<std::string> store_temporary_file_limit(std::string_view text, SettingValues& values) {
-  if (text != "-1") return store_memory_size<&SettingValues::max_temporary_file_bytes>(text, values);
+  if (text != "-1")
+    return store_memory_size<&SettingValues::max_temporary_file_bytes>(text, values);
   values.max_temporary_file_bytes = std::numeric_limits<std::uint64_t>::max();
   return "-1";
 }

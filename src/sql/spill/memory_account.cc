@@ -24,8 +24,10 @@ Result<void> MemoryAccount::add_file_bytes(std::uint64_t byte_count) {
 Result<void> MemoryAccount::extend_reservation() {
   if (used_bytes_ > limits_.max_bytes) {
     return add_hint(make_error(ErrorCode::kOutOfMemory,
-      "statement needs more than {} bytes of memory for data that cannot spill to temporary files",
-      limits_.max_bytes), "Process fewer rows, or raise work_mem.");
+                               "statement needs more than {} bytes of memory for data that cannot "
+                               "spill to temporary files",
+                               limits_.max_bytes),
+                    "Process fewer rows, or raise work_mem.");
   }
   MemoryPool* const pool = limits_.pool;
   if (pool == nullptr) return {};
@@ -34,12 +36,14 @@ Result<void> MemoryAccount::extend_reservation() {
   reserved_bytes_ = used_bytes_;
   pool_threshold_bytes_ = pool->get_spill_threshold();
   const bool is_unspillable = used_bytes_ > granted_bytes_ + kSpillingOverheadBytes;
-  if (total_bytes <= (is_unspillable ? pool->get_unspillable_limit() : pool->get_limit())) return {};
-  return add_hint(make_error(ErrorCode::kOutOfMemory,
-                             "statement needs {} bytes of memory, and the other statements of this "
-                             "writer hold {} of its {} bytes",
-                             used_bytes_, total_bytes - used_bytes_, pool->get_limit()),
-                  "Retry later, process fewer rows, or raise writer_work_mem_mb in the cluster file.");
+  if (total_bytes <= (is_unspillable ? pool->get_unspillable_limit() : pool->get_limit()))
+    return {};
+  return add_hint(
+      make_error(ErrorCode::kOutOfMemory,
+                 "statement needs {} bytes of memory, and the other statements of this "
+                 "writer hold {} of its {} bytes",
+                 used_bytes_, total_bytes - used_bytes_, pool->get_limit()),
+      "Retry later, process fewer rows, or raise writer_work_mem_mb in the cluster file.");
 }
 
 void MemoryAccount::shrink_reservation() {

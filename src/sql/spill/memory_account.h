@@ -41,12 +41,14 @@ class MemoryAccount {
 
   [[nodiscard]] MemoryAccount create_child() { return {this, root_}; }
 
-  // Fails with kOutOfMemory above MemoryLimits::max_bytes or the limit of the pool, but counts the bytes all the same.
+  // Fails with kOutOfMemory above MemoryLimits::max_bytes or the limit of the pool, but counts the
+  // bytes all the same.
   Result<void> add_bytes(std::size_t byte_count) {
     for (MemoryAccount* account = this; account != nullptr; account = account->parent_) {
       account->used_bytes_ += byte_count;
     }
-    if (root_.used_bytes_ <= std::min(limits_.max_bytes, root_.reserved_bytes_ + kMaxUnreservedBytes)) [[likely]] {
+    if (root_.used_bytes_ <=
+        std::min(limits_.max_bytes, root_.reserved_bytes_ + kMaxUnreservedBytes)) [[likely]] {
       return {};
     }
     return root_.extend_reservation();
@@ -76,14 +78,12 @@ class MemoryAccount {
   }
 
   // Returns what any account may hold without spilling, however much the others hold.
-  [[nodiscard]] std::size_t get_guaranteed_bytes() const {
-    return get_spill_threshold() / 8;
-  }
+  [[nodiscard]] std::size_t get_guaranteed_bytes() const { return get_spill_threshold() / 8; }
 
   // Returns whether the owner of this account must stop growing in memory.
   [[nodiscard]] bool is_full() const {
-    return root_.used_bytes_ > get_spill_threshold() &&
-           used_bytes_ > get_guaranteed_bytes() && limits_.temporary_storage != nullptr;
+    return root_.used_bytes_ > get_spill_threshold() && used_bytes_ > get_guaranteed_bytes() &&
+           limits_.temporary_storage != nullptr;
   }
 
   [[nodiscard]] const MemoryLimits& get_limits() const { return limits_; }

@@ -24,7 +24,8 @@ class MemoryPool {
   // any number of statements converge to equal shares and leave room for another.
   [[nodiscard]] std::size_t get_spill_threshold() const {
     const std::size_t spillable_bytes = limit_bytes_ / 2;
-    const std::size_t free_bytes = spillable_bytes - std::min(spillable_bytes, get_reserved_bytes());
+    const std::size_t free_bytes =
+        spillable_bytes - std::min(spillable_bytes, get_reserved_bytes());
     return std::max(free_bytes / 2, kMinSpillThresholdBytes);
   }
 

@@ -18,8 +18,7 @@ namespace quorate {
 // The transaction arguments are for yielding to other fibers and for cancellation.
 class RecordSorter {
  public:
-  explicit RecordSorter(MemoryAccount& memory)
-      : memory_(memory.create_child()), file_(memory) {}
+  explicit RecordSorter(MemoryAccount& memory) : memory_(memory.create_child()), file_(memory) {}
 
   // Promises that at most record_limit records will be read. Requires that there are none yet.
   void set_record_limit(std::size_t record_limit) { record_limit_ = record_limit; }

@@ -32,7 +32,8 @@ Result<SpillFile::Block> SpillFile::append_block(std::string_view bytes) {
     return block;
   }
   if (!written_) {
-    std::unique_ptr<TemporaryFile> file = TRY(account_->get_limits().temporary_storage->create_file().map_error(add_hint));
+    std::unique_ptr<TemporaryFile> file =
+        TRY(account_->get_limits().temporary_storage->create_file().map_error(add_hint));
     written_ = std::make_unique<WrittenFile>(*account_, std::move(file));
   }
   const std::uint64_t offset = std::exchange(written_->size, block.offset + block.size);
@@ -42,7 +43,8 @@ Result<SpillFile::Block> SpillFile::append_block(std::string_view bytes) {
 }
 
 Result<std::string> SpillFile::read_block(Block block) const {
-  if (block.offset < get_written_size()) return written_->file->read_bytes(block.offset, block.size);
+  if (block.offset < get_written_size())
+    return written_->file->read_bytes(block.offset, block.size);
   return unwritten_bytes_.substr(block.offset - get_written_size(), block.size);
 }
 

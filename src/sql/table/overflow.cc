@@ -40,7 +40,8 @@ Result<std::string> write_overflow_value(StatementContext& context, const TableS
 }
 
 // Is called before each chunk is read. Keeps between half a window and a whole one ahead of offset.
-Result<void> prefetch_chunks(Transaction& transaction, TreeId tree, const OverflowReference& reference, std::size_t offset) {
+Result<void> prefetch_chunks(Transaction& transaction, TreeId tree,
+                             const OverflowReference& reference, std::size_t offset) {
   constexpr std::size_t kMinValueBytes = 8 * kChunkBytes;
   constexpr std::size_t kWindowBytes = 512 * kChunkBytes;
   if (reference.size < kMinValueBytes || offset % (kWindowBytes / 2) != 0) return {};

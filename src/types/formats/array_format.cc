@@ -4,11 +4,11 @@
 #include <optional>
 #include <vector>
 
+#include "runtime/time_slice.h"
 #include "types/array.h"
 #include "types/size_limits.h"
 #include "types/text.h"
 #include "types/wire_format.h"
-#include "runtime/time_slice.h"
 
 namespace quorate {
 namespace {
@@ -63,7 +63,7 @@ Result<std::vector<ElementText>> split_array_literal(std::string_view text) {
 
   std::vector<ElementText> elements;
   while (scanner.get_remainder() != "}") {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     if (!elements.empty() && !scanner.consume_character(',')) return make_malformed_error(text);
     scanner.skip_whitespace();
     std::optional<ElementText> element = scan_element(scanner);
@@ -107,7 +107,7 @@ Result<Value> parse_array(TypeId type, std::string_view text, const EvaluationCo
   std::vector<Value> elements;
   elements.reserve(texts.size());
   for (const ElementText& element : texts) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     elements.push_back(element.is_null
                            ? Value()
                            : TRY(parse_text({get_element_type(type)}, element.text, context)));
@@ -121,7 +121,7 @@ void append_array(TypeId type, const Value& array, const EvaluationContext& cont
   if (!is_vector) output += '{';
   std::string_view delimiter;
   for (const Value& element : array.get_array()) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     output += std::exchange(delimiter, is_vector ? " " : ",");
     if (element.is_null()) {
       output += "NULL";
@@ -156,7 +156,7 @@ Result<Value> read_binary_array(TypeId type, ByteReader& reader, const Evaluatio
     return make_unsupported_shape_error();
   }
   while (elements.size() < element_count) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     const auto size = reader.read_big_endian<std::int32_t>();
     const std::string_view bytes =
         reader.read_bytes(size == -1 ? 0 : static_cast<std::size_t>(size));
@@ -177,7 +177,7 @@ void append_binary_array(TypeId type, const Value& array, std::string& output) {
   append_big_endian<std::int32_t>(get_lower_bound(type), output);
   std::string bytes;
   for (const Value& element : elements) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     bytes.clear();
     if (!element.is_null()) append_binary(get_element_type(type), element, bytes);
     append_big_endian(element.is_null() ? -1 : static_cast<std::int32_t>(bytes.size()), output);

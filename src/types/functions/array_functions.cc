@@ -2,13 +2,13 @@
 #include <span>
 #include <vector>
 
+#include "runtime/time_slice.h"
 #include "types/array.h"
 #include "types/comparison.h"
 #include "types/functions/registry.h"
 #include "types/text.h"
 #include "types/utf8.h"
 #include "types/wire_format.h"
-#include "runtime/time_slice.h"
 
 namespace quorate {
 namespace {
@@ -73,7 +73,7 @@ std::optional<std::vector<Value>> concatenate_arrays(const Call& call) {
 std::size_t count_common_elements(Elements haystack, Elements needles, const Call& call) {
   const auto is_less = [type = get_element_type(get_array_type(call))](const Value& left,
                                                                        const Value& right) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     return compare_values(type, left, right) < 0;
   };
   std::vector<Value> sorted(haystack.begin(), haystack.end());
@@ -112,7 +112,7 @@ Result<std::optional<std::string>> join_elements(std::optional<Elements> element
   std::string result;
   std::string_view next_delimiter;
   for (const Value& element : *elements) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     if (element.is_null() && !null_text) continue;
     result += std::exchange(next_delimiter, *delimiter);
     if (element.is_null()) {
@@ -133,14 +133,14 @@ Result<std::optional<std::vector<Value>>> split_to_array(
   std::vector<std::string_view> parts;
   if (delimiter && !text->empty()) parts = TRY(split_string(*text, *delimiter));
   while (!delimiter && !text->empty()) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     parts.push_back(pop_character(*text));
     TRY(check_array_size(parts.size()));
   }
   std::vector<Value> elements;
   elements.reserve(parts.size());
   for (const std::string_view part : parts) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     elements.push_back(part == null_text ? Value() : Value::from_string(part));
   }
   return elements;

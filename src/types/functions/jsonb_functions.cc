@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <span>
 
+#include "runtime/time_slice.h"
 #include "types/functions/registry.h"
 #include "types/json/json_access.h"
 #include "types/json/json_format.h"
 #include "types/key_encoding.h"
-#include "runtime/time_slice.h"
 
 // Containment and modification of jsonb. A modification writes JSON text and normalizes it.
 
@@ -26,7 +26,7 @@ struct Container {
   explicit Container(JsonView json)
       : is_object(json.get_kind() == JsonKind::kObject), children(json.get_members()) {
     for (const JsonView element : json.get_elements()) {
-yield_if_slice_expired();
+      yield_if_slice_expired();
       children.push_back({.value = element});
     }
   }
@@ -36,7 +36,7 @@ yield_if_slice_expired();
   void append_to(std::string& output, AppendChild append_child) const {
     output += is_object ? '{' : '[';
     for (const JsonMember& child : children) {
-yield_if_slice_expired();
+      yield_if_slice_expired();
       if (&child != children.data()) output += ',';
       append_child(child, output);
     }
@@ -98,7 +98,7 @@ class ContainmentTest {
     const std::vector<JsonMember> members = outer.get_members();
     auto match = members.begin();
     for (const JsonMember& member : inner.get_members()) {
-yield_if_slice_expired();
+      yield_if_slice_expired();
       match = std::ranges::find(match, members.end(), member.key, &JsonMember::key);
       if (match == members.end() || !TRY(test_values(match->value, member.value))) return false;
     }
@@ -109,11 +109,11 @@ yield_if_slice_expired();
                              const std::vector<JsonView>& inner) {
     absl::flat_hash_set<std::string> scalars;
     for (const JsonView element : outer) {
-yield_if_slice_expired();
+      yield_if_slice_expired();
       if (element.is_scalar()) scalars.insert(get_scalar_key(element));
     }
     for (const JsonView element : inner) {
-yield_if_slice_expired();
+      yield_if_slice_expired();
       const bool is_contained = element.is_scalar() ? scalars.contains(get_scalar_key(element))
                                                     : TRY(test_any_element(outer, element));
       if (!is_contained) return false;
@@ -123,7 +123,7 @@ yield_if_slice_expired();
 
   Result<bool> test_any_element(const std::vector<JsonView>& outer, JsonView inner) {
     for (const JsonView element : outer) {
-yield_if_slice_expired();
+      yield_if_slice_expired();
       if (TRY(test_values(element, inner))) return true;
     }
     return false;
@@ -142,7 +142,7 @@ std::optional<std::string> get_name(const JsonMember& child, bool is_member) {
 absl::flat_hash_set<std::string> collect_strings(Strings values) {
   absl::flat_hash_set<std::string> strings;
   for (const Value& value : values) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     if (!value.is_null()) strings.emplace(value.get_string());
   }
   return strings;
@@ -162,7 +162,7 @@ bool has_names(string_view text, const Call& call) {
   Container container(json);
   if (json.is_scalar()) container.children.push_back({.value = json});
   for (const JsonMember& child : container.children) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     if (const auto name = get_name(child, container.is_object)) missing.erase(*name);
   }
   return kRequiresAll ? missing.empty() : missing.size() < name_count;
@@ -288,7 +288,7 @@ Result<void> append_indented(JsonView json, std::size_t depth, std::string& outp
   const Container container(json);
   output += json.get_text().front();
   for (const JsonMember& child : container.children) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     output.append(&child != container.children.data() ? ",\n" : "\n").append(4 * (depth + 1), ' ');
     container.append_key_of(child, output);
     TRY(append_indented(child.value, depth + 1, output));

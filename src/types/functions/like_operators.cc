@@ -1,10 +1,10 @@
 #include <optional>
 #include <string>
 
+#include "runtime/time_slice.h"
 #include "types/functions/registry.h"
 #include "types/text.h"
 #include "types/utf8.h"
-#include "runtime/time_slice.h"
 
 namespace quorate {
 namespace {
@@ -52,7 +52,7 @@ Result<bool> match_like(std::string_view text, std::string_view pattern) {
     } else if (current.pattern.consume_character('\\') && current.pattern.is_at_end()) {
       return make_final_escape_error();
     } else if (current.pattern.take_bytes(1) != current.text.take_bytes(1)) {
-yield_if_slice_expired();
+      yield_if_slice_expired();
       if (!after_wildcard) return false;
       skip_character(after_wildcard->text);
       skip_to_literal(after_wildcard->text, after_wildcard->pattern.peek_character());

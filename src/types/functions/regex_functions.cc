@@ -6,13 +6,13 @@
 #include <tuple>
 #include <vector>
 
+#include "runtime/background.h"
+#include "runtime/time_slice.h"
 #include "types/functions/registry.h"
 #include "types/functions/stored_rows.h"
 #include "types/regex_translation.h"
 #include "types/text.h"
 #include "types/utf8.h"
-#include "runtime/time_slice.h"
-#include "runtime/background.h"
 
 // POSIX regular expressions, matched by RE2 in time linear in the text.
 
@@ -65,8 +65,9 @@ Result<void> compile_pattern(string_view pattern, bool ignores_case, CachedPatte
 }
 
 // Sets encoded_text unless text is its own encoding.
-Result<std::shared_ptr<const Regex>> prepare_match(string_view text, string_view pattern, bool ignores_case,
-                                   CharacterType type, std::string& encoded_text) {
+Result<std::shared_ptr<const Regex>> prepare_match(string_view text, string_view pattern,
+                                                   bool ignores_case, CharacterType type,
+                                                   std::string& encoded_text) {
   using Key = std::tuple<std::string, bool, CharacterType, bool>;
   thread_local absl::flat_hash_map<Key, CachedPattern> cache;
   const bool is_ascii_text = is_ascii(text);
@@ -122,7 +123,7 @@ class Matcher {
   [[nodiscard]] bool has_match() const { return search_symbols({}); }
 
   Result<bool> find_next() {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     if (regex_->translation.has_mixed_greediness) {
       return make_error(ErrorCode::kFeatureNotSupported,
                         "locating a match is not supported for a regular expression that combines "
@@ -130,9 +131,8 @@ yield_if_slice_expired();
     }
     const string_view symbols = get_symbols();
     groups_.resize(1 + regex_->program.NumberOfCapturingGroups());
-    if (search_offset_ > symbols.size() ||
-        !search_symbols(groups_)) return false;
-++match_count_;
+    if (search_offset_ > symbols.size() || !search_symbols(groups_)) return false;
+    ++match_count_;
     match_ = decode_symbols(groups_.front());
     match_offset_ = static_cast<std::size_t>(groups_.front().data() - symbols.data());
     search_offset_ = match_offset_ + groups_.front().size();
@@ -180,10 +180,12 @@ yield_if_slice_expired();
   [[nodiscard]] bool search_symbols(std::span<re2::StringPiece> groups) const {
     const string_view symbols = get_symbols();
     // The distance between the earlier matches predicts that to the next.
-    const std::size_t expected_bytes = match_count_ == 0 ? symbols.size() : search_offset_ / match_count_;
+    const std::size_t expected_bytes =
+        match_count_ == 0 ? symbols.size() : search_offset_ / match_count_;
     bool is_found = false;
     call_in_background_if(expected_bytes > kMaxInlineSearchBytes, [&] {
-      is_found = regex_->program.Match(symbols, search_offset_, symbols.size(), RE2::UNANCHORED, groups.data(), static_cast<int>(groups.size()));
+      is_found = regex_->program.Match(symbols, search_offset_, symbols.size(), RE2::UNANCHORED,
+                                       groups.data(), static_cast<int>(groups.size()));
     });
     return is_found;
   }

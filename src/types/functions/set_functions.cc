@@ -2,6 +2,7 @@
 #include <memory>
 #include <vector>
 
+#include "runtime/time_slice.h"
 #include "types/array.h"
 #include "types/comparison.h"
 #include "types/datetime/arithmetic.h"
@@ -10,7 +11,6 @@
 #include "types/functions/stored_rows.h"
 #include "types/json/json_access.h"
 #include "types/numeric/numeric.h"
-#include "runtime/time_slice.h"
 
 namespace quorate {
 namespace {
@@ -94,7 +94,7 @@ Generator list_subscripts(const Call& call) {
 Generator list_numbered_elements(const Call& call) {
   std::vector<Value> values;
   for (const Value& element : call.arguments[0].get_array()) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     values.push_back(element);
     values.push_back(Value::from_integer((std::ssize(values) + 1) / 2));
   }
@@ -119,7 +119,7 @@ Generator list_json_members(const Call& call) {
   TRY(check_json_kind(json, JsonKind::kObject));
   std::vector<Value> values;
   for (const JsonMember& member : json.get_members()) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     values.push_back(Value::from_string(member.key));
     if (kValueType != kVoid) values.push_back(convert_json_part(member.value, kValueType));
   }

@@ -4,12 +4,12 @@
 #include <algorithm>
 #include <string>
 
+#include "runtime/time_slice.h"
 #include "types/functions/registry.h"
 #include "types/integer_range.h"
 #include "types/representation.h"
 #include "types/text.h"
 #include "types/utf8.h"
-#include "runtime/time_slice.h"
 
 namespace quorate {
 namespace {
@@ -81,11 +81,11 @@ string_view trim_characters(string_view text, std::optional<string_view> charact
     trimmed.insert(pop_character(rest));
   }
   while (kTrimsStart && trimmed.contains(take_characters(text, 1))) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     pop_character(text);
   }
   while (kTrimsEnd && !text.empty()) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     const string_view shortened = truncate_to_bytes(text, text.size() - 1);
     if (!trimmed.contains(text.substr(shortened.size()))) break;
     text = shortened;
@@ -121,7 +121,7 @@ Result<std::string> replace_substring(string_view text, string_view from, string
   for (std::size_t offset = 0;
        !from.empty() && (offset = find_substring(text, from)) != string_view::npos;
        text.remove_prefix(offset + from.size())) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     TRY(check_value_size(result.append(text.substr(0, offset)).append(to).size()));
   }
   return result.append(text);
@@ -134,7 +134,7 @@ std::string translate_characters(string_view text, string_view from, string_view
   }
   std::string result;
   while (!text.empty()) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     const string_view character = pop_character(text);
     const auto replacement = replacements.find(character);
     result += replacement != replacements.end() ? replacement->second : character;
@@ -145,7 +145,7 @@ yield_if_slice_expired();
 std::string reverse_characters(string_view text) {
   std::string result(text.size(), '\0');
   while (!text.empty()) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     const string_view character = pop_character(text);
     result.replace(text.size(), character.size(), character);
   }

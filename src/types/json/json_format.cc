@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "runtime/time_slice.h"
 #include "types/array.h"
 #include "types/datetime/datetime_format.h"
 #include "types/json/json_view.h"
@@ -13,7 +14,6 @@
 #include "types/size_limits.h"
 #include "types/text.h"
 #include "types/wire_format.h"
-#include "runtime/time_slice.h"
 
 namespace quorate {
 namespace {
@@ -40,14 +40,16 @@ class JsonValidator final : public nlohmann::json_sax<nlohmann::json> {
   bool boolean(bool /*value*/) override { return accept_scalar(); }
   bool number_integer(number_integer_t /*value*/) override { return accept_scalar(); }
   bool number_unsigned(number_unsigned_t /*value*/) override { return accept_scalar(); }
-  bool number_float(number_float_t /*value*/, const string_t& /*text*/) override { return accept_scalar(); }
+  bool number_float(number_float_t /*value*/, const string_t& /*text*/) override {
+    return accept_scalar();
+  }
   bool binary(binary_t& /*value*/) override { return true; }
   bool key(string_t& value) override { return string(value); }
   bool start_object(std::size_t size) override { return start_array(size); }
   bool end_object() override { return end_array(); }
 
   bool string(string_t& value) override {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     if (value.find('\0') == std::string::npos) return true;
     status_ = make_error(ErrorCode::kUntranslatableCharacter,
                          "the JSON escape sequence \\u0000 cannot be converted to text");
@@ -55,7 +57,7 @@ yield_if_slice_expired();
   }
 
   bool start_array(std::size_t /*size*/) override {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     status_ = check_depth(++depth_);
     return status_.has_value();
   }
@@ -77,9 +79,9 @@ yield_if_slice_expired();
 
  private:
   static bool accept_scalar() {
-yield_if_slice_expired();
-return true;
-}
+    yield_if_slice_expired();
+    return true;
+  }
 
   std::size_t depth_ = 0;
   Result<void> status_;
@@ -89,7 +91,7 @@ return true;
 std::vector<JsonMember> get_canonical_members(JsonView object) {
   std::vector<JsonMember> members = object.get_members();
   std::ranges::sort(members, {}, [object](const JsonMember& member) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     const std::ptrdiff_t distance_from_end =
         object.get_text().end() - member.value.get_text().end();
     return std::tuple(member.key.size(), std::string_view(member.key), distance_from_end);
@@ -99,7 +101,7 @@ yield_if_slice_expired();
 }
 
 Result<void> append_canonical(JsonView json, std::size_t depth, std::string& output) {
-yield_if_slice_expired();
+  yield_if_slice_expired();
   if (!json.is_scalar()) TRY(check_depth(depth + 1));
   std::string_view delimiter;
   switch (json.get_kind()) {
@@ -169,7 +171,7 @@ void append_json_string(std::string_view text, std::string& output) {
 
 void append_as_json(TypeId type, const Value& value, const EvaluationContext& context,
                     std::string& output) {
-yield_if_slice_expired();
+  yield_if_slice_expired();
   if (value.is_null()) {
     output += "null";
   } else if (type == TypeId::kJson || type == TypeId::kJsonb) {

@@ -3,8 +3,8 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
-#include "types/text.h"
 #include "runtime/time_slice.h"
+#include "types/text.h"
 
 namespace quorate {
 
@@ -51,7 +51,7 @@ std::vector<JsonMember> JsonView::get_members() const {
   if (get_kind() != JsonKind::kObject) return members;
   const std::vector<JsonView> children = split_children();
   for (std::size_t index = 0; index + 1 < children.size(); index += 2) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     members.push_back({.key = children[index].decode_text(), .value = children[index + 1]});
   }
   return members;
@@ -75,7 +75,7 @@ std::vector<JsonView> JsonView::split_children() const {
     } else if (character == ']' || character == '}') {
       --depth;
     } else if (depth == 0 && (character == ',' || character == ':')) {
-yield_if_slice_expired();
+      yield_if_slice_expired();
       children.emplace_back(content.substr(start, index - start));
       start = index + 1;
     }
