@@ -45,6 +45,16 @@ A damaged manifest could be rebuilt and trusted, since every table has checksums
 would go unnoticed, so every page then needs a peer's confirmation. With six damaged manifests nobody
 can give one, and the operator decides.
 
+## Cost
+
+Six storage nodes with 100 MB each ran 25 s of freight, alternately before and after, on a machine so
+overloaded that throughput varied from 5,600 to 8,500 commits/s. The change includes leveled compaction.
+
+| | Before | After |
+|---|---|---|
+| Event loops, µs per commit | 93, 105, 104 | 102, 114, 101 |
+| Store threads, CPU seconds | 8.9, 10.0, 8.4 | 11.4, 10.8, 10.2 |
+
 ## Mistakes
 
 - The comparison joined outdated pages into ranges across the pages that the peer had not listed. With each

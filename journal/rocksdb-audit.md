@@ -13,7 +13,7 @@ runs of a stress test with sizes divided by 512), and a segfault in incremental 
 |---|---|
 | Vendor or download a current RocksDB | Not tried. It adds a long build or a second C++ runtime to a fresh machine, and the suspect loop of the segfault is still in version 11 |
 | Plain universal compaction, with a snapshot held during ingestion | Passed the stress test in 24 of 24 runs, but needs room for a second copy of the data, and snapshots have a bug of their own (9.10 below) |
-| **Stay on 7.8.3: leveled compaction, no range tombstones, no snapshots** | Chosen. It writes half as much again in a bulk load ([measured earlier](rocksdb-settings.md)) |
+| **Stay on 7.8.3: leveled compaction, no range tombstones, no snapshots** | Chosen. The stress test passed 24 of 24 runs with erasures and 8 of 8 bulk loads. It writes half as much again in a bulk load ([measured earlier](rocksdb-settings.md)) |
 
 ## Audit
 

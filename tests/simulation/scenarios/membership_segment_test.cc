@@ -106,7 +106,20 @@ TEST_F(ShortRetentionTest, ReportFromBeforeAPromotionIsNoCopyOfAnEntry) {
   EXPECT_EQ(get_storage_status(get_storage_id(1)).log_bytes, log_bytes);
 }
 
-class SlowCheckpointTest : public MembershipScenario {
+// The directory would expose erased pages, so these tests check M6 without it.
+class NoDirectoryScenario : public MembershipScenario {
+ protected:
+  void SetUp() override {
+    MembershipScenario::SetUp();
+    add_rule<Message>({kOldNode, kNewNode}, kAnyNode, [this](const Envelope& envelope) {
+      erase_directory(envelope.sender);
+      return true;
+    });
+    drop<PageComparison>(kAnyNode, kAnyNode);
+  }
+};
+
+class SlowCheckpointTest : public NoDirectoryScenario {
  protected:
   void adjust_options(ClusterOptions& options) override {
     MembershipScenario::adjust_options(options);
@@ -132,7 +145,7 @@ TEST_F(SlowCheckpointTest, SegmentIsNotErasedWhileACheckpointListsIt) {
 
 // Each round retires a node during a read from its page store, which takes effect seconds later.
 // The erasure overtakes that read unless it happens to queue behind it, hence the repetition.
-class ErasureTest : public MembershipScenario {
+class ErasureTest : public NoDirectoryScenario {
  protected:
   void retire_during_reads(absl::FunctionRef<void(NodeId source, NodeId target)> start_read) {
     commit(kWriterA, plan_increment({kX}));

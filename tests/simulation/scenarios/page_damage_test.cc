@@ -44,13 +44,6 @@ class PageDamageTest : public Scenario {
   DeviceImage& get_image(NodeId node) { return get_cluster().get_device(node).image; }
   const Nodes& get_all_storage() { return get_cluster().get_storage_nodes(); }
 
-  // A store of Quorate 0.1 has no directory.
-  void erase_directory(NodeId node) {
-    std::erase_if(get_image(node).store_entries, [](const auto& entry) {
-      return entry.first.front() == static_cast<char>(KeyKind::kBucket);
-    });
-  }
-
   // Reads every row through the empty cache of writer C. The history checker verifies the rows.
   const TransactionRecord& scan_rows() {
     const auto scan = [](RecordingTransaction& transaction) -> Result<void> {
@@ -184,6 +177,14 @@ TEST_F(PageDamageTest, CopyFromASourceThatOmitsAPageIsNotComplete) {
   remove_rule(rule);
   wait_until_ready({kWiped});
   EXPECT_EQ(scan_rows_from_replica(kWiped), Outcome::kCommitted);
+}
+
+TEST_F(PageDamageTest, ReplicaServesNothingOfASegmentThatItIsCopying) {
+  drop<CopyPagesRequest>({kVictim}, kAnyNode);
+  wipe({kVictim});
+  restart({kVictim});
+
+  EXPECT_EQ(read_from_replica(kVictim, kX), std::nullopt);
 }
 
 TEST_F(PageDamageTest, ScrubberRebuildsTheDirectory) {

@@ -2,6 +2,8 @@
 
 #include <cstdlib>
 
+#include "storage/page_keys.h"
+
 namespace quorate::simulation {
 namespace {
 
@@ -131,6 +133,12 @@ void Scenario::wipe(const Nodes& nodes) {
   for (const NodeId node : nodes) {
     get_cluster().get_device(node).image = {};
   }
+}
+
+void Scenario::erase_directory(NodeId node) {
+  std::erase_if(get_cluster().get_device(node).image.store_entries, [](const auto& entry) {
+    return entry.first.front() == static_cast<char>(KeyKind::kBucket);
+  });
 }
 
 void Scenario::restart(const Nodes& nodes) {

@@ -91,6 +91,8 @@ class Scenario : public testing::Test {
 
   void crash(const Nodes& nodes, CrashKind kind = CrashKind::kKill);
   void wipe(const Nodes& nodes);
+  // Removes the version directory (D1), which a page store of release 0.1.0 does not have.
+  void erase_directory(NodeId node);
   // Crashes those of nodes that are running, then starts all.
   void restart(const Nodes& nodes);
   void set_paused(NodeId node, bool is_paused) {
