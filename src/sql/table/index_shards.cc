@@ -5,37 +5,23 @@
 #include <utility>
 #include <vector>
 
+#include "protocol/topology.h"
 #include "sql/table/index_key.h"
 
 namespace quorate {
 namespace {
 
-using Slot = std::uint8_t;
-
 std::string make_shard_key(Slot slot, std::string_view key) {
   return std::string(1, static_cast<char>(slot)).append(key);
-}
-
-// Returns the shards that have entries, with one seek for each.
-Result<std::vector<Slot>> list_shards(Transaction& transaction, TreeId tree, ReadMode mode) {
-  std::vector<Slot> slots;
-  for (std::optional<std::string> begin = ""; begin;) {
-    const std::unique_ptr<Cursor> cursor =
-        transaction.scan(tree, {.begin = *begin}, ScanDirection::kForward, mode);
-    if (!TRY(cursor->advance())) break;
-    slots.push_back(cursor->get_key().front());
-    begin = get_prefix_end(make_shard_key(slots.back(), ""));
-  }
-  return slots;
 }
 
 // Calls try_key with key in each shard until it returns true. The writer's own shard is first,
 // because a row is usually changed where it was inserted.
 template <typename Function>
-Result<void> search_shards(StatementContext& context, TreeId tree, std::string_view key,
+Result<void> search_shards(StatementContext& context, std::string_view key,
                            Function try_key) {
   if (TRY(try_key(make_shard_key(context.writer_slot, key)))) return {};
-  for (const Slot slot : TRY(list_shards(*context.transaction, tree, ReadMode::kSnapshot))) {
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
     if (slot != context.writer_slot && TRY(try_key(make_shard_key(slot, key)))) break;
   }
   return {};
@@ -74,7 +60,7 @@ class MergingCursor final : public Cursor {
 
  private:
   Result<void> open_shards() {
-    for (const Slot slot : TRY(list_shards(transaction_, tree_, mode_))) {
+    for (Slot slot = 0; slot < kSlotCount; ++slot) {
       KeyRange range{.begin = make_shard_key(slot, range_.begin),
                      .end = range_.end ? make_shard_key(slot, *range_.end)
                                        : get_prefix_end(make_shard_key(slot, ""))};
@@ -109,7 +95,7 @@ Result<std::optional<std::string_view>> find_index_entry(StatementContext& conte
                                                          std::string_view key) {
   if (!index.is_sharded) return context.transaction->get(index.tree, key, ReadMode::kSnapshot);
   std::optional<std::string_view> value;
-  TRY(search_shards(context, index.tree, key, [&](std::string_view shard_key) -> Result<bool> {
+  TRY(search_shards(context, key, [&](std::string_view shard_key) -> Result<bool> {
     value = TRY(context.transaction->get(index.tree, shard_key, ReadMode::kSnapshot));
     return value.has_value();
   }));
@@ -140,7 +126,7 @@ Result<void> erase_index_entry(StatementContext& context, const IndexSchema& ind
     TRY(transaction.write_derived(index.tree, stored_key, std::nullopt));
     return true;
   };
-  if (index.is_sharded) return search_shards(context, index.tree, key, erase_key);
+  if (index.is_sharded) return search_shards(context, key, erase_key);
   TRY(erase_key(key));
   return {};
 }
