@@ -18,8 +18,7 @@ std::string make_shard_key(Slot slot, std::string_view key) {
 // Calls try_key with key in each shard until it returns true. The writer's own shard is first,
 // because a row is usually changed where it was inserted.
 template <typename Function>
-Result<void> search_shards(StatementContext& context, std::string_view key,
-                           Function try_key) {
+Result<void> search_shards(StatementContext& context, std::string_view key, Function try_key) {
   if (TRY(try_key(make_shard_key(context.writer_slot, key)))) return {};
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     if (slot != context.writer_slot && TRY(try_key(make_shard_key(slot, key)))) break;
