@@ -171,6 +171,8 @@ struct Heartbeat {
 struct SnapshotHold {
   Slot slot = 0;
   Snapshot snapshot;
+  // Any other snapshot of slot is one of these, or includes the last.
+  std::vector<Snapshot> later_snapshots;
   // The time since the writer sent it.
   std::uint64_t age_ticks = 0;
 };

@@ -34,7 +34,6 @@ class PageDatabase {
 
   // Lets compaction collect the versions that other snapshots would read.
   void set_retained_snapshots(RetainedSnapshots retained);
-  void set_horizon(const Snapshot& horizon) { set_retained_snapshots({.horizon = horizon}); }
 
   // Returns whether scans have found versions that the next checkpoint will add to the directory.
   [[nodiscard]] bool has_unlisted_versions() const { return !unlisted_runs_.empty(); }

@@ -140,8 +140,8 @@ void SegmentReplica::tick() {
   if (!context_.is_heartbeat_tick()) return;
   reclaimer_.start_step();
   scrubber_.start_step();
-  if (const std::optional<Snapshot> horizon = retention_.find_horizon()) {
-    database_.set_horizon(*horizon);
+  if (std::optional<RetainedSnapshots> retained = retention_.find_retained_snapshots()) {
+    database_.set_retained_snapshots(std::move(*retained));
   }
 }
 

@@ -56,4 +56,25 @@ std::optional<Snapshot> SnapshotRetention::find_horizon() const {
   return horizon;
 }
 
+std::optional<RetainedSnapshots> SnapshotRetention::find_retained_snapshots() const {
+  const std::optional<Snapshot> horizon = find_horizon();
+  if (!horizon) return std::nullopt;
+  RetainedSnapshots retained{.horizon = *horizon};
+  for (const auto& [slot, hold] : long_holds_) {
+    retained.pinned.push_back(hold.snapshot);
+    std::ranges::copy(hold.later_snapshots, std::back_inserter(retained.pinned));
+  }
+  std::optional<Snapshot> recent;
+  for (const auto& [slot, hold] : short_holds_) {
+    const auto listed = long_holds_.find(slot);
+    const bool is_listed = listed != long_holds_.end() && !listed->second.later_snapshots.empty();
+    const Snapshot& first_unlisted =
+        is_listed ? listed->second.later_snapshots.back() : hold.snapshot;
+    if (!recent) recent = first_unlisted;
+    recent->intersect(first_unlisted);
+  }
+  retained.recent = recent.value_or(*horizon);
+  return retained;
+}
+
 }  // namespace quorate

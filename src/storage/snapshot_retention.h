@@ -3,6 +3,7 @@
 #include <map>
 
 #include "protocol/node_context.h"
+#include "storage/retained_snapshots.h"
 
 namespace quorate {
 
@@ -18,10 +19,12 @@ class SnapshotRetention {
   void handle(const SnapshotHold& hold);
   void tick();
 
-  // Returns a closed snapshot that every snapshot in use includes, or nothing if it is unknown.
-  [[nodiscard]] std::optional<Snapshot> find_horizon() const;
+  // Returns nothing while the snapshots in use are unknown.
+  [[nodiscard]] std::optional<RetainedSnapshots> find_retained_snapshots() const;
 
  private:
+  [[nodiscard]] std::optional<Snapshot> find_horizon() const;
+
   NodeContext& context_;
   std::uint64_t silence_ticks_;
   // The oldest snapshot of each writer's last heartbeat.
