@@ -1,13 +1,13 @@
 #include "sql/binder/bind_expression.h"
 
 #include <algorithm>
-#include <charconv>
 #include <utility>
 
 #include "sql/binder/bind_comparison.h"
 #include "sql/binder/bind_function.h"
 #include "sql/binder/bind_subquery.h"
 #include "sql/binder/coercion.h"
+#include "sql/parser/literal_scanner.h"
 #include "types/wire_format.h"
 
 namespace quorate::binder {
@@ -17,23 +17,13 @@ using plan::Construct;
 using plan::kBooleanType;
 using plan::make_expression;
 
-// The wire protocol counts parameters in 16 bits.
-constexpr int kMaxParameterCount = 65535;
-
 Expression make_constant(Value value, TypeId type) {
   return make_expression(plan::Constant{std::move(value)}, {type});
 }
 
-// A number is the first of integer, bigint and numeric that can hold it.
 Result<Expression> bind_number(const std::string& text, const EvaluationContext& context) {
-  std::int64_t integer = 0;
-  const char* const end = std::to_address(text.end());
-  if (const auto parsed = std::from_chars(text.data(), end, integer);
-      parsed.ec == std::errc() && parsed.ptr == end) {
-    return make_constant(Value::from_integer(integer),
-                         std::in_range<std::int32_t>(integer) ? TypeId::kInt4 : TypeId::kInt8);
-  }
-  return make_constant(TRY(parse_text({TypeId::kNumeric}, text, context)), TypeId::kNumeric);
+  const TypeId type = get_number_type(text);
+  return make_constant(TRY(parse_text({type}, text, context)), type);
 }
 
 // Binds each kind of syntax node.
@@ -67,14 +57,15 @@ class ExpressionBinder {
 
   Result<Expression> operator()(ast::Parameter parameter) const {
     if (!clause_.allows_subqueries_and_parameters || state_.current_view != nullptr ||
-        parameter.number < 1 || parameter.number > kMaxParameterCount) {
+        parameter.number < 1 || parameter.number > ast::kMaxParameterCount) {
       return make_error(ErrorCode::kUndefinedParameter, "there is no parameter ${}",
                         parameter.number);
     }
     const auto index = static_cast<std::uint32_t>(parameter.number - 1);
     std::vector<Type>& types = state_.plan.parameter_types;
     if (index >= types.size()) types.resize(index + 1);
-    return make_expression(plan::ParameterReference{index}, types[index]);
+    const bool is_untyped = parameter.is_literal && types[index].id == TypeId::kText;
+    return make_expression(plan::ParameterReference{index, parameter.is_literal}, is_untyped ? Type{TypeId::kUnknown} : types[index]);
   }
 
   Result<Expression> operator()(const ast::OperatorCall& call) const {

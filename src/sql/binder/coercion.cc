@@ -98,6 +98,19 @@ Result<Value> convert_literal(StatementState& state, const Value& literal, int p
   return value;
 }
 
+// Moves cast ahead of the execution if expression stands for a literal, which would have been
+// converted during binding.
+void hoist_literal_cast(Plan& plan, Expression& expression, Cast& cast, Type target) {
+  auto* parameter = std::get_if<plan::ParameterReference>(&expression.node);
+  if (parameter == nullptr || !parameter->is_literal || cast.steps.empty() ||
+      (expression.type.id != TypeId::kUnknown && cast.get_volatility() != Volatility::kImmutable)) {
+    return;
+  }
+  plan.literal_casts.push_back({parameter->index, std::exchange(cast, {})});
+  parameter->index = plan.parameter_types.size();
+  plan.parameter_types.push_back(target);
+}
+
 Result<Expression> apply_cast(StatementState& state, Expression expression, Type target,
                               CastContext cast_context) {
   std::optional<Cast> cast = find_cast(expression.type, target, cast_context);
@@ -110,6 +123,7 @@ Result<Expression> apply_cast(StatementState& state, Expression expression, Type
     literal = TRY(convert_literal(state, literal, expression.position, *cast, target));
     cast->steps.clear();
   }
+  hoist_literal_cast(state.plan, expression, *cast, target);
   // The collation of the type name outlasts a cast that has no step.
   expression.collation = derive_collation(expression);
   for (Function& step : cast->steps) {
@@ -150,7 +164,7 @@ Result<Expression> coerce_expression(StatementState& state, Expression expressio
                                      CastContext cast_context) {
   const int position = expression.position;
   const auto* parameter = expression.get_if<plan::ParameterReference>();
-  if (parameter != nullptr && expression.type.id == TypeId::kUnknown) {
+  if (parameter != nullptr && !parameter->is_literal && expression.type.id == TypeId::kUnknown) {
     TRY(locate_error(position, infer_parameter_type(state, *parameter, target.id)));
     expression.type.id = target.id;
   }

@@ -57,9 +57,14 @@ struct ColumnReference {
   std::string column;
 };
 
+// The wire protocol counts parameters in 16 bits.
+inline constexpr int kMaxParameterCount = 65535;
+
 struct Parameter {
   // One-based.
   int number = 0;
+  // Stands for a literal; see parameterize.h. If its declared type is text, it is an untyped string.
+  bool is_literal = false;
 };
 
 // One operand for a prefix operator, otherwise two. LIKE is "~~" and `!=` is "<>".

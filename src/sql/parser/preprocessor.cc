@@ -19,10 +19,6 @@ bool is_tag_character(char character) {
   return is_name_start(character) || absl::ascii_isdigit(character);
 }
 
-bool is_name_character(char character) {
-  return is_tag_character(character) || character == '$';
-}
-
 bool is_operator_character(char character) {
   return std::ranges::count(std::string_view("+-*/<>=~!@#%^&|`?"), character) != 0;
 }
@@ -198,6 +194,10 @@ class Preprocessor {
 };
 
 }  // namespace
+
+bool is_name_character(char character) {
+  return is_tag_character(character) || character == '$';
+}
 
 Result<PreprocessedText> preprocess_text(std::string_view text) {
   return Preprocessor(text).process_text();

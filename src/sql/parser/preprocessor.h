@@ -21,6 +21,9 @@ struct PreprocessedText {
   std::size_t token_count = 0;
 };
 
+// Returns whether character can continue a keyword or an unquoted identifier.
+[[nodiscard]] bool is_name_character(char character);
+
 // Prepares text for libpg_query, in linear time. That library takes quadratic time or memory for
 // adjacent comments, adjacent operators and dotted names. Unlike PostgreSQL, it also treats a
 // comment as a token, and so rejects one within NOT IN, NULLS FIRST or a continued string.

@@ -44,6 +44,8 @@ struct SlotReference {
 struct ParameterReference {
   // Zero-based.
   std::uint32_t index = 0;
+  // Stands for a literal, or for the result of a LiteralCast.
+  bool is_literal = false;
 };
 
 // A function, an operator or one step of a cast.

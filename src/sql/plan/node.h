@@ -54,6 +54,8 @@ struct BoundIndex {
   std::vector<Expression> keys;
   // The conjuncts of the predicate.
   std::vector<Expression> predicate;
+
+  [[nodiscard]] bool has_constant() const;
 };
 
 // Writes consecutive slots: the columns of the table, the stored key and the stored value.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "sql/plan/node.h"
+#include "types/cast.h"
 
 namespace quorate {
 
@@ -35,6 +36,12 @@ struct CommonTable {
   bool is_modifying = false;
 };
 
+// A cast that the binder would have applied to a literal, for which a parameter now stands.
+struct LiteralCast {
+  std::uint32_t source_index = 0;
+  Cast cast;
+};
+
 }  // namespace plan
 
 // An immutable statement that any number of executions can share. It points into the Catalog that
@@ -46,6 +53,10 @@ struct Plan {
   ExplainMode explain_mode = ExplainMode::kNone;
   // No type is unknown.
   std::vector<Type> parameter_types;
+  // The results of these are the last parameters. The caller computes them before an execution.
+  std::vector<plan::LiteralCast> literal_casts;
+  // A scanned table has an index whose definition has a constant, which no parameter matches.
+  bool has_index_with_constant = false;
   // False for INSERT, UPDATE and DELETE without RETURNING. A SELECT can have no columns.
   bool returns_rows = true;
   std::vector<ResultColumn> columns;

@@ -26,7 +26,7 @@ struct CommandTag {
 // A statement with its parameters, and its result once it has started. An SQL cursor is a portal.
 struct Portal {
   std::shared_ptr<PreparedStatement> statement;
-  absl::InlinedVector<Value, 8> parameters;
+  ParameterValues parameters;
   absl::InlinedVector<ValueFormat, 16> result_formats;
   // Bound by the extended protocol, whose implicit transaction lasts until the next Sync.
   bool commits_at_sync = false;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "txn/conflict_error.h"
+
 namespace quorate {
 
 Result<std::shared_ptr<PreparedStatement>> PreparedStatement::create(
@@ -31,7 +33,15 @@ Result<std::shared_ptr<CachedPlan>> PreparedStatement::get_current_plan(SessionC
   const Plan& old_plan = *plan_->plan;
   std::shared_ptr<CachedPlan> plan =
       parsed_->get_plan(context, context.get_catalog()).value_or(nullptr);
-  if (!plan || plan->plan->parameter_types != old_plan.parameter_types) {
+  if (!old_plan.literal_casts.empty() || (plan && !plan->plan->literal_casts.empty())) {
+    if (!plan) plan = TRY(parsed_->get_plan(context, context.get_catalog()));
+    // The caller has converted the literals for old_plan.
+    if (plan->plan->parameter_types != old_plan.parameter_types ||
+        !std::ranges::equal(plan->plan->literal_casts, old_plan.literal_casts, {},
+                            &plan::LiteralCast::source_index, &plan::LiteralCast::source_index)) {
+      return make_conflict_error("a concurrent schema change");
+    }
+  } else if (!plan || plan->plan->parameter_types != old_plan.parameter_types) {
     plan = TRY(parsed_->create_plan(context, context.get_catalog(), old_plan.parameter_types));
   }
   if (!std::ranges::equal(plan->plan->columns, old_plan.columns,

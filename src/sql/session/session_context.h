@@ -10,6 +10,7 @@
 #include "sql/catalog/catalog_cache.h"
 #include "sql/catalog/statement_context.h"
 #include "sql/session/name_resolver.h"
+#include "sql/session/query_template.h"
 #include "sql/session/result_sink.h"
 #include "sql/session/sequence_cache.h"
 #include "sql/session/settings.h"
@@ -30,6 +31,7 @@ struct SharedState {
   SystemObjects system_objects{};
   CatalogCache catalogs{system_objects};
   StatementCache statements{};
+  QueryTemplateCache query_templates{};
   OutcomeLog& outcomes = writer.outcomes;
   // Of the last session. The connections of a pool then keep one copy in the processor's cache.
   std::shared_ptr<const SettingValues> initial_settings{};

@@ -5,12 +5,27 @@
 namespace quorate {
 namespace {
 
-using StatementList = std::vector<std::shared_ptr<ParsedStatement>>;
+Result<StatementList> parse_query_text(std::string_view sql) {
+  const auto source = std::make_shared<const std::string>(sql);
+  StatementList statements;
+  for (ast::Statement& syntax : TRY(parse_statements(sql))) {
+    statements.push_back(std::make_shared<ParsedStatement>(source, std::move(syntax)));
+  }
+  if (statements.empty()) {
+    statements.push_back(std::make_shared<ParsedStatement>(source, std::nullopt));
+  }
+  return statements;
+}
+
+bool is_interrupt(ErrorCode code) {
+  return code == ErrorCode::kQueryCanceled || code == ErrorCode::kAdminShutdown;
+}
 
 class SimpleQuery final : public Batch {
  public:
-  SimpleQuery(SessionState& session, const StatementList& statements)
-      : Batch(session, statements.size(), /*ends_transaction=*/true), statements_(statements) {}
+  // statements are those of the template of match if it has one, and otherwise those of sql.
+  SimpleQuery(SessionState& session, std::string_view sql, const TemplateMatch& match, const StatementList& statements)
+      : Batch(session, statements.size(), /*ends_transaction=*/true), sql_(sql), match_(match), statements_(statements) {}
 
  private:
   StatementEffect inspect_step(std::size_t step_index, bool /*is_first*/) override {
@@ -21,13 +36,7 @@ class SimpleQuery final : public Batch {
     const std::shared_ptr<ParsedStatement>& parsed = statements_[step_index];
     TRY(session_.executor.check_allowed(*parsed));
     if (parsed->has_plan()) TRY(session_.transactions.acquire_snapshot());
-    std::shared_ptr<PreparedStatement> statement = TRY(session_.executor.prepare_statement(parsed));
-    if (!statement->get_parameter_types().empty()) {
-      return make_error(ErrorCode::kUndefinedParameter, "there is no parameter ${}",
-                        statement->get_parameter_types().size());
-    }
-    const std::shared_ptr<Portal> portal =
-        TRY(session_.portals.create_portal("", std::move(statement)));
+    const std::shared_ptr<Portal> portal = TRY(match_.query_template && parsed->has_plan() ? bind_template(step_index) : bind_statement(parsed));
     TRY(start_portal(*portal));
     if (portal->columns) session_.context.sink.add_row_description(*portal->columns, {});
     const std::uint64_t row_count = TRY(session_.executor.send_rows(*portal, /*row_limit=*/0));
@@ -39,21 +48,44 @@ class SimpleQuery final : public Batch {
     return {};
   }
 
+  Result<std::shared_ptr<Portal>> bind_statement(const std::shared_ptr<ParsedStatement>& parsed) {
+    std::shared_ptr<PreparedStatement> statement = TRY(session_.executor.prepare_statement(parsed));
+    if (!statement->get_parameter_types().empty()) {
+      return make_error(ErrorCode::kUndefinedParameter, "there is no parameter ${}",
+                        statement->get_parameter_types().size());
+    }
+    return session_.portals.create_portal("", std::move(statement));
+  }
+
+  Result<std::shared_ptr<Portal>> bind_template(std::size_t step_index) {
+    TRY(session_.transactions.refresh_catalog());
+    if (const auto statement = PreparedStatement::create(statements_[step_index], session_.context)) {
+      std::shared_ptr<Portal> portal = TRY(session_.portals.create_portal("", *statement));
+      if (match_.query_template->bind_literals(step_index, *(*statement)->get_latest_plan(), match_.literals,
+                                               session_.context.evaluation, portal->parameters)) {
+        return portal;
+      }
+    } else if (is_interrupt(statement.error()->code)) {
+      return Failure(statement.error());
+    }
+    // Only the statement's own text gives the first of several errors, and its position.
+    if (own_statements_.empty()) own_statements_ = TRY(parse_query_text(sql_));
+    return bind_statement(own_statements_[step_index]);
+  }
+
+  std::string_view sql_;
+  const TemplateMatch& match_;
   const StatementList& statements_;
+  // Those of sql_, once a statement could not use the template.
+  StatementList own_statements_;
 };
 
 Result<void> parse_and_execute(SessionState& session, std::string_view sql) {
-  // The text usually contains literals, so it would only displace others from the statement cache.
-  const auto source = std::make_shared<const std::string>(sql);
+  const TemplateMatch match = session.context.shared.query_templates.find_template(sql);
   StatementList statements;
-  for (ast::Statement& syntax : TRY(parse_statements(sql))) {
-    statements.push_back(std::make_shared<ParsedStatement>(source, std::move(syntax)));
-  }
-  if (statements.empty()) {
-    statements.push_back(std::make_shared<ParsedStatement>(source, std::nullopt));
-  }
+  if (!match.query_template) statements = TRY(parse_query_text(sql));
   session.statements.remove_statement("");
-  return SimpleQuery(session, statements).execute();
+  return SimpleQuery(session, sql, match, match.query_template ? match.query_template->get_statements() : statements).execute();
 }
 
 }  // namespace
