@@ -65,7 +65,8 @@ class ExpressionBinder {
     std::vector<Type>& types = state_.plan.parameter_types;
     if (index >= types.size()) types.resize(index + 1);
     const bool is_untyped = parameter.is_literal && types[index].id == TypeId::kText;
-    return make_expression(plan::ParameterReference{index, parameter.is_literal}, is_untyped ? Type{TypeId::kUnknown} : types[index]);
+    return make_expression(plan::ParameterReference{index, parameter.is_literal},
+                           is_untyped ? Type{TypeId::kUnknown} : types[index]);
   }
 
   Result<Expression> operator()(const ast::OperatorCall& call) const {

@@ -63,7 +63,8 @@ inline constexpr int kMaxParameterCount = 65535;
 struct Parameter {
   // One-based.
   int number = 0;
-  // Stands for a literal; see parameterize.h. If its declared type is text, it is an untyped string.
+  // Stands for a literal; see parameterize.h. If its declared type is text, it is an untyped
+  // string.
   bool is_literal = false;
 };
 

@@ -38,7 +38,9 @@ class LiteralScanner {
 
  private:
   // Returns a zero byte outside the text.
-  [[nodiscard]] char get_character(std::size_t offset) const { return offset < text_.size() ? text_[offset] : '\0'; }
+  [[nodiscard]] char get_character(std::size_t offset) const {
+    return offset < text_.size() ? text_[offset] : '\0';
+  }
 
   template <typename Predicate>
   void skip_while(Predicate predicate) {
@@ -91,7 +93,8 @@ class LiteralScanner {
       ++offset_;
       skip_while(absl::ascii_isdigit);
     }
-    if (const char next = get_character(offset_); next == '.' || is_name_character(next)) return false;
+    if (const char next = get_character(offset_); next == '.' || is_name_character(next))
+      return false;
     add_literal(start, get_number_type(text_.substr(start, offset_ - start)));
     return true;
   }

@@ -15,7 +15,9 @@ struct LiteralToken {
   TypeId type = TypeId::kText;
 
   // Returns a number with the character before it. Requires that there is one.
-  [[nodiscard]] std::string_view get_signed_text() const { return {text.data() - 1, text.size() + 1}; }
+  [[nodiscard]] std::string_view get_signed_text() const {
+    return {text.data() - 1, text.size() + 1};
+  }
 };
 
 // A query text, separated into its literals and the rest.

@@ -20,13 +20,15 @@ bool accepts_parameters(const ast::Expression& expression) {
     return call->name != "~~";
   }
   if (expression.is(kIn)) return expression.operands.size() <= 1 + kMaxListSize;
-  return std::holds_alternative<ast::Cast>(expression.node) || expression.is(kAnd) || expression.is(kOr) ||
-         expression.is(kNot) || expression.is(kBetween) || expression.is(kCoalesce) || expression.is(kRow);
+  return std::holds_alternative<ast::Cast>(expression.node) || expression.is(kAnd) ||
+         expression.is(kOr) || expression.is(kNot) || expression.is(kBetween) ||
+         expression.is(kCoalesce) || expression.is(kRow);
 }
 
 class Parameterizer {
  public:
-  Parameterizer(std::string_view text, std::span<const LiteralToken> literals, std::vector<LiteralParameter>& parameters)
+  Parameterizer(std::string_view text, std::span<const LiteralToken> literals,
+                std::vector<LiteralParameter>& parameters)
       : text_(text), literals_(literals), parameters_(parameters) {}
 
   void replace_literals(ast::QueryPointer& pointer) {
@@ -34,17 +36,21 @@ class Parameterizer {
     for (ast::CommonTableExpression& common_table : query.with) {
       replace_literals(common_table.query);
     }
-    std::visit(Overloaded{
-        [&](ast::Select& select) { replace_in_each(select.from, select.where); },
-        [&](ast::Values& values) { replace_literals(values.rows); },
-        [&](ast::SetOperation& operation) { replace_in_each(operation.left, operation.right); },
-        [&](ast::Insert& insert) {
-          if (insert.source) replace_literals(insert.source);
-          if (insert.on_conflict) replace_literals(insert.on_conflict->assignments);
+    std::visit(
+        Overloaded{
+            [&](ast::Select& select) { replace_in_each(select.from, select.where); },
+            [&](ast::Values& values) { replace_literals(values.rows); },
+            [&](ast::SetOperation& operation) { replace_in_each(operation.left, operation.right); },
+            [&](ast::Insert& insert) {
+              if (insert.source) replace_literals(insert.source);
+              if (insert.on_conflict) replace_literals(insert.on_conflict->assignments);
+            },
+            [&](ast::Update& update) {
+              replace_in_each(update.assignments, update.from, update.where);
+            },
+            [&](ast::Delete& deletion) { replace_in_each(deletion.from, deletion.where); },
         },
-        [&](ast::Update& update) { replace_in_each(update.assignments, update.from, update.where); },
-        [&](ast::Delete& deletion) { replace_in_each(deletion.from, deletion.where); },
-    }, query.body);
+        query.body);
     replace_in_each(query.limit, query.offset);
     pointer = std::make_shared<const ast::Query>(std::move(query));
   }
@@ -87,12 +93,15 @@ class Parameterizer {
     if (literal.position == 0 || parameters_.size() == ast::kMaxParameterCount) return;
     const char* const start = &text_[literal.position - 1];
     const bool is_negative = *start == '-';
-    const auto tokens = std::ranges::equal_range(literals_, is_negative ? start + 1 : start, {},
-        [](const LiteralToken& token) { return token.text.data(); });
+    const auto tokens =
+        std::ranges::equal_range(literals_, is_negative ? start + 1 : start, {},
+                                 [](const LiteralToken& token) { return token.text.data(); });
     // NULL and the booleans have no token, and a sign can be apart from its number.
     if (tokens.empty()) return;
-    parameters_.push_back({static_cast<std::uint32_t>(tokens.begin() - literals_.begin()), is_negative});
-    literal.node = ast::Parameter{.number = static_cast<int>(parameters_.size()), .is_literal = true};
+    parameters_.push_back(
+        {static_cast<std::uint32_t>(tokens.begin() - literals_.begin()), is_negative});
+    literal.node =
+        ast::Parameter{.number = static_cast<int>(parameters_.size()), .is_literal = true};
   }
 
   std::string_view text_;

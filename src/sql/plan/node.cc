@@ -25,9 +25,11 @@ Node add_projection(Node input, std::vector<Assignment> assignments) {
 
 bool BoundIndex::has_constant() const {
   const auto contains_constant = [](const Expression& expression) {
-    return contains_expression(expression, [](const Expression& part) { return part.get_if<Constant>() != nullptr; });
+    return contains_expression(
+        expression, [](const Expression& part) { return part.get_if<Constant>() != nullptr; });
   };
-  return std::ranges::any_of(keys, contains_constant) || std::ranges::any_of(predicate, contains_constant);
+  return std::ranges::any_of(keys, contains_constant) ||
+         std::ranges::any_of(predicate, contains_constant);
 }
 
 }  // namespace quorate::plan

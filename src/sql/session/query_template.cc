@@ -28,7 +28,8 @@ Value unquote_string(std::string_view literal) {
   return Value::from_string(absl::StrReplaceAll({text.data(), text.size()}, {{"''", "'"}}));
 }
 
-std::optional<Value> read_literal(const LiteralToken& literal, bool is_negative, const EvaluationContext& context) {
+std::optional<Value> read_literal(const LiteralToken& literal, bool is_negative,
+                                  const EvaluationContext& context) {
   if (literal.type == TypeId::kText) return unquote_string(literal.text);
   const std::string_view text = is_negative ? literal.get_signed_text() : literal.text;
   // The minimum of an integer type has a narrower type than its absolute value.
@@ -39,7 +40,8 @@ std::optional<Value> read_literal(const LiteralToken& literal, bool is_negative,
 
 }  // namespace
 
-std::shared_ptr<const QueryTemplate> QueryTemplate::create(std::string_view sql, std::span<const LiteralToken> literals) {
+std::shared_ptr<const QueryTemplate> QueryTemplate::create(std::string_view sql,
+                                                           std::span<const LiteralToken> literals) {
   Result<std::vector<ast::Statement>> statements = parse_statements(sql);
   if (!statements || statements->empty()) return nullptr;
   const auto source = std::make_shared<const std::string>(sql);
@@ -57,7 +59,8 @@ std::shared_ptr<const QueryTemplate> QueryTemplate::create(std::string_view sql,
       is_parameter[parameter.literal_index] = true;
       types.push_back({literals[parameter.literal_index].type});
     }
-    result->statements_.push_back(std::make_shared<ParsedStatement>(source, std::move(statement), std::move(types)));
+    result->statements_.push_back(
+        std::make_shared<ParsedStatement>(source, std::move(statement), std::move(types)));
   }
   for (std::size_t index = 0; index < literals.size(); ++index) {
     if (!is_parameter[index]) result->fixed_literals_.emplace_back(index, literals[index].text);
@@ -66,16 +69,20 @@ std::shared_ptr<const QueryTemplate> QueryTemplate::create(std::string_view sql,
 }
 
 bool QueryTemplate::matches_literals(std::span<const LiteralToken> literals) const {
-  return std::ranges::all_of(fixed_literals_, [&](const auto& fixed) { return literals[fixed.first].text == fixed.second; });
+  return std::ranges::all_of(fixed_literals_, [&](const auto& fixed) {
+    return literals[fixed.first].text == fixed.second;
+  });
 }
 
-bool QueryTemplate::bind_literals(std::size_t statement_index, const Plan& plan, std::span<const LiteralToken> literals,
+bool QueryTemplate::bind_literals(std::size_t statement_index, const Plan& plan,
+                                  std::span<const LiteralToken> literals,
                                   EvaluationContext& context, ParameterValues& values) const {
   const std::vector<LiteralParameter>& parameters = parameters_[statement_index];
   if (plan.has_index_with_constant && !parameters.empty()) return false;
   values.reserve(plan.parameter_types.size());
   for (const LiteralParameter& parameter : parameters) {
-    std::optional<Value> value = read_literal(literals[parameter.literal_index], parameter.is_negative, context);
+    std::optional<Value> value =
+        read_literal(literals[parameter.literal_index], parameter.is_negative, context);
     if (!value) return false;
     values.push_back(std::move(*value));
   }
@@ -89,7 +96,8 @@ bool QueryTemplate::bind_literals(std::size_t statement_index, const Plan& plan,
 
 TemplateMatch QueryTemplateCache::find_template(std::string_view sql) {
   if (!StatementCache::is_cacheable(sql) || !scan_literals(sql, scanned_)) return {};
-  if (const auto entry = variants_by_shape_.find(scanned_.shape); entry != variants_by_shape_.end()) {
+  if (const auto entry = variants_by_shape_.find(scanned_.shape);
+      entry != variants_by_shape_.end()) {
     const Variants& variants = entry->second;
     for (const std::shared_ptr<const QueryTemplate>& variant : variants) {
       if (variant->matches_literals(scanned_.literals)) return {variant, scanned_.literals};
@@ -100,7 +108,8 @@ TemplateMatch QueryTemplateCache::find_template(std::string_view sql) {
   }
   // Parsing can suspend, and other sessions then overwrite scanned_.
   ScannedText scanned = scanned_;
-  std::shared_ptr<const QueryTemplate> query_template = QueryTemplate::create(sql, scanned.literals);
+  std::shared_ptr<const QueryTemplate> query_template =
+      QueryTemplate::create(sql, scanned.literals);
   add_template(std::move(scanned.shape), query_template, sql.size());
   return {std::move(query_template), std::move(scanned.literals)};
 }
@@ -110,7 +119,9 @@ bool QueryTemplateCache::record_shape(std::string_view shape) {
   return std::exchange(recent_shape_hashes_[hash % recent_shape_hashes_.size()], hash) == hash;
 }
 
-void QueryTemplateCache::add_template(std::string shape, const std::shared_ptr<const QueryTemplate>& query_template, std::size_t text_bytes) {
+void QueryTemplateCache::add_template(std::string shape,
+                                      const std::shared_ptr<const QueryTemplate>& query_template,
+                                      std::size_t text_bytes) {
   if (charged_bytes_ > kMaxChargedBytes) {
     variants_by_shape_.clear();
     charged_bytes_ = 0;

@@ -24,7 +24,8 @@ class QueryTemplate {
  public:
   // Returns nullptr if sql has a syntax error, or a statement that is neither a query nor the start
   // or end of a transaction. literals are those of sql. Can suspend.
-  static std::shared_ptr<const QueryTemplate> create(std::string_view sql, std::span<const LiteralToken> literals);
+  static std::shared_ptr<const QueryTemplate> create(std::string_view sql,
+                                                     std::span<const LiteralToken> literals);
 
   [[nodiscard]] const StatementList& get_statements() const { return statements_; }
 
@@ -35,7 +36,8 @@ class QueryTemplate {
 
   // Computes the parameters for plan, which belongs to the statement at statement_index. Returns
   // false if that statement must be planned from its own text, which also reports any error.
-  [[nodiscard]] bool bind_literals(std::size_t statement_index, const Plan& plan, std::span<const LiteralToken> literals,
+  [[nodiscard]] bool bind_literals(std::size_t statement_index, const Plan& plan,
+                                   std::span<const LiteralToken> literals,
                                    EvaluationContext& context, ParameterValues& values) const;
 
  private:
@@ -64,7 +66,8 @@ class QueryTemplateCache {
 
   // Returns whether shape was passed recently.
   bool record_shape(std::string_view shape);
-  void add_template(std::string shape, const std::shared_ptr<const QueryTemplate>& query_template, std::size_t text_bytes);
+  void add_template(std::string shape, const std::shared_ptr<const QueryTemplate>& query_template,
+                    std::size_t text_bytes);
 
   absl::flat_hash_map<std::string, Variants> variants_by_shape_;
   std::size_t charged_bytes_ = 0;

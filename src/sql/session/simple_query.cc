@@ -24,8 +24,12 @@ bool is_interrupt(ErrorCode code) {
 class SimpleQuery final : public Batch {
  public:
   // statements are those of the template of match if it has one, and otherwise those of sql.
-  SimpleQuery(SessionState& session, std::string_view sql, const TemplateMatch& match, const StatementList& statements)
-      : Batch(session, statements.size(), /*ends_transaction=*/true), sql_(sql), match_(match), statements_(statements) {}
+  SimpleQuery(SessionState& session, std::string_view sql, const TemplateMatch& match,
+              const StatementList& statements)
+      : Batch(session, statements.size(), /*ends_transaction=*/true),
+        sql_(sql),
+        match_(match),
+        statements_(statements) {}
 
  private:
   StatementEffect inspect_step(std::size_t step_index, bool /*is_first*/) override {
@@ -36,7 +40,9 @@ class SimpleQuery final : public Batch {
     const std::shared_ptr<ParsedStatement>& parsed = statements_[step_index];
     TRY(session_.executor.check_allowed(*parsed));
     if (parsed->has_plan()) TRY(session_.transactions.acquire_snapshot());
-    const std::shared_ptr<Portal> portal = TRY(match_.query_template && parsed->has_plan() ? bind_template(step_index) : bind_statement(parsed));
+    const std::shared_ptr<Portal> portal =
+        TRY(match_.query_template && parsed->has_plan() ? bind_template(step_index)
+                                                        : bind_statement(parsed));
     TRY(start_portal(*portal));
     if (portal->columns) session_.context.sink.add_row_description(*portal->columns, {});
     const std::uint64_t row_count = TRY(session_.executor.send_rows(*portal, /*row_limit=*/0));
@@ -59,10 +65,12 @@ class SimpleQuery final : public Batch {
 
   Result<std::shared_ptr<Portal>> bind_template(std::size_t step_index) {
     TRY(session_.transactions.refresh_catalog());
-    if (const auto statement = PreparedStatement::create(statements_[step_index], session_.context)) {
+    if (const auto statement =
+            PreparedStatement::create(statements_[step_index], session_.context)) {
       std::shared_ptr<Portal> portal = TRY(session_.portals.create_portal("", *statement));
-      if (match_.query_template->bind_literals(step_index, *(*statement)->get_latest_plan(), match_.literals,
-                                               session_.context.evaluation, portal->parameters)) {
+      if (match_.query_template->bind_literals(step_index, *(*statement)->get_latest_plan(),
+                                               match_.literals, session_.context.evaluation,
+                                               portal->parameters)) {
         return portal;
       }
     } else if (is_interrupt(statement.error()->code)) {
@@ -85,7 +93,9 @@ Result<void> parse_and_execute(SessionState& session, std::string_view sql) {
   StatementList statements;
   if (!match.query_template) statements = TRY(parse_query_text(sql));
   session.statements.remove_statement("");
-  return SimpleQuery(session, sql, match, match.query_template ? match.query_template->get_statements() : statements).execute();
+  return SimpleQuery(session, sql, match,
+                     match.query_template ? match.query_template->get_statements() : statements)
+      .execute();
 }
 
 }  // namespace

@@ -17,10 +17,12 @@ bool shares_template(std::string_view first_sql, std::string_view second_sql) {
 
 TEST(QueryTemplateCacheTest, SharesTemplatesBetweenValues) {
   EXPECT_TRUE(shares_template("BEGIN", "BEGIN"));
-  EXPECT_TRUE(shares_template(R"(SELECT * FROM t1 WHERE "it's" = 1 AND b IN ('x', -1.5) LIMIT 5)",
-                              R"(SELECT * FROM t1 WHERE "it's" = 22 AND b IN ('--''$', -2.) LIMIT 6)"));
-  EXPECT_TRUE(shares_template("BEGIN; INSERT INTO t VALUES (1, 'a'::date); UPDATE t SET a = a + 1; END",
-                              "BEGIN; INSERT INTO t VALUES (2, 'b'::date); UPDATE t SET a = a + 3; END"));
+  EXPECT_TRUE(
+      shares_template(R"(SELECT * FROM t1 WHERE "it's" = 1 AND b IN ('x', -1.5) LIMIT 5)",
+                      R"(SELECT * FROM t1 WHERE "it's" = 22 AND b IN ('--''$', -2.) LIMIT 6)"));
+  EXPECT_TRUE(
+      shares_template("BEGIN; INSERT INTO t VALUES (1, 'a'::date); UPDATE t SET a = a + 1; END",
+                      "BEGIN; INSERT INTO t VALUES (2, 'b'::date); UPDATE t SET a = a + 3; END"));
 }
 
 TEST(QueryTemplateCacheTest, KeepsLiteralsThatInfluenceThePlan) {
@@ -47,7 +49,8 @@ class QueryTemplateTest : public SessionFixture {
     session_.last_error = {};
     session_.last_columns.clear();
     Transcript transcript = session_.execute_query(sql);
-    transcript.push_back(fmt::format("{} at {}", session_.last_error.message, session_.last_error.position));
+    transcript.push_back(
+        fmt::format("{} at {}", session_.last_error.message, session_.last_error.position));
     for (const ResultColumn& column : session_.last_columns) {
       transcript.push_back(column.name + " " + format_type(column.type));
     }
@@ -62,26 +65,89 @@ class QueryTemplateTest : public SessionFixture {
 };
 
 TEST_F(QueryTemplateTest, GivesTheResultsAndErrorsOfTheOwnText) {
-  const std::vector<std::string> literals = {
-      "7", "0", "1", "2", "040000", "2147483648", "9223372036854775807", "3000000000", "0.5", "1.25", "1.", "9223372036854775808",
-      "-7", "-0", "-1", "-3000000000", "-4000000000", "-2147483648", "-0.5", "-1.25", "-9223372036854775808", "-1.0",
-      "- 7", "- 2", "- 1", "-(-7)", "-(-2)", "-(-1)", "7e0", "2e0", "1e0", ".7", ".2", ".1",
-      "''", "'1'", "'abc'", "'abc  '", "'abcd'", "''''", "'\\'", "'ü'", "'1.25'", "'2026-01-02'", "'{1}'", "'t'",
-      "'x'\n''", "'y'\n''", "'a'\n'bc'", "E'x'", "E'y'", "E'\\x31'", "NULL", "NULL", "true", "true"};
-  for (const char* pattern : {
-           "VALUES (?)", "VALUES (?), (1.5)", "VALUES (? + 2147483647, 1 / ?, 5-?, ? || 'x')",
-           "VALUES (?::varchar(2), ?::text::int2)", "VALUES (?::regclass)", "VALUES (?::int[])",
-           "VALUES (? BETWEEN 1 AND 1.5, ? IN (1, 2), coalesce(?, ?))", "VALUES (? = ?, NOT ?)",
-           "SELECT ? FROM t WHERE id = ?", "SELECT id FROM t WHERE n = ? OR f = ?",
-           "SELECT id FROM t WHERE ? IN (s, c)", "SELECT id FROM t WHERE d = ?", "SELECT id FROM t WHERE m >= ?",
-           "SELECT id FROM t WHERE (id, small) > (?, ?)", "SELECT id FROM t WHERE id = ? AND missing",
-           "SELECT id, small FROM t ORDER BY ? LIMIT ?", "SELECT id + ? FROM t WHERE id <> ? GROUP BY id + 1",
-           "SELECT * FROM (SELECT id FROM t WHERE id IN (?, 9)) a JOIN t ON t.small = ?",
-           "INSERT INTO t (id, s, c) VALUES (3, ?, ?) RETURNING *", "UPDATE t SET s = ? WHERE false",
-           "INSERT INTO t (id) VALUES (?) ON CONFLICT (id) DO UPDATE SET n = ? RETURNING *",
-           "UPDATE t SET small = ? WHERE false", "DELETE FROM t WHERE s = ?::text; UPDATE t SET n = n * ?; TABLE t"}) {
+  const std::vector<std::string> literals = {"7",
+                                             "0",
+                                             "1",
+                                             "2",
+                                             "040000",
+                                             "2147483648",
+                                             "9223372036854775807",
+                                             "3000000000",
+                                             "0.5",
+                                             "1.25",
+                                             "1.",
+                                             "9223372036854775808",
+                                             "-7",
+                                             "-0",
+                                             "-1",
+                                             "-3000000000",
+                                             "-4000000000",
+                                             "-2147483648",
+                                             "-0.5",
+                                             "-1.25",
+                                             "-9223372036854775808",
+                                             "-1.0",
+                                             "- 7",
+                                             "- 2",
+                                             "- 1",
+                                             "-(-7)",
+                                             "-(-2)",
+                                             "-(-1)",
+                                             "7e0",
+                                             "2e0",
+                                             "1e0",
+                                             ".7",
+                                             ".2",
+                                             ".1",
+                                             "''",
+                                             "'1'",
+                                             "'abc'",
+                                             "'abc  '",
+                                             "'abcd'",
+                                             "''''",
+                                             "'\\'",
+                                             "'ü'",
+                                             "'1.25'",
+                                             "'2026-01-02'",
+                                             "'{1}'",
+                                             "'t'",
+                                             "'x'\n''",
+                                             "'y'\n''",
+                                             "'a'\n'bc'",
+                                             "E'x'",
+                                             "E'y'",
+                                             "E'\\x31'",
+                                             "NULL",
+                                             "NULL",
+                                             "true",
+                                             "true"};
+  for (const char* pattern :
+       {"VALUES (?)",
+        "VALUES (?), (1.5)",
+        "VALUES (? + 2147483647, 1 / ?, 5-?, ? || 'x')",
+        "VALUES (?::varchar(2), ?::text::int2)",
+        "VALUES (?::regclass)",
+        "VALUES (?::int[])",
+        "VALUES (? BETWEEN 1 AND 1.5, ? IN (1, 2), coalesce(?, ?))",
+        "VALUES (? = ?, NOT ?)",
+        "SELECT ? FROM t WHERE id = ?",
+        "SELECT id FROM t WHERE n = ? OR f = ?",
+        "SELECT id FROM t WHERE ? IN (s, c)",
+        "SELECT id FROM t WHERE d = ?",
+        "SELECT id FROM t WHERE m >= ?",
+        "SELECT id FROM t WHERE (id, small) > (?, ?)",
+        "SELECT id FROM t WHERE id = ? AND missing",
+        "SELECT id, small FROM t ORDER BY ? LIMIT ?",
+        "SELECT id + ? FROM t WHERE id <> ? GROUP BY id + 1",
+        "SELECT * FROM (SELECT id FROM t WHERE id IN (?, 9)) a JOIN t ON t.small = ?",
+        "INSERT INTO t (id, s, c) VALUES (3, ?, ?) RETURNING *",
+        "UPDATE t SET s = ? WHERE false",
+        "INSERT INTO t (id) VALUES (?) ON CONFLICT (id) DO UPDATE SET n = ? RETURNING *",
+        "UPDATE t SET small = ? WHERE false",
+        "DELETE FROM t WHERE s = ?::text; UPDATE t SET n = n * ?; TABLE t"}) {
     for (const std::string& literal : literals) {
-      const std::string sql = absl::StrReplaceAll(pattern, {{"5-?", literal[0] == '-' ? "5" : "5-" + literal}, {"?", literal}});
+      const std::string sql = absl::StrReplaceAll(
+          pattern, {{"5-?", literal[0] == '-' ? "5" : "5-" + literal}, {"?", literal}});
       expect_same_without_template(sql);
     }
   }
@@ -106,7 +172,8 @@ TEST_F(QueryTemplateTest, KeepsUsingAPartialIndex) {
   session_.run_statements("CREATE INDEX ON t (small) WHERE s <> 'x'");
   for (int index = 0; index < 3; ++index) {
     // The order of the rows shows which index was scanned.
-    EXPECT_THAT(session_.select_rows("SELECT id FROM t WHERE s <> 'x' AND small IN (-1, 1)"), has_responses("2", "1"));
+    EXPECT_THAT(session_.select_rows("SELECT id FROM t WHERE s <> 'x' AND small IN (-1, 1)"),
+                has_responses("2", "1"));
   }
 }
 
