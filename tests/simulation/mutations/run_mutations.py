@@ -104,6 +104,8 @@ def main() -> int:
     parser.add_argument("rules", nargs="*", help="labels such as V2; by default, all")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--seeds", type=int, default=1000, help="the most seeds per mutation")
+    parser.add_argument("--shard", type=int, nargs=2, default=(0, 1), metavar=("INDEX", "COUNT"),
+                        help="run one of COUNT parts, to divide the work among machines")
     parser.add_argument("--dry-run", action="store_true", help="only check that each one applies")
     arguments = parser.parse_args()
     mutations = load_mutations()
@@ -113,6 +115,8 @@ def main() -> int:
         parser.error(f"unknown rules: {sorted(unknown)}")
     if arguments.rules:
         mutations = [mutation for mutation in mutations if mutation.rule in arguments.rules]
+    shard_index, shard_count = arguments.shard
+    mutations = mutations[shard_index::shard_count]
 
     undetected_count = 0
     with tempfile.TemporaryDirectory(prefix="quorate-mutations-") as directory:
