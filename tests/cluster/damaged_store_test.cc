@@ -88,8 +88,8 @@ class DamagedStoreTest : public ClusterTest {
     for (int writer_index = 0; writer_index < kWriterCount; ++writer_index) {
       EXPECT_EQ(read_contents(writer_index), contents_);
     }
-    EXPECT_TRUE(
-        is_success(retry_until_success(kTimeout, [&] { return run_verify().map([](auto) {}); })));
+    EXPECT_TRUE(is_success(
+        retry_until_success(kTimeout, [&] { return run_verify().map([](const auto&) {}); })));
   }
 
   Result<void> wait_for_log(const std::string& node, std::string_view text) {
