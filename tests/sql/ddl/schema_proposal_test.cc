@@ -66,6 +66,18 @@ TEST_F(SchemaProposalTest, MigrationCommitsDespiteConcurrentWrites) {
   }
 }
 
+TEST_F(SchemaProposalTest, ReplayDoesNotBypassAProposal) {
+  peer_.run_statements("SET quorate.on_conflict = replay");
+  peer_.run_statements("BEGIN; UPDATE parcel SET code = 0 WHERE id = 1");
+  session_.run_statements("BEGIN; CREATE INDEX ON parcel (code)");
+  run_before_commit(
+      [this] { EXPECT_THAT(peer_.execute_query("COMMIT"), has_responses("ERROR 40001")); },
+      kFinalCommit);
+  session_.run_statements("COMMIT");
+  EXPECT_FALSE(writer_.before_commit);
+  expect_consistent_tables();
+}
+
 TEST_F(SchemaProposalTest, ViolatingWriteSucceedsAndFailsTheWholeMigration) {
   constexpr std::string_view kAddKey =
       "ALTER TABLE parcel ADD FOREIGN KEY (depot_id) REFERENCES depot";
