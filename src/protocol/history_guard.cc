@@ -68,6 +68,8 @@ bool HistoryGuard::admit_packet(NodeId sender, const Packet& packet) {
   } else if (packet.history_id != history_id_) {
     send_forced_restarts(sender);
   } else if (const auto* const loss = std::get_if<LostEntryNotice>(&message)) {
+    // A witness with another membership has asked other replicas.
+    if (packet.membership != context_.get_placement().get_id()) return false;
     halt_for_lost_entry(loss->entry);
   } else if (const auto* const notice = std::get_if<TickCountNotice>(&message)) {
     if (notice->process == context_.get_process() &&
