@@ -131,6 +131,35 @@ TEST_F(BackupTest, BackupUnderLoadPassesTheFreightCheck) {
       "t");
 }
 
+TEST_F(BackupTest, KeepsItsSnapshotThroughAPartitionOfItsWriter) {
+  connect_to(1).execute_checked(
+      "CREATE TABLE parcels AS SELECT n AS id, 0 AS weight, repeat('x', 1000) AS note "
+      "FROM generate_series(1, 5000) n");
+  // The writer must fetch every page, slowly.
+  ASSERT_TRUE(is_success(cluster_.kill_node("writer-1")));
+  ASSERT_TRUE(is_success(cluster_.start()));
+  ASSERT_TRUE(is_success(cluster_.inject_fault({"delay", "writer-1", "--ms", "200"})));
+  SqlClient observer = connect_to(0);
+  auto backup = std::async(std::launch::async, [this] {
+    return run_to_success(
+        {QUORATE_EXECUTABLE, "backup", "--dsn", cluster_.get_dsn(0), "--output", backup_file_});
+  });
+  ASSERT_TRUE(observer.wait_for_result(
+      "SELECT value > 100 FROM quorate_counters WHERE name = 'pages.fetched'", "t"));
+
+  ASSERT_TRUE(is_success(cluster_.inject_fault({"partition", "writer-1"})));
+  connect_to(1).execute_checked("UPDATE parcels SET weight = 1");
+  // Longer than a page fetch waits.
+  EXPECT_EQ(backup.wait_for(std::chrono::seconds(7)), std::future_status::timeout);
+  ASSERT_TRUE(is_success(cluster_.inject_fault({"heal"})));
+
+  ASSERT_TRUE(backup.get());
+  ASSERT_TRUE(run_restore());
+  EXPECT_EQ(SqlClient(restored_.get_dsn(0))
+                .execute("SELECT count(*), count(DISTINCT id), sum(weight) FROM parcels"),
+            "5000|5000|0");
+}
+
 TEST_F(BackupTest, ConnectionStringAndClusterFileLocateTheDatabase) {
   const std::vector<std::pair<std::string, std::string>> locations = {
       {"--dsn", cluster_.get_dsn(1)},

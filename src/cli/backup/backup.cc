@@ -1,5 +1,7 @@
 #include "cli/backup/backup.h"
 
+#include <thread>
+
 #include "cli/backup/backup_file.h"
 #include "cli/backup/progress.h"
 #include "cli/client/interrupt.h"
@@ -12,6 +14,7 @@ namespace {
 constexpr std::size_t kStepBytes = std::size_t{1} << 20U;
 // The largest row that COPY FROM accepts.
 constexpr std::size_t kMaxRowBytes = std::size_t{256} << 20U;
+constexpr auto kRetryDelay = std::chrono::seconds(1);
 
 class BackupJob {
  public:
@@ -20,7 +23,9 @@ class BackupJob {
 
   Result<void> run() {
     TRY(connection_.execute("BEGIN READ ONLY"));
-    for (const client::Row& row : TRY(connection_.execute("TABLE quorate_restore_script"))) {
+    const client::Rows script = TRY(connection_.execute("TABLE quorate_restore_script"));
+    TRY(connection_.execute("SAVEPOINT before_copy"));
+    for (const client::Row& row : script) {
       BackupStep step{.stage = row.at(0), .table_name = row.at(1), .statement = row.at(2)};
       TRY(step.statement.empty() ? copy_table(step) : writer_.append_step(step));
     }
@@ -33,9 +38,35 @@ class BackupJob {
  private:
   Result<void> copy_table(BackupStep& step) {
     ++table_count_;
-    TRY(connection_.copy_to(fmt::format("COPY {} TO STDOUT", step.table_name),
-                            [&](std::string_view row) { return append_row(row, step); }));
-    return flush_rows(step);
+    std::uint64_t copied_count = 0;
+    auto last_progress_time = client::Clock::now();
+    while (true) {
+      const std::uint64_t initial_count = copied_count;
+      Result<void> result = copy_remaining_rows(step, copied_count);
+      if (result) return flush_rows(step);
+      if (copied_count > initial_count) last_progress_time = client::Clock::now();
+      if (result.error()->code != ErrorCode::kUnavailable ||
+          client::Clock::now() - last_progress_time > kMaintenanceResponseTimeout) {
+        return result;
+      }
+      progress_.print_line(
+          fmt::format("reading {} again: {}", step.table_name, result.error()->message));
+      std::this_thread::sleep_for(kRetryDelay);
+      TRY(client::check_for_interrupt());
+      TRY(connection_.execute("ROLLBACK TO before_copy"));
+    }
+  }
+
+  // Skips the first copied_count rows, which one snapshot returns in the same order each time.
+  Result<void> copy_remaining_rows(BackupStep& step, std::uint64_t& copied_count) {
+    std::uint64_t received_count = 0;
+    return connection_.copy_to(fmt::format("COPY {} TO STDOUT", step.table_name),
+                               [&](std::string_view row) {
+                                 if (++received_count <= copied_count)
+                                   return client::check_for_interrupt();
+                                 ++copied_count;
+                                 return append_row(row, step);
+                               });
   }
 
   Result<void> append_row(std::string_view row, BackupStep& step) {
