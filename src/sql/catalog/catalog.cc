@@ -7,6 +7,7 @@
 
 #include "base/overloaded.h"
 #include "types/enum_type.h"
+#include "runtime/time_slice.h"
 
 namespace quorate {
 namespace {
@@ -19,7 +20,36 @@ bool is_postgres_system_view(std::string_view namespace_name, std::string_view n
           name == "pg_proc" || name == "pg_sequences" || name == "pg_user");
 }
 
+template <typename Key, typename Mapped>
+void update_map(PersistentMap<Key, Mapped>& map, std::type_identity_t<Key> key,
+                std::type_identity_t<Mapped> value, bool is_insertion) {
+  is_insertion ? map.put_value(key, std::move(value)) : map.erase_key(key);
+}
+
+ObjectId get_element_id(ForeignKeyReference reference) { return reference.foreign_key->id; }
+
+ObjectId get_element_id(const auto* schema) { return schema->id; }
+
+// Keeps the list at key ordered by id.
+template <typename Key, typename Element>
+void update_list(PersistentMap<Key, std::vector<Element>>& map, Key key, Element element, bool is_insertion) {
+  std::vector<Element> list = map.get_value_or_default(key);
+  const auto position = std::ranges::lower_bound(list, get_element_id(element), {}, [](Element other) { return get_element_id(other); });
+  is_insertion ? list.insert(position, element) : list.erase(position);
+  update_map(map, key, list, !list.empty());
+}
+
+template <typename Key, typename Element>
+std::span<const Element> get_list(const PersistentMap<Key, std::vector<Element>>& map, Key key) {
+  const std::vector<Element>* list = map.find_value(key);
+  return list == nullptr ? std::span<const Element>() : *list;
+}
+
 }  // namespace
+
+ObjectId get_object_id(const CatalogObject& object) {
+  return std::visit([](const auto& schema) { return schema.id; }, object);
+}
 
 ObjectId get_relation_id(const Relation& relation) {
   return std::visit(
@@ -33,38 +63,100 @@ ObjectId get_relation_id(const Relation& relation) {
       relation);
 }
 
-Catalog::Catalog(const SystemObjects& system_objects, ObjectMap objects, std::uint64_t change_count,
-                 std::vector<SchemaProposal> proposals)
-    : system_objects_(&system_objects),
-      objects_(std::move(objects)),
-      change_count_(change_count),
-      proposals_(std::move(proposals)) {
-  for (const auto& [id, object] : objects_) {
-    std::visit(
-        Overloaded{
-            [&](const RoleSchema& role) { roles_by_name_.emplace(role.name, &role); },
-            [&](const EnumSchema& schema) {
-              enums_by_name_.emplace(schema.name, &schema);
-              enums_by_type_.emplace(schema.type, &schema);
-            },
-            [&](const ObjectOption& option) { options_by_owner_[option.owner].push_back(&option); },
-            [&](const auto& schema) { relations_by_name_.emplace(schema.name, &schema); }},
-        *object);
-    if (const auto* table = std::get_if<TableSchema>(object.get())) add_table(*table);
+Catalog::Catalog(const SystemObjects& system_objects, const ObjectMap& objects)
+    : system_objects_(&system_objects) {
+  apply_changes(objects);
+}
+
+void Catalog::apply_changes(const ObjectMap& changes) {
+  mark_committed(0, {});
+  // All old objects go first, because a name can pass from one object to another.
+  for (const auto& [id, object] : changes) {
+    if (const CatalogObject* old_object = find_any_object(id)) {
+      update_lookup_maps(*old_object, /*is_insertion=*/false);
+    }
+  }
+  for (const auto& [id, object] : changes) {
+    yield_if_slice_expired();
+    update_map(objects_, id, object, object != nullptr);
+    if (object) update_lookup_maps(*object, /*is_insertion=*/true);
   }
 }
 
-void Catalog::add_table(const TableSchema& table) {
+void Catalog::mark_committed(std::uint64_t change_count, std::vector<SchemaProposal> proposals) {
+  change_count_ = change_count;
+  proposals_ = std::move(proposals);
+}
+
+void Catalog::update_lookup_maps(const CatalogObject& object, bool is_insertion) {
+  update_map(objects_by_kind_[object.index()], get_object_id(object), &object, is_insertion);
+  std::visit(
+      Overloaded{
+          [&](const RoleSchema& role) { update_map(roles_by_name_, role.name, &role, is_insertion); },
+          [&](const EnumSchema& schema) {
+            update_map(enums_by_name_, schema.name, &schema, is_insertion);
+            update_map(enums_by_type_, schema.type, &schema, is_insertion);
+          },
+          [&](const ObjectOption& option) { update_list(options_by_owner_, option.owner, &option, is_insertion); },
+          [&](const auto& schema) { update_map(relations_by_name_, schema.name, &schema, is_insertion); }},
+      object);
+  if (const auto* table = std::get_if<TableSchema>(&object)) update_table_parts(*table, is_insertion);
+  const auto* sequence = std::get_if<SequenceSchema>(&object);
+  if (sequence != nullptr && sequence->owner_table_id != 0) {
+    update_list(sequences_by_table_id_, sequence->owner_table_id, sequence, is_insertion);
+  }
+}
+
+void Catalog::update_table_parts(const TableSchema& table, bool is_insertion) {
   for (const IndexSchema& index : table.indexes) {
     if (index.kind == IndexKind::kRowId) continue;
-    relations_by_name_.emplace(index.name, IndexReference{.table = &table, .index = &index});
+    update_map(relations_by_name_, index.name, IndexReference{&table, &index}, is_insertion);
+    update_map(tables_by_part_id_, index.id, &table, is_insertion);
+  }
+  for (const CheckConstraint& check : table.checks) {
+    update_map(tables_by_part_id_, check.id, &table, is_insertion);
   }
   for (const ForeignKey& foreign_key : table.foreign_keys) {
-    std::vector<ForeignKeyReference>& keys = referencing_keys_[foreign_key.parent_table_id];
-    const auto get_id = [](ForeignKeyReference key) { return key.foreign_key->id; };
-    keys.insert(std::ranges::upper_bound(keys, foreign_key.id, {}, get_id),
-                {.table = &table, .foreign_key = &foreign_key});
+    update_map(tables_by_part_id_, foreign_key.id, &table, is_insertion);
+    update_list(referencing_keys_, foreign_key.parent_table_id, ForeignKeyReference{&table, &foreign_key}, is_insertion);
   }
+}
+
+Catalog Catalog::trace_lookups(CatalogDependencies& dependencies) const {
+  Catalog traced = *this;
+  traced.dependencies_ = &dependencies;
+  return traced;
+}
+
+bool Catalog::shares_dependencies(const Catalog& other, const CatalogDependencies& dependencies) const {
+  if (dependencies.includes_all_objects) return objects_.is_same_version(other.objects_);
+  return roles_by_name_.is_same_version(other.roles_by_name_) &&
+         enums_by_name_.is_same_version(other.enums_by_name_) &&
+         options_by_owner_.is_same_version(other.options_by_owner_) &&
+         std::ranges::all_of(dependencies.object_ids, [&](ObjectId id) { return find_any_object(id) == other.find_any_object(id); });
+}
+
+const CatalogObject* Catalog::find_any_object(ObjectId id) const {
+  if (dependencies_ != nullptr) dependencies_->object_ids.insert(id);
+  const auto* object = objects_.find_value(id);
+  return object == nullptr ? nullptr : object->get();
+}
+
+std::vector<const CatalogObject*> Catalog::list_all_objects() const {
+  record_listing();
+  std::vector<const CatalogObject*> objects;
+  objects_.visit_values([&](const auto& object) { objects.push_back(object.get()); });
+  return objects;
+}
+
+const TableSchema* Catalog::find_owning_table(ObjectId part_id) const {
+  record_listing();
+  return tables_by_part_id_.get_value_or_default(part_id);
+}
+
+std::span<const SequenceSchema* const> Catalog::list_owned_sequences(ObjectId table_id) const {
+  record_listing();
+  return get_list(sequences_by_table_id_, table_id);
 }
 
 std::optional<Relation> Catalog::find_relation(std::string_view namespace_name,
@@ -74,9 +166,11 @@ std::optional<Relation> Catalog::find_relation(std::string_view namespace_name,
     return table;
   }
   if (!namespace_name.empty() && namespace_name != kUserNamespace) return std::nullopt;
-  const auto entry = relations_by_name_.find(std::string(name));
-  if (entry == relations_by_name_.end()) return std::nullopt;
-  return entry->second;
+  const Relation* relation = relations_by_name_.find_value(name);
+  if (relation == nullptr || std::holds_alternative<IndexReference>(*relation)) record_listing();
+  if (relation == nullptr) return std::nullopt;
+  if (dependencies_ != nullptr) dependencies_->object_ids.insert(get_relation_id(*relation));
+  return *relation;
 }
 
 Result<Relation> Catalog::resolve_relation(std::string_view namespace_name,
@@ -93,18 +187,15 @@ Result<Relation> Catalog::resolve_relation(std::string_view namespace_name,
 }
 
 const RoleSchema* Catalog::find_role(std::string_view name) const {
-  const auto entry = roles_by_name_.find(name);
-  return entry == roles_by_name_.end() ? nullptr : entry->second;
+  return roles_by_name_.get_value_or_default(name);
 }
 
 const EnumSchema* Catalog::find_enum(std::string_view name) const {
-  const auto entry = enums_by_name_.find(name);
-  return entry == enums_by_name_.end() ? nullptr : entry->second;
+  return enums_by_name_.get_value_or_default(name);
 }
 
 const EnumSchema* Catalog::find_enum(TypeId type) const {
-  const auto entry = enums_by_type_.find(type);
-  return entry == enums_by_type_.end() ? nullptr : entry->second;
+  return enums_by_type_.get_value_or_default(type);
 }
 
 Result<Type> Catalog::resolve_type(std::string_view name, std::span<const std::int32_t> modifiers,
@@ -129,15 +220,12 @@ std::optional<TypeId> Catalog::find_type_by_oid(std::uint32_t oid) const {
 }
 
 std::span<const ForeignKeyReference> Catalog::get_referencing_keys(ObjectId table_id) const {
-  const auto entry = referencing_keys_.find(table_id);
-  if (entry == referencing_keys_.end()) return {};
-  return entry->second;
+  record_listing();
+  return get_list(referencing_keys_, table_id);
 }
 
 std::span<const ObjectOption* const> Catalog::list_options(OptionOwner owner) const {
-  const auto entry = options_by_owner_.find(owner);
-  if (entry == options_by_owner_.end()) return {};
-  return entry->second;
+  return get_list(options_by_owner_, owner);
 }
 
 const ObjectOption* Catalog::find_option(OptionOwner owner, std::string_view name) const {

@@ -1,9 +1,8 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 
-#include <map>
+#include <array>
 #include <memory>
 #include <span>
 #include <string>
@@ -11,7 +10,9 @@
 #include <variant>
 #include <vector>
 
+#include "base/persistent_map.h"
 #include "base/result.h"
+#include "sql/catalog/catalog_dependencies.h"
 #include "sql/catalog/object_option.h"
 #include "sql/catalog/role.h"
 #include "sql/catalog/schema.h"
@@ -21,6 +22,8 @@ namespace quorate {
 
 using CatalogObject =
     std::variant<TableSchema, ViewSchema, SequenceSchema, RoleSchema, EnumSchema, ObjectOption>;
+
+[[nodiscard]] ObjectId get_object_id(const CatalogObject& object);
 
 struct IndexReference {
   const TableSchema* table = nullptr;
@@ -55,14 +58,26 @@ struct SchemaProposal {
   std::shared_ptr<const Catalog> catalog;
 };
 
-// One immutable version of the schema. Pointers into it are valid for as long as it lives.
+// One version of the schema, which is immutable once it is shared. Pointers into it are valid for as
+// long as it lives. A copy takes constant time, and shares all unchanged objects with the original.
 class Catalog {
  public:
   using ObjectMap = absl::btree_map<ObjectId, std::shared_ptr<const CatalogObject>>;
 
-  // system_objects must outlive the catalog. The last two arguments are for a committed one.
-  Catalog(const SystemObjects& system_objects, ObjectMap objects, std::uint64_t change_count = 0,
-          std::vector<SchemaProposal> proposals = {});
+  // system_objects must outlive the catalog. 
+  Catalog(const SystemObjects& system_objects, const ObjectMap& objects);
+
+  // Inserts or replaces each object of changes, and erases those that are null.
+  void apply_changes(const ObjectMap& changes);
+
+  // Declares that this is a committed catalog, until the next apply_changes.
+  void mark_committed(std::uint64_t change_count, std::vector<SchemaProposal> proposals);
+
+  // Returns a copy whose lookups are recorded in dependencies, which must outlive it.
+  [[nodiscard]] Catalog trace_lookups(CatalogDependencies& dependencies) const;
+
+  // Returns whether the recorded lookups return the very same objects in this catalog as in other.
+  [[nodiscard]] bool shares_dependencies(const Catalog& other, const CatalogDependencies& dependencies) const;
 
   // An empty namespace_name searches pg_catalog, then public.
   [[nodiscard]] std::optional<Relation> find_relation(std::string_view namespace_name,
@@ -85,22 +100,31 @@ class Catalog {
                                           bool is_array) const;
   [[nodiscard]] std::optional<TypeId> find_type_by_oid(std::uint32_t oid) const;
 
+  // Returns nullptr if there is no such object.
+  [[nodiscard]] const CatalogObject* find_any_object(ObjectId id) const;
+  // Returns all objects in creation order.
+  [[nodiscard]] std::vector<const CatalogObject*> list_all_objects() const;
+
   // Returns nullptr if id is not an object of the kind Schema.
   template <typename Schema>
   [[nodiscard]] const Schema* find_object(ObjectId id) const {
-    const auto entry = objects_.find(id);
-    return entry == objects_.end() ? nullptr : std::get_if<Schema>(entry->second.get());
+return std::get_if<Schema>(find_any_object(id));
   }
 
   // Returns the objects of one kind in creation order.
   template <typename Schema>
   [[nodiscard]] std::vector<const Schema*> list_objects() const {
     std::vector<const Schema*> schemas;
-    for (const auto& [id, object] : objects_) {
-      if (const auto* schema = std::get_if<Schema>(object.get())) schemas.push_back(schema);
-    }
+    record_listing();
+    objects_by_kind_[CatalogObject(Schema()).index()].visit_values([&](const CatalogObject* object) { schemas.push_back(std::get_if<Schema>(object)); });
     return schemas;
   }
+
+  // Returns the table that has the index or constraint part_id, or nullptr.
+  [[nodiscard]] const TableSchema* find_owning_table(ObjectId part_id) const;
+
+  // Returns the sequences that columns of table_id own, in creation order.
+  [[nodiscard]] std::span<const SequenceSchema* const> list_owned_sequences(ObjectId table_id) const;
 
   // Returns the foreign keys whose parent is table_id, in creation order.
   [[nodiscard]] std::span<const ForeignKeyReference> get_referencing_keys(ObjectId table_id) const;
@@ -117,22 +141,31 @@ class Catalog {
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
   [[nodiscard]] std::span<const SchemaProposal> get_proposals() const { return proposals_; }
 
-  [[nodiscard]] const ObjectMap& get_objects() const { return objects_; }
   [[nodiscard]] const SystemObjects& get_system_objects() const { return *system_objects_; }
 
  private:
-  void add_table(const TableSchema& table);
+  // Both update every map but objects_.
+  void update_lookup_maps(const CatalogObject& object, bool is_insertion);
+  void update_table_parts(const TableSchema& table, bool is_insertion);
+
+  void record_listing() const {
+    if (dependencies_ != nullptr) dependencies_->includes_all_objects = true;
+  }
 
   const SystemObjects* system_objects_;
-  ObjectMap objects_;
-  std::uint64_t change_count_;
+  CatalogDependencies* dependencies_ = nullptr;
+  std::uint64_t change_count_ = 0;
   std::vector<SchemaProposal> proposals_;
-  absl::flat_hash_map<std::string, Relation> relations_by_name_;
-  std::map<std::string_view, const RoleSchema*> roles_by_name_;
-  std::map<std::string_view, const EnumSchema*> enums_by_name_;
-  std::map<TypeId, const EnumSchema*> enums_by_type_;
-  absl::flat_hash_map<ObjectId, std::vector<ForeignKeyReference>> referencing_keys_;
-  std::map<OptionOwner, std::vector<const ObjectOption*>> options_by_owner_;
+  PersistentMap<ObjectId, std::shared_ptr<const CatalogObject>> objects_;
+  std::array<PersistentMap<ObjectId, const CatalogObject*>, std::variant_size_v<CatalogObject>> objects_by_kind_;
+  PersistentMap<std::string_view, Relation> relations_by_name_;
+  PersistentMap<std::string_view, const RoleSchema*> roles_by_name_;
+  PersistentMap<std::string_view, const EnumSchema*> enums_by_name_;
+  PersistentMap<TypeId, const EnumSchema*> enums_by_type_;
+  PersistentMap<ObjectId, const TableSchema*> tables_by_part_id_;
+  PersistentMap<ObjectId, std::vector<const SequenceSchema*>> sequences_by_table_id_;
+  PersistentMap<ObjectId, std::vector<ForeignKeyReference>> referencing_keys_;
+  PersistentMap<OptionOwner, std::vector<const ObjectOption*>> options_by_owner_;
 };
 
 }  // namespace quorate

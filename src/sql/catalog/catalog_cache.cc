@@ -1,7 +1,10 @@
 #include "sql/catalog/catalog_cache.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
+#include "runtime/fiber.h"
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/database_locale.h"
 #include "sql/catalog/system_trees.h"
@@ -9,7 +12,8 @@
 namespace quorate {
 namespace {
 
-constexpr std::size_t kMaxCachedVersions = 4;
+constexpr std::size_t kMaxCachedVersions = 64;
+constexpr Duration kFullReadPollInterval = std::chrono::milliseconds(5);
 
 }  // namespace
 
@@ -19,6 +23,11 @@ Result<std::shared_ptr<const Catalog>> CatalogCache::get_catalog(Transaction& tr
   if (const auto entry = entries.find(schema_version); entry != entries.end()) [[likely]] {
     return entry->second;
   }
+  // All connections of a new writer miss at once. One reads the catalog, and the others copy it.
+  while (full_read_count_ > 0) {
+    sleep_fiber(kFullReadPollInterval);
+    TRY(transaction.check_for_interrupt());
+  }
   const std::uint64_t change_count = TRY(read_catalog_header(transaction)).change_count;
   std::vector<SchemaProposal> proposals;
   for (StoredProposal& proposal : TRY(read_proposals(transaction))) {
@@ -27,21 +36,35 @@ Result<std::shared_ptr<const Catalog>> CatalogCache::get_catalog(Transaction& tr
         {proposal.id, std::make_shared<const Catalog>(
                           *system_objects_, make_object_map(std::move(proposal.objects)))});
   }
-  // setval changes the schema version but not the catalog, whose plans then stay valid.
-  std::shared_ptr<const Catalog> loaded = entries.empty() ? nullptr : entries.rbegin()->second;
+  const auto later_entry = entries.upper_bound(schema_version);
+  std::shared_ptr<const Catalog> loaded = later_entry == entries.begin() ? nullptr : std::prev(later_entry)->second;
+  // setval changes the schema version but not the catalog, whose executions then stay valid.
   if (!loaded || loaded->get_change_count() != change_count ||
       !std::ranges::equal(loaded->get_proposals(), proposals, {}, &SchemaProposal::id,
                           &SchemaProposal::id)) {
-    Catalog::ObjectMap objects =
-        change_count == 0 ? make_initial_objects() : TRY(read_catalog_objects(transaction));
-    loaded = std::make_shared<const Catalog>(*system_objects_, std::move(objects), change_count,
-                                             std::move(proposals));
+    Catalog current = TRY(read_catalog(transaction, loaded.get(), change_count));
+    current.mark_committed(change_count, std::move(proposals));
+    loaded = std::make_shared<const Catalog>(std::move(current));
   }
   // Another fiber may have loaded the version meanwhile. Its catalog is kept, to share plans.
   std::shared_ptr<const Catalog> catalog =
       entries.try_emplace(schema_version, std::move(loaded)).first->second;
   if (entries.size() > kMaxCachedVersions) entries.erase(entries.begin());
   return catalog;
+}
+
+Result<Catalog> CatalogCache::read_catalog(Transaction& transaction, const Catalog* earlier, std::uint64_t change_count) {
+  if (change_count == 0) return Catalog(*system_objects_, make_initial_objects());
+  if (earlier != nullptr && earlier->get_change_count() <= change_count) {
+    if (const auto changes = TRY(read_catalog_changes(transaction, earlier->get_change_count(), change_count))) {
+      Catalog catalog = *earlier;
+      catalog.apply_changes(*changes);
+      return catalog;
+    }
+  }
+  ++full_read_count_;
+  const absl::Cleanup end_full_read = [this] { --full_read_count_; };
+  return Catalog(*system_objects_, TRY(read_catalog_objects(transaction)));
 }
 
 std::string CatalogCache::describe_tree(TreeId tree) const {

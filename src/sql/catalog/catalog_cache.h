@@ -24,8 +24,13 @@ class CatalogCache {
   [[nodiscard]] std::string describe_tree(TreeId tree) const;
 
  private:
+  // Reads only the changes since earlier, which may be null, if it can.
+  Result<Catalog> read_catalog(Transaction& transaction, const Catalog* earlier, std::uint64_t change_count);
+
   const SystemObjects* system_objects_;
   std::map<std::uint64_t, std::shared_ptr<const Catalog>> entries_by_schema_version_;
+  // The number of fibers that are reading all objects.
+  std::size_t full_read_count_ = 0;
 };
 
 }  // namespace quorate

@@ -82,7 +82,7 @@ std::string CatalogEditor::generate_name(const TableSchema& table, std::string_v
 }
 
 Result<void> CatalogEditor::put_object(CatalogObject object) {
-  const ObjectId id = std::visit([](const auto& schema) { return schema.id; }, object);
+  const ObjectId id = get_object_id(object);
   return write_object(id, std::make_shared<const CatalogObject>(std::move(object)));
 }
 
@@ -114,26 +114,22 @@ DdlResult CatalogEditor::take_result() {
 Result<void> CatalogEditor::write_object(ObjectId id, std::shared_ptr<const CatalogObject> object) {
   Transaction& transaction = get_transaction();
   if (header_.change_count == 0) {
-    for (const auto& [initial_id, initial_object] : get_catalog().get_objects()) {
-      TRY(write_catalog_object(transaction, initial_id, initial_object.get()));
+    for (const CatalogObject* initial_object : get_catalog().list_all_objects()) {
+      TRY(write_catalog_object(transaction, get_object_id(*initial_object), initial_object));
     }
   }
   ++header_.change_count;
   TRY(write_catalog_header(transaction, header_));
   TRY(write_catalog_object(transaction, id, object.get()));
+  TRY(record_catalog_change(transaction, header_.change_count, id));
   transaction.mark_schema_change(kCatalogTree);
   if (const auto* old_table = get_catalog().find_object<TableSchema>(id)) {
     transaction.mark_schema_change(old_table->get_clustered_index().tree);
   }
 
-  Catalog::ObjectMap objects = get_catalog().get_objects();
-  if (object) {
-    objects.insert_or_assign(id, std::move(object));
-  } else {
-    objects.erase(id);
-  }
-  catalogs_.push_back(
-      std::make_shared<const Catalog>(get_catalog().get_system_objects(), std::move(objects)));
+  auto catalog = std::make_shared<Catalog>(get_catalog());
+  catalog->apply_changes({{id, std::move(object)}});
+  catalogs_.push_back(std::move(catalog));
   context_->catalog = catalogs_.back().get();
   return {};
 }

@@ -89,7 +89,7 @@ class ObjectDropper {
     }
     TRY(drop_trees(editor_.get_transaction(), editor_.get_table(table.id)));
     TRY(editor_.erase_object(table.id));
-    for (const SequenceSchema* sequence : list_owned_sequences(catalog, table.id)) {
+    for (const SequenceSchema* sequence : catalog.list_owned_sequences(table.id)) {
       TRY(drop_relation(sequence->id));
     }
     return {};
@@ -306,7 +306,7 @@ Result<void> drop_column(CatalogEditor& editor, ObjectId table_id, std::uint16_t
   TableSchema table = editor.get_table(table_id);
   erase_column(table, column_index);
   TRY(editor.put_object(std::move(table)));
-  for (const SequenceSchema* sequence : list_owned_sequences(old_catalog, table_id)) {
+  for (const SequenceSchema* sequence : old_catalog.list_owned_sequences(table_id)) {
     if (sequence->owner_column_id == column.id) TRY(dropper.drop_relation(sequence->id));
   }
   return {};
@@ -336,7 +336,7 @@ Result<void> truncate_tables(CatalogEditor& editor, const ast::Truncate& stateme
                         child->name);
       tables.push_back(child);
     }
-    for (const SequenceSchema* sequence : list_owned_sequences(catalog, table.id)) {
+    for (const SequenceSchema* sequence : catalog.list_owned_sequences(table.id)) {
       if (!statement.restarts_sequences) break;
       TRY(update_sequence(editor, *sequence, {.restart = sequence->start}));
     }

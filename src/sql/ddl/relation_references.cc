@@ -99,7 +99,7 @@ Result<void> rename_relation(CatalogEditor& editor, const Relation& relation,
     std::ranges::find(table.indexes, id, &IndexSchema::id)->name = new_name;
     return put_renamed_object(editor, id, std::move(table), new_name);
   }
-  CatalogObject object = *editor.get_catalog().get_objects().at(id);
+  CatalogObject object = *editor.get_catalog().find_any_object(id);
   std::visit([&](auto& schema) { schema.name = new_name; }, object);
   return put_renamed_object(editor, id, std::move(object), new_name);
 }

@@ -169,11 +169,4 @@ Result<void> update_sequence(CatalogEditor& editor, SequenceSchema sequence,
   return editor.put_object(std::move(sequence));
 }
 
-std::vector<const SequenceSchema*> list_owned_sequences(const Catalog& catalog, ObjectId table_id) {
-  std::vector<const SequenceSchema*> sequences = catalog.list_objects<SequenceSchema>();
-  std::erase_if(sequences,
-                [&](const auto* sequence) { return sequence->owner_table_id != table_id; });
-  return sequences;
-}
-
 }  // namespace quorate

@@ -17,7 +17,4 @@ Result<void> create_column_sequence(CatalogEditor& editor, const TableSchema& ta
 Result<void> update_sequence(CatalogEditor& editor, SequenceSchema sequence,
                              const ast::SequenceOptions& options);
 
-[[nodiscard]] std::vector<const SequenceSchema*> list_owned_sequences(const Catalog& catalog,
-                                                                      ObjectId table_id);
-
 }  // namespace quorate

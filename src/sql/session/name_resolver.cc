@@ -30,12 +30,10 @@ std::optional<std::string> CatalogNameResolver::find_name(TypeId type, std::uint
     }
     return std::nullopt;
   }
-  for (const RelationEntry& entry : list_relations(context_)) {
-    if (entry.id != oid) continue;
-    if (entry.namespace_name != kInformationSchema) return quote_identifier(entry.name);
-    return fmt::format("{}.{}", entry.namespace_name, entry.name);
-  }
-  return std::nullopt;
+  const std::optional<RelationEntry> entry = find_relation_entry(*context_.catalog, oid);
+  if (!entry) return std::nullopt;
+  if (entry->namespace_name != kInformationSchema) return quote_identifier(entry->name);
+  return fmt::format("{}.{}", entry->namespace_name, entry->name);
 }
 
 std::span<const std::string> CatalogNameResolver::list_enum_values(TypeId type) {

@@ -11,8 +11,7 @@ namespace {
 // Returns the definition of an object with its options, or nothing if it does not exist.
 std::string encode_object(const Catalog& catalog, ObjectId id) {
   std::string encoding;
-  const auto entry = catalog.get_objects().find(id);
-  if (entry != catalog.get_objects().end()) encode_to(encoding, *entry->second);
+  if (const CatalogObject* object = catalog.find_any_object(id)) encode_to(encoding, *object);
   for (const ObjectOption* option : catalog.list_options({id})) {
     encode_to(encoding, *option);
   }
@@ -39,8 +38,9 @@ bool have_same_dependencies(const Catalog& old_catalog, const Catalog& new_catal
                             ObjectId role_id, std::vector<ObjectId> relation_ids) {
   std::vector<ObjectId> pending_ids = std::move(relation_ids);
   // A plan does not list its sequences and types, so all of them count.
-  for (const auto& [id, object] : old_catalog.get_objects()) {
-    const auto* role = std::get_if<RoleSchema>(object.get());
+  for (const CatalogObject* object : old_catalog.list_all_objects()) {
+const ObjectId id = get_object_id(*object);
+    const auto* role = std::get_if<RoleSchema>(object);
     if (std::holds_alternative<SequenceSchema>(*object) ||
         std::holds_alternative<EnumSchema>(*object) ||
         (role != nullptr && (id == role_id || role->name == kPublicRoleName))) {

@@ -115,13 +115,13 @@ class ScriptBuilder {
 
   [[nodiscard]] std::string get_object_name(ObjectId id) const {
     return std::visit([](const auto& schema) { return schema.name; },
-                      *catalog_.get_objects().at(id));
+                      *catalog_.find_any_object(id));
   }
 
   // The script of a new database is empty.
   void add_locale() {
     const CharacterType type = get_character_type(catalog_);
-    if (type == CharacterType::kUnicode && catalog_.get_objects().size() == 1) return;
+    if (type == CharacterType::kUnicode && catalog_.list_all_objects().size() == 1) return;
     add_step(
         fmt::format("ALTER DATABASE current_database SET lc_ctype = '{}'", get_locale_name(type)));
   }
@@ -328,7 +328,7 @@ class ScriptBuilder {
       }
       for (const auto& [id, privileges] : privileges_by_relation) {
         // Every role can read the system tables, and a dropped relation leaves its grants behind.
-        if (!catalog_.get_objects().contains(id)) continue;
+        if (catalog_.find_any_object(id) == nullptr) continue;
         add_step(fmt::format("GRANT {} ON {} {} TO {}", fmt::join(privileges, ", "),
                              catalog_.find_object<SequenceSchema>(id) ? "SEQUENCE" : "TABLE",
                              format_relation_name(get_object_name(id)),

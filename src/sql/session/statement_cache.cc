@@ -1,5 +1,7 @@
 #include "sql/session/statement_cache.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/codec.h"
@@ -150,6 +152,11 @@ bool ParsedStatement::has_plan() const {
 Result<std::shared_ptr<CachedPlan>> ParsedStatement::get_plan(
     StatementContext& context, const std::shared_ptr<const Catalog>& catalog) {
   if (plan_ && plan_->catalog == catalog) return plan_;
+  if (plan_ && catalog->shares_dependencies(*plan_->catalog, *plan_->dependencies)) {
+    // The executions are not kept, because they also depend on the foreign keys of other tables.
+    plan_ = std::make_shared<CachedPlan>(catalog, plan_->plan, plan_->dependencies, plan_->kind);
+    return plan_;
+  }
   std::shared_ptr<CachedPlan> plan = TRY(create_plan(context, catalog, declared_types_));
   if (plan->is_shareable) plan_ = plan;
   return plan;
@@ -158,7 +165,10 @@ Result<std::shared_ptr<CachedPlan>> ParsedStatement::get_plan(
 Result<std::shared_ptr<CachedPlan>> ParsedStatement::create_plan(
     StatementContext& context, const std::shared_ptr<const Catalog>& catalog,
     std::span<const Type> parameter_types) const {
-  auto cached = std::make_shared<CachedPlan>(CachedPlan{.catalog = catalog});
+  const auto dependencies = std::make_shared<CatalogDependencies>();
+  auto cached = std::make_shared<CachedPlan>(CachedPlan{.catalog = catalog, .dependencies = dependencies});
+  const Catalog traced_catalog = catalog->trace_lookups(*dependencies);
+  const absl::Cleanup restore_catalog = [&context, original = std::exchange(context.catalog, &traced_catalog)] { context.catalog = original; };
   const std::uint64_t input_count = context.evaluation.session_dependent_input_count;
   if (const auto* explain = std::get_if<ast::Explain>(&syntax_->body)) {
     cached->plan = TRY(plan_explain(*explain, context, parameter_types));

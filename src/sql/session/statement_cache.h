@@ -35,6 +35,8 @@ enum class StatementEffect : std::uint8_t {
 struct CachedPlan {
   std::shared_ptr<const Catalog> catalog;
   std::shared_ptr<const Plan> plan;
+  // What planning has read of catalog.
+  std::shared_ptr<const CatalogDependencies> dependencies;
   StatementKind kind = StatementKind::kRead;
   std::vector<std::unique_ptr<Execution>> idle_executions;
   // False if a literal, such as 'today', has the value that it had for one session at one time.

@@ -25,11 +25,8 @@ ObjectId get_object_id(const Value& value) {
   return static_cast<ObjectId>(value.get_integer());
 }
 
-// Returns the element of entries with the given id.
-template <typename Entry>
-std::optional<Entry> find_entry(const std::vector<Entry>& entries, const Value& id) {
-  const auto entry = std::ranges::find(entries, get_object_id(id), &Entry::id);
-  return entry == entries.end() ? std::nullopt : std::optional(*entry);
+std::optional<RelationEntry> find_relation(const StatementContext& context, const Value& id) {
+  return find_relation_entry(*context.catalog, get_object_id(id));
 }
 
 Result<Value> evaluate_format_type(StatementContext& context, Arguments arguments) {
@@ -44,28 +41,17 @@ Result<Value> evaluate_format_type(StatementContext& context, Arguments argument
   return make_value(format_type(*context.catalog, {*type, typmod}));
 }
 
-// Tables and views are found without listing the catalog, which catalog queries would do per row.
-bool is_table_or_view(const StatementContext& context, const Value& id) {
-  return context.catalog->find_object<TableSchema>(get_object_id(id)) != nullptr ||
-         context.catalog->find_object<ViewSchema>(get_object_id(id)) != nullptr;
-}
-
-bool is_relation(const StatementContext& context, const Value& id) {
-  return is_table_or_view(context, id) || find_entry(list_relations(context), id);
-}
-
 Result<Value> evaluate_table_is_visible(StatementContext& context, Arguments arguments) {
-  if (is_table_or_view(context, arguments[0])) return make_value(true);
-  const std::optional<RelationEntry> relation = find_entry(list_relations(context), arguments[0]);
+  const std::optional<RelationEntry> relation = find_relation(context, arguments[0]);
   return relation ? make_value(relation->namespace_name != kInformationSchema) : Value();
 }
 
 Result<Value> evaluate_collation_is_visible(StatementContext& context, Arguments arguments) {
-  return find_entry(list_collations(context), arguments[0]) ? make_value(true) : Value();
+  return find_entry(list_collations(context), get_object_id(arguments[0])) ? make_value(true) : Value();
 }
 
 Result<Value> evaluate_relation_is_publishable(StatementContext& context, Arguments arguments) {
-  return is_relation(context, arguments[0]) ? make_value(false) : Value();
+  return find_relation(context, arguments[0]) ? make_value(false) : Value();
 }
 
 Result<Value> evaluate_type_is_visible(StatementContext& context, Arguments arguments) {
@@ -82,7 +68,7 @@ Result<Value> evaluate_to_regtype(StatementContext& context, Arguments arguments
 // The optional arguments are a one-based column number, or 0 for the statement, and a flag that
 // omits the namespace.
 Result<Value> evaluate_get_indexdef(StatementContext& context, Arguments arguments) {
-  const std::optional<RelationEntry> relation = find_entry(list_relations(context), arguments[0]);
+  const std::optional<RelationEntry> relation = find_relation(context, arguments[0]);
   if (!relation || relation->index == nullptr) return Value();
   const IndexReference index{relation->table, relation->index};
   if (arguments.size() == 1) return make_value(format_index_definition(index, true));
@@ -94,7 +80,7 @@ Result<Value> evaluate_get_indexdef(StatementContext& context, Arguments argumen
 }
 
 Result<Value> evaluate_get_constraintdef(StatementContext& context, Arguments arguments) {
-  const auto constraint = find_entry(list_constraints(context), arguments[0]);
+  const auto constraint = find_constraint_entry(*context.catalog, get_object_id(arguments[0]));
   return constraint ? make_value(format_constraint_definition(*constraint)) : Value();
 }
 
@@ -111,13 +97,13 @@ Result<Value> evaluate_get_named_viewdef(StatementContext& context, Arguments ar
 
 Value find_comment(const StatementContext& context, const Value& relation_id,
                    std::int64_t attribute_number) {
-  for (const CommentEntry& entry : list_comments(context)) {
-    if (entry.relation_id == get_object_id(relation_id) &&
-        entry.attribute_number == attribute_number) {
-      return make_value(entry.text);
-    }
+  const std::optional<RelationEntry> relation = find_relation(context, relation_id);
+  if (!relation) return {};
+  std::string_view text = attribute_number == 0 ? relation->comment : "";
+  for (const ColumnSchema& column : relation->columns) {
+    if (get_attribute_number(column) == attribute_number) text = column.comment;
   }
-  return {};
+  return text.empty() ? Value() : make_value(text);
 }
 
 // The optional argument is the catalog table that lists the object.
@@ -134,13 +120,15 @@ Result<Value> evaluate_get_serial_sequence(StatementContext& context, Arguments 
   const ObjectId table_id =
       get_object_id(TRY(parse_text({kRegclass}, arguments[0].get_string(), context.evaluation)));
   const std::string_view column_name = arguments[1].get_string();
-  const auto table = find_entry(list_relations(context), Value::from_integer(table_id));
-  if (table && std::ranges::count(table->columns, column_name, &ColumnSchema::name) == 0) {
+  const auto table = find_relation_entry(*context.catalog, table_id);
+  if (!table) return Value();
+  const auto column = std::ranges::find(table->columns, column_name, &ColumnSchema::name);
+  if (column == table->columns.end()) {
     return make_error(ErrorCode::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)",
                       column_name, table->name);
   }
-  for (const auto [sequence, column] : list_owned_sequences(context)) {
-    if (sequence->owner_table_id == table_id && column->name == column_name) {
+  for (const SequenceSchema* sequence : context.catalog->list_owned_sequences(table_id)) {
+    if (sequence->owner_column_id == column->id) {
       return make_value(fmt::format("{}.{}", kUserNamespace, quote_identifier(sequence->name)));
     }
   }
@@ -156,7 +144,7 @@ Result<Value> evaluate_encoding_to_char(StatementContext& /*context*/, Arguments
 }
 
 Result<Value> evaluate_get_userbyid(StatementContext& context, Arguments arguments) {
-  const std::optional<RoleSchema> role = find_entry(list_roles(context), arguments[0]);
+  const std::optional<RoleSchema> role = find_entry(list_roles(context), get_object_id(arguments[0]));
   return make_value(role ? role->name
                          : fmt::format("unknown (OID={})", arguments[0].get_integer()));
 }
@@ -199,7 +187,7 @@ Result<Value> evaluate_has_table_privilege(StatementContext& context, Arguments 
     has_any |=
         role_id ? has_privilege(catalog, *role_id, grant) : is_granted_to_public(catalog, grant);
   }
-  return is_relation(context, relation_id) ? make_value(has_any) : Value();
+  return find_relation(context, relation_id) ? make_value(has_any) : Value();
 }
 
 Result<Value> return_first_argument(StatementContext& /*context*/, Arguments arguments) {

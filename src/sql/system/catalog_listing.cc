@@ -5,6 +5,7 @@
 
 #include "sql/parser/parser.h"
 #include "types/enum_type.h"
+#include "runtime/time_slice.h"
 
 namespace quorate {
 namespace {
@@ -69,6 +70,41 @@ ConstraintEntry describe_foreign_key(const Catalog& catalog, const TableSchema& 
   return entry;
 }
 
+void add_table_constraints(const Catalog& catalog, const TableSchema& table, std::vector<ConstraintEntry>& entries) {
+  for (const IndexSchema& index : table.indexes) {
+    if (!index.is_constraint()) continue;
+    entries.push_back({.id = index.id,
+                       .name = index.name,
+                       .kind = index.kind == IndexKind::kPrimaryKey ? ConstraintKind::kPrimaryKey
+                                                                     : ConstraintKind::kUnique,
+                       .table = &table,
+                       .columns = get_index_columns({&table, &index}),
+                       .index = {&table, &index}});
+  }
+  for (const CheckConstraint& check : table.checks) {
+      entries.push_back({.id = check.id,
+                         .name = check.name,
+                         .table = &table,
+                         .columns = find_check_columns(table, check),
+                         .check = &check});
+  }
+  for (const ForeignKey& foreign_key : table.foreign_keys) {
+    entries.push_back(describe_foreign_key(catalog, table, foreign_key));
+  }
+}
+
+RelationEntry describe_relation(const ViewSchema& view) {
+  return {.id = view.id, .name = view.name, .kind = RelationKind::kView, .columns = view.columns, .comment = view.comment};
+}
+
+RelationEntry describe_relation(const SequenceSchema& sequence) {
+  return {.id = sequence.id, .name = sequence.name, .kind = RelationKind::kSequence, .comment = sequence.comment};
+}
+
+RelationEntry describe_relation(const VirtualTable& table) {
+  return {.id = table.id, .name = table.name, .namespace_name = table.namespace_name, .kind = RelationKind::kView, .columns = table.columns};
+}
+
 }  // namespace
 
 std::vector<NamedObject> list_collations(const StatementContext& /*context*/) {
@@ -82,34 +118,43 @@ std::vector<NamespaceEntry> list_namespaces(const StatementContext& /*context*/)
 std::vector<RelationEntry> list_relations(const StatementContext& context) {
   std::vector<RelationEntry> relations;
   for (const TableSchema* table : list_schemas<TableSchema>(context)) {
+yield_if_slice_expired();
     add_table_relations(*context.catalog, *table, relations);
   }
   for (const ViewSchema* view : list_schemas<ViewSchema>(context)) {
-    relations.push_back({.id = view->id,
-                         .name = view->name,
-                         .kind = RelationKind::kView,
-                         .columns = view->columns,
-                         .comment = view->comment});
+    relations.push_back(describe_relation(*view));
   }
   for (const SequenceSchema* sequence : list_schemas<SequenceSchema>(context)) {
-    relations.push_back({.id = sequence->id,
-                         .name = sequence->name,
-                         .kind = RelationKind::kSequence,
-                         .comment = sequence->comment});
+    relations.push_back(describe_relation(*sequence));
   }
   for (const auto& [name, table] : context.catalog->get_system_objects().get_tables()) {
-    relations.push_back({.id = table.id,
-                         .name = table.name,
-                         .namespace_name = table.namespace_name,
-                         .kind = RelationKind::kView,
-                         .columns = table.columns});
+    relations.push_back(describe_relation(table));
   }
   return relations;
+}
+
+std::optional<RelationEntry> find_relation_entry(const Catalog& catalog, ObjectId id) {
+  if (const auto* view = catalog.find_object<ViewSchema>(id)) return describe_relation(*view);
+  if (const auto* sequence = catalog.find_object<SequenceSchema>(id)) {
+    return describe_relation(*sequence);
+  }
+  const auto* table = catalog.find_object<TableSchema>(id);
+  if (table == nullptr) table = catalog.find_owning_table(id);
+  if (table != nullptr) {
+    std::vector<RelationEntry> relations;
+    add_table_relations(catalog, *table, relations);
+    return find_entry(relations, id);
+  }
+  for (const auto& [name, virtual_table] : catalog.get_system_objects().get_tables()) {
+    if (virtual_table.id == id) return describe_relation(virtual_table);
+  }
+  return std::nullopt;
 }
 
 std::vector<ColumnEntry> list_columns(const StatementContext& context) {
   std::vector<ColumnEntry> entries;
   for (const RelationEntry& relation : list_relations(context)) {
+yield_if_slice_expired();
     for (const ColumnSchema& column : relation.columns) {
       entries.push_back({relation, &column, get_attribute_number(column)});
     }
@@ -125,6 +170,7 @@ std::vector<ColumnEntry> list_columns(const StatementContext& context) {
 std::vector<CommentEntry> list_comments(const StatementContext& context) {
   std::vector<CommentEntry> entries;
   for (const RelationEntry& relation : list_relations(context)) {
+yield_if_slice_expired();
     if (!relation.comment.empty()) entries.push_back({relation.id, 0, relation.comment});
     for (const ColumnSchema& column : relation.columns) {
       if (column.comment.empty()) continue;
@@ -137,6 +183,7 @@ std::vector<CommentEntry> list_comments(const StatementContext& context) {
 std::vector<IndexReference> list_indexes(const StatementContext& context) {
   std::vector<IndexReference> indexes;
   for (const RelationEntry& relation : list_relations(context)) {
+yield_if_slice_expired();
     if (relation.index != nullptr) indexes.push_back({relation.table, relation.index});
   }
   return indexes;
@@ -144,29 +191,19 @@ std::vector<IndexReference> list_indexes(const StatementContext& context) {
 
 std::vector<ConstraintEntry> list_constraints(const StatementContext& context) {
   std::vector<ConstraintEntry> entries;
-  for (const auto [table, index] : list_indexes(context)) {
-    if (!index->is_constraint()) continue;
-    entries.push_back({.id = index->id,
-                       .name = index->name,
-                       .kind = index->kind == IndexKind::kPrimaryKey ? ConstraintKind::kPrimaryKey
-                                                                     : ConstraintKind::kUnique,
-                       .table = table,
-                       .columns = get_index_columns({table, index}),
-                       .index = {table, index}});
-  }
   for (const TableSchema* table : list_schemas<TableSchema>(context)) {
-    for (const CheckConstraint& check : table->checks) {
-      entries.push_back({.id = check.id,
-                         .name = check.name,
-                         .table = table,
-                         .columns = find_check_columns(*table, check),
-                         .check = &check});
-    }
-    for (const ForeignKey& foreign_key : table->foreign_keys) {
-      entries.push_back(describe_foreign_key(*context.catalog, *table, foreign_key));
-    }
+yield_if_slice_expired();
+    add_table_constraints(*context.catalog, *table, entries);
   }
   return entries;
+}
+
+std::optional<ConstraintEntry> find_constraint_entry(const Catalog& catalog, ObjectId id) {
+  std::vector<ConstraintEntry> entries;
+  if (const TableSchema* table = catalog.find_owning_table(id)) {
+    add_table_constraints(catalog, *table, entries);
+  }
+  return find_entry(entries, id);
 }
 
 std::vector<OwnedSequenceEntry> list_owned_sequences(const StatementContext& context) {

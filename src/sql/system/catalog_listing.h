@@ -105,6 +105,16 @@ std::vector<OwnedSequenceEntry> list_owned_sequences(const StatementContext& con
 // Includes the superuser of the cluster file, but not PUBLIC.
 std::vector<RoleSchema> list_roles(const StatementContext& context);
 
+// Unlike a listing, these two take time that does not depend on the size of catalog.
+std::optional<RelationEntry> find_relation_entry(const Catalog& catalog, ObjectId id);
+std::optional<ConstraintEntry> find_constraint_entry(const Catalog& catalog, ObjectId id);
+
+template <typename Entry>
+std::optional<Entry> find_entry(const std::vector<Entry>& entries, ObjectId id) {
+  const auto entry = std::ranges::find(entries, id, &Entry::id);
+  return entry == entries.end() ? std::nullopt : std::optional(*entry);
+}
+
 template <typename Schema>
 std::vector<const Schema*> list_schemas(const StatementContext& context) {
   return context.catalog->list_objects<Schema>();

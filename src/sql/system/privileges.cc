@@ -64,12 +64,11 @@ bool has_privilege(const Catalog& catalog, ObjectId role_id, Grant grant) {
 
 Result<void> check_privilege(const StatementContext& context, Grant grant) {
   if (has_privilege(*context.catalog, context.role_id, grant)) return {};
-  const auto& objects = context.catalog->get_objects();
-  const auto object = objects.find(grant.relation_id);
+  const CatalogObject* object = context.catalog->find_any_object(grant.relation_id);
   const std::string name =
-      object == objects.end()
+      object == nullptr
           ? std::to_string(grant.relation_id)
-          : std::visit([](const auto& schema) { return schema.name; }, *object->second);
+          : std::visit([](const auto& schema) { return schema.name; }, *object);
   return make_error(ErrorCode::kInsufficientPrivilege,
                     R"(permission denied for relation {}: role "{}" lacks the {} privilege)", name,
                     context.user_name, get_privilege_name(grant.privilege));

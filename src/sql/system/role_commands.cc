@@ -149,7 +149,7 @@ Result<void> change_privileges(CatalogEditor& editor, const ast::ChangePrivilege
     RoleSchema role = TRY(resolve_grantee(editor, name));
     std::set<Grant> grants(role.grants.begin(), role.grants.end());
     std::erase_if(grants, [&](Grant grant) {
-      return !editor.get_catalog().get_objects().contains(grant.relation_id);
+      return editor.get_catalog().find_any_object(grant.relation_id) == nullptr;
     });
     for (const Grant grant : changed_grants) {
       if (statement.is_grant) {
