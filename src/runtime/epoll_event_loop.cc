@@ -25,6 +25,8 @@ constexpr std::size_t kFiberStackBytes = std::size_t{8} << 20U;
 // See journal/commit-path.md.
 constexpr Duration kRequestBudget = std::chrono::microseconds(150);
 constexpr Duration kMaxIdleTaskDelay = std::chrono::milliseconds(1);
+// Queued requests get this many times the duration of a time slice before the next one starts.
+constexpr int kRequestTimePerSlice = 3;
 
 struct Timer {
   MonotonicTime deadline;
@@ -73,6 +75,7 @@ class EpollEventLoop::State {
 
   void run_iteration() {
     const std::uint64_t sequence_limit = next_timer_sequence_;
+    const bool has_continuation = !continuation_tasks.empty();
     const MonotonicTime now = collect_input();
     const auto run_ready_tasks = [&] {
       while (run_first_task(posted_tasks) || run_first_timer(now, sequence_limit) ||
@@ -86,6 +89,7 @@ class EpollEventLoop::State {
       std::ranges::move(std::exchange(idle_tasks_, {}), std::back_inserter(deferred_tasks));
     }
     run_ready_tasks();
+    if (has_continuation && run_continuation_if_due()) run_ready_tasks();
   }
 
   void add_idle_task(Task task) {
@@ -101,6 +105,7 @@ class EpollEventLoop::State {
   std::optional<SignalWatch> signal_watch;
   const std::thread::id thread_id = std::this_thread::get_id();
   std::deque<Task> posted_tasks;
+  std::deque<Task> continuation_tasks;
   std::deque<Task> deferred_tasks;
   std::deque<Task> output_tasks;
   std::deque<Task> request_tasks;
@@ -138,9 +143,18 @@ class EpollEventLoop::State {
     is_saturated = !request_tasks.empty();
   }
 
+  bool run_continuation_if_due() {
+    const MonotonicTime start_time = read_boot_clock();
+    if (is_saturated && start_time < next_continuation_time_) return false;
+    run_first_task(continuation_tasks);
+    const MonotonicTime end_time = read_boot_clock();
+    next_continuation_time_ = end_time + kRequestTimePerSlice * (end_time - start_time);
+    return true;
+  }
+
   [[nodiscard]] bool is_idle(MonotonicTime now) const {
     return posted_tasks.empty() && deferred_tasks.empty() && output_tasks.empty() &&
-           request_tasks.empty() && idle_tasks_.empty() && !has_due_timer(now);
+           request_tasks.empty() && idle_tasks_.empty() && continuation_tasks.empty() && !has_due_timer(now);
   }
 
   [[nodiscard]] bool has_due_timer(MonotonicTime now) const {
@@ -169,6 +183,7 @@ class EpollEventLoop::State {
 
   std::vector<Task> idle_tasks_;
   MonotonicTime idle_task_deadline_;
+  MonotonicTime next_continuation_time_;
   // A heap whose front expires first.
   std::vector<Timer> timers_;
   std::uint64_t next_timer_sequence_ = 0;
@@ -226,6 +241,10 @@ void EpollEventLoop::schedule(Duration delay, Task task) {
   const MonotonicTime now = get_time();
   state_->add_timer(now + std::clamp(delay, Duration::zero(), MonotonicTime::max() - now),
                     std::move(task));
+}
+
+void EpollEventLoop::post_continuation(Task task) {
+  state_->continuation_tasks.push_back(std::move(task));
 }
 
 void EpollEventLoop::run_in_background(Task job, Task completion) {

@@ -35,6 +35,7 @@ class EpollEventLoop final : public EventLoop {
   void defer(Task task) override;
   void defer_until_idle(Task task) override;
   void schedule(Duration delay, Task task) override;
+  void post_continuation(Task task) override;
   void run_in_background(Task job, Task completion) override;
 
   // Runs task in the current iteration, once no posted or deferred task is left.

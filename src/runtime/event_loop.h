@@ -54,6 +54,10 @@ class EventLoop {
   // handled first.
   virtual void schedule(Duration delay, Task task) = 0;
 
+  // Runs task, the next time slice of a long computation, in a later iteration. However many of
+  // these are queued, they get only a share of the time while client requests are waiting.
+  virtual void post_continuation(Task task) { schedule(Duration::zero(), std::move(task)); }
+
   // Runs job, a long computation, on another thread if the loop has any. Then posts completion.
   virtual void run_in_background(Task job, Task completion) {
     job();

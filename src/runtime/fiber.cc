@@ -52,6 +52,11 @@ class Fiber : public std::enable_shared_from_this<Fiber> {
     suspend();
   }
 
+  void yield() {
+    group_->loop.post_continuation(create_wake_up());
+    suspend();
+  }
+
   void wait_on(Waiter& waiter) {
     waiter.fiber_ = this;
     waiter_ = &waiter;
@@ -177,7 +182,7 @@ void sleep_fiber(Duration duration) {
 }
 
 void yield_fiber() {
-  if (current_fiber != nullptr) current_fiber->sleep(Duration::zero());
+  if (current_fiber != nullptr) current_fiber->yield();
 }
 
 EventLoop* find_current_loop() {
