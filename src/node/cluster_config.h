@@ -55,6 +55,7 @@ struct ClusterConfig {
   std::optional<std::uint32_t> replace_after_s;
   std::optional<std::uint32_t> repair_mb_per_s;
   std::optional<std::uint32_t> disk_reserve_mb;
+  std::optional<std::uint32_t> writer_work_mem_mb;
   std::optional<std::filesystem::path> tls_directory;
   bool allows_plaintext = false;
   // A writer's id is its slot.

@@ -6,6 +6,8 @@
 #include "runtime/tcp.h"
 #include "sql/session/database.h"
 #include "txn/engine.h"
+#include "runtime/time_slice.h"
+#include "sql/spill/memory_pool.h"
 
 namespace quorate {
 namespace {
@@ -33,6 +35,11 @@ pgwire::ServerOptions get_server_options(const ClusterConfig& config,
           .requires_tls = !config.allows_plaintext && !is_loopback(address.host)};
 }
 
+std::size_t get_work_memory_bytes(const ClusterConfig& config) {
+  const std::size_t default_mb = std::clamp<std::size_t>((get_memory_bytes() >> 20U) / 4, 256, 2048);
+  return std::size_t{config.writer_work_mem_mb.value_or(default_mb)} << 20U;
+}
+
 class WriterService final : public NodeService {
  public:
   WriterService(const NodeEnvironment& environment, const SocketAddress& address)
@@ -44,7 +51,9 @@ class WriterService final : public NodeService {
         listener_(create_tcp_listener(environment.loop, address, environment.client_tls,
                                       PeerKind::kClient)),
         server_(environment.loop, *listener_, engine_, database_,
-                get_server_options(environment.config, address)) {}
+                get_server_options(environment.config, address)) {
+database_.get_memory_pool().set_limit(get_work_memory_bytes(environment.config));
+}
 
   Result<void> start() override {
     engine_.start();
@@ -82,6 +91,7 @@ class WriterService final : public NodeService {
   [[nodiscard]] bool is_drained() const override { return server_.get_connection_count() == 0; }
 
  private:
+  TimeSliceClock time_slice_clock_;
   Engine engine_;
   std::unique_ptr<TemporaryStorage> temporary_storage_;
   Database database_;

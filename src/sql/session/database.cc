@@ -52,4 +52,8 @@ SystemObjects& Database::get_system_objects() {
   return state_->system_objects;
 }
 
+MemoryPool& Database::get_memory_pool() {
+ return writer_state_->memory_pool;
+}
+
 }  // namespace quorate

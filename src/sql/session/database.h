@@ -12,6 +12,7 @@
 
 namespace quorate {
 
+class MemoryPool;
 struct SharedState;
 struct WriterState;
 
@@ -36,6 +37,9 @@ class Database {
 
   // For adding tables and functions before the first session is created.
   SystemObjects& get_system_objects();
+
+  // Returns the pool of the whole writer, which initially has no limit.
+  MemoryPool& get_memory_pool();
 
  private:
   friend class Session;

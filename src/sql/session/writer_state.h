@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "sql/session/outcome_log.h"
+#include "sql/spill/memory_pool.h"
 
 namespace quorate {
 
@@ -14,6 +15,7 @@ struct WriterState {
   WriterState(EventLoop& loop, TransactionManager& transaction_manager)
       : outcomes(loop, transaction_manager) {}
 
+  MemoryPool memory_pool;
   OutcomeLog outcomes;
   // The number of blocks of unique ids that sessions have taken.
   std::atomic<std::uint64_t> id_block_count = 0;
