@@ -151,7 +151,12 @@ TEST_F(SchemaChangeTest, WritesAllowForStaleAndMissingEntries) {
         peer_.run_statements(
             "UPDATE items SET code = code + 5000 WHERE id <= 100;"
             "INSERT INTO items VALUES (2000, 200)");
-        run_before_commit(write_before_repair, kRepairCommit - kLoadCommit - 1);
+        // Transactions are counted, because the hook also runs for each re-execution.
+        writer_.before_commit = [&, load_count = writer_.one_shot_count] {
+          if (writer_.one_shot_count < load_count + kRepairCommit - kLoadCommit) return;
+          writer_.before_commit = nullptr;
+          write_before_repair();
+        };
       },
       kLoadCommit);
   session_.run_statements(kCreateUniqueIndex);
