@@ -74,6 +74,22 @@ TEST_F(EpollEventLoopTest, IdleTaskRunsWhileLoopStaysSaturated) {
   EXPECT_TRUE(loop_.is_saturated());
 }
 
+TEST_F(EpollEventLoopTest, RequestWaitsForOnlyOneOfManyContinuations) {
+  loop_.post_continuation([&] { loop_.post_request(record_event("request")); });
+  loop_.post_continuation(record_event("second slice"));
+  loop_.post_continuation(record_event("third slice"));
+  ASSERT_TRUE(run_with_timeout(loop_, [&] { return events_.size() == 3; }));
+  EXPECT_THAT(events_, testing::ElementsAre("request", "second slice", "third slice"));
+}
+
+TEST_F(EpollEventLoopTest, RequestsDoNotStarveAContinuation) {
+  saturate_loop(loop_);
+  loop_.post_continuation(record_event("first slice"));
+  loop_.post_continuation(record_event("second slice"));
+  ASSERT_TRUE(run_with_timeout(loop_, [&] { return events_.size() == 2; }));
+  EXPECT_TRUE(loop_.is_saturated());
+}
+
 TEST_F(EpollEventLoopTest, TimersNeverFireEarly) {
   int fired_count = 0;
   loop_.schedule(Duration::max(), [] { ADD_FAILURE() << "the deadline overflowed"; });

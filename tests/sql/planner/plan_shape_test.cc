@@ -56,6 +56,20 @@ TEST_F(PlanShapeTest, PartialIndexNeedsItsPredicateAndExpression) {
               testing::Not(testing::HasSubstr("using folded:")));
 }
 
+TEST_F(PlanShapeTest, ParameterValueDecidesOnAPartialIndex) {
+  database_.query_column(R"(
+      CREATE TABLE job (id int PRIMARY KEY, state varchar(9), is_done boolean);
+      CREATE INDEX ready ON job (id) WHERE state = 'ready';
+      CREATE INDEX active ON job (id) WHERE state IN ('new', 'running');
+      CREATE INDEX pending ON job (id) WHERE NOT is_done)");
+  // Like a parameter, a setting is unknown to the planner.
+  using testing::HasSubstr;
+  EXPECT_THAT(explain("SELECT id FROM job WHERE state = current_setting('role')"),
+              testing::AllOf(HasSubstr("using ready"), HasSubstr("using active"), HasSubstr("using job_pkey")));
+  EXPECT_THAT(explain("SELECT id FROM job WHERE is_done = current_setting('jit')::boolean"), HasSubstr("using pending"));
+  EXPECT_THAT(explain("SELECT id FROM job WHERE state > current_setting('role')"), testing::Not(HasSubstr("using ready")));
+}
+
 TEST_F(PlanShapeTest, ListsAreSearchedFor) {
   EXPECT_EQ(explain("SELECT * FROM parcel WHERE region = 1 AND id IN (3, 2)"),
             "Scan on parcel using parcel_pkey: region = 1 AND id = ANY '{2,3}'");

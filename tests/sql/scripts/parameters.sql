@@ -52,3 +52,23 @@ EXECUTE cached(5, 10);
 EXECUTE cached(20, 10);
 EXECUTE cached(20, 1);
 EXECUTE cached(21, NULL);
+
+-- The value of a parameter decides whether a partial index has the rows.
+CREATE TABLE jobs (id int PRIMARY KEY, state text, amount numeric, is_done boolean);
+INSERT INTO jobs VALUES (1, 'ready', 1.0, false), (2, 'done', 1.00, true), (3, NULL, 7, NULL), (4, 'ready', 9, false), (5, 'new', 2, false);
+CREATE INDEX ON jobs (id) WHERE state = 'ready';
+CREATE INDEX ON jobs (id) WHERE state <> 'done' AND amount > 1;
+CREATE INDEX ON jobs (id) WHERE amount::text = '1.0';
+CREATE INDEX ON jobs (id) WHERE NOT is_done;
+PREPARE by_state AS SELECT id FROM jobs WHERE state = $1 ORDER BY id DESC;
+EXECUTE by_state('ready');
+EXECUTE by_state('done');
+EXECUTE by_state('new');
+EXECUTE by_state(NULL);
+PREPARE by_amount AS SELECT count(*) FROM jobs WHERE amount = $1;
+EXECUTE by_amount(1.0);
+PREPARE toggle AS UPDATE jobs SET is_done = NOT is_done WHERE is_done = $1;
+EXECUTE toggle(false);
+EXECUTE toggle(true);
+EXECUTE toggle(NULL);
+SELECT * FROM jobs ORDER BY id;
