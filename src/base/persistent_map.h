@@ -91,15 +91,18 @@ class PersistentMap {
     if (!tree) return make_node(nullptr, entry, nullptr);
     const auto order = entry.first <=> tree->entry.first;
     if (std::is_eq(order)) return make_node(tree->left, entry, tree->right);
-    return std::is_lt(order) ? make_balanced_node(insert_entry(tree->left, entry), tree->entry, tree->right)
-                     : make_balanced_node(tree->left, tree->entry, insert_entry(tree->right, entry));
+    return std::is_lt(order)
+               ? make_balanced_node(insert_entry(tree->left, entry), tree->entry, tree->right)
+               : make_balanced_node(tree->left, tree->entry, insert_entry(tree->right, entry));
   }
 
   // Requires that key is in the subtree of node.
   static Tree erase_entry(const Node& node, const Key& key) {
     const auto order = key <=> node.entry.first;
-    if (std::is_lt(order)) return make_balanced_node(erase_entry(*node.left, key), node.entry, node.right);
-    if (std::is_gt(order)) return make_balanced_node(node.left, node.entry, erase_entry(*node.right, key));
+    if (std::is_lt(order))
+      return make_balanced_node(erase_entry(*node.left, key), node.entry, node.right);
+    if (std::is_gt(order))
+      return make_balanced_node(node.left, node.entry, erase_entry(*node.right, key));
     if (!node.right) return node.left;
     const Node* successor = node.right.get();
     while (successor->left) {

@@ -4,10 +4,10 @@
 #include "pgwire/server.h"
 #include "runtime/disk_temporary_storage.h"
 #include "runtime/tcp.h"
-#include "sql/session/database.h"
-#include "txn/engine.h"
 #include "runtime/time_slice.h"
+#include "sql/session/database.h"
 #include "sql/spill/memory_pool.h"
+#include "txn/engine.h"
 
 namespace quorate {
 namespace {
@@ -36,7 +36,8 @@ pgwire::ServerOptions get_server_options(const ClusterConfig& config,
 }
 
 std::size_t get_work_memory_bytes(const ClusterConfig& config) {
-  const std::size_t default_mb = std::clamp<std::size_t>((get_memory_bytes() >> 20U) / 4, 256, 2048);
+  const std::size_t default_mb =
+      std::clamp<std::size_t>((get_memory_bytes() >> 20U) / 4, 256, 2048);
   return std::size_t{config.writer_work_mem_mb.value_or(default_mb)} << 20U;
 }
 
@@ -52,8 +53,8 @@ class WriterService final : public NodeService {
                                       PeerKind::kClient)),
         server_(environment.loop, *listener_, engine_, database_,
                 get_server_options(environment.config, address)) {
-database_.get_memory_pool().set_limit(get_work_memory_bytes(environment.config));
-}
+    database_.get_memory_pool().set_limit(get_work_memory_bytes(environment.config));
+  }
 
   Result<void> start() override {
     engine_.start();

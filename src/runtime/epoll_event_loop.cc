@@ -154,7 +154,8 @@ class EpollEventLoop::State {
 
   [[nodiscard]] bool is_idle(MonotonicTime now) const {
     return posted_tasks.empty() && deferred_tasks.empty() && output_tasks.empty() &&
-           request_tasks.empty() && idle_tasks_.empty() && continuation_tasks.empty() && !has_due_timer(now);
+           request_tasks.empty() && idle_tasks_.empty() && continuation_tasks.empty() &&
+           !has_due_timer(now);
   }
 
   [[nodiscard]] bool has_due_timer(MonotonicTime now) const {

@@ -27,7 +27,8 @@ TEST(PersistentMapTest, EveryVersionKeepsItsContents) {
   }
   for (const auto& [map, expected] : versions) {
     auto next = expected.begin();
-    map.visit_values([&](int value) { ASSERT_TRUE(next != expected.end() && value == next++->second); });
+    map.visit_values(
+        [&](int value) { ASSERT_TRUE(next != expected.end() && value == next++->second); });
     for (int key = 0; key < kKeyCount; ++key) {
       ASSERT_EQ(map.get_value_or_default(key), expected.contains(key) ? expected.at(key) : 0);
     }

@@ -27,8 +27,10 @@ bool does_yield(absl::FunctionRef<void()> function, Task other_task = [] {}) {
 
 std::string replace_matches(std::string_view text, std::string_view pattern) {
   EvaluationContext context;
-  const std::array arguments = {Value::from_string(text), Value::from_string(pattern), Value::from_string("-"), Value::from_string("g")};
-  const Function function = resolve_function("regexp_replace", std::vector(4, TypeId::kText)).value();
+  const std::array arguments = {Value::from_string(text), Value::from_string(pattern),
+                                Value::from_string("-"), Value::from_string("g")};
+  const Function function =
+      resolve_function("regexp_replace", std::vector(4, TypeId::kText)).value();
   return std::string(function.evaluate(arguments, context).value().get_string());
 }
 

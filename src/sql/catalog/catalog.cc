@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "base/overloaded.h"
-#include "types/enum_type.h"
 #include "runtime/time_slice.h"
+#include "types/enum_type.h"
 
 namespace quorate {
 namespace {
@@ -26,15 +26,21 @@ void update_map(PersistentMap<Key, Mapped>& map, std::type_identity_t<Key> key,
   is_insertion ? map.put_value(key, std::move(value)) : map.erase_key(key);
 }
 
-ObjectId get_element_id(ForeignKeyReference reference) { return reference.foreign_key->id; }
+ObjectId get_element_id(ForeignKeyReference reference) {
+  return reference.foreign_key->id;
+}
 
-ObjectId get_element_id(const auto* schema) { return schema->id; }
+ObjectId get_element_id(const auto* schema) {
+  return schema->id;
+}
 
 // Keeps the list at key ordered by id.
 template <typename Key, typename Element>
-void update_list(PersistentMap<Key, std::vector<Element>>& map, Key key, Element element, bool is_insertion) {
+void update_list(PersistentMap<Key, std::vector<Element>>& map, Key key, Element element,
+                 bool is_insertion) {
   std::vector<Element> list = map.get_value_or_default(key);
-  const auto position = std::ranges::lower_bound(list, get_element_id(element), {}, [](Element other) { return get_element_id(other); });
+  const auto position = std::ranges::lower_bound(
+      list, get_element_id(element), {}, [](Element other) { return get_element_id(other); });
   is_insertion ? list.insert(position, element) : list.erase(position);
   update_map(map, key, list, !list.empty());
 }
@@ -90,17 +96,22 @@ void Catalog::mark_committed(std::uint64_t change_count, std::vector<SchemaPropo
 
 void Catalog::update_lookup_maps(const CatalogObject& object, bool is_insertion) {
   update_map(objects_by_kind_[object.index()], get_object_id(object), &object, is_insertion);
-  std::visit(
-      Overloaded{
-          [&](const RoleSchema& role) { update_map(roles_by_name_, role.name, &role, is_insertion); },
-          [&](const EnumSchema& schema) {
-            update_map(enums_by_name_, schema.name, &schema, is_insertion);
-            update_map(enums_by_type_, schema.type, &schema, is_insertion);
-          },
-          [&](const ObjectOption& option) { update_list(options_by_owner_, option.owner, &option, is_insertion); },
-          [&](const auto& schema) { update_map(relations_by_name_, schema.name, &schema, is_insertion); }},
-      object);
-  if (const auto* table = std::get_if<TableSchema>(&object)) update_table_parts(*table, is_insertion);
+  std::visit(Overloaded{[&](const RoleSchema& role) {
+                          update_map(roles_by_name_, role.name, &role, is_insertion);
+                        },
+                        [&](const EnumSchema& schema) {
+                          update_map(enums_by_name_, schema.name, &schema, is_insertion);
+                          update_map(enums_by_type_, schema.type, &schema, is_insertion);
+                        },
+                        [&](const ObjectOption& option) {
+                          update_list(options_by_owner_, option.owner, &option, is_insertion);
+                        },
+                        [&](const auto& schema) {
+                          update_map(relations_by_name_, schema.name, &schema, is_insertion);
+                        }},
+             object);
+  if (const auto* table = std::get_if<TableSchema>(&object))
+    update_table_parts(*table, is_insertion);
   const auto* sequence = std::get_if<SequenceSchema>(&object);
   if (sequence != nullptr && sequence->owner_table_id != 0) {
     update_list(sequences_by_table_id_, sequence->owner_table_id, sequence, is_insertion);
@@ -118,7 +129,8 @@ void Catalog::update_table_parts(const TableSchema& table, bool is_insertion) {
   }
   for (const ForeignKey& foreign_key : table.foreign_keys) {
     update_map(tables_by_part_id_, foreign_key.id, &table, is_insertion);
-    update_list(referencing_keys_, foreign_key.parent_table_id, ForeignKeyReference{&table, &foreign_key}, is_insertion);
+    update_list(referencing_keys_, foreign_key.parent_table_id,
+                ForeignKeyReference{&table, &foreign_key}, is_insertion);
   }
 }
 
@@ -128,12 +140,15 @@ Catalog Catalog::trace_lookups(CatalogDependencies& dependencies) const {
   return traced;
 }
 
-bool Catalog::shares_dependencies(const Catalog& other, const CatalogDependencies& dependencies) const {
+bool Catalog::shares_dependencies(const Catalog& other,
+                                  const CatalogDependencies& dependencies) const {
   if (dependencies.includes_all_objects) return objects_.is_same_version(other.objects_);
   return roles_by_name_.is_same_version(other.roles_by_name_) &&
          enums_by_name_.is_same_version(other.enums_by_name_) &&
          options_by_owner_.is_same_version(other.options_by_owner_) &&
-         std::ranges::all_of(dependencies.object_ids, [&](ObjectId id) { return find_any_object(id) == other.find_any_object(id); });
+         std::ranges::all_of(dependencies.object_ids, [&](ObjectId id) {
+           return find_any_object(id) == other.find_any_object(id);
+         });
 }
 
 const CatalogObject* Catalog::find_any_object(ObjectId id) const {

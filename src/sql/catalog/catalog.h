@@ -58,13 +58,14 @@ struct SchemaProposal {
   std::shared_ptr<const Catalog> catalog;
 };
 
-// One version of the schema, which is immutable once it is shared. Pointers into it are valid for as
-// long as it lives. A copy takes constant time, and shares all unchanged objects with the original.
+// One version of the schema, which is immutable once it is shared. Pointers into it are valid for
+// as long as it lives. A copy takes constant time, and shares all unchanged objects with the
+// original.
 class Catalog {
  public:
   using ObjectMap = absl::btree_map<ObjectId, std::shared_ptr<const CatalogObject>>;
 
-  // system_objects must outlive the catalog. 
+  // system_objects must outlive the catalog.
   Catalog(const SystemObjects& system_objects, const ObjectMap& objects);
 
   // Inserts or replaces each object of changes, and erases those that are null.
@@ -77,7 +78,8 @@ class Catalog {
   [[nodiscard]] Catalog trace_lookups(CatalogDependencies& dependencies) const;
 
   // Returns whether the recorded lookups return the very same objects in this catalog as in other.
-  [[nodiscard]] bool shares_dependencies(const Catalog& other, const CatalogDependencies& dependencies) const;
+  [[nodiscard]] bool shares_dependencies(const Catalog& other,
+                                         const CatalogDependencies& dependencies) const;
 
   // An empty namespace_name searches pg_catalog, then public.
   [[nodiscard]] std::optional<Relation> find_relation(std::string_view namespace_name,
@@ -108,7 +110,7 @@ class Catalog {
   // Returns nullptr if id is not an object of the kind Schema.
   template <typename Schema>
   [[nodiscard]] const Schema* find_object(ObjectId id) const {
-return std::get_if<Schema>(find_any_object(id));
+    return std::get_if<Schema>(find_any_object(id));
   }
 
   // Returns the objects of one kind in creation order.
@@ -116,7 +118,8 @@ return std::get_if<Schema>(find_any_object(id));
   [[nodiscard]] std::vector<const Schema*> list_objects() const {
     std::vector<const Schema*> schemas;
     record_listing();
-    objects_by_kind_[CatalogObject(Schema()).index()].visit_values([&](const CatalogObject* object) { schemas.push_back(std::get_if<Schema>(object)); });
+    objects_by_kind_[CatalogObject(Schema()).index()].visit_values(
+        [&](const CatalogObject* object) { schemas.push_back(std::get_if<Schema>(object)); });
     return schemas;
   }
 
@@ -124,7 +127,8 @@ return std::get_if<Schema>(find_any_object(id));
   [[nodiscard]] const TableSchema* find_owning_table(ObjectId part_id) const;
 
   // Returns the sequences that columns of table_id own, in creation order.
-  [[nodiscard]] std::span<const SequenceSchema* const> list_owned_sequences(ObjectId table_id) const;
+  [[nodiscard]] std::span<const SequenceSchema* const> list_owned_sequences(
+      ObjectId table_id) const;
 
   // Returns the foreign keys whose parent is table_id, in creation order.
   [[nodiscard]] std::span<const ForeignKeyReference> get_referencing_keys(ObjectId table_id) const;
@@ -157,7 +161,8 @@ return std::get_if<Schema>(find_any_object(id));
   std::uint64_t change_count_ = 0;
   std::vector<SchemaProposal> proposals_;
   PersistentMap<ObjectId, std::shared_ptr<const CatalogObject>> objects_;
-  std::array<PersistentMap<ObjectId, const CatalogObject*>, std::variant_size_v<CatalogObject>> objects_by_kind_;
+  std::array<PersistentMap<ObjectId, const CatalogObject*>, std::variant_size_v<CatalogObject>>
+      objects_by_kind_;
   PersistentMap<std::string_view, Relation> relations_by_name_;
   PersistentMap<std::string_view, const RoleSchema*> roles_by_name_;
   PersistentMap<std::string_view, const EnumSchema*> enums_by_name_;

@@ -37,7 +37,8 @@ Result<std::shared_ptr<const Catalog>> CatalogCache::get_catalog(Transaction& tr
                           *system_objects_, make_object_map(std::move(proposal.objects)))});
   }
   const auto later_entry = entries.upper_bound(schema_version);
-  std::shared_ptr<const Catalog> loaded = later_entry == entries.begin() ? nullptr : std::prev(later_entry)->second;
+  std::shared_ptr<const Catalog> loaded =
+      later_entry == entries.begin() ? nullptr : std::prev(later_entry)->second;
   // setval changes the schema version but not the catalog, whose executions then stay valid.
   if (!loaded || loaded->get_change_count() != change_count ||
       !std::ranges::equal(loaded->get_proposals(), proposals, {}, &SchemaProposal::id,
@@ -53,10 +54,12 @@ Result<std::shared_ptr<const Catalog>> CatalogCache::get_catalog(Transaction& tr
   return catalog;
 }
 
-Result<Catalog> CatalogCache::read_catalog(Transaction& transaction, const Catalog* earlier, std::uint64_t change_count) {
+Result<Catalog> CatalogCache::read_catalog(Transaction& transaction, const Catalog* earlier,
+                                           std::uint64_t change_count) {
   if (change_count == 0) return Catalog(*system_objects_, make_initial_objects());
   if (earlier != nullptr && earlier->get_change_count() <= change_count) {
-    if (const auto changes = TRY(read_catalog_changes(transaction, earlier->get_change_count(), change_count))) {
+    if (const auto changes =
+            TRY(read_catalog_changes(transaction, earlier->get_change_count(), change_count))) {
       Catalog catalog = *earlier;
       catalog.apply_changes(*changes);
       return catalog;

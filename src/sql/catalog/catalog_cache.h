@@ -25,7 +25,8 @@ class CatalogCache {
 
  private:
   // Reads only the changes since earlier, which may be null, if it can.
-  Result<Catalog> read_catalog(Transaction& transaction, const Catalog* earlier, std::uint64_t change_count);
+  Result<Catalog> read_catalog(Transaction& transaction, const Catalog* earlier,
+                               std::uint64_t change_count);
 
   const SystemObjects* system_objects_;
   std::map<std::uint64_t, std::shared_ptr<const Catalog>> entries_by_schema_version_;

@@ -40,7 +40,8 @@ Result<void> write_chunks(Transaction& transaction, TreeId tree, ObjectId id,
 Result<std::string> read_chunks(Transaction& transaction, TreeId tree, ObjectId id, ReadMode mode) {
   std::string encoding;
   for (std::uint32_t chunk_number = 0;; ++chunk_number) {
-    const std::optional<std::string_view> chunk = TRY(transaction.get(tree, make_chunk_key(id, chunk_number), mode));
+    const std::optional<std::string_view> chunk =
+        TRY(transaction.get(tree, make_chunk_key(id, chunk_number), mode));
     if (!chunk) return encoding;
     encoding.append(*chunk);
   }
@@ -96,21 +97,27 @@ Result<void> write_catalog_object(Transaction& transaction, ObjectId id,
                       object == nullptr ? std::nullopt : std::optional(encode(*object)));
 }
 
-Result<void> record_catalog_change(Transaction& transaction, std::uint64_t change_count, ObjectId id) {
-  return transaction.put(kCatalogChangeTree, make_change_key(change_count), encode(CatalogChange{change_count, id}));
+Result<void> record_catalog_change(Transaction& transaction, std::uint64_t change_count,
+                                   ObjectId id) {
+  return transaction.put(kCatalogChangeTree, make_change_key(change_count),
+                         encode(CatalogChange{change_count, id}));
 }
 
-Result<std::optional<Catalog::ObjectMap>> read_catalog_changes(Transaction& transaction, std::uint64_t old_change_count, std::uint64_t change_count) {
+Result<std::optional<Catalog::ObjectMap>> read_catalog_changes(Transaction& transaction,
+                                                               std::uint64_t old_change_count,
+                                                               std::uint64_t change_count) {
   Catalog::ObjectMap objects;
   for (std::uint64_t count = old_change_count + 1; count <= change_count; ++count) {
-    const std::optional<std::string_view> encoding = TRY(transaction.get(kCatalogChangeTree, make_change_key(count), ReadMode::kSnapshot));
+    const std::optional<std::string_view> encoding =
+        TRY(transaction.get(kCatalogChangeTree, make_change_key(count), ReadMode::kSnapshot));
     if (!encoding) return std::nullopt;
     const CatalogChange change = TRY(decode<CatalogChange>(*encoding));
     if (change.change_count != count) return std::nullopt;
     objects.try_emplace(change.object_id);
   }
   for (auto& [id, object] : objects) {
-    const std::string encoding = TRY(read_chunks(transaction, kCatalogTree, id, ReadMode::kSnapshot));
+    const std::string encoding =
+        TRY(read_chunks(transaction, kCatalogTree, id, ReadMode::kSnapshot));
     if (encoding.empty()) continue;
     object = std::make_shared<const CatalogObject>(TRY(decode<CatalogObject>(encoding)));
   }
@@ -119,7 +126,8 @@ Result<std::optional<Catalog::ObjectMap>> read_catalog_changes(Transaction& tran
 
 Result<std::vector<StoredProposal>> read_proposals(Transaction& transaction) {
   // A transaction must not conflict with the publication of its own proposal.
-  const std::string encoding = TRY(read_chunks(transaction, kProposalTree, 0, ReadMode::kUntracked));
+  const std::string encoding =
+      TRY(read_chunks(transaction, kProposalTree, 0, ReadMode::kUntracked));
   if (encoding.empty()) return std::vector<StoredProposal>();
   return decode<std::vector<StoredProposal>>(encoding);
 }
@@ -145,7 +153,7 @@ Result<void> decide_proposal(Transaction& transaction, std::string_view id,
 Catalog::ObjectMap make_object_map(std::vector<CatalogObject> objects) {
   Catalog::ObjectMap objects_by_id;
   for (CatalogObject& object : objects) {
-const ObjectId id = get_object_id(object);
+    const ObjectId id = get_object_id(object);
     objects_by_id.emplace(id, std::make_shared<const CatalogObject>(std::move(object)));
   }
   return objects_by_id;

@@ -35,11 +35,14 @@ Result<void> write_catalog_object(Transaction& transaction, ObjectId id,
                                   const CatalogObject* object);
 
 // Records that the change of the object id raised CatalogHeader::change_count to change_count.
-Result<void> record_catalog_change(Transaction& transaction, std::uint64_t change_count, ObjectId id);
+Result<void> record_catalog_change(Transaction& transaction, std::uint64_t change_count,
+                                   ObjectId id);
 
 // Returns the objects that have changed since old_change_count, null for those that were erased.
 // Returns nullopt if the ring lacks one of the changes up to change_count, which is the header's.
-Result<std::optional<Catalog::ObjectMap>> read_catalog_changes(Transaction& transaction, std::uint64_t old_change_count, std::uint64_t change_count);
+Result<std::optional<Catalog::ObjectMap>> read_catalog_changes(Transaction& transaction,
+                                                               std::uint64_t old_change_count,
+                                                               std::uint64_t change_count);
 
 // kProposalTree holds one list of these, in chunks as an object with id 0 would be.
 struct StoredProposal {

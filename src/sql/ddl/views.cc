@@ -210,7 +210,8 @@ Result<std::vector<const ViewSchema*>> list_primary_key_views(CatalogEditor& edi
   TableSchema keyless_table = table;
   keyless_table.indexes.front() = {};
   Catalog keyless_catalog = catalog;
-  keyless_catalog.apply_changes({{table.id, std::make_shared<const CatalogObject>(std::move(keyless_table))}});
+  keyless_catalog.apply_changes(
+      {{table.id, std::make_shared<const CatalogObject>(std::move(keyless_table))}});
   const ContextScope scope(editor.get_context(), editor.get_transaction(), keyless_catalog);
   std::vector<const ViewSchema*> views;
   for (const ViewSchema* view : list_dependent_views(catalog, table.id)) {

@@ -53,7 +53,7 @@ SystemObjects& Database::get_system_objects() {
 }
 
 MemoryPool& Database::get_memory_pool() {
- return writer_state_->memory_pool;
+  return writer_state_->memory_pool;
 }
 
 }  // namespace quorate

@@ -39,7 +39,7 @@ bool have_same_dependencies(const Catalog& old_catalog, const Catalog& new_catal
   std::vector<ObjectId> pending_ids = std::move(relation_ids);
   // A plan does not list its sequences and types, so all of them count.
   for (const CatalogObject* object : old_catalog.list_all_objects()) {
-const ObjectId id = get_object_id(*object);
+    const ObjectId id = get_object_id(*object);
     const auto* role = std::get_if<RoleSchema>(object);
     if (std::holds_alternative<SequenceSchema>(*object) ||
         std::holds_alternative<EnumSchema>(*object) ||

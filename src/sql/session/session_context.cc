@@ -51,7 +51,9 @@ MemoryLimits SessionContext::get_memory_limits(MemoryUse use) const {
       use == MemoryUse::kQuery ? values.work_memory_bytes : values.maintenance_memory_bytes;
   return {.spill_threshold_bytes = threshold_bytes,
           .max_bytes = threshold_bytes + kMaxUnspillableBytes,
-          .temporary_storage = shared.temporary_storage, .max_file_bytes = values.max_temporary_file_bytes, .pool = &shared.writer.memory_pool};
+          .temporary_storage = shared.temporary_storage,
+          .max_file_bytes = values.max_temporary_file_bytes,
+          .pool = &shared.writer.memory_pool};
 }
 
 void SessionContext::set_catalog(std::shared_ptr<const Catalog> new_catalog) {

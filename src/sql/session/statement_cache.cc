@@ -166,9 +166,13 @@ Result<std::shared_ptr<CachedPlan>> ParsedStatement::create_plan(
     StatementContext& context, const std::shared_ptr<const Catalog>& catalog,
     std::span<const Type> parameter_types) const {
   const auto dependencies = std::make_shared<CatalogDependencies>();
-  auto cached = std::make_shared<CachedPlan>(CachedPlan{.catalog = catalog, .dependencies = dependencies});
+  auto cached =
+      std::make_shared<CachedPlan>(CachedPlan{.catalog = catalog, .dependencies = dependencies});
   const Catalog traced_catalog = catalog->trace_lookups(*dependencies);
-  const absl::Cleanup restore_catalog = [&context, original = std::exchange(context.catalog, &traced_catalog)] { context.catalog = original; };
+  const absl::Cleanup restore_catalog =
+      [&context, original = std::exchange(context.catalog, &traced_catalog)] {
+        context.catalog = original;
+      };
   const std::uint64_t input_count = context.evaluation.session_dependent_input_count;
   if (const auto* explain = std::get_if<ast::Explain>(&syntax_->body)) {
     cached->plan = TRY(plan_explain(*explain, context, parameter_types));

@@ -47,7 +47,8 @@ Result<Value> evaluate_table_is_visible(StatementContext& context, Arguments arg
 }
 
 Result<Value> evaluate_collation_is_visible(StatementContext& context, Arguments arguments) {
-  return find_entry(list_collations(context), get_object_id(arguments[0])) ? make_value(true) : Value();
+  return find_entry(list_collations(context), get_object_id(arguments[0])) ? make_value(true)
+                                                                           : Value();
 }
 
 Result<Value> evaluate_relation_is_publishable(StatementContext& context, Arguments arguments) {
@@ -144,7 +145,8 @@ Result<Value> evaluate_encoding_to_char(StatementContext& /*context*/, Arguments
 }
 
 Result<Value> evaluate_get_userbyid(StatementContext& context, Arguments arguments) {
-  const std::optional<RoleSchema> role = find_entry(list_roles(context), get_object_id(arguments[0]));
+  const std::optional<RoleSchema> role =
+      find_entry(list_roles(context), get_object_id(arguments[0]));
   return make_value(role ? role->name
                          : fmt::format("unknown (OID={})", arguments[0].get_integer()));
 }

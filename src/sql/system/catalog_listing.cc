@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <array>
 
+#include "runtime/time_slice.h"
 #include "sql/parser/parser.h"
 #include "types/enum_type.h"
-#include "runtime/time_slice.h"
 
 namespace quorate {
 namespace {
@@ -70,23 +70,24 @@ ConstraintEntry describe_foreign_key(const Catalog& catalog, const TableSchema& 
   return entry;
 }
 
-void add_table_constraints(const Catalog& catalog, const TableSchema& table, std::vector<ConstraintEntry>& entries) {
+void add_table_constraints(const Catalog& catalog, const TableSchema& table,
+                           std::vector<ConstraintEntry>& entries) {
   for (const IndexSchema& index : table.indexes) {
     if (!index.is_constraint()) continue;
     entries.push_back({.id = index.id,
                        .name = index.name,
                        .kind = index.kind == IndexKind::kPrimaryKey ? ConstraintKind::kPrimaryKey
-                                                                     : ConstraintKind::kUnique,
+                                                                    : ConstraintKind::kUnique,
                        .table = &table,
                        .columns = get_index_columns({&table, &index}),
                        .index = {&table, &index}});
   }
   for (const CheckConstraint& check : table.checks) {
-      entries.push_back({.id = check.id,
-                         .name = check.name,
-                         .table = &table,
-                         .columns = find_check_columns(table, check),
-                         .check = &check});
+    entries.push_back({.id = check.id,
+                       .name = check.name,
+                       .table = &table,
+                       .columns = find_check_columns(table, check),
+                       .check = &check});
   }
   for (const ForeignKey& foreign_key : table.foreign_keys) {
     entries.push_back(describe_foreign_key(catalog, table, foreign_key));
@@ -94,15 +95,26 @@ void add_table_constraints(const Catalog& catalog, const TableSchema& table, std
 }
 
 RelationEntry describe_relation(const ViewSchema& view) {
-  return {.id = view.id, .name = view.name, .kind = RelationKind::kView, .columns = view.columns, .comment = view.comment};
+  return {.id = view.id,
+          .name = view.name,
+          .kind = RelationKind::kView,
+          .columns = view.columns,
+          .comment = view.comment};
 }
 
 RelationEntry describe_relation(const SequenceSchema& sequence) {
-  return {.id = sequence.id, .name = sequence.name, .kind = RelationKind::kSequence, .comment = sequence.comment};
+  return {.id = sequence.id,
+          .name = sequence.name,
+          .kind = RelationKind::kSequence,
+          .comment = sequence.comment};
 }
 
 RelationEntry describe_relation(const VirtualTable& table) {
-  return {.id = table.id, .name = table.name, .namespace_name = table.namespace_name, .kind = RelationKind::kView, .columns = table.columns};
+  return {.id = table.id,
+          .name = table.name,
+          .namespace_name = table.namespace_name,
+          .kind = RelationKind::kView,
+          .columns = table.columns};
 }
 
 }  // namespace
@@ -118,7 +130,7 @@ std::vector<NamespaceEntry> list_namespaces(const StatementContext& /*context*/)
 std::vector<RelationEntry> list_relations(const StatementContext& context) {
   std::vector<RelationEntry> relations;
   for (const TableSchema* table : list_schemas<TableSchema>(context)) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     add_table_relations(*context.catalog, *table, relations);
   }
   for (const ViewSchema* view : list_schemas<ViewSchema>(context)) {
@@ -154,7 +166,7 @@ std::optional<RelationEntry> find_relation_entry(const Catalog& catalog, ObjectI
 std::vector<ColumnEntry> list_columns(const StatementContext& context) {
   std::vector<ColumnEntry> entries;
   for (const RelationEntry& relation : list_relations(context)) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     for (const ColumnSchema& column : relation.columns) {
       entries.push_back({relation, &column, get_attribute_number(column)});
     }
@@ -170,7 +182,7 @@ yield_if_slice_expired();
 std::vector<CommentEntry> list_comments(const StatementContext& context) {
   std::vector<CommentEntry> entries;
   for (const RelationEntry& relation : list_relations(context)) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     if (!relation.comment.empty()) entries.push_back({relation.id, 0, relation.comment});
     for (const ColumnSchema& column : relation.columns) {
       if (column.comment.empty()) continue;
@@ -183,7 +195,7 @@ yield_if_slice_expired();
 std::vector<IndexReference> list_indexes(const StatementContext& context) {
   std::vector<IndexReference> indexes;
   for (const RelationEntry& relation : list_relations(context)) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     if (relation.index != nullptr) indexes.push_back({relation.table, relation.index});
   }
   return indexes;
@@ -192,7 +204,7 @@ yield_if_slice_expired();
 std::vector<ConstraintEntry> list_constraints(const StatementContext& context) {
   std::vector<ConstraintEntry> entries;
   for (const TableSchema* table : list_schemas<TableSchema>(context)) {
-yield_if_slice_expired();
+    yield_if_slice_expired();
     add_table_constraints(*context.catalog, *table, entries);
   }
   return entries;

@@ -66,9 +66,8 @@ Result<void> check_privilege(const StatementContext& context, Grant grant) {
   if (has_privilege(*context.catalog, context.role_id, grant)) return {};
   const CatalogObject* object = context.catalog->find_any_object(grant.relation_id);
   const std::string name =
-      object == nullptr
-          ? std::to_string(grant.relation_id)
-          : std::visit([](const auto& schema) { return schema.name; }, *object);
+      object == nullptr ? std::to_string(grant.relation_id)
+                        : std::visit([](const auto& schema) { return schema.name; }, *object);
   return make_error(ErrorCode::kInsufficientPrivilege,
                     R"(permission denied for relation {}: role "{}" lacks the {} privilege)", name,
                     context.user_name, get_privilege_name(grant.privilege));

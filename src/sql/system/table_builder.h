@@ -8,9 +8,9 @@
 #include <utility>
 #include <vector>
 
+#include "runtime/time_slice.h"
 #include "sql/catalog/statement_context.h"
 #include "sql/catalog/system_objects.h"
-#include "runtime/time_slice.h"
 
 namespace quorate {
 
@@ -104,7 +104,7 @@ void add_virtual_table(SystemObjects& objects, VirtualTableName name, ItemLister
                          columns = std::move(columns)](StatementContext& context) {
     std::vector<std::vector<Value>> rows;
     for (const Item& item : list_items(context)) {
-yield_if_slice_expired();
+      yield_if_slice_expired();
       std::vector<Value>& row = rows.emplace_back();
       row.reserve(columns.size());
       for (const VirtualColumn<Item>& column : columns) {

@@ -10,13 +10,18 @@ class CatalogCacheTest : public SessionFixture {
  protected:
   CatalogCacheTest() {
     // Gives the tests the catalog of a statement, and the cached plan of its argument.
-    const auto inspect_plan = [this](StatementContext& statement_context, std::span<const Value> arguments) -> Result<Value> {
+    const auto inspect_plan = [this](StatementContext& statement_context,
+                                     std::span<const Value> arguments) -> Result<Value> {
       auto& context = dynamic_cast<SessionContext&>(statement_context);
-      const auto statement = TRY(context.shared.statements.get_statement(arguments[0].get_string(), {}));
+      const auto statement =
+          TRY(context.shared.statements.get_statement(arguments[0].get_string(), {}));
       last_plan_ = TRY(statement->get_plan(context, context.get_catalog()));
       return Value();
     };
-    database_.get_system_objects().add_function({.name = "inspect_plan", .argument_types = {{TypeId::kText}}, .result_type = {TypeId::kText}, .evaluate = inspect_plan});
+    database_.get_system_objects().add_function({.name = "inspect_plan",
+                                                 .argument_types = {{TypeId::kText}},
+                                                 .result_type = {TypeId::kText},
+                                                 .evaluate = inspect_plan});
     peer_.run_statements(
         "CREATE TYPE color AS ENUM ('red'); CREATE SEQUENCE numbers;"
         "CREATE TABLE items (id int PRIMARY KEY); CREATE VIEW all_items AS TABLE items;"
@@ -63,13 +68,16 @@ TEST_F(CatalogCacheTest, ChangeOfADependencyReplacesThePlan) {
 
 TEST_F(CatalogCacheTest, KeptPlanEnforcesANewForeignKey) {
   session_.run_statements("PREPARE remove AS DELETE FROM items WHERE id = $1; EXECUTE remove(1)");
-  peer_.run_statements("CREATE TABLE parts (id int REFERENCES items); INSERT INTO parts VALUES (2)");
+  peer_.run_statements(
+      "CREATE TABLE parts (id int REFERENCES items); INSERT INTO parts VALUES (2)");
   EXPECT_THAT(session_.execute_query("EXECUTE remove(2)"), has_responses("ERROR 23503"));
 }
 
 TEST_F(CatalogCacheTest, TablesCanSwapNames) {
   EXPECT_THAT(session_.select_rows("TABLE others"), has_responses());
-  peer_.run_statements("DROP VIEW all_items; ALTER TABLE items RENAME TO swapped; ALTER TABLE others RENAME TO items; ALTER TABLE swapped RENAME TO others");
+  peer_.run_statements(
+      "DROP VIEW all_items; ALTER TABLE items RENAME TO swapped; ALTER TABLE others RENAME TO "
+      "items; ALTER TABLE swapped RENAME TO others");
   EXPECT_THAT(session_.select_rows("TABLE others"), has_responses("1", "2"));
   EXPECT_THAT(session_.select_rows("TABLE items"), has_responses());
 }
@@ -90,10 +98,11 @@ TEST_F(CatalogCacheTest, CatalogFunctionsFindEachOfManyTables) {
     changes += fmt::format("CREATE TABLE many_{} (id serial PRIMARY KEY);", index);
   }
   peer_.run_statements(changes);
-  EXPECT_THAT(session_.select_rows(
-      "SELECT count(DISTINCT pg_get_indexdef(conindid)), count(pg_get_constraintdef(oid)), "
-      "count(DISTINCT pg_get_serial_sequence(conrelid::regclass::text, 'id')) "
-      "FROM pg_constraint WHERE conname LIKE 'many%' AND pg_table_is_visible(conindid)"),
+  EXPECT_THAT(
+      session_.select_rows(
+          "SELECT count(DISTINCT pg_get_indexdef(conindid)), count(pg_get_constraintdef(oid)), "
+          "count(DISTINCT pg_get_serial_sequence(conrelid::regclass::text, 'id')) "
+          "FROM pg_constraint WHERE conname LIKE 'many%' AND pg_table_is_visible(conindid)"),
       has_responses("500|500|500"));
 }
 

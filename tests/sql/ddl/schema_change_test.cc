@@ -188,8 +188,8 @@ TEST_F(SchemaChangeTest, OnlineConstraintIsEnforcedBeforeItIsValidated) {
 TEST_F(SchemaChangeTest, AddingAndDroppingColumnsWritesNoRow) {
   const std::uint64_t initial_count = writer_.written_key_count;
   session_.run_statements("ALTER TABLE items DROP code, ADD weight int NOT NULL DEFAULT 5");
-  // The catalog header, the table's definition, and a record of each of the two changes.
-  EXPECT_EQ(writer_.written_key_count - initial_count, 4);
+  // The catalog header and the table's definition.
+  EXPECT_EQ(writer_.written_key_count - initial_count, 2);
   EXPECT_THAT(peer_.select_rows("SELECT * FROM items WHERE id = 3"), has_responses("3|5"));
 }
 

@@ -65,9 +65,12 @@ TEST_F(PlanShapeTest, ParameterValueDecidesOnAPartialIndex) {
   // Like a parameter, a setting is unknown to the planner.
   using testing::HasSubstr;
   EXPECT_THAT(explain("SELECT id FROM job WHERE state = current_setting('role')"),
-              testing::AllOf(HasSubstr("using ready"), HasSubstr("using active"), HasSubstr("using job_pkey")));
-  EXPECT_THAT(explain("SELECT id FROM job WHERE is_done = current_setting('jit')::boolean"), HasSubstr("using pending"));
-  EXPECT_THAT(explain("SELECT id FROM job WHERE state > current_setting('role')"), testing::Not(HasSubstr("using ready")));
+              testing::AllOf(HasSubstr("using ready"), HasSubstr("using active"),
+                             HasSubstr("using job_pkey")));
+  EXPECT_THAT(explain("SELECT id FROM job WHERE is_done = current_setting('jit')::boolean"),
+              HasSubstr("using pending"));
+  EXPECT_THAT(explain("SELECT id FROM job WHERE state > current_setting('role')"),
+              testing::Not(HasSubstr("using ready")));
 }
 
 TEST_F(PlanShapeTest, ListsAreSearchedFor) {

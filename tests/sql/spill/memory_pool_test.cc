@@ -46,19 +46,23 @@ TEST_F(MemoryPoolTest, ConcurrentSortsSpillToStayWithinTheLimit) {
 }
 
 TEST_F(MemoryPoolTest, StatementThatCannotSpillFailsAlone) {
-  const std::string_view query = "SELECT cardinality(array_agg(repeat('x', 1000) || n)) FROM generate_series(1, 22000) n GROUP BY n % 2";
+  const std::string_view query =
+      "SELECT cardinality(array_agg(repeat('x', 1000) || n)) FROM generate_series(1, 22000) n "
+      "GROUP BY n % 2";
   TestSession holder(database_);
   holder.run_statements(fmt::format("BEGIN; DECLARE groups CURSOR FOR {}; FETCH groups", query));
 
   TestSession other(database_);
   EXPECT_THAT(other.execute_query(query), has_responses("ERROR 53200"));
   EXPECT_THAT(start_sort(other), has_responses("4000", "FETCH 1"));
-  EXPECT_THAT(holder.execute_query("FETCH groups; COMMIT"), has_responses("11000", "FETCH 1", "COMMIT"));
+  EXPECT_THAT(holder.execute_query("FETCH groups; COMMIT"),
+              has_responses("11000", "FETCH 1", "COMMIT"));
   EXPECT_THAT(other.select_rows(query), has_responses("11000", "11000"));
 }
 
 TEST_F(MemoryPoolTest, TemporaryFileLimitAppliesToEachStatement) {
-  const std::string_view query = "SELECT n FROM generate_series(1, 2000) n ORDER BY repeat('x', 1000) || n OFFSET 1999";
+  const std::string_view query =
+      "SELECT n FROM generate_series(1, 2000) n ORDER BY repeat('x', 1000) || n OFFSET 1999";
   TestSession session(database_, {{"work_mem", "256kB"}, {"temp_file_limit", "1MB"}});
   EXPECT_THAT(session.execute_query(query), has_responses("ERROR 53400"));
   EXPECT_LE(storage_.written_bytes, 1U << 20U);

@@ -1,6 +1,7 @@
 #include "tests/support/engine/test_writer.h"
 
 #include "btree/split.h"
+#include "sql/catalog/system_trees.h"
 #include "tests/support/engine/blocking_transaction.h"
 
 namespace quorate {
@@ -109,7 +110,7 @@ class BlockingRunner final : public TransactionRunner {
     std::set<std::pair<TreeId, std::string_view>> written_keys;
     for (const Change& change : changes) {
       if (change.kind == Change::Kind::kDrop) volume_.get_written_trees().erase(change.tree);
-      if (change.kind != Change::Kind::kWrite) continue;
+      if (change.kind != Change::Kind::kWrite || change.tree == kCatalogChangeTree) continue;
       volume_.get_written_trees().insert(change.tree);
       written_keys.emplace(change.tree, change.key);
     }

@@ -47,7 +47,8 @@ class TestWriter final : public TransactionManager {
   // Makes storage close this writer's epoch. Transactions that are open can no longer commit.
   void end_tenure();
 
-  // Returns the number of entries in all trees that have not been dropped.
+  // Returns the number of entries in all trees that have not been dropped. Like written_key_count,
+  // it omits kCatalogChangeTree, whose size is bounded.
   [[nodiscard]] std::size_t count_entries() const;
 
   // Gives every entry of every tree a leaf of its own. The Engine detects conflicts by page, so
