@@ -88,6 +88,8 @@ struct Claim {
   Priority priority = 0;
   // Claims to validate the page do not exclude each other.
   RecordKind kind = RecordKind::kWrite;
+  // The writer renews the claim after at most this many ticks.
+  std::uint16_t renewal_ticks = 0;
 };
 
 // Releases claims, then places or renews claims.
