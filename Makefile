@@ -38,10 +38,12 @@ test: configure
 	$(RUN_TESTS) $(CTEST_OPTIONS)
 
 # The tests of the code that starts threads, for PRESET=tsan.
+test-threads: export TSAN_OPTIONS = suppressions=$(CURDIR)/tests/thread_sanitizer.supp
 test-threads: configure
-	$(BUILD) --target runtime_test
-	TSAN_OPTIONS=suppressions=tests/thread_sanitizer.supp \
-		$(BUILD_DIRECTORY)/runtime_test --gtest_brief=1
+	$(BUILD) --target runtime_test quorate promise_check
+	$(BUILD_DIRECTORY)/runtime_test --gtest_brief=1
+	$(BUILD_DIRECTORY)/promise_check run kill_writers --rounds 1 --writers 3 --clients 12 \
+		--freight-clients 12 --freight-scale 1 --freight-rate 100
 
 demo: all
 	$(BUILD_DIRECTORY)/quorate demo

@@ -171,6 +171,9 @@ void add_cluster_creation_options(CLI::App& command, ClusterStartOptions& option
   add_segments_option(command, options.segment_count);
   add_count_option(command, "--cache-mb", options.cache_mb, kMinCacheMb, kMaxCacheMb,
                    "Page cache of each writer in MiB (default: by memory size, at most 2048)");
+  add_count_option(command, "--writer-threads", options.writer_thread_count, 1,
+                   kMaxWriterThreadCount,
+                   "Threads on which each writer executes SQL (default: by core count)");
   add_count_option(
       command, "--replace-after-s", options.replace_after_s, 1, kMaxReplaceAfterSeconds,
       "Seconds of silence after which a storage node's replicas are replaced (default 60)");

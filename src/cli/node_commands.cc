@@ -44,6 +44,8 @@ void add_node_command(CLI::App& application, NodeRole role, const std::string& d
   if (role == NodeRole::kWriter) {
     add_address_option(command, "--sql-listen", options->sql_listen_address,
                        "Address to bind for clients (default: sql_address in the cluster file)");
+    add_count_option(command, "--threads", options->thread_count, 1, kMaxWriterThreadCount,
+                     "Threads that execute SQL (default: from the cluster file)");
   }
   add_count_option(command, "--cache-mb", options->cache_mb, kMinCacheMb, kMaxCacheMb,
                    "Cache size in MiB (default: from the cluster file)");

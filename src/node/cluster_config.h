@@ -18,6 +18,7 @@ inline constexpr std::size_t kMaxStorageNodeCount = kMaxNodeCount - kSlotCount;
 inline constexpr std::uint32_t kDefaultSegmentCount = 16;
 inline constexpr std::uint32_t kMinCacheMb = 1;
 inline constexpr std::uint32_t kMaxCacheMb = 1U << 24U;
+inline constexpr std::uint32_t kMaxWriterThreadCount = 64;
 inline constexpr std::uint32_t kDefaultReplaceAfterSeconds = 60;
 inline constexpr std::uint32_t kMaxReplaceAfterSeconds = 365 * 24 * 3600;
 
@@ -51,6 +52,7 @@ struct ClusterConfig {
   std::string sql_password;
   std::string sql_database;
   std::optional<std::uint32_t> writer_cache_mb;
+  std::optional<std::uint32_t> writer_threads;
   std::optional<std::uint32_t> storage_cache_mb;
   std::optional<std::uint32_t> replace_after_s;
   std::optional<std::uint32_t> repair_mb_per_s;

@@ -135,6 +135,7 @@ struct OptionalInteger {
 
 constexpr std::array kOptionalIntegers = {
     OptionalInteger{"writer_cache_mb", &ClusterConfig::writer_cache_mb, kMaxCacheMb},
+    OptionalInteger{"writer_threads", &ClusterConfig::writer_threads, kMaxWriterThreadCount},
     OptionalInteger{"storage_cache_mb", &ClusterConfig::storage_cache_mb, kMaxCacheMb},
     OptionalInteger{"replace_after_s", &ClusterConfig::replace_after_s, kMaxReplaceAfterSeconds},
     OptionalInteger{"repair_mb_per_s", &ClusterConfig::repair_mb_per_s, 100'000},

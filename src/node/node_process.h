@@ -22,6 +22,7 @@ struct NodeOptions {
   std::optional<SocketAddress> listen_address;
   std::optional<SocketAddress> sql_listen_address;
   std::optional<std::uint32_t> cache_mb;
+  std::optional<std::uint32_t> thread_count;
   bool enables_faults = false;
   // Require enables_faults.
   SimulatedDelays delays;

@@ -1,29 +1,26 @@
-#include <cstdlib>
-
 #include "node/node_process.h"
+#include "node/sql_threads.h"
 #include "pgwire/server.h"
-#include "runtime/disk_temporary_storage.h"
 #include "runtime/tcp.h"
 #include "runtime/time_slice.h"
-#include "sql/session/database.h"
 #include "sql/spill/memory_pool.h"
 #include "txn/engine.h"
 
 namespace quorate {
 namespace {
 
+std::size_t get_thread_count(const NodeEnvironment& environment) {
+  return environment.options.thread_count.value_or(environment.config.writer_threads.value_or(1));
+}
+
 EngineOptions get_engine_options(const NodeEnvironment& environment) {
   const ClusterConfig& config = environment.config;
   const std::size_t cache_mb = environment.options.cache_mb.value_or(
       config.writer_cache_mb.value_or(get_default_writer_cache_mb(1)));
   const std::chrono::seconds delay(config.replace_after_s.value_or(kDefaultReplaceAfterSeconds));
-  return {.cache_bytes = cache_mb << 20U, .membership = {.replacement_delay = delay}};
-}
-
-// The default is not /tmp, because that is often in memory.
-std::filesystem::path get_temporary_directory() {
-  const char* const directory = secure_getenv("TMPDIR");
-  return directory != nullptr && *directory != '\0' ? directory : "/var/tmp";
+  return {.cache_bytes = cache_mb << 20U,
+          .membership = {.replacement_delay = delay},
+          .monitor = {.is_shared = get_thread_count(environment) > 1}};
 }
 
 pgwire::ServerOptions get_server_options(const ClusterConfig& config,
@@ -46,15 +43,16 @@ class WriterService final : public NodeService {
   WriterService(const NodeEnvironment& environment, const SocketAddress& address)
       : engine_(get_topology(environment.config), static_cast<Slot>(environment.node.id),
                 get_engine_options(environment), environment.loop, environment.network),
-        temporary_storage_(
-            create_disk_temporary_storage(environment.loop, get_temporary_directory())),
-        database_(environment.loop, engine_, temporary_storage_.get()),
+        sql_threads_(environment.loop, engine_, get_thread_count(environment)),
         listener_(create_tcp_listener(environment.loop, address, environment.client_tls,
                                       PeerKind::kClient)),
-        server_(environment.loop, *listener_, engine_, database_,
+        server_(environment.loop, *listener_, engine_, sql_threads_.get_databases(),
                 get_server_options(environment.config, address)) {
-    database_.get_memory_pool().set_limit(get_work_memory_bytes(environment.config));
+    MemoryPool& shared_pool = sql_threads_.get_databases().front()->get_memory_pool();
+    shared_pool.set_limit(get_work_memory_bytes(environment.config));
   }
+
+  ~WriterService() override { sql_threads_.stop(); }
 
   Result<void> start() override {
     engine_.start();
@@ -94,8 +92,7 @@ class WriterService final : public NodeService {
  private:
   TimeSliceClock time_slice_clock_;
   Engine engine_;
-  std::unique_ptr<TemporaryStorage> temporary_storage_;
-  Database database_;
+  SqlThreads sql_threads_;
   std::unique_ptr<TcpListener> listener_;
   pgwire::Server server_;
 };

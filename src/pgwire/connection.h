@@ -13,7 +13,7 @@
 
 namespace quorate::pgwire {
 
-// What the connections of one server share.
+// What the connections on one thread of a server share.
 struct ConnectionEnvironment {
   EventLoop* loop;
   Database* database;
@@ -21,7 +21,7 @@ struct ConnectionEnvironment {
   bool requires_tls;
   Duration startup_timeout;
   Authenticator authenticator;
-  ConnectionRegistry registry;
+  ConnectionRegistry& registry;
 };
 
 // One client connection, from accept to close. It is in the registry for its whole lifetime.
@@ -35,7 +35,9 @@ class Connection {
   // Serves the client on the calling fiber until the connection ends.
   void run();
 
-  // These two are callable from any fiber or task, and do not suspend.
+  [[nodiscard]] EventLoop& get_loop() const { return *environment_.loop; }
+
+  // These two are callable from any fiber or task on its thread, and do not suspend.
   void cancel_statement();
   void terminate(const Error& error);
 

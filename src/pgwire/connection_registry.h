@@ -1,10 +1,13 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "pgwire/startup.h"
 
@@ -12,7 +15,7 @@ namespace quorate::pgwire {
 
 class Connection;
 
-// The open connections of a server, with or without a session.
+// The open connections of a server, with or without a session. Thread-safe.
 class ConnectionRegistry {
  public:
   explicit ConnectionRegistry(std::size_t max_sessions) : max_sessions_(max_sessions) {}
@@ -23,7 +26,7 @@ class ConnectionRegistry {
 
   // Fails with kTooManyConnections.
   Result<void> reserve_session(const CancelKey& key, const SessionOptions& options);
-  void release_session() { --session_count_; }
+  void release_session();
 
   // Does nothing unless key is that of an open connection.
   void cancel_statement(const CancelKey& key) const;
@@ -34,8 +37,6 @@ class ConnectionRegistry {
   // Returns the id and name of each stored role that has a session.
   [[nodiscard]] absl::btree_map<ObjectId, std::string> get_session_roles() const;
 
-  [[nodiscard]] std::size_t get_connection_count() const { return entries_.size(); }
-
  private:
   struct Entry {
     std::string secret;
@@ -45,9 +46,17 @@ class ConnectionRegistry {
     std::string role_name;
   };
 
-  std::size_t max_sessions_;
-  std::size_t session_count_ = 0;
-  absl::btree_map<std::int32_t, Entry> entries_;
+  using Action = std::function<void(Connection&)>;
+
+  // Calls action for each selected connection, on its own thread, unless it has ended by then.
+  void apply_action(absl::FunctionRef<bool(std::int32_t, const Entry&)> is_selected,
+                    const Action& action) const;
+  [[nodiscard]] Connection* find_connection(std::int32_t process_id, const EventLoop& loop) const;
+
+  const std::size_t max_sessions_;
+  mutable Mutex mutex_;
+  std::size_t session_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  absl::btree_map<std::int32_t, Entry> entries_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace quorate::pgwire

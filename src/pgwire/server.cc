@@ -1,7 +1,11 @@
 #include "pgwire/server.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
+#include <deque>
+#include <numeric>
 #include <utility>
 
 #include "pgwire/connection.h"
@@ -21,44 +25,69 @@ constexpr Duration kRolePollInterval = std::chrono::seconds(1);
 // refused with an error message.
 constexpr std::size_t kSpareConnectionCount = 5'000;
 
+// What the server keeps for each thread that serves connections.
+struct ConnectionThread {
+  ConnectionThread(Database& database, ConnectionRegistry& registry, const ServerOptions& options)
+      : environment{.loop = &database.get_loop(),
+                    .database = &database,
+                    .database_name = options.database_name,
+                    .requires_tls = options.requires_tls,
+                    .startup_timeout = options.startup_timeout,
+                    .authenticator = Authenticator(database, options.user, options.password,
+                                                   options.cluster_secret),
+                    .registry = registry},
+        fibers(database.get_loop(), kFiberStackBytes) {}
+
+  [[nodiscard]] std::size_t get_connection_count() const { return connection_count; }
+
+  // Thread-safe.
+  void spawn_fiber(Task body) {
+    environment.loop->dispatch(
+        [this, body = std::move(body)]() mutable { fibers.spawn(std::move(body)); });
+  }
+
+  std::atomic<std::size_t> connection_count = 0;
+  ConnectionEnvironment environment;
+  // Declared last, so that the connections are destroyed before their environment.
+  FiberGroup fibers;
+};
+
 }  // namespace
 
 class Server::State {
  public:
   State(EventLoop& loop, Listener& listener, TransactionManager& transaction_manager,
-        Database& database, ServerOptions options)
+        const std::vector<Database*>& databases, const ServerOptions& options)
       : listener_(listener),
         transaction_manager_(transaction_manager),
         max_socket_count_(options.max_connections + kSpareConnectionCount),
-        environment_{.loop = &loop,
-                     .database = &database,
-                     .database_name = std::move(options.database_name),
-                     .requires_tls = options.requires_tls,
-                     .startup_timeout = options.startup_timeout,
-                     .authenticator = Authenticator(database, options.user, options.password,
-                                                    options.cluster_secret),
-                     .registry = ConnectionRegistry(options.max_connections)},
-        fibers_(loop, kFiberStackBytes) {}
+        loop_(loop),
+        registry_(options.max_connections) {
+    for (Database* const database : databases) {
+      threads_.emplace_back(*database, registry_, options);
+    }
+  }
 
   Result<void> start() {
     // Binding at once reports an unusable address at startup.
     TRY(open_listener());
     poll_availability();
-    fibers_.spawn([this] { poll_roles(); });
+    threads_.front().spawn_fiber([this] { poll_roles(); });
     return {};
   }
 
   void shut_down() {
     is_shutting_down_ = true;
     close_listener();
-    environment_.registry.terminate_connections(
+    registry_.terminate_connections(
         make_error(ErrorCode::kAdminShutdown,
                    "terminating connection because the writer is shutting down")
             .value());
   }
 
   [[nodiscard]] std::size_t get_connection_count() const {
-    return environment_.registry.get_connection_count();
+    return std::transform_reduce(threads_.begin(), threads_.end(), std::size_t{0}, std::plus(),
+                                 std::mem_fn(&ConnectionThread::get_connection_count));
   }
 
  private:
@@ -73,17 +102,18 @@ class Server::State {
       }
       has_logged_open_failure_ = !opened;
     }
-    environment_.loop->schedule(kAvailabilityPollInterval, [this] { poll_availability(); });
+    loop_.schedule(kAvailabilityPollInterval, [this] { poll_availability(); });
   }
 
   // Ends the sessions of dropped roles, which could otherwise keep a snapshot from before the drop.
   void poll_roles() {
     while (!is_shutting_down_) {
       sleep_fiber(kRolePollInterval);
-      for (const auto& [id, name] : environment_.registry.get_session_roles()) {
-        const Result<std::optional<RoleSchema>> role = environment_.database->find_role(name);
+      for (const auto& [id, name] : registry_.get_session_roles()) {
+        const Result<std::optional<RoleSchema>> role =
+            threads_.front().environment.database->find_role(name);
         if (!role || (role->has_value() && (*role)->id == id)) continue;
-        environment_.registry.terminate_role_sessions(
+        registry_.terminate_role_sessions(
             id, make_error(ErrorCode::kAdminShutdown,
                            R"(terminating connection because role "{}" was dropped)", name)
                     .value());
@@ -92,7 +122,7 @@ class Server::State {
   }
 
   Result<void> open_listener() {
-    TRY(listener_.open([this](std::unique_ptr<Stream> stream) { accept(std::move(stream)); }));
+    TRY(listener_.open_for_any_loop(std::bind_front(&State::accept, this)));
     is_listening_ = true;
     return {};
   }
@@ -101,13 +131,21 @@ class Server::State {
     if (std::exchange(is_listening_, false)) listener_.close();
   }
 
-  void accept(std::unique_ptr<Stream> stream) {
+  // A connection stays on one thread, because its plans and values belong to that.
+  void accept(Listener::StreamFactory create_stream) {
     if (get_connection_count() >= max_socket_count_) {
-      stream->close();
+      create_stream(loop_)->close();
       return;
     }
-    fibers_.spawn([connection = std::make_unique<Connection>(environment_, std::move(stream))] {
-      connection->run();
+    ConnectionThread& thread =
+        *std::ranges::min_element(threads_, {}, &ConnectionThread::get_connection_count);
+    ++thread.connection_count;
+    thread.spawn_fiber([this, &thread, create_stream = std::move(create_stream)]() mutable {
+      const absl::Cleanup end_connection = [&] { --thread.connection_count; };
+      const auto connection =
+          std::make_unique<Connection>(thread.environment, create_stream(*thread.environment.loop));
+      // A shutdown that began before the connection was registered has not terminated it.
+      if (!is_shutting_down_) connection->run();
     });
   }
 
@@ -116,16 +154,15 @@ class Server::State {
   std::size_t max_socket_count_;
   bool is_listening_ = false;
   bool has_logged_open_failure_ = false;
-  bool is_shutting_down_ = false;
-  ConnectionEnvironment environment_;
-  // Declared last, so that the connections are destroyed before their environment.
-  FiberGroup fibers_;
+  std::atomic<bool> is_shutting_down_ = false;
+  EventLoop& loop_;
+  ConnectionRegistry registry_;
+  std::deque<ConnectionThread> threads_;
 };
 
 Server::Server(EventLoop& loop, Listener& listener, TransactionManager& transaction_manager,
-               Database& database, ServerOptions options)
-    : state_(std::make_unique<State>(loop, listener, transaction_manager, database,
-                                     std::move(options))) {}
+               const std::vector<Database*>& databases, const ServerOptions& options)
+    : state_(std::make_unique<State>(loop, listener, transaction_manager, databases, options)) {}
 
 Server::~Server() = default;
 

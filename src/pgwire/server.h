@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "runtime/event_loop.h"
@@ -33,11 +34,12 @@ struct ServerOptions {
 };
 
 // Serves the PostgreSQL protocol 3.0 with one fiber per connection. Not thread-safe. Like every
-// object that schedules tasks, it must live as long as the loop runs.
+// object that schedules tasks, it must live as long as the loops run.
 class Server {
  public:
+  // loop accepts connections. Each database serves a share of them, on the thread of its own loop.
   Server(EventLoop& loop, Listener& listener, TransactionManager& transaction_manager,
-         Database& database, ServerOptions options);
+         const std::vector<Database*>& databases, const ServerOptions& options);
   ~Server();
 
   // From now on the listener is open exactly while transaction_manager is available, so that

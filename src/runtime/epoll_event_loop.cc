@@ -109,8 +109,8 @@ class EpollEventLoop::State {
   std::deque<Task> deferred_tasks;
   std::deque<Task> output_tasks;
   std::deque<Task> request_tasks;
-  bool is_saturated = false;
-  bool was_recently_saturated = false;
+  std::atomic<bool> is_saturated = false;
+  std::vector<const EpollEventLoop*> request_loops;
   // Declared after what its threads use.
   IoScheduler io_scheduler;
 
@@ -227,7 +227,15 @@ void EpollEventLoop::defer(Task task) {
 }
 
 void EpollEventLoop::defer_until_idle(Task task) {
-  state_->add_idle_task(std::move(task));
+  if (std::ranges::any_of(state_->request_loops, &EpollEventLoop::is_saturated)) {
+    schedule(kMaxIdleTaskDelay, std::move(task));
+  } else {
+    state_->add_idle_task(std::move(task));
+  }
+}
+
+void EpollEventLoop::add_request_loop(const EpollEventLoop& other) {
+  state_->request_loops.push_back(&other);
 }
 
 void EpollEventLoop::post_request(Task task) {

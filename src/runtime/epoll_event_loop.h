@@ -44,7 +44,11 @@ class EpollEventLoop final : public EventLoop {
   // Queues the start of a client request behind all other work.
   void post_request(Task task);
 
-  // Returns whether requests had to wait for a later iteration.
+  // Makes defer_until_idle also consider the queued requests of other, which runs on another
+  // thread.
+  void add_request_loop(const EpollEventLoop& other);
+
+  // Returns whether requests had to wait for a later iteration. Thread-safe.
   [[nodiscard]] bool is_saturated() const;
 
   // Like post on another thread.

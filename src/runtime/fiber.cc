@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "runtime/execution_context.h"
+#include "runtime/monitor.h"
 #include "runtime/time_slice.h"
 
 namespace quorate {
@@ -13,6 +14,9 @@ namespace {
 
 // Bounds the memory that idle stacks keep committed.
 constexpr std::size_t kMaxIdleContexts = 64;
+
+// Lets the threads that are blocked on a monitor wake up and take it.
+constexpr Duration kMonitorHandoverTime = std::chrono::microseconds(200);
 
 // Thrown at a fiber's suspension point to run the destructors on its stack.
 struct ForcedUnwind {};
@@ -69,7 +73,7 @@ class Fiber : public std::enable_shared_from_this<Fiber> {
 
   void wake() {
     detach_from_waiter();
-    group_->loop.post(create_wake_up());
+    Monitor::post_task(group_->loop, create_wake_up());
   }
 
   void unwind() {
@@ -96,13 +100,17 @@ class Fiber : public std::enable_shared_from_this<Fiber> {
     Fiber* const previous_fiber = std::exchange(current_fiber, this);
     is_running_ = true;
     TimeSliceClock::start_slice();
-    context_->resume();
+    {
+      const MonitorScope restore_monitor(Monitor::find_held());
+      context_->resume();
+    }
     is_running_ = false;
     current_fiber = previous_fiber;
     if (has_returned_) finish();
   }
 
   void suspend() {
+    const MonitorScope restore_monitor(Monitor::find_held());
     context_->suspend();
     if (is_unwinding_) throw ForcedUnwind();
   }
@@ -182,7 +190,13 @@ void sleep_fiber(Duration duration) {
 }
 
 void yield_fiber() {
-  if (current_fiber != nullptr) current_fiber->yield();
+  if (current_fiber == nullptr) return;
+  if (const Monitor* const monitor = Monitor::find_held();
+      monitor != nullptr && monitor->is_shared()) {
+    current_fiber->sleep(kMonitorHandoverTime);
+  } else {
+    current_fiber->yield();
+  }
 }
 
 EventLoop* find_current_loop() {

@@ -32,7 +32,7 @@ class FiberGroup {
 };
 
 // Suspends one fiber until another party wakes it. A notification without a waiter is lost, so
-// wait in a loop on the condition itself.
+// wait in a loop on the condition itself. Another thread may notify if both sides hold one Monitor.
 class Waiter {
  public:
   Waiter() = default;

@@ -62,9 +62,20 @@ class Listener {
  public:
   using AcceptHandler = absl::AnyInvocable<void(std::unique_ptr<Stream>)>;
 
+  // Returns the stream of an accepted connection. Call it once, on the thread of its argument.
+  using StreamFactory = absl::AnyInvocable<std::unique_ptr<Stream>(EventLoop&)>;
+  using FactoryHandler = absl::AnyInvocable<void(StreamFactory)>;
+
   virtual ~Listener() = default;
 
   virtual Result<void> open(AcceptHandler handler) = 0;
+
+  // Like open, but handler chooses the loop that serves each connection.
+  virtual Result<void> open_for_any_loop(FactoryHandler handler) {
+    return open([handler = std::move(handler)](std::unique_ptr<Stream> stream) mutable {
+      handler([stream = std::move(stream)](EventLoop&) mutable { return std::move(stream); });
+    });
+  }
 
   // New connections are refused until the next open. Accepted streams are unaffected.
   virtual void close() = 0;

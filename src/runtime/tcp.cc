@@ -83,6 +83,13 @@ class SocketListener final : public TcpListener {
       : loop_(loop), address_(std::move(address)), tls_(std::move(tls)), peer_kind_(peer_kind) {}
 
   Result<void> open(AcceptHandler handler) override {
+    return open_for_any_loop(
+        [this, handler = std::move(handler)](StreamFactory create_stream) mutable {
+          handler(create_stream(loop_));
+        });
+  }
+
+  Result<void> open_for_any_loop(FactoryHandler handler) override {
     close();
     // Only the first call blocks on DNS.
     if (endpoint_ == nullptr) endpoint_ = TRY(resolve_address(address_));
@@ -107,7 +114,7 @@ class SocketListener final : public TcpListener {
   // One period during which the listener is open.
   struct Acceptor {
     FileDescriptor descriptor;
-    AcceptHandler handler;
+    FactoryHandler handler;
     std::unique_ptr<DescriptorWatch> watch;
     bool is_scheduled = false;
   };
@@ -124,8 +131,11 @@ class SocketListener final : public TcpListener {
     for (int count = 0; count < kMaxAcceptsPerIteration; ++count) {
       const int number = accept4(acceptor.descriptor.get_number(), nullptr, nullptr, kSocketFlags);
       if (number >= 0) {
-        acceptor.handler(
-            create_tcp_stream(loop_, FileDescriptor(number), peer_kind_, tls_, TlsRole::kServer));
+        acceptor.handler([descriptor = FileDescriptor(number), peer_kind = peer_kind_,
+                          tls = tls_](EventLoop& loop) mutable {
+          return create_tcp_stream(dynamic_cast<EpollEventLoop&>(loop), std::move(descriptor),
+                                   peer_kind, tls, TlsRole::kServer);
+        });
         if (acceptor_.get() != &acceptor) return;
       } else if (errno == EAGAIN) {
         return;

@@ -17,6 +17,7 @@ Failure make_unavailable_error() {
 }  // namespace
 
 void ClientFiber::set_interrupt(std::optional<Error> error) {
+  const MonitorScope lock = writer_.acquire_lock();
   interrupt_ = std::move(error);
   waiter_->notify();
 }
@@ -30,6 +31,7 @@ void ClientFiber::wait_for_outcome(const Attempt& attempt, std::uint64_t tick_co
 }
 
 Result<void> ClientFiber::wait_until_available() {
+  const MonitorScope lock = writer_.acquire_lock();
   if (writer_.is_available()) return get_interrupt();
   const NodeContext& context = writer_.get_context();
   const std::uint64_t first_timeout_tick = context.get_tick_count() + kMinWaitTicks;
@@ -42,7 +44,13 @@ Result<void> ClientFiber::wait_until_available() {
   return {};
 }
 
+Result<void> ClientFiber::synchronize() {
+  const MonitorScope lock = writer_.acquire_lock();
+  return wait_for_round(writer_.get_sync().request_round());
+}
+
 Result<void> ClientFiber::wait_for_round(std::uint64_t round) {
+  const MonitorScope lock = writer_.acquire_lock();
   const LogSync& sync = writer_.get_sync();
   while (!sync.is_complete(round)) {
     TRY(wait_until_available());

@@ -8,6 +8,7 @@
 namespace quorate {
 
 // The fiber on which one runner's transactions execute: how it waits, yields and is interrupted.
+// The functions that take a WaitList or an Attempt require the writer's lock.
 class ClientFiber {
  public:
   explicit ClientFiber(Writer& writer) : writer_(writer) {}
@@ -22,6 +23,7 @@ class ClientFiber {
   // Suspends until is_satisfied, which is tested whenever event is notified.
   template <typename Predicate>
   void wait_until(WaitList& event, Predicate is_satisfied) {
+    writer_.get_monitor().check_held();
     while (!is_satisfied()) {
       event.add(waiter_);
       waiter_->wait();
@@ -43,7 +45,7 @@ class ClientFiber {
   Result<void> wait_until_available();
 
   // Waits for a sync_logs round that starts after this call (S3). Fails with kUnavailable.
-  Result<void> synchronize() { return wait_for_round(writer_.get_sync().request_round()); }
+  Result<void> synchronize();
   Result<void> wait_for_round(std::uint64_t round);
 
   void start_time_slice() { slice_end_.reset(); }

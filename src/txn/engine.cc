@@ -4,18 +4,21 @@ namespace quorate {
 
 Engine::Engine(const Topology& topology, Slot slot, EngineOptions options, EventLoop& loop,
                Network& network)
-    : writer_(topology, slot, options.cache_bytes, loop, network, *this),
+    : writer_(topology, slot, options.cache_bytes, loop, network, *this,
+              std::move(options.monitor)),
       services_(writer_, options.spill_page_count),
       maintainer_(services_, options.merge_delay),
       membership_controller_(services_, options.membership) {}
 
 void Engine::start() {
+  const MonitorScope lock = writer_.acquire_lock();
   writer_.start();
   maintainer_.start();
   membership_controller_.start();
 }
 
 EngineStatus Engine::get_status() const {
+  const MonitorScope lock = writer_.acquire_lock();
   return {.is_available = writer_.is_available(),
           .epoch = writer_.get_epoch(),
           .cache_bytes = writer_.get_cache().get_bytes(),
@@ -33,7 +36,23 @@ std::unique_ptr<TransactionRunner> Engine::create_runner() {
   return std::make_unique<Runner>(services_);
 }
 
+bool Engine::is_available() const {
+  const MonitorScope lock = writer_.acquire_lock();
+  return writer_.is_available();
+}
+
+std::vector<HotPage> Engine::get_hot_pages(std::size_t max_count) const {
+  const MonitorScope lock = writer_.acquire_lock();
+  return services_.conflicts.get_hot_pages(max_count);
+}
+
+Duration Engine::get_cache_lag() const {
+  const MonitorScope lock = writer_.acquire_lock();
+  return writer_.get_sync().get_lag();
+}
+
 bool Engine::has_ended(WriterTenure tenure) const {
+  const MonitorScope lock = writer_.acquire_lock();
   const LogApplier& applier = writer_.get_applier();
   return tenure.slot < kSlotCount && applier.get_applied(tenure.slot).position.epoch > tenure.epoch;
 }

@@ -13,6 +13,7 @@ struct EngineOptions {
   // A transaction commits the pages that it has allocated whenever it has buffered this many more.
   std::size_t spill_page_count = 2048;
   MembershipOptions membership;
+  Monitor::Options monitor;
 };
 
 struct EngineStatus {
@@ -24,7 +25,8 @@ struct EngineStatus {
   std::optional<std::string> commit_obstacle;
 };
 
-// A writer process below SQL: transactions over the page-level writer.
+// A writer process below SQL: transactions over the page-level writer. Only the functions of
+// TransactionManager may be called on other threads than that of loop.
 class Engine final : public TransactionManager, private Writer::Observer {
  public:
   Engine(const Topology& topology, Slot slot, EngineOptions options, EventLoop& loop,
@@ -43,18 +45,13 @@ class Engine final : public TransactionManager, private Writer::Observer {
   [[nodiscard]] MembershipController& get_membership_controller() { return membership_controller_; }
 
   std::unique_ptr<TransactionRunner> create_runner() override;
-  [[nodiscard]] bool is_available() const override { return writer_.is_available(); }
+  [[nodiscard]] bool is_available() const override;
   [[nodiscard]] WriterTenure get_tenure() const override {
     return {.slot = writer_.get_slot(), .epoch = writer_.get_epoch()};
   }
   [[nodiscard]] bool has_ended(WriterTenure tenure) const override;
-  [[nodiscard]] std::vector<HotPage> get_hot_pages(std::size_t max_count) const override {
-    return services_.conflicts.get_hot_pages(max_count);
-  }
-  [[nodiscard]] Duration get_cache_lag() const override { return writer_.get_sync().get_lag(); }
-  void set_tree_describer(std::function<std::string(TreeId)> describe) override {
-    services_.describe_tree = std::move(describe);
-  }
+  [[nodiscard]] std::vector<HotPage> get_hot_pages(std::size_t max_count) const override;
+  [[nodiscard]] Duration get_cache_lag() const override;
 
  private:
   void handle_page_changes() override { services_.scheduler.handle_page_changes(); }

@@ -132,6 +132,7 @@ Result<bool> MembershipController::try_change(Change change) {
 }
 
 Result<void> MembershipController::apply_change(Change change) {
+  const MonitorScope lock = services_.writer.acquire_lock();
   while (!TRY(try_change(change))) {
     PROBE("membership.repeated_change");
   }

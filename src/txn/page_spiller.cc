@@ -30,11 +30,13 @@ PageSpiller::PageSpiller(Writer& writer, ClientFiber& fiber, ReadView& view, Wri
 
 PageSpiller::~PageSpiller() {
   for (const auto& [generation, witness] : witnesses_) {
+    const MonitorScope lock = writer_.acquire_lock();
     registry_.release_witness(witness);
   }
 }
 
 PageId PageSpiller::allocate_page() {
+  const MonitorScope lock = writer_.acquire_lock();
   const std::uint64_t generation = buffer_.get_savepoint_generation();
   const bool is_reserved = !reserved_pages_.empty() && reservation_generation_ == generation;
   const PageId id = is_reserved ? reserved_pages_.back() : writer_.get_pipeline().allocate_page();
@@ -77,6 +79,7 @@ Result<void> PageSpiller::spill_pages(PageSource& source,
 }
 
 Result<void> PageSpiller::register_pages(PageSource& source, const std::vector<PageAccess>& pages) {
+  const MonitorScope lock = writer_.acquire_lock();
   std::vector<PageId> new_pages;
   for (const PageAccess& access : pages) {
     if (!std::exchange(allocations_[access.page].is_registered, true)) {
@@ -109,6 +112,7 @@ Result<void> PageSpiller::submit_pages(std::span<PageAccess> pages) {
     compress_redo(access.redo);
     write_set.pages.push_back(std::move(access));
   }
+  const MonitorScope lock = writer_.acquire_lock();
   TRY(wait_for_spill());
   if (writer_.get_pipeline().get_recovery_count() != recovery_count_)
     return view_.request_restart();
@@ -130,6 +134,7 @@ Result<void> PageSpiller::wait_for_spill() {
 }
 
 Result<PageHandle> PageSpiller::read_spilled_page(PageId id) {
+  const MonitorScope lock = writer_.acquire_lock();
   TRY(wait_for_spill());
   // A rollback to a savepoint ends the error of a spill, but not the loss of its earlier pages.
   if (has_lost_pages_) return view_.request_restart();

@@ -64,10 +64,20 @@ PageTransaction::PageTransaction(TransactionServices& services, ClientFiber& fib
   fiber.start_time_slice();
 }
 
+PageTransaction::~PageTransaction() {
+  const MonitorScope lock = writer_.acquire_lock();
+  pins_.release_pages();
+}
+
 // --- Transaction ---
 
 Result<void> PageTransaction::check_for_interrupt() {
-  if (may_yield_ && fiber_.yield_if_due()) has_yielded_ = true;
+  if (may_yield_ && fiber_.yield_if_due()) {
+    has_yielded_ = true;
+    // The earlier a long execution leaves the undecided versions, the less work a restart wastes.
+    TRY(view_.check_for_changes());
+    if (unlocks_at_yield_) Monitor::exchange_held(nullptr);
+  }
   return fiber_.get_interrupt();
 }
 
@@ -85,6 +95,7 @@ Result<void> PageTransaction::begin_operation(TreeId tree) {
 }
 
 Result<void> PageTransaction::confirm_leaves() {
+  const MonitorScope lock = writer_.acquire_lock();
   if (!TRY(freshness_.confirm_leaves()) && observer_ == nullptr) return view_.request_restart();
   buffer_.forget_committed_shortcuts();
   return {};
@@ -228,6 +239,7 @@ void PageTransaction::prefetch_pages(std::span<const PageId> ids) {
 }
 
 void PageTransaction::add_to_write_set(TreeId tree, const PageHandle& page) {
+  writer_.get_monitor().allow_preemption();
   const bool is_private = spiller_.is_private(page.id);
   if (buffer_.add_to_write_set(tree, page, is_private) && !is_private) pins_.pin_page(page.id);
 }
@@ -257,7 +269,16 @@ void PageTransaction::report_split(Separator separator) {
   }
 }
 
+void PageTransaction::report_missing_separator(const Separator& separator) {
+  buffer_.add_shortcut(separator);
+  // An undecided leaf can lead to spilled pages, which are committed but not part of the tree.
+  if (!view_.get_predecessors().empty()) return;
+  const MonitorScope lock = writer_.acquire_lock();
+  maintenance_.add_separator(separator);
+}
+
 void PageTransaction::report_underfull_leaf(TreeId tree, PageId leaf, std::string_view key) {
+  const MonitorScope lock = writer_.acquire_lock();
   maintenance_.add_underfull_leaf(leaf, {tree, std::string(key)}, writer_.get_context().get_time());
 }
 
@@ -278,7 +299,7 @@ Result<PreparedAttempt> PageTransaction::prepare_attempt() {
         view_.get_leaf_reads(), std::back_inserter(write_set.speculative_reads),
         [&](const PageRead& read) { return buffer_.find_access(read.page) == nullptr; });
     // A speculation that has ended meanwhile has not checked these reads.
-    if (view_.is_outdated()) prepared.abort_cause = AbortCause::kPredecessorAborted;
+    if (view_.has_lost_versions()) prepared.abort_cause = AbortCause::kPredecessorAborted;
   }
   if (spiller_.has_lost_pages()) prepared.abort_cause = AbortCause::kWriterRecovered;
   buffer_.move_into(write_set);

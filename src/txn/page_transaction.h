@@ -24,6 +24,7 @@ struct PreparedAttempt {
 };
 
 // One execution of a transaction: B-link tree operations over a read view and a write buffer.
+// The functions of Transaction take the writer's lock when they need it, which is rare.
 class PageTransaction final : public Transaction, private PageSource {
  public:
   // Receives each leaf that an operation searches.
@@ -33,13 +34,13 @@ class PageTransaction final : public Transaction, private PageSource {
     virtual void handle_leaf(const LeafRead& read) = 0;
   };
 
-  // Requires an available writer. options.is_strong states that the writer has synchronized since
-  // the transaction arrived.
+  // Requires an available writer, and its lock. options.is_strong states that the writer has
+  // synchronized since the transaction arrived.
   PageTransaction(TransactionServices& services, ClientFiber& fiber,
                   const TransactionOptions& options, Visibility visibility);
   PageTransaction(const PageTransaction&) = delete;
   PageTransaction& operator=(const PageTransaction&) = delete;
-  ~PageTransaction() override = default;
+  ~PageTransaction() override;
 
   Result<void> begin_statement(StatementKind kind) override;
   // The runner of a one-shot transaction confirms its results before they are sent.
@@ -83,6 +84,9 @@ class PageTransaction final : public Transaction, private PageSource {
 
   void disable_yielding() { may_yield_ = false; }
 
+  // Makes the execution continue without the writer's lock once it has outlasted a time slice.
+  void unlock_at_yield() { unlocks_at_yield_ = true; }
+
   // Declares that results have been sent, so the execution is never restarted for being stale.
   void make_interactive(LeafObserver& observer) { observer_ = &observer; }
 
@@ -121,11 +125,7 @@ class PageTransaction final : public Transaction, private PageSource {
   PageHandle allocate_page() override;
   void report_split(Separator separator) override;
   void report_filled_leaf(PageId leaf) override { spiller_.record_filled_leaf(leaf); }
-  void report_missing_separator(const Separator& separator) override {
-    buffer_.add_shortcut(separator);
-    // An undecided leaf can lead to spilled pages, which are committed but not part of the tree.
-    if (view_.get_predecessors().empty()) maintenance_.add_separator(separator);
-  }
+  void report_missing_separator(const Separator& separator) override;
   void report_underfull_leaf(TreeId tree, PageId leaf, std::string_view key) override;
   [[nodiscard]] const Separator* find_shortcut(TreeId tree, std::uint8_t level,
                                                std::string_view key) const override {
@@ -168,6 +168,7 @@ class PageTransaction final : public Transaction, private PageSource {
   std::vector<Separator> unposted_splits_;
   std::size_t operation_count_ = 0;
   bool may_yield_ = true;
+  bool unlocks_at_yield_ = false;
   bool has_yielded_ = false;
   bool is_hidden_ = false;
 };

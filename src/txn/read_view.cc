@@ -10,9 +10,8 @@ namespace {
 
 constexpr std::size_t kMaxOldPageCount = 128;
 
-PageHandle make_handle(PageId id, const CommittedPage& page) {
-  page.image->prefetch_header();
-  return {.id = id, .version = page.version, .image = page.image, .is_committed = true};
+PageHandle make_handle(PageId id, CommittedPage page) {
+  return {.id = id, .version = page.version, .image = std::move(page.image), .is_committed = true};
 }
 
 bool has_failed(const PageFetch& fetch) {
@@ -24,6 +23,8 @@ bool has_failed(const PageFetch& fetch) {
 ReadView::ReadView(Writer& writer, ClientFiber& fiber, Visibility visibility)
     : writer_(writer),
       fiber_(fiber),
+      cache_(writer.get_cache()),
+      undecided_(writer.get_pipeline().get_undecided()),
       initial_snapshot_(writer.get_snapshots(), writer.get_applier().get_snapshot(),
                         writer.get_context().get_time()),
       visibility_(visibility),
@@ -48,7 +49,9 @@ bool ReadView::has_version(PageRead read) {
 }
 
 Result<void> ReadView::check_for_changes() {
-  if (!is_outdated()) return {};
+  if (visibility_ == Visibility::kCommitted) return {};
+  const MonitorScope lock = writer_.acquire_lock();
+  if (writer_.get_change_count() == change_count_) return {};
   if (predecessors_.empty()) {
     visibility_ = Visibility::kCommitted;
     may_speculate_ = false;
@@ -63,20 +66,31 @@ Failure ReadView::request_restart() {
   return make_error(ErrorCode::kSerializationFailure, "the transaction must be re-executed");
 }
 
-std::optional<PageHandle> ReadView::find_undecided(PageId page) {
-  const UndecidedPages::Access* const write =
-      writer_.get_pipeline().get_undecided().find_readable_write(page);
-  if (write == nullptr) return std::nullopt;
-  if (!write->page->image->is_leaf()) {
-    // A committed leaf under an undecided internal page is a root that is being split.
-    const CommittedPage* const committed = writer_.get_cache().find_newest(page);
-    if (committed != nullptr && !committed->image->is_leaf()) return std::nullopt;
+// Returns the newest version of page if the view had it at its start.
+std::optional<PageHandle> ReadView::find_unchanged_page(PageId page) {
+  const bool sees_undecided = visibility_ != Visibility::kCommitted;
+  writer_.get_monitor().allow_preemption();
+  std::optional<UndecidedPages::Access> write;
+  if (sees_undecided || !included_commits_.is_empty()) write = undecided_.copy_readable_write(page);
+  if (write && (!sees_undecided || write->change_count > undecided_change_count_))
+    return std::nullopt;
+
+  // A version moves from the undecided pages to the cache, so they are searched in that order.
+  writer_.get_monitor().allow_preemption();
+  CommittedPage committed;
+  if (!write || !write->page->image->is_leaf()) committed = cache_.copy_newest(page);
+  if (sees_undecided && has_lost_versions()) return std::nullopt;
+
+  // A committed leaf under an undecided internal page is a root that is being split.
+  if (write && (!committed.image || committed.image->is_leaf())) {
+    const PageAccess& access = *write->page;
+    if (std::ranges::find(predecessors_, write->attempt) == predecessors_.end()) {
+      predecessors_.push_back(std::move(write->attempt));
+    }
+    return PageHandle{.id = page, .version = access.base_version + 1, .image = access.image};
   }
-  if (std::ranges::find(predecessors_, write->attempt) == predecessors_.end()) {
-    predecessors_.push_back(write->attempt);
-  }
-  return PageHandle{
-      .id = page, .version = write->page->base_version + 1, .image = write->page->image};
+  if (!committed.image || !snapshot_->includes(committed.origin)) return std::nullopt;
+  return make_handle(page, std::move(committed));
 }
 
 Result<PageHandle> ReadView::read_page(PageId page) {
@@ -88,11 +102,9 @@ Result<PageHandle> ReadView::read_page(PageId page) {
 }
 
 Result<PageHandle> ReadView::find_page_version(PageId page) {
-  writer_.get_cache().prefetch(page);
-  if (visibility_ != Visibility::kCommitted) TRY(check_for_changes());
-  if (visibility_ != Visibility::kCommitted) {
-    if (std::optional<PageHandle> handle = find_undecided(page)) return std::move(*handle);
-  }
+  if (std::optional<PageHandle> handle = find_unchanged_page(page)) return std::move(*handle);
+  const MonitorScope lock = writer_.acquire_lock();
+  TRY(check_for_changes());
   PageCache& cache = writer_.get_cache();
   const Snapshot& snapshot = *snapshot_;
   if (!included_commits_.is_empty()) {
@@ -137,17 +149,22 @@ std::shared_ptr<PageFetch> ReadView::fetch_old_versions(PageId page) {
 
 // Each loop depends on the loads of the one before, and its own cache misses overlap.
 void ReadView::prefetch_pages(std::span<const PageId> pages) {
-  if (pages.size() > 1 && is_outdated()) hinted_pages_.assign(pages.begin(), pages.end());
-  absl::InlinedVector<const Page*, 64> images;
+  if (pages.size() > 1) hinted_pages_.assign(pages.begin(), pages.end());
   for (const PageId page : pages) {
-    if (const CommittedPage* const cached = writer_.get_cache().find_newest(page)) {
-      images.push_back(cached->image.get());
-    } else if (writer_.get_applier().is_consistent()) {
+    cache_.prefetch_image(page);
+  }
+  absl::InlinedVector<PageRef, 64> images;
+  for (const PageId page : pages) {
+    if (PageRef image = cache_.copy_newest(page).image) {
+      images.push_back(std::move(image));
+      continue;
+    }
+    const MonitorScope lock = writer_.acquire_lock();
+    if (writer_.get_applier().is_consistent()) {
       PROBE("txn.prefetched_page");
       writer_.get_page_fetcher().load(page, writer_.get_applier().get_snapshot());
     }
   }
-  std::ranges::for_each(images, &Page::prefetch_header);
   std::ranges::for_each(images, &Page::prefetch_search_keys);
 }
 
@@ -161,6 +178,7 @@ Result<void> ReadView::load_leaves(TreeId tree, std::span<const std::string_view
 }
 
 Result<PageHandle> ReadView::read_newest_page(PageId page) {
+  const MonitorScope lock = writer_.acquire_lock();
   while (true) {
     if (const CommittedPage* const cached = writer_.get_cache().find_newest(page)) {
       return make_handle(page, *cached);

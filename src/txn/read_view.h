@@ -19,9 +19,11 @@ enum class Visibility : std::uint8_t {
 // The page versions that one execution of a transaction sees: the applied snapshot at its start,
 // plus whole undecided attempts.
 //
-// Undecided versions are consistent only while nothing changes, which holds until the fiber is
-// first suspended. After that, a view that has seen none continues at its snapshot, and one that
-// has must be restarted.
+// The undecided attempts are those at its start, but superseded undecided versions are not kept. So
+// when a read finds that its page has changed since, a view that has seen no undecided version
+// continues at its snapshot, and one that has must be restarted.
+//
+// A read of an unchanged, cached page does not take the writer's lock.
 class ReadView final : public TreeReader {
  public:
   // While this exists, only the entry of one key is of interest. A read then passes over the
@@ -39,7 +41,7 @@ class ReadView final : public TreeReader {
     ReadView& view_;
   };
 
-  // Requires an available writer.
+  // Requires an available writer, and its lock.
   ReadView(Writer& writer, ClientFiber& fiber, Visibility visibility);
 
   // Requires Visibility::kCommitted, and no read or suspension since construction.
@@ -75,8 +77,13 @@ class ReadView final : public TreeReader {
   [[nodiscard]] bool is_speculative() const { return may_speculate_ && !predecessors_.empty(); }
   [[nodiscard]] const std::vector<PageRead>& get_leaf_reads() const { return leaf_reads_; }
 
-  // Returns whether any page may have changed since the view was taken.
-  [[nodiscard]] bool is_outdated() const { return writer_.get_change_count() != change_count_; }
+  // Returns whether an attempt has aborted or a speculation has ended since the view was taken.
+  [[nodiscard]] bool has_lost_versions() const {
+    return undecided_.get_removal_count() != removal_count_;
+  }
+
+  // Acts like the read of a changed page, if any page may have changed.
+  Result<void> check_for_changes();
 
   // The undecided attempts that the view has read from.
   [[nodiscard]] const absl::InlinedVector<AttemptRef, 2>& get_predecessors() const {
@@ -85,19 +92,22 @@ class ReadView final : public TreeReader {
 
  private:
   Result<PageHandle> find_page_version(PageId page);
-  std::optional<PageHandle> find_undecided(PageId page);
-  Result<void> check_for_changes();
+  std::optional<PageHandle> find_unchanged_page(PageId page);
   Result<void> load_page(PageId page);
   std::shared_ptr<PageFetch> fetch_old_versions(PageId page);
   Result<CommittedPage> wait_for_page(const std::shared_ptr<PageFetch>& fetch);
 
   Writer& writer_;
   ClientFiber& fiber_;
+  const PageCache& cache_;
+  const UndecidedPages& undecided_;
   SnapshotRegistry::Pin initial_snapshot_;
   SyncPointRef sync_point_;
   const Snapshot* snapshot_ = &initial_snapshot_.get_snapshot();
   Visibility visibility_;
   std::uint64_t change_count_;
+  std::uint64_t undecided_change_count_ = undecided_.get_change_count();
+  std::uint64_t removal_count_ = undecided_.get_removal_count();
   bool may_speculate_;
   std::vector<PageRead> leaf_reads_;
   bool needs_restart_ = false;

@@ -25,6 +25,8 @@ constexpr Duration kInteractiveWaitTimeout = 1000ms;
 constexpr Duration kRetryWindow = 1000ms;
 constexpr Duration kSchemaChangeTimeout = 15'000ms;
 constexpr std::uint64_t kInterruptDelayTicks = 5;
+// A body whose last execution took longer does not hold the writer's lock during the next.
+constexpr Duration kMaxLockedDuration = 10ms;
 
 // A turn lasts twice as long as the last execution did, plus the slack, up to the maximum.
 constexpr Duration kTurnSlack = 10ms;
@@ -48,6 +50,11 @@ bool depends_on_data(const Result<void>& result) {
 
 }  // namespace
 
+Runner::~Runner() {
+  const MonitorScope lock = writer_.acquire_lock();
+  contender_ = {};
+}
+
 Runner::Contender Runner::take_contender(TurnKind kind) {
   Contender contender = std::exchange(contender_, {});
   const MonotonicTime deadline = std::exchange(retry_deadline_, MonotonicTime::min());
@@ -61,6 +68,7 @@ Runner::Contender Runner::take_contender(TurnKind kind) {
 // --- Interactive transactions ---
 
 Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& options) {
+  const MonitorScope lock = writer_.acquire_lock();
   TransactionOptions effective_options = options;
   effective_options.is_strong |=
       options.requires_current_data && services_.sync_policy.should_synchronize();
@@ -74,6 +82,7 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
 }
 
 Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
+  const MonitorScope lock = writer_.acquire_lock();
   Contender contender = std::exchange(contender_, {});
   auto& rows = dynamic_cast<RowTransaction&>(*transaction);
   TRY(rows.finish_execution());
@@ -126,7 +135,9 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, Contend
 // --- One-shot transactions ---
 
 Result<void> Runner::run_one_shot(const TransactionOptions& options, Body body) {
+  const MonitorScope lock = writer_.acquire_lock();
   Contender contender = take_contender(TurnKind::kShared);
+  contender.may_run_unlocked = writer_.get_monitor().is_shared();
   return run_with_retries(
       options, contender, [&](PageTransaction& transaction) { return body(transaction); },
       options.requires_current_data && options.max_retries > 0 ? std::optional(body)
@@ -134,6 +145,7 @@ Result<void> Runner::run_one_shot(const TransactionOptions& options, Body body) 
 }
 
 Result<void> Runner::run_with_precedence(PageBody body) {
+  const MonitorScope lock = writer_.acquire_lock();
   Contender contender = take_contender(TurnKind::kShared);
   contender.priority -= kPrecedence;
   return run_without_spilling({}, std::move(contender), body);
@@ -165,6 +177,7 @@ Result<void> Runner::run_with_retries(TransactionOptions options, Contender& con
     const Outcome outcome = TRY(is_buffered ? execute_buffered(options, contender, *row_body)
                                             : execute_on_pages(options, contender, body));
     if (outcome.kind == kCommitted) return {};
+    contender.has_restarted |= outcome.kind == kRestarted;
     if (outcome.kind == kRestarted && ++restart_count >= kMaxRestartCount) {
       contender.kind = TurnKind::kExclusive;
     }
@@ -196,7 +209,7 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
   std::optional<PageTransaction> transaction(
       std::in_place, services_, fiber_, options,
       contender.kind == TurnKind::kShared ? Visibility::kUndecidedLeaves : Visibility::kCommitted);
-  Result<void> result = body(*transaction);
+  Result<void> result = execute_body(body, *transaction, contender);
   if (transaction->is_long()) contender.kind = TurnKind::kExclusive;
   contender.is_bufferable = is_bufferable(*transaction, /*write_count=*/0);
   if (transaction->get_view().needs_restart()) return restart;
@@ -225,6 +238,11 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
 
   contender.duration = writer_.get_context().get_time() - transaction->get_start_time();
   PreparedAttempt prepared = TRY(transaction->prepare_attempt());
+  if (contender.may_run_unlocked && !contender.has_restarted && !transaction->is_long() &&
+      is_overtaken(prepared)) {
+    PROBE("txn.overtaken_by_thread");
+    return restart;
+  }
   // Its snapshot is not retained during the commit.
   transaction.reset();
   return try_commit(std::move(prepared), contender, /*can_retry=*/true);
@@ -237,7 +255,10 @@ Result<Runner::Outcome> Runner::execute_buffered(TransactionOptions options, Con
   PROBE("txn.buffered_one_shot");
   options.is_replayed = true;
   RowTransaction transaction(services_, fiber_, options);
-  Result<void> result = body(transaction);
+  Result<void> result = [&] {
+    const MonitorScope unlock(nullptr);
+    return body(transaction);
+  }();
   if (result) result = transaction.finish_execution();
   buffers_long_transactions_ =
       transaction.has_buffered_work() &&
@@ -267,6 +288,24 @@ void Runner::record_conflict(const Outcome& outcome) {
   const std::optional<Slot> slot = outcome.reason.conflicting_slot;
   services_.conflicts.record_conflict(*access, slot);
   if (slot && slot != writer_.get_slot()) services_.scheduler.record_lost_vote(access->page);
+}
+
+// On a hot page, an execution without the lock would be overtaken again and again. One that holds
+// it joins the chain, but keeps every other thread from committing, so it must be short.
+Result<void> Runner::execute_body(PageBody body, PageTransaction& transaction,
+                                  const Contender& contender) {
+  if (!contender.may_run_unlocked) return body(transaction);
+  const bool keeps_lock =
+      (contender.has_restarted || contender.ticket) && contender.duration <= kMaxLockedDuration;
+  const MonitorScope scope(keeps_lock ? Monitor::find_held() : nullptr);
+  transaction.unlock_at_yield();
+  Result<void> result = body(transaction);
+  writer_.get_monitor().allow_preemption();
+  return result;
+}
+
+bool Runner::is_overtaken(const PreparedAttempt& prepared) const {
+  return prepared.abort_cause || writer_.get_pipeline().validate_write_set(prepared.write_set);
 }
 
 // --- Committing ---
@@ -458,11 +497,10 @@ Failure Runner::make_loss_error(const Outcome& outcome) const {
   }
   const PageAccess* const access = outcome.find_lost_access();
   const std::string rival = writer_.get_writer_name(reason.conflicting_slot);
-  return make_conflict_error(fmt::format("concurrent update of {} on {}",
-                                         access != nullptr && services_.describe_tree
-                                             ? services_.describe_tree(access->tree)
-                                             : "a page",
-                                         rival.empty() ? "an unknown writer" : rival));
+  return make_conflict_error(
+      fmt::format("concurrent update of {} on {}",
+                  access != nullptr && describe_tree_ ? describe_tree_(access->tree) : "a page",
+                  rival.empty() ? "an unknown writer" : rival));
 }
 
 std::vector<PageId> Runner::Outcome::get_lost_pages() const {

@@ -13,6 +13,9 @@ class Runner final : public TransactionRunner {
 
   explicit Runner(TransactionServices& services)
       : services_(services), writer_(services.writer), fiber_(services.writer) {}
+  Runner(const Runner&) = delete;
+  Runner& operator=(const Runner&) = delete;
+  ~Runner() override;
 
   Result<std::unique_ptr<Transaction>> begin(const TransactionOptions& options) override;
   Result<void> commit(std::unique_ptr<Transaction> transaction) override;
@@ -21,9 +24,13 @@ class Runner final : public TransactionRunner {
   void set_interrupt(std::optional<Error> error) override {
     fiber_.set_interrupt(std::move(error));
   }
+  void set_tree_describer(std::function<std::string(TreeId)> describe) override {
+    describe_tree_ = std::move(describe);
+  }
 
   // Like run_one_shot, but body sees committed pages only, and never spills.
   Result<void> run_maintenance(const TransactionOptions& options, PageBody body) {
+    const MonitorScope lock = writer_.acquire_lock();
     return run_without_spilling(options, take_contender(TurnKind::kExclusive), body);
   }
 
@@ -36,6 +43,9 @@ class Runner final : public TransactionRunner {
   struct Contender {
     Priority priority = 0;
     TurnKind kind = TurnKind::kShared;
+    // It is a client's one-shot transaction, whose body does not need the writer's lock.
+    bool may_run_unlocked = false;
+    bool has_restarted = false;
     // An interactive transaction has failed, and this is probably its retry.
     bool is_retry = false;
     // Its last execution could have run as a RowTransaction.
@@ -81,6 +91,9 @@ class Runner final : public TransactionRunner {
   Result<Outcome> execute_on_pages(const TransactionOptions& options, Contender& contender,
                                    PageBody body);
   Result<Outcome> execute_buffered(TransactionOptions options, Contender& contender, Body body);
+  Result<void> execute_body(PageBody body, PageTransaction& transaction,
+                            const Contender& contender);
+  [[nodiscard]] bool is_overtaken(const PreparedAttempt& prepared) const;
   Result<Outcome> commit_rows(RowTransaction& transaction, Contender& contender);
 
   Contender take_contender(TurnKind kind);
@@ -105,6 +118,7 @@ class Runner final : public TransactionRunner {
   TransactionServices& services_;
   Writer& writer_;
   ClientFiber fiber_;
+  std::function<std::string(TreeId)> describe_tree_;
 
   // Of the open interactive transaction, or left by a loser for the client's retry until the
   // deadline.

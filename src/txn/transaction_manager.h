@@ -65,6 +65,10 @@ class TransactionRunner {
   // is interrupted only if it has stalled and cannot have happened. Callable from any fiber or task
   // on the loop.
   virtual void set_interrupt(std::optional<Error> error) = 0;
+
+  // Sets the function that names a tree in conflict errors, such as `table "accounts"`. It must
+  // not suspend.
+  virtual void set_tree_describer(std::function<std::string(TreeId)> describe) = 0;
 };
 
 // One process's tenure of a writer slot. No two processes ever have the same one.
@@ -86,7 +90,8 @@ struct HotPage {
   double conflicts_per_second = 0;
 };
 
-// The transaction layer of one writer. Not thread-safe.
+// The transaction layer of one writer. Thread-safe, but a runner and its transactions belong to one
+// thread.
 class TransactionManager {
  public:
   virtual ~TransactionManager() = default;
@@ -109,10 +114,6 @@ class TransactionManager {
   // Returns how long the last sync_logs round took, which bounds how late this writer applies the
   // commits of others.
   [[nodiscard]] virtual std::chrono::microseconds get_cache_lag() const = 0;
-
-  // Sets the function that names a tree in conflict errors, such as `table "accounts"`. It must
-  // not suspend.
-  virtual void set_tree_describer(std::function<std::string(TreeId)> describe) = 0;
 };
 
 // Returns one of the trees that exist, empty, in a new volume. Requires index < 2^32.

@@ -1,8 +1,5 @@
 #pragma once
 
-#include <functional>
-#include <string>
-
 #include "txn/conflict_tracker.h"
 #include "txn/contention_scheduler.h"
 #include "txn/pending_commits.h"
@@ -12,7 +9,7 @@
 
 namespace quorate {
 
-// What the transactions of one writer share.
+// What the transactions of one writer share. Guarded by the writer's lock.
 struct TransactionServices {
   TransactionServices(Writer& page_writer, std::size_t pages_per_spill)
       : writer(page_writer),
@@ -30,7 +27,6 @@ struct TransactionServices {
   ContentionScheduler scheduler;
   MaintenanceQueue maintenance;
   ConflictTracker conflicts;
-  std::function<std::string(TreeId)> describe_tree;
 };
 
 }  // namespace quorate

@@ -80,6 +80,12 @@ void PageCache::prefetch(std::span<const Record> records) const {
   }
 }
 
+void PageCache::prefetch_image(PageId page) const {
+  const auto shard = entries_.latch_shard(page);
+  const Entry* const entry = shard->find(page);
+  if (entry != nullptr && entry->newest.image) entry->newest.image->prefetch_header();
+}
+
 void PageCache::apply(const Record& record, EntryId origin, PageRef image) {
   if (const auto load = loads_.find(record.page); load != loads_.end()) {
     load->second.push_back({record.base_version, origin, std::string(record.redo)});

@@ -46,6 +46,9 @@ class PageCache {
   void prefetch(PageId page) const { entries_.prefetch(page); }
   void prefetch(std::span<const Record> records) const;
 
+  // Starts loading what copy_newest will read. Thread-safe.
+  void prefetch_image(PageId page) const;
+
   // Applies a committed write record. A non-null image is its result, and is cached even if the
   // page was not.
   void apply(const Record& record, EntryId origin, PageRef image);

@@ -17,8 +17,9 @@ class PagePins {
   PagePins& operator=(PagePins&&) = delete;
   ~PagePins() { release_pages(); }
 
+  // Unlike release_pages, this does not need the writer's lock.
   void pin_page(PageId page) {
-    if (cache_.get_generation() == generation_ && cache_.pin(page)) pages_.push_back(page);
+    if (cache_.pin(page, generation_)) pages_.push_back(page);
   }
 
   void release_pages() {

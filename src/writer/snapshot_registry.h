@@ -3,7 +3,7 @@
 #include <list>
 
 #include "protocol/snapshot.h"
-#include "runtime/event_loop.h"
+#include "runtime/monitor.h"
 
 namespace quorate {
 
@@ -15,23 +15,31 @@ class SnapshotRegistry {
   };
 
  public:
-  // Keeps a snapshot registered.
+  // Keeps a snapshot registered. Any thread may destroy it.
   class Pin {
    public:
     // snapshot includes every registered one.
     Pin(SnapshotRegistry& registry, const Snapshot& snapshot, MonotonicTime now)
-        : list_(registry.registrations_),
+        : monitor_(registry.monitor_),
+          list_(registry.registrations_),
           registration_(list_.insert(list_.end(), {snapshot, now})) {}
     Pin(const Pin&) = delete;
     Pin& operator=(const Pin&) = delete;
-    ~Pin() { list_.erase(registration_); }
+    ~Pin() {
+      const MonitorScope lock(monitor_);
+      list_.erase(registration_);
+    }
 
     [[nodiscard]] const Snapshot& get_snapshot() const { return registration_->snapshot; }
 
    private:
+    Monitor* monitor_;
     std::list<Registration>& list_;
     std::list<Registration>::iterator registration_;
   };
+
+  // monitor, if any, guards the registry.
+  explicit SnapshotRegistry(Monitor* monitor = nullptr) : monitor_(monitor) {}
 
   // Both return nullptr if there is no such snapshot.
 
@@ -47,6 +55,7 @@ class SnapshotRegistry {
   }
 
  private:
+  Monitor* monitor_;
   std::list<Registration> registrations_;
 };
 

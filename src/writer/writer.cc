@@ -21,14 +21,17 @@ NodeId find_writer(const Topology& topology, Slot slot) {
 }  // namespace
 
 Writer::Writer(const Topology& topology, Slot slot, std::size_t cache_bytes, EventLoop& loop,
-               Network& network, Observer& observer)
-    : slot_(slot),
-      network_(network),
+               Network& network, Observer& observer, Monitor::Options monitor_options)
+    : monitor_(std::move(monitor_options)),
+      loop_(monitor_, loop),
+      slot_(slot),
+      network_(monitor_, loop_, network),
       observer_(observer),
-      context_(topology, find_writer(topology, slot), loop, network,
+      context_(topology, find_writer(topology, slot), loop_, network_,
                [this] { handle_membership_change(); }),
       ranking_(context_),
-      cache_(loop, cache_bytes, snapshots_),
+      snapshots_(&monitor_),
+      cache_(loop_, cache_bytes, snapshots_),
       page_fetcher_(context_, ranking_, cache_),
       applier_(context_, ranking_, *this),
       watcher_(context_, applier_),
@@ -51,6 +54,7 @@ std::string Writer::get_writer_name(std::optional<Slot> slot) const {
 }
 
 bool Writer::is_available() const {
+  monitor_.check_held();
   return phase_ == Phase::kOpen && applier_.is_consistent() &&
          sync_.get_staleness() <= kMaxStaleness;
 }
@@ -142,6 +146,7 @@ void Writer::send_snapshot_hold() {
 void Writer::handle_election(const EntryHeader& marker) {
   phase_ = Phase::kSyncing;
   marker_ = marker;
+  epoch_ = marker.position.epoch;
   opening_round_ = sync_.request_round();
   send_heartbeat();
 }

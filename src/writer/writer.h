@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/epoch_election.h"
+#include "runtime/monitored_runtime.h"
 #include "writer/batch_timer.h"
 #include "writer/commit_pipeline.h"
 #include "writer/commit_watcher.h"
@@ -11,6 +12,8 @@ namespace quorate {
 
 // The page-level half of a writer process: it owns a slot's epoch, commits attempts, and keeps a
 // cache of committed pages up to date with every log.
+//
+// Its tasks run on one event loop. Any thread may use it while it holds the writer's lock.
 class Writer final : private MessageReceiver,
                      private LogApplier::Observer,
                      private CommitPipeline::Host {
@@ -29,9 +32,13 @@ class Writer final : private MessageReceiver,
   };
 
   Writer(const Topology& topology, Slot slot, std::size_t cache_bytes, EventLoop& loop,
-         Network& network, Observer& observer);
+         Network& network, Observer& observer, Monitor::Options monitor_options);
 
   void start();
+
+  // Holds the writer's lock until the result is destroyed, except while the fiber is suspended.
+  [[nodiscard]] MonitorScope acquire_lock() const { return MonitorScope(&monitor_); }
+  [[nodiscard]] const Monitor& get_monitor() const { return monitor_; }
 
   [[nodiscard]] NodeContext& get_context() { return context_; }
   BatchTimer& get_batch_timer() { return batch_timer_; }
@@ -48,26 +55,26 @@ class Writer final : private MessageReceiver,
   // Returns when is_available was last seen to hold, or the start time.
   [[nodiscard]] MonotonicTime get_last_available_time() const { return last_available_time_; }
 
-  // The epoch that the writer holds or last held.
-  [[nodiscard]] Epoch get_epoch() const { return marker_.position.epoch; }
+  // The epoch that the writer holds or last held. Needs no lock.
+  [[nodiscard]] Epoch get_epoch() const { return epoch_; }
 
   // Notified at each tick, completed sync_logs round and applied schema acknowledgement.
-  [[nodiscard]] WaitList& get_progress_waiters() { return progress_waiters_; }
+  [[nodiscard]] WaitList& get_progress_waiters() { return require_lock(progress_waiters_); }
 
   // --- Reading ---
 
-  [[nodiscard]] LogSync& get_sync() { return sync_; }
-  [[nodiscard]] const LogSync& get_sync() const { return sync_; }
-  [[nodiscard]] LogApplier& get_applier() { return applier_; }
-  [[nodiscard]] const LogApplier& get_applier() const { return applier_; }
-  [[nodiscard]] SnapshotRegistry& get_snapshots() { return snapshots_; }
-  [[nodiscard]] PageCache& get_cache() { return cache_; }
-  [[nodiscard]] const PageCache& get_cache() const { return cache_; }
-  [[nodiscard]] PageFetcher& get_page_fetcher() { return page_fetcher_; }
+  [[nodiscard]] LogSync& get_sync() { return require_lock(sync_); }
+  [[nodiscard]] const LogSync& get_sync() const { return require_lock(sync_); }
+  [[nodiscard]] LogApplier& get_applier() { return require_lock(applier_); }
+  [[nodiscard]] const LogApplier& get_applier() const { return require_lock(applier_); }
+  [[nodiscard]] SnapshotRegistry& get_snapshots() { return require_lock(snapshots_); }
+  [[nodiscard]] PageCache& get_cache() { return require_lock(cache_); }
+  [[nodiscard]] const PageCache& get_cache() const { return require_lock(cache_); }
+  [[nodiscard]] PageFetcher& get_page_fetcher() { return require_lock(page_fetcher_); }
 
   // Returns the newest version of page, committed or undecided, if it is known.
   [[nodiscard]] std::optional<PageVersion> find_newest_version(PageId page) const {
-    if (const auto* const write = pipeline_.get_undecided().find_newest_write(page)) {
+    if (const auto* const write = get_pipeline().get_undecided().find_newest_write(page)) {
       return write->page->base_version + 1;
     }
     const CommittedPage* const committed = cache_.find_version(page);
@@ -76,14 +83,14 @@ class Writer final : private MessageReceiver,
 
   // Returns the slot that wrote that version, if it is known.
   [[nodiscard]] std::optional<Slot> find_last_writer(PageId page) const {
-    if (pipeline_.get_undecided().find_newest_write(page) != nullptr) return slot_;
+    if (get_pipeline().get_undecided().find_newest_write(page) != nullptr) return slot_;
     const CommittedPage* const committed = cache_.find_version(page);
     return committed == nullptr ? std::nullopt : std::optional(committed->origin.slot);
   }
 
   // Changes whenever the newest version of any page, committed or undecided, may have changed.
   [[nodiscard]] std::uint64_t get_change_count() const {
-    return applied_count_ + pipeline_.get_undecided().get_change_count();
+    return applied_count_ + get_pipeline().get_undecided().get_change_count();
   }
 
   // Returns whether every log is closed or has an applied entry that depends on entry (C2).
@@ -91,8 +98,8 @@ class Writer final : private MessageReceiver,
 
   // --- Committing ---
 
-  [[nodiscard]] CommitPipeline& get_pipeline() { return pipeline_; }
-  [[nodiscard]] const CommitPipeline& get_pipeline() const { return pipeline_; }
+  [[nodiscard]] CommitPipeline& get_pipeline() { return require_lock(pipeline_); }
+  [[nodiscard]] const CommitPipeline& get_pipeline() const { return require_lock(pipeline_); }
 
  private:
   enum class Phase : std::uint8_t {
@@ -101,6 +108,12 @@ class Writer final : private MessageReceiver,
     kSyncing,
     kOpen,
   };
+
+  template <typename Member>
+  Member& require_lock(Member& member) const {
+    monitor_.check_held();
+    return member;
+  }
 
   void handle_message(NodeId sender, std::string_view encoded) override;
   void handle_disconnect(NodeId peer) override { ranking_.record_disconnect(peer); }
@@ -125,8 +138,11 @@ class Writer final : private MessageReceiver,
   void fetch_entries_through(EntryId entry) override { applier_.get_fetcher().require(entry); }
   void handle_attempt_changes() override { observer_.handle_page_changes(); }
 
+  mutable Monitor monitor_;
+  MonitoredLoop loop_;
   Slot slot_;
-  Network& network_;
+  std::atomic<Epoch> epoch_ = 0;
+  MonitoredNetwork network_;
   Observer& observer_;
   NodeContext context_;
   BatchTimer batch_timer_{context_.get_loop()};

@@ -96,7 +96,7 @@ void TestClient::disconnect() {
 }
 
 TestServer::TestServer(const ServerOptions& options)
-    : server(loop, listener, transactions, database, options) {
+    : server(loop, listener, transactions, {&database}, options) {
   CHECK(server.start());
 }
 

@@ -77,6 +77,7 @@ void add_run_command(CLI::App& application, Arguments& arguments) {
   command.add_option("--rounds", options.round_count, "Rounds of faults per scenario");
   command.add_option("--seed", options.seed, "Chooses faults and transactions, but not timing");
   command.add_option("--writers", options.writer_count)->check(CLI::Range(3, 16));
+  command.add_option("--writer-threads", options.writer_thread_count)->check(CLI::Range(1, 64));
   command.add_option("--zone-rtt-ms", options.zone_round_trip_ms);
   command.add_flag("--tls", options.uses_tls);
   command.add_option("--clients", options.recording_client_count)->check(CLI::Range(8, 1000));

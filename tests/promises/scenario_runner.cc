@@ -100,6 +100,8 @@ Result<std::string> record_and_check(Scenario scenario, const ScenarioOptions& o
   if (scenario.has_spare_nodes) {
     creation_options = {"--storage-nodes", "9", "--replace-after-s", "3"};
   }
+  creation_options.insert(creation_options.end(),
+                          {"--writer-threads", std::to_string(options.writer_thread_count)});
   if (options.uses_tls) creation_options.emplace_back("--tls");
   TRY(faults.start_cluster(options.writer_count, options.zone_round_trip_ms, options.cache_mb,
                            creation_options));

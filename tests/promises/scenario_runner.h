@@ -11,6 +11,7 @@ struct ScenarioOptions {
   int round_count = 1;
   std::uint64_t seed = 1;
   int writer_count = 3;
+  int writer_thread_count = 3;
   int zone_round_trip_ms = 0;
   bool uses_tls = false;
   // Smaller than the freight data, so that writers keep fetching pages from storage.

@@ -35,6 +35,7 @@ ClusterOptions draw_cluster_options(FaultProfile profile, Random& random) {
     options.engine.membership = {.replacement_delay = random.draw_duration(300ms, 3s),
                                  .change_interval = random.draw_duration(10ms, 300ms)};
   }
+  if (random.draw_bool()) options.preemption_probability = random.draw_log_uniform(0.003, 0.2);
   return options;
 }
 

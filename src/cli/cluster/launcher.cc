@@ -56,6 +56,7 @@ Result<void> create_cluster(const ClusterDirectory& directory, const ClusterStar
                         .segment_count = options.segment_count}));
   if (!options.uses_tls) config.tls_directory.reset();
   config.writer_cache_mb = options.cache_mb.value_or(get_default_writer_cache_mb(writer_count));
+  config.writer_threads = options.writer_thread_count;
   config.replace_after_s = options.replace_after_s;
   config.disk_reserve_mb = kDiskReserveMb;
   TRY(check_ports_are_free(config));
@@ -185,6 +186,9 @@ class Launcher {
     if (node.role == NodeRole::kWriter) {
       add_delay("--cache-lag-ms", options_.cache_lag);
       if (options_.cache_mb) add_option("--cache-mb", std::to_string(*options_.cache_mb));
+      if (const auto count = options_.writer_thread_count) {
+        add_option("--threads", std::to_string(*count));
+      }
     }
     if (slow_nodes_[get_node_index(node.id)]) {
       add_delay("--send-delay-ms", options_.slow_storage_delay);

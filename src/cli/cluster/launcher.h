@@ -23,9 +23,11 @@ struct ClusterStartOptions {
   std::optional<std::uint32_t> replace_after_s;
   bool uses_tls = false;
 
-  // These apply to the processes that this call starts. The cache size given at creation is the
-  // default of later calls.
+  // These apply to the processes that this call starts. The cache size and the thread count given
+  // at
+  // creation are the defaults of later calls.
   std::optional<std::uint32_t> cache_mb;
+  std::optional<std::uint32_t> writer_thread_count;
   Duration zone_round_trip{};
   Duration cache_lag{};
   Duration slow_storage_delay{};

@@ -26,12 +26,12 @@ Database::Database(EventLoop& loop, TransactionManager& transaction_manager,
   add_monitoring_tables(state_->system_objects, transaction_manager);
   add_session_objects(state_->system_objects);
   add_verification_functions(state_->system_objects);
-  transaction_manager.set_tree_describer(
-      [this](TreeId tree) { return state_->catalogs.describe_tree(tree); });
 }
 
-Database::~Database() {
-  state_->transaction_manager.set_tree_describer(nullptr);
+Database::~Database() = default;
+
+EventLoop& Database::get_loop() const {
+  return state_->loop;
 }
 
 bool Database::is_available() const {

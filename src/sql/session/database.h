@@ -29,6 +29,8 @@ class Database {
   Database& operator=(const Database&) = delete;
   ~Database();
 
+  [[nodiscard]] EventLoop& get_loop() const;
+
   // Returns whether statements can be executed now.
   [[nodiscard]] bool is_available() const;
 

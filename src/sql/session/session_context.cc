@@ -29,6 +29,9 @@ SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sin
   evaluation.random = {.seed_high = shared.loop.generate_random(),
                        .seed_low = shared.loop.generate_random()};
   evaluation.object_names = &name_resolver_;
+  const auto describe_tree = [this](TreeId tree) { return shared.catalogs.describe_tree(tree); };
+  runner->set_tree_describer(describe_tree);
+  independent_runner->set_tree_describer(describe_tree);
 }
 
 // No two processes have the same tenure, so ids need no coordination. Each session numbers its ids

@@ -76,8 +76,16 @@ void SimulatedCluster::start_node(NodeId node) {
     start_storage_node(node, /*creates_volume=*/false);
     return;
   }
+  EngineOptions options = options_.engine;
+  if (options_.preemption_probability > 0) {
+    options.monitor.is_shared = true;
+    options.monitor.preempt_fiber = [this, random = random_.fork()]() mutable {
+      if (!random.draw_bool(options_.preemption_probability)) return;
+      sleep_fiber(random.draw_duration(Duration(1), std::chrono::milliseconds(2)));
+    };
+  }
   auto process = std::make_unique<WriterProcess>(scheduler_, network_, node, random_.fork(),
-                                                 topology_, options_.engine, get_slot(node));
+                                                 topology_, options, get_slot(node));
   process->engine.start();
   processes_.at(get_node_index(node)) = std::move(process);
 }

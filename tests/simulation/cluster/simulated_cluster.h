@@ -17,6 +17,9 @@ struct ClusterOptions {
   std::uint32_t segment_count = 1;
   StorageOptions storage;
   EngineOptions engine;
+  // If positive, each client of a writer acts like a thread of its own: outside the writer's lock,
+  // it is delayed with this probability wherever another thread could interfere.
+  double preemption_probability = 0;
   // Whether replicas may move during the run.
   bool changes_membership = false;
   bool prints_trace = false;

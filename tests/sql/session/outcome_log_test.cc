@@ -91,5 +91,20 @@ TEST_F(OutcomeLogTest, ConsecutiveCommitsShareOneEntry) {
   EXPECT_EQ(writer_.count_entries(), 1);
 }
 
+TEST_F(OutcomeLogTest, ThreadsOfOneWriterShareTransactionIdsAndRowIds) {
+  Database other_database(loop_, database_);
+  TestSession other_session(other_database);
+  session_.run_statements("CREATE TABLE keyless (id int)");
+  const std::string id = begin_with_id(session_);
+  EXPECT_NE(begin_with_id(other_session), id);
+  session_.run_statements("ROLLBACK");
+  other_session.run_statements("COMMIT");
+  EXPECT_EQ(get_status(other_session, id), "aborted");
+
+  session_.run_statements("INSERT INTO keyless VALUES (1)");
+  other_session.run_statements("INSERT INTO keyless VALUES (2)");
+  EXPECT_EQ(session_.select_rows("SELECT sum(id) FROM keyless").at(0), "3");
+}
+
 }  // namespace
 }  // namespace quorate

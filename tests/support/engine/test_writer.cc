@@ -64,6 +64,10 @@ class BlockingRunner final : public TransactionRunner {
     target_->set_interrupt(std::move(error));
   }
 
+  void set_tree_describer(std::function<std::string(TreeId)> describe) override {
+    target_->set_tree_describer(std::move(describe));
+  }
+
  private:
   [[nodiscard]] Result<void> check_availability() const {
     if (writer_.is_unavailable) return make_error(ErrorCode::kUnavailable, "no quorum");

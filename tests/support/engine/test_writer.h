@@ -40,9 +40,6 @@ class TestWriter final : public TransactionManager {
   [[nodiscard]] std::chrono::microseconds get_cache_lag() const override {
     return engine_.get_cache_lag();
   }
-  void set_tree_describer(std::function<std::string(TreeId)> describe) override {
-    engine_.set_tree_describer(std::move(describe));
-  }
 
   // Makes storage close this writer's epoch. Transactions that are open can no longer commit.
   void end_tenure();
