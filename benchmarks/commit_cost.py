@@ -43,19 +43,8 @@ def measure_load(generator: LoadGenerator, run_options: str, seconds: int) -> No
           flush=True)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("loads", nargs="+", metavar="OPTIONS",
-                        help="those of `quorate bench run`, such as '--clients 900 --rate 80000'")
-    parser.add_argument("--quorate", type=Path, default="build/release/quorate",
-                        help="the binary to measure")
-    parser.add_argument("--mix", default="freight")
-    parser.add_argument("--scale", type=int, default=50)
-    parser.add_argument("--regions", type=int, default=6)
-    parser.add_argument("--seconds", type=int, default=8)
-    parser.add_argument("--base-port", type=int, default=7000, help="the first of 100 free ports")
-    options = parser.parse_args()
-    with start_quorate(options.quorate, options.base_port) as server:
+def measure_cluster(options: argparse.Namespace, cluster_options: list[str]) -> None:
+    with start_quorate(options.quorate, options.base_port, *cluster_options) as server:
         generator = LoadGenerator(options.quorate, [server])
         generator.run_command(
             f"load --mix {options.mix} --scale {options.scale} --regions {options.regions}")
@@ -66,6 +55,25 @@ def main() -> None:
         warnings = sorted(line for log in server.directory.glob("logs/*")
                           for line in log.read_text().splitlines() if "warning" in line)
         print(f"{len(warnings)} warnings", *warnings[-MAX_WARNING_COUNT:], sep="\n")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("loads", nargs="+", metavar="OPTIONS",
+                        help="those of `quorate bench run`, such as '--clients 900 --rate 80000'")
+    parser.add_argument("--quorate", type=Path, default="build/release/quorate",
+                        help="the binary to measure")
+    parser.add_argument("--cluster", action="append", metavar="OPTIONS",
+                        help="those of `quorate cluster start`; repeat it to compare clusters")
+    parser.add_argument("--mix", default="freight")
+    parser.add_argument("--scale", type=int, default=50)
+    parser.add_argument("--regions", type=int, default=6)
+    parser.add_argument("--seconds", type=int, default=8)
+    parser.add_argument("--base-port", type=int, default=7000, help="the first of 100 free ports")
+    options = parser.parse_args()
+    for cluster_options in options.cluster or [""]:
+        print(f"cluster start {cluster_options}", flush=True)
+        measure_cluster(options, cluster_options.split())
 
 
 if __name__ == "__main__":
