@@ -71,7 +71,8 @@ COMPARISONS = {
     "tpcc": Comparison("tpcc", [define_best_case("default"), define_best_case("replay", REPLAY)],
                        [define_best_case(level, f"--isolation {level}")
                         for level in ("repeatable-read", "read-committed")],
-                       "--max-tries 1000000"),
+                       # A transaction has about 30 round trips, which keeps the client busy.
+                       "--max-tries 1000000 --threads 16"),
     "pages": Comparison("application",
                         [Case("ten-minutes", f"{REPLAY} {APPLICATION_RATE}", seconds=600)],
                         counts_pages=True),

@@ -122,9 +122,9 @@ TEST_F(QueryTemplateTest, GivesTheResultsAndErrorsOfTheOwnText) {
                                              "true",
                                              "true"};
   for (const char* pattern :
-       {"VALUES (?)",
+       {"VALUES (?)", "VALUES (5 ?)",
         "VALUES (?), (1.5)",
-        "VALUES (? + 2147483647, 1 / ?, 5-?, ? || 'x')",
+        "VALUES (? + 2147483647, 1 / ?, ? || 'x')",
         "VALUES (?::varchar(2), ?::text::int2)",
         "VALUES (?::regclass)",
         "VALUES (?::int[])",
@@ -146,9 +146,7 @@ TEST_F(QueryTemplateTest, GivesTheResultsAndErrorsOfTheOwnText) {
         "UPDATE t SET small = ? WHERE false",
         "DELETE FROM t WHERE s = ?::text; UPDATE t SET n = n * ?; TABLE t"}) {
     for (const std::string& literal : literals) {
-      const std::string sql = absl::StrReplaceAll(
-          pattern, {{"5-?", literal[0] == '-' ? "5" : "5-" + literal}, {"?", literal}});
-      expect_same_without_template(sql);
+      expect_same_without_template(absl::StrReplaceAll(pattern, {{"?", literal}}));
     }
   }
 }
@@ -166,6 +164,19 @@ TEST_F(QueryTemplateTest, FollowsSchemaChanges) {
     peer_.run_statements(fmt::format("DROP TABLE IF EXISTS u; CREATE TABLE u (a {})", type));
     expect_same_without_template("INSERT INTO u VALUES ('01') RETURNING a");
   }
+}
+
+TEST_F(QueryTemplateTest, ReplaysEachStatementWithItsOwnLiterals) {
+  session_.run_statements("SET quorate.on_conflict = replay");
+  session_.run_statements("BEGIN");
+  for (const char* increment : {"0.1", "0.2", "0.4"}) {
+    session_.run_statements(fmt::format("UPDATE t SET n = n + '{}' WHERE id = 1", increment));
+  }
+  peer_.run_statements("UPDATE t SET n = 10 WHERE id = 1");
+  // The replay must plan the template again.
+  peer_.run_statements("CREATE TABLE unrelated (a int)");
+  session_.run_statements("COMMIT");
+  EXPECT_THAT(session_.select_rows("SELECT n FROM t WHERE id = 1"), has_responses("10.7"));
 }
 
 TEST_F(QueryTemplateTest, KeepsUsingAPartialIndex) {
