@@ -231,7 +231,7 @@ def main() -> None:
     exit_code = 0
     for name in options.comparisons:
         measurement = Measurement(name, options)
-        outcome = "check passed"
+        outcome = "check passed" + (" (shards unchecked)" if "sharded" in options.systems else "")
         try:
             measurement.measure_rounds()
         except RuntimeError as error:

@@ -8,6 +8,9 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
+# The subdirectories of a layer, lowest first. Each may not include a later one.
+SUBLAYERS = {"cli": ["client", "cluster", "backup", "bench"]}
+
 
 def read_visible_layers(cmake_text: str) -> dict[str, set[str]]:
     """Returns, for each layer, itself and the layers on which it depends transitively."""
@@ -19,11 +22,15 @@ def read_visible_layers(cmake_text: str) -> dict[str, set[str]]:
 
 
 def find_violations(path: Path, visible_layers: dict[str, set[str]]) -> Iterator[str]:
-    layer = path.parts[1]
+    layer, sublayer = path.parts[1:3]
+    sublayers = SUBLAYERS.get(layer, [])
+    higher_sublayers = sublayers[sublayers.index(sublayer) + 1:] if sublayer in sublayers else []
     for line_number, line in enumerate(path.read_text().splitlines(), start=1):
         include = re.match(r'#include "(([^/"]+)/.*)"', line)
         if include and include[2] not in visible_layers[layer]:
             yield f"{path}:{line_number}: layer {layer} may not include {include[1]}"
+        if include and any(include[1].startswith(f"{layer}/{name}/") for name in higher_sublayers):
+            yield f"{path}:{line_number}: {layer}/{sublayer} may not include {include[1]}"
 
 
 def check_files(paths: list[Path]) -> int:

@@ -110,7 +110,7 @@ TemplateMatch QueryTemplateCache::find_template(std::string_view sql) {
   ScannedText scanned = scanned_;
   std::shared_ptr<const QueryTemplate> query_template =
       QueryTemplate::create(sql, scanned.literals);
-  add_template(std::move(scanned.shape), query_template, sql.size());
+  add_template(scanned.shape, query_template, sql.size());
   return {std::move(query_template), std::move(scanned.literals)};
 }
 
@@ -119,7 +119,7 @@ bool QueryTemplateCache::record_shape(std::string_view shape) {
   return std::exchange(recent_shape_hashes_[hash % recent_shape_hashes_.size()], hash) == hash;
 }
 
-void QueryTemplateCache::add_template(std::string shape,
+void QueryTemplateCache::add_template(const std::string& shape,
                                       const std::shared_ptr<const QueryTemplate>& query_template,
                                       std::size_t text_bytes) {
   if (charged_bytes_ > kMaxChargedBytes) {
@@ -127,7 +127,7 @@ void QueryTemplateCache::add_template(std::string shape,
     charged_bytes_ = 0;
   }
   charged_bytes_ += kBytesPerTemplate + text_bytes;
-  Variants& variants = variants_by_shape_[std::move(shape)];
+  Variants& variants = variants_by_shape_[shape];
   if (query_template) variants.push_back(query_template);
 }
 

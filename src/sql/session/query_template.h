@@ -66,7 +66,8 @@ class QueryTemplateCache {
 
   // Returns whether shape was passed recently.
   bool record_shape(std::string_view shape);
-  void add_template(std::string shape, const std::shared_ptr<const QueryTemplate>& query_template,
+  void add_template(const std::string& shape,
+                    const std::shared_ptr<const QueryTemplate>& query_template,
                     std::size_t text_bytes);
 
   absl::flat_hash_map<std::string, Variants> variants_by_shape_;

@@ -122,7 +122,8 @@ TEST_F(QueryTemplateTest, GivesTheResultsAndErrorsOfTheOwnText) {
                                              "true",
                                              "true"};
   for (const char* pattern :
-       {"VALUES (?)", "VALUES (5 ?)",
+       {"VALUES (?)",
+        "VALUES (5 ?)",
         "VALUES (?), (1.5)",
         "VALUES (? + 2147483647, 1 / ?, ? || 'x')",
         "VALUES (?::varchar(2), ?::text::int2)",
