@@ -27,17 +27,17 @@ five replicas can be the two and the three. Only all six are enough.
 
 ## Other reliance on time
 
-Every timeout in `protocol/`, `storage/` and `writer/` was read for what happens if it fires at once or never.
+For each kind of timeout in `protocol/`, `storage/` and `writer/`, the question was what happens if it fires at once or never.
 
 | Timeout | Finding |
 |---|---|
 | Replies of restarting peers expired after 50 ticks | Safety relied on it. Peers could each reply from a lost disk and then recover, so that one exchange held more than three lost disks. A paused requester has no ticks. The exchange is now repeated until the same five processes have answered twice, so that all ran at one instant |
 | Owner leases, election and merge timeouts, the handover timeout | They only start an exchange whose quorum decides |
-| Votes | Never released by time (V4) |
+| Votes | Never released by time (V4). A writer's timeouts abort only unappended attempts |
 | Storage forgets a silent writer's snapshots | The read fails (S7) |
 | Claims, turns, S8's 100 ms | Hints, or an older consistent snapshot |
 | S4's second | It is the staleness bound itself, and needs a monotonic clock that runs while the process is paused |
-| Replacing a silent node | Goes through M1 to M7, which assume that the node is alive |
+| Replacing a silent node | The membership rules assume that it is alive. One exception remains: M8 releases a retired node when its successor is silent, which turns that absence into one lost replica |
 
 ## Evidence of loss
 

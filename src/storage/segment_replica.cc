@@ -1,7 +1,5 @@
 #include "storage/segment_replica.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "base/probe.h"
@@ -36,7 +34,6 @@ SegmentReplica::SegmentReplica(NodeContext& context, const StorageOptions& optio
       scrubber_(context, database, options.scrub_bytes),
       reclaimer_(database, [this](SegmentId segment) { return is_obsolete(segment); }),
       retention_(context, options.silent_writer_timeout),
-      fence_(database.get_checkpoint().logs),
       ranking_(context),
       prober_(context, ranking_, [this](const SyncTargets& targets) { handle_targets(targets); }),
       fetcher_(context, ranking_, *this),
@@ -172,11 +169,6 @@ CheckpointReport SegmentReplica::make_report() const {
 
 void SegmentReplica::handle_targets(const SyncTargets& targets) {
   fence_.record_targets(targets);
-  if (!previous_targets_ && fence_.are_logs_rolled_back()) {
-    spdlog::error(
-        "the commit logs lack entries that this node has checkpointed, so more than three replicas "
-        "were rolled back; restore their disks or a backup");
-  }
   // Commit notices have had a whole round to deliver the previous targets.
   const SyncTargets overdue = std::exchange(previous_targets_, targets).value_or(targets);
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
@@ -285,8 +277,7 @@ void SegmentReplica::serve_waiting_reads() {
 }
 
 void SegmentReplica::serve_read(NodeId requester, const PageRequest& request) {
-  if (!inventory_.is_complete(get_segment(request.page)) || running_read_count_ == kMaxReadCount ||
-      fence_.are_logs_rolled_back()) {
+  if (!inventory_.is_complete(get_segment(request.page)) || running_read_count_ == kMaxReadCount) {
     context_.send(requester, PageReply{.nonce = request.nonce});
     return;
   }

@@ -24,15 +24,11 @@ bool VotingFence::request_targets(const AppliedLogs& applied, std::uint64_t next
 }
 
 void VotingFence::record_targets(const SyncTargets& targets) {
-  if (!are_logs_rolled_back_) {
-    are_logs_rolled_back_ = !std::ranges::equal(checkpointed_, targets.positions,
-                                                std::ranges::less_equal(), &LogProgress::position);
-  }
   if (!targets_ && first_round_ && targets.round >= *first_round_) targets_ = targets.positions;
 }
 
 void VotingFence::try_pass(const AppliedLogs& applied) {
-  if (passed_at_ || !targets_ || are_logs_rolled_back()) return;
+  if (passed_at_ || !targets_) return;
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     if (!are_attempts_decided(slot, targets_->at(slot), applied.at(slot))) return;
   }

@@ -10,9 +10,6 @@ namespace quorate {
 // decided, and the decision applied here.
 class VotingFence {
  public:
-  // checkpointed is what the node had applied before it started.
-  explicit VotingFence(const AppliedLogs& checkpointed) : checkpointed_(checkpointed) {}
-
   // Closes the fence if version, the latest that promoted this node, is a new one.
   void record_promotion(MembershipVersion version);
 
@@ -37,17 +34,10 @@ class VotingFence {
     return passed_at_ && entries.includes(*passed_at_);
   }
 
-  // Returns whether a log lacks entries that this node has checkpointed. That takes more than three
-  // lost replicas, and the node's pages then contradict the logs.
-  [[nodiscard]] bool are_logs_rolled_back() const { return are_logs_rolled_back_.value_or(false); }
-
  private:
   [[nodiscard]] bool are_attempts_decided(Slot slot, LogPosition target,
                                           const LogProgress& log) const;
 
-  AppliedLogs checkpointed_;
-  // Decided by the first targets after the start.
-  std::optional<bool> are_logs_rolled_back_;
   MembershipVersion promotion_version_ = 0;
   std::optional<std::uint64_t> first_round_;
   std::optional<std::array<LogPosition, kSlotCount>> targets_;

@@ -15,15 +15,15 @@ bool try_pass(VotingFence& fence, const AppliedLogs& applied) {
   return fence.is_passed();
 }
 
-VotingFence make_fence(const AppliedLogs& checkpointed, LogPosition target) {
-  VotingFence fence(checkpointed);
-  fence.request_targets(checkpointed, /*next_round=*/1);
+VotingFence make_fence(LogPosition target) {
+  VotingFence fence;
+  fence.request_targets({}, /*next_round=*/1);
   fence.record_targets({.round = 1, .positions = {target}});
   return fence;
 }
 
 TEST(VotingFenceTest, OpenLogNeedsItsLowWaterMarkAtTheFence) {
-  VotingFence fence = make_fence({}, kOpenLog.position);
+  VotingFence fence = make_fence(kOpenLog.position);
   ASSERT_FALSE(try_pass(fence, {kOpenLog}));
 
   fence.record_fence({.epoch = 2, .next_sequence = 6});
@@ -34,15 +34,8 @@ TEST(VotingFenceTest, OpenLogNeedsItsLowWaterMarkAtTheFence) {
   EXPECT_TRUE(try_pass(fence, {later}));
 }
 
-TEST(VotingFenceTest, NodeWhoseCheckpointIsAheadOfTheLogsNeverVotes) {
-  VotingFence fence = make_fence({kOpenLog}, {.epoch = 2, .index = 8});
-
-  EXPECT_TRUE(fence.are_logs_rolled_back());
-  EXPECT_FALSE(try_pass(fence, {LogProgress{.position = {.epoch = 3, .index = 20}}}));
-}
-
 TEST(VotingFenceTest, PromotionNeedsALaterRoundAndAnEntryOfItsVersionInEachOpenLog) {
-  VotingFence fence = make_fence({}, kOpenLog.position);
+  VotingFence fence = make_fence(kOpenLog.position);
   fence.record_fence({.epoch = 2, .next_sequence = 5});
   ASSERT_TRUE(try_pass(fence, {kOpenLog}));
 
