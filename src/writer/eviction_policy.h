@@ -24,6 +24,8 @@ class EvictionPolicy {
     // The admission count from which accesses are recorded.
     std::uint64_t maturity = 0;
     std::uint8_t access_count = 0;
+    // Whether the page has been accessed at all.
+    bool was_accessed = false;
   };
 
   explicit EvictionPolicy(std::size_t capacity_pages) : capacity_pages_(capacity_pages) {}
@@ -32,6 +34,7 @@ class EvictionPolicy {
 
   // Thread-safe. Of concurrent accesses, some may not count.
   void record_access(Usage& usage) const {
+    if (const std::atomic_ref was_accessed(usage.was_accessed); !was_accessed) was_accessed = true;
     const std::atomic_ref access_count(usage.access_count);
     if (const std::uint8_t count = access_count;
         count < kMaxAccessCount && admission_count_ >= usage.maturity) {

@@ -117,9 +117,40 @@ void PageCache::advance(PageId page, Entry& entry, const Record& record, EntryId
   if (image) {
     set_image(page, entry, std::move(image));
   } else if (newest.image && !record.redo.empty()) {
+    const PageId old_sibling = newest.image->get_right_sibling();
     CHECK(apply_redo(make_exclusive(newest.image), record.redo));
+    if (newest.image->get_right_sibling() != old_sibling && entry.usage.was_accessed) {
+      new_siblings_.push_back(newest.image->get_right_sibling());
+    }
   }
   update_bytes(entry);
+}
+
+void PageCache::adopt_new_siblings(std::string_view encoded_attempts, EntryId origin) {
+  if (new_siblings_.empty()) return;
+  absl::flat_hash_map<PageId, absl::InlinedVector<Record, 1>> new_pages;
+  for_each_attempt(encoded_attempts, [&](const AttemptRecords& attempt) {
+    for (const Record& record : attempt.records) {
+      if (record.base_version == 0 || new_pages.contains(record.page)) {
+        new_pages[record.page].push_back(record);
+      }
+    }
+  });
+  for (PageId page : std::exchange(new_siblings_, {})) {
+    while (const auto records = new_pages.extract(page)) {
+      CommittedPage sibling{.image = create_empty_page(), .origin = origin};
+      for (const Record& record : records.mapped()) {
+        CHECK(record.base_version == sibling.version++);
+        CHECK(apply_redo(make_exclusive(sibling.image), record.redo));
+      }
+      const PageId next = sibling.image->get_right_sibling();
+      if (loads_.try_emplace(page).second) {
+        PROBE("cache.adopted_new_sibling");
+        finish_load(page, std::move(sibling));
+      }
+      page = next;
+    }
+  }
 }
 
 void PageCache::set_image(PageId page, Entry& entry, PageRef image) {

@@ -53,6 +53,11 @@ class PageCache {
   // page was not.
   void apply(const Record& record, EntryId origin, PageRef image);
 
+  // Call after the records of another writer's entry are applied. Caches the pages that they have
+  // split off pages in use, which the next searches would otherwise have to fetch one after
+  // another.
+  void adopt_new_siblings(std::string_view encoded_attempts, EntryId origin);
+
   // From begin_load on, the page's records are kept. finish_load applies them to `loaded`, which is
   // the page as of begin_load, and caches the result (S6). Without `loaded` it gives up.
   void begin_load(PageId page) { loads_.try_emplace(page); }
@@ -99,6 +104,8 @@ class PageCache {
   // Holds the pages that have an image.
   EvictionPolicy policy_{capacity_pages_};
   OldVersions old_versions_;
+  // The new right links of pages in use, since the last adopt_new_siblings.
+  std::vector<PageId> new_siblings_;
   absl::flat_hash_map<PageId, std::vector<BufferedRecord>> loads_;
 };
 

@@ -179,6 +179,7 @@ void Writer::apply_entry(Slot slot, LogEntry& entry) {
   ++applied_count_;
   if (slot == slot_ && entry.header.position.epoch > get_epoch()) lose_epoch();
   if (!pipeline_.apply_entry(slot, entry)) lose_epoch();
+  cache_.adopt_new_siblings(entry.attempts, {.slot = slot, .index = entry.header.position.index});
   if (entry.attempts.empty()) progress_waiters_.notify_all();
 }
 

@@ -83,7 +83,10 @@ TEST_F(ContentionSplitScenario, LeavesAreMergedOnlyWhenNoLongerWritten) {
   std::size_t round = 0;
   const ClientWrite replace = [&](Transaction& transaction, std::size_t client) -> Result<void> {
     // The deletions, which make the leaves candidates for merging, end early.
-    if (round < 10) TRY(transaction.erase(get_tree(), fmt::format("{:02}", client)));
+    if (round == 9) {
+      TRY(transaction.erase(get_tree(), fmt::format("{:02}", client)));
+      return {};
+    }
     return transaction.put(get_tree(), fmt::format("{:02}", client), std::to_string(round + 1));
   };
   const auto get_merge_count = [] { return Probe::get_counts().at("btree.merged_pages"); };
