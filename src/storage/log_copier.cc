@@ -116,7 +116,7 @@ void LogCopier::store_entries(CopyLogReply& reply) {
 
   const bool is_ahead =
       !reply.entries.empty() && reply.entries.back().header.position > entries.get_last();
-  std::ptrdiff_t stored_count = 0;
+  LogIndex stored_index = previous.index;
   for (LogEntry& entry : reply.entries) {
     const LogPosition position = entry.header.position;
     const bool is_chosen = position.index <= reply.chosen_index;
@@ -126,11 +126,13 @@ void LogCopier::store_entries(CopyLogReply& reply) {
       log_.append(std::move(entry));
     }
     if (is_chosen) log_.mark_chosen(position);
-    if (entries.contains(position)) stored_count = &entry - reply.entries.data() + 1;
+    if (entries.contains(position)) stored_index = position.index;
     previous = position;
   }
+  const auto stored_count =
+      static_cast<std::ptrdiff_t>(stored_index - reply.previous.position.index);
   if (stored_count == 0) return;
-  reply.previous = entries.get_header(reply.previous.position.index + stored_count);
+  reply.previous = entries.get_header(stored_index);
   reply.entries.erase(reply.entries.begin(), reply.entries.begin() + stored_count);
 }
 

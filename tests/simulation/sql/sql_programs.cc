@@ -104,18 +104,18 @@ Result<void> run_item_statement(SqlClient& client, const SqlDataset& dataset,
 Result<void> change_items(SqlClient& client, const SqlDataset& dataset) {
   return run_item_statement(
       client, dataset,
-      {"UPDATE items SET version = version + 1, code = -nextval('numbers'), changed_at = now() "
-       "WHERE id BETWEEN {id} AND {last_id} RETURNING 'item ' || id, 1",
-       "UPDATE items SET version = version + 1, amount = {other_id} WHERE code = {id} "
-       "RETURNING 'item ' || id, 1",
-       "UPDATE items SET category_id = (SELECT id FROM categories WHERE id = {category}) "
-       "WHERE id = {id}",
-       "INSERT INTO items (id, version, code) SELECT n, 1, -nextval('numbers') "
-       "FROM generate_series({id}, {last_id}) n ON CONFLICT (id) "
-       "DO UPDATE SET version = items.version + 1 RETURNING 'item ' || id, 1",
-       "WITH moved AS (UPDATE items SET id = {other_id} WHERE id = {id} RETURNING version) "
-       "SELECT 'item {id}', -version FROM moved UNION ALL SELECT 'item {other_id}', version "
-       "FROM moved",
+      {("UPDATE items SET version = version + 1, code = -nextval('numbers'), changed_at = now() "
+        "WHERE id BETWEEN {id} AND {last_id} RETURNING 'item ' || id, 1"),
+       ("UPDATE items SET version = version + 1, amount = {other_id} WHERE code = {id} "
+        "RETURNING 'item ' || id, 1"),
+       ("UPDATE items SET category_id = (SELECT id FROM categories WHERE id = {category}) "
+        "WHERE id = {id}"),
+       ("INSERT INTO items (id, version, code) SELECT n, 1, -nextval('numbers') "
+        "FROM generate_series({id}, {last_id}) n ON CONFLICT (id) "
+        "DO UPDATE SET version = items.version + 1 RETURNING 'item ' || id, 1"),
+       ("WITH moved AS (UPDATE items SET id = {other_id} WHERE id = {id} RETURNING version) "
+        "SELECT 'item {id}', -version FROM moved UNION ALL SELECT 'item {other_id}', version "
+        "FROM moved"),
        "DELETE FROM items WHERE id = {id} RETURNING 'item ' || id, -version"});
 }
 
