@@ -100,14 +100,6 @@ class DamagedStoreTest : public ClusterTest {
     });
   }
 
-  static Path find_largest_table(const Path& store) {
-    std::pair<std::uintmax_t, Path> largest;
-    for (const auto& file : std::filesystem::directory_iterator(store)) {
-      if (file.path().extension() == ".sst") largest = std::max(largest, {file.file_size(), file});
-    }
-    return largest.second;
-  }
-
   std::string contents_;
   std::vector<Path> stores_;
 };

@@ -26,6 +26,21 @@ bool appends_to(const TransactionRecord& transaction, Key key) {
   });
 }
 
+// Returns whether observation must include every commit acknowledged before its transaction began.
+bool requires_current_data(const Observation& observation) {
+  const TransactionRecord& transaction = *observation.transaction;
+  const auto may_write = [](const Operation& operation) {
+    return operation.kind != OperationKind::kRead;
+  };
+  // The client may act on an empty FOR UPDATE without ever committing.
+  if (observation.operation->kind == OperationKind::kReadForUpdate &&
+      observation.operation->list.empty()) {
+    return true;
+  }
+  return transaction.outcome == Outcome::kCommitted &&
+         (transaction.has_empty_write || absl::c_any_of(transaction.operations, may_write));
+}
+
 class Checker {
  public:
   explicit Checker(const History& history) : history_(history), index_(history) {}
@@ -115,6 +130,8 @@ class Checker {
         promise = Promise::kStrongRead;
       } else if (age > kMaxStaleness) {
         promise = Promise::kStalenessBound;
+      } else if (requires_current_data(observation)) {
+        promise = Promise::kCurrentWrite;
       }
       if (promise && !contains_id(observation.snapshot, appender->id)) {
         report(*promise, {reader.id, appender->id},
@@ -273,6 +290,7 @@ std::string_view get_promise_name(Promise promise) {
     case Promise::kReadYourWrites: return "read your writes";
     case Promise::kStrongRead: return "strong read";
     case Promise::kStalenessBound: return "staleness bound";
+    case Promise::kCurrentWrite: return "current write";
     case Promise::kTransactionStatus: return "transaction status";
     case Promise::kForUpdate: return "FOR UPDATE";
     case Promise::kSerializability: return "serializability";

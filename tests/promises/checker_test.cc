@@ -85,6 +85,21 @@ class CheckerTest : public testing::Test {
   std::vector<Event> events_;
 };
 
+TEST_F(CheckerTest, DetectsWriteThatMissesAnAcknowledgedCommit) {
+  add_transaction({make_append(kKeyA, {0})});
+  TransactionRecord& reader = add_transaction({make_read(kKeyA, {})});
+  EXPECT_THAT(check_with_final_state({0}), IsEmpty());
+  reader.has_empty_write = true;
+  EXPECT_THAT(check_with_final_state({0}), ElementsAre(kCurrentWrite));
+  reader.has_empty_write = false;
+  reader.operations.push_back(make_append(kKeyB, {1}));
+  EXPECT_THAT(check_with_final_state({0}, {1}), ElementsAre(kCurrentWrite));
+  reader.outcome = Outcome::kAborted;
+  EXPECT_THAT(check_with_final_state({0}), IsEmpty());
+  reader.operations.front() = make_locking_read(kKeyA, {});
+  EXPECT_THAT(check_with_final_state({0}), ElementsAre(kCurrentWrite));
+}
+
 TEST_F(CheckerTest, DetectsLostCommit) {
   add_transaction({make_append(kKeyA, {0})});
   add_transaction({make_append(kKeyA, {0, 1})});

@@ -14,8 +14,11 @@ namespace {
 
 constexpr auto kRecoveryTimeout = std::chrono::minutes(2);
 
-std::filesystem::path get_saved_path(const LocalCluster::Node& node) {
-  return std::filesystem::path(node.data_directory).concat(".saved");
+constexpr std::string_view kSavedSuffix = ".saved";
+constexpr std::string_view kDetachedSuffix = ".detached";
+
+std::filesystem::path get_data_path(const LocalCluster::Node& node, std::string_view suffix) {
+  return std::filesystem::path(node.data_directory).concat(suffix);
 }
 
 Result<void> check_file_operation(const std::error_code& error, const LocalCluster::Node& node) {
@@ -107,24 +110,41 @@ Result<void> FaultInjector::wipe_nodes(const NodeNames& names) {
   return {};
 }
 
-Result<void> FaultInjector::save_data_directories(const NodeNames& names) {
+Result<void> FaultInjector::back_up_nodes(const NodeNames& names) {
+  TRY(kill_nodes(names));
   for (const std::string& name : names) {
     const LocalCluster::Node& node = get_node(name);
     std::error_code error;
-    std::filesystem::copy(node.data_directory, get_saved_path(node),
+    std::filesystem::copy(node.data_directory, get_data_path(node, kSavedSuffix),
                           std::filesystem::copy_options::recursive, error);
     TRY(check_file_operation(error, node));
   }
-  return {};
+  return restore_cluster();
 }
 
 Result<void> FaultInjector::roll_back_data_directories(const NodeNames& names) {
   TRY(wipe_nodes(names));
   record_event(EventKind::kFault, fmt::format("roll back {}", fmt::join(names, ",")));
+  return rename_data_directories(names, kSavedSuffix, "");
+}
+
+Result<void> FaultInjector::detach_data_directories(const NodeNames& names) {
+  record_event(EventKind::kFault, fmt::format("detach {}", fmt::join(names, ",")));
+  return rename_data_directories(names, "", kDetachedSuffix);
+}
+
+Result<void> FaultInjector::reattach_data_directories(const NodeNames& names) {
+  TRY(wipe_nodes(names));
+  record_event(EventKind::kFault, fmt::format("reattach {}", fmt::join(names, ",")));
+  return rename_data_directories(names, kDetachedSuffix, "");
+}
+
+Result<void> FaultInjector::rename_data_directories(const NodeNames& names, std::string_view old_suffix,
+                                       std::string_view new_suffix) const {
   for (const std::string& name : names) {
     const LocalCluster::Node& node = get_node(name);
     std::error_code error;
-    std::filesystem::rename(get_saved_path(node), node.data_directory, error);
+    std::filesystem::rename(get_data_path(node, old_suffix), get_data_path(node, new_suffix), error);
     TRY(check_file_operation(error, node));
   }
   return {};
@@ -193,6 +213,13 @@ Result<void> FaultInjector::restore_cluster() {
   TRY(retry_until_success(kRecoveryTimeout, [&] { return check_node_states(true); }));
   record_event(EventKind::kFault, "restore", start_time);
   return {};
+}
+
+Result<void> FaultInjector::wait_for_equal_replicas() {
+  return retry_until_success(kRecoveryTimeout, [&]() -> Result<void> {
+    TRY(cluster_.run_command("verify", {}));
+    return {};
+  });
 }
 
 void FaultInjector::record_event(EventKind kind, std::string description, Time start_time) {

@@ -41,10 +41,16 @@ class FaultInjector {
   Result<void> pause_nodes(const NodeNames& names);
   Result<void> resume_paused_nodes();
 
+  // Kills the nodes, copies their directories for roll_back_data_directories, and restores the
+  // cluster.
+  Result<void> back_up_nodes(const NodeNames& names);
+
   // These require that the nodes were killed.
   Result<void> wipe_nodes(const NodeNames& names);
-  Result<void> save_data_directories(const NodeNames& names);
   Result<void> roll_back_data_directories(const NodeNames& names);
+  // A node whose directory is detached starts with an empty one, unless that is rolled back.
+  Result<void> detach_data_directories(const NodeNames& names);
+  Result<void> reattach_data_directories(const NodeNames& names);
 
   // Overwrites a few bytes in about half of the WAL and page store files of each node, which may be
   // running.
@@ -73,6 +79,9 @@ class FaultInjector {
   // Ends all faults, restarts the killed nodes and waits until every node is up.
   Result<void> restore_cluster();
 
+  // Waits until `cluster verify` passes, which also starts the repair of the damage that it finds.
+  Result<void> wait_for_equal_replicas();
+
   // Adds an event that lasts from start_time until now.
   void record_event(EventKind kind, std::string description, Time start_time = get_current_time());
 
@@ -80,6 +89,9 @@ class FaultInjector {
 
  private:
   Result<void> signal_nodes(const NodeNames& names, int signal_number);
+  // Renames the path with old_suffix after the data directory of each node to that with new_suffix.
+  Result<void> rename_data_directories(const NodeNames& names, std::string_view old_suffix,
+                                       std::string_view new_suffix) const;
   Result<void> check_node_states(bool expects_all_up);
 
   LocalCluster& cluster_;

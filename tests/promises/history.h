@@ -42,6 +42,9 @@ struct TransactionRecord {
   bool is_interactive = false;
   bool is_serializable = false;
   bool is_strong = false;
+  bool is_replayed = false;
+  // The last statement is a write that matches no row.
+  bool has_empty_write = false;
   // A strong read of every key, after all faults and all other transactions have ended.
   bool is_final_read = false;
   std::vector<Operation> operations;

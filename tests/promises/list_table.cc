@@ -40,17 +40,22 @@ List parse_list(const std::string& text) {
 
 Key KeyGenerator::draw_append_key(bool is_serializable, std::mt19937_64& random) {
   const int slot = draw_slot(is_serializable, 3, random);
-  return slot * kKeysPerSlot + append_counts_[slot]++ / kAppendsPerKey;
+  return first_key_ + slot * kKeysPerSlot + append_counts_[slot]++ / kAppendsPerKey;
 }
 
 Key KeyGenerator::draw_read_key(bool is_serializable, std::mt19937_64& random) const {
   const int slot = draw_slot(is_serializable, 2, random);
   const std::int64_t age = std::geometric_distribution(0.8)(random);
-  return slot * kKeysPerSlot + std::max<Key>(append_counts_[slot] / kAppendsPerKey - age, 0);
+  return first_key_ + slot * kKeysPerSlot + std::max<Key>(append_counts_[slot] / kAppendsPerKey - age, 0);
 }
 
-Result<void> create_list_table(client::Connection& connection) {
-  TRY(connection.execute("DROP TABLE IF EXISTS promise_lists"));
+Result<void> create_list_tables(client::Connection& connection) {
+  TRY(connection.execute("DROP TABLE IF EXISTS promise_lists, promise_indexed_lists"));
+  // Each append moves the row's entry in the index on lookup_id.
+  TRY(connection.execute(
+      R"(CREATE TABLE promise_indexed_lists (row_id bigserial PRIMARY KEY, list_id bigint UNIQUE,
+                                             lookup_id bigint, last_item integer, items text);
+         CREATE INDEX ON promise_indexed_lists (lookup_id, last_item))"));
   TRY(connection.execute("CREATE TABLE promise_lists (list_id bigint PRIMARY KEY, items text)"));
   std::string rows;
   for (Key slot = 1; slot <= 2 * KeyGenerator::kSlotsPerIsolationLevel; ++slot) {
@@ -62,14 +67,27 @@ Result<void> create_list_table(client::Connection& connection) {
 }
 
 std::string format_operation(const Operation& operation, TransactionId id) {
-  if (operation.kind != OperationKind::kAppend) {
-    return fmt::format("SELECT items FROM promise_lists WHERE list_id = {}{};", operation.key,
-                       operation.kind == OperationKind::kReadForUpdate ? " FOR UPDATE" : "");
+  if (operation.kind == OperationKind::kAppend) {
+    return format_blind_append(operation.key, id) + " RETURNING items;";
+  }
+  const bool is_indexed = operation.key >= kFirstIndexedKey;
+  return fmt::format("SELECT items FROM {} WHERE {} = {}{};",
+                     is_indexed ? "promise_indexed_lists" : "promise_lists",
+                     is_indexed && id % 2 == 0 ? "lookup_id" : "list_id", operation.key,
+                     operation.kind == OperationKind::kReadForUpdate ? " FOR UPDATE" : "");
+}
+
+std::string format_blind_append(Key key, TransactionId id) {
+  if (key < kFirstIndexedKey) {
+    return fmt::format(
+        "INSERT INTO promise_lists VALUES ({}, '{} ') ON CONFLICT (list_id) DO UPDATE "
+        "SET items = promise_lists.items || excluded.items",
+        key, id);
   }
   return fmt::format(
-      "INSERT INTO promise_lists VALUES ({}, '{} ') ON CONFLICT (list_id) DO UPDATE "
-      "SET items = promise_lists.items || excluded.items RETURNING items;",
-      operation.key, id);
+      "INSERT INTO promise_indexed_lists AS lists VALUES (DEFAULT, {0}, {0}, {1}, '{1} ') "
+      "ON CONFLICT (list_id) DO UPDATE SET last_item = {1}, items = lists.items || excluded.items",
+      key, id);
 }
 
 void set_answer(Operation& operation, const client::Rows& rows) {
@@ -83,7 +101,8 @@ void set_answer(Operation& operation, const client::Rows& rows) {
 Result<std::map<Key, List>> read_all_lists(client::Connection& connection) {
   std::map<Key, List> lists;
   for (const client::Row& row :
-       TRY(connection.execute("SELECT list_id, items FROM promise_lists"))) {
+       TRY(connection.execute("SELECT list_id, items FROM promise_lists UNION ALL "
+"SELECT list_id, items FROM promise_indexed_lists"))) {
     std::ranges::copy(parse_list(row.at(1)), std::back_inserter(lists[parse_integer<Key>(row[0])]));
   }
   return lists;

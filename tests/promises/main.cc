@@ -85,13 +85,19 @@ void add_run_command(CLI::App& application, Arguments& arguments) {
   command.add_option("--cache-mb", options.cache_mb);
   command.add_option("--freight-scale", options.freight_scale)->check(CLI::PositiveNumber);
   command.add_option("--freight-rate", options.freight_rate, "0 is a closed loop");
+  command.add_option("--min-freight-rate", options.min_freight_rate,
+                     "Each round waits for a second with this many freight commits");
+  command.add_option("--freight-interactive", options.freight_interactive_percent, "In percent")
+      ->check(CLI::Range(0, 100));
+  command.add_flag("--regional-routing", options.uses_regional_routing,
+                   "Connect each freight client to its region's writer first");
   command.add_option("--output-dir", options.output_directory, "For the evidence of failures");
   set_action(command, [&arguments] { return run_scenarios(arguments); });
 }
 
 void add_history_commands(CLI::App& application, Arguments& arguments) {
   CLI::App& record = *application.add_subcommand(
-      "record", "Record and check a history of a running cluster; replaces table promise_lists");
+      "record", "Record and check a history of a running cluster; replaces the tables promise_*lists");
   RecordOptions& options = arguments.record;
   record.add_option("--dsn", options.dsns, "One per writer")->required();
   record.add_option("--seconds", options.seconds, "SIGINT ends the recording earlier");

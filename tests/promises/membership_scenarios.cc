@@ -164,15 +164,30 @@ Result<void> wipe_during_moves(FaultInjector& faults) {
   return faults.wipe_nodes(lost);
 }
 
+Result<void> lose_zone_during_moves(FaultInjector& faults) {
+  TRY(start_moves(faults));
+  faults.hold_faults(0, 2500);
+  const NodeNames zone = faults.select_nodes("storage", faults.draw_zone());
+  const NodeNames lost = zone + faults.draw_nodes(faults.get_storage_nodes(), 1, zone);
+  TRY(kill_nodes_or_cluster(faults, lost));
+  return faults.wipe_nodes(lost);
+}
+
+Result<void> kill_two_nodes_during_moves(FaultInjector& faults) {
+  TRY(start_moves(faults));
+  faults.hold_faults(0, 2500);
+  TRY(faults.kill_nodes(faults.draw_nodes(faults.get_storage_nodes(), 2)));
+  faults.expect_full_service("two storage nodes killed during moves");
+  return {};
+}
+
 Result<void> roll_back_across_moves(FaultInjector& faults) {
   TRY(wait_for_balance(faults));
   const std::string drained = draw_storage_node(faults);
   // Both nodes' assignments change: one gives up its replicas, and the other takes them over.
   const NodeNames zone = faults.select_nodes("storage", faults.get_node(drained).zone);
   const NodeNames names = NodeNames{drained} + faults.draw_nodes(zone, 1, {drained});
-  TRY(faults.kill_nodes(names));
-  TRY(faults.save_data_directories(names));
-  TRY(faults.restore_cluster());
+  TRY(faults.back_up_nodes(names));
   TRY(faults.change_membership("drain", {drained}));
   TRY(faults.change_membership("drain", {drained, "--cancel"}));
   faults.hold_faults(0, 4000);

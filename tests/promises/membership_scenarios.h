@@ -29,4 +29,10 @@ Result<void> wipe_during_moves(FaultInjector& faults);
 // Two storage nodes return with their disks of several membership versions ago.
 Result<void> roll_back_across_moves(FaultInjector& faults);
 
+// Wipes any zone and one more node at a random step of the moves.
+Result<void> lose_zone_during_moves(FaultInjector& faults);
+
+// Kills any two storage nodes at a random step of the moves. Commits must continue.
+Result<void> kill_two_nodes_during_moves(FaultInjector& faults);
+
 }  // namespace quorate::promises

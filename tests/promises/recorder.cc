@@ -16,7 +16,7 @@ std::vector<ClientProfile> choose_profiles(int client_count, int writer_count) {
   constexpr std::chrono::seconds kShortTimeout(1);
   constexpr std::chrono::seconds kLongTimeout(20);
   std::vector<ClientProfile> profiles;
-  profiles.reserve(client_count + 2 * writer_count);
+  profiles.reserve(2 * client_count + 2 * writer_count);
   for (int index = 0; index < client_count; ++index) {
     profiles.push_back({.is_serializable = index % 3 == 0,
                         .is_strong = index / 2 % 4 == 1,
@@ -26,6 +26,12 @@ std::vector<ClientProfile> choose_profiles(int client_count, int writer_count) {
     profiles.push_back(
         {.is_strong = index % 2 == 0, .timeout = kLongTimeout, .observed_writer_index = index / 2});
   }
+  for (int index = 0; index < client_count / 2; ++index) {
+    ClientProfile profile = profiles[index];
+    profile.is_replayed = index % 4 != 1;
+    profile.uses_indexed_keys = true;
+    profiles.push_back(profile);
+  }
   return profiles;
 }
 
@@ -34,7 +40,7 @@ std::vector<ClientProfile> choose_profiles(int client_count, int writer_count) {
 Result<std::unique_ptr<Recorder>> Recorder::start_recording(const std::vector<std::string>& dsns,
                                                             int client_count, std::uint64_t seed) {
   client::Connection connection = TRY(client::Connection::open(dsns.front(), kRecoveryTimeout));
-  TRY(create_list_table(connection));
+  TRY(create_list_tables(connection));
   auto recorder = std::make_unique<Recorder>();
   recorder->context_.dsns = dsns;
   std::mt19937_64 random(seed);

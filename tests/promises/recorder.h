@@ -12,7 +12,8 @@ namespace quorate::promises {
 // Runs recording clients in the background. Knows the database only by its DSNs.
 class Recorder {
  public:
-  // Replaces the table promise_lists and starts client_count clients, plus two readers per DSN.
+  // Replaces the tables of lists. Starts client_count clients, two readers per DSN, and
+  // client_count / 2 clients of the indexed lists.
   static Result<std::unique_ptr<Recorder>> start_recording(const std::vector<std::string>& dsns,
                                                            int client_count, std::uint64_t seed);
 

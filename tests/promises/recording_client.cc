@@ -13,7 +13,8 @@ RecordingClient::RecordingClient(RecordingContext& context, int client_index,
       random_(seed),
       record_template_{.client_index = client_index,
                        .is_serializable = profile.is_serializable,
-                       .is_strong = profile.is_strong},
+                       .is_strong = profile.is_strong,
+.is_replayed = profile.is_replayed},
       profile_(profile) {}
 
 void RecordingClient::run_step() {
@@ -55,9 +56,11 @@ Result<void> RecordingClient::connect_to_random_writer() {
       TRY(client::Connection::open(context_.dsns[record_template_.writer_index], profile_.timeout));
   is_new_connection_ = true;
   TRY(connection_->execute(
-      fmt::format("SET default_transaction_isolation = '{}'; SET quorate.read_consistency = '{}'",
+      fmt::format("SET default_transaction_isolation = '{}'; SET quorate.read_consistency = '{}'; "
+"SET quorate.on_conflict = '{}'",
                   record_template_.is_serializable ? "serializable" : "repeatable read",
-                  record_template_.is_strong ? "strong" : "session")));
+                  record_template_.is_strong ? "strong" : "session",
+record_template_.is_replayed ? "replay" : "error")));
   // Asking can bring the writer up to date, so it is sometimes left out to keep the test of
   // read-your-writes strict.
   return draw_event(0.5) ? query_pending_statuses() : Result<void>();
@@ -88,14 +91,15 @@ std::vector<Operation> RecordingClient::draw_operations() {
   const bool is_serializable = record_template_.is_serializable;
   const bool is_read_only = profile_.observed_writer_index || draw_event(0.2);
   const std::size_t operation_count = 1 + random_() % (is_read_only ? 8 : 4);
+  KeyGenerator& key_generator = profile_.uses_indexed_keys ? context_.indexed_key_generator : context_.key_generator;
   std::vector<Key> appended_keys;
   while (operations.size() < operation_count) {
     if (is_read_only || draw_event(0.5)) {
       const bool is_locking = !is_read_only && draw_event(0.3);
       operations.push_back(
           {.kind = is_locking ? OperationKind::kReadForUpdate : OperationKind::kRead,
-           .key = context_.key_generator.draw_read_key(is_serializable, random_)});
-    } else if (const Key key = context_.key_generator.draw_append_key(is_serializable, random_);
+           .key = key_generator.draw_read_key(is_serializable, random_)});
+    } else if (const Key key = key_generator.draw_append_key(is_serializable, random_);
                std::ranges::count(appended_keys, key) == 0) {
       appended_keys.push_back(key);
       operations.push_back({.kind = OperationKind::kAppend, .key = key});
@@ -110,10 +114,10 @@ Result<void> RecordingClient::execute_one_shot(TransactionRecord& record) {
     sql += format_operation(operation, record.id);
   }
   // A write that matches no row lets a reader see what writers see, yet leaves nothing to commit.
-  const bool has_empty_write = draw_event(0.3);
-  if (has_empty_write) sql += "DELETE FROM promise_lists WHERE list_id = -2";
+  record.has_empty_write = draw_event(0.3);
+  if (record.has_empty_write) sql += "DELETE FROM promise_lists WHERE list_id = -2";
   std::vector<client::Rows> results = TRY(connection_->execute_statements(sql));
-  if (has_empty_write && !results.empty()) results.pop_back();
+  if (record.has_empty_write && !results.empty()) results.pop_back();
   if (results.size() != record.operations.size()) {
     return make_error(ErrorCode::kProtocolViolation, "{} results for {} statements", results.size(),
                       record.operations.size());
@@ -128,6 +132,12 @@ Result<void> RecordingClient::execute_one_shot(TransactionRecord& record) {
 Result<void> RecordingClient::execute_interactive(TransactionRecord& record) {
   TRY(connection_->execute("BEGIN"));
   for (Operation& operation : record.operations) {
+    // A replay succeeds on a changed list only if the client has not seen that list.
+    if (record.is_replayed && operation.kind == OperationKind::kAppend &&
+        &operation == &record.operations.back()) {
+      TRY(connection_->execute(format_blind_append(operation.key, record.id)));
+      break;
+    }
     set_answer(operation, TRY(connection_->execute(format_operation(operation, record.id))));
     if (record.first_answer_time == 0) record.first_answer_time = get_current_time();
   }

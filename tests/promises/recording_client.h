@@ -14,13 +14,16 @@ namespace quorate::promises {
 // State that all clients of a recording share.
 struct RecordingContext {
   std::vector<std::string> dsns;
-  KeyGenerator key_generator;
+  KeyGenerator key_generator{0};
+  KeyGenerator indexed_key_generator{kFirstIndexedKey};
   std::atomic<TransactionId> next_id = 0;
 };
 
 struct ClientProfile {
   bool is_serializable = false;
   bool is_strong = false;
+  bool is_replayed = false;
+  bool uses_indexed_keys = false;
   client::Clock::duration timeout{};
   // If set, the client only reads, and only on this writer. Clients that write wait for their
   // commits on a writer that is cut off, so they would not see whether it serves stale reads.

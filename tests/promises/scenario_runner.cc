@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <future>
 
 #include "cli/bench/invariant_checker.h"
@@ -9,6 +10,7 @@
 #include "cli/bench/loader.h"
 #include "cli/bench/report.h"
 #include "tests/promises/checker.h"
+#include "tests/promises/constraint_load.h"
 #include "tests/promises/membership_scenarios.h"
 #include "tests/promises/recorder.h"
 #include "tests/promises/scenarios.h"
@@ -16,6 +18,19 @@
 
 namespace quorate::promises {
 namespace {
+
+// The rates include the seconds in which a fault stopped all commits.
+std::string summarize_freight(const bench::RunStatistics& statistics) {
+  std::vector<std::int64_t> rates;
+  rates.reserve(statistics.timeline.size());
+  for (const bench::SecondSummary& second : statistics.timeline) {
+    rates.push_back(second.writes.commit_count);
+  }
+  std::ranges::sort(rates);
+  const std::uint64_t commit_count = statistics.total.latencies.get_count();
+  return fmt::format("{} freight commits in {} s, mean {}/s, median {}/s", commit_count,
+                     rates.size(), commit_count / rates.size(), rates[rates.size() / 2]);
+}
 
 // The freight workload on a thread of its own.
 class BackgroundLoad {
@@ -33,13 +48,14 @@ class BackgroundLoad {
                                  .warmup_seconds = 0,
                                  .rate = options.freight_rate,
                                  .weights = {{"hot", 5}, {"track", 10}},
-                                 .interactive_percent = 20,
-                                 .routing = bench::Routing::kRandom,
+                                 .interactive_percent = options.freight_interactive_percent,
+                                 .routing = options.uses_regional_routing ? bench::Routing::kRegional : bench::Routing::kRandom,
                                  .timeout_ms = 2000,
                                  .seed = options.seed},
                                 ledger_));
     statistics_ = std::async(std::launch::async, [this] {
-      return bench::run_workload(plan_, ledger_, [this](int /*second*/, const bench::Summary&) {
+      return bench::run_workload(plan_, ledger_, [this](int /*second*/, const bench::Summary& summary) {
+last_commit_rate_ = summary.commit_count;
         is_running_ = true;
         return !is_stopping_;
       });
@@ -52,8 +68,17 @@ class BackgroundLoad {
     return {};
   }
 
-  // Returns the number of commits, if all invariants hold.
-  Result<std::uint64_t> stop_and_check() {
+  [[nodiscard]] Result<void> wait_for_commit_rate(int min_rate) const {
+    return retry_until_success(std::chrono::minutes(1), [&]() -> Result<void> {
+      const std::int64_t rate = last_commit_rate_;
+      if (rate >= min_rate) return {};
+      return make_error(ErrorCode::kUnavailable, "freight has {} commits/s, expected at least {}",
+                        rate, min_rate);
+    });
+  }
+
+  // Returns a summary of the commits, if all invariants hold.
+  Result<std::string> stop_and_check() {
     is_stopping_ = true;
     const bench::RunStatistics statistics = TRY(statistics_.get());
     const bench::CheckReport report = TRY(bench::check_invariants(plan_.dsns, ledger_));
@@ -61,19 +86,21 @@ class BackgroundLoad {
       return make_error(ErrorCode::kDataCorrupted, "{}", fmt::join(report.violations, "\n"));
     }
     TRY(bench::judge_run(statistics));
-    return statistics.total.latencies.get_count();
+    return summarize_freight(statistics);
   }
 
  private:
   bench::Ledger ledger_;
   bench::RunPlan plan_;
+  std::atomic<std::int64_t> last_commit_rate_ = 0;
   std::atomic<bool> is_running_ = false;
   std::atomic<bool> is_stopping_ = false;
   std::future<Result<bench::RunStatistics>> statistics_;
 };
 
-Result<void> inject_rounds(Scenario scenario, FaultInjector& faults, int round_count) {
-  for (int round = 0; round < round_count; ++round) {
+Result<void> inject_rounds(Scenario scenario, FaultInjector& faults, const BackgroundLoad& load, const ScenarioOptions& options) {
+  for (int round = 0; round < options.round_count; ++round) {
+    TRY(load.wait_for_commit_rate(options.min_freight_rate));
     TRY(scenario.inject_round(faults));
     TRY(faults.restore_cluster());
     faults.hold_faults(500, 1000);
@@ -108,24 +135,31 @@ Result<std::string> record_and_check(Scenario scenario, const ScenarioOptions& o
   const std::vector<std::string> dsns = faults.get_writer_dsns();
   const auto recorder =
       TRY(Recorder::start_recording(dsns, options.recording_client_count, options.seed));
+  ConstraintLoad constraint_load;
+  TRY(constraint_load.start_load(dsns, options.recording_client_count / 3, options.seed));
   BackgroundLoad load;
   TRY(load.start_load(dsns, options));
 
-  const Result<void> injection = inject_rounds(scenario, faults, options.round_count);
+  const Result<void> injection = inject_rounds(scenario, faults, load, options);
   history.events = faults.get_events();
   TRY(injection);
   TRY(write_on_each_writer(dsns));
+  const Result<std::string> constraint_summary = constraint_load.stop_and_check();
   history.transactions = TRY(recorder->finish_recording()).transactions;
   if (const Violations violations = check_history(history); !violations.empty()) {
     return make_error(ErrorCode::kDataCorrupted, "{}", describe_violations(history, violations));
   }
-  const std::uint64_t freight_commit_count = TRY(load.stop_and_check());
+  TRY(constraint_summary);
+  const std::string freight_summary = TRY(load.stop_and_check());
   TRY(faults.restore_cluster());
   if (scenario.has_spare_nodes) {
     TRY(wait_for_balance(faults));
     TRY(cluster.run_command("verify", {}));
+  } else {
+    TRY(faults.wait_for_equal_replicas());
   }
-  return fmt::format("{}; {} freight commits", summarize_history(history), freight_commit_count);
+  TRY(cluster.run_command("verify", {"--tables"}));
+  return fmt::format("{}; {}; {}", summarize_history(history), *constraint_summary, freight_summary);
 }
 
 }  // namespace

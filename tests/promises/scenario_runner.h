@@ -21,6 +21,10 @@ struct ScenarioOptions {
   int freight_client_count = 12;
   int freight_scale = 1;
   double freight_rate = 300;
+  // Each round of faults starts after a second with at least this many freight commits.
+  int min_freight_rate = 0;
+  double freight_interactive_percent = 20;
+  bool uses_regional_routing = false;
   // Where a failed run leaves its history and the nodes' logs.
   std::filesystem::path output_directory = "promise-failures";
 };

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "cli/client/connection.h"
+#include "tests/promises/disk_scenarios.h"
 #include "tests/promises/membership_scenarios.h"
 #include "tests/support/wait.h"
 
@@ -109,9 +110,7 @@ Result<void> restart_all_storage(FaultInjector& faults) {
 
 Result<void> roll_back_storage(FaultInjector& faults) {
   const NodeNames names = draw_storage_nodes(faults, 3);
-  TRY(faults.kill_nodes(names));
-  TRY(faults.save_data_directories(names));
-  TRY(faults.restore_cluster());
+  TRY(faults.back_up_nodes(names));
   faults.hold_faults(500, 1500);
   TRY(faults.kill_nodes(names + draw_writer(faults)));
   return faults.roll_back_data_directories(names);
@@ -161,6 +160,16 @@ Result<void> cut_writer_links(FaultInjector& faults) {
   TRY(faults.inject_fault("partition", writers, make_peer_options(writers)));
   faults.expect_full_service("no writer-to-writer links");
   return {};
+}
+
+// Each writer keeps direct links to four replicas, and each storage node loses at least two peers.
+Result<void> cut_random_links(FaultInjector& faults) {
+  for (const std::string& name : faults.select_nodes("", "")) {
+    const NodeNames peers = faults.draw_nodes(faults.get_storage_nodes(), 2, {name});
+    TRY(faults.inject_fault("partition", {name}, make_peer_options(peers)));
+  }
+  faults.expect_full_service("random links cut");
+  return kill_writers(faults);
 }
 
 Result<void> delay_messages(FaultInjector& faults) {
@@ -279,6 +288,11 @@ const std::map<std::string, Scenario>& get_scenarios() {
       {"restart_all_storage", {restart_all_storage}},
       {"roll_back_storage", {roll_back_storage}},
       {"damage_files", {damage_files}},
+      {"damage_all_replicas", {damage_all_replicas}},
+      {"pause_current_replicas", {pause_current_replicas}},
+      {"exceed_loss_limit", {exceed_loss_limit}},
+      {"force_restart", {force_restart_without_zone}},
+      {"cut_random_links", {cut_random_links}},
       {"isolate_writer", {isolate_writer}},
       {"isolate_zone", {isolate_zone}},
       {"partition_one_way", {partition_one_way}},
@@ -297,6 +311,8 @@ const std::map<std::string, Scenario>& get_scenarios() {
       {"replace_writers", {replace_writers, true}},
       {"kill_during_moves", {kill_during_moves, true}},
       {"wipe_during_moves", {wipe_during_moves, true}},
+      {"lose_zone_during_moves", {lose_zone_during_moves, true}},
+      {"kill_two_during_moves", {kill_two_nodes_during_moves, true}},
       {"roll_back_across_moves", {roll_back_across_moves, true}},
   };
   return kScenarios;

@@ -9,7 +9,7 @@ namespace quorate::promises {
 
 struct Scenario {
   // Injects one round of faults into a healthy cluster. The caller restores the cluster afterwards.
-  // No scenario loses or rolls back more than three replicas of a segment.
+  // At its end, at most three replicas of a segment are lost or rolled back.
   Result<void> (*inject_round)(FaultInjector&) = nullptr;
   // The cluster has three storage nodes in each zone, and replaces a failed one within seconds.
   bool has_spare_nodes = false;

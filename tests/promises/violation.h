@@ -20,6 +20,7 @@ enum class Promise : std::uint8_t {
   kReadYourWrites,
   kStrongRead,
   kStalenessBound,
+  kCurrentWrite,
   kTransactionStatus,
   kForUpdate,
   kSerializability,

@@ -1,0 +1,276 @@
+#include "tests/promises/constraint_load.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include <array>
+#include <optional>
+#include <random>
+#include <thread>
+
+#include "cli/client/connection.h"
+
+namespace quorate::promises {
+namespace {
+
+using client::Connection;
+using Statements = std::vector<std::string>;
+
+constexpr auto kTimeout = std::chrono::seconds(5);
+constexpr auto kThinkTime = std::chrono::milliseconds(2);
+constexpr auto kReconnectionDelay = std::chrono::milliseconds(20);
+constexpr int kSharedKeyCount = 12;
+constexpr int kMaxBookingCount = 2;
+
+constexpr const char* kSchema = R"(
+  CREATE TABLE promise_parents (id bigserial PRIMARY KEY, code bigint UNIQUE, revision integer);
+  CREATE TABLE promise_children (
+    id uuid PRIMARY KEY DEFAULT gen_random_uuid(), padding text DEFAULT repeat('x', 1500),
+    code bigint REFERENCES promise_parents (code) ON DELETE CASCADE ON UPDATE CASCADE,
+    label bigint UNIQUE);
+  CREATE INDEX ON promise_children (code);
+  CREATE TABLE promise_notes (code bigint REFERENCES promise_parents (code));
+  CREATE INDEX ON promise_notes (code);
+  CREATE TABLE promise_vehicles (id integer PRIMARY KEY);
+  INSERT INTO promise_vehicles VALUES (0), (1);
+  CREATE TABLE promise_bookings (id bigserial PRIMARY KEY, vehicle_id integer);
+  CREATE INDEX ON promise_bookings (vehicle_id))";
+
+// The arguments are two shared keys.
+constexpr std::array kRacingStatements = {
+    "INSERT INTO promise_parents (code) VALUES ({0})",
+    "INSERT INTO promise_parents (code) VALUES ({0}), ({1}) ON CONFLICT DO NOTHING",
+    "UPDATE promise_parents SET code = {1} WHERE code = {0}",
+    "UPDATE promise_parents SET revision = {1} WHERE code = {0}",
+    "DELETE FROM promise_parents WHERE code = {0}",
+    "INSERT INTO promise_children (code, label) VALUES ({0}, {1})",
+    "INSERT INTO promise_children (code, label) VALUES ({0}, {1}) ON CONFLICT DO NOTHING",
+    "UPDATE promise_children SET code = {1} WHERE label = {0}",
+    "UPDATE promise_children SET label = {1} WHERE label = {0}",
+    "DELETE FROM promise_children WHERE label = {0}",
+    "INSERT INTO promise_notes VALUES ({0})",
+    "DELETE FROM promise_notes WHERE code IN ({0}, {1})",
+    "SELECT FROM promise_parents WHERE code = {0} FOR SHARE",
+};
+
+// Returns one row for each violation in its snapshot. Adding 0 keeps a query off the indexes.
+constexpr const char* kViolationQuery = R"(
+  SELECT 'duplicate code ' || min(code) FROM promise_parents GROUP BY code + 0 HAVING count(*) > 1
+  UNION ALL
+  SELECT 'duplicate label ' || min(label) FROM promise_children
+  GROUP BY label + 0 HAVING count(*) > 1
+  UNION ALL
+  SELECT 'no parent has code ' || code
+  FROM (SELECT code FROM promise_children UNION ALL SELECT code FROM promise_notes) AS codes
+  WHERE code NOT IN (SELECT code + 0 FROM promise_parents)
+  UNION ALL
+  SELECT count(*) || ' bookings of one vehicle' FROM promise_bookings
+  GROUP BY vehicle_id + 0 HAVING count(*) > {}
+  UNION ALL
+  SELECT unnest(quorate_verify_table('promise_parents') ||
+                quorate_verify_table('promise_children') || quorate_verify_table('promise_notes')))";
+
+struct ExpectedOutcome {
+  const char* statement;
+  // A row count or a SQLSTATE.
+  std::string_view outcome;
+};
+
+// Each statement has another outcome on a snapshot that lacks the last write before it. The
+// argument is a key that no other client uses.
+constexpr std::array<ExpectedOutcome, 10> kDependentStatements = {{
+    {"INSERT INTO promise_parents (code) VALUES ({0})", "1"},
+    {"INSERT INTO promise_parents (code) VALUES ({0})", "23505"},
+    {"UPDATE promise_parents SET code = -{0} WHERE code = {0}", "1"},
+    {"INSERT INTO promise_notes VALUES (-{0})", "1"},
+    {"DELETE FROM promise_parents WHERE code = -{0}", "23503"},
+    {"DELETE FROM promise_notes WHERE code = -{0}", "1"},
+    {"DELETE FROM promise_parents WHERE code = -{0}", "1"},
+    {"INSERT INTO promise_parents (code) VALUES (-{0})", "1"},
+    {"DELETE FROM promise_parents WHERE code = -{0}", "1"},
+    {"INSERT INTO promise_notes VALUES (-{0})", "23503"},
+}};
+
+bool is_constraint_error(const Error& error) {
+  return error->code == ErrorCode::kUniqueViolation ||
+         error->code == ErrorCode::kForeignKeyViolation;
+}
+
+bool is_caused_by_fault(const Error& error) {
+  constexpr std::array<std::string_view, 4> kSqlstates = {"08006", "08007", "57P03", "72000"};
+  return absl::c_linear_search(kSqlstates, get_sqlstate(error->code));
+}
+
+// Alternates between two connections, as a client behind a connection pool does.
+class ConstraintClient {
+ public:
+  ConstraintClient(std::vector<std::string> dsns, std::uint64_t seed)
+      : dsns_(std::move(dsns)), random_(seed) {}
+
+  Result<ConstraintLoad::OutcomeCounts> run_until(const std::atomic<bool>& is_stopping) {
+    while (!is_stopping) {
+      std::this_thread::sleep_for(kThinkTime);
+      const Result<void> result = run_step();
+      if (result) continue;
+      const Error& error = result.error();
+      if (is_caused_by_fault(error)) {
+        connections_[connection_index_].reset();
+        std::this_thread::sleep_for(kReconnectionDelay);
+      } else if (is_constraint_error(error) || error->code == ErrorCode::kSerializationFailure) {
+        ++counts_[fmt::format("refused with {}", get_sqlstate(error->code))];
+      } else {
+        return make_error(error->code, "constraint load: {}", client::describe_error(error));
+      }
+    }
+    return counts_;
+  }
+
+ private:
+  std::size_t draw_index(std::size_t count) { return random_() % count; }
+
+  Result<void> run_step() {
+    switch (draw_index(16)) {
+      case 0:
+        return check_dependent_statements();
+      case 1:
+      case 2:
+      case 3:
+        return check_snapshot();
+      case 4:
+      case 5:
+      case 6:
+        return change_bookings();
+      default:
+        return run_racing_transaction();
+    }
+  }
+
+  Result<Connection*> switch_connection() {
+    connection_index_ = 1 - connection_index_;
+    std::optional<Connection>& connection = connections_[connection_index_];
+    if (!connection || draw_index(200) == 0) {
+      connection = TRY(Connection::open(dsns_[draw_index(dsns_.size())], kTimeout));
+      if (draw_index(2) == 0) TRY(connection->execute("SET quorate.on_conflict = replay"));
+    }
+    TRY(connection->roll_back());
+    return &*connection;
+  }
+
+  std::string draw_begin_statement() {
+    return draw_index(2) == 0 ? "BEGIN" : "BEGIN ISOLATION LEVEL READ COMMITTED";
+  }
+
+  Result<void> run_racing_transaction() {
+    Statements statements(1 + draw_index(3));
+    for (std::string& statement : statements) {
+      statement = fmt::format(fmt::runtime(kRacingStatements[draw_index(kRacingStatements.size())]),
+                              draw_index(kSharedKeyCount), draw_index(kSharedKeyCount));
+    }
+    if (draw_index(3) == 0) {
+      statements = {fmt::to_string(fmt::join(statements, "; "))};
+    } else {
+      if (draw_index(4) == 0) {
+        std::string& statement = statements[draw_index(statements.size())];
+        statement = fmt::format("SAVEPOINT attempt; {}; ROLLBACK TO attempt", statement);
+      }
+      statements.insert(statements.begin(), draw_begin_statement());
+      statements.emplace_back("COMMIT");
+    }
+    Connection& connection = *TRY(switch_connection());
+    for (const std::string& statement : statements) {
+      TRY(connection.execute(statement));
+    }
+    ++counts_["racing commits"];
+    return {};
+  }
+
+  // Only the lock on the vehicle, whose row never changes, enforces kMaxBookingCount.
+  Result<void> change_bookings() {
+    Connection& connection = *TRY(switch_connection());
+    const std::size_t id = draw_index(2);
+    TRY(connection.execute(draw_begin_statement()));
+    TRY(connection.execute(fmt::format("SELECT FROM promise_vehicles WHERE id = {} FOR UPDATE", id)));
+    const client::Rows bookings =
+        TRY(connection.execute(fmt::format("SELECT id FROM promise_bookings WHERE vehicle_id = {}", id)));
+    TRY(connection.execute(
+        bookings.size() < kMaxBookingCount
+            ? fmt::format("INSERT INTO promise_bookings (vehicle_id) VALUES ({})", id)
+            : fmt::format("DELETE FROM promise_bookings WHERE id = {}", bookings.at(0).at(0))));
+    TRY(connection.execute("COMMIT"));
+    ++counts_["locking commits"];
+    return {};
+  }
+
+  Result<void> check_snapshot() {
+    const client::Rows violations = TRY(
+        TRY(switch_connection())->execute(fmt::format(kViolationQuery, kMaxBookingCount)));
+    if (!violations.empty()) return make_error(ErrorCode::kDataCorrupted, "{}", violations[0].at(0));
+    ++counts_["checked snapshots"];
+    return {};
+  }
+
+  // Runs statement as a one-shot or interactive transaction, and returns its row count.
+  Result<std::int64_t> commit_statement(const std::string& statement) {
+    Connection& connection = *TRY(switch_connection());
+    const bool is_interactive = draw_index(2) == 0;
+    if (is_interactive) TRY(connection.execute(draw_begin_statement()));
+    const std::int64_t row_count = TRY(connection.execute_statement(statement)).row_count;
+    // A count of zero must be right even if no commit confirms it.
+    if (is_interactive) TRY(connection.execute(row_count == 0 ? "ROLLBACK" : "COMMIT"));
+    return row_count;
+  }
+
+  Result<void> check_dependent_statements() {
+    const std::uint64_t key = kSharedKeyCount + (random_() >> 2U);
+    for (const auto& [pattern, expected] : kDependentStatements) {
+      const std::string statement = fmt::format(fmt::runtime(pattern), key);
+      const Result<std::int64_t> result = commit_statement(statement);
+      if (!result && !is_constraint_error(result.error())) return Failure(result.error());
+      const std::string outcome =
+          result ? std::to_string(*result) : std::string(get_sqlstate(result.error()->code));
+      if (outcome != expected) {
+        return make_error(ErrorCode::kDataCorrupted, "\"{}\" returned {}, expected {}", statement,
+                          outcome, expected);
+      }
+      ++counts_["dependent writes"];
+    }
+    return {};
+  }
+
+  std::vector<std::string> dsns_;
+  std::mt19937_64 random_;
+  std::array<std::optional<Connection>, 2> connections_;
+  std::size_t connection_index_ = 0;
+  ConstraintLoad::OutcomeCounts counts_;
+};
+
+}  // namespace
+
+Result<void> ConstraintLoad::start_load(const std::vector<std::string>& dsns, int client_count,
+                                        std::uint64_t seed) {
+  TRY(TRY(Connection::open(dsns.front(), std::chrono::minutes(1))).execute(kSchema));
+  std::mt19937_64 random(seed);
+  for (int index = 0; index < client_count; ++index) {
+    results_.push_back(std::async(std::launch::async, [this, dsns, client_seed = random()] {
+      return ConstraintClient(dsns, client_seed).run_until(is_stopping_);
+    }));
+  }
+  return {};
+}
+
+Result<std::string> ConstraintLoad::stop_and_check() {
+  is_stopping_ = true;
+  OutcomeCounts counts;
+  for (auto& result : results_) {
+    for (const auto& [outcome, count] : TRY(result.get())) {
+      counts[outcome] += count;
+    }
+  }
+  std::string summary = "constraint load";
+  for (const auto& [outcome, count] : counts) {
+    summary += fmt::format(", {} {}", count, outcome);
+  }
+  return summary;
+}
+
+}  // namespace quorate::promises

@@ -1,0 +1,131 @@
+#include "tests/promises/disk_scenarios.h"
+
+#include <absl/strings/match.h>
+#include <fmt/format.h>
+
+#include <future>
+
+#include "tests/support/file_damage.h"
+#include "tests/support/wait.h"
+
+namespace quorate::promises {
+namespace {
+
+constexpr auto kTimeout = std::chrono::minutes(1);
+
+// `cluster start` returns only when the writers accept commits or the cluster reports a loss.
+std::future<Result<void>> begin_restart(FaultInjector& faults) {
+  return std::async(std::launch::async, [&] { return faults.restart_nodes(); });
+}
+
+// Fails if the node has no table file, or has just compacted the chosen one.
+Result<void> damage_table_file(FaultInjector& faults, const std::string& name) {
+  const auto path = find_largest_table(faults.get_node(name).data_directory / "pages");
+  std::error_code error;
+  const std::uintmax_t size = file_size(path, error);
+  if (error) return make_error(ErrorCode::kIoError, "{} has no table file", name);
+  // The end of a file holds its index, without which all its pages count as damaged.
+  const std::uintmax_t offset = size * faults.draw_integer(0, 800) / 1000;
+  TRY(flip_bit(path, offset));
+  faults.record_event(EventKind::kFault, fmt::format("damage {} at {}", path.string(), offset));
+  return {};
+}
+
+Result<void> wipe_fenced_nodes(FaultInjector& faults, const NodeNames& names) {
+  for (const std::string& name : names) {
+    std::string state;
+    TRY(retry_until_success(kTimeout, [&]() -> Result<void> {
+      state = TRY(faults.get_cluster().get_node(name)).state;
+      if (state == "up" || state == "fenced") return {};
+      return make_error(ErrorCode::kUnavailable, "{} is {}, expected up or fenced", name, state);
+    }));
+    if (state == "up") continue;
+    TRY(faults.kill_nodes({name}));
+    TRY(faults.wipe_nodes({name}));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> damage_all_replicas(FaultInjector& faults) {
+  // This makes every node write a checkpoint.
+  TRY(faults.wait_for_equal_replicas());
+  // Without their caches, the writers and half of the replicas read the damaged blocks.
+  TRY(faults.kill_nodes(faults.get_writers() + faults.draw_nodes(faults.get_storage_nodes(), 3)));
+  for (const std::string& name : faults.get_storage_nodes()) {
+    TRY(retry_until_success(kTimeout, [&] { return damage_table_file(faults, name); }));
+  }
+  TRY(faults.restart_nodes());
+  return faults.wait_for_equal_replicas();
+}
+
+Result<void> pause_current_replicas(FaultInjector& faults) {
+  const NodeNames storage_nodes = faults.get_storage_nodes();
+  const NodeNames rolled_back = faults.draw_nodes(storage_nodes, faults.draw_integer(2, 3));
+  const NodeNames lagging = faults.draw_nodes(storage_nodes, 2, rolled_back);
+  const NodeNames current = faults.draw_nodes(storage_nodes, SIZE_MAX, rolled_back + lagging);
+  TRY(faults.back_up_nodes(rolled_back));
+  TRY(faults.inject_fault("partition", lagging));
+  faults.hold_faults(500, 1500);
+  TRY(faults.kill_nodes(rolled_back + faults.get_writers()));
+  TRY(faults.roll_back_data_directories(rolled_back));
+  TRY(faults.inject_fault("heal", current));
+  TRY(faults.pause_nodes(current));
+  TRY(faults.inject_fault("heal", lagging));
+  TRY(faults.kill_nodes(faults.draw_nodes(lagging, faults.draw_integer(0, 2))));
+  auto restart = begin_restart(faults);
+  faults.hold_faults(8000, 12'000);
+  TRY(faults.resume_paused_nodes());
+  return restart.get();
+}
+
+Result<void> exceed_loss_limit(FaultInjector& faults) {
+  const NodeNames storage_nodes = faults.get_storage_nodes();
+  const NodeNames lost = faults.draw_nodes(storage_nodes, faults.draw_integer(4, 6));
+  const NodeNames lagging = faults.draw_nodes(storage_nodes, SIZE_MAX, lost);
+  const NodeNames rolled_back = faults.draw_nodes(lost, faults.draw_integer(1, 6));
+  TRY(faults.back_up_nodes(rolled_back));
+  if (!lagging.empty()) TRY(faults.inject_fault("partition", lagging));
+  faults.expect_full_service("at most two storage nodes isolated");
+  TRY(faults.kill_nodes(lost));
+  const Time start_time = get_current_time();
+  TRY(faults.detach_data_directories(lost));
+  TRY(faults.roll_back_data_directories(rolled_back));
+  TRY(faults.inject_fault("heal", lagging + faults.get_writers()));
+  const Result<void> restart = faults.restart_nodes();
+  if (restart || !absl::StrContains(restart.error()->message, " lost: ")) {
+    return make_error(ErrorCode::kInternalError, "the restart got {}, expected a report of loss",
+                      restart ? "no error" : restart.error()->message);
+  }
+  faults.hold_faults(1500, 3000);
+  TRY(faults.kill_nodes(faults.select_nodes("", "")));
+  faults.record_event(EventKind::kQuorumLoss, "more than three disks lost", start_time);
+  return faults.reattach_data_directories(lost);
+}
+
+Result<void> force_restart_without_zone(FaultInjector& faults) {
+  const NodeNames absent = faults.select_nodes("storage", faults.draw_zone());
+  const NodeNames remaining = faults.draw_nodes(faults.get_storage_nodes(), SIZE_MAX, absent);
+  // The latest commits then reach only two of the remaining replicas.
+  TRY(faults.inject_fault("delay", absent + faults.get_writers(),
+                          {"--peers", remaining[0] + "," + remaining[1], "--ms", "300"}));
+  faults.hold_faults(500, 1000);
+  TRY(faults.pause_nodes(absent));
+  TRY(faults.kill_nodes(remaining + faults.draw_nodes(faults.get_writers(), 2)));
+  auto restart = begin_restart(faults);
+  const std::vector<std::string> arguments = {"--without", fmt::to_string(fmt::join(absent, ",")),
+                                              "--accept-data-loss"};
+  // The command refuses until the remaining nodes have started.
+  TRY(retry_until_success(kTimeout, [&]() -> Result<void> {
+    TRY(faults.get_cluster().run_command("force-restart", arguments));
+    return {};
+  }));
+  TRY(restart.get());
+  TRY(faults.inject_fault("heal", faults.get_writers()));
+  faults.expect_full_service("a forced restart");
+  TRY(faults.resume_paused_nodes());
+  return wipe_fenced_nodes(faults, absent);
+}
+
+}  // namespace quorate::promises
