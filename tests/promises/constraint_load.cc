@@ -53,6 +53,14 @@ constexpr std::array kRacingStatements = {
     "SELECT FROM promise_parents WHERE code = {0} FOR SHARE",
 };
 
+// These are rare, because each aborts the transactions on its table.
+constexpr int kStatementsPerSchemaChange = 300;
+constexpr std::array kSchemaChanges = {
+    "CREATE INDEX IF NOT EXISTS promise_revisions ON promise_parents (revision, code)",
+    "CREATE UNIQUE INDEX IF NOT EXISTS promise_labels ON promise_children (label, code)",
+    "DROP INDEX IF EXISTS promise_revisions, promise_labels",
+};
+
 // Returns one row for each violation in its snapshot. Adding 0 keeps a query off the indexes.
 constexpr const char* kViolationQuery = R"(
   SELECT 'duplicate code ' || min(code) FROM promise_parents GROUP BY code + 0 HAVING count(*) > 1
@@ -160,12 +168,17 @@ class ConstraintClient {
     return draw_index(2) == 0 ? "BEGIN" : "BEGIN ISOLATION LEVEL READ COMMITTED";
   }
 
+  std::string draw_racing_statement() {
+    if (draw_index(kStatementsPerSchemaChange) == 0) {
+      return kSchemaChanges[draw_index(kSchemaChanges.size())];
+    }
+    return fmt::format(fmt::runtime(kRacingStatements[draw_index(kRacingStatements.size())]),
+                       draw_index(kSharedKeyCount), draw_index(kSharedKeyCount));
+  }
+
   Result<void> run_racing_transaction() {
     Statements statements(1 + draw_index(3));
-    for (std::string& statement : statements) {
-      statement = fmt::format(fmt::runtime(kRacingStatements[draw_index(kRacingStatements.size())]),
-                              draw_index(kSharedKeyCount), draw_index(kSharedKeyCount));
-    }
+    absl::c_generate(statements, [this] { return draw_racing_statement(); });
     if (draw_index(3) == 0) {
       statements = {fmt::to_string(fmt::join(statements, "; "))};
     } else {
