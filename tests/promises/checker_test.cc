@@ -237,6 +237,7 @@ TEST_F(CheckerTest, DetectsChangeOfLockedRow) {
   add_transaction({make_append(kKeyA, {0})});
   add_transaction({make_append(kKeyA, {0, 1})});
   TransactionRecord& locker = add_interactive({make_locking_read(kKeyA, {0})});
+  move_start(locker, transactions_[1].start_time);
   EXPECT_THAT(check_with_final_state({0, 1}), ElementsAre(kForUpdate));
   locker.outcome = Outcome::kAborted;
   EXPECT_THAT(check_with_final_state({0, 1}), IsEmpty());
@@ -246,6 +247,7 @@ TEST_F(CheckerTest, PermitsWriteSkewOnlyWithoutLocksAndSerializable) {
   add_transaction({make_append(kKeyA, {0}), make_append(kKeyB, {0})});
   TransactionRecord& first = add_transaction({make_read(kKeyA, {0}), make_append(kKeyB, {0, 1})});
   TransactionRecord& second = add_transaction({make_read(kKeyB, {0}), make_append(kKeyA, {0, 2})});
+  move_start(second, first.start_time);
   EXPECT_THAT(check_with_final_state({0, 2}, {0, 1}), IsEmpty());
   first.is_serializable = second.is_serializable = true;
   EXPECT_THAT(check_with_final_state({0, 2}, {0, 1}), ElementsAre(kSerializability));

@@ -68,7 +68,12 @@ TEST_F(LogTest, WipedReplicasDoNotReplaceUnreachableHolders) {
   run_for(5s);
   EXPECT_EQ(read_number(kWriterB, kX), std::nullopt);
 
-  restart(select_storage({2, 3}));
+  // Node 2 cannot prove that its disk is current.
+  restart(select_storage({2}));
+  run_for(5s);
+  EXPECT_EQ(read_number(kWriterB, kX), std::nullopt);
+
+  restart(select_storage({3}));
   wait_until_ready({kWriterB});
   EXPECT_EQ(read_number(kWriterB, kX), 1);
 }
@@ -270,9 +275,13 @@ TEST_F(LogTest, RestartingReplicasStopAskingAPeerThatHasGoneDown) {
   drop<CopyLogReply>(source, kAnyNode);
   start(kWriterA, plan_increment({kX}));
   run_for(10ms);
+  // Without this, the three other peers could complete the restart before the source answers.
+  const RuleId silence = drop<RestartReply>(select_storage({5}), restarted);
   restart(restarted);
   run_for(100ms);
+  ASSERT_FALSE(get_storage_status(restarted.front()).are_logs_active);
   crash({kWriterA, source.front()});
+  remove_rule(silence);
   const Time crash_time = get_time();
 
   wait_until_active(restarted.front());

@@ -118,6 +118,26 @@ TEST_F(SchemaProposalTest, UncommittedVetoLosesToTheMigration) {
   EXPECT_THAT(peer_.execute_query("COMMIT"), has_responses("ERROR 40001"));
 }
 
+// C1 exempts a transaction that alters the table too, so the catalog must make the two conflict.
+TEST_F(SchemaProposalTest, WriteBesideOwnSchemaChangeLosesToAnotherSchemaChange) {
+  for (const std::string_view change :
+       {"ALTER TABLE parcel ADD weight int", "ALTER TABLE parcel ALTER code SET NOT NULL",
+        "ALTER TABLE parcel ALTER code DROP DEFAULT",
+        "ALTER TABLE depot ADD FOREIGN KEY (id) REFERENCES parcel",
+        "SAVEPOINT undone; ALTER TABLE parcel ADD weight int; ROLLBACK TO undone"}) {
+    for (const std::string_view rival :
+         {"CREATE INDEX ON parcel (note)", "BEGIN; CREATE INDEX ON parcel (note); COMMIT"}) {
+      SCOPED_TRACE(fmt::format("{} against {}", change, rival));
+      create_tables();
+      session_.run_statements(
+          fmt::format("BEGIN; INSERT INTO parcel VALUES (0, 1, 0, 'new'); {}", change));
+      peer_.run_statements(rival);
+      EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001"));
+      expect_consistent_tables();
+    }
+  }
+}
+
 TEST_F(SchemaProposalTest, TransactionCanCorrectRowsBeforeAddingTheConstraint) {
   for (const auto& [code, response] :
        {std::pair("7", "COMMIT"), std::pair("NULL", "ERROR 40001")}) {
