@@ -140,6 +140,11 @@ TEST_F(CheckerTest, DetectsTwoWinnersEvenIfBothAppendsSurvive) {
   EXPECT_THAT(check_with_final_state({0, 1}), IsEmpty());
   move_start(second, transactions_[0].start_time);
   EXPECT_THAT(check_with_final_state({0, 1}), ElementsAre(kOneWinner));
+  transactions_[0].is_replayed = true;
+  EXPECT_THAT(check_with_final_state({0, 1}), ElementsAre(kOneWinner));
+  transactions_[0].operations = {make_unanswered_append(kKeyA)};
+  second.operations = {make_append(kKeyA, {1})};
+  EXPECT_THAT(check_with_final_state({1, 0}), IsEmpty());
 }
 
 TEST_F(CheckerTest, DetectsLostUpdate) {

@@ -202,9 +202,10 @@ class ConstraintClient {
     Connection& connection = *TRY(switch_connection());
     const std::size_t id = draw_index(2);
     TRY(connection.execute(draw_begin_statement()));
-    TRY(connection.execute(fmt::format("SELECT FROM promise_vehicles WHERE id = {} FOR UPDATE", id)));
-    const client::Rows bookings =
-        TRY(connection.execute(fmt::format("SELECT id FROM promise_bookings WHERE vehicle_id = {}", id)));
+    TRY(connection.execute(
+        fmt::format("SELECT FROM promise_vehicles WHERE id = {} FOR UPDATE", id)));
+    const client::Rows bookings = TRY(connection.execute(
+        fmt::format("SELECT id FROM promise_bookings WHERE vehicle_id = {}", id)));
     TRY(connection.execute(
         bookings.size() < kMaxBookingCount
             ? fmt::format("INSERT INTO promise_bookings (vehicle_id) VALUES ({})", id)
@@ -215,9 +216,10 @@ class ConstraintClient {
   }
 
   Result<void> check_snapshot() {
-    const client::Rows violations = TRY(
-        TRY(switch_connection())->execute(fmt::format(kViolationQuery, kMaxBookingCount)));
-    if (!violations.empty()) return make_error(ErrorCode::kDataCorrupted, "{}", violations[0].at(0));
+    const client::Rows violations =
+        TRY(TRY(switch_connection())->execute(fmt::format(kViolationQuery, kMaxBookingCount)));
+    if (!violations.empty())
+      return make_error(ErrorCode::kDataCorrupted, "{}", violations[0].at(0));
     ++counts_["checked snapshots"];
     return {};
   }

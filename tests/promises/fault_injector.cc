@@ -139,12 +139,14 @@ Result<void> FaultInjector::reattach_data_directories(const NodeNames& names) {
   return rename_data_directories(names, kDetachedSuffix, "");
 }
 
-Result<void> FaultInjector::rename_data_directories(const NodeNames& names, std::string_view old_suffix,
-                                       std::string_view new_suffix) const {
+Result<void> FaultInjector::rename_data_directories(const NodeNames& names,
+                                                    std::string_view old_suffix,
+                                                    std::string_view new_suffix) const {
   for (const std::string& name : names) {
     const LocalCluster::Node& node = get_node(name);
     std::error_code error;
-    std::filesystem::rename(get_data_path(node, old_suffix), get_data_path(node, new_suffix), error);
+    std::filesystem::rename(get_data_path(node, old_suffix), get_data_path(node, new_suffix),
+                            error);
     TRY(check_file_operation(error, node));
   }
   return {};

@@ -46,7 +46,8 @@ Key KeyGenerator::draw_append_key(bool is_serializable, std::mt19937_64& random)
 Key KeyGenerator::draw_read_key(bool is_serializable, std::mt19937_64& random) const {
   const int slot = draw_slot(is_serializable, 2, random);
   const std::int64_t age = std::geometric_distribution(0.8)(random);
-  return first_key_ + slot * kKeysPerSlot + std::max<Key>(append_counts_[slot] / kAppendsPerKey - age, 0);
+  return first_key_ + slot * kKeysPerSlot +
+         std::max<Key>(append_counts_[slot] / kAppendsPerKey - age, 0);
 }
 
 Result<void> create_list_tables(client::Connection& connection) {
@@ -102,7 +103,7 @@ Result<std::map<Key, List>> read_all_lists(client::Connection& connection) {
   std::map<Key, List> lists;
   for (const client::Row& row :
        TRY(connection.execute("SELECT list_id, items FROM promise_lists UNION ALL "
-"SELECT list_id, items FROM promise_indexed_lists"))) {
+                              "SELECT list_id, items FROM promise_indexed_lists"))) {
     std::ranges::copy(parse_list(row.at(1)), std::back_inserter(lists[parse_integer<Key>(row[0])]));
   }
   return lists;

@@ -97,7 +97,8 @@ void add_run_command(CLI::App& application, Arguments& arguments) {
 
 void add_history_commands(CLI::App& application, Arguments& arguments) {
   CLI::App& record = *application.add_subcommand(
-      "record", "Record and check a history of a running cluster; replaces the tables promise_*lists");
+      "record",
+      "Record and check a history of a running cluster; replaces the tables promise_*lists");
   RecordOptions& options = arguments.record;
   record.add_option("--dsn", options.dsns, "One per writer")->required();
   record.add_option("--seconds", options.seconds, "SIGINT ends the recording earlier");

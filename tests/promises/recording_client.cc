@@ -14,7 +14,7 @@ RecordingClient::RecordingClient(RecordingContext& context, int client_index,
       record_template_{.client_index = client_index,
                        .is_serializable = profile.is_serializable,
                        .is_strong = profile.is_strong,
-.is_replayed = profile.is_replayed},
+                       .is_replayed = profile.is_replayed},
       profile_(profile) {}
 
 void RecordingClient::run_step() {
@@ -44,7 +44,9 @@ void RecordingClient::run_step() {
 }
 
 bool RecordingClient::resolve_outcomes() {
-  if (!pending_status_records_.empty()) static_cast<void>(connect_to_random_writer());
+  if (!pending_status_records_.empty() && connect_to_random_writer()) {
+    static_cast<void>(query_pending_statuses());
+  }
   connection_.reset();
   return pending_status_records_.empty();
 }
@@ -57,10 +59,10 @@ Result<void> RecordingClient::connect_to_random_writer() {
   is_new_connection_ = true;
   TRY(connection_->execute(
       fmt::format("SET default_transaction_isolation = '{}'; SET quorate.read_consistency = '{}'; "
-"SET quorate.on_conflict = '{}'",
+                  "SET quorate.on_conflict = '{}'",
                   record_template_.is_serializable ? "serializable" : "repeatable read",
                   record_template_.is_strong ? "strong" : "session",
-record_template_.is_replayed ? "replay" : "error")));
+                  record_template_.is_replayed ? "replay" : "error")));
   // Asking can bring the writer up to date, so it is sometimes left out to keep the test of
   // read-your-writes strict.
   return draw_event(0.5) ? query_pending_statuses() : Result<void>();
@@ -91,7 +93,8 @@ std::vector<Operation> RecordingClient::draw_operations() {
   const bool is_serializable = record_template_.is_serializable;
   const bool is_read_only = profile_.observed_writer_index || draw_event(0.2);
   const std::size_t operation_count = 1 + random_() % (is_read_only ? 8 : 4);
-  KeyGenerator& key_generator = profile_.uses_indexed_keys ? context_.indexed_key_generator : context_.key_generator;
+  KeyGenerator& key_generator =
+      profile_.uses_indexed_keys ? context_.indexed_key_generator : context_.key_generator;
   std::vector<Key> appended_keys;
   while (operations.size() < operation_count) {
     if (is_read_only || draw_event(0.5)) {

@@ -42,23 +42,26 @@ class BackgroundLoad {
   Result<void> start_load(const std::vector<std::string>& dsns, const ScenarioOptions& options) {
     ledger_ =
         TRY(bench::load_database(dsns, {.scale = options.freight_scale, .features = {"tracking"}}));
-    plan_ = TRY(bench::plan_run(dsns,
-                                {.client_count = options.freight_client_count,
-                                 .seconds = 1'000'000,
-                                 .warmup_seconds = 0,
-                                 .rate = options.freight_rate,
-                                 .weights = {{"hot", 5}, {"track", 10}},
-                                 .interactive_percent = options.freight_interactive_percent,
-                                 .routing = options.uses_regional_routing ? bench::Routing::kRegional : bench::Routing::kRandom,
-                                 .timeout_ms = 2000,
-                                 .seed = options.seed},
-                                ledger_));
+    plan_ =
+        TRY(bench::plan_run(dsns,
+                            {.client_count = options.freight_client_count,
+                             .seconds = 1'000'000,
+                             .warmup_seconds = 0,
+                             .rate = options.freight_rate,
+                             .weights = {{"hot", 5}, {"track", 10}},
+                             .interactive_percent = options.freight_interactive_percent,
+                             .routing = options.uses_regional_routing ? bench::Routing::kRegional
+                                                                      : bench::Routing::kRandom,
+                             .timeout_ms = 2000,
+                             .seed = options.seed},
+                            ledger_));
     statistics_ = std::async(std::launch::async, [this] {
-      return bench::run_workload(plan_, ledger_, [this](int /*second*/, const bench::Summary& summary) {
-last_commit_rate_ = summary.commit_count;
-        is_running_ = true;
-        return !is_stopping_;
-      });
+      return bench::run_workload(plan_, ledger_,
+                                 [this](int /*second*/, const bench::Summary& summary) {
+                                   last_commit_rate_ = summary.commit_count;
+                                   is_running_ = true;
+                                   return !is_stopping_;
+                                 });
     });
     while (!is_running_) {
       if (statistics_.wait_for(std::chrono::milliseconds(10)) == std::future_status::ready) {
@@ -98,7 +101,8 @@ last_commit_rate_ = summary.commit_count;
   std::future<Result<bench::RunStatistics>> statistics_;
 };
 
-Result<void> inject_rounds(Scenario scenario, FaultInjector& faults, const BackgroundLoad& load, const ScenarioOptions& options) {
+Result<void> inject_rounds(Scenario scenario, FaultInjector& faults, const BackgroundLoad& load,
+                           const ScenarioOptions& options) {
   for (int round = 0; round < options.round_count; ++round) {
     TRY(load.wait_for_commit_rate(options.min_freight_rate));
     TRY(scenario.inject_round(faults));
@@ -159,7 +163,8 @@ Result<std::string> record_and_check(Scenario scenario, const ScenarioOptions& o
     TRY(faults.wait_for_equal_replicas());
   }
   TRY(cluster.run_command("verify", {"--tables"}));
-  return fmt::format("{}; {}; {}", summarize_history(history), *constraint_summary, freight_summary);
+  return fmt::format("{}; {}; {}", summarize_history(history), *constraint_summary,
+                     freight_summary);
 }
 
 }  // namespace
