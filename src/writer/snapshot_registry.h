@@ -1,6 +1,8 @@
 #pragma once
 
 #include <list>
+#include <vector>
+#include <vector>
 
 #include "protocol/snapshot.h"
 #include "runtime/monitor.h"
@@ -52,6 +54,20 @@ class SnapshotRegistry {
       if (registration.start_time >= not_before) return &registration.snapshot;
     }
     return nullptr;
+  }
+
+  // Returns at most max_count distinct snapshots, oldest first, of those taken from not_before on.
+  // The list ends at the first one taken after cutoff, or else with `next`, which includes them all.
+  [[nodiscard]] std::vector<Snapshot> list_snapshots(MonotonicTime not_before, MonotonicTime cutoff,
+                                                     std::size_t max_count, const Snapshot& next) const {
+    std::vector<Snapshot> snapshots;
+    for (const auto& [snapshot, start_time] : registrations_) {
+      if (start_time < not_before) continue;
+      if (snapshots.empty() || snapshots.back() != snapshot) snapshots.push_back(snapshot);
+      if (start_time >= cutoff || snapshots.size() == max_count) return snapshots;
+    }
+    snapshots.push_back(next);
+    return snapshots;
   }
 
  private:

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kMaxStaleness = std::chrono::seconds(1);
 // A snapshot of this age is worth keeping through a long silence of its writer.
 constexpr Duration kLongSnapshotAge = std::chrono::seconds(1);
+// Storage keeps every page version from the last listed snapshot on.
+constexpr std::size_t kMaxListedSnapshotCount = 32;
 
 NodeId find_writer(const Topology& topology, Slot slot) {
   const auto node = std::ranges::find(topology.nodes, slot, &NodeInfo::slot);
@@ -138,7 +140,7 @@ void Writer::send_snapshot_hold() {
   const Snapshot* const oldest = snapshots_.find_oldest(now - kMaxSnapshotAge);
   if (oldest == snapshots_.find_oldest(now - kLongSnapshotAge)) return;
   context_.send(context_.get_placement().get_storage_nodes(),
-                SnapshotHold{.slot = slot_, .snapshot = *oldest});
+                SnapshotHold{.slot = slot_, .snapshot = *oldest, .later_snapshots = snapshots_.list_snapshots(now - kMaxSnapshotAge, now - kLongSnapshotAge, kMaxListedSnapshotCount, applier_.get_snapshot())});
 }
 
 // --- Epochs ---
