@@ -2,7 +2,6 @@
 
 #include <list>
 #include <vector>
-#include <vector>
 
 #include "protocol/snapshot.h"
 #include "runtime/monitor.h"
@@ -57,9 +56,11 @@ class SnapshotRegistry {
   }
 
   // Returns at most max_count distinct snapshots, oldest first, of those taken from not_before on.
-  // The list ends at the first one taken after cutoff, or else with `next`, which includes them all.
+  // The list ends at the first one taken after cutoff, or else with `next`, which includes them
+  // all.
   [[nodiscard]] std::vector<Snapshot> list_snapshots(MonotonicTime not_before, MonotonicTime cutoff,
-                                                     std::size_t max_count, const Snapshot& next) const {
+                                                     std::size_t max_count,
+                                                     const Snapshot& next) const {
     std::vector<Snapshot> snapshots;
     for (const auto& [snapshot, start_time] : registrations_) {
       if (start_time < not_before) continue;

@@ -140,7 +140,11 @@ void Writer::send_snapshot_hold() {
   const Snapshot* const oldest = snapshots_.find_oldest(now - kMaxSnapshotAge);
   if (oldest == snapshots_.find_oldest(now - kLongSnapshotAge)) return;
   context_.send(context_.get_placement().get_storage_nodes(),
-                SnapshotHold{.slot = slot_, .snapshot = *oldest, .later_snapshots = snapshots_.list_snapshots(now - kMaxSnapshotAge, now - kLongSnapshotAge, kMaxListedSnapshotCount, applier_.get_snapshot())});
+                SnapshotHold{.slot = slot_,
+                             .snapshot = *oldest,
+                             .later_snapshots = snapshots_.list_snapshots(
+                                 now - kMaxSnapshotAge, now - kLongSnapshotAge,
+                                 kMaxListedSnapshotCount, applier_.get_snapshot())});
 }
 
 // --- Epochs ---

@@ -1,5 +1,6 @@
 // Storage keeps the page versions of a snapshot while its writer is unreachable.
 
+#include "storage/page_keys.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace quorate::simulation {
@@ -81,6 +82,39 @@ TEST_F(SnapshotRetentionTest, LongSnapshotSurvivesALongPartitionAndARollingResta
   run_for(kSilenceTimeout + 5s);
   overwrite_version();
   EXPECT_EQ(finish_read(), 1);
+}
+
+TEST_F(SnapshotRetentionTest, BusyPageKeepsTheVersionsOfEachLongSnapshotAndFewOthers) {
+  constexpr std::int64_t kUpdateCount = 8000;
+  std::array<Waiter, 2> resumptions;
+  std::vector<std::int64_t> numbers;
+  for (Waiter& resumption : resumptions) {
+    const auto read = [&](RecordingTransaction& transaction) -> Result<void> {
+      resumption.wait();
+      numbers.push_back(TRY(transaction.read_register(kX))->number);
+      return {};
+    };
+    start(kWriterA, {.body = read, .is_one_shot = false});
+    run_for(2s);
+    for (std::int64_t count = 1; count <= kUpdateCount; ++count) {
+      const TransactionRecord& update = start(kWriterB, plan_increment({kX}));
+      if (count % 100 == 0) wait_for_outcome(update);
+    }
+    run_for(2s);
+  }
+
+  const auto& entries = get_cluster().get_device(get_storage_id(0)).image.store_entries;
+  std::int64_t revision_count = 0;
+  for (const std::string& history :
+       entries.at(make_store_key(KeyKind::kPage, get_initial_tree(0, kX))).values) {
+    for_each_revision(history, [&](const PageRevision& /*revision*/) { ++revision_count; });
+  }
+  EXPECT_LT(revision_count, 3 * kUpdateCount / 2);
+  for (Waiter& resumption : resumptions) {
+    resumption.notify();
+    run_for(1s);
+  }
+  EXPECT_EQ(numbers, (std::vector<std::int64_t>{0, kUpdateCount}));
 }
 
 TEST_F(SnapshotRetentionTest, SilentWriterWithoutALongSnapshotStopsDelayingCollection) {
