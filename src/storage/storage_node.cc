@@ -1,5 +1,7 @@
 #include "storage/storage_node.h"
 
+#include <spdlog/spdlog.h>
+
 namespace quorate {
 namespace {
 
@@ -52,8 +54,13 @@ void StorageNode::handle_membership_change() {
 }
 
 void StorageNode::start_segments() {
-  if (segments_ || !database_.is_open() || get_placement().get_version() == 0) return;
+  if (segments_ || !database_.is_open()) return;
   const LogPositions checkpointed = get_positions(database_.get_checkpoint().logs);
+  if (get_placement().get_version() == 0) {
+    if (checkpointed != LogPositions())
+      spdlog::error("the WAL is lost: only the page store has data");
+    return;
+  }
   context_.get_history_guard().check_page_store(checkpointed);
   logs_.start_replicas(checkpointed);
   segments_.emplace(context_, options_, database_, progress_);
