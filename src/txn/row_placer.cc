@@ -15,6 +15,12 @@ using enum KeyRead::LeafConflict;
 
 constexpr std::size_t kMaxReportedLeafCount = 32;
 
+// A key that is inserted and erased again changes no leaf, so its absence needs a vote of its own.
+bool writes_leaf(const KeyRead& read, const RowBuffer& writes) {
+  return read.is_written && (read.kind != KeyRead::Kind::kPresence ||
+                             writes.find_write(read.tree, read.range.begin)->value.has_value());
+}
+
 }  // namespace
 
 Result<void> RowPlacer::load_leaves() {
@@ -106,7 +112,7 @@ Result<void> RowPlacer::check_keys(const KeyRead& read, PageTransaction& target)
     PROBE("txn.validated_key_changed");
     return record_conflict(read.tree, TRY(find_position(new_view, read.tree, *key)).page.id);
   }
-  if (read.is_written || read.mode == ReadMode::kSnapshot) return {};
+  if (read.mode == ReadMode::kSnapshot || writes_leaf(read, transaction_.get_writes())) return {};
   return read.repeat_in(target);
 }
 

@@ -141,5 +141,20 @@ TEST_F(RowPlacementTest, RolledBackWriteIsNotPlaced) {
   EXPECT_EQ(read_committed_key(kWriterC, table_, "d"), "initial");
 }
 
+TEST_F(RowPlacementTest, KeyThatWasInsertedAndErasedConflictsWithAnUnseenInsert) {
+  const TransactionPlan plan = plan_interactive([&](Transaction& transaction) -> Result<void> {
+    TRY(transaction.insert(table_, "c", "temporary"));
+    TRY(transaction.erase(table_, "c"));
+    return transaction.put(other_table_, "b", "changed");
+  });
+  const auto insert_unseen = [&] {
+    run_for(20ms);
+    delay<ChosenEntry>(kAnyNode, {kWriterA}, 50ms);
+    delay<FetchReply>(kAnyNode, {kWriterA}, 50ms);
+    commit_key(kWriterB, table_, "c", "rival");
+  };
+  EXPECT_EQ(run_around(plan, insert_unseen), Outcome::kFailed);
+}
+
 }  // namespace
 }  // namespace quorate::simulation
