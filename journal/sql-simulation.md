@@ -25,6 +25,9 @@ Wrong guesses:
 - That a client knows the changes of a commit whose outcome is unknown. A one-shot transaction
   withholds its rows, so 5 of 100 seeds failed until the client also recorded the withheld ones.
 - That no level loses an update after a read without a lock. `READ COMMITTED` does, as in PostgreSQL.
+- That a child keeps the parent row that its insert saw. Parents are validated by key, so in 1 of 800
+  seeds it committed under a parent that had been deleted and inserted again. The workload's key now
+  includes the parent's id.
 
-4,000 seeds found nothing else. Adding `CREATE INDEX` inside a block found a corrupt index within 300:
+The first 5,000 seeds found no fault in the product. Adding `CREATE INDEX` inside a block found a corrupt index within 300:
 a replay writes with its old catalog, so it did not maintain an index that had been proposed since.

@@ -78,7 +78,7 @@ Result<void> change_parent(SqlClient& client, const SqlDataset& dataset) {
 
 Result<void> change_child(SqlClient& client, const SqlDataset& dataset) {
   constexpr std::array<std::string_view, 3> kStatements = {
-      "INSERT INTO children SELECT 'parent ' || id || '/' || nextval('numbers'), code "
+      "INSERT INTO children SELECT 'parent ' || id || '/' || nextval('numbers'), code, id "
       "FROM parents WHERE code = {} RETURNING path, 1",
       "INSERT INTO notes SELECT path FROM children WHERE parent_code = {} LIMIT 2 "
       "RETURNING child_path || '/' || id, 1",
@@ -285,9 +285,10 @@ Result<void> create_sql_dataset(SqlClient& client, const SqlDataset& dataset) {
            "CREATE SEQUENCE numbers",
            "CREATE TABLE accounts (id int PRIMARY KEY, balance int CHECK (balance > -100), {0})",
            "INSERT INTO accounts SELECT generate_series(0, {1} - 1), 0",
-           "CREATE TABLE parents (id serial PRIMARY KEY, code int UNIQUE, {0})",
-           "CREATE TABLE children (path text PRIMARY KEY, parent_code int "
-           "REFERENCES parents (code) ON DELETE CASCADE ON UPDATE CASCADE, {0})",
+           "CREATE TABLE parents (id serial PRIMARY KEY, code int UNIQUE, UNIQUE (code, id), {0})",
+           "CREATE TABLE children (path text PRIMARY KEY, parent_code int, parent_id int, {0}, "
+           "FOREIGN KEY (parent_code, parent_id) REFERENCES parents (code, id) "
+           "ON DELETE CASCADE ON UPDATE CASCADE)",
            "CREATE INDEX ON children (parent_code)",
            "CREATE TABLE notes (child_path text REFERENCES children ON DELETE CASCADE "
            "INITIALLY DEFERRED, id bigint GENERATED ALWAYS AS IDENTITY, {0})",
