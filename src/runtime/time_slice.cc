@@ -23,7 +23,7 @@ TimeSliceClock::~TimeSliceClock() {
 }
 
 void TimeSliceClock::request_ticks() {
-  slice_start_tick_ = tick_count_;
+  slice_start_tick = tick_count;
   wake_clock_thread();
 }
 

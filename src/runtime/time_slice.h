@@ -22,7 +22,7 @@ class TimeSliceClock {
   TimeSliceClock& operator=(const TimeSliceClock&) = delete;
   ~TimeSliceClock();
 
-  static void add_ticks(std::uint32_t count) { tick_count_ += count; }
+  static void add_ticks(std::uint32_t count) { tick_count += count; }
 
   // Is called whenever the calling thread resumes a fiber.
   static void start_slice() {
@@ -35,15 +35,15 @@ class TimeSliceClock {
 
  private:
   static std::uint32_t get_elapsed_ticks() {
-    return tick_count_.load(std::memory_order_relaxed) - slice_start_tick_;
+    return tick_count.load(std::memory_order_relaxed) - slice_start_tick;
   }
 
   static void request_ticks();
   void generate_ticks() const;
 
-  // Differs from the initial slice_start_tick_, so that the first slice requests ticks.
-  alignas(64) static inline std::atomic<std::uint32_t> tick_count_ = 1;
-  static inline constinit thread_local std::uint32_t slice_start_tick_ = 0;
+  // Differs from the initial slice_start_tick, so that the first slice requests ticks.
+  alignas(64) static inline std::atomic<std::uint32_t> tick_count = 1;
+  static inline constinit thread_local std::uint32_t slice_start_tick = 0;
 
   std::atomic<bool> is_stopping_ = false;
   std::thread thread_;
