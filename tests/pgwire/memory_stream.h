@@ -22,6 +22,7 @@ struct MemorySocket {
   bool is_closed = false;
   std::size_t read_count = 0;
   std::size_t write_count = 0;
+  Task hang_up_handler;
   // To be notified after each change.
   Waiter server_waiter;
 };
@@ -63,6 +64,10 @@ class MemoryStream final : public Stream {
   void close_input() override {
     socket_->is_input_closed = true;
     socket_->server_waiter.notify();
+  }
+
+  void set_hang_up_handler(Task&& handler) override {
+    socket_->hang_up_handler = std::move(handler);
   }
 
   [[nodiscard]] bool supports_tls() const override { return socket_->supports_tls; }

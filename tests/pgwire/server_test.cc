@@ -64,6 +64,21 @@ TEST(ServerTest, IgnoresACancelBetweenStatements) {
   EXPECT_THAT(client.run_query("SELECT 1"), HasSubstr("D(1)"));
 }
 
+TEST(ServerTest, EndsOnlyALongStatementWhenTheClientHangsUp) {
+  TestServer server;
+  TestClient observer = server.connect();
+  observer.run_query("CREATE TABLE parcels (id int)");
+  for (const int seconds : {0, 3600}) {
+    TestClient client = server.connect();
+    client.send(encode_query(
+        fmt::format("SELECT pg_sleep({0}.1); INSERT INTO parcels VALUES ({0})", seconds)));
+    client.get_socket().hang_up_handler();
+    server.loop.advance(2s);
+    EXPECT_EQ(server.server.get_connection_count(), 1);
+  }
+  EXPECT_THAT(observer.run_query("TABLE parcels"), HasSubstr("D(0) C(SELECT 1)"));
+}
+
 TEST(ServerTest, RollsBackWhenTheClientDisconnects) {
   TestServer server;
   TestClient observer = server.connect();

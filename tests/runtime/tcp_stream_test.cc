@@ -95,6 +95,13 @@ TEST_P(TcpStreamTest, CloseFailsWaitingWriteButDeliversPartialSend) {
   EXPECT_TRUE(written_.starts_with(received));
 }
 
+TEST_P(TcpStreamTest, HangUpIsReportedWithoutARead) {
+  bool has_hung_up = false;
+  server_->set_hang_up_handler([&] { has_hung_up = true; });
+  client_->close();
+  EXPECT_TRUE(run_with_timeout(loop_, [&] { return has_hung_up; }));
+}
+
 TEST_P(TcpStreamTest, ResetByPeerFailsWaitingWrite) {
   fill_socket_buffers();
 
