@@ -44,7 +44,11 @@ std::optional<Change> find_single_change(const Page& base, const Page& changed) 
     return std::nullopt;
   }
   const std::vector<Change> changes = find_changes(base, changed);
-  if (changes.empty()) return std::nullopt;
+  // The consumers of a queue all erase its first entry, and then the next. No split separates them.
+  const auto erases_first_entry = [](const Change& change) {
+    return change.kind == Change::Kind::kErase && change.position == 1;
+  };
+  if (changes.empty() || std::ranges::any_of(changes, erases_first_entry)) return std::nullopt;
   if (changes.front().position == changes.back().position) return changes.front();
   const auto [first, second] = std::ranges::minmax(changes, {}, &Change::kind);
   if (changes.size() == 2 && first.kind == Change::Kind::kInsert &&

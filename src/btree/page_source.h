@@ -47,6 +47,9 @@ class TreeReader {
   // separator.
   virtual void report_missing_separator(const Separator& /*separator*/) {}
 
+  // Reports that a scan has passed through an empty leaf, which covers key.
+  virtual void report_empty_leaf(TreeId /*tree*/, PageId /*leaf*/, std::string_view /*key*/) {}
+
   // Returns the highest separator below key among those reported for the level, if any. Without it,
   // every search of a transaction would follow the same n right links again.
   [[nodiscard]] virtual const Separator* find_shortcut(TreeId /*tree*/, std::uint8_t /*level*/,

@@ -36,11 +36,14 @@ Result<void> TreeCursor::read_next_leaf() {
   begin_index_ = image.find_lower_bound(remaining_.begin);
   end_index_ = remaining_.end ? image.find_lower_bound(*remaining_.end) : image.get_entry_count();
   if (direction_ == ScanDirection::kBackward) {
-    remaining_.end = std::move(low_key);
+    remaining_.end = low_key;
   } else {
     is_last_leaf_ = image.get_right_sibling() == PageId::kNone;
+    if (image.get_entry_count() == 0) low_key = remaining_.begin;
     remaining_.begin = image.get_high_key();
   }
+  if (image.get_entry_count() == 0 && !is_finished())
+    source_.report_empty_leaf(tree_, leaf_.id, low_key);
   return {};
 }
 

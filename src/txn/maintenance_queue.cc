@@ -4,8 +4,18 @@ namespace quorate {
 namespace {
 
 constexpr std::size_t kMaxUnderfullLeafCount = 250'000;
+constexpr std::size_t kMaxEmptyLeafCount = 65'536;
+constexpr std::uint32_t kScansPerMerge = 64;
 
 }  // namespace
+
+void MaintenanceQueue::count_empty_leaf_scan(PageId page, TreeKey leaf) {
+  if (empty_leaf_scan_counts_.size() == kMaxEmptyLeafCount) empty_leaf_scan_counts_.clear();
+  if (++empty_leaf_scan_counts_[page] < kScansPerMerge) return;
+  empty_leaf_scan_counts_.erase(page);
+  const TreeId tree = leaf.tree;
+  scanned_empty_leaves_.add(tree, std::move(leaf));
+}
 
 void MaintenanceQueue::add_underfull_leaf(PageId page, TreeKey leaf, MonotonicTime now) {
   if (underfull_leaves_.size() < kMaxUnderfullLeafCount) {

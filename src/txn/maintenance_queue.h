@@ -33,6 +33,12 @@ class MaintenanceQueue {
   // Grouped by leaf.
   WorkQueue<TreeKey>& get_contention_splits() { return contention_splits_; }
 
+  // Grouped by tree. Unlike other underfull leaves, these are merged at once.
+  WorkQueue<TreeKey>& get_scanned_empty_leaves() { return scanned_empty_leaves_; }
+
+  // Queues an empty leaf that many scans pass through, as at the head of a queue table.
+  void count_empty_leaf_scan(PageId page, TreeKey leaf);
+
   // Restarts the page's delay if it is already queued.
   void add_underfull_leaf(PageId page, TreeKey leaf, MonotonicTime now);
 
@@ -48,6 +54,8 @@ class MaintenanceQueue {
 
   WorkQueue<Separator> separators_{/*max_item_count=*/1'000'000, /*max_batch_size=*/4096};
   WorkQueue<TreeKey> contention_splits_{/*max_item_count=*/65'536, /*max_batch_size=*/4096};
+  WorkQueue<TreeKey> scanned_empty_leaves_{/*max_item_count=*/4096, /*max_batch_size=*/16};
+  absl::btree_map<PageId, std::uint32_t> empty_leaf_scan_counts_;
   absl::btree_map<PageId, UnderfullLeaf> underfull_leaves_;
 };
 

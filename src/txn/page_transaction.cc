@@ -277,6 +277,12 @@ void PageTransaction::report_missing_separator(const Separator& separator) {
   maintenance_.add_separator(separator);
 }
 
+void PageTransaction::report_empty_leaf(TreeId tree, PageId leaf, std::string_view key) {
+  if (spiller_.is_private(tree)) return;
+  const MonitorScope lock = writer_.acquire_lock();
+  maintenance_.count_empty_leaf_scan(leaf, {tree, std::string(key)});
+}
+
 void PageTransaction::report_underfull_leaf(TreeId tree, PageId leaf, std::string_view key) {
   const MonitorScope lock = writer_.acquire_lock();
   maintenance_.add_underfull_leaf(leaf, {tree, std::string(key)}, writer_.get_context().get_time());

@@ -126,6 +126,7 @@ class PageTransaction final : public Transaction, private PageSource {
   void report_split(Separator separator) override;
   void report_filled_leaf(PageId leaf) override { spiller_.record_filled_leaf(leaf); }
   void report_missing_separator(const Separator& separator) override;
+  void report_empty_leaf(TreeId tree, PageId leaf, std::string_view key) override;
   void report_underfull_leaf(TreeId tree, PageId leaf, std::string_view key) override;
   [[nodiscard]] const Separator* find_shortcut(TreeId tree, std::uint8_t level,
                                                std::string_view key) const override {

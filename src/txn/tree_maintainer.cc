@@ -76,6 +76,7 @@ TreeMaintainer::TreeMaintainer(TransactionServices& services, Duration merge_del
 
 void TreeMaintainer::start() {
   fibers_.spawn([this] { merge_underfull_leaves(); });
+  fibers_.spawn([this] { merge_scanned_empty_leaves(); });
   fibers_.spawn([this] {
     // A conflict means that another writer is doing this work.
     free_unreachable_pages({.max_retries = 0}, [](PageTransaction& transaction) {
@@ -110,6 +111,17 @@ void TreeMaintainer::split_contended_leaves() {
       count_failure(runner.run_with_precedence(
           [&](PageTransaction& transaction) { return split_leaf(transaction, keys); }));
     });
+  }
+}
+
+void TreeMaintainer::merge_scanned_empty_leaves() {
+  Runner runner(services_);
+  while (true) {
+    services_.maintenance.get_scanned_empty_leaves().process_batch(
+        [&](std::span<const TreeKey> leaves) {
+          count_failure(runner.run_maintenance(
+              {}, [&](PageTransaction& transaction) { return merge_leaves(transaction, leaves); }));
+        });
   }
 }
 

@@ -17,6 +17,7 @@ class TreeMaintainer {
   [[noreturn]] void post_separators();
   [[noreturn]] void split_contended_leaves();
   [[noreturn]] void merge_underfull_leaves();
+  [[noreturn]] void merge_scanned_empty_leaves();
   // Runs free_pages in one transaction after another. It returns whether it found any.
   [[noreturn]] void free_unreachable_pages(
       const TransactionOptions& options,

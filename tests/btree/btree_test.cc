@@ -254,7 +254,12 @@ TEST(ContentionSplitTest, IsolatesTheChangedRow) {
 }
 
 TEST(ContentionSplitTest, TreatsAMovedIndexEntryAsOneRow) {
-  EXPECT_EQ(isolate("aa a", " aaa"), (Keys{"2", "3"}));
+  EXPECT_EQ(isolate("aaa a", "a aaa"), (Keys{"3", "4"}));
+}
+
+TEST(ContentionSplitTest, IgnoresTheHeadOfAQueue) {
+  EXPECT_EQ(isolate("aaa", " aa"), Keys());
+  EXPECT_EQ(isolate("aa a", " aaa"), Keys());
 }
 
 TEST(ContentionSplitTest, LeavesAppendsAndRowsWrittenTogether) {
