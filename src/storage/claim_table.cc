@@ -7,7 +7,9 @@
 namespace quorate {
 namespace {
 
-constexpr std::uint64_t kClaimLifetimeTicks = 5;
+// A claim expires when its renewal is overdue by this much, and when its writer has sent no update
+// for this long.
+constexpr std::uint64_t kExpiryTicks = 5;
 
 }  // namespace
 
@@ -46,6 +48,7 @@ void ClaimTable::remove_claim(PageId page, Slot slot) {
 }
 
 void ClaimTable::handle(NodeId sender, const ClaimUpdate& update) {
+  update_ticks_[update.slot] = context_.get_tick_count();
   for (const PageId page : update.releases) {
     remove_claim(page, update.slot);
   }
@@ -55,10 +58,11 @@ void ClaimTable::handle(NodeId sender, const ClaimUpdate& update) {
     Claimants& claimants = pages_[claim.page];
     const auto* const younger = std::ranges::find_if(
         claimants, [&](const Claimant& other) { return other.claim.priority > claim.priority; });
-    claimants.insert(younger, {.node = sender,
-                               .slot = update.slot,
-                               .claim = claim,
-                               .expiry_tick = context_.get_tick_count() + kClaimLifetimeTicks});
+    claimants.insert(
+        younger, {.node = sender,
+                  .slot = update.slot,
+                  .claim = claim,
+                  .expiry_tick = context_.get_tick_count() + claim.renewal_ticks + kExpiryTicks});
     mark_changed(claim.page);
   }
 }
@@ -66,7 +70,8 @@ void ClaimTable::handle(NodeId sender, const ClaimUpdate& update) {
 void ClaimTable::tick() {
   for (auto& [page, claimants] : pages_) {
     const auto expired = std::ranges::remove_if(claimants, [&](const Claimant& claimant) {
-      return claimant.expiry_tick < context_.get_tick_count();
+      return std::min(claimant.expiry_tick, update_ticks_[claimant.slot] + kExpiryTicks) <
+             context_.get_tick_count();
     });
     if (expired.empty()) continue;
     PROBE("claims.expired");

@@ -48,6 +48,8 @@ class ClaimTable {
   NodeContext& context_;
   NoticeBuilder build_notice_;
   absl::btree_map<PageId, Claimants> pages_;
+  // The tick of the last update from each slot.
+  absl::btree_map<Slot, std::uint64_t> update_ticks_;
   std::vector<PageId> changed_pages_;
   DeferredCall send_notices_;
 };

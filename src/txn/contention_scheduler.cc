@@ -9,7 +9,10 @@ namespace quorate {
 namespace {
 
 constexpr std::uint64_t kRivalryTicks = 5;
-constexpr std::uint64_t kRenewalTicks = 2;
+constexpr std::uint16_t kRenewalTicks = 2;
+// Each claim costs a notice from every replica. So a large ticket places and renews only this many
+// in a tick, and these updates keep its other claims alive.
+constexpr std::size_t kClaimsPerTick = 128;
 
 }  // namespace
 
@@ -37,8 +40,12 @@ std::unique_ptr<ContentionScheduler::Ticket> ContentionScheduler::enqueue(Reques
   CHECK(tickets_.emplace(request.priority, ticket.get()).second);
 
   PageCache& cache = writer_.get_cache();
-  for (const PageId page : ticket->pages_) {
+  const std::uint64_t now = writer_.get_context().get_tick_count();
+  const std::size_t interval_ticks = (ticket->pages_.size() + kClaimsPerTick - 1) / kClaimsPerTick;
+  for (std::size_t index = 0; index < ticket->pages_.size(); ++index) {
+    const PageId page = ticket->pages_[index];
     PageQueue& queue = queues_[page];
+    const bool was_unclaimed = queue.priorities.empty();
     // During a turn, the replicas may have passed the page on to an older claim.
     const bool is_first_write =
         !std::ranges::binary_search(ticket->validated_pages_, page) && queue.write_count++ == 0;
@@ -51,14 +58,28 @@ std::unique_ptr<ContentionScheduler::Ticket> ContentionScheduler::enqueue(Reques
       changed_claims_.insert(page);
     }
     if (request.kind == TurnKind::kExclusive) queue.exclusive_priorities.insert(request.priority);
+    if (was_unclaimed || interval_ticks < queue.visit_interval_ticks) {
+      queue.visit_interval_ticks = interval_ticks;
+      const std::size_t delay_ticks = index / kClaimsPerTick;
+      if (delay_ticks > 0) changed_claims_.erase(page);
+      schedule_visit(page, queue, now + (delay_ticks > 0 ? delay_ticks : interval_ticks));
+    }
   }
   run_queues_.request();
   return ticket;
 }
 
 void ContentionScheduler::record_lost_vote(PageId page) {
-  std::uint64_t& end_tick = queues_[page].rivalry_end_tick;
-  end_tick = std::max(end_tick, writer_.get_context().get_tick_count() + 1);
+  const std::uint64_t next_tick = writer_.get_context().get_tick_count() + 1;
+  PageQueue& queue = queues_[page];
+  queue.rivalry_end_tick = std::max(queue.rivalry_end_tick, next_tick);
+  schedule_visit(page, queue, next_tick);
+}
+
+void ContentionScheduler::schedule_visit(PageId page, PageQueue& queue, std::uint64_t tick) {
+  if (tick == queue.visit_tick) return;
+  visits_.erase({std::exchange(queue.visit_tick, tick), page});
+  visits_.emplace(tick, page);
 }
 
 void ContentionScheduler::remove(Ticket& ticket) {
@@ -100,6 +121,14 @@ std::vector<PageId> ContentionScheduler::find_blocked_pages(const WriteSet& writ
     }
   }
   return pages;
+}
+
+bool ContentionScheduler::has_held_page(const WriteSet& write_set) const {
+  return std::ranges::any_of(write_set.pages, [&](const PageAccess& access) {
+    const auto queue = queues_.find(access.page);
+    return queue != queues_.end() &&
+           queue->second.holder.value_or(write_set.priority) != write_set.priority;
+  });
 }
 
 bool ContentionScheduler::is_blocked(const PageQueue& queue, Priority priority,
@@ -149,9 +178,9 @@ bool ContentionScheduler::has_page_turn(PageId page, const PageQueue& queue) con
   return std::cmp_greater_equal(std::ranges::count_if(queue.notices, is_satisfied), kQuorum);
 }
 
-bool ContentionScheduler::can_grant(const Ticket& ticket) const {
+bool ContentionScheduler::can_grant(Ticket& ticket) const {
   const UndecidedPages& undecided = writer_.get_pipeline().get_undecided();
-  return std::ranges::all_of(ticket.pages_, [&](PageId page) {
+  const auto is_ready = [&](PageId page) {
     const PageQueue& queue = queues_.at(page);
     if (queue.holder || !has_page_turn(page, queue)) return false;
     const UndecidedPages::Access* const newest_write = undecided.find_newest_write(page);
@@ -162,7 +191,12 @@ bool ContentionScheduler::can_grant(const Ticket& ticket) const {
     return newest_write == undecided.find_readable_write(page) &&
            (queue.exclusive_priorities.empty() ||
             *queue.exclusive_priorities.begin() > ticket.priority_);
-  });
+  };
+  for (std::size_t count = 0; count < ticket.pages_.size(); ++count) {
+    if (!is_ready(ticket.pages_[ticket.blocking_index_])) return false;
+    ticket.blocking_index_ = (ticket.blocking_index_ + 1) % ticket.pages_.size();
+  }
+  return true;
 }
 
 void ContentionScheduler::grant(Ticket& ticket) {
@@ -223,10 +257,14 @@ void ContentionScheduler::send_claims() {
       } else {
         update.claims.push_back(
             {page, queue->second.claim_id, *queue->second.priorities.begin(),
-             queue->second.write_count > 0 ? RecordKind::kWrite : RecordKind::kRead});
+             queue->second.write_count > 0 ? RecordKind::kWrite : RecordKind::kRead,
+             std::max(queue->second.visit_interval_ticks, kRenewalTicks)});
       }
     }
-    if (!update.releases.empty() || !update.claims.empty()) context.send(nodes, std::move(update));
+    // A large ticket may also have claims at nodes that store none of this tick's pages.
+    if (!update.releases.empty() || !update.claims.empty() ||
+        changed_claims_.size() >= kClaimsPerTick)
+      context.send(nodes, std::move(update));
   }
   changed_claims_.clear();
 }
@@ -254,20 +292,24 @@ void ContentionScheduler::expire_tickets() {
 void ContentionScheduler::maintain_queues() {
   const std::uint64_t now = writer_.get_context().get_tick_count();
   PageCache& cache = writer_.get_cache();
-  for (auto entry = queues_.begin(); entry != queues_.end();) {
-    auto& [page, queue] = *entry;
+  while (!visits_.empty() && visits_.begin()->first <= now) {
+    const PageId page = visits_.begin()->second;
+    PageQueue& queue = queues_.at(page);
     if (queue.priorities.empty() && now >= queue.rivalry_end_tick) {
       if (queue.pin_generation == cache.get_generation()) cache.unpin(page);
-      entry = queues_.erase(entry);
+      queues_.erase(page);
+      visits_.erase(visits_.begin());
       continue;
     }
-    if (!queue.priorities.empty() && now % kRenewalTicks == 0) changed_claims_.insert(page);
+    if (!queue.priorities.empty() && (queue.visit_interval_ticks > 1 || now % kRenewalTicks == 0)) {
+      changed_claims_.insert(page);
+    }
     if (!has_page_turn(page, queue)) {
       for (const std::optional<TurnNotice>& notice : queue.notices) {
         if (notice) writer_.get_applier().get_fetcher().poll(notice->author);
       }
     }
-    ++entry;
+    schedule_visit(page, queue, now + queue.visit_interval_ticks);
   }
 }
 

@@ -46,6 +46,8 @@ class ContentionScheduler {
     TurnKind kind_ = TurnKind::kShared;
     std::vector<PageId> pages_;
     std::vector<PageId> validated_pages_;
+    // Of the page that was last found not to be ready. The next search starts there.
+    std::size_t blocking_index_ = 0;
     Duration turn_duration_{};
     State state_ = State::kWaiting;
     bool has_rivals_ = false;
@@ -76,6 +78,9 @@ class ContentionScheduler {
   // Makes transactions queue for page until the replicas have said whether it is still contended.
   void record_lost_vote(PageId page);
 
+  // Returns whether another transaction has an exclusive turn on a page of write_set.
+  [[nodiscard]] bool has_held_page(const WriteSet& write_set) const;
+
   // Returns the pages of write_set for which it should queue instead of being submitted now. With
   // avoids_rivals, that includes pages for which other writers have competed recently.
   [[nodiscard]] std::vector<PageId> find_blocked_pages(const WriteSet& write_set,
@@ -100,6 +105,9 @@ class ContentionScheduler {
     std::array<std::optional<TurnNotice>, kReplicaCount> notices;
     std::optional<std::uint64_t> first_notice_tick;
     std::uint64_t rivalry_end_tick = 0;
+    // When maintain_queues next handles this queue, and how often.
+    std::uint64_t visit_tick = 0;
+    std::uint16_t visit_interval_ticks = 1;
     // The cache generation of the pin that keeps the page's version known.
     std::optional<std::uint64_t> pin_generation;
   };
@@ -107,11 +115,12 @@ class ContentionScheduler {
   [[nodiscard]] bool is_blocked(const PageQueue& queue, Priority priority,
                                 bool avoids_rivals) const;
   [[nodiscard]] bool has_page_turn(PageId page, const PageQueue& queue) const;
-  [[nodiscard]] bool can_grant(const Ticket& ticket) const;
+  [[nodiscard]] bool can_grant(Ticket& ticket) const;
   void grant(Ticket& ticket);
   void remove(Ticket& ticket);
   // Discards the notices of the page and asks for new ones.
   void replace_claim(PageId page, PageQueue& queue);
+  void schedule_visit(PageId page, PageQueue& queue, std::uint64_t tick);
   void speculate(PageId page);
   void run_queues();
   void send_claims();
@@ -127,6 +136,8 @@ class ContentionScheduler {
   absl::btree_map<Priority, Ticket*> tickets_;
   // A queue outlives its tickets until its rivalry ends.
   absl::btree_map<PageId, PageQueue> queues_;
+  // The visit_tick of each queue.
+  absl::btree_set<std::pair<std::uint64_t, PageId>> visits_;
   absl::btree_set<PageId> changed_claims_;
 };
 

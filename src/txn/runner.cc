@@ -30,7 +30,10 @@ constexpr Duration kMaxLockedDuration = 10ms;
 
 // A turn lasts twice as long as the last execution did, plus the slack, up to the maximum.
 constexpr Duration kTurnSlack = 10ms;
-constexpr Duration kMaxTurnDuration = 5000ms;
+constexpr Duration kMaxTurnDuration = std::chrono::minutes(2);
+// An execution of this length is too expensive to lose twice. Its retry claims all its pages, and
+// goes ahead even of the splits that the transactions behind it request.
+constexpr Duration kLongExecutionDuration = 1000ms;
 
 Failure make_unknown_outcome_error(std::string_view cause) {
   return make_error(ErrorCode::kOutcomeUnknown, "the outcome of the commit is unknown: {}", cause);
@@ -53,6 +56,10 @@ bool depends_on_data(const Result<void>& result) {
 Runner::~Runner() {
   const MonitorScope lock = writer_.acquire_lock();
   contender_ = {};
+}
+
+bool Runner::Contender::is_long() const {
+  return duration >= kLongExecutionDuration;
 }
 
 Runner::Contender Runner::take_contender(TurnKind kind) {
@@ -90,13 +97,13 @@ Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
   if (outcome.kind == Outcome::Kind::kCommitted) return {};
 
   PROBE("txn.interactive_loss");
-  if (!rows.has_buffered_work()) record_conflict(outcome);
+  if (!rows.has_buffered_work() && !contender.is_long()) record_conflict(outcome);
   // The client may retry late, on another connection or never, so no page is reserved until its
   // next transaction begins. Even then, one loss on a page that is not known to be hot is no reason
   // to.
   std::vector<PageId> lost_pages = outcome.get_lost_pages();
-  if (!rows.get_options().is_replayed &&
-      (std::exchange(contender.is_retry, true) || lost_pages == last_lost_pages_)) {
+  if (!rows.get_options().is_replayed && (std::exchange(contender.is_retry, true) ||
+                                          lost_pages == last_lost_pages_ || contender.is_long())) {
     add_lost_pages(contender, outcome);
   }
   last_lost_pages_ = std::move(lost_pages);
@@ -126,7 +133,7 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, Contend
     return Failure(std::move(result.error()));
   }
   contender.ticket = std::move(placement.ticket);
-  if (!transaction.get_options().is_replayed) placer.report_lost_leaves();
+  if (!transaction.get_options().is_replayed && !contender.is_long()) placer.report_lost_leaves();
   return Outcome{.kind = Outcome::Kind::kAborted,
                  .write_set = std::make_shared<WriteSet>(placer.list_checked_leaves()),
                  .reason = placer.get_conflict()->reason};
@@ -189,7 +196,7 @@ Result<void> Runner::run_with_retries(TransactionOptions options, Contender& con
       PROBE("txn.re_executed");
       if (outcome.reason.cause == AbortCause::kWriterRecovered) TRY(fiber_.synchronize());
     }
-    record_conflict(outcome);
+    if (!contender.is_long()) record_conflict(outcome);
     if (is_buffered) {
       row_body.reset();
     } else if (row_body && contender.is_bufferable) {
@@ -355,7 +362,8 @@ Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, Contender& con
                    .reason = {.cause = *prepared.abort_cause}};
   }
   write_set.priority = contender.priority;
-  if (!can_retry || !ticket || !ticket->has_timed_out()) {
+  if (!can_retry || !ticket || !ticket->has_timed_out() ||
+      services_.scheduler.has_held_page(write_set)) {
     std::vector<PageId> pages = services_.scheduler.find_blocked_pages(write_set, can_retry);
     if (!pages.empty()) {
       return Outcome{
@@ -441,8 +449,13 @@ bool Runner::add_lost_pages(Contender& contender, const Outcome& outcome) {
     ++contender.loss_count;
   }
   std::ranges::copy(lost_pages, std::back_inserter(pages));
+  if (contender.is_long() && !std::exchange(contender.precedes_splits, true)) {
+    contender.kind = TurnKind::kExclusive;
+    contender.priority -= 2 * kPrecedence;
+  }
   // A transaction that keeps losing may do so on a different page each time.
-  if (contender.loss_count > (outcome.write_set->pages.size() > kLargePageCount ? 0 : 1)) {
+  if (contender.is_long() ||
+      contender.loss_count > (outcome.write_set->pages.size() > kLargePageCount ? 0 : 1)) {
     for (const PageAccess& access : outcome.write_set->pages) {
       if (!access.is_private && pages.size() < kMaxClaimedPageCount) pages.push_back(access.page);
     }
@@ -465,7 +478,7 @@ void Runner::request_turn(Contender& contender, Duration timeout) {
        .kind = contender.kind,
        .pages = contender.pages,
        .validated_pages = contender.validated_pages,
-       .wait_timeout = timeout,
+       .wait_timeout = timeout + std::min(2 * contender.duration, kMaxTurnDuration),
        .turn_duration = std::min(2 * contender.duration + kTurnSlack, kMaxTurnDuration)});
 }
 

@@ -58,6 +58,10 @@ class Runner final : public TransactionRunner {
     std::unique_ptr<ContentionScheduler::Ticket> ticket;
     // How long its last execution took.
     Duration duration{};
+    // Its priority has been raised, because it is long.
+    bool precedes_splits = false;
+
+    [[nodiscard]] bool is_long() const;
   };
 
   // The end of one execution that did not fail.
