@@ -32,6 +32,23 @@ updates per second are about 4 MB a minute. A checkpoint therefore reads and rew
 version passes a multiple of 256. That adds an image per 256 updates, about as many bytes as their
 redo. The problem was found by reading the code, and the gain was not measured by itself.
 
+## Busy pages under a long snapshot
+
+With one snapshot held while a row got 3.9 million updates, every version stayed, and reading the row
+sorted them on the event loop: no commit for 1.2 s. One run each, on a busy machine:
+
+| Change | Read at the old snapshot | Slowest other commit meanwhile |
+|---|---|---|
+| Build pages on the store's reader threads | 2,770 ms | 1,600 ms |
+| **Also collect the versions between the listed long snapshots** | 1.9 ms | 13 ms |
+
+The first was expected to suffice. Why commits still waited was not established; the writer repeats a slow
+read at every replica, so it multiplies the work.
+
+Only a series of more than 4,096 versions is collected, and 1,024 stay at each end, because page loads
+and `cluster verify` read just beside a registered snapshot. A writer lists 32 snapshots, and every
+version after the last stays.
+
 ## Eviction
 
 Second-chance eviction gave a scanned page the same protection as a busy one. S3-FIFO as published
