@@ -1,5 +1,6 @@
 #include "runtime/time_slice.h"
 
+#include <absl/functional/function_ref.h>
 #include <gtest/gtest.h>
 
 #include "tests/support/manual_event_loop.h"
