@@ -9,6 +9,8 @@ namespace quorate {
 namespace {
 
 constexpr std::uint64_t kRivalryTicks = 5;
+// A larger transaction would almost certainly also use a page of the rival that was not announced.
+constexpr std::size_t kMaxSpeculatedPageCount = 16;
 constexpr std::uint16_t kRenewalTicks = 2;
 // Each claim costs a notice from every replica. So a large ticket places and renews only this many
 // in a tick, and these updates keep its other claims alive.
@@ -230,7 +232,7 @@ void ContentionScheduler::speculate(PageId page) {
 void ContentionScheduler::run_queues() {
   for (const auto& [priority, ticket] : tickets_) {
     if (!ticket->is_waiting()) continue;
-    if (ticket->kind_ == TurnKind::kShared) {
+    if (ticket->kind_ == TurnKind::kShared && ticket->pages_.size() <= kMaxSpeculatedPageCount) {
       for (const PageId page : ticket->pages_) {
         if (*queues_.at(page).priorities.begin() == priority) speculate(page);
       }

@@ -17,6 +17,11 @@ void MaintenanceQueue::count_empty_leaf_scan(PageId page, TreeKey leaf) {
   scanned_empty_leaves_.add(tree, std::move(leaf));
 }
 
+void MaintenanceQueue::report_missing_separator(const Separator& separator) {
+  recent_reports_.insert(separator.page);
+  if (earlier_reports_.contains(separator.page)) add_separator(separator);
+}
+
 void MaintenanceQueue::add_underfull_leaf(PageId page, TreeKey leaf, MonotonicTime now) {
   if (underfull_leaves_.size() < kMaxUnderfullLeafCount) {
     underfull_leaves_[page] = {std::move(leaf), now};

@@ -28,6 +28,14 @@ class MaintenanceQueue {
     const TreeId tree = separator.tree;
     separators_.add(tree, std::move(separator));
   }
+  // The writer that made a split normally adds its separator at once, and others would only compete
+  // with it for the parent. So this has an effect only if it was also reported in an earlier
+  // period.
+  void report_missing_separator(const Separator& separator);
+  void start_report_period() {
+    if (!recent_reports_.empty()) earlier_reports_ = std::exchange(recent_reports_, {});
+  }
+
   // Grouped by tree.
   WorkQueue<Separator>& get_separators() { return separators_; }
   // Grouped by leaf.
@@ -56,6 +64,8 @@ class MaintenanceQueue {
   WorkQueue<TreeKey> contention_splits_{/*max_item_count=*/65'536, /*max_batch_size=*/4096};
   WorkQueue<TreeKey> scanned_empty_leaves_{/*max_item_count=*/4096, /*max_batch_size=*/16};
   absl::btree_map<PageId, std::uint32_t> empty_leaf_scan_counts_;
+  absl::btree_set<PageId> recent_reports_;
+  absl::btree_set<PageId> earlier_reports_;
   absl::btree_map<PageId, UnderfullLeaf> underfull_leaves_;
 };
 

@@ -274,7 +274,7 @@ void PageTransaction::report_missing_separator(const Separator& separator) {
   // An undecided leaf can lead to spilled pages, which are committed but not part of the tree.
   if (!view_.get_predecessors().empty()) return;
   const MonitorScope lock = writer_.acquire_lock();
-  maintenance_.add_separator(separator);
+  maintenance_.report_missing_separator(separator);
 }
 
 void PageTransaction::report_empty_leaf(TreeId tree, PageId leaf, std::string_view key) {

@@ -132,6 +132,7 @@ void TreeMaintainer::merge_underfull_leaves() {
   std::deque<std::pair<MonotonicTime, Snapshot>> history;
   while (true) {
     sleep_fiber(kPollInterval);
+    services_.maintenance.start_report_period();
     const MonotonicTime now = writer.get_context().get_time();
     history.emplace_back(now, writer.get_applier().get_snapshot());
     while (history.size() > 1 && history[1].first <= now - merge_delay_) {
