@@ -1,5 +1,7 @@
 #include "storage/redo_buffer.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "base/codec.h"
@@ -43,9 +45,17 @@ KnownVersion RedoBuffer::get_newest_version(PageId page) const {
 void RedoBuffer::append_history(PageId page, std::string& history) const {
   const PageState* const state = pages_.find(page);
   if (state == nullptr) return;
+  // The links are collected first, so that the cache misses on their data overlap.
+  absl::InlinedVector<std::string_view, 64> revisions;
+  std::size_t byte_count = 0;
   for (std::uint32_t index = state->last_link; index != kNoLink; index = links_[index].previous) {
-    history.append(links_[index].data, links_[index].size);
+    __builtin_prefetch(links_[index].data);
+    byte_count += revisions.emplace_back(links_[index].data, links_[index].size).size();
   }
+  history.reserve(history.size() + byte_count);
+  // The order of arrival is nearly always that of the versions, which readers then need not sort.
+  std::for_each(revisions.rbegin(), revisions.rend(),
+                [&](std::string_view revision) { history += revision; });
 }
 
 std::vector<PageId> RedoBuffer::get_sorted_pages() const {
