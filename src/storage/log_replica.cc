@@ -77,10 +77,12 @@ void LogReplica::gossip() {
   durable_status_->chosen = log_.get_entries().get_chosen();
   // A quiet log is mentioned rarely, because most slots are unused.
   const std::uint64_t interval_ticks = is_closed() ? 5 * kTicksPerHeartbeat : kTicksPerHeartbeat;
-  if (durable_status_->chosen != last_gossiped_position_ ||
-      durable_status_->last != last_gossiped_position_ ||
-      context_.get_tick_count() % interval_ticks == 0) {
-    last_gossiped_position_ = durable_status_->chosen;
+  // A working writer announces its entries as chosen within a tick. Otherwise the replicas must
+  // evaluate L3 themselves.
+  const bool is_notice_overdue =
+      durable_status_->chosen <
+      std::exchange(last_position_at_previous_tick_, durable_status_->last);
+  if (is_notice_overdue || context_.get_tick_count() % interval_ticks == 0) {
     context_.send(context_.get_placement().get_log_replicas(slot_),
                   LogStatusReport{*durable_status_});
   }
@@ -178,6 +180,11 @@ void LogReplica::handle(NodeId sender, const LogStatusReport& report) {
   tracker_.record(*sender_index, report.status);
   mark_chosen(tracker_.get_chosen());
   closer_.handle(sender, report);
+  // The sender may have missed a commit notice, and replicas that received it gossip rarely.
+  if (restart_.is_active() && durable_status_ && report.status.chosen < report.status.last &&
+      report.status.last <= durable_status_->chosen) {
+    context_.send(sender, LogStatusReport{*durable_status_});
+  }
 }
 
 void LogReplica::handle(NodeId sender, CopyLogReply reply) {

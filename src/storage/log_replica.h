@@ -84,7 +84,7 @@ class LogReplica {
   AppendBuffer buffered_appends_;
   std::map<NodeId, FetchRequest> open_fetches_;
   std::map<NodeId, WatchRequest> open_watches_;
-  LogPosition last_gossiped_position_;
+  LogPosition last_position_at_previous_tick_;
   std::uint64_t abandoned_ticks_ = 0;
 };
 
