@@ -15,6 +15,8 @@ constexpr Duration kLargePacketInterval = std::chrono::milliseconds(1);
 constexpr std::uint64_t kErrorIntervalTicks = 500;
 constexpr Duration kMinReportedStall = std::chrono::milliseconds(50);
 constexpr std::uint64_t kLinkReportIntervalTicks = 10;
+// A writer and a storage node exchange the messages of a sync_logs round at least this often.
+constexpr Duration kMaxReportDelay = kTicksPerHeartbeat * kTickInterval;
 // Every node reports to every storage node, so the interval grows once per this many members.
 constexpr std::size_t kMembersPerLinkReportInterval = 64;
 
@@ -42,7 +44,7 @@ NodeContext::NodeContext(const Topology& topology, NodeId self, EventLoop& loop,
       router_(self),
       process_(ProcessId{loop.generate_random() | 1U}),
       loop_(loop),
-      network_(network) {
+      output_(loop, network) {
   for (const NodeInfo& node : topology.nodes) {
     configured_nodes_.push_back(node.id);
     if (node.id == self) self_ = node;
@@ -76,7 +78,8 @@ void NodeContext::start_ticking(Task tick) {
   });
 }
 
-void NodeContext::send(std::span<const NodeId> destinations, const Message& message) {
+void NodeContext::send(std::span<const NodeId> destinations, const Message& message,
+                       Duration max_delay) {
   if (destinations.empty() || !history_guard_.permits_sending(message)) return;
   buffer_.clear();
   encode_to(buffer_, placement_.get_id());
@@ -92,12 +95,13 @@ void NodeContext::send(std::span<const NodeId> destinations, const Message& mess
     return;
   }
   for (const NodeId destination : destinations) {
-    send_encoded(destination, buffer_, is_control_message(message));
+    send_encoded(destination, buffer_, is_control_message(message), max_delay);
   }
   if (buffer_.capacity() > kRetainedBufferBytes) std::string().swap(buffer_);
 }
 
-void NodeContext::send_encoded(NodeId destination, std::string_view packet, bool is_control) {
+void NodeContext::send_encoded(NodeId destination, std::string_view packet, bool is_control,
+                               Duration max_delay) {
   // Otherwise a node that has not heard of the change yet would drop the message.
   if (next_notice_ticks_.at(get_node_index(destination)) == 0) send_membership(destination);
   const std::optional<NodeId> relay = router_.find_relay(destination);
@@ -106,7 +110,7 @@ void NodeContext::send_encoded(NodeId destination, std::string_view packet, bool
     // The route may be outdated, and a small duplicate costs little.
     if (packet.size() > kBytesPerTick) return;
   }
-  network_.send(destination, packet);
+  output_.send(destination, packet, max_delay);
 }
 
 bool NodeContext::is_storage_node(NodeId node) const {
@@ -118,12 +122,12 @@ void NodeContext::send_link_report() {
   next_link_report_tick_ =
       tick_count_ + kLinkReportIntervalTicks * (1 + member_count / kMembersPerLinkReportInterval);
   const Message report = router_.start_interval();
-  send(placement_.get_storage_nodes(), report);
-  if (!self_.slot) send(placement_.get_writer_nodes(), report);
+  send(placement_.get_storage_nodes(), report, self_.slot ? kMaxReportDelay : Duration::zero());
+  if (!self_.slot) send(placement_.get_writer_nodes(), report, kMaxReportDelay);
 }
 
 void NodeContext::send_to_hop(NodeId hop, const RelayedPacket& relayed) {
-  network_.send(hop, encode(Packet{placement_.get_id(), relayed, history_guard_.get_history_id()}));
+  output_.send(hop, encode(Packet{placement_.get_id(), relayed, history_guard_.get_history_id()}));
 }
 
 // Copying a large packet for every destination at once can stall the loop for longer than a lease.
@@ -138,16 +142,16 @@ void NodeContext::send_one_by_one(std::vector<NodeId> destinations, std::string 
 }
 
 void NodeContext::send_status(const MemberStatus& status) {
-  send(placement_.get_writer_nodes(), status);
+  send(placement_.get_writer_nodes(), status, is_member() ? kMaxReportDelay : Duration::zero());
   if (!is_member()) send(configured_nodes_, status);
 }
 
 void NodeContext::send_membership(NodeId destination) {
   next_notice_ticks_.at(get_node_index(destination)) = tick_count_ + kTicksPerHeartbeat;
   if (placement_.get_version() == 0) return;
-  network_.send(destination,
-                encode(Packet{placement_.get_id(), MembershipNotice{placement_.get_membership()},
-                              history_guard_.get_history_id()}));
+  output_.send(destination,
+               encode(Packet{placement_.get_id(), MembershipNotice{placement_.get_membership()},
+                             history_guard_.get_history_id()}));
 }
 
 std::optional<Message> NodeContext::receive(NodeId& sender, std::string_view encoded) {

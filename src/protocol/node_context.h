@@ -5,6 +5,7 @@
 
 #include "protocol/history_guard.h"
 #include "protocol/messages.h"
+#include "protocol/piggyback_queue.h"
 #include "protocol/placement.h"
 #include "protocol/router.h"
 #include "runtime/event_loop.h"
@@ -59,7 +60,8 @@ class NodeContext {
 
   void send(NodeId destination, const Message& message) { send({&destination, 1}, message); }
 
-  void send(std::span<const NodeId> destinations, const Message& message);
+  // message waits up to max_delay for another one to the same node, whose frame it then shares.
+  void send(std::span<const NodeId> destinations, const Message& message, Duration max_delay = {});
 
   // Sends status to the writers, one of which manages the membership. A node that is not a member
   // also sends it to every configured node, which answers with any newer membership.
@@ -71,7 +73,8 @@ class NodeContext {
 
  private:
   [[nodiscard]] bool is_storage_node(NodeId node) const;
-  void send_encoded(NodeId destination, std::string_view packet, bool is_control);
+  void send_encoded(NodeId destination, std::string_view packet, bool is_control,
+                    Duration max_delay = {});
   void send_one_by_one(std::vector<NodeId> destinations, std::string packet);
   void send_link_report();
   void send_to_hop(NodeId hop, const RelayedPacket& relayed);
@@ -89,7 +92,7 @@ class NodeContext {
   std::uint64_t next_link_report_tick_ = 0;
   ProcessId process_;
   EventLoop& loop_;
-  Network& network_;
+  PiggybackQueue output_;
   std::uint64_t tick_count_ = 0;
   bool is_heartbeat_tick_ = false;
   MonotonicTime next_heartbeat_time_ = MonotonicTime::min();

@@ -12,6 +12,14 @@ namespace {
 
 constexpr std::uint64_t kResendTicks = 3;
 constexpr std::uint64_t kTimeoutTicks = 250;
+// How long a commit notice may wait for the next votes or entry. It delays reads of the entry's own
+// pages from storage, and writers that get the entry from a log replica instead of the stream.
+constexpr Duration kMaxNoticeDelay = std::chrono::milliseconds(5);
+
+// Until their commit notice arrives, read votes make the replicas reject other writers' writes.
+bool has_read_votes(const MutableAttemptRef& attempt) {
+  return std::ranges::count(attempt->pages, RecordKind::kRead, &PageAccess::kind) > 0;
+}
 
 }  // namespace
 
@@ -97,6 +105,7 @@ void LogAppender::tick() {
   for (std::size_t index = 0; index < notified_indexes_.size(); ++index) {
     if (notified_indexes_[index] < last_notice_.position.index) queue_commit_notice(index, {});
   }
+  if (!queued_notices_.empty()) send_queued_notices_.request(/*is_urgent=*/false);
 }
 
 std::vector<LogEntry> LogAppender::handle(NodeId sender, const LogStatusReport& report) {
@@ -126,8 +135,15 @@ std::optional<std::vector<MutableAttemptRef>> LogAppender::complete_entry(LogEnt
   }
   std::vector<MutableAttemptRef> attempts = std::move(pending_.front().attempts);
   pending_.pop_front();
+  const bool has_batched_notices = !queued_notices_.empty();
   queue_commit_notices(chosen.header, attempts);
-  if (std::ranges::any_of(attempts, &Attempt::is_urgent)) send_queued_notices();
+  if (std::ranges::any_of(attempts, &Attempt::is_urgent)) {
+    send_queued_notices();
+  } else if (has_batched_notices || std::ranges::any_of(attempts, has_read_votes)) {
+    send_queued_notices_.request(/*is_urgent=*/false);
+  } else {
+    send_queued_notices(kMaxNoticeDelay);
+  }
   context_.send(other_writers_, ChosenEntry{slot_, chosen});
   return attempts;
 }
@@ -177,12 +193,12 @@ void LogAppender::queue_commit_notice(std::size_t class_index,
   notice.previous_index = std::exchange(notified_indexes_[class_index], notice.position.index);
   notice.sequences = std::move(sequences);
   queued_notices_.emplace_back(class_index, std::move(notice));
-  send_queued_notices_.request(/*is_urgent=*/false);
 }
 
-void LogAppender::send_queued_notices() {
+void LogAppender::send_queued_notices(Duration max_delay) {
   for (auto& [class_index, notice] : queued_notices_) {
-    context_.send(context_.get_placement().get_node_classes()[class_index], std::move(notice));
+    context_.send(context_.get_placement().get_node_classes()[class_index], std::move(notice),
+                  max_delay);
   }
   queued_notices_.clear();
 }

@@ -63,7 +63,7 @@ class LogAppender {
   void queue_commit_notices(const EntryHeader& header,
                             const std::vector<MutableAttemptRef>& attempts);
   void queue_commit_notice(std::size_t class_index, std::vector<AttemptSequence> sequences);
-  void send_queued_notices();
+  void send_queued_notices(Duration max_delay = {});
 
   NodeContext& context_;
   Slot slot_;
