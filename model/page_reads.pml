@@ -1,5 +1,5 @@
 /* One page on its way from the logs to a reader: commit notices and their back-links, page
- * histories and copies at one replica (S5, S7, T2), and one writer's cache (S1, S6, S7, T3).
+ * histories and copies at one replica (S5, S7, T2), and one writer's cache (S1, S6, S7, S9, T3).
  * A read involves one replica, so one is modelled.
  *
  * These entries are chosen, and the replica and the writer learn of them in any order:
@@ -12,7 +12,8 @@
 
 #include "include/common.pml"
 
-mtype = { S1, S5_APPLIED, S5_BACK_LINK, S5_RECORD, S6, S7_ORIGIN, S7_SUCCESSOR, S7_IMAGE, T3 };
+mtype = { S1, S5_APPLIED, S5_BACK_LINK, S5_RECORD, S6, S7_ORIGIN, S7_SUCCESSOR, S7_IMAGE,
+          S9_WRITE, S9_SKIP, T3 };
 
 #define LAST_VERSION 3
 #define LAST_INDEX(slot) (slot == 0 -> 3 : 1)
@@ -109,11 +110,26 @@ byte fetch_phase, fetched_version;
 Snapshot fetch_snapshot;
 byte missed_versions;  /* The versions applied since the fetch started. */
 
+/* S9. No entry that was applied after the snapshot can have written the page, if the flag is set.
+ * The intersection of two applied snapshots is one of them, so a read uses this one or its own. */
+Snapshot earlier_snapshot;
+bit is_unwritten;
+
+inline forget_earlier_snapshot() {
+  is_unwritten = false;
+  earlier_snapshot.through[0] = 0;
+  earlier_snapshot.through[1] = 0
+}
+
 hidden byte applied_version;
 
 inline apply_at_writer(slot) {
   writer_applied.through[slot]++;
   applied_version = VERSION_AT(slot, writer_applied.through[slot]);
+  if
+  :: applied_version != 0 && !REMOVED(S9_WRITE) -> forget_earlier_snapshot()
+  :: else
+  fi;
   if
   :: applied_version != 0 && cached_versions != 0 ->
      REQUIRE(redo_matches_base, HAS(cached_versions, applied_version - 1));
@@ -169,6 +185,14 @@ active proctype WriterProcess() {
   :: d_step { MAY_APPLY(0) -> apply_at_writer(0) }
   :: d_step { MAY_APPLY(1) -> apply_at_writer(1) }
   :: d_step { take_snapshot(reader_snapshot) }
+  :: d_step { take_snapshot(earlier_snapshot); is_unwritten = true }
+  :: d_step {  /* S9 */
+       is_unwritten && MAY_SERVE(earlier_snapshot) ->
+       COVER(read_from_lagging_replica, !MAY_SERVE(writer_applied));
+       read_from_replica(earlier_snapshot);
+       REQUIRE(read_returns_snapshot_version,
+               served_version == TOO_OLD || served_version == VERSION_IN(writer_applied))
+     }
   :: d_step { read_from_cache(reader_snapshot) }
   :: d_step { MAY_SERVE(reader_snapshot) -> read_from_replica(reader_snapshot) }
   :: d_step { cached_versions = cached_versions & (cached_versions - 1) }  /* Evicts the oldest. */
@@ -194,6 +218,10 @@ active proctype WriterProcess() {
        writer_applied.through[1] == 0 ->
        writer_applied.through[0] = MAX(writer_applied.through[0], 1);
        writer_applied.through[1] = 1;
+       if
+       :: !REMOVED(S9_SKIP) -> forget_earlier_snapshot()
+       :: else
+       fi;
        if
        :: !REMOVED(T3) -> cached_versions = 0; end_fetch()
        :: else

@@ -10,11 +10,16 @@
 namespace quorate {
 namespace {
 
-constexpr std::uint64_t kPagesPerExtent = 64;
 constexpr unsigned kSlotShift = 43;
 constexpr std::uint64_t kAllocatedFlag = std::uint64_t{1} << 47U;
 
 }  // namespace
+
+PageId make_page_id(SegmentId segment, Slot slot, std::uint64_t page_number) {
+  CHECK(page_number >> kSlotShift == 0);
+  return PageId{std::uint64_t{segment} << kSegmentShift | kAllocatedFlag |
+                std::uint64_t{slot} << kSlotShift | page_number};
+}
 
 bool is_allocated_page(PageId page) {
   return (static_cast<std::uint64_t>(page) & kAllocatedFlag) != 0;
@@ -92,13 +97,6 @@ std::vector<SegmentId> Placement::get_stored_segments(NodeId node) const {
     if (groups_[index].holders.test(get_node_index(node))) segments.push_back(index);
   }
   return segments;
-}
-
-PageId Placement::make_page_id(Slot slot, std::uint64_t page_number) const {
-  CHECK(page_number >> kSlotShift == 0);
-  const std::uint64_t segment = (page_number / kPagesPerExtent + slot) % get_segment_count();
-  return PageId{segment << kSegmentShift | kAllocatedFlag | std::uint64_t{slot} << kSlotShift |
-                page_number};
 }
 
 }  // namespace quorate

@@ -43,6 +43,8 @@ constexpr PageId get_next_page(PageId page) {
   return PageId{static_cast<std::uint64_t>(page) + 1};
 }
 
+PageId make_page_id(SegmentId segment, Slot slot, std::uint64_t page_number);
+
 // Returns false for the root of a system tree.
 bool is_allocated_page(PageId page);
 
@@ -120,9 +122,6 @@ class Placement {
   [[nodiscard]] const std::vector<std::size_t>& get_log_classes(Slot slot) const {
     return groups_.at(slot).class_indexes;
   }
-
-  // Stripes consecutive page numbers over the segments.
-  [[nodiscard]] PageId make_page_id(Slot slot, std::uint64_t page_number) const;
 
  private:
   struct GroupNodes {

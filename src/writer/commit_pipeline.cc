@@ -10,6 +10,8 @@ namespace {
 // While this many entries are in flight, accepted attempts accumulate into a larger one.
 constexpr std::size_t kMaxPendingEntryCount = 8;
 constexpr std::size_t kEntryBytes = std::size_t{4} << 20U;
+// Longer than it takes every storage node to hear of an entry. See LogAppender::tick.
+constexpr std::uint64_t kRecentWriteIntervalTicks = 2;
 
 }  // namespace
 
@@ -22,6 +24,7 @@ CommitPipeline::CommitPipeline(NodeContext& context, BatchTimer& batch_timer, Sl
       speculations_(context, cache, undecided_),
       votes_(context, batch_timer, slot, undecided_, *this),
       appender_(context, batch_timer, slot),
+      allocator_(context.get_placement(), slot),
       append_entries_(batch_timer, [this] { append_entries(); }) {}
 
 // --- Submitting and aborting ---
@@ -92,7 +95,7 @@ void CommitPipeline::start_epoch(const EntryHeader& marker) {
   CHECK(!std::exchange(has_epoch_, true));
   votes_.start_epoch(marker.position.epoch);
   appender_.start_epoch(marker);
-  next_page_number_ = std::max(next_page_number_, marker.next_page_number);
+  allocator_.raise_next_page_number(marker.next_page_number);
   // The marker does not show which schema changes this writer has applied.
   request_entry();
 }
@@ -110,6 +113,7 @@ void CommitPipeline::handle(const RivalAbortNotice& notice) {
 }
 
 void CommitPipeline::handle_membership_change() {
+  allocator_.handle_membership_change();
   appender_.handle_membership_change();
   votes_.handle_membership_change();
   speculations_.abort_all();
@@ -122,6 +126,9 @@ void CommitPipeline::tick(bool is_quorum_answering) {
   check_speculative_attempts();
   votes_.tick(is_quorum_answering);
   appender_.tick();
+  if (context_.get_tick_count() % kRecentWriteIntervalTicks == 0 && host_.is_consistent()) {
+    recent_writes_.start_interval(host_.get_applied_snapshot());
+  }
   // Votes need no disk, so attempts still win, and would wait for as long as the log has no quorum.
   if (appender_.get_pending_count() == kMaxPendingEntryCount && appender_.has_timed_out()) {
     votes_.abort_if([](const Attempt&) { return AbortReason{.cause = AbortCause::kNoQuorum}; });
@@ -154,7 +161,7 @@ void CommitPipeline::append_entries() {
     appender_.append({.kind = EntryKind::kCommit,
                       .dependencies = host_.get_applied_snapshot(),
                       .low_water_mark = votes_.get_low_water_mark(),
-                      .next_page_number = next_page_number_},
+                      .next_page_number = allocator_.get_next_page_number()},
                      std::move(attempts));
     // The buffered records can share the entry's frame.
     votes_.flush();
@@ -193,6 +200,12 @@ void CommitPipeline::prefetch_own_attempts(const std::vector<MutableAttemptRef>&
   }
 }
 
+void CommitPipeline::apply_record(const Record& record, EntryId origin, PageRef image) {
+  recent_writes_.record_write(record.page);
+  if (record.base_version == 0) allocator_.record_new_page(record.page);
+  cache_.apply(record, origin, std::move(image));
+}
+
 void CommitPipeline::apply_own_attempts(EntryId origin,
                                         const std::vector<MutableAttemptRef>& attempts) {
   prefetch_own_attempts(attempts);
@@ -202,7 +215,7 @@ void CommitPipeline::apply_own_attempts(EntryId origin,
       if (access.kind != RecordKind::kWrite) continue;
       access.base_image.reset();
       // After a skip, the cache stays empty until the applied state is consistent.
-      cache_.apply(access.to_record(), origin, host_.is_consistent() ? access.image : nullptr);
+      apply_record(access.to_record(), origin, host_.is_consistent() ? access.image : nullptr);
     }
     // A concurrent read that no longer finds the attempt must find its pages in the cache.
     undecided_.remove_applied(*attempt);
@@ -219,7 +232,7 @@ bool CommitPipeline::apply_foreign_attempts(EntryId origin, std::string_view enc
     }
     cache_.prefetch(records);
     for (const Record& record : records) {
-      cache_.apply(record, origin, nullptr);
+      apply_record(record, origin, nullptr);
       if (speculations_.match_committed_record(record)) continue;
       for (const auto& [own, access, change_count] : undecided_.find_accesses(record.page)) {
         if (own->is_voting()) {
@@ -253,6 +266,7 @@ void CommitPipeline::apply_schema_change(const std::vector<TreeId>& trees) {
 }
 
 bool CommitPipeline::skip_entries(Slot slot, const EntryHeader& header) {
+  recent_writes_.record_unknown_writes();
   schema_.record_unknown_changes();
   abort_all();
   needs_entry_ = true;

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "writer/log_appender.h"
+#include "writer/page_allocator.h"
+#include "writer/recent_writes.h"
 #include "writer/schema_tracker.h"
 #include "writer/speculations.h"
 #include "writer/vote_round.h"
@@ -37,9 +39,7 @@ class CommitPipeline final : private VoteRound::Observer {
   [[nodiscard]] const UndecidedPages& get_undecided() const { return undecided_; }
   [[nodiscard]] Speculations& get_speculations() { return speculations_; }
 
-  PageId allocate_page() {
-    return context_.get_placement().make_page_id(slot_, next_page_number_++);
-  }
+  PageId allocate_page() { return allocator_.allocate_page(); }
 
   // Starts the vote round. The result is already aborted unless write_set is based on the newest
   // versions of its pages, undecided ones included (W1).
@@ -53,6 +53,8 @@ class CommitPipeline final : private VoteRound::Observer {
   void flush_votes() { votes_.flush(); }
 
   // --- For the writer ---
+
+  [[nodiscard]] const RecentWrites& get_recent_writes() const { return recent_writes_; }
 
   // Requires that everything before the chosen marker is applied.
   void start_epoch(const EntryHeader& marker);
@@ -96,6 +98,7 @@ class CommitPipeline final : private VoteRound::Observer {
   void append_entries();
 
   void prefetch_own_attempts(const std::vector<MutableAttemptRef>& attempts) const;
+  void apply_record(const Record& record, EntryId origin, PageRef image);
   void apply_own_attempts(EntryId origin, const std::vector<MutableAttemptRef>& attempts);
   [[nodiscard]] bool apply_foreign_attempts(EntryId origin, std::string_view encoded_attempts);
   void apply_schema_change(const std::vector<TreeId>& trees);
@@ -109,12 +112,13 @@ class CommitPipeline final : private VoteRound::Observer {
   VoteRound votes_;
   LogAppender appender_;
   SchemaTracker schema_;
+  RecentWrites recent_writes_;
+  PageAllocator allocator_;
   BatchedCall append_entries_;
 
   bool has_epoch_ = false;
   bool needs_entry_ = false;
   std::uint64_t recovery_count_ = 0;
-  std::uint64_t next_page_number_ = 0;
 };
 
 }  // namespace quorate

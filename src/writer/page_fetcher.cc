@@ -18,9 +18,10 @@ constexpr std::size_t kNearestReplicaCount = kReplicaCount / kZoneCount;
 std::shared_ptr<PageFetch> PageFetcher::fetch(PageId page, const Snapshot& snapshot) {
   PROBE("pages.fetched");
   const Nonce nonce = context_.get_loop().generate_random();
+  const PageRequest message{nonce, page, recent_writes_.reduce_snapshot(page, snapshot)};
   auto fetch = std::make_shared<PageFetch>();
   send_request(requests_
-                   .emplace(nonce, Request{.message = {nonce, page, snapshot},
+                   .emplace(nonce, Request{.message = message,
                                            .fetch = fetch,
                                            .start_time = context_.get_time(),
                                            .first_rank = nonce % kNearestReplicaCount})
@@ -37,12 +38,25 @@ std::shared_ptr<PageFetch> PageFetcher::load(PageId page, const Snapshot& applie
   return load;
 }
 
+// The ranking changes between tries, so ranks alone could miss the only available replica each
+// time.
+NodeId PageFetcher::choose_next_replica(Request& request) const {
+  const Placement& placement = context_.get_placement();
+  const PageId page = request.message.page;
+  if ((placement.get_page_nodes(page) & ~request.tried_replicas).none()) {
+    request.tried_replicas.reset();
+  }
+  for (std::size_t rank = request.first_rank;; ++rank) {
+    const NodeId node = ranking_.choose_replica(placement.get_page_replicas(page), rank);
+    if (request.tried_replicas.test(get_node_index(node))) continue;
+    request.tried_replicas.set(get_node_index(node));
+    return node;
+  }
+}
+
 void PageFetcher::send_request(Requests::iterator request) {
   Request& state = request->second;
-  context_.send(
-      ranking_.choose_replica(context_.get_placement().get_page_replicas(state.message.page),
-                              state.first_rank + state.try_count),
-      state.message);
+  context_.send(choose_next_replica(state), state.message);
   const std::size_t try_count = ++state.try_count;
   const Duration delay = std::max(kMinHedgeDelay, 4 * mean_latency_) * static_cast<int>(try_count);
   context_.get_loop().schedule(std::min(delay, kMaxHedgeDelay), [this, nonce = request->first,

@@ -7,6 +7,7 @@
 
 #include "protocol/replica_ranking.h"
 #include "writer/page_cache.h"
+#include "writer/recent_writes.h"
 #include "writer/wait_list.h"
 
 namespace quorate {
@@ -20,8 +21,9 @@ struct PageFetch {
 // Reads pages from storage: from one replica, then from the next whenever a reply is overdue.
 class PageFetcher {
  public:
-  PageFetcher(NodeContext& context, const ReplicaRanking& ranking, PageCache& cache)
-      : context_(context), ranking_(ranking), cache_(cache) {}
+  PageFetcher(NodeContext& context, const ReplicaRanking& ranking, PageCache& cache,
+              const RecentWrites& recent_writes)
+      : context_(context), ranking_(ranking), cache_(cache), recent_writes_(recent_writes) {}
 
   // Reads page as of snapshot, for the caller alone.
   std::shared_ptr<PageFetch> fetch(PageId page, const Snapshot& snapshot);
@@ -42,6 +44,8 @@ class PageFetcher {
     // Spreads the first tries over the nearest replicas.
     std::size_t first_rank = 0;
     std::size_t try_count = 0;
+    // The replicas that were asked in the current cycle over all six.
+    NodeSet tried_replicas;
     std::size_t too_old_count = 0;
     // The replicas that have no version of the page.
     NodeSet absent_replicas;
@@ -49,12 +53,14 @@ class PageFetcher {
   };
   using Requests = std::map<Nonce, Request>;
 
+  NodeId choose_next_replica(Request& request) const;
   void send_request(Requests::iterator request);
   void finish(Requests::iterator request, Result<CommittedPage> result);
 
   NodeContext& context_;
   const ReplicaRanking& ranking_;
   PageCache& cache_;
+  const RecentWrites& recent_writes_;
   Requests requests_;
   absl::flat_hash_map<PageId, std::shared_ptr<PageFetch>> loads_;
   Duration mean_latency_{};

@@ -34,11 +34,11 @@ Writer::Writer(const Topology& topology, Slot slot, std::size_t cache_bytes, Eve
       ranking_(context_),
       snapshots_(&monitor_),
       cache_(loop_, cache_bytes, snapshots_),
-      page_fetcher_(context_, ranking_, cache_),
       applier_(context_, ranking_, *this),
       watcher_(context_, applier_),
       sync_(context_, ranking_, applier_, [this] { handle_sync_completion(); }),
       pipeline_(context_, batch_timer_, slot, cache_, *this),
+      page_fetcher_(context_, ranking_, cache_, pipeline_.get_recent_writes()),
       election_(context_, slot, EntryKind::kOpenMarker,
                 [this](const EntryHeader& marker) { handle_election(marker); }),
       last_available_time_(loop.get_time()) {}

@@ -149,11 +149,11 @@ class Writer final : private MessageReceiver,
   ReplicaRanking ranking_;
   SnapshotRegistry snapshots_;
   PageCache cache_;
-  PageFetcher page_fetcher_;
   LogApplier applier_;
   CommitWatcher watcher_;
   LogSync sync_;
   CommitPipeline pipeline_;
+  PageFetcher page_fetcher_;
   EpochElection election_;
   WaitList progress_waiters_;
 

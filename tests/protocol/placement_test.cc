@@ -5,17 +5,10 @@
 #include <map>
 #include <set>
 
+#include "tests/support/test_membership.h"
+
 namespace quorate {
 namespace {
-
-Membership make_membership(std::uint16_t node_count, std::uint32_t segment_count) {
-  Topology topology{.segment_count = segment_count};
-  for (std::uint16_t index = 0; index < node_count; ++index) {
-    topology.nodes.push_back(
-        {.id = NodeId{index}, .zone = static_cast<std::uint8_t>(index % kZoneCount)});
-  }
-  return create_initial_membership(topology);
-}
 
 TEST(PlacementTest, SegmentsHaveTwoReplicasPerZoneAndAreBalanced) {
   const Placement placement(make_membership(15, 200));
@@ -38,20 +31,6 @@ TEST(PlacementTest, SegmentsHaveTwoReplicasPerZoneAndAreBalanced) {
 TEST(PlacementTest, NodesWithTheSameSegmentsShareAClass) {
   EXPECT_EQ(Placement(make_membership(6, 16)).get_node_classes().size(), 1);
   EXPECT_EQ(Placement(make_membership(12, 16)).get_node_classes().size(), 2);
-}
-
-TEST(PlacementTest, AllocatedPageIdsAreDistinctAndCoverEverySegment) {
-  const Placement placement(make_membership(6, 5));
-  std::set<PageId> pages;
-  std::set<SegmentId> segments;
-  for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    for (std::uint64_t number = 0; number < 1000; ++number) {
-      const PageId page = placement.make_page_id(slot, number);
-      ASSERT_TRUE(pages.insert(page).second);
-      segments.insert(get_segment(page));
-    }
-  }
-  EXPECT_EQ(segments, (std::set<SegmentId>{0, 1, 2, 3, 4}));
 }
 
 }  // namespace
