@@ -31,7 +31,7 @@ class TimeSliceClock {
     }
   }
 
-  [[nodiscard]] static bool has_slice_expired() { return get_elapsed_ticks() >= kTicksPerSlice; }
+  [[nodiscard]] static bool has_slice_expired() { return get_elapsed_ticks() >= kTicksPerSlice && confirm_expiry(); }
 
  private:
   static std::uint32_t get_elapsed_ticks() {
@@ -39,6 +39,8 @@ class TimeSliceClock {
   }
 
   static void request_ticks();
+  // Extends the slice if the thread was preempted, which must not suspend a short transaction.
+  static bool confirm_expiry();
   void generate_ticks() const;
 
   // Differs from the initial slice_start_tick, so that the first slice requests ticks.
