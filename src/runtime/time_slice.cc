@@ -21,7 +21,9 @@ void wake_clock_thread() {
 
 }  // namespace
 
-TimeSliceClock::TimeSliceClock() : thread_([this] { generate_ticks(); }) { has_clock_thread = true; }
+TimeSliceClock::TimeSliceClock() : thread_([this] { generate_ticks(); }) {
+  has_clock_thread = true;
+}
 
 TimeSliceClock::~TimeSliceClock() {
   is_stopping_ = true;
@@ -37,7 +39,8 @@ void TimeSliceClock::request_ticks() {
 }
 
 bool TimeSliceClock::confirm_expiry() {
-  if (!has_clock_thread || read_cpu_time(pthread_self()) - slice_start_cpu_time >= kMinSliceCpuTime) {
+  if (!has_clock_thread ||
+      read_cpu_time(pthread_self()) - slice_start_cpu_time >= kMinSliceCpuTime) {
     return true;
   }
   slice_start_tick = tick_count;

@@ -31,7 +31,9 @@ class TimeSliceClock {
     }
   }
 
-  [[nodiscard]] static bool has_slice_expired() { return get_elapsed_ticks() >= kTicksPerSlice && confirm_expiry(); }
+  [[nodiscard]] static bool has_slice_expired() {
+    return get_elapsed_ticks() >= kTicksPerSlice && confirm_expiry();
+  }
 
  private:
   static std::uint32_t get_elapsed_ticks() {

@@ -1,0 +1,72 @@
+# Keeping one client's work from delaying the others
+
+Ordinary statements stalled a writer, ended its epoch or exhausted its memory. Each case below
+exercises one change. The figures are single runs of `3563e5c` and of the change, with two local
+writers, on 32 cores at a load average of 40 to 110. Counts and memory are reliable; times are not.
+
+| Case | Before | After |
+|---|---|---|
+| 64 sorts of 60 MB, limit of 2 GiB: peak resident memory | 2.45 GB | 1.59 GB, for 9.0 s of CPU instead of 5.4 s |
+| Updates beside 8 CPU-bound queries, as a share of the rate without them | 20% | 78% |
+| CPU that those queries use in one second, 1.5 s after their clients are killed | 1.37 s, the probe included | 0.02 s |
+| Slowest `SELECT 1` beside `jsonb_agg` of 200,000 objects | 451 ms | 171 ms |
+| 1,301 times `CREATE TABLE` and `PREPARE`: memory growth | 840 MB | 26 MB |
+| At 10,000 tables: psql's `\d`; one `CREATE TABLE` | Not measured here | 98 ms; 4 ms |
+| First read of a 20 MB value | 735 ms | 268 ms |
+| Queue by `DELETE`, 16 consumers on two writers | 520/s, falling | 1,400, 1,600 and 4,900/s in three runs |
+| Queue by `UPDATE` | 580/s, falling | 1,100, 1,200 and 4,000/s |
+| p99 on another table during a contended `UPDATE` of 400,000 rows (20 ms without it) | 7,600 ms | 220 ms |
+
+The queue's earlier figures are from just before its change.
+
+## Memory
+
+A fixed share per connection wastes most of the limit, and admission control makes a short sort wait
+for a long one. Instead a statement may hold half of what is still free in the spillable half of the
+pool, as ports share the buffer of a switch. That needs no count of statements, and no thread has to
+make another's statement spill. One atomic counter is updated per 64 KiB, so small statements never
+touch it. The spill block size had to follow the lowered threshold: 64 merge blocks of 256 KiB would
+exceed it many times. Uncommitted pages are not counted, because they cannot spill.
+
+## Time slices
+
+The clock was read every 64 steps, and the slice began only at the first reading, so 128 slow rows
+ran without yielding. Options that were considered but not built:
+
+- Reading the clock at every step costs about as much as scanning a row.
+- An adaptive step count fails when rows become slow suddenly, and does not reach inside a function.
+- Running slow functions on another thread races on the reference counts of values. It remains for
+  RE2, which sees only bytes and cannot yield.
+
+A thread that increments a counter makes the test one load. It sleeps while no fiber runs. An expired
+slice is confirmed against the thread's CPU time, because otherwise a preempted short transaction
+would yield and lose its position in a chain. Copying or hashing one value still does not yield.
+
+## Catalog
+
+A catalog version is a set of persistent AVL trees, so a copy is constant and a change logarithmic.
+A hash trie would not give the creation order that listings need. A ring of the last 4,096 changed ids
+tells a writer what to read; comparing stored encodings would still have read every object.
+
+A plan is kept if every object that planning looked up is the same object in the new version. The
+catalog records those lookups itself, so no binder code can forget one. Executions are rebuilt, since
+they also depend on the foreign keys of other tables. A scan of `pg_class` still lists every relation.
+
+## Read-ahead
+
+Fetching each hinted page both at the snapshot and in its newest version would double the reads of
+every scan. Instead, the first page that turns out too new starts the fetches for the pages after it.
+In the simulator, at most 20 of 200 updated leaves start a fetch of their own.
+
+## Turns and claims
+
+A batch of 30 s needed more than a higher cap on a turn. Waiting transactions gave up after 10 s and
+passed it, and the splits that they request went ahead of it. The test found a third cause: a batch
+that waits without ever yielding had a shared turn, which does not exclude its own writer.
+
+Every claim was renewed each 40 ms and answered by six notices: 5 million messages a second for
+32,768 pages. One lease per writer would keep a claim for ever if its release were lost, so each claim
+keeps a lifetime, proportional to its transaction's size. The remaining 220 ms were not profiled.
+
+A queue's rate follows the duration of a turn, so it varied with the machine's load. Its writers still
+requested 18,000 splits each in a run of both variants, probably for the rows that `UPDATE` changes.
