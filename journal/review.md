@@ -52,3 +52,48 @@ statement reads a date literal again after any schema change.
 
 At 757c9da, one round of each of the 31 scenarios of the promise check passed, with 3 writers and
 300 freight transactions per second. Two rounds of each had passed ten minutes earlier.
+
+# The second review
+
+After release 3563e5c came a restart without a grace period, the handover, page repair, row placement,
+current writes and the writer's threads. The reviewer had written none of them.
+
+## Faults found
+
+| Fault | Shown by | Fix |
+|---|---|---|
+| Placement skipped the vote on a key that the transaction writes, because the write votes. But a key that was inserted and erased again changes no leaf. A rival's insert that the writer had not received yet did not conflict, even under `SERIALIZABLE` | `KeyThatWasInsertedAndErasedConflictsWithAnUnseenInsert` | Such a key locks its leaf |
+
+These were examined by reading only, without a finding: a lock-free read that sees part of an attempt
+while it commits or aborts; a sharded index entry that changes its shard under a replayed
+transaction whose row ends up unchanged; an update to an equal value used as a lock; and a handover
+reply from an earlier process of the retired node.
+
+## Changes to existing fault tests
+
+| Change | As strict as before? |
+|---|---|
+| `FaultBudget` no longer counts unreachable nodes, and allows three lost disks in seeds that move replicas. Restart messages can be blocked too | Stricter. A retired node stays lost until it is released, as M8 says |
+| Those seeds check the survivors' progress without first letting the membership settle | Stricter; it closes the gap that the first review noted |
+| That check first waits, at most 2 s, for three active replicas of each log among the survivors | Weaker by exactly the availability that R4 gave up |
+| `corrupt_store_key` moved to the store faults, and a damaged store now loses values instead of being discarded | Stricter |
+| `ColdStartWaitsForTheOnlyReplicaThatWasNotRolledBack` moved to `RestartTest` | Stricter: the replica stays away far beyond the old grace period |
+| `WipedReplicasDoNotReplaceUnreachableHolders` restarts both holders instead of one | R4 requires it. **Tightened:** it also checks that one is not enough |
+| `RestartingReplicasStopAskingAPeerThatHasGoneDown` restarts two replicas instead of three | Weaker: three other peers could finish the restart before the source had answered. **Tightened:** one of them is silent until the crash, and the test asserts that the replica is still waiting |
+| `PromotedLogReplicaTakesNoPartWithOnlyThreePeers` also drops the retired node's replies | Equal. That is the case in which M3 still needs four peers; `HandoverTest` covers the other |
+| `NodeThatSkipsItsOwnReplacementTakesOverAgain` expects start count 2 | Equal: still one exact incarnation |
+| `PeersKeepTheirVersionThroughAPowerLoss` keeps the new node up during the restart | Equal: its membership notices are dropped, so the version can still come only from the WALs |
+| The M6 tests erase the version directory and drop comparisons | Stricter: the repair would have masked the rule |
+| `ContentionSplitScenario` sets `requires_current_data` | Same assertions, on the path that SQL takes. Random seeds still take the other in 30% of transactions |
+| `VerifyNamesAReplicaThatDiffers` became `ReplicaWithOtherContentsIsReported` | Same assertions and one more. It alters a page instead of adding one, which is harder to see |
+| `DamageThatNobodyReadsIsFoundAndRepaired` waits for another log line | Equal |
+| Two `RocksDbStoreTest` cases about discarding a store became eight about salvaging it | Stricter: each lost key must be reported |
+| `TlsRequiresCertificateFromTheSameAuthority` moved to `TlsNetworkTest` | The same three assertions. The foreign certificate has an accepted name, so only its authority can fail it |
+| `BuildThatLosesItsWriterIsUnusedAndCanBeRepeated` expects `08007` instead of `57P03` | Equal, and right: `57P03` promises that nothing is left |
+| `TransactionalScanConflictsWithConcurrentInsert` lost three statements, which now commit | `SchemaProposalTest` checks each with a harmless and a violating write |
+| `UnchosenEntriesAreReadAllTogetherOrNotAtAll` now expects a byte limit | The model shows that clause to be redundant, and L5 keeps its mutation |
+| C1 exempts an attempt that alters the tree itself | Safe only because every such SQL transaction also writes the catalog header. No test said so. **Added:** `WriteBesideOwnSchemaChangeLosesToAnotherSchemaChange`. `schema_change.pml` has one change, so it does not cover the exemption |
+| 17 mutations were rewritten, and two replaced ("has no grace period", "answers restart requests before its takeover") | Each removes the same clause or its successor |
+| Model: `R4_GRACE` became `R4_ALL_PEERS`, and `M4_RECOVERY` became `M8`. Cases with two restarts no longer reach a cold start | Equal. A cold start now needs more restarts, which new cases have |
+| Model: `R4_NON_EMPTY`, `R4_RETIRED` and `M3_EMPTY` are gone | Sound: with all six replies, counting intact disks only refuses, and matters only beyond the limit. The simulator keeps the mutations for that |
+| Model: `loss_during_cold_start` and `R4_WINDOW` are gone, and `M3_ADOPTION` is listed as redundant | **Weaker, and left so.** No model case restarts a replica during another's R4 exchange. The model's README says so, and the mutations "does not repeat the exchange" and "keeps the replies of an earlier version" cover both clauses in the simulator |
