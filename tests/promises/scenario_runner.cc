@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <future>
+#include <numeric>
 
 #include "cli/bench/invariant_checker.h"
 #include "cli/bench/load_generator.h"
@@ -20,16 +21,16 @@ namespace quorate::promises {
 namespace {
 
 // The rates include the seconds in which a fault stopped all commits.
-std::string summarize_freight(const bench::RunStatistics& statistics) {
+std::string summarize_freight(std::span<const bench::SecondSummary> timeline) {
   std::vector<std::int64_t> rates;
-  rates.reserve(statistics.timeline.size());
-  for (const bench::SecondSummary& second : statistics.timeline) {
+  rates.reserve(timeline.size());
+  for (const bench::SecondSummary& second : timeline) {
     rates.push_back(second.writes.commit_count);
   }
   std::ranges::sort(rates);
-  const std::uint64_t commit_count = statistics.total.latencies.get_count();
+  const std::int64_t commit_count = std::reduce(rates.begin(), rates.end());
   return fmt::format("{} freight commits in {} s, mean {}/s, median {}/s", commit_count,
-                     rates.size(), commit_count / rates.size(), rates[rates.size() / 2]);
+                     rates.size(), commit_count / std::ssize(rates), rates[rates.size() / 2]);
 }
 
 // The freight workload on a thread of its own.
@@ -59,17 +60,19 @@ class BackgroundLoad {
       return bench::run_workload(plan_, ledger_,
                                  [this](int /*second*/, const bench::Summary& summary) {
                                    last_commit_rate_ = summary.commit_count;
-                                   is_running_ = true;
+                                   ++second_count_;
                                    return !is_stopping_;
                                  });
     });
-    while (!is_running_) {
+    while (second_count_ == 0) {
       if (statistics_.wait_for(std::chrono::milliseconds(10)) == std::future_status::ready) {
         return Failure(statistics_.get().error());
       }
     }
     return {};
   }
+
+  [[nodiscard]] std::size_t get_second_count() const { return second_count_; }
 
   [[nodiscard]] Result<void> wait_for_commit_rate(int min_rate) const {
     return retry_until_success(std::chrono::minutes(1), [&]() -> Result<void> {
@@ -80,8 +83,8 @@ class BackgroundLoad {
     });
   }
 
-  // Returns a summary of the commits, if all invariants hold.
-  Result<std::string> stop_and_check() {
+  // Returns a summary of the first second_count seconds, if all invariants hold.
+  Result<std::string> stop_and_check(std::size_t second_count) {
     is_stopping_ = true;
     const bench::RunStatistics statistics = TRY(statistics_.get());
     const bench::CheckReport report = TRY(bench::check_invariants(plan_.dsns, ledger_));
@@ -89,14 +92,14 @@ class BackgroundLoad {
       return make_error(ErrorCode::kDataCorrupted, "{}", fmt::join(report.violations, "\n"));
     }
     TRY(bench::judge_run(statistics));
-    return summarize_freight(statistics);
+    return summarize_freight(std::span(statistics.timeline).first(second_count));
   }
 
  private:
   bench::Ledger ledger_;
   bench::RunPlan plan_;
   std::atomic<std::int64_t> last_commit_rate_ = 0;
-  std::atomic<bool> is_running_ = false;
+  std::atomic<std::size_t> second_count_ = 0;
   std::atomic<bool> is_stopping_ = false;
   std::future<Result<bench::RunStatistics>> statistics_;
 };
@@ -145,6 +148,7 @@ Result<std::string> record_and_check(Scenario scenario, const ScenarioOptions& o
   TRY(load.start_load(dsns, options));
 
   const Result<void> injection = inject_rounds(scenario, faults, load, options);
+  const std::size_t fault_second_count = load.get_second_count();
   history.events = faults.get_events();
   TRY(injection);
   TRY(write_on_each_writer(dsns));
@@ -154,7 +158,7 @@ Result<std::string> record_and_check(Scenario scenario, const ScenarioOptions& o
     return make_error(ErrorCode::kDataCorrupted, "{}", describe_violations(history, violations));
   }
   TRY(constraint_summary);
-  const std::string freight_summary = TRY(load.stop_and_check());
+  const std::string freight_summary = TRY(load.stop_and_check(fault_second_count));
   TRY(faults.restore_cluster());
   if (scenario.has_spare_nodes) {
     TRY(wait_for_balance(faults));
