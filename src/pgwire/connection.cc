@@ -96,6 +96,8 @@ Result<void> Connection::serve_session(SessionOptions options) {
   const absl::Cleanup release_session = [this] { environment_.registry.release_session(); };
 
   options.process_id = cancel_key_.process_id;
+  options.client_address = stream_->get_peer_host();
+  options.close_connection = std::bind_front(&Connection::terminate, this);
   session_ = TRY(Session::create(*environment_.database, result_encoder_, options));
   result_encoder_.set_context(session_->get_evaluation_context());
   writer_.add_message(BackendType::kBackendKeyData, [this](std::string& output) {

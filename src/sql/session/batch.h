@@ -38,6 +38,8 @@ class Batch {
   // Leaves an implicit transaction open after the last step.
   void keep_transaction_open() { ends_transaction_ = false; }
 
+  [[nodiscard]] bool is_reexecuting() const { return is_reexecuting_; }
+
   SessionState& session_;
 
  private:

@@ -1,6 +1,7 @@
 #include "sql/session/database.h"
 
 #include "sql/ddl/table_verification.h"
+#include "sql/session/activity_objects.h"
 #include "sql/session/session_context.h"
 #include "sql/session/session_functions.h"
 #include "sql/system/monitoring_tables.h"
@@ -25,6 +26,7 @@ Database::Database(EventLoop& loop, TransactionManager& transaction_manager,
   add_system_catalog(state_->system_objects);
   add_monitoring_tables(state_->system_objects, transaction_manager);
   add_session_objects(state_->system_objects);
+  add_activity_objects(state_->system_objects);
   add_verification_functions(state_->system_objects);
 }
 

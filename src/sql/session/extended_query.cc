@@ -57,10 +57,16 @@ class ExtendedQuery final : public Batch {
                       requests_[step_index]);
   }
 
+  // A one-shot transaction can wait for others before its first step is executed.
+  void record_first_statement(std::string_view sql) {
+    if (!session_.activity.is_active()) session_.activity.record_preparation(sql);
+  }
+
   // A request that is going to fail, or that uses a portal which a re-execution could not
   // recreate, counts as kInteractive.
 
   StatementEffect inspect_request(const ParseRequest& request) {
+    record_first_statement(request.sql);
     const Result<std::shared_ptr<ParsedStatement>> statement = parse_statement(request);
     if (!statement) return StatementEffect::kInteractive;
     statement_effects_.set_effect(request.statement_name, get_effect(**statement));
@@ -72,6 +78,7 @@ class ExtendedQuery final : public Batch {
     if (!effect) {
       const auto* statement = session_.statements.find_statement(request.statement_name);
       if (statement == nullptr) return StatementEffect::kInteractive;
+      record_first_statement(*(*statement)->get_parsed().get_source());
       effect = get_effect((*statement)->get_parsed());
     }
     // A one-shot transaction commits ahead of its COMMIT, so the prediction has to be certain.
@@ -104,6 +111,7 @@ class ExtendedQuery final : public Batch {
   }
 
   Result<void> execute_request(const ParseRequest& request) {
+    if (!is_reexecuting()) session_.activity.record_preparation(request.sql);
     TRY(locate_failure(prepare_statement(request), request.sql));
     sink_.add_acknowledgement(Acknowledgement::kParseComplete);
     return {};
@@ -161,6 +169,7 @@ class ExtendedQuery final : public Batch {
   Result<void> execute_request(const ExecuteRequest& request) {
     const std::shared_ptr<Portal> portal = TRY(session_.portals.get_portal(request.portal_name));
     const ParsedStatement& statement = portal->statement->get_parsed();
+    if (!is_reexecuting()) session_.activity.record_execution(*statement.get_source());
     if (!portal->tag) {
       TRY(locate_failure(start_portal(*portal), *statement.get_source()));
       // The Sync of this batch has arrived in copy-in mode, which ignores it.

@@ -35,9 +35,11 @@ Result<OptionOwner> resolve_owner(const ast::SetInitialSetting& statement,
                     "permission denied: only a superuser can change the settings of other roles");
 }
 
-// As in PostgreSQL, only a superuser stores or removes the settings that applications define.
+// As in PostgreSQL, only a superuser stores or removes privileged settings and those that
+// applications define.
 bool may_store(const SessionContext& context, std::string_view name) {
-  return find_setting_definition(name) != nullptr ||
+  const SettingDefinition* definition = find_setting_definition(name);
+  return (definition != nullptr && definition->kind != SettingKind::kPrivileged) ||
          is_superuser(*context.catalog, context.role_id);
 }
 

@@ -16,10 +16,19 @@ Result<void> execute_interruptibly(SessionState& state, absl::FunctionRef<Result
   state.timer.stop();
   if (std::exchange(state.is_interrupted, false)) state.context.set_interrupt(std::nullopt);
   if (!result) state.transactions.fail();
+  state.activity.record_idle();
   return result;
 }
 
 }  // namespace
+
+void SessionState::handle_signal(const std::function<void(const Error&)>& close_connection, SessionSignal signal) {
+  if (signal == SessionSignal::kCancel) {
+    interrupt(make_error(ErrorCode::kQueryCanceled, "canceling statement due to user request").value());
+  } else if (close_connection) {
+    close_connection(make_error(ErrorCode::kAdminShutdown, "terminating connection due to administrator command").value());
+  }
+}
 
 Result<std::unique_ptr<Session>> Session::create(Database& database, ResultSink& sink,
                                                  const SessionOptions& options) {
@@ -46,6 +55,7 @@ void Session::prefetch_state() const {
 }
 
 Result<void> Session::execute_query(std::string_view sql) {
+  state_->activity.record_execution(sql);
   return execute_interruptibly(*state_, [&] { return execute_simple_query(*state_, sql); });
 }
 
@@ -56,6 +66,7 @@ Result<void> Session::execute_batch(std::span<const Request> requests, BatchEnd 
 
 void Session::fail_transaction() {
   state_->transactions.fail();
+  state_->activity.record_idle();
 }
 
 void Session::interrupt(const Error& error) {
@@ -67,7 +78,11 @@ TransactionStatus Session::get_transaction_status() const {
 }
 
 std::vector<SettingValue> Session::take_changed_settings() {
-  return state_->context.settings.take_changes();
+  std::vector<SettingValue> changes = state_->context.settings.take_changes();
+  for (const auto& [name, value] : changes) {
+    if (name == "application_name") state_->activity.set_application_name(value);
+  }
+  return changes;
 }
 
 const EvaluationContext& Session::get_evaluation_context() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -34,6 +35,10 @@ struct SessionOptions {
   std::string database_name;
   // For pg_backend_pid.
   std::int32_t process_id = 0;
+  // For pg_stat_activity.
+  std::string client_address;
+  // For pg_terminate_backend. Called on the session's thread, and must not suspend.
+  std::function<void(const Error&)> close_connection;
   // The remaining startup parameters. They become the values that RESET restores.
   std::vector<SettingValue> settings;
   // Overrides that of StatementContext, so that a small table can take many steps.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sql/session/activity_tracker.h"
 #include "sql/session/statement_executor.h"
 #include "sql/session/statement_timer.h"
 
@@ -12,7 +13,8 @@ struct SessionState {
           interrupt(
               make_error(ErrorCode::kQueryCanceled, "canceling statement due to statement timeout")
                   .value());
-        }) {}
+        }),
+        activity(context, options, std::bind_front(&SessionState::handle_signal, this, options.close_connection)) {}
 
   // Makes the current batch, if there is one, fail with error.
   void interrupt(const Error& error) {
@@ -20,6 +22,8 @@ struct SessionState {
     is_interrupted = true;
     context.set_interrupt(error);
   }
+
+  void handle_signal(const std::function<void(const Error&)>& close_connection, SessionSignal signal);
 
   SessionContext context;
   PreparedStatementSet statements{context.shared};
@@ -29,6 +33,8 @@ struct SessionState {
   StatementTimer timer;
   bool is_executing = false;
   bool is_interrupted = false;
+  // Declared last, so that no signal reaches a session that is being destroyed.
+  ActivityTracker activity;
 };
 
 }  // namespace quorate

@@ -136,6 +136,12 @@ Result<std::string> store_timeout(std::string_view text, SettingValues& values) 
   return format_amount(milliseconds, kTimeUnits);
 }
 
+Result<std::string> store_min_logged_duration(std::string_view text, SettingValues& values) {
+  if (text != "-1") return store_timeout<&SettingValues::min_logged_duration>(text, values);
+  values.min_logged_duration = Duration::max();
+  return "-1";
+}
+
 template <auto Member>
 Result<std::string> store_isolation(std::string_view text, SettingValues& values) {
   const std::string level(TRY(parse_choice(
@@ -292,6 +298,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"lc_collate", "C"},
     {"lc_ctype", "C"},
     {"lock_timeout", "0", accept_timeout},
+    {"log_min_duration_statement", "-1", store_min_logged_duration, kPrivileged},
     {"maintenance_work_mem", "256MB", store_memory_size<&Values::maintenance_memory_bytes>},
     {"max_identifier_length", "63"},
     {"max_index_keys", "32"},

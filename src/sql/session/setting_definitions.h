@@ -33,6 +33,7 @@ struct SettingValues {
   Duration statement_timeout{};
   Duration idle_in_transaction_timeout{};
   Duration idle_session_timeout{};
+  Duration min_logged_duration = Duration::max();
   std::size_t work_memory_bytes = 0;
   std::size_t maintenance_memory_bytes = 0;
   std::uint64_t max_temporary_file_bytes = 0;
@@ -55,6 +56,8 @@ enum class SettingKind : std::uint8_t {
   kReported,
   // Lasts for one transaction, and starts as the setting "default_" + name.
   kTransactionMode,
+  // Only a superuser can change it.
+  kPrivileged,
 };
 
 struct SettingDefinition {

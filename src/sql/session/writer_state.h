@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "sql/session/outcome_log.h"
+#include "sql/session/session_registry.h"
 #include "sql/spill/memory_pool.h"
 
 namespace quorate {
@@ -17,6 +18,7 @@ struct WriterState {
 
   MemoryPool memory_pool;
   OutcomeLog outcomes;
+  SessionRegistry sessions;
   // The number of blocks of unique ids that sessions have taken.
   std::atomic<std::uint64_t> id_block_count = 0;
 };

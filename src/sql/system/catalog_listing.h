@@ -13,6 +13,9 @@
 
 namespace quorate {
 
+// The OID of the only database.
+inline constexpr ObjectId kDatabaseId = 1;
+
 inline constexpr std::string_view kInformationSchema = "information_schema";
 
 // OIDs that are fixed in PostgreSQL.

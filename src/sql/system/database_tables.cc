@@ -11,7 +11,6 @@ namespace {
 
 using enum TypeId;
 constexpr std::nullopt_t kNull = std::nullopt;
-constexpr ObjectId kDatabaseId = 1;
 
 std::vector<TypeInfo> list_types(const StatementContext& context) {
   std::vector<TypeInfo> types(get_all_types().begin(), get_all_types().end());

@@ -50,7 +50,7 @@ SELECT details[1:2] FROM charges;
 SELECT details[true] FROM charges;
 
 -- unsupported
-TABLE pg_stat_activity;
+TABLE pg_stat_database;
 TABLE information_schema.routines;
 
 -- A subquery names its column, also through a wildcard.

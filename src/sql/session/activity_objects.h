@@ -1,0 +1,11 @@
+#pragma once
+
+#include "sql/catalog/system_objects.h"
+
+namespace quorate {
+
+// Adds pg_stat_activity, pg_cancel_backend and pg_terminate_backend. They require that the
+// StatementContext is a SessionContext.
+void add_activity_objects(SystemObjects& objects);
+
+}  // namespace quorate
