@@ -137,6 +137,11 @@ std::optional<Conversion> find_string_conversion(TypeId source, TypeId target) {
   if (is_text_type(source) && target == kChar) {
     return make_text_conversion(source, target, kAssignment);
   }
+  if (source == kRegprocedure && target == kRegproc) {
+    return Conversion{kImplicit, adapt([](std::string_view signature) {
+      return std::string(signature.substr(0, signature.find('(')));
+    })};
+  }
   if (!is_text_type(target)) return std::nullopt;
   const CastContext context = target == kText ? kImplicit : kAssignment;
   if (source == kName) return Conversion{context};
@@ -229,7 +234,7 @@ bool is_text_format_stable(TypeId type, bool is_input) {
   if (info.element_type) return is_text_format_stable(*info.element_type, is_input);
   if (is_input && (info.category == TypeCategory::kDatetime || is_enum_type(type))) return true;
   return type == kTimestampTz || type == kRegclass || type == kRegnamespace ||
-         (is_float_type(type) && !is_input);
+         ((is_float_type(type) || type == kInterval) && !is_input);
 }
 
 }  // namespace

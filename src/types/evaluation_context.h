@@ -50,11 +50,14 @@ struct RandomGenerator {
 // the session has not chosen it.
 enum class DateOrder : std::uint8_t { kDefault, kMonthFirst, kDayFirst, kYearFirst };
 
+enum class IntervalStyle : std::uint8_t { kPostgres, kIso8601 };
+
 // Everything besides its arguments that a function, cast or conversion depends on. Restoring the
 // timestamps and the generator makes a re-execution compute the same values.
 struct EvaluationContext {
   TimeZone time_zone;
   DateOrder date_order = DateOrder::kDefault;
+  IntervalStyle interval_style = IntervalStyle::kPostgres;
   // Under DateOrder::kDefault, makes it an error if another order reads a date differently.
   bool rejects_ambiguous_dates = false;
   // Incremented by each date or time input whose value depends on the clock, time_zone or

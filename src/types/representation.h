@@ -48,6 +48,7 @@ enum class Representation : std::uint8_t {
     case kVarchar:
     case kName:
     case kRegproc:
+    case kRegprocedure:
     case kChar:
     case kUnknown:
     case kBytea:

@@ -49,6 +49,7 @@ constexpr auto kDeclarations = std::to_array<TypeDeclaration>({
     {kTimestampTz, "timestamptz", "timestamp with time zone", TypeCategory::kDatetime, 8, 1185},
     {kInterval, "interval", "interval", TypeCategory::kTimespan, 16, 1187},
     {kNumeric, "numeric", "numeric", TypeCategory::kNumeric, -1, 1231},
+    {kRegprocedure, "regprocedure", "regprocedure", TypeCategory::kUser, -1},
     {kRegclass, "regclass", "regclass", TypeCategory::kNumeric, 4, 2210},
     {kRegtype, "regtype", "regtype", TypeCategory::kNumeric, 4, 2211},
     {kVoid, "void", "void", TypeCategory::kPseudo, 4},
@@ -75,7 +76,7 @@ constexpr const char* kUnsupportedTypeNames =
     "jsonpath language_handler line lseg macaddr macaddr8 money nummultirange numrange path "
     "pg_brin_bloom_summary pg_brin_minmax_multi_summary pg_ddl_command pg_dependencies pg_lsn "
     "pg_mcv_list pg_ndistinct pg_node_tree pg_snapshot point polygon record refcursor "
-    "regcollation regconfig regdictionary regoper regoperator regprocedure regrole "
+    "regcollation regconfig regdictionary regoper regoperator regrole "
     "table_am_handler tid timetz trigger tsm_handler tsmultirange tsquery tsrange tstzmultirange "
     "tstzrange tsvector txid_snapshot varbit xid xml";
 

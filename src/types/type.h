@@ -40,6 +40,7 @@ enum class TypeId : std::uint16_t {
   kTimestampTz = 1184,
   kInterval = 1186,
   kNumeric = 1700,
+  kRegprocedure = 2202,  // Held as the signature.
   kRegclass = 2205,
   kRegtype = 2206,
   kVoid = 2278,

@@ -1,5 +1,7 @@
 #include "types/wire_format.h"
 
+#include <re2/re2.h>
+
 #include "types/datetime/calendar.h"
 #include "types/datetime/datetime_format.h"
 #include "types/datetime/datetime_parser.h"
@@ -21,6 +23,14 @@ namespace quorate {
 namespace {
 
 using enum TypeId;
+
+// There is no catalog of functions, and array_in is the only one that pg_type names.
+Result<Value> parse_function_signature(std::string_view text) {
+  static const RE2 kArrayInput(R"((?i)\s*(pg_catalog\.)?array_in\s*\(\s*cstring\s*,\s*oid\s*,\s*int(4|eger)?\s*\)\s*)");
+  if (RE2::FullMatch(text, kArrayInput)) return Value::from_string("array_in(cstring,oid,integer)");
+  return make_error(ErrorCode::kFeatureNotSupported,
+                    R"(regprocedure "{}" is not supported: there is no catalog of functions)", text);
+}
 
 constexpr char kJsonbWireVersion = 1;
 
@@ -66,6 +76,8 @@ Result<Value> parse_valid_text(Type type, std::string_view text, const Evaluatio
     case kRegproc:
       return Value::from_string(
           text.substr(text.starts_with("pg_catalog.") ? text.find('.') + 1 : 0));
+    case kRegprocedure:
+      return parse_function_signature(text);
     case kChar:
       return Value::from_string(TRY(parse_char(text)));
     case kBytea:
@@ -198,7 +210,11 @@ void append_text(TypeId type, const Value& value, const EvaluationContext& conte
       append_timestamp(value.get_integer(), &context.time_zone, output);
       break;
     case kInterval:
-      append_interval(value.get_interval(), output);
+      if (context.interval_style == IntervalStyle::kIso8601) {
+        append_iso_interval(value.get_interval(), output);
+      } else {
+        append_interval(value.get_interval(), output);
+      }
       break;
     default:
       if (get_representation(type) == Representation::kArray) {

@@ -133,8 +133,8 @@ TEST_F(CastTest, CommonTypeMatchesPostgres) {
 
 TEST_F(CastTest, TypeDescriptionsMatchPostgres) {
   for (const TypeInfo& type : get_all_types()) {
-    // regproc is held as a name, and so differs in category and length.
-    if (type.id == kRegproc) continue;
+    // These are held as text, and so differ in category and length.
+    if (type.id == kRegproc || type.id == kRegprocedure) continue;
     const PostgresResult::Row expected = {std::string(type.name), std::string(type.sql_name),
                                           std::string(1, static_cast<char>(type.category)),
                                           type.is_preferred ? "t" : "f",

@@ -10,8 +10,8 @@
 namespace quorate {
 namespace {
 
-// Splits text into one or two identifiers at a dot outside quotes.
-Result<std::vector<std::string>> split_identifiers(std::string_view text) {
+// Splits text into at most max_count identifiers at each dot outside quotes.
+Result<std::vector<std::string>> split_identifiers(std::string_view text, std::size_t max_count) {
   std::vector<std::string> parts(1);
   bool is_quoted = false;
   for (std::size_t index = 0; index < text.size(); ++index) {
@@ -27,7 +27,7 @@ Result<std::vector<std::string>> split_identifiers(std::string_view text) {
       parts.back().push_back(absl::ascii_tolower(character));
     }
   }
-  if (is_quoted || parts.size() > 2 || std::ranges::any_of(parts, &std::string::empty)) {
+  if (is_quoted || parts.size() > max_count || std::ranges::any_of(parts, &std::string::empty)) {
     return make_error(ErrorCode::kInvalidName, R"(invalid name syntax: "{}")", text);
   }
   parts.back().resize(truncate_to_bytes(parts.back(), kMaxNameBytes).size());
@@ -36,15 +36,21 @@ Result<std::vector<std::string>> split_identifiers(std::string_view text) {
 
 }  // namespace
 
-Result<Relation> resolve_relation_text(const Catalog& catalog, std::string_view text) {
-  const std::vector<std::string> parts = TRY(split_identifiers(text));
+Result<Relation> resolve_relation_text(const Catalog& catalog, std::string_view text, std::string_view database_name) {
+  std::vector<std::string> parts = TRY(split_identifiers(text, /*max_count=*/3));
+  if (parts.size() == 3) {
+    if (!database_name.empty() && parts.front() != database_name) {
+      return make_error(ErrorCode::kFeatureNotSupported, R"(cross-database references are not supported: "{}")", text);
+    }
+    parts.erase(parts.begin());
+  }
   return catalog.resolve_relation(parts.size() == 2 ? parts.front() : "", parts.back());
 }
 
 Result<TypeId> resolve_enum_text(const Catalog& catalog, std::string_view text) {
   const bool is_array = text.ends_with("[]");
   const std::vector<std::string> parts =
-      TRY(split_identifiers(text.substr(0, text.size() - (is_array ? 2 : 0))));
+      TRY(split_identifiers(text.substr(0, text.size() - (is_array ? 2 : 0)), /*max_count=*/2));
   if (parts.size() == 2 && parts.front() != kUserNamespace) {
     return make_error(ErrorCode::kUndefinedObject, R"(type "{}" does not exist)", text);
   }

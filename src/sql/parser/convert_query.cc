@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/parser/convert.h"
+#include "sql/parser/keyword_list.h"
 
 namespace quorate {
 namespace {
@@ -27,6 +28,12 @@ Result<ast::FromItem> convert_join(const JoinExpr& node, int depth) {
   return ast::FromItem{std::move(join), convert_alias(node.alias)};
 }
 
+bool is_keywords_call(const ast::Expression& expression) {
+  const auto* call = std::get_if<ast::FunctionCall>(&expression.node);
+  return call != nullptr && expression.operands.empty() && call->name.name == kKeywordsViewName &&
+         (call->name.schema.empty() || call->name.schema == "pg_catalog");
+}
+
 Result<ast::FromItem> convert_table_function(const RangeFunction& node, int depth) {
   ast::TableFunction function{.has_ordinality = node.ordinality};
   // Each element is a call and its column definition list.
@@ -36,6 +43,9 @@ Result<ast::FromItem> convert_table_function(const RangeFunction& node, int dept
       return make_unsupported_error("a column definition list");
     }
     function.calls.push_back(TRY(convert_expression(parts[0], depth)));
+  }
+  if (function.calls.size() == 1 && !node.ordinality && is_keywords_call(function.calls.front())) {
+    return ast::FromItem{ast::QualifiedName{"pg_catalog", std::string(kKeywordsViewName)}, convert_alias(node.alias)};
   }
   return ast::FromItem{std::move(function), convert_alias(node.alias)};
 }

@@ -5,6 +5,7 @@
 
 #include "sql/parser/convert_ddl.h"
 #include "sql/parser/keywords.h"
+#include "types/wire_format.h"
 
 namespace quorate {
 namespace {
@@ -17,9 +18,18 @@ Result<ast::UtilityStatement> wrap_statement(Result<Body> body) {
   return ast::UtilityStatement{TRY(std::move(body))};
 }
 
+// Returns the argument of SET TIME ZONE INTERVAL as a literal without field restrictions.
+Result<std::string> convert_zone_interval(const TypeCast& cast) {
+  TRY(reject_parameter(cast.arg));
+  const ast::TypeName name = TRY(convert_type_name(*cast.typeName));
+  const Type type = TRY(resolve_type(name.name, name.modifiers));
+  const Value offset = TRY(parse_text(type, cast_node<A_Const>(cast.arg).val.sval.sval, {}));
+  return fmt::format("INTERVAL '{}'", format_value(type.id, offset, {}));
+}
+
 Result<std::string> convert_setting_argument(const Node* argument) {
   TRY(reject_parameter(argument));
-  if (get_tag(argument) != T_A_Const) return make_unsupported_error("an INTERVAL setting value");
+  if (get_tag(argument) != T_A_Const) return convert_zone_interval(cast_node<TypeCast>(argument));
   return convert_value_to_text(&cast_node<A_Const>(argument).val.node);
 }
 

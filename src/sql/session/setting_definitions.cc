@@ -5,6 +5,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <array>
@@ -152,8 +153,30 @@ Result<std::string> store_isolation(std::string_view text, SettingValues& values
   return level;
 }
 
+Result<std::string> store_interval_style(std::string_view text, SettingValues& values) {
+  std::string style = TRY(parse_choice(text, {"postgres", "iso_8601", "postgres_verbose", "sql_standard"}));
+  if (style != "postgres" && style != "iso_8601") {
+    return make_unsupported_value_error("postgres or iso_8601");
+  }
+  values.interval_style = style == "postgres" ? IntervalStyle::kPostgres : IntervalStyle::kIso8601;
+  return style;
+}
+
+// Also accepts an offset east of UTC in the form INTERVAL '05:30'.
+Result<TimeZone> parse_time_zone(std::string_view text) {
+  static const RE2 kIntervalLiteral(R"((?i)interval\s*'([^']*)')");
+  std::string literal;
+  if (!RE2::FullMatch(text, kIntervalLiteral, &literal)) return TimeZone::parse(text);
+  const Interval interval = TRY(parse_text({TypeId::kInterval}, literal, {})).get_interval();
+  const auto offset = std::chrono::duration_cast<std::chrono::seconds>(std::chrono::microseconds(interval.microseconds));
+  if (interval.months != 0 || interval.days != 0 || std::chrono::abs(offset) >= std::chrono::weeks(1)) {
+    return make_value_error("expected less than 168 hours, without months or days");
+  }
+  return TimeZone::from_offset(static_cast<std::int32_t>(offset.count()));
+}
+
 Result<std::string> store_time_zone(std::string_view text, SettingValues& values) {
-  values.time_zone = TRY(TimeZone::parse(text));
+  values.time_zone = TRY(parse_time_zone(text));
   return values.time_zone.get_name();
 }
 
@@ -256,7 +279,6 @@ constexpr std::string_view kEmpty;
 constexpr std::string_view kHeap = "heap";
 constexpr std::string_view kHex = "hex";
 constexpr std::string_view kNoRole = "none";
-constexpr std::string_view kPostgres = "postgres";
 constexpr std::string_view kScram = "scram-sha-256";
 
 Result<std::string> accept_encoding(std::string_view text, SettingValues& /*values*/) {
@@ -292,7 +314,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"idle_session_timeout", "0", store_timeout<&Values::idle_session_timeout>},
     {"in_hot_standby", "off", nullptr, kReported},
     {"integer_datetimes", "on", nullptr, kReported},
-    {"IntervalStyle", kPostgres, accept_only<kPostgres>, kReported},
+    {"IntervalStyle", "postgres", store_interval_style, kReported},
     {"is_superuser", "on", nullptr, kReported},
     {"jit", "off", accept_boolean},
     {"lc_collate", "C"},

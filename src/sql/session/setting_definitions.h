@@ -26,6 +26,7 @@ struct SettingValues {
   std::vector<std::string_view> search_path;
   TimeZone time_zone;
   DateOrder date_order = DateOrder::kDefault;
+  IntervalStyle interval_style = IntervalStyle::kPostgres;
   int extra_float_digits = 0;
   bool shows_notices = false;
   bool shows_warnings = false;

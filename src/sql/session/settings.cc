@@ -180,6 +180,7 @@ void Settings::restore_snapshot(const Snapshot& snapshot) {
   state_ = snapshot;
   evaluation_.time_zone = state_.current->time_zone;
   evaluation_.date_order = state_.current->date_order;
+  evaluation_.interval_style = state_.current->interval_style;
   evaluation_.extra_float_digits = state_.current->extra_float_digits;
 }
 

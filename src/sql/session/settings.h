@@ -25,7 +25,7 @@ class Settings {
     std::size_t custom_name_count = 0;
   };
 
-  // Keeps the time zone, date order and float format of evaluation up to date.
+  // Keeps the time zone, date order and output formats of evaluation up to date.
   explicit Settings(EvaluationContext& evaluation) : evaluation_(evaluation) {}
 
   // Must be the first call. options.settings take precedence over stored_settings. One of those

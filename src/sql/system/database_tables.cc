@@ -1,6 +1,7 @@
 #include <set>
 
 #include "sql/catalog/database_locale.h"
+#include "sql/parser/keyword_list.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/system_catalog.h"
 #include "sql/system/table_builder.h"
@@ -195,6 +196,19 @@ void add_pg_roles(SystemObjects& objects) {
                            {"oid", kOid, &Item::id}});
 }
 
+void add_pg_get_keywords(SystemObjects& objects) {
+  add_virtual_table<Keyword>(
+      objects, {12204, std::string(kKeywordsViewName)},
+      [](const StatementContext& /*context*/) { return list_keywords(); },
+      {{"word", kText, &Keyword::word},
+       {"catcode", kChar, [](const Keyword& keyword) { return keyword.category.code; }},
+       {"barelabel", kBool, &Keyword::is_bare_label},
+       {"catdesc", kText, [](const Keyword& keyword) { return keyword.category.description; }},
+       {"baredesc", kText, [](const Keyword& keyword) {
+          return keyword.is_bare_label ? "can be bare label" : "requires AS";
+        }}});
+}
+
 }  // namespace
 
 void add_database_tables(SystemObjects& objects) {
@@ -206,6 +220,7 @@ void add_database_tables(SystemObjects& objects) {
   add_pg_collation(objects);
   add_pg_roles(objects);
   add_pg_db_role_setting(objects);
+  add_pg_get_keywords(objects);
 }
 
 }  // namespace quorate

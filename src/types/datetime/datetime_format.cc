@@ -104,4 +104,27 @@ void append_interval(Interval interval, std::string& output) {
   append_time(interval.microseconds < 0 ? -bits : bits, output);
 }
 
+void append_iso_interval(Interval interval, std::string& output) {
+  const auto append_field = [&](std::int64_t quantity, char unit) {
+    if (quantity != 0) output += fmt::format("{}{}", quantity, unit);
+  };
+  output += 'P';
+  append_field(interval.months / kMonthsPerYear, 'Y');
+  append_field(interval.months % kMonthsPerYear, 'M');
+  append_field(interval.days, 'D');
+  if (interval.microseconds == 0) {
+    if (output.back() == 'P') output += "T0S";
+    return;
+  }
+  output += 'T';
+  const auto [minutes, microseconds] = std::div(interval.microseconds, 60 * kMicrosecondsPerSecond);
+  append_field(minutes / 60, 'H');
+  append_field(minutes % 60, 'M');
+  if (microseconds == 0) return;
+  output += fmt::format("{:.6f}", static_cast<double>(microseconds) / kMicrosecondsPerSecond);
+  output.resize(output.find_last_not_of('0') + 1);
+  if (output.back() == '.') output.pop_back();
+  output += 'S';
+}
+
 }  // namespace quorate

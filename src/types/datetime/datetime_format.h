@@ -6,7 +6,7 @@
 #include "types/time_zone.h"
 #include "types/value.h"
 
-// Text output in DateStyle ISO and IntervalStyle postgres.
+// Text output in DateStyle ISO.
 
 namespace quorate {
 
@@ -23,6 +23,8 @@ void append_timestamp(std::int64_t timestamp, const TimeZone* zone, std::string&
 void append_utc_offset(std::int32_t seconds_east, std::string& output,
                        TimestampStyle style = TimestampStyle::kIso);
 
+// IntervalStyle postgres and iso_8601.
 void append_interval(Interval interval, std::string& output);
+void append_iso_interval(Interval interval, std::string& output);
 
 }  // namespace quorate
