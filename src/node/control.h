@@ -13,7 +13,8 @@
 namespace quorate {
 
 struct Metric {
-  // Without the "quorate_" prefix. A counter's name ends in "_total".
+  // Without the "quorate_" prefix. A counter's name ends in "_total", and those of a histogram in
+  // "_bucket", "_sum" or "_count". Labels can follow. The samples of a family are adjacent.
   std::string name;
   std::uint64_t value = 0;
 };

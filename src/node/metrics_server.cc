@@ -37,12 +37,23 @@ Result<Request> read_request(const EventLoop& loop, Stream& stream) {
   return make_error(ErrorCode::kProtocolViolation, "malformed or incomplete HTTP request");
 }
 
+// Returns the name and type of the family of a sample, whose name can end in labels.
+std::string describe_family(std::string_view name) {
+  name = name.substr(0, name.find('{'));
+  if (name.ends_with("_bucket") || name.ends_with("_sum") || name.ends_with("_count")) {
+    return fmt::format("{} histogram", name.substr(0, name.rfind('_')));
+  }
+  return fmt::format("{} {}", name, name.ends_with("_total") ? "counter" : "gauge");
+}
+
 std::string format_metrics(NodeReport report) {
   report.metrics.push_back({"ready", report.is_ready ? 1U : 0U});
   std::string text;
+  std::string previous_family;
   for (const auto& [name, value] : report.metrics) {
-    text += fmt::format("# TYPE quorate_{0} {1}\nquorate_{0} {2}\n", name,
-                        name.ends_with("_total") ? "counter" : "gauge", value);
+    const std::string family = describe_family(name);
+    if (std::exchange(previous_family, family) != family) text += fmt::format("# TYPE quorate_{}\n", family);
+    text += fmt::format("quorate_{} {}\n", name, value);
   }
   text += "# TYPE quorate_events_total counter\n";
   for (const auto& [name, count] : Probe::get_counts()) {

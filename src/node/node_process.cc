@@ -127,7 +127,7 @@ class NodeProcess {
     }));
     if (!node_.metrics_address) return {};
     metrics_server_.emplace(loop_, create_tcp_listener(loop_, *node_.metrics_address, nullptr),
-                            [this] { return get_report(); });
+                            [this] { return add_disk_space(get_report()); });
     return metrics_server_->start();
   }
 
@@ -163,6 +163,9 @@ class NodeProcess {
 
   [[nodiscard]] NodeReport get_report() const {
     NodeReport report = service_->get_report();
+    if (const TlsContext& tls = certificates_.get_client_context()) {
+      report.metrics.push_back({"certificate_expiry_timestamp_seconds", get_certificate_expiry(tls)});
+    }
     if (const Result<void> admission = generations_.check_self(); !admission) {
       report.is_ready = false;
       report.detail = admission.error()->message;
@@ -171,6 +174,16 @@ class NodeProcess {
       report.is_ready = false;
       report.detail = "shutting down";
     }
+    return report;
+  }
+
+  [[nodiscard]] NodeReport add_disk_space(NodeReport report) const {
+    if (!data_directory_) return report;
+    std::error_code error;
+    const auto space = std::filesystem::space(data_directory_->get_path(), error);
+    if (error) return report;
+    report.metrics.push_back({"disk_capacity_bytes", space.capacity});
+    report.metrics.push_back({"disk_free_bytes", space.available});
     return report;
   }
 

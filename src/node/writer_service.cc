@@ -3,6 +3,7 @@
 #include "pgwire/server.h"
 #include "runtime/tcp.h"
 #include "runtime/time_slice.h"
+#include "sql/session/sql_metrics.h"
 #include "sql/spill/memory_pool.h"
 #include "txn/engine.h"
 
@@ -38,6 +39,25 @@ std::size_t get_work_memory_bytes(const ClusterConfig& config) {
   return std::size_t{config.writer_work_mem_mb.value_or(default_mb)} << 20U;
 }
 
+void append_sql_metrics(const std::vector<Database*>& databases, std::vector<Metric>& metrics) {
+  SqlMetrics totals;
+  for (const Database* database : databases) {
+    database->get_metrics().add_to_totals(totals);
+  }
+  for (const auto& [code, count] : totals.error_counts) {
+    metrics.push_back({fmt::format(R"(errors_total{{sqlstate="{}"}})", get_sqlstate(code)), count});
+  }
+  const auto& bounds = SqlMetrics::kCommitDurationBounds;
+  std::uint64_t commit_count = 0;
+  for (std::size_t index = 0; index <= bounds.size(); ++index) {
+    commit_count += totals.commit_counts[index];
+    const std::string bound = index < bounds.size() ? std::to_string(bounds[index]) : "+Inf";
+    metrics.push_back({fmt::format(R"(commit_microseconds_bucket{{le="{}"}})", bound), commit_count});
+  }
+  metrics.push_back({"commit_microseconds_sum", totals.total_commit_microseconds});
+  metrics.push_back({"commit_microseconds_count", commit_count});
+}
+
 class WriterService final : public NodeService {
  public:
   WriterService(const NodeEnvironment& environment, const SocketAddress& address)
@@ -46,9 +66,9 @@ class WriterService final : public NodeService {
         sql_threads_(environment.loop, engine_, get_thread_count(environment)),
         listener_(create_tcp_listener(environment.loop, address, environment.client_tls,
                                       PeerKind::kClient)),
-        server_(environment.loop, *listener_, engine_, sql_threads_.get_databases(),
+        server_(environment.loop, *listener_, engine_, databases_,
                 get_server_options(environment.config, address)) {
-    MemoryPool& shared_pool = sql_threads_.get_databases().front()->get_memory_pool();
+    MemoryPool& shared_pool = databases_.front()->get_memory_pool();
     shared_pool.set_limit(get_work_memory_bytes(environment.config));
   }
 
@@ -70,6 +90,7 @@ class WriterService final : public NodeService {
                       .membership = engine_.get_placement().get_membership()};
     if (!report.is_ready)
       report.detail = status.commit_obstacle.value_or("not listening for clients");
+    append_sql_metrics(databases_, report.metrics);
     report.shows_loss = engine_.get_history_guard().is_halted_by(HaltCause::kLostEntry);
     return report;
   }
@@ -93,6 +114,7 @@ class WriterService final : public NodeService {
   TimeSliceClock time_slice_clock_;
   Engine engine_;
   SqlThreads sql_threads_;
+  const std::vector<Database*> databases_ = sql_threads_.get_databases();
   std::unique_ptr<TcpListener> listener_;
   pgwire::Server server_;
 };

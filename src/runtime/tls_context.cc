@@ -1,6 +1,8 @@
 #include "runtime/tls_context.h"
 
+#include <algorithm>
 #include <boost/asio/ssl/context.hpp>
+#include <ctime>
 
 #include "base/mutex.h"
 #include "runtime/file.h"
@@ -76,6 +78,14 @@ std::string get_common_name(const X509* certificate) {
 
 std::string get_common_name(const TlsContext& context) {
   return get_common_name(SSL_CTX_get0_certificate(context->native_handle()));
+}
+
+std::uint64_t get_certificate_expiry(const TlsContext& context) {
+  const MutexLock lock(replacement_mutex);
+  const X509* const certificate = SSL_CTX_get0_certificate(context->native_handle());
+  std::tm expiry{};
+  if (ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry) != 1) return 0;
+  return std::max<std::time_t>(timegm(&expiry), 0);
 }
 
 }  // namespace quorate

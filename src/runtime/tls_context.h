@@ -2,6 +2,7 @@
 
 #include <openssl/types.h>
 
+#include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <string>
@@ -42,5 +43,8 @@ void replace_tls_context(const TlsContext& context, const TlsContext& replacemen
 // Returns the subject's common name, or an empty string if certificate is null or has none.
 [[nodiscard]] std::string get_common_name(const X509* certificate);
 [[nodiscard]] std::string get_common_name(const TlsContext& context);
+
+// Returns the end of the validity of context's own certificate, in seconds since 1970.
+[[nodiscard]] std::uint64_t get_certificate_expiry(const TlsContext& context);
 
 }  // namespace quorate

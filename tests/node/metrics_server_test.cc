@@ -50,6 +50,20 @@ TEST_F(MetricsServerTest, ReadinessFollowsTheReport) {
   EXPECT_THAT(send_request("GET /ready HTTP/1.1\r\nHost: a\r\n\r\n"), StartsWith("HTTP/1.1 200"));
 }
 
+TEST_F(MetricsServerTest, EachFamilyHasOneTypeLine) {
+  report_.metrics = {{R"(errors_total{sqlstate="22012"})", 1}, {R"(errors_total{sqlstate="40001"})", 2},
+                     {R"(delay_bucket{le="+Inf"})", 3}, {"delay_sum", 4}, {"delay_count", 3}};
+  EXPECT_THAT(send_request("GET /metrics HTTP/1.1\r\n\r\n"), HasSubstr(R"(
+# TYPE quorate_errors_total counter
+quorate_errors_total{sqlstate="22012"} 1
+quorate_errors_total{sqlstate="40001"} 2
+# TYPE quorate_delay histogram
+quorate_delay_bucket{le="+Inf"} 3
+quorate_delay_sum 4
+quorate_delay_count 3
+)"));
+}
+
 TEST_F(MetricsServerTest, BadRequestsAreRefusedAndCounted) {
   EXPECT_THAT(send_request("GET /other HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 404"));
   EXPECT_THAT(send_request("POST /ready HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 405"));

@@ -4,8 +4,10 @@
 #include <spdlog/sinks/ostream_sink.h>
 #include <spdlog/spdlog.h>
 
+#include <numeric>
 #include <sstream>
 
+#include "sql/session/sql_metrics.h"
 #include "tests/pgwire/test_server.h"
 
 namespace quorate::pgwire {
@@ -131,6 +133,24 @@ TEST_F(ActivityTest, LogsEachSlowStatementAsOneEscapedLine) {
 
   EXPECT_THAT(log.str(), MatchesRegex("slow statement: duration_ms=2000.000 pid=[0-9]+ [^\n]*\n"));
   EXPECT_THAT(log.str(), HasSubstr(R"(user="depot" application="" query="SELECT pg_sleep(2)\nAS \"{}\"")"));
+}
+
+TEST_F(ActivityTest, CountsErrorsAndWritingCommits) {
+  superuser_.run_query("CREATE TABLE parcels (id int PRIMARY KEY)");
+  const auto count_commits = [&] {
+    SqlMetrics metrics;
+    server_.database.get_metrics().add_to_totals(metrics);
+    return std::reduce(metrics.commit_counts.begin(), metrics.commit_counts.end());
+  };
+  const std::uint64_t initial_count = count_commits();
+  for (const char* sql : {"INSERT INTO parcels VALUES (1)", "INSERT INTO parcels VALUES (1)", "TABLE parcels",
+                          "BEGIN; DELETE FROM parcels", "ROLLBACK", "BEGIN; DELETE FROM parcels", "COMMIT"}) {
+    superuser_.run_query(sql);
+  }
+  EXPECT_EQ(count_commits(), initial_count + 2);
+  SqlMetrics metrics;
+  server_.database.get_metrics().add_to_totals(metrics);
+  EXPECT_THAT(metrics.error_counts, testing::ElementsAre(testing::Pair(ErrorCode::kUniqueViolation, 1)));
 }
 
 }  // namespace

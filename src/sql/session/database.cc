@@ -58,4 +58,8 @@ MemoryPool& Database::get_memory_pool() {
   return writer_state_->memory_pool;
 }
 
+const SqlMetricsRecorder& Database::get_metrics() const {
+  return state_->metrics;
+}
+
 }  // namespace quorate

@@ -13,6 +13,7 @@
 namespace quorate {
 
 class MemoryPool;
+class SqlMetricsRecorder;
 struct SharedState;
 struct WriterState;
 
@@ -42,6 +43,9 @@ class Database {
 
   // Returns the pool of the whole writer, which initially has no limit.
   MemoryPool& get_memory_pool();
+
+  // Thread-safe.
+  [[nodiscard]] const SqlMetricsRecorder& get_metrics() const;
 
  private:
   friend class Session;

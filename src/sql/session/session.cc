@@ -15,7 +15,10 @@ Result<void> execute_interruptibly(SessionState& state, absl::FunctionRef<Result
   state.is_executing = false;
   state.timer.stop();
   if (std::exchange(state.is_interrupted, false)) state.context.set_interrupt(std::nullopt);
-  if (!result) state.transactions.fail();
+  if (!result) {
+    state.transactions.fail();
+    state.context.shared.metrics.record_error(result.error()->code);
+  }
   state.activity.record_idle();
   return result;
 }

@@ -14,6 +14,7 @@
 #include "sql/session/result_sink.h"
 #include "sql/session/sequence_cache.h"
 #include "sql/session/settings.h"
+#include "sql/session/sql_metrics.h"
 #include "sql/session/statement_cache.h"
 #include "sql/session/transaction_state.h"
 #include "sql/session/writer_state.h"
@@ -32,6 +33,7 @@ struct SharedState {
   CatalogCache catalogs{system_objects};
   StatementCache statements{};
   QueryTemplateCache query_templates{};
+  SqlMetricsRecorder metrics{};
   OutcomeLog& outcomes = writer.outcomes;
   // Of the last session. The connections of a pool then keep one copy in the processor's cache.
   std::shared_ptr<const SettingValues> initial_settings{};

@@ -280,6 +280,9 @@ void TransactionController::detach_transaction() {
 }
 
 Result<void> TransactionController::prepare_commit() {
+  if (state_.execution.has_writing_statement && !state_.commit_start) {
+    state_.commit_start = context_.shared.loop.get_time();
+  }
   TRY(state_.sequence_log.check_assignments_are_repeated(*context_.catalog));
   if (!state_.execution.deferred_checks.empty())
     TRY(run_deferred_checks(context_, /*is_commit=*/true));
@@ -304,6 +307,9 @@ void TransactionController::release_transaction_id(TransactionOutcome outcome) {
 }
 
 Result<void> TransactionController::finish_commit(Result<void> result) {
+  if (const auto start = std::exchange(state_.commit_start, {}); start && result) {
+    context_.shared.metrics.record_commit(context_.shared.loop.get_time() - *start);
+  }
   release_transaction_id(get_outcome(result));
   if (!state_.proposal_ids.empty()) {
     erase_proposals(*context_.independent_runner, std::exchange(state_.proposal_ids, {}));

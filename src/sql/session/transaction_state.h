@@ -66,6 +66,8 @@ struct TransactionState {
   std::optional<TransactionId> id;
   // OutcomeLog::get_release_count before the snapshot.
   std::uint64_t release_count_at_start = 0;
+  // When an execution with a writing statement first tried to commit.
+  std::optional<MonotonicTime> commit_start;
   // The schema proposals of all executions.
   std::vector<std::string> proposal_ids;
   SequenceLog sequence_log;
