@@ -52,7 +52,8 @@ std::string format_metrics(NodeReport report) {
   std::string previous_family;
   for (const auto& [name, value] : report.metrics) {
     const std::string family = describe_family(name);
-    if (std::exchange(previous_family, family) != family) text += fmt::format("# TYPE quorate_{}\n", family);
+    if (std::exchange(previous_family, family) != family)
+      text += fmt::format("# TYPE quorate_{}\n", family);
     text += fmt::format("quorate_{} {}\n", name, value);
   }
   text += "# TYPE quorate_events_total counter\n";

@@ -164,7 +164,8 @@ class NodeProcess {
   [[nodiscard]] NodeReport get_report() const {
     NodeReport report = service_->get_report();
     if (const TlsContext& tls = certificates_.get_client_context()) {
-      report.metrics.push_back({"certificate_expiry_timestamp_seconds", get_certificate_expiry(tls)});
+      report.metrics.push_back(
+          {"certificate_expiry_timestamp_seconds", get_certificate_expiry(tls)});
     }
     if (const Result<void> admission = generations_.check_self(); !admission) {
       report.is_ready = false;

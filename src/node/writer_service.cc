@@ -52,7 +52,8 @@ void append_sql_metrics(const std::vector<Database*>& databases, std::vector<Met
   for (std::size_t index = 0; index <= bounds.size(); ++index) {
     commit_count += totals.commit_counts[index];
     const std::string bound = index < bounds.size() ? std::to_string(bounds[index]) : "+Inf";
-    metrics.push_back({fmt::format(R"(commit_microseconds_bucket{{le="{}"}})", bound), commit_count});
+    metrics.push_back(
+        {fmt::format(R"(commit_microseconds_bucket{{le="{}"}})", bound), commit_count});
   }
   metrics.push_back({"commit_microseconds_sum", totals.total_commit_microseconds});
   metrics.push_back({"commit_microseconds_count", commit_count});

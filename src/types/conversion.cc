@@ -139,8 +139,8 @@ std::optional<Conversion> find_string_conversion(TypeId source, TypeId target) {
   }
   if (source == kRegprocedure && target == kRegproc) {
     return Conversion{kImplicit, adapt([](std::string_view signature) {
-      return std::string(signature.substr(0, signature.find('(')));
-    })};
+                        return std::string(signature.substr(0, signature.find('(')));
+                      })};
   }
   if (!is_text_type(target)) return std::nullopt;
   const CastContext context = target == kText ? kImplicit : kAssignment;

@@ -26,10 +26,12 @@ using enum TypeId;
 
 // There is no catalog of functions, and array_in is the only one that pg_type names.
 Result<Value> parse_function_signature(std::string_view text) {
-  static const RE2 kArrayInput(R"((?i)\s*(pg_catalog\.)?array_in\s*\(\s*cstring\s*,\s*oid\s*,\s*int(4|eger)?\s*\)\s*)");
+  static const RE2 kArrayInput(
+      R"((?i)\s*(pg_catalog\.)?array_in\s*\(\s*cstring\s*,\s*oid\s*,\s*int(4|eger)?\s*\)\s*)");
   if (RE2::FullMatch(text, kArrayInput)) return Value::from_string("array_in(cstring,oid,integer)");
   return make_error(ErrorCode::kFeatureNotSupported,
-                    R"(regprocedure "{}" is not supported: there is no catalog of functions)", text);
+                    R"(regprocedure "{}" is not supported: there is no catalog of functions)",
+                    text);
 }
 
 constexpr char kJsonbWireVersion = 1;

@@ -51,8 +51,11 @@ TEST_F(MetricsServerTest, ReadinessFollowsTheReport) {
 }
 
 TEST_F(MetricsServerTest, EachFamilyHasOneTypeLine) {
-  report_.metrics = {{R"(errors_total{sqlstate="22012"})", 1}, {R"(errors_total{sqlstate="40001"})", 2},
-                     {R"(delay_bucket{le="+Inf"})", 3}, {"delay_sum", 4}, {"delay_count", 3}};
+  report_.metrics = {{R"(errors_total{sqlstate="22012"})", 1},
+                     {R"(errors_total{sqlstate="40001"})", 2},
+                     {R"(delay_bucket{le="+Inf"})", 3},
+                     {"delay_sum", 4},
+                     {"delay_count", 3}};
   EXPECT_THAT(send_request("GET /metrics HTTP/1.1\r\n\r\n"), HasSubstr(R"(
 # TYPE quorate_errors_total counter
 quorate_errors_total{sqlstate="22012"} 1

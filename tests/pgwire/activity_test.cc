@@ -25,13 +25,15 @@ class ActivityTest : public testing::Test {
     EXPECT_THAT(log_in_clerk(clerk_, "application_name", "billing"), EndsWith("Z(I)"));
   }
 
-  static std::string log_in_clerk(TestClient& client, const std::string& setting, const std::string& value) {
+  static std::string log_in_clerk(TestClient& client, const std::string& setting,
+                                  const std::string& value) {
     return client.log_in({{"user", "clerk"}, {"database", "freight"}, {setting, value}}, "first");
   }
 
   // Evaluates expression, as the superuser, on the row of clerk_.
   std::string query_clerk_row(const std::string& expression) {
-    return superuser_.run_query("SELECT " + expression + " FROM pg_stat_activity WHERE application_name = 'billing'");
+    return superuser_.run_query("SELECT " + expression +
+                                " FROM pg_stat_activity WHERE application_name = 'billing'");
   }
 
   TestServer server_;
@@ -40,14 +42,18 @@ class ActivityTest : public testing::Test {
 };
 
 TEST_F(ActivityTest, ShowsTheStateOfEachSession) {
-  const std::string columns = "concat_ws('/', state, query, now() - xact_start, now() - query_start)";
-  EXPECT_THAT(query_clerk_row("concat_ws('/', usename, datname, state)"), HasSubstr("D(clerk/freight/idle)"));
+  const std::string columns =
+      "concat_ws('/', state, query, now() - xact_start, now() - query_start)";
+  EXPECT_THAT(query_clerk_row("concat_ws('/', usename, datname, state)"),
+              HasSubstr("D(clerk/freight/idle)"));
   clerk_.run_query("BEGIN");
   server_.loop.advance(2s);
-  EXPECT_THAT(query_clerk_row(columns), HasSubstr("D(idle in transaction/BEGIN/00:00:02/00:00:02)"));
+  EXPECT_THAT(query_clerk_row(columns),
+              HasSubstr("D(idle in transaction/BEGIN/00:00:02/00:00:02)"));
   clerk_.send(encode_statement("SELECT 1") + encode_statement("SELECT pg_sleep(2)") + kSync);
   server_.loop.advance(1s);
-  EXPECT_THAT(query_clerk_row(columns), HasSubstr("D(active/SELECT pg_sleep(2)/00:00:03/00:00:01)"));
+  EXPECT_THAT(query_clerk_row(columns),
+              HasSubstr("D(active/SELECT pg_sleep(2)/00:00:03/00:00:01)"));
   server_.loop.advance(2s);
   clerk_.run_query("SELECT 1 / 0");
   EXPECT_THAT(query_clerk_row("state"), HasSubstr("D(idle in transaction (aborted))"));
@@ -71,7 +77,8 @@ TEST_F(ActivityTest, CancelsOnlyARunningStatement) {
   EXPECT_THAT(query_clerk_row("pg_cancel_backend(pid)"), HasSubstr("D(t)"));
   server_.loop.advance(1s);
   EXPECT_THAT(clerk_.exchange(""), EndsWith("E(57014) Z(I)"));
-  EXPECT_THAT(clerk_.run_query("SELECT pg_cancel_backend(pg_backend_pid())"), EndsWith("E(57014) Z(I)"));
+  EXPECT_THAT(clerk_.run_query("SELECT pg_cancel_backend(pg_backend_pid())"),
+              EndsWith("E(57014) Z(I)"));
   EXPECT_THAT(clerk_.run_query("SELECT pg_cancel_backend(-1)"), HasSubstr("D(f)"));
 }
 
@@ -86,7 +93,8 @@ TEST_F(ActivityTest, TerminationRollsBackAndClosesTheConnection) {
   EXPECT_EQ(server_.server.get_connection_count(), 1);
   EXPECT_THAT(superuser_.run_query("TABLE parcels"), HasSubstr("C(SELECT 0)"));
 
-  EXPECT_THAT(superuser_.run_query("SELECT pg_terminate_backend(pg_backend_pid())"), HasSubstr("57P01"));
+  EXPECT_THAT(superuser_.run_query("SELECT pg_terminate_backend(pg_backend_pid())"),
+              HasSubstr("57P01"));
   EXPECT_EQ(server_.server.get_connection_count(), 0);
 }
 
@@ -99,7 +107,8 @@ TEST_F(ActivityTest, ARoleAccessesOnlyItsOwnSessions) {
 
   TestClient other = server_.open_socket();
   log_in_clerk(other, "application_name", "other");
-  EXPECT_THAT(other.run_query("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE state = 'idle'"),
+  EXPECT_THAT(other.run_query(
+                  "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE state = 'idle'"),
               HasSubstr("D(t) C(SELECT 1)"));
   EXPECT_THAT(clerk_.exchange(""), HasSubstr("57P01"));
 }
@@ -123,16 +132,20 @@ TEST_F(ActivityTest, LogsEachSlowStatementAsOneEscapedLine) {
   std::ostringstream log;
   const auto sink = std::make_shared<spdlog::sinks::ostream_sink_mt>(log);
   sink->set_pattern("%v");
-  const absl::Cleanup restore_logger = [logger = spdlog::default_logger()] { spdlog::set_default_logger(logger); };
+  const absl::Cleanup restore_logger = [logger = spdlog::default_logger()] {
+    spdlog::set_default_logger(logger);
+  };
   spdlog::set_default_logger(std::make_shared<spdlog::logger>("captured", sink));
 
   clerk_.send(encode_query("SELECT pg_sleep(2)"));
   superuser_.run_query("SET log_min_duration_statement = '1s'");
-  superuser_.send(encode_statement("SELECT pg_sleep(2)\nAS \"{}\"") + encode_statement("SELECT pg_sleep(0.5)") + kSync);
+  superuser_.send(encode_statement("SELECT pg_sleep(2)\nAS \"{}\"") +
+                  encode_statement("SELECT pg_sleep(0.5)") + kSync);
   server_.loop.advance(5s);
 
   EXPECT_THAT(log.str(), MatchesRegex("slow statement: duration_ms=2000.000 pid=[0-9]+ [^\n]*\n"));
-  EXPECT_THAT(log.str(), HasSubstr(R"(user="depot" application="" query="SELECT pg_sleep(2)\nAS \"{}\"")"));
+  EXPECT_THAT(log.str(),
+              HasSubstr(R"(user="depot" application="" query="SELECT pg_sleep(2)\nAS \"{}\"")"));
 }
 
 TEST_F(ActivityTest, CountsErrorsAndWritingCommits) {
@@ -143,14 +156,16 @@ TEST_F(ActivityTest, CountsErrorsAndWritingCommits) {
     return std::reduce(metrics.commit_counts.begin(), metrics.commit_counts.end());
   };
   const std::uint64_t initial_count = count_commits();
-  for (const char* sql : {"INSERT INTO parcels VALUES (1)", "INSERT INTO parcels VALUES (1)", "TABLE parcels",
-                          "BEGIN; DELETE FROM parcels", "ROLLBACK", "BEGIN; DELETE FROM parcels", "COMMIT"}) {
+  for (const char* sql :
+       {"INSERT INTO parcels VALUES (1)", "INSERT INTO parcels VALUES (1)", "TABLE parcels",
+        "BEGIN; DELETE FROM parcels", "ROLLBACK", "BEGIN; DELETE FROM parcels", "COMMIT"}) {
     superuser_.run_query(sql);
   }
   EXPECT_EQ(count_commits(), initial_count + 2);
   SqlMetrics metrics;
   server_.database.get_metrics().add_to_totals(metrics);
-  EXPECT_THAT(metrics.error_counts, testing::ElementsAre(testing::Pair(ErrorCode::kUniqueViolation, 1)));
+  EXPECT_THAT(metrics.error_counts,
+              testing::ElementsAre(testing::Pair(ErrorCode::kUniqueViolation, 1)));
 }
 
 }  // namespace

@@ -36,11 +36,13 @@ Result<std::vector<std::string>> split_identifiers(std::string_view text, std::s
 
 }  // namespace
 
-Result<Relation> resolve_relation_text(const Catalog& catalog, std::string_view text, std::string_view database_name) {
+Result<Relation> resolve_relation_text(const Catalog& catalog, std::string_view text,
+                                       std::string_view database_name) {
   std::vector<std::string> parts = TRY(split_identifiers(text, /*max_count=*/3));
   if (parts.size() == 3) {
     if (!database_name.empty() && parts.front() != database_name) {
-      return make_error(ErrorCode::kFeatureNotSupported, R"(cross-database references are not supported: "{}")", text);
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        R"(cross-database references are not supported: "{}")", text);
     }
     parts.erase(parts.begin());
   }

@@ -45,7 +45,8 @@ Result<ast::FromItem> convert_table_function(const RangeFunction& node, int dept
     function.calls.push_back(TRY(convert_expression(parts[0], depth)));
   }
   if (function.calls.size() == 1 && !node.ordinality && is_keywords_call(function.calls.front())) {
-    return ast::FromItem{ast::QualifiedName{"pg_catalog", std::string(kKeywordsViewName)}, convert_alias(node.alias)};
+    return ast::FromItem{ast::QualifiedName{"pg_catalog", std::string(kKeywordsViewName)},
+                         convert_alias(node.alias)};
   }
   return ast::FromItem{std::move(function), convert_alias(node.alias)};
 }

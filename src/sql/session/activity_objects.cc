@@ -102,7 +102,7 @@ Result<Value> terminate_backend(StatementContext& statement_context, Arguments a
     if (!context.shared.writer.sessions.find_session(process_id)) return make_value(true);
   }
   context.add_warning(kWarningCode, fmt::format("the session with PID {} did not end within {} ms",
-                                                       process_id, timeout.count()));
+                                                process_id, timeout.count()));
   return make_value(false);
 }
 

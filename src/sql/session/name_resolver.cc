@@ -10,7 +10,8 @@ namespace quorate {
 Result<std::uint32_t> CatalogNameResolver::resolve_oid(TypeId type, std::string_view name) {
   if (type == TypeId::kRegtype) return get_oid(TRY(resolve_enum_text(*context_.catalog, name)));
   if (type == TypeId::kRegclass) {
-    return get_relation_id(TRY(resolve_relation_text(*context_.catalog, name, context_.database_name)));
+    return get_relation_id(
+        TRY(resolve_relation_text(*context_.catalog, name, context_.database_name)));
   }
   for (const NamespaceEntry& entry : list_namespaces(context_)) {
     if (entry.name == name) return entry.id;

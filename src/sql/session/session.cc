@@ -25,11 +25,15 @@ Result<void> execute_interruptibly(SessionState& state, absl::FunctionRef<Result
 
 }  // namespace
 
-void SessionState::handle_signal(const std::function<void(const Error&)>& close_connection, SessionSignal signal) {
+void SessionState::handle_signal(const std::function<void(const Error&)>& close_connection,
+                                 SessionSignal signal) {
   if (signal == SessionSignal::kCancel) {
-    interrupt(make_error(ErrorCode::kQueryCanceled, "canceling statement due to user request").value());
+    interrupt(
+        make_error(ErrorCode::kQueryCanceled, "canceling statement due to user request").value());
   } else if (close_connection) {
-    close_connection(make_error(ErrorCode::kAdminShutdown, "terminating connection due to administrator command").value());
+    close_connection(
+        make_error(ErrorCode::kAdminShutdown, "terminating connection due to administrator command")
+            .value());
   }
 }
 

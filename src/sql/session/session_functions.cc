@@ -79,7 +79,8 @@ Result<Value> sleep_for_seconds(SessionContext& context, Arguments arguments) {
 }
 
 Result<Value> find_relation_id(SessionContext& context, Arguments arguments) {
-  Result<Relation> relation = resolve_relation_text(*context.catalog, arguments[0].get_string(), context.database_name);
+  Result<Relation> relation =
+      resolve_relation_text(*context.catalog, arguments[0].get_string(), context.database_name);
   if (!relation && relation.error()->code != ErrorCode::kInvalidName) return Value();
   return Value::from_integer(get_relation_id(TRY(std::move(relation))));
 }

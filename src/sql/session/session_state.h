@@ -9,12 +9,15 @@ namespace quorate {
 // The parts of a session, in dependency order.
 struct SessionState {
   SessionState(SharedState& shared, ResultSink& sink, const SessionOptions& options)
-      : context(shared, sink, options), timer(shared.loop, [this] {
-          interrupt(
-              make_error(ErrorCode::kQueryCanceled, "canceling statement due to statement timeout")
-                  .value());
-        }),
-        activity(context, options, std::bind_front(&SessionState::handle_signal, this, options.close_connection)) {}
+      : context(shared, sink, options),
+        timer(shared.loop,
+              [this] {
+                interrupt(make_error(ErrorCode::kQueryCanceled,
+                                     "canceling statement due to statement timeout")
+                              .value());
+              }),
+        activity(context, options,
+                 std::bind_front(&SessionState::handle_signal, this, options.close_connection)) {}
 
   // Makes the current batch, if there is one, fail with error.
   void interrupt(const Error& error) {
@@ -23,7 +26,8 @@ struct SessionState {
     context.set_interrupt(error);
   }
 
-  void handle_signal(const std::function<void(const Error&)>& close_connection, SessionSignal signal);
+  void handle_signal(const std::function<void(const Error&)>& close_connection,
+                     SessionSignal signal);
 
   SessionContext context;
   PreparedStatementSet statements{context.shared};

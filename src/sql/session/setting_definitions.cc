@@ -154,7 +154,8 @@ Result<std::string> store_isolation(std::string_view text, SettingValues& values
 }
 
 Result<std::string> store_interval_style(std::string_view text, SettingValues& values) {
-  std::string style = TRY(parse_choice(text, {"postgres", "iso_8601", "postgres_verbose", "sql_standard"}));
+  std::string style =
+      TRY(parse_choice(text, {"postgres", "iso_8601", "postgres_verbose", "sql_standard"}));
   if (style != "postgres" && style != "iso_8601") {
     return make_unsupported_value_error("postgres or iso_8601");
   }
@@ -168,8 +169,10 @@ Result<TimeZone> parse_time_zone(std::string_view text) {
   std::string literal;
   if (!RE2::FullMatch(text, kIntervalLiteral, &literal)) return TimeZone::parse(text);
   const Interval interval = TRY(parse_text({TypeId::kInterval}, literal, {})).get_interval();
-  const auto offset = std::chrono::duration_cast<std::chrono::seconds>(std::chrono::microseconds(interval.microseconds));
-  if (interval.months != 0 || interval.days != 0 || std::chrono::abs(offset) >= std::chrono::weeks(1)) {
+  const auto offset = std::chrono::duration_cast<std::chrono::seconds>(
+      std::chrono::microseconds(interval.microseconds));
+  if (interval.months != 0 || interval.days != 0 ||
+      std::chrono::abs(offset) >= std::chrono::weeks(1)) {
     return make_value_error("expected less than 168 hours, without months or days");
   }
   return TimeZone::from_offset(static_cast<std::int32_t>(offset.count()));

@@ -68,7 +68,8 @@ Result<void> check_setting_privilege(std::string_view name, const SettingValues&
       values.texts.at("is_superuser") == "on") {
     return {};
   }
-  return make_error(ErrorCode::kInsufficientPrivilege, R"(permission denied to set parameter "{}")", definition->name);
+  return make_error(ErrorCode::kInsufficientPrivilege, R"(permission denied to set parameter "{}")",
+                    definition->name);
 }
 
 }  // namespace

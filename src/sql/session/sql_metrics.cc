@@ -22,7 +22,8 @@ void SqlMetricsRecorder::record_error(ErrorCode code) {
 void SqlMetricsRecorder::add_to_totals(SqlMetrics& totals) const {
   const MutexLock lock(mutex_);
   totals.total_commit_microseconds += metrics_.total_commit_microseconds;
-  std::ranges::transform(totals.commit_counts, metrics_.commit_counts, totals.commit_counts.begin(), std::plus());
+  std::ranges::transform(totals.commit_counts, metrics_.commit_counts, totals.commit_counts.begin(),
+                         std::plus());
   for (const auto& [code, count] : metrics_.error_counts) {
     totals.error_counts[code] += count;
   }

@@ -12,8 +12,9 @@ namespace quorate {
 
 struct SqlMetrics {
   // The inclusive upper bounds of all buckets but the last, in microseconds.
-  static constexpr auto kCommitDurationBounds = std::to_array<std::uint64_t>(
-      {500, 1'000, 2'000, 4'000, 8'000, 16'000, 32'000, 64'000, 125'000, 250'000, 1'000'000, 5'000'000});
+  static constexpr auto kCommitDurationBounds =
+      std::to_array<std::uint64_t>({500, 1'000, 2'000, 4'000, 8'000, 16'000, 32'000, 64'000,
+                                    125'000, 250'000, 1'000'000, 5'000'000});
 
   std::uint64_t total_commit_microseconds = 0;
   std::array<std::uint64_t, kCommitDurationBounds.size() + 1> commit_counts{};
