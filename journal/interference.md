@@ -7,14 +7,14 @@ writers, on 32 cores at a load average of 40 to 110. Counts and memory are relia
 | Case | Before | After |
 |---|---|---|
 | 64 sorts of 60 MB, limit of 2 GiB: peak resident memory | 2.45 GB | 1.59 GB, for 9.0 s of CPU instead of 5.4 s |
-| Updates beside 8 CPU-bound queries, as a share of the rate without them | 20% | 78% |
+| Updates beside 8 CPU-bound queries, as a share of the rate without them | 20% | 78% and 57% |
 | CPU that those queries use in one second, 1.5 s after their clients are killed | 1.37 s, the probe included | 0.02 s |
-| Slowest `SELECT 1` beside `jsonb_agg` of 200,000 objects | 451 ms | 171 ms |
+| Slowest `SELECT 1` beside `jsonb_agg` of 200,000 objects | 451 ms | 171 and 19 ms |
 | 1,301 times `CREATE TABLE` and `PREPARE`: memory growth | 840 MB | 26 MB |
 | At 10,000 tables: psql's `\d`; one `CREATE TABLE` | Not measured here | 98 ms; 4 ms |
 | First read of a 20 MB value | 735 ms | 268 ms |
-| Queue by `DELETE`, 16 consumers on two writers | 520/s, falling | 1,400, 1,600 and 4,900/s in three runs |
-| Queue by `UPDATE` | 580/s, falling | 1,100, 1,200 and 4,000/s |
+| Queue by `DELETE`, 16 consumers on two writers | 520/s, falling | 1,300, 1,400, 1,600 and 4,900/s |
+| Queue by `UPDATE` | 580/s, falling | 1,100, 1,200, 1,200 and 4,000/s |
 | p99 on another table during a contended `UPDATE` of 400,000 rows (20 ms without it) | 7,600 ms | 220 ms |
 
 The queue's earlier figures are from just before its change.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <map>
 #include <random>
 #include <vector>
@@ -26,9 +27,10 @@ TEST(PersistentMapTest, EveryVersionKeepsItsContents) {
     versions.emplace_back(map, expected);
   }
   for (const auto& [map, expected] : versions) {
-    auto next = expected.begin();
-    map.visit_values(
-        [&](int value) { ASSERT_TRUE(next != expected.end() && value == next++->second); });
+    std::vector<int> values;
+    map.visit_values([&](int value) { values.push_back(value); });
+    ASSERT_TRUE(std::ranges::equal(values, expected, {}, {},
+                                   [](const auto& entry) { return entry.second; }));
     for (int key = 0; key < kKeyCount; ++key) {
       ASSERT_EQ(map.get_value_or_default(key), expected.contains(key) ? expected.at(key) : 0);
     }
