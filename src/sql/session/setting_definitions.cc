@@ -145,7 +145,7 @@ Result<std::string> store_min_logged_duration(std::string_view text, SettingValu
 
 template <auto Member>
 Result<std::string> store_isolation(std::string_view text, SettingValues& values) {
-  const std::string level(TRY(parse_choice(
+  std::string level(TRY(parse_choice(
       text, {"serializable", "repeatable read", "read committed", "read uncommitted"})));
   values.*Member = IsolationLevel::kReadCommitted;
   if (level == "repeatable read") values.*Member = IsolationLevel::kRepeatableRead;
