@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <future>
-#include <numeric>
 
 #include "cli/bench/invariant_checker.h"
 #include "cli/bench/load_generator.h"
@@ -21,23 +20,25 @@ namespace quorate::promises {
 namespace {
 
 // The rates include the seconds in which a fault stopped all commits.
-std::string summarize_freight(std::span<const bench::SecondSummary> timeline) {
+std::string summarize_freight(const bench::RunStatistics& statistics) {
   std::vector<std::int64_t> rates;
-  rates.reserve(timeline.size());
-  for (const bench::SecondSummary& second : timeline) {
+  rates.reserve(statistics.timeline.size());
+  for (const bench::SecondSummary& second : statistics.timeline) {
     rates.push_back(second.writes.commit_count);
   }
   std::ranges::sort(rates);
-  const std::int64_t commit_count = std::reduce(rates.begin(), rates.end());
+  const std::uint64_t commit_count = statistics.total.latencies.get_count();
   return fmt::format("{} freight commits in {} s, mean {}/s, median {}/s", commit_count,
-                     rates.size(), commit_count / std::ssize(rates), rates[rates.size() / 2]);
+                     rates.size(), commit_count / rates.size(), rates[rates.size() / 2]);
 }
 
 // The freight workload on a thread of its own.
 class BackgroundLoad {
  public:
   // statistics_ then waits for the thread.
-  ~BackgroundLoad() { is_stopping_ = true; }
+  ~BackgroundLoad() { request_stop(); }
+
+  void request_stop() { is_stopping_ = true; }
 
   // Returns once all clients have connected.
   Result<void> start_load(const std::vector<std::string>& dsns, const ScenarioOptions& options) {
@@ -60,19 +61,17 @@ class BackgroundLoad {
       return bench::run_workload(plan_, ledger_,
                                  [this](int /*second*/, const bench::Summary& summary) {
                                    last_commit_rate_ = summary.commit_count;
-                                   ++second_count_;
+                                   is_running_ = true;
                                    return !is_stopping_;
                                  });
     });
-    while (second_count_ == 0) {
+    while (!is_running_) {
       if (statistics_.wait_for(std::chrono::milliseconds(10)) == std::future_status::ready) {
         return Failure(statistics_.get().error());
       }
     }
     return {};
   }
-
-  [[nodiscard]] std::size_t get_second_count() const { return second_count_; }
 
   [[nodiscard]] Result<void> wait_for_commit_rate(int min_rate) const {
     return retry_until_success(std::chrono::minutes(1), [&]() -> Result<void> {
@@ -83,23 +82,23 @@ class BackgroundLoad {
     });
   }
 
-  // Returns a summary of the first second_count seconds, if all invariants hold.
-  Result<std::string> stop_and_check(std::size_t second_count) {
-    is_stopping_ = true;
+  // Returns a summary of the commits, if all invariants hold.
+  Result<std::string> stop_and_check() {
+    request_stop();
     const bench::RunStatistics statistics = TRY(statistics_.get());
     const bench::CheckReport report = TRY(bench::check_invariants(plan_.dsns, ledger_));
     if (!report.violations.empty()) {
       return make_error(ErrorCode::kDataCorrupted, "{}", fmt::join(report.violations, "\n"));
     }
     TRY(bench::judge_run(statistics));
-    return summarize_freight(std::span(statistics.timeline).first(second_count));
+    return summarize_freight(statistics);
   }
 
  private:
   bench::Ledger ledger_;
   bench::RunPlan plan_;
   std::atomic<std::int64_t> last_commit_rate_ = 0;
-  std::atomic<std::size_t> second_count_ = 0;
+  std::atomic<bool> is_running_ = false;
   std::atomic<bool> is_stopping_ = false;
   std::future<Result<bench::RunStatistics>> statistics_;
 };
@@ -148,17 +147,18 @@ Result<std::string> record_and_check(Scenario scenario, const ScenarioOptions& o
   TRY(load.start_load(dsns, options));
 
   const Result<void> injection = inject_rounds(scenario, faults, load, options);
-  const std::size_t fault_second_count = load.get_second_count();
   history.events = faults.get_events();
   TRY(injection);
   TRY(write_on_each_writer(dsns));
+  // The reported rate must be that of the rounds, and not of the checks.
+  load.request_stop();
   const Result<std::string> constraint_summary = constraint_load.stop_and_check();
   history.transactions = TRY(recorder->finish_recording()).transactions;
   if (const Violations violations = check_history(history); !violations.empty()) {
     return make_error(ErrorCode::kDataCorrupted, "{}", describe_violations(history, violations));
   }
   TRY(constraint_summary);
-  const std::string freight_summary = TRY(load.stop_and_check(fault_second_count));
+  const std::string freight_summary = TRY(load.stop_and_check());
   TRY(faults.restore_cluster());
   if (scenario.has_spare_nodes) {
     TRY(wait_for_balance(faults));
