@@ -13,8 +13,8 @@ writers, on 32 cores at a load average of 40 to 110. Counts and memory are relia
 | 1,301 times `CREATE TABLE` and `PREPARE`: memory growth | 840 MB | 26 MB |
 | At 10,000 tables: psql's `\d`; one `CREATE TABLE` | Not measured here | 98 ms; 4 ms |
 | First read of a 20 MB value | 735 ms | 268 ms |
-| Queue by `DELETE`, 16 consumers on two writers | 520/s, falling | 1,300, 1,400, 1,600 and 4,900/s |
-| Queue by `UPDATE` | 580/s, falling | 1,100, 1,200, 1,200 and 4,000/s |
+| Queue by `DELETE`, 16 consumers on two writers | 520/s, falling | 1,300 to 1,600/s in six runs, 4,900/s in one |
+| Queue by `UPDATE` | 580/s, falling | 1,100 to 2,400/s in six runs, 4,000/s in one |
 | p99 on another table during a contended `UPDATE` of 400,000 rows (20 ms without it) | 7,600 ms | 220 ms |
 
 The queue's earlier figures are from just before its change.
@@ -68,5 +68,11 @@ Every claim was renewed each 40 ms and answered by six notices: 5 million messag
 32,768 pages. One lease per writer would keep a claim for ever if its release were lost, so each claim
 keeps a lifetime, proportional to its transaction's size. The remaining 220 ms were not profiled.
 
-A queue's rate follows the duration of a turn, so it varied with the machine's load. Its writers still
-requested 18,000 splits each in a run of both variants, probably for the rows that `UPDATE` changes.
+## Queues
+
+A turn commits one job per consumer, so the rate follows the commit latency, which varied with the
+machine's load. Two costs remain. A writer may speculate on the table's leaf but not on that of a
+second index, and then loses there: dropping that index raised 1,630 jobs/s to 2,580. And such losses,
+like those on the rows that `UPDATE` changes, still request about one split per two jobs. Exempting
+every transaction that erases the first entry of any leaf would stop them, but also the splits for a
+hot row whose index entry already has a leaf of its own. That was not tried.
