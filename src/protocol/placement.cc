@@ -12,6 +12,8 @@ namespace {
 
 constexpr unsigned kSlotShift = 43;
 constexpr std::uint64_t kAllocatedFlag = std::uint64_t{1} << 47U;
+static_assert(kSlotCount << kSlotShift <= kAllocatedFlag,
+              "a page id must have room for every slot");
 
 }  // namespace
 

@@ -110,7 +110,7 @@ void RowBuffer::roll_back_to(std::size_t write_count) {
 const RowBuffer::Write* RowBuffer::find_first_write(TreeId tree, const KeyRange& range,
                                                     ScanDirection direction,
                                                     std::size_t write_count) const {
-  const auto find_between = [&](auto entry, auto end) -> const Write* {
+  const auto find_between = [&](auto entry, const auto& end) -> const Write* {
     for (; entry != end && entry->first.first == tree && range.contains(entry->first.second);
          ++entry) {
       for (const Write* write = entry->second; write != nullptr; write = write->previous) {
