@@ -157,6 +157,7 @@ void add_constraint_views(SystemObjects& objects) {
       objects, 13005, "table_constraints", "constraint_catalog", list_constraints,
       {schema_column,
        name_column,
+       {"table_catalog", kName, &StatementContext::database_name},
        {"table_schema", kName, kUserNamespace},
        {"table_name", kName, [](const Item& item) { return item.table->name; }},
        {"constraint_type", kVarchar, get_constraint_type},
@@ -169,6 +170,7 @@ void add_constraint_views(SystemObjects& objects) {
       objects, 13006, "referential_constraints", "constraint_catalog", list_foreign_keys,
       {schema_column,
        name_column,
+       {"unique_constraint_catalog", kName, &StatementContext::database_name},
        {"unique_constraint_schema", kName, kUserNamespace},
        {"unique_constraint_name", kName, [](const Item& item) { return item.index.index->name; }},
        {"match_option", kVarchar, "NONE"},
@@ -227,6 +229,7 @@ void add_key_column_views(SystemObjects& objects) {
   add_view<Item>(objects, 13007, "key_column_usage", "constraint_catalog", list_key_columns,
                  {{"constraint_schema", kName, kUserNamespace},
                   {"constraint_name", kName, &Item::constraint_name},
+                  {"table_catalog", kName, &StatementContext::database_name},
                   {"table_schema", kName, kUserNamespace},
                   {"table_name", kName, &Item::table_name},
                   {"column_name", kName, &Item::column_name},
@@ -238,6 +241,7 @@ void add_key_column_views(SystemObjects& objects) {
                  {{"table_schema", kName, kUserNamespace},
                   {"table_name", kName, &Item::table_name},
                   {"column_name", kName, &Item::column_name},
+                  {"constraint_catalog", kName, &StatementContext::database_name},
                   {"constraint_schema", kName, kUserNamespace},
                   {"constraint_name", kName, &Item::constraint_name}});
 }

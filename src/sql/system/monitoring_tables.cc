@@ -103,11 +103,21 @@ void add_counters(SystemObjects& objects, const TransactionManager& transaction_
                           {{"name", kText, &Item::first}, {"value", kInt8, &Item::second}});
 }
 
+// Sequelize finds the OID of a table in this view. I/O is not counted by table.
+void add_table_io_statistics(SystemObjects& objects) {
+  add_virtual_table<const TableSchema*>(objects, {12205, "pg_statio_all_tables"},
+                                        list_schemas<TableSchema>,
+                                        {{"relid", kOid, &TableSchema::id},
+                                         {"schemaname", kName, kUserNamespace},
+                                         {"relname", kName, &TableSchema::name}});
+}
+
 }  // namespace
 
 void add_monitoring_tables(SystemObjects& objects, const TransactionManager& transaction_manager) {
   add_hot_pages(objects, transaction_manager);
   add_counters(objects, transaction_manager);
+  add_table_io_statistics(objects);
 }
 
 }  // namespace quorate

@@ -1,8 +1,10 @@
 #include "sql/table/index_encoder.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "sql/executor/row_expression.h"
 #include "sql/parser/parser.h"
@@ -10,6 +12,18 @@
 #include "types/wire_format.h"
 
 namespace quorate {
+namespace {
+
+// An index of release 0.1.0 can cast an interval to text, and its keys must not vary by session.
+Result<Value> evaluate_index_expression(const RowExpression& expression, StatementContext& context,
+                                        std::span<const Value> row) {
+  IntervalStyle& style = context.evaluation.interval_style;
+  const IntervalStyle session_style = std::exchange(style, IntervalStyle::kPostgres);
+  const absl::Cleanup restore_style = [&] { style = session_style; };
+  return expression.evaluate(context, row);
+}
+
+}  // namespace
 
 struct IndexEncoder::Expressions {
   std::optional<RowExpression> predicate;
@@ -38,14 +52,16 @@ Result<bool> IndexEncoder::compute_values(StatementContext& context, std::span<c
                                           std::vector<Value>& values) {
   if (has_expressions_ && !expressions_) TRY(bind_expressions(context));
   if (expressions_ && expressions_->predicate) {
-    const Value is_included = TRY(expressions_->predicate->evaluate(context, row));
+    const Value is_included =
+        TRY(evaluate_index_expression(*expressions_->predicate, context, row));
     if (is_included.is_null() || !is_included.get_bool()) return false;
   }
   values.clear();
   std::size_t expression_index = 0;
   for (const IndexColumn& column : index_->columns) {
     if (column.expression) {
-      values.push_back(TRY(expressions_->keys[expression_index++].evaluate(context, row)));
+      values.push_back(
+          TRY(evaluate_index_expression(expressions_->keys[expression_index++], context, row)));
     } else {
       values.push_back(row[column.column_index]);
     }
