@@ -84,7 +84,8 @@ def test_roles(psql, run_client, environment):
     lines = psql("TABLE depots;\n\\du\n\\dp depots")
     assert "1 | north" in lines
     assert "clerk | | {}" in lines
-    assert "public | depots | table | clerk=ar/quorate | |" in lines
+    assert "public | depots | table | quorate=arwdDxt/quorate+| |" in lines
+    assert "| | | clerk=ar/quorate | |" in lines
 
 
 def test_copy_round_trip(psql, tmp_path):

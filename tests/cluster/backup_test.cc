@@ -74,7 +74,7 @@ TEST_F(BackupTest, EveryKindOfObjectSurvives) {
       "SELECT attrelid::regclass::text, attname, format_type(atttypid, atttypmod), attnotnull,"
       " col_description(attrelid, attnum),"
       " attidentity, pg_get_expr(adbin, adrelid) FROM pg_attribute LEFT JOIN pg_attrdef"
-      " ON adrelid = attrelid AND adnum = attnum ORDER BY 1, attnum, 2");
+      " ON adrelid = attrelid AND adnum = attnum WHERE NOT attisdropped ORDER BY 1, attnum, 2");
   expect_same_result("SELECT indexdef FROM pg_indexes ORDER BY 1");
   expect_same_result(
       "SELECT conname, convalidated, pg_get_constraintdef(oid) FROM pg_constraint ORDER BY 1");
@@ -83,7 +83,8 @@ TEST_F(BackupTest, EveryKindOfObjectSurvives) {
       "SELECT seqrelid::regclass::text, seqtypid, seqstart, seqincrement, seqmin, seqmax,"
       " seqcycle FROM pg_sequence ORDER BY 1");
   expect_same_result(
-      "SELECT objid::regclass::text, refobjid::regclass, deptype FROM pg_depend ORDER BY 1");
+      "SELECT objid::regclass::text, refobjid::regclass, deptype FROM pg_depend"
+      " WHERE classid = 'pg_class'::regclass AND refclassid = classid ORDER BY 1");
   expect_same_result("SELECT rolname, rolsuper, rolcanlogin FROM pg_roles ORDER BY 1");
   expect_same_result("SELECT nextval('countdown'), nextval('unused'), nextval('restarted')");
   expect_same_result("INSERT INTO parcels (weight) VALUES (0.25) RETURNING id, part");

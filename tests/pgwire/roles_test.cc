@@ -164,7 +164,7 @@ TEST_F(RolesTest, TheCatalogShowsRolesAndPrivileges) {
       SELECT relacl, has_table_privilege('parcels', 'delete, INSERT'),
              has_table_privilege('clerk', oid, 'update')
       FROM pg_class WHERE relname = 'parcels')"),
-              HasSubstr("D({clerk=ar/depot},t,f)"));
+              HasSubstr("D({depot=arwdDxt/depot,clerk=ar/depot},t,f)"));
 }
 
 TEST_F(RolesTest, AReplayCannotUseALostPrivilege) {

@@ -93,6 +93,8 @@ class ExpressionBinder {
     if (const EnumSchema* schema = state_.context.catalog->find_enum(cast.type.name);
         schema != nullptr && state_.trace != nullptr) {
       state_.trace->named_objects.push_back(schema->id);
+      if (state_.current_view == nullptr)
+        state_.trace->enum_positions.push_back(cast.type.position);
     }
     const std::optional<TypeId> element_type = get_type_info(type.id).element_type;
     Expression operand = element_type && operands_[0].is(ast::Construct::kArray)
@@ -261,7 +263,8 @@ class ExpressionBinder {
     std::vector<Expression> operands = TRY(bind_expressions(clause_, operands_));
     const Type type = operands[0].type;
     if (type.id == TypeId::kJsonb) return bind_jsonb_subscript(std::move(operands));
-    if (!is_array_type(type.id)) {
+    const bool is_name_byte = type.id == TypeId::kName && operands.size() == 2;
+    if (!is_array_type(type.id) && !is_name_byte) {
       return make_error(ErrorCode::kDatatypeMismatch, "cannot subscript type {}",
                         format_type(type));
     }

@@ -183,7 +183,15 @@ class FromBinder {
   }
 
   Result<BoundFrom> bind_relation(const ast::QualifiedName& name, const std::string& alias) {
-    const Relation relation = TRY(state_.context.catalog->resolve_relation(name.schema, name.name));
+    // A stored query, which DDL also binds to trace it, does not depend on search_path.
+    const StatementContext& context = state_.context;
+    const Relation relation = TRY(state_.current_view != nullptr || state_.trace != nullptr
+                                      ? context.catalog->resolve_relation(name.schema, name.name)
+                                      : context.resolve_visible_relation(name.schema, name.name));
+    if (state_.trace != nullptr && state_.current_view == nullptr) {
+      state_.trace->relation_names.push_back(
+          {get_relation_id(relation), name.position, !name.schema.empty()});
+    }
     if (const auto* table = std::get_if<const TableSchema*>(&relation)) {
       return bind_table(**table, alias);
     }
@@ -191,14 +199,40 @@ class FromBinder {
       return bind_view(**view, alias);
     }
     if (const auto* table = std::get_if<const VirtualTable*>(&relation)) {
-      const Slot first_slot = state_.allocate_slots((*table)->columns.size());
-      return make_single_table(make_node(plan::VirtualScan{*table, first_slot}),
-                               make_scope_table(alias, (*table)->columns, first_slot), first_slot);
+      return bind_virtual_table(**table, alias);
     }
     if (std::holds_alternative<IndexReference>(relation)) {
       return make_error(ErrorCode::kWrongObjectType, "\"{}\" is an index", name.name);
     }
-    return make_unsupported_error("a sequence in FROM");
+    return bind_sequence(*std::get<const SequenceSchema*>(relation), alias);
+  }
+
+  BoundFrom bind_virtual_table(const VirtualTable& table, const std::string& name) {
+    const Slot first_slot = state_.allocate_slots(table.columns.size());
+    const Slot oid_slot = state_.allocate_slots();
+    ScopeTable scope_table = make_scope_table(name, table.columns, first_slot);
+    scope_table.system_columns.push_back({"tableoid", oid_slot, {TypeId::kOid}});
+    std::vector<plan::Assignment> assignments;
+    assignments.push_back(
+        {oid_slot,
+         plan::make_expression(plan::Constant{Value::from_integer(table.id)}, {TypeId::kOid})});
+    return make_single_table(
+        add_projection(make_node(plan::VirtualScan{&table, first_slot}), std::move(assignments)),
+        std::move(scope_table), first_slot);
+  }
+
+  Result<BoundFrom> bind_sequence(const SequenceSchema& sequence, const std::string& name) {
+    if (find_lock_mode(lock_request_, name)) {
+      return make_error(ErrorCode::kWrongObjectType, "cannot lock rows in sequence \"{}\"",
+                        sequence.name);
+    }
+    if (state_.new_view != nullptr) return make_unsupported_error("a sequence in FROM of a view");
+    state_.record_access(sequence.id, QueryCommand::kSelect);
+    const ast::QueryPointer query = TRY(
+        parse_query(fmt::format("SELECT quorate_sequence_counter({0}) AS last_value, 0::bigint AS "
+                                "log_cnt, pg_sequence_last_value({0}) IS NOT NULL AS is_called",
+                                sequence.id)));
+    return bind_derived_table(*query, Scope(), name);
   }
 
   Result<BoundFrom> bind_table(const TableSchema& table, const std::string& name) {

@@ -123,8 +123,8 @@ plan::SlotSet get_input_slots(const plan::AggregateCall& call, bool is_ordered_s
 
 bool has_any_column(const Scope& scope, const plan::SlotSet& slots) {
   return std::ranges::any_of(scope.tables, [&](const ScopeTable& table) {
-    return std::ranges::any_of(
-        slots, [&](Slot slot) { return find_column(table.columns, slot) != nullptr; });
+    return std::ranges::any_of(slots,
+                               [&](Slot slot) { return find_column(table, slot) != nullptr; });
   });
 }
 

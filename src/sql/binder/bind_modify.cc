@@ -15,7 +15,7 @@ using plan::Modify;
 Result<const TableSchema*> resolve_target(StatementState& state, const ast::QualifiedName& name,
                                           QueryCommand command) {
   const Relation relation = TRY(
-      locate_error(name.position, state.context.catalog->resolve_relation(name.schema, name.name)));
+      locate_error(name.position, state.context.resolve_visible_relation(name.schema, name.name)));
   if (std::holds_alternative<const ViewSchema*>(relation) ||
       std::holds_alternative<const VirtualTable*>(relation)) {
     return make_unsupported_error(

@@ -27,6 +27,16 @@ struct BindingTrace {
     ObjectId relation_id = 0;
   };
 
+  // A relation in FROM that is not part of a view which the statement reads.
+  struct RelationName {
+    ObjectId id = 0;
+    int position = 0;
+    bool is_qualified = false;
+  };
+
+  std::vector<RelationName> relation_names;
+  // The positions of the names of enumerated types, also outside such views.
+  std::vector<int> enum_positions;
   // The uses of stored tables.
   std::vector<Table> tables;
   // The column that each name, wildcard and positional alias stands for, in binding order.

@@ -35,7 +35,7 @@ Result<void> GroupingRewriter::rewrite_expressions(std::span<Expression> express
 Result<void> GroupingRewriter::check_slot(Slot slot) {
   if (is_key(slot) || std::ranges::count(aggregation_.dependent_slots, slot) != 0) return {};
   for (const ScopeTable& table : tables_) {
-    const ScopeColumn* column = find_column(table.columns, slot);
+    const ScopeColumn* column = find_column(table, slot);
     if (column == nullptr) continue;
     if (restore_key(slot)) break;
     if (!is_grouped_by_primary_key(table)) {

@@ -23,14 +23,27 @@ Result<const ScopeTable*> resolve_table(const Scope& scope, std::string_view nam
 // Sets match to the column called name, unless that makes a second match.
 Result<void> match_column(const ScopeTable& table, std::string_view name,
                           const ScopeColumn*& match) {
-  for (const ScopeColumn& column : table.columns) {
-    if (column.name != name) continue;
-    if (match != nullptr) {
-      return make_error(ErrorCode::kAmbiguousColumn, "column reference \"{}\" is ambiguous", name);
+  for (const std::vector<ScopeColumn>* columns : {&table.columns, &table.system_columns}) {
+    for (const ScopeColumn& column : *columns) {
+      if (column.name != name) continue;
+      if (match != nullptr) {
+        return make_error(ErrorCode::kAmbiguousColumn, "column reference \"{}\" is ambiguous",
+                          name);
+      }
+      match = &column;
     }
-    match = &column;
   }
   return {};
+}
+
+const ScopeColumn* find_slot_column(std::span<const ScopeColumn> columns, plan::Slot slot) {
+  for (const ScopeColumn& column : columns) {
+    if (column.fields.empty() ? column.slot == slot
+                              : find_slot_column(column.fields, slot) != nullptr) {
+      return &column;
+    }
+  }
+  return nullptr;
 }
 
 Failure make_undefined_column_error(const ast::ColumnReference& reference) {
@@ -71,13 +84,9 @@ ScopeTable make_scope_table(std::string name, const Catalog& catalog, const Tabl
   return result;
 }
 
-const ScopeColumn* find_column(std::span<const ScopeColumn> columns, plan::Slot slot) {
-  for (const ScopeColumn& column : columns) {
-    if (column.fields.empty() ? column.slot == slot : find_column(column.fields, slot) != nullptr) {
-      return &column;
-    }
-  }
-  return nullptr;
+const ScopeColumn* find_column(const ScopeTable& table, plan::Slot slot) {
+  const ScopeColumn* column = find_slot_column(table.columns, slot);
+  return column != nullptr ? column : find_slot_column(table.system_columns, slot);
 }
 
 Result<void> add_tables(std::vector<ScopeTable> additions, std::vector<ScopeTable>& tables) {

@@ -33,6 +33,8 @@ struct ScopeTable {
   // Empty if references cannot be qualified, as for the merged columns of USING.
   std::string name;
   std::vector<ScopeColumn> columns;
+  // Those that `*` omits.
+  std::vector<ScopeColumn> system_columns{};
   // Set for a stored table.
   const TableSchema* schema = nullptr;
   // Set for a table or view, whose rows keep these field names under column aliases.
@@ -88,7 +90,7 @@ ScopeTable make_scope_table(std::string name, const Catalog& catalog, const Tabl
                             plan::Slot first_slot);
 
 // Returns the column that has slot, or has a field with it, or nullptr.
-const ScopeColumn* find_column(std::span<const ScopeColumn> columns, plan::Slot slot);
+const ScopeColumn* find_column(const ScopeTable& table, plan::Slot slot);
 
 // Fails with kDuplicateAlias if tables has one of the names in additions.
 Result<void> add_tables(std::vector<ScopeTable> additions, std::vector<ScopeTable>& tables);

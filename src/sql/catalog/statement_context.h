@@ -70,6 +70,18 @@ class StatementContext {
   // Returns the last value that any session has reserved, or else the first that one will.
   virtual Result<std::int64_t> prepare_sequence_change(const SequenceSchema& sequence) = 0;
 
+  // pg_dump empties search_path. A client must then qualify the names of user relations, and the
+  // definitions that it reads have qualified names.
+  [[nodiscard]] virtual bool has_empty_search_path() const { return false; }
+
+  // Like Catalog::resolve_relation, for a name that the client has written.
+  [[nodiscard]] Result<Relation> resolve_visible_relation(std::string_view namespace_name,
+                                                          std::string_view name) const {
+    return catalog->resolve_relation(
+        namespace_name.empty() && has_empty_search_path() ? kSystemNamespace : namespace_name,
+        name);
+  }
+
   [[nodiscard]] bool has_used_tree(TreeId tree) const {
     return std::ranges::count(used_trees, tree) > 0;
   }

@@ -38,7 +38,7 @@ Result<const TableSchema*> CatalogEditor::resolve_table(const ast::QualifiedName
 
 Result<std::optional<Relation>> CatalogEditor::resolve_relation(const ast::QualifiedName& name,
                                                                 bool if_exists) {
-  const Result<Relation> relation = get_catalog().resolve_relation(name.schema, name.name);
+  const Result<Relation> relation = context_->resolve_visible_relation(name.schema, name.name);
   if (!relation && if_exists) {
     add_notice(ErrorCode::kSuccessfulCompletion, "{}, skipping", relation.error()->message);
     return std::nullopt;
@@ -56,11 +56,19 @@ Result<bool> CatalogEditor::check_new_name(const ast::QualifiedName& name, bool 
                       R"(cannot create "{}" in schema "{}": all user objects are in "{}")",
                       name.name, name.schema, kUserNamespace);
   }
-  if (!get_catalog().find_relation("", name.name)) return true;
-  if (!if_not_exists) {
-    return make_error(ErrorCode::kDuplicateTable, R"(relation "{}" already exists)", name.name);
+  if (name.schema.empty() && context_->has_empty_search_path()) {
+    return make_error(ErrorCode::kInvalidSchemaName,
+                      R"(cannot create "{}" without a schema: search_path is empty)", name.name);
   }
-  add_notice(ErrorCode::kDuplicateTable, R"(relation "{}" already exists, skipping)", name.name);
+  return check_unused_name(name.name, if_not_exists);
+}
+
+Result<bool> CatalogEditor::check_unused_name(std::string_view name, bool if_not_exists) {
+  if (!get_catalog().find_relation("", name)) return true;
+  if (!if_not_exists) {
+    return make_error(ErrorCode::kDuplicateTable, R"(relation "{}" already exists)", name);
+  }
+  add_notice(ErrorCode::kDuplicateTable, R"(relation "{}" already exists, skipping)", name);
   return false;
 }
 

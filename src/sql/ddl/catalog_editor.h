@@ -41,6 +41,8 @@ class CatalogEditor {
   // Returns whether a relation called name is to be created: false, after a notice, if one exists
   // and if_not_exists is set.
   Result<bool> check_new_name(const ast::QualifiedName& name, bool if_not_exists = false);
+  // The same for a name that takes its schema from another object.
+  Result<bool> check_unused_name(std::string_view name, bool if_not_exists = false);
 
   // Returns table_detail_label, shortened and numbered as needed to be an unused name.
   [[nodiscard]] std::string generate_name(const TableSchema& table, std::string_view detail,

@@ -286,7 +286,7 @@ Result<IndexSchema> define_index(CatalogEditor& editor, TableSchema& table,
   if (is_primary_key) TRY(check_no_primary_key(table));
   index.is_sharded = TRY(choose_sharding(table, index, definition.is_sharded));
   if (!index.name.empty()) {
-    TRY(editor.check_new_name({.name = index.name}));
+    TRY(editor.check_unused_name(index.name));
     if (index.is_constraint()) TRY(check_constraint_name(table, index.name));
   } else if (is_primary_key) {
     index.name = editor.generate_name(table, "", "pkey");
@@ -360,8 +360,7 @@ Result<void> create_index(CatalogEditor& editor, const ast::CreateIndex& stateme
   if (existing != table.indexes.end() && !existing->is_readable) {
     TRY(drop_constraint(editor, {table.id, existing->id}, /*cascades=*/false));
   }
-  if (statement.if_not_exists &&
-      !TRY(editor.check_new_name({.name = name}, /*if_not_exists=*/true))) {
+  if (statement.if_not_exists && !TRY(editor.check_unused_name(name, /*if_not_exists=*/true))) {
     return {};
   }
   return add_constraint(editor, table.id, statement.index,

@@ -43,6 +43,7 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, StatementConte
           [&](const ast::DefineRole& body) { return define_role(editor, body); },
           [&](const ast::DropRoles& body) { return drop_roles(editor, body); },
           [&](const ast::ChangePrivileges& body) { return change_privileges(editor, body); },
+          [&](const ast::ChangeOwner& body) { return check_owner_change(editor, body); },
       },
       statement.body));
   if (!TRY(read_proposals(*context.transaction)).empty()) {

@@ -224,7 +224,7 @@ void erase_column(TableSchema& table, std::uint16_t erased_index) {
 Result<std::optional<Relation>> resolve_drop_target(CatalogEditor& editor,
                                                     const ast::DropObjects& statement,
                                                     const ast::QualifiedName& name) {
-  if (!editor.get_catalog().find_relation(name.schema, name.name)) {
+  if (!editor.get_context().resolve_visible_relation(name.schema, name.name)) {
     const std::string message =
         fmt::format(R"({} "{}" does not exist)", get_kind_name(statement.kind), name.name);
     if (!statement.if_exists) {

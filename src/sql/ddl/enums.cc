@@ -171,8 +171,12 @@ Result<void> rename_enum(CatalogEditor& editor, const ast::RenameEnum& statement
 }
 
 Result<void> drop_enums(CatalogEditor& editor, const ast::DropEnums& statement) {
-  for (const std::string& name : statement.names) {
-    const Result<const EnumSchema*> schema = resolve_enum(editor.get_catalog(), name);
+  for (const ast::QualifiedName& name : statement.names) {
+    Result<const EnumSchema*> schema = resolve_enum(editor.get_catalog(), name.name);
+    if (name.schema.empty() && editor.get_context().has_empty_search_path()) {
+      schema =
+          make_error(ErrorCode::kUndefinedObject, R"(type "{}" is not in search_path)", name.name);
+    }
     if (!schema && statement.if_exists) {
       editor.add_notice(ErrorCode::kSuccessfulCompletion, "{}, skipping", schema.error()->message);
       continue;

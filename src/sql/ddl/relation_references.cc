@@ -90,7 +90,7 @@ Result<bool> names_relation(const Catalog& catalog, std::string_view sql, Object
 
 Result<void> rename_relation(CatalogEditor& editor, const Relation& relation,
                              const std::string& new_name) {
-  TRY(editor.check_new_name({.name = new_name}));
+  TRY(editor.check_unused_name(new_name));
   const ObjectId id = get_relation_id(relation);
   TRY(rename_in_tables(editor, id, new_name));
   if (const auto* index = std::get_if<IndexReference>(&relation)) {

@@ -123,7 +123,7 @@ Result<void> create_column_sequence(CatalogEditor& editor, const TableSchema& ta
   if (name == table.name) {
     return make_error(ErrorCode::kDuplicateTable, R"(relation "{}" already exists)", name);
   }
-  if (!name.empty()) TRY(editor.check_new_name({.name = name}));
+  if (!name.empty()) TRY(editor.check_unused_name(name));
   SequenceSchema sequence{
       .id = editor.allocate_id(),
       .name = name.empty() ? editor.generate_name(table, column.name, "seq") : name,

@@ -137,7 +137,8 @@ Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement
   }
   const std::optional<Relation> existing =
       editor.get_catalog().find_relation(statement.name.schema, view.name);
-  if (!existing || !statement.replaces) {
+  if (!existing || !statement.replaces ||
+      !editor.get_context().resolve_visible_relation(statement.name.schema, view.name)) {
     TRY(editor.check_new_name(statement.name));
     view.id = editor.allocate_id();
   } else if (const auto* old_view = get_relation_as<ViewSchema>(*existing)) {

@@ -41,7 +41,11 @@ Result<ast::ConstraintDefinition> convert_constraint(const Constraint& constrain
 // Returns an empty name for CURRENT_USER.
 std::string convert_role_name(const RoleSpec& role);
 
-// Returns nullopt if node is not one of the statements of role_ast.h.
+// Returns nullopt unless node only changes the owner of a relation, type or schema.
+Result<std::optional<ast::DdlStatement>> convert_owner_change(const Node* node,
+                                                              std::string_view statement_text);
+
+// Returns nullopt if node is not one of the other statements of role_ast.h.
 Result<std::optional<ast::DdlStatement>> convert_role_statement(const Node* node);
 
 // Returns nullopt if node is not one of the statements of ast::DdlStatement.

@@ -25,7 +25,8 @@ Result<ast::DdlStatement> convert_drop_types(const DropStmt& statement) {
                         .cascades = statement.behavior == DROP_CASCADE};
   for (const TypeName* type : get_elements<TypeName>(statement.objects)) {
     TRY(reject_unsupported({{type->arrayBounds != nullptr, "dropping an array type"}}));
-    result.names.push_back(TRY(convert_enum_name(type->names)));
+    TRY(convert_enum_name(type->names));
+    result.names.push_back(TRY(convert_qualified_name(type->names)));
   }
   return ast::DdlStatement{std::move(result), "DROP TYPE"};
 }

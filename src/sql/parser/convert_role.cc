@@ -2,6 +2,7 @@
 
 #include "sql/catalog/role.h"
 #include "sql/parser/convert_ddl.h"
+#include "sql/parser/keywords.h"
 
 namespace quorate {
 namespace {
@@ -72,6 +73,34 @@ Result<ast::DdlStatement> convert_grant(const GrantStmt& statement) {
 std::string convert_role_name(const RoleSpec& role) {
   if (role.roletype == ROLESPEC_PUBLIC) return std::string(kPublicRoleName);
   return copy_string(role.rolename);
+}
+
+Result<std::optional<ast::DdlStatement>> convert_owner_change(const Node* node,
+                                                              std::string_view statement_text) {
+  ast::ChangeOwner change;
+  if (get_tag(node) == T_AlterTableStmt) {
+    const auto& statement = cast_node<AlterTableStmt>(node);
+    const auto commands = get_elements<AlterTableCmd>(statement.cmds);
+    if (commands.size() != 1 || commands[0]->subtype != AT_ChangeOwner) return std::nullopt;
+    change = {.name = TRY(convert_table_name(*statement.relation)),
+              .if_exists = statement.missing_ok,
+              .role_name = convert_role_name(*commands[0]->newowner)};
+  } else if (get_tag(node) == T_AlterOwnerStmt) {
+    const auto& statement = cast_node<AlterOwnerStmt>(node);
+    if (statement.objectType == OBJECT_TYPE) {
+      change = {.kind = ast::ChangeOwner::Kind::kType,
+                .name = TRY(convert_qualified_name(&cast_node<List>(statement.object)))};
+    } else if (statement.objectType == OBJECT_SCHEMA) {
+      change = {.kind = ast::ChangeOwner::Kind::kSchema,
+                .name = {.name = std::string(get_string(statement.object))}};
+    } else {
+      return std::nullopt;
+    }
+    change.role_name = convert_role_name(*statement.newowner);
+  } else {
+    return std::nullopt;
+  }
+  return ast::DdlStatement{std::move(change), get_command_name(statement_text)};
 }
 
 Result<std::optional<ast::DdlStatement>> convert_role_statement(const Node* node) {

@@ -195,6 +195,9 @@ Result<ast::NoOperation> convert_lock(const LockStmt& statement) {
 Result<ast::UtilityStatement> convert_utility_statement(const Node* node,
                                                         std::string_view statement_text) {
   using Statement = ast::UtilityStatement;
+  if (std::optional<ast::DdlStatement> change = TRY(convert_owner_change(node, statement_text))) {
+    return Statement{std::move(*change)};
+  }
   if (get_tag(node) == T_AlterTableStmt && cast_node<AlterTableStmt>(node).objtype == OBJECT_VIEW) {
     return wrap_statement(convert_alter_view(cast_node<AlterTableStmt>(node)));
   }

@@ -274,7 +274,7 @@ struct RenameEnum {
 };
 
 struct DropEnums {
-  std::vector<std::string> names;
+  std::vector<QualifiedName> names;
   bool if_exists = false;
   bool cascades = false;
 };
@@ -283,7 +283,7 @@ struct DdlStatement {
   std::variant<CreateTable, CreateTableAs, CreateIndex, Reindex, CreateView, CreateSequence,
                AlterSequence, DropObjects, Truncate, AlterTable, RenameObject, SetComment,
                CreateEnum, AddEnumValue, RenameEnum, DropEnums, DefineRole, DropRoles,
-               ChangePrivileges>
+               ChangePrivileges, ChangeOwner>
       body;
   // The command tag, such as "DROP INDEX".
   std::string tag;

@@ -74,6 +74,23 @@ std::string replace_string_literals(std::string_view statement,
   return result.append(statement.substr(copied_size));
 }
 
+std::string qualify_names(std::string_view statement, const std::set<int>& positions,
+                          std::string_view schema) {
+  std::vector<Token> tokens;
+  call_in_background_if(statement.size() > kMaxForegroundTextBytes,
+                        [&] { tokens = scan_tokens(statement); });
+  std::string result;
+  std::size_t copied_size = 0;
+  for (std::size_t index = 0; index < tokens.size(); ++index) {
+    const auto offset = static_cast<int>(tokens[index].text.data() - statement.data());
+    const bool is_qualifier = index + 1 < tokens.size() && tokens[index + 1].text == ".";
+    if (is_qualifier || !positions.contains(offset + 1)) continue;
+    result.append(statement.substr(copied_size, offset - copied_size)).append(schema).append(".");
+    copied_size = offset;
+  }
+  return result.append(statement.substr(copied_size));
+}
+
 std::string get_command_name(std::string_view statement) {
   std::string name;
   for (const Token& token : scan_tokens(statement)) {

@@ -3,6 +3,7 @@
 // Lexical questions about statements that have already been parsed without error.
 
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -22,6 +23,11 @@ struct SplitText {
 // of a literal (see ast.h).
 [[nodiscard]] std::string replace_string_literals(std::string_view statement,
                                                   const std::map<int, std::string>& values);
+
+// Returns statement with the qualifier schema before each name that starts at one of positions and
+// has no qualifier yet.
+[[nodiscard]] std::string qualify_names(std::string_view statement, const std::set<int>& positions,
+                                        std::string_view schema);
 
 // Returns the first keywords of statement in upper case, such as "CREATE TRIGGER".
 [[nodiscard]] std::string get_command_name(std::string_view statement);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <vector>
@@ -33,6 +34,15 @@ struct ChangePrivileges {
   // Empty for ALL TABLES or ALL SEQUENCES IN SCHEMA public.
   std::vector<QualifiedName> relations;
   std::vector<std::string> role_names;
+};
+
+// ALTER ... OWNER TO.
+struct ChangeOwner {
+  enum class Kind : std::uint8_t { kRelation, kType, kSchema };
+  Kind kind = Kind::kRelation;
+  QualifiedName name;
+  bool if_exists = false;
+  std::string role_name;
 };
 
 }  // namespace quorate::ast

@@ -3,7 +3,7 @@
 #include "sql/catalog/object_names.h"
 #include "sql/parser/format.h"
 #include "sql/system/catalog_listing.h"
-#include "sql/system/definitions.h"
+#include "sql/system/qualified_names.h"
 
 namespace quorate {
 
@@ -23,7 +23,7 @@ std::optional<std::string> CatalogNameResolver::find_name(TypeId type, std::uint
   if (type == TypeId::kRegtype) {
     const std::optional<TypeId> id = context_.catalog->find_type_by_oid(oid);
     if (!id) return std::nullopt;
-    return format_type(*context_.catalog, {*id});
+    return format_visible_type(context_, {*id});
   }
   if (type != TypeId::kRegclass) {
     for (const NamespaceEntry& entry : list_namespaces(context_)) {
@@ -33,8 +33,8 @@ std::optional<std::string> CatalogNameResolver::find_name(TypeId type, std::uint
   }
   const std::optional<RelationEntry> entry = find_relation_entry(*context_.catalog, oid);
   if (!entry) return std::nullopt;
-  if (entry->namespace_name != kInformationSchema) return quote_identifier(entry->name);
-  return fmt::format("{}.{}", entry->namespace_name, entry->name);
+  if (is_namespace_visible(context_, entry->namespace_name)) return quote_identifier(entry->name);
+  return fmt::format("{}.{}", entry->namespace_name, quote_identifier(entry->name));
 }
 
 std::span<const std::string> CatalogNameResolver::list_enum_values(TypeId type) {

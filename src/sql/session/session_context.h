@@ -51,6 +51,9 @@ class SessionContext final : public StatementContext {
 
   UniqueId generate_unique_id() override;
   [[nodiscard]] MemoryLimits get_memory_limits(MemoryUse use) const override;
+  [[nodiscard]] bool has_empty_search_path() const override {
+    return settings.get_values().search_path.empty();
+  }
   Result<std::int64_t> prepare_sequence_change(const SequenceSchema& sequence) override {
     return sequences.prepare_change(sequence);
   }

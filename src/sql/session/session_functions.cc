@@ -9,6 +9,7 @@
 #include "sql/session/restore_script.h"
 #include "sql/session/session_context.h"
 #include "sql/system/privileges.h"
+#include "sql/system/qualified_names.h"
 
 namespace quorate {
 namespace {
@@ -32,6 +33,7 @@ Result<Value> get_process_id(SessionContext& context, Arguments /*arguments*/) {
 }
 
 Result<Value> get_current_schema(SessionContext& context, Arguments /*arguments*/) {
+  if (context.has_empty_search_path()) return Value();
   return make_text(context.settings.get_values().search_path.front());
 }
 
@@ -82,7 +84,10 @@ Result<Value> find_relation_id(SessionContext& context, Arguments arguments) {
   Result<Relation> relation =
       resolve_relation_text(*context.catalog, arguments[0].get_string(), context.database_name);
   if (!relation && relation.error()->code != ErrorCode::kInvalidName) return Value();
-  return Value::from_integer(get_relation_id(TRY(std::move(relation))));
+  const ObjectId id = get_relation_id(TRY(std::move(relation)));
+  if (id >= kFirstUserObjectId && lacks_qualifier(context, arguments[0].get_string()))
+    return Value();
+  return Value::from_integer(id);
 }
 
 Result<const SequenceSchema*> resolve_sequence(const SessionContext& context, const Value& oid) {
@@ -100,10 +105,15 @@ Result<Value> generate_sequence_value(SessionContext& context, Arguments argumen
   return context.sequences.generate_value(sequence).map(Value::from_integer);
 }
 
+Result<void> check_sequence_readable(const SessionContext& context,
+                                     const SequenceSchema& sequence) {
+  if (has_privilege(*context.catalog, context.role_id, {sequence.id, Privilege::kSelect}))
+    return {};
+  return check_sequence_usage(context, sequence);
+}
+
 Result<Value> get_current_value(SessionContext& context, const SequenceSchema& sequence) {
-  if (!has_privilege(*context.catalog, context.role_id, {sequence.id, Privilege::kSelect})) {
-    TRY(check_sequence_usage(context, sequence));
-  }
+  TRY(check_sequence_readable(context, sequence));
   return context.sequences.get_current_value(sequence).map(Value::from_integer);
 }
 
@@ -113,6 +123,21 @@ Result<Value> get_sequence_value(SessionContext& context, Arguments arguments) {
 
 Result<Value> get_last_sequence_value(SessionContext& context, Arguments /*arguments*/) {
   return get_current_value(context, *TRY(context.sequences.get_last_sequence()));
+}
+
+Result<SequencePosition> read_sequence_position(SessionContext& context, const Value& oid) {
+  const SequenceSchema& sequence = *TRY(resolve_sequence(context, oid));
+  TRY(check_sequence_readable(context, sequence));
+  return context.sequences.read_position(sequence);
+}
+
+Result<Value> read_last_reserved_value(SessionContext& context, Arguments arguments) {
+  const SequencePosition position = TRY(read_sequence_position(context, arguments[0]));
+  return position.is_called ? Value::from_integer(position.last_value) : Value();
+}
+
+Result<Value> read_counter_value(SessionContext& context, Arguments arguments) {
+  return Value::from_integer(TRY(read_sequence_position(context, arguments[0])).last_value);
 }
 
 Result<Value> set_sequence_value(SessionContext& context, Arguments arguments) {
@@ -211,6 +236,10 @@ void add_session_objects(SystemObjects& objects) {
            make_function("lastval", {}, kInt8, get_last_sequence_value, kVolatile),
            make_function("setval", {kRegclass, kInt8}, kInt8, set_sequence_value, kWriting),
            make_function("setval", {kRegclass, kInt8, kBool}, kInt8, set_sequence_value, kWriting),
+           make_function("pg_sequence_last_value", {kRegclass}, kInt8, read_last_reserved_value,
+                         kVolatile),
+           make_function("quorate_sequence_counter", {kRegclass}, kInt8, read_counter_value,
+                         kVolatile),
            make_function("pg_current_xact_id", {}, kXid8, assign_transaction_id),
            make_function("pg_current_xact_id_if_assigned", {}, kXid8, find_transaction_id),
            make_function("pg_xact_status", {kXid8}, kText, get_transaction_status, kVolatile),

@@ -236,9 +236,10 @@ Result<std::string> store_commit_level(std::string_view text, SettingValues& val
 // No user object can have the name of a system object, so the order does not affect lookups.
 Result<std::string> store_search_path(std::string_view text, SettingValues& values) {
   const std::vector<std::string> names = split_list(text);
-  if (std::ranges::count(names, kUserNamespace) == 0 ||
+  if ((!names.empty() && std::ranges::count(names, kUserNamespace) == 0) ||
       std::ranges::count(names, "information_schema") > 0) {
-    return make_unsupported_value_error("a path with public and without information_schema");
+    return make_unsupported_value_error(
+        "an empty path or one with public and without information_schema");
   }
   values.search_path.clear();
   for (const std::string& name : names) {

@@ -22,7 +22,7 @@ struct SettingValues {
   // By canonical name.
   std::map<std::string, std::string, std::less<>> texts;
 
-  // The schemas of the path that exist. One of them is kUserNamespace.
+  // The schemas of the path that exist. If there are any, one is kUserNamespace.
   std::vector<std::string_view> search_path;
   TimeZone time_zone;
   DateOrder date_order = DateOrder::kDefault;

@@ -151,6 +151,8 @@ bool ParsedStatement::has_plan() const {
 
 Result<std::shared_ptr<CachedPlan>> ParsedStatement::get_plan(
     StatementContext& context, const std::shared_ptr<const Catalog>& catalog) {
+  // The cached plan may have resolved names that this session cannot see.
+  if (context.has_empty_search_path()) return create_plan(context, catalog, declared_types_);
   if (plan_ && plan_->catalog == catalog) return plan_;
   if (plan_ && catalog->shares_dependencies(*plan_->catalog, *plan_->dependencies)) {
     // The executions are not kept, because they also depend on the foreign keys of other tables.

@@ -230,7 +230,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::NoOperation& st
                                                       Portal& /*portal*/) {
   if (!statement.tables.empty()) TRY(transactions_.refresh_catalog());
   for (const ast::QualifiedName& table : statement.tables) {
-    TRY(context_.catalog->resolve_relation(table.schema, table.name));
+    TRY(context_.resolve_visible_relation(table.schema, table.name));
   }
   return CommandTag{statement.tag};
 }

@@ -10,6 +10,7 @@
 #include "sql/system/catalog_listing.h"
 #include "sql/system/definitions.h"
 #include "sql/system/privileges.h"
+#include "sql/system/qualified_names.h"
 #include "sql/system/system_catalog.h"
 #include "sql/system/table_builder.h"
 #include "types/wire_format.h"
@@ -38,12 +39,12 @@ Result<Value> evaluate_format_type(StatementContext& context, Arguments argument
     return make_value(format_value(kRegtype, arguments[0], context.evaluation));
   }
   const auto typmod = static_cast<std::int32_t>(arguments[1].get_integer());
-  return make_value(format_type(*context.catalog, {*type, typmod}));
+  return make_value(format_visible_type(context, {*type, typmod}));
 }
 
 Result<Value> evaluate_table_is_visible(StatementContext& context, Arguments arguments) {
   const std::optional<RelationEntry> relation = find_relation(context, arguments[0]);
-  return relation ? make_value(relation->namespace_name != kInformationSchema) : Value();
+  return relation ? make_value(is_namespace_visible(context, relation->namespace_name)) : Value();
 }
 
 Result<Value> evaluate_collation_is_visible(StatementContext& context, Arguments arguments) {
@@ -56,13 +57,17 @@ Result<Value> evaluate_relation_is_publishable(StatementContext& context, Argume
 }
 
 Result<Value> evaluate_type_is_visible(StatementContext& context, Arguments arguments) {
-  return context.catalog->find_type_by_oid(get_object_id(arguments[0])) ? make_value(true)
-                                                                        : Value();
+  const std::optional<TypeId> type = context.catalog->find_type_by_oid(get_object_id(arguments[0]));
+  return type ? make_value(is_namespace_visible(context, get_type_namespace(*type))) : Value();
 }
 
 Result<Value> evaluate_to_regtype(StatementContext& context, Arguments arguments) {
   Result<Value> type = parse_text({kRegtype}, arguments[0].get_string(), context.evaluation);
   if (!type && type.error()->code == ErrorCode::kUndefinedObject) return Value();
+  if (type && lacks_qualifier(context, arguments[0].get_string())) {
+    const Value is_visible = TRY(evaluate_type_is_visible(context, {&*type, 1}));
+    if (is_visible.is_null() || !is_visible.get_bool()) return Value();
+  }
   return type;
 }
 
@@ -71,7 +76,13 @@ Result<Value> evaluate_to_regtype(StatementContext& context, Arguments arguments
 Result<Value> evaluate_get_indexdef(StatementContext& context, Arguments arguments) {
   const std::optional<RelationEntry> relation = find_relation(context, arguments[0]);
   if (!relation || relation->index == nullptr) return Value();
-  const IndexReference index{relation->table, relation->index};
+  IndexSchema schema = *relation->index;
+  schema.predicate_sql = TRY(format_visible_expression(context, schema.predicate_sql));
+  for (IndexColumn& column : schema.columns) {
+    if (!column.expression) continue;
+    column.expression->sql = TRY(format_visible_expression(context, column.expression->sql));
+  }
+  const IndexReference index{relation->table, &schema};
   if (arguments.size() == 1) return make_value(format_index_definition(index, true));
   const auto number = static_cast<std::size_t>(arguments[1].get_integer());
   if (number == 0) return make_value(format_index_definition(index, !arguments[2].get_bool()));
@@ -81,13 +92,22 @@ Result<Value> evaluate_get_indexdef(StatementContext& context, Arguments argumen
 }
 
 Result<Value> evaluate_get_constraintdef(StatementContext& context, Arguments arguments) {
-  const auto constraint = find_constraint_entry(*context.catalog, get_object_id(arguments[0]));
-  return constraint ? make_value(format_constraint_definition(*constraint)) : Value();
+  auto constraint = find_constraint_entry(*context.catalog, get_object_id(arguments[0]));
+  if (!constraint) return Value();
+  CheckConstraint check;
+  if (constraint->check != nullptr) {
+    check = *std::exchange(constraint->check, &check);
+    check.sql = TRY(format_visible_expression(context, check.sql));
+  }
+  return make_value(format_constraint_definition(*constraint, context.has_empty_search_path()) +
+                    (constraint->is_validated() ? "" : " NOT VALID"));
 }
 
 Result<Value> evaluate_get_viewdef(StatementContext& context, Arguments arguments) {
   const auto* view = context.catalog->find_object<ViewSchema>(get_object_id(arguments[0]));
-  return view == nullptr ? Value() : make_value(view->sql + ";");
+  if (view == nullptr) return Value();
+  if (!context.has_empty_search_path()) return make_value(view->sql + ";");
+  return make_value(TRY(format_view_query(context, *view)) + ";");
 }
 
 Result<Value> evaluate_get_named_viewdef(StatementContext& context, Arguments arguments) {
@@ -192,8 +212,14 @@ Result<Value> evaluate_has_table_privilege(StatementContext& context, Arguments 
   return find_relation(context, relation_id) ? make_value(has_any) : Value();
 }
 
-Result<Value> return_first_argument(StatementContext& /*context*/, Arguments arguments) {
-  return arguments[0];
+Result<Value> evaluate_acldefault(StatementContext& context, Arguments arguments) {
+  const Value owner = TRY(evaluate_get_userbyid(context, arguments.last(1)));
+  return make_value(TRY(format_default_access_list(arguments[0].get_string(), owner.get_string())));
+}
+
+// The catalog tables hold expressions as SQL text already.
+Result<Value> evaluate_get_expr(StatementContext& context, Arguments arguments) {
+  return make_value(TRY(format_visible_expression(context, arguments[0].get_string())));
 }
 
 Result<Value> return_null(StatementContext& /*context*/, Arguments /*arguments*/) {
@@ -237,14 +263,15 @@ void add_catalog_functions(SystemObjects& objects) {
   add_overloads(objects, "pg_get_userbyid", {{kOid}}, kName, evaluate_get_userbyid);
   add_overloads(objects, "has_table_privilege", {{kRegclass, kText}, {kName, kRegclass, kText}},
                 kBool, evaluate_has_table_privilege);
-  // The catalog tables hold expressions as SQL text already.
+  add_overloads(objects, "acldefault", {{kChar, kOid}}, kTextArray, evaluate_acldefault);
   add_overloads(objects, "pg_get_expr", {{kText, kOid}, {kText, kOid, kBool}}, kText,
-                return_first_argument);
+                evaluate_get_expr);
 
   add_overloads(objects, "obj_description", {{kOid}, {kOid, kName}}, kText,
                 evaluate_obj_description);
   add_overloads(objects, "col_description", {{kOid, kInt4}}, kText, evaluate_col_description);
-  // There are no triggers, statistics objects or publications.
+  // There are no comments on shared objects, triggers, statistics objects or publications.
+  add_overloads(objects, "shobj_description", {{kOid, kName}}, kText, return_null);
   add_overloads(objects, "pg_get_triggerdef", {{kOid}, {kOid, kBool}}, kText, return_null);
   add_overloads(objects, "pg_get_statisticsobjdef_columns", {{kOid}}, kText, return_null);
   add_overloads(objects, "pg_relation_is_publishable", {{kRegclass}}, kBool,

@@ -179,6 +179,14 @@ std::vector<ColumnEntry> list_columns(const StatementContext& context) {
   return entries;
 }
 
+std::vector<DefaultEntry> list_defaults(const StatementContext& context) {
+  std::vector<DefaultEntry> entries;
+  for (const ColumnEntry& column : list_columns(context)) {
+    if (has_default(column)) entries.push_back({column, static_cast<ObjectId>(entries.size() + 1)});
+  }
+  return entries;
+}
+
 std::vector<CommentEntry> list_comments(const StatementContext& context) {
   std::vector<CommentEntry> entries;
   for (const RelationEntry& relation : list_relations(context)) {
@@ -249,6 +257,10 @@ std::string get_type_name(const StatementContext& context, TypeId type) {
 
 std::string_view get_type_namespace(TypeId type) {
   return is_enum_or_enum_array(type) ? kUserNamespace : kSystemNamespace;
+}
+
+char get_storage_code(TypeId type) {
+  return get_type_info(type).length < 0 ? 'x' : 'p';
 }
 
 ObjectId get_collation_id(TypeId type) {

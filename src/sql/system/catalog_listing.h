@@ -20,6 +20,9 @@ inline constexpr std::string_view kInformationSchema = "information_schema";
 
 // OIDs that are fixed in PostgreSQL.
 inline constexpr ObjectId kPgClassId = 1259;
+inline constexpr ObjectId kPgAttrdefId = 2604;
+inline constexpr ObjectId kPgConstraintId = 2606;
+inline constexpr ObjectId kPgNamespaceId = 2615;
 inline constexpr ObjectId kHeapAccessMethodId = 2;
 inline constexpr ObjectId kBtreeAccessMethodId = 403;
 inline constexpr ObjectId kDefaultCollationId = 100;
@@ -55,6 +58,11 @@ struct ColumnEntry {
   std::int16_t attribute_number = 0;
 };
 
+struct DefaultEntry : ColumnEntry {
+  // Stands in for an OID, which a default does not have.
+  ObjectId number = 0;
+};
+
 // Each value is the pg_constraint.contype code.
 enum class ConstraintKind : char {
   kCheck = 'c',
@@ -76,6 +84,10 @@ struct ConstraintEntry {
   const CheckConstraint* check = nullptr;
   const ForeignKey* foreign_key = nullptr;
 
+  [[nodiscard]] bool is_validated() const {
+    if (check != nullptr) return check->is_validated;
+    return foreign_key == nullptr || foreign_key->is_validated;
+  }
   [[nodiscard]] bool is_deferrable() const {
     return foreign_key != nullptr && foreign_key->timing != ConstraintTiming::kNotDeferrable;
   }
@@ -101,6 +113,7 @@ std::vector<NamedObject> list_collations(const StatementContext& context);
 // Includes the virtual tables.
 std::vector<RelationEntry> list_relations(const StatementContext& context);
 std::vector<ColumnEntry> list_columns(const StatementContext& context);
+std::vector<DefaultEntry> list_defaults(const StatementContext& context);
 std::vector<IndexReference> list_indexes(const StatementContext& context);
 std::vector<ConstraintEntry> list_constraints(const StatementContext& context);
 std::vector<CommentEntry> list_comments(const StatementContext& context);
@@ -129,6 +142,9 @@ std::vector<const Schema*> list_schemas(const StatementContext& context) {
 // Returns pg_type.typname.
 [[nodiscard]] std::string get_type_name(const StatementContext& context, TypeId type);
 [[nodiscard]] std::string_view get_type_namespace(TypeId type);
+
+// Returns pg_type.typstorage.
+[[nodiscard]] char get_storage_code(TypeId type);
 
 // Returns 0 for a type that has no collation.
 [[nodiscard]] ObjectId get_collation_id(TypeId type);

@@ -3,6 +3,7 @@
 #include "sql/catalog/database_locale.h"
 #include "sql/parser/keyword_list.h"
 #include "sql/system/catalog_listing.h"
+#include "sql/system/definitions.h"
 #include "sql/system/system_catalog.h"
 #include "sql/system/table_builder.h"
 #include "types/enum_type.h"
@@ -58,6 +59,7 @@ void add_pg_type(SystemObjects& objects) {
        {"typelem", kOid, [](const Item& item) { return get_optional_oid(item.element_type); }},
        {"typarray", kOid, [](const Item& item) { return get_optional_oid(item.array_type); }},
        {"typinput", kRegproc, get_input_function},
+       {"typstorage", kChar, [](const Item& item) { return get_storage_code(item.id); }},
        {"typnotnull", kBool, false},
        {"typbasetype", kOid, 0},
        {"typtypmod", kInt4, kNoTypmod},
@@ -96,12 +98,20 @@ void add_pg_enum(SystemObjects& objects) {
                            {"enumlabel", kName, &Item::label}});
 }
 
+// Every role can use the schema public, and only superusers create objects in it.
+std::optional<std::vector<std::string>> format_namespace_access(NamespaceEntry entry,
+                                                                const StatementContext& context) {
+  if (entry.name != kUserNamespace) return kNull;
+  const std::string& owner = context.superuser_name;
+  return std::vector{format_access_item(owner, "UC", owner), format_access_item("", "U", owner)};
+}
+
 void add_pg_namespace(SystemObjects& objects) {
-  add_virtual_table<NamespaceEntry>(objects, {2615, "pg_namespace"}, list_namespaces,
+  add_virtual_table<NamespaceEntry>(objects, {kPgNamespaceId, "pg_namespace"}, list_namespaces,
                                     {{"oid", kOid, &NamespaceEntry::id},
                                      {"nspname", kName, &NamespaceEntry::name},
                                      {"nspowner", kOid, kSuperuserId},
-                                     {"nspacl", kTextArray, kNull}});
+                                     {"nspacl", kTextArray, format_namespace_access}});
 }
 
 std::vector<NamedObject> list_databases(const StatementContext& context) {
@@ -118,12 +128,16 @@ void add_pg_database(SystemObjects& objects) {
                                   {"datistemplate", kBool, false},
                                   {"datallowconn", kBool, true},
                                   {"datconnlimit", kInt4, -1},
+                                  {"datfrozenxid", kXid8, 0},
+                                  {"datminmxid", kXid8, 0},
+                                  {"dattablespace", kOid, 0},
                                   {"datcollate", kText, "C"},
                                   {"datctype", kText,
                                    [](const StatementContext& context) {
                                      return get_locale_name(get_character_type(*context.catalog));
                                    }},
                                   {"daticulocale", kText, kNull},
+                                  {"datcollversion", kText, kNull},
                                   {"datacl", kTextArray, kNull}});
 }
 
@@ -135,6 +149,7 @@ void add_pg_am(SystemObjects& objects) {
   add_virtual_table<NamedObject>(objects, {2601, "pg_am"}, list_access_methods,
                                  {{"oid", kOid, &NamedObject::id},
                                   {"amname", kName, &NamedObject::name},
+                                  {"amhandler", kRegproc, std::string_view("-")},
                                   {"amtype", kChar, [](NamedObject item) {
                                      return item.id == kHeapAccessMethodId ? 't' : 'i';
                                    }}});
@@ -144,7 +159,9 @@ void add_pg_collation(SystemObjects& objects) {
   add_virtual_table<NamedObject>(objects, {3456, "pg_collation"}, list_collations,
                                  {{"oid", kOid, &NamedObject::id},
                                   {"collname", kName, &NamedObject::name},
-                                  {"collnamespace", kOid, get_namespace_id(kSystemNamespace)}});
+                                  {"collnamespace", kOid, get_namespace_id(kSystemNamespace)},
+                                  {"collowner", kOid, kSuperuserId},
+                                  {"collencoding", kInt4, -1}});
 }
 
 // Returns nullopt if owner has no settings.

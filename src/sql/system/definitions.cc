@@ -1,11 +1,20 @@
 #include "sql/system/definitions.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
 
 #include "sql/parser/format.h"
 
 namespace quorate {
 namespace {
+
+std::string format_table_name(const TableSchema& table, bool is_qualified) {
+  return (is_qualified ? fmt::format("{}.", kUserNamespace) : "") + quote_identifier(table.name);
+}
 
 std::string format_column_list(const ColumnList& columns) {
   std::vector<std::string> names;
@@ -27,6 +36,12 @@ std::string format_index_column(const TableSchema& table, const IndexColumn& col
 std::string format_action(std::string_view event, ReferentialAction action) {
   if (action == ReferentialAction::kNoAction) return {};
   return fmt::format(" ON {} {}", event, get_action_name(action).sql);
+}
+
+std::string quote_access_name(std::string_view name) {
+  const auto is_plain = [](char byte) { return absl::ascii_isalnum(byte) || byte == '_'; };
+  if (std::ranges::all_of(name, is_plain)) return std::string(name);
+  return fmt::format(R"("{}")", absl::StrReplaceAll(std::string(name), {{"\"", "\"\""}}));
 }
 
 }  // namespace
@@ -56,13 +71,13 @@ std::string format_index_definition(IndexReference index, bool is_qualified) {
     clauses = fmt::format(" WITH (shard_by_writer='{}')", index.index->is_sharded ? "on" : "off");
   }
   if (!index.index->predicate_sql.empty()) clauses += " WHERE " + index.index->predicate_sql;
-  return fmt::format("CREATE {}INDEX {} ON {}{} USING btree ({}){}",
+  return fmt::format("CREATE {}INDEX {} ON {} USING btree ({}){}",
                      index.index->is_unique() ? "UNIQUE " : "", quote_identifier(index.index->name),
-                     is_qualified ? fmt::format("{}.", kUserNamespace) : "",
-                     quote_identifier(index.table->name), fmt::join(columns, ", "), clauses);
+                     format_table_name(*index.table, is_qualified), fmt::join(columns, ", "),
+                     clauses);
 }
 
-std::string format_constraint_definition(const ConstraintEntry& constraint) {
+std::string format_constraint_definition(const ConstraintEntry& constraint, bool is_qualified) {
   switch (constraint.kind) {
     case ConstraintKind::kCheck:
       return fmt::format("CHECK ({})", constraint.check->sql);
@@ -73,13 +88,42 @@ std::string format_constraint_definition(const ConstraintEntry& constraint) {
     case ConstraintKind::kForeignKey:
       return fmt::format("FOREIGN KEY {} REFERENCES {}{}{}{}{}{}",
                          format_column_list(constraint.columns),
-                         quote_identifier(constraint.index.table->name),
+                         format_table_name(*constraint.index.table, is_qualified),
                          format_column_list(get_index_columns(constraint.index)),
                          format_action("UPDATE", constraint.foreign_key->on_update),
                          format_action("DELETE", constraint.foreign_key->on_delete),
                          constraint.is_deferrable() ? " DEFERRABLE" : "",
                          constraint.is_initially_deferred() ? " INITIALLY DEFERRED" : "");
   }
+}
+
+std::string format_access_item(std::string_view grantee, std::string_view letters,
+                               std::string_view grantor) {
+  return fmt::format("{}={}/{}", quote_access_name(grantee), letters, quote_access_name(grantor));
+}
+
+Result<std::vector<std::string>> format_default_access_list(std::string_view object_code,
+                                                            std::string_view owner) {
+  struct DefaultAccess {
+    std::string_view object_code;
+    std::string_view owner_letters;
+    std::string_view public_letters;
+  };
+  static constexpr auto kDefaults = std::to_array<DefaultAccess>({{"r", "arwdDxt", ""},
+                                                                  {"s", "rwU", ""},
+                                                                  {"n", "UC", ""},
+                                                                  {"T", "U", "U"},
+                                                                  {"d", "CTc", "Tc"}});
+  const auto* access = std::ranges::find(kDefaults, object_code, &DefaultAccess::object_code);
+  if (access == kDefaults.end()) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      R"(acldefault of object type "{}" is not supported)", object_code);
+  }
+  std::vector<std::string> items;
+  if (!access->public_letters.empty())
+    items.push_back(format_access_item("", access->public_letters, owner));
+  items.push_back(format_access_item(owner, access->owner_letters, owner));
+  return items;
 }
 
 ReferentialActionName get_action_name(ReferentialAction action) {

@@ -1,66 +1,110 @@
-#include <initializer_list>
+#include <absl/strings/str_split.h>
+
+#include <array>
 #include <utility>
 #include <variant>
 
+#include "base/check.h"
 #include "sql/system/system_catalog.h"
 #include "sql/system/table_builder.h"
 
 namespace quorate {
 namespace {
 
-using enum TypeId;
+struct EmptyTable {
+  ObjectId id;
+  const char* name;
+  // Separated by spaces. Each is "name:type", or only a name if its type is oid.
+  const char* columns;
+};
 
-void add_empty_table(SystemObjects& objects, VirtualTableName name,
-                     std::initializer_list<std::pair<const char*, TypeId>> column_types) {
-  using Item = std::monostate;
-  std::vector<VirtualColumn<Item>> columns;
-  for (const auto& [column_name, type] : column_types) {
-    columns.emplace_back(column_name, type, std::nullopt);
-  }
-  add_virtual_table<Item>(
-      objects, std::move(name), [](const StatementContext&) { return std::vector<Item>(); },
-      std::move(columns));
+// Built-in functions, operators and casts are not listed. There is no cast between oid and regproc,
+// so a column that names a function has the one of these types to which pg_dump casts it.
+constexpr auto kEmptyTables = std::to_array<EmptyTable>({
+    {2602, "pg_amop", "oid amopfamily"},
+    {2603, "pg_amproc", "oid amprocfamily"},
+    {1261, "pg_auth_members", "roleid member grantor admin_option:bool"},
+    {2605, "pg_cast", "oid castsource casttarget castfunc castcontext:char castmethod:char"},
+    {2607, "pg_conversion", "oid conname:name connamespace conowner"},
+    {826, "pg_default_acl", "oid defaclrole defaclnamespace defaclobjtype:char defaclacl:text[]"},
+    {3466, "pg_event_trigger",
+     "oid evtname:name evtevent:name evtowner evtfoid:regproc evtenabled:char evttags:text[]"},
+    {3079, "pg_extension",
+     "oid extname:name extnamespace extrelocatable:bool extversion:text extconfig:oid[] "
+     "extcondition:text[]"},
+    {2328, "pg_foreign_data_wrapper",
+     "oid fdwname:name fdwowner fdwhandler:regproc fdwvalidator:regproc fdwacl:text[] "
+     "fdwoptions:text[]"},
+    {1417, "pg_foreign_server",
+     "oid srvname:name srvowner srvfdw srvtype:text srvversion:text srvacl:text[] "
+     "srvoptions:text[]"},
+    {3118, "pg_foreign_table", "ftrelid ftserver ftoptions:text[]"},
+    {2611, "pg_inherits", "inhrelid inhparent inhseqno:int4 inhdetachpending:bool"},
+    {3394, "pg_init_privs", "objoid classoid objsubid:int4 privtype:char initprivs:text[]"},
+    {2612, "pg_language",
+     "oid lanname:name lanowner lanispl:bool lanpltrusted:bool lanplcallfoid laninline "
+     "lanvalidator lanacl:text[]"},
+    {2995, "pg_largeobject_metadata", "oid lomowner lomacl:text[]"},
+    {12004, "pg_matviews", "schemaname:name matviewname:name definition:text"},
+    {2616, "pg_opclass", "oid opcmethod opcname:name opcnamespace opcowner opcdefault:bool"},
+    {2617, "pg_operator",
+     "oid oprname:name oprnamespace oprowner oprkind:char oprleft oprright oprcode"},
+    {2753, "pg_opfamily", "oid opfmethod opfname:name opfnamespace opfowner"},
+    {3350, "pg_partitioned_table", "partrelid partstrat:char partclass:oidvector"},
+    {3256, "pg_policy",
+     "oid polname:name polrelid polcmd:char polpermissive:bool polroles:oid[] polqual:text "
+     "polwithcheck:text"},
+    {1255, "pg_proc",
+     "oid proname:name pronamespace proowner prolang prokind:char pronargs:int2 prorettype "
+     "proargtypes:oidvector proacl:text[]"},
+    {6104, "pg_publication",
+     "oid pubname:name pubowner puballtables:bool pubinsert:bool pubupdate:bool pubdelete:bool "
+     "pubtruncate:bool pubviaroot:bool"},
+    {6237, "pg_publication_namespace", "oid pnpubid pnnspid"},
+    {6106, "pg_publication_rel", "oid prpubid prrelid prqual:text prattrs:int2vector"},
+    {3541, "pg_range", "rngtypid rngsubtype rngmultitypid"},
+    {12005, "pg_seclabels", "objoid classoid objsubid:int4 provider:text label:text"},
+    {3592, "pg_shseclabel", "objoid classoid provider:text label:text"},
+    {3381, "pg_statistic_ext",
+     "oid stxrelid stxname:name stxnamespace stxowner stxstattarget:int4 stxkind:char[]"},
+    {6100, "pg_subscription",
+     "oid subdbid subname:name subowner subbinary:bool substream:bool subtwophasestate:char "
+     "subdisableonerr:bool subconninfo:text subslotname:name subsynccommit:text "
+     "subpublications:text[]"},
+    {1213, "pg_tablespace", "oid spcname:name"},
+    {3576, "pg_transform", "oid trftype trflang trffromsql trftosql"},
+    {2620, "pg_trigger",
+     "oid tgrelid tgparentid tgname:name tgfoid:regproc tgenabled:char tgisinternal:bool"},
+    {3602, "pg_ts_config", "oid cfgname:name cfgnamespace cfgowner cfgparser"},
+    {3600, "pg_ts_dict",
+     "oid dictname:name dictnamespace dictowner dicttemplate dictinitoption:text"},
+    {3601, "pg_ts_parser",
+     "oid prsname:name prsnamespace prsstart prstoken prsend prsheadline prslextype"},
+    {3764, "pg_ts_template", "oid tmplname:name tmplnamespace tmplinit tmpllexize"},
+});
+
+using Item = std::monostate;
+
+VirtualColumn<Item> parse_column(absl::string_view definition) {
+  std::pair<std::string, std::string> parts = absl::StrSplit(definition, absl::ByAnyChar(":["));
+  const Result<Type> type = resolve_type(parts.second.empty() ? "oid" : parts.second, {},
+                                         /*is_array=*/definition.back() == ']');
+  CHECK(type.has_value(), "column {} has the unknown type {}", parts.first, parts.second);
+  return {std::move(parts.first), type->id, std::nullopt};
 }
 
 }  // namespace
 
 void add_empty_tables(SystemObjects& objects) {
-  const TypeId oid_array = get_type_info(kOid).array_type.value();
-  const TypeId char_array = get_type_info(kChar).array_type.value();
-  // clang-format off
-  add_empty_table(objects, {1261, "pg_auth_members"},
-      {{"roleid", kOid}, {"member", kOid}, {"grantor", kOid}, {"admin_option", kBool}});
-  add_empty_table(objects, {3079, "pg_extension"},
-      {{"oid", kOid}, {"extname", kName}, {"extnamespace", kOid}, {"extversion", kText}});
-  add_empty_table(objects, {2611, "pg_inherits"},
-      {{"inhrelid", kOid}, {"inhparent", kOid}, {"inhseqno", kInt4}, {"inhdetachpending", kBool}});
-  add_empty_table(objects, {12004, "pg_matviews"},
-      {{"schemaname", kName}, {"matviewname", kName}, {"definition", kText}});
-  add_empty_table(objects, {2616, "pg_opclass"},
-      {{"oid", kOid}, {"opcname", kName}, {"opcdefault", kBool}});
-  add_empty_table(objects, {3350, "pg_partitioned_table"},
-      {{"partrelid", kOid}, {"partstrat", kChar}});
-  add_empty_table(objects, {3256, "pg_policy"},
-      {{"oid", kOid}, {"polname", kName}, {"polrelid", kOid}, {"polcmd", kChar},
-       {"polpermissive", kBool}, {"polroles", oid_array}, {"polqual", kText},
-       {"polwithcheck", kText}});
-  add_empty_table(objects, {6104, "pg_publication"},
-      {{"oid", kOid}, {"pubname", kName}, {"puballtables", kBool}});
-  add_empty_table(objects, {6237, "pg_publication_namespace"},
-      {{"oid", kOid}, {"pnpubid", kOid}, {"pnnspid", kOid}});
-  add_empty_table(objects, {6106, "pg_publication_rel"},
-      {{"oid", kOid}, {"prpubid", kOid}, {"prrelid", kOid}, {"prqual", kText},
-       {"prattrs", kInt2Vector}});
-  add_empty_table(objects, {3541, "pg_range"},
-      {{"rngtypid", kOid}, {"rngsubtype", kOid}, {"rngmultitypid", kOid}});
-  add_empty_table(objects, {3381, "pg_statistic_ext"},
-      {{"oid", kOid}, {"stxrelid", kOid}, {"stxname", kName}, {"stxnamespace", kOid},
-       {"stxstattarget", kInt4}, {"stxkind", char_array}});
-  add_empty_table(objects, {1213, "pg_tablespace"}, {{"oid", kOid}, {"spcname", kName}});
-  add_empty_table(objects, {2620, "pg_trigger"},
-      {{"oid", kOid}, {"tgrelid", kOid}, {"tgparentid", kOid}, {"tgname", kName},
-       {"tgenabled", kChar}, {"tgisinternal", kBool}});
-  // clang-format on
+  for (const EmptyTable& table : kEmptyTables) {
+    std::vector<VirtualColumn<Item>> columns;
+    for (const absl::string_view definition : absl::StrSplit(table.columns, ' ')) {
+      columns.push_back(parse_column(definition));
+    }
+    add_virtual_table<Item>(
+        objects, {table.id, table.name},
+        [](const StatementContext&) { return std::vector<Item>(); }, std::move(columns));
+  }
 }
 
 }  // namespace quorate

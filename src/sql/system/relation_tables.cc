@@ -31,8 +31,7 @@ bool is_stored_table(const RelationEntry& relation) {
   return relation.kind == RelationKind::kTable;
 }
 
-// Returns an entry "<grantee>=<privilege letters>/<grantor>" for each role with a grant on
-// relation.
+// Returns an entry for the owner and each role with a grant on relation, if there is such a role.
 std::optional<std::vector<std::string>> format_access_list(const RelationEntry& relation,
                                                            const StatementContext& context) {
   constexpr std::string_view kPrivilegeLetters = "arwdDU";  // In the order of Privilege.
@@ -44,10 +43,14 @@ std::optional<std::vector<std::string>> format_access_list(const RelationEntry& 
       letters += kPrivilegeLetters[static_cast<std::size_t>(grant.privilege)];
     }
     if (letters.empty()) continue;
-    entries.push_back(fmt::format("{}={}/{}", role->name == kPublicRoleName ? "" : role->name,
-                                  letters, context.superuser_name));
+    entries.push_back(format_access_item(role->name == kPublicRoleName ? "" : role->name, letters,
+                                         context.superuser_name));
   }
-  return make_optional_if(!entries.empty(), entries);
+  if (entries.empty()) return kNull;
+  const char* object_code = relation.kind == RelationKind::kSequence ? "s" : "r";
+  entries.insert(entries.begin(),
+                 format_default_access_list(object_code, context.superuser_name)->front());
+  return entries;
 }
 
 void add_pg_class(SystemObjects& objects) {
@@ -86,6 +89,8 @@ void add_pg_class(SystemObjects& objects) {
        {"relispopulated", kBool, true},
        {"relreplident", kChar, [](const Item& item) { return is_stored_table(item) ? 'd' : 'n'; }},
        {"relispartition", kBool, false},
+       {"relfrozenxid", kXid8, 0},
+       {"relminmxid", kXid8, 0},
        {"relacl", kTextArray, format_access_list},
        {"reloptions", kTextArray, kNull},
        {"relpartbound", kText, kNull}});
@@ -104,54 +109,79 @@ ObjectId get_column_collation_id(const ColumnEntry& entry, const StatementContex
              : get_collation_id(entry.column->type.id);
 }
 
+// pg_dump requires a row for every attribute number of a table. A dropped column has no name here.
+std::vector<ColumnEntry> list_attributes(const StatementContext& context) {
+  static const ColumnSchema kDroppedColumn{.type = {kUnknown}};
+  std::vector<ColumnEntry> entries;
+  for (const ColumnEntry& entry : list_columns(context)) {
+    const bool is_first = entries.empty() || entries.back().relation.id != entry.relation.id;
+    const int first_number = is_first ? 1 : entries.back().attribute_number + 1;
+    for (int number = first_number; number < entry.attribute_number; ++number) {
+      entries.push_back({entry.relation, &kDroppedColumn, static_cast<std::int16_t>(number)});
+    }
+    entries.push_back(entry);
+  }
+  return entries;
+}
+
+bool is_dropped(const ColumnEntry& entry) {
+  return is_stored_table(entry.relation) && entry.column->name.empty();
+}
+
+std::string get_attribute_name(const ColumnEntry& entry) {
+  if (!is_dropped(entry)) return entry.column->name;
+  return fmt::format("........pg.dropped.{}........", entry.attribute_number);
+}
+
 void add_pg_attribute(SystemObjects& objects) {
   using Item = ColumnEntry;
   const auto get_length = [](const Item& item) {
     return get_type_info(item.column->type.id).length;
   };
   add_virtual_table<Item>(
-      objects, {1249, "pg_attribute"}, list_columns,
+      objects, {1249, "pg_attribute"}, list_attributes,
       {{"attrelid", kOid, [](const Item& item) { return item.relation.id; }},
-       {"attname", kName, [](const Item& item) { return item.column->name; }},
-       {"atttypid", kOid, [](const Item& item) { return get_oid(item.column->type.id); }},
+       {"attname", kName, get_attribute_name},
+       {"atttypid", kOid,
+        [](const Item& item) { return is_dropped(item) ? 0 : get_oid(item.column->type.id); }},
        {"attstattarget", kInt4, -1},
        {"attlen", kInt2, get_length},
        {"attnum", kInt2, &Item::attribute_number},
        {"attndims", kInt4,
         [](const Item& item) { return is_array_type(item.column->type.id) ? 1 : 0; }},
        {"atttypmod", kInt4, [](const Item& item) { return item.column->type.typmod; }},
-       {"attstorage", kChar, [=](const Item& item) { return get_length(item) < 0 ? 'x' : 'p'; }},
+       // Stored fields are not aligned.
+       {"attalign", kChar, 'c'},
+       {"attstorage", kChar,
+        [](const Item& item) { return get_storage_code(item.column->type.id); }},
        {"attcompression", kChar, '\0'},
        {"attnotnull", kBool,
         [](const Item& item) {
           return is_stored_table(item.relation) && item.column->is_not_null;
         }},
        {"atthasdef", kBool, has_default},
+       {"atthasmissing", kBool, false},
        {"attidentity", kChar, get_identity_code},
        {"attgenerated", kChar,
         [](const Item& item) {
           return is_stored_table(item.relation) && item.column->is_generated() ? 's' : '\0';
         }},
-       {"attisdropped", kBool, false},
+       {"attisdropped", kBool, is_dropped},
        {"attislocal", kBool, true},
        {"attinhcount", kInt4, 0},
        {"attcollation", kOid, get_column_collation_id},
        {"attacl", kTextArray, kNull},
        {"attoptions", kTextArray, kNull},
-       {"attfdwoptions", kTextArray, kNull}});
-}
-
-std::vector<ColumnEntry> list_defaults(const StatementContext& context) {
-  std::vector<ColumnEntry> entries = list_columns(context);
-  std::erase_if(entries, std::not_fn(has_default));
-  return entries;
+       {"attfdwoptions", kTextArray, kNull},
+       {"attmissingval", kTextArray, kNull}});
 }
 
 // An expression column, which has the type pg_node_tree in PostgreSQL, holds SQL text.
 void add_pg_attrdef(SystemObjects& objects) {
-  using Item = ColumnEntry;
-  add_virtual_table<Item>(objects, {2604, "pg_attrdef"}, list_defaults,
-                          {{"adrelid", kOid, [](const Item& item) { return item.relation.id; }},
+  using Item = DefaultEntry;
+  add_virtual_table<Item>(objects, {kPgAttrdefId, "pg_attrdef"}, list_defaults,
+                          {{"oid", kOid, &Item::number},
+                           {"adrelid", kOid, [](const Item& item) { return item.relation.id; }},
                            {"adnum", kInt2, &Item::attribute_number},
                            {"adbin", kText, [](const Item& item) {
                               return item.column->is_generated() ? item.column->generation_sql
@@ -240,18 +270,14 @@ std::optional<std::vector<std::int16_t>> get_referenced_numbers(const Constraint
 void add_pg_constraint(SystemObjects& objects) {
   using Item = ConstraintEntry;
   add_virtual_table<Item>(
-      objects, {2606, "pg_constraint"}, list_constraints,
+      objects, {kPgConstraintId, "pg_constraint"}, list_constraints,
       {{"oid", kOid, &Item::id},
        {"conname", kName, &Item::name},
        {"connamespace", kOid, get_namespace_id(kUserNamespace)},
        {"contype", kChar, [](const Item& item) { return static_cast<char>(item.kind); }},
        {"condeferrable", kBool, &Item::is_deferrable},
        {"condeferred", kBool, &Item::is_initially_deferred},
-       {"convalidated", kBool,
-        [](const Item& item) {
-          if (item.check != nullptr) return item.check->is_validated;
-          return item.foreign_key == nullptr || item.foreign_key->is_validated;
-        }},
+       {"convalidated", kBool, &Item::is_validated},
        {"conrelid", kOid, [](const Item& item) { return item.table->id; }},
        {"contypid", kOid, 0},
        {"conindid", kOid, [](const Item& item) { return item.check ? 0 : item.index.index->id; }},
@@ -290,27 +316,22 @@ void add_pg_sequence(SystemObjects& objects) {
                            {"seqcycle", kBool, &SequenceSchema::is_cyclic}});
 }
 
-// Lists only the dependencies of sequences on their columns.
-void add_pg_depend(SystemObjects& objects) {
-  using Item = OwnedSequenceEntry;
-  add_virtual_table<Item>(
-      objects, {2608, "pg_depend"}, list_owned_sequences,
-      {{"classid", kOid, kPgClassId},
-       {"objid", kOid, [](const Item& item) { return item.sequence->id; }},
-       {"objsubid", kInt4, 0},
-       {"refclassid", kOid, kPgClassId},
-       {"refobjid", kOid, [](const Item& item) { return item.sequence->owner_table_id; }},
-       {"refobjsubid", kInt4, [](const Item& item) { return get_attribute_number(*item.column); }},
-       {"deptype", kChar, [](const Item& item) {
-          return item.column->identity == IdentityKind::kNone ? 'a' : 'i';
-        }}});
+// pg_dump takes a missing comment on the schema public for one that the user has removed.
+std::vector<CommentEntry> list_descriptions(const StatementContext& context) {
+  std::vector<CommentEntry> entries = list_comments(context);
+  entries.push_back({get_namespace_id(kUserNamespace), 0, "standard public schema"});
+  return entries;
 }
 
 void add_pg_description(SystemObjects& objects) {
   using Item = CommentEntry;
-  add_virtual_table<Item>(objects, {2609, "pg_description"}, list_comments,
+  add_virtual_table<Item>(objects, {2609, "pg_description"}, list_descriptions,
                           {{"objoid", kOid, &Item::relation_id},
-                           {"classoid", kOid, kPgClassId},
+                           {"classoid", kOid,
+                            [](const Item& item) {
+                              return item.relation_id < kFirstUserObjectId ? kPgNamespaceId
+                                                                           : kPgClassId;
+                            }},
                            {"objsubid", kInt4, &Item::attribute_number},
                            {"description", kText, &Item::text}});
 }
@@ -344,7 +365,6 @@ void add_relation_tables(SystemObjects& objects) {
   add_pg_index(objects);
   add_pg_constraint(objects);
   add_pg_sequence(objects);
-  add_pg_depend(objects);
   add_pg_description(objects);
   add_convenience_views(objects);
 }

@@ -164,4 +164,32 @@ Result<void> change_privileges(CatalogEditor& editor, const ast::ChangePrivilege
   return {};
 }
 
+Result<void> check_owner_change(CatalogEditor& editor, const ast::ChangeOwner& statement) {
+  using Kind = ast::ChangeOwner::Kind;
+  const ast::QualifiedName& name = statement.name;
+  if (statement.kind == Kind::kRelation &&
+      !TRY(editor.resolve_relation(name, statement.if_exists))) {
+    return {};
+  }
+  if (statement.kind == Kind::kSchema && name.name != kUserNamespace) {
+    return make_error(ErrorCode::kInvalidSchemaName, R"(schema "{}" has no user objects)",
+                      name.name);
+  }
+  if (statement.kind == Kind::kType && ((!name.schema.empty() && name.schema != kUserNamespace) ||
+                                        editor.get_catalog().find_enum(name.name) == nullptr)) {
+    return make_error(ErrorCode::kUndefinedObject, R"(type "{}" does not exist)", name.name);
+  }
+  // Only a superuser can execute the statement, so CURRENT_USER is one.
+  const std::string& owner = statement.role_name;
+  if (owner.empty() || owner == editor.get_context().superuser_name ||
+      TRY(resolve_role(editor, owner))->is_superuser) {
+    return {};
+  }
+  Failure failure =
+      make_error(ErrorCode::kFeatureNotSupported,
+                 R"(OWNER TO role "{}", which is not a superuser, is not supported)", owner);
+  failure.value()->hint = "Use GRANT, and pass --no-owner to pg_dump or pg_restore.";
+  return failure;
+}
+
 }  // namespace quorate

@@ -10,4 +10,7 @@ Result<void> define_role(CatalogEditor& editor, const ast::DefineRole& statement
 Result<void> drop_roles(CatalogEditor& editor, const ast::DropRoles& statement);
 Result<void> change_privileges(CatalogEditor& editor, const ast::ChangePrivileges& statement);
 
+// All superusers own every object, so this accepts a superuser and changes nothing.
+Result<void> check_owner_change(CatalogEditor& editor, const ast::ChangeOwner& statement);
+
 }  // namespace quorate

@@ -13,6 +13,9 @@ void add_relation_tables(SystemObjects& objects);
 // pg_type, pg_namespace, pg_roles and the other descriptions of the database as a whole.
 void add_database_tables(SystemObjects& objects);
 
+// pg_depend and pg_rewrite, from which pg_dump derives the order of its script.
+void add_dependency_tables(SystemObjects& objects);
+
 // Tables of PostgreSQL features that do not exist here, and that clients join all the same.
 void add_empty_tables(SystemObjects& objects);
 
@@ -24,6 +27,7 @@ void add_catalog_functions(SystemObjects& objects);
 inline void add_system_catalog(SystemObjects& objects) {
   add_relation_tables(objects);
   add_database_tables(objects);
+  add_dependency_tables(objects);
   add_empty_tables(objects);
   add_information_schema(objects);
   add_catalog_functions(objects);

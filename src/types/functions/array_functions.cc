@@ -6,6 +6,7 @@
 #include "types/array.h"
 #include "types/comparison.h"
 #include "types/functions/registry.h"
+#include "types/size_limits.h"
 #include "types/text.h"
 #include "types/utf8.h"
 #include "types/wire_format.h"
@@ -32,6 +33,13 @@ Value get_element(Elements elements, int64_t subscript, const Call& call) {
   const int64_t index = subscript - get_lower_bound(get_array_type(call));
   return index >= 0 && index < std::ssize(elements) ? elements[static_cast<std::size_t>(index)]
                                                     : Value();
+}
+
+// PostgreSQL stores a name as an array of "char" that starts at index 0 and is padded with zeros.
+Value get_name_byte(std::string_view name, int64_t index) {
+  if (index < 0 || index > static_cast<int64_t>(kMaxNameBytes)) return {};
+  return Value::from_string(
+      index < std::ssize(name) ? name.substr(static_cast<std::size_t>(index), 1) : "");
 }
 
 std::vector<Value> get_slice(Elements elements, int64_t first, int64_t last, const Call& call) {
@@ -185,6 +193,7 @@ void register_array_functions(Registry& registry) {
                         {.is_strict = false, .volatility = Volatility::kStable});
   using enum DimensionProperty;
   registry.add_function("array_subscript", {kAnyArray, kInt4}, kAnyElement, adapt<get_element>());
+  registry.add_function("array_subscript", {kName, kInt4}, kChar, adapt<get_name_byte>());
   registry.add_function("array_slice", {kAnyArray, kInt4, kInt4}, kAnyArray, adapt<get_slice>());
   registry.add_function("cardinality", {kAnyArray}, kInt4,
                         adapt([](Elements elements) { return elements.size(); }));

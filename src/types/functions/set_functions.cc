@@ -101,6 +101,23 @@ Generator list_numbered_elements(const Call& call) {
   return std::make_unique<StoredRows>(std::move(values));
 }
 
+// Splits each element at its first "=".
+Generator list_options(const Call& call) {
+  std::vector<Value> values;
+  for (const Value& element : call.arguments[0].get_array()) {
+    if (element.is_null()) {
+      return make_error(ErrorCode::kNullValueNotAllowed, "an option cannot be null");
+    }
+    const std::string_view text = element.get_string();
+    const std::size_t separator = text.find('=');
+    values.push_back(Value::from_string(text.substr(0, separator)));
+    values.push_back(separator == std::string_view::npos
+                         ? Value()
+                         : Value::from_string(text.substr(separator + 1)));
+  }
+  return std::make_unique<StoredRows>(std::move(values));
+}
+
 Generator list_json_elements(const Call& call) {
   const JsonView json(call.arguments[0].get_string());
   TRY(check_json_kind(json, JsonKind::kArray));
@@ -154,6 +171,8 @@ void register_set_functions(Registry& registry) {
   registry.add_set_function("unnest", {kAnyArray}, {{"", kAnyElement}}, list_elements);
   registry.add_set_function("generate_subscripts", {kAnyArray, kInt4}, {{"", kInt4}},
                             list_subscripts);
+  registry.add_set_function("pg_options_to_table", {kTextArray},
+                            {{"option_name", kText}, {"option_value", kText}}, list_options);
   add_json_functions<kJson>(registry);
   add_json_functions<kJsonb>(registry);
 

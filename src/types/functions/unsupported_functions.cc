@@ -14,7 +14,7 @@ using enum TypeId;
 
 // Separated by spaces.
 constexpr const char* kFunctionNames =
-    "abbrev acldefault aclexplode acosd acosh area array_dims array_fill array_positions "
+    "abbrev aclexplode acosd acosh area array_dims array_fill array_positions "
     "array_to_tsvector asind asinh atan2d atand atanh bit_count bound_box box broadcast "
     "cash_words center circle convert corr cosd cot cotd covar_pop covar_samp cume_dist "
     "current_query datemultirange daterange diagonal diameter factorial family get_bit "
@@ -26,7 +26,7 @@ constexpr const char* kFunctionNames =
     "percent_rank percentile_cont percentile_disc phraseto_tsquery plainto_tsquery point polygon "
     "popen querytree radius regexp_count regexp_instr  "
     "regexp_substr row_security_active row_to_json set_bit set_byte set_masklen setseed setweight "
-    "shobj_description sind slope string_to_table strip tand timeofday to_ascii to_number "
+    "sind slope string_to_table strip tand timeofday to_ascii to_number "
     "to_tsquery to_tsvector trim_array tsmultirange tsquery_phrase tsrange tstzmultirange "
     "tstzrange tsvector_to_array unistr upper_inc upper_inf websearch_to_tsquery width "
     "width_bucket xpath xpath_exists";

@@ -1,0 +1,69 @@
+-- An application schema with data, which test_pg_dump.py moves between PostgreSQL and Quorate.
+CREATE TYPE order_status AS ENUM ('new', 'paid', 'won''t ship');
+ALTER TYPE order_status ADD VALUE 'packed' AFTER 'paid';
+CREATE SEQUENCE invoice_numbers AS integer START 1000 INCREMENT 10 CACHE 1;
+
+CREATE TABLE customers (
+    id serial PRIMARY KEY,
+    email varchar(254) NOT NULL,
+    "Display Name" text COLLATE "C",
+    token uuid NOT NULL DEFAULT gen_random_uuid() UNIQUE,
+    tags text[] NOT NULL DEFAULT '{}',
+    preferences jsonb NOT NULL DEFAULT '{}',
+    obsolete integer,
+    avatar bytea,
+    tier varchar(10) NOT NULL DEFAULT 'basic' CHECK (tier IN ('basic', 'gold')),
+    referrer_id integer REFERENCES customers ON DELETE SET NULL DEFERRABLE INITIALLY DEFERRED,
+    created_at timestamptz NOT NULL DEFAULT CURRENT_TIMESTAMP
+);
+ALTER TABLE customers DROP COLUMN obsolete;
+CREATE UNIQUE INDEX customers_by_email ON customers (lower(email));
+
+CREATE TABLE orders (
+    id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    customer_id integer NOT NULL REFERENCES customers ON DELETE CASCADE,
+    invoice_number integer NOT NULL DEFAULT nextval('invoice_numbers'),
+    status order_status NOT NULL DEFAULT 'new',
+    history order_status[],
+    ordered_on date NOT NULL,
+    delivery_time interval
+);
+CREATE INDEX open_orders ON orders (customer_id, ordered_on DESC) WHERE status <> 'packed';
+
+CREATE TABLE order_lines (
+    order_id bigint REFERENCES orders,
+    "position" smallint,
+    quantity integer NOT NULL CHECK (quantity BETWEEN 1 AND 100),
+    price numeric(10, 2) NOT NULL,
+    total numeric GENERATED ALWAYS AS (quantity * price) STORED,
+    PRIMARY KEY (order_id, "position")
+);
+CREATE TABLE audit_log (logged_at timestamp(3), message text, duration double precision);
+CREATE INDEX ON audit_log (logged_at);
+
+CREATE VIEW revenue AS
+    SELECT c.id, c.email, sum(l.total) AS total, count(*) FILTER (WHERE o.status = 'paid') AS paid
+    FROM customers c JOIN orders o ON o.customer_id = c.id JOIN order_lines l ON l.order_id = o.id
+    GROUP BY c.id;
+CREATE VIEW best_customers (address, amount) AS
+    SELECT email, total FROM revenue WHERE total > 100 AND email LIKE '%@example.com';
+
+COMMENT ON TABLE customers IS 'One row for each customer''s account';
+COMMENT ON COLUMN orders.status IS 'Set by the warehouse';
+GRANT SELECT, INSERT ON orders, order_lines TO shop;
+GRANT SELECT ON revenue TO PUBLIC;
+GRANT USAGE ON SEQUENCE invoice_numbers TO shop;
+
+INSERT INTO customers (email, "Display Name", tags, preferences, avatar, referrer_id)
+    SELECT 'User' || n || '@example.com', E'Zoë\t\\ "' || n || E'"\n', ARRAY['a,b', NULL, ''],
+           jsonb_build_object('limit', n), '\x00ff5c', nullif(n - 1, 0)
+    FROM generate_series(1, 50) n;
+INSERT INTO orders (customer_id, status, history, ordered_on, delivery_time)
+    SELECT 1 + n % 50, (enum_range(NULL::order_status))[1 + n % 4], '{new,"won''t ship"}',
+           date '2026-01-01' + n, n * interval '1 day -90 minutes'
+    FROM generate_series(1, 400) n;
+INSERT INTO order_lines
+    SELECT id, n, n, id * 0.25 FROM orders, generate_series(1, 3) n;
+INSERT INTO audit_log VALUES
+    ('2026-05-01 12:00:00.123', repeat('long ', 5000), 0.1), ('infinity', NULL, 'NaN');
+ALTER TABLE order_lines ADD CONSTRAINT price_is_small CHECK (price < 50) NOT VALID;

@@ -1,0 +1,130 @@
+"""Moves shop.sql from PostgreSQL to Quorate and back with unmodified pg_dump and pg_restore."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import psycopg
+import pytest
+
+sys.path.append(str(Path(__file__).parents[2] / "benchmarks"))
+from servers import PostgresqlOptions, start_postgresql  # noqa: E402
+
+# Above the ports of the cluster, and within the range of base_port.
+POSTGRESQL_PORT_OFFSET = 90
+RELATION_NAMES = ["customers", "orders", "order_lines", "audit_log", "revenue", "best_customers"]
+SEQUENCE_NAMES = ["customers_id_seq", "orders_id_seq", "invoice_numbers"]
+STATE_QUERIES = [
+    *(f"TABLE {name} ORDER BY 1, 2" for name in RELATION_NAMES),
+    *(f"SELECT last_value, is_called FROM {name}" for name in SEQUENCE_NAMES)]
+
+
+def run_tool(*command, standard_input=None):
+    process = subprocess.run(command, input=standard_input, capture_output=True, timeout=600)
+    assert (process.returncode, process.stderr.decode()) == (0, "")
+    return process.stdout
+
+
+def run_script(dsn, script):
+    return run_tool("psql", "-XqAt", "--set=ON_ERROR_STOP=1", dsn,
+                    standard_input=f"SET client_min_messages = warning;\n{script}".encode())
+
+
+def copy_database(source_dsn, target_dsn, dump_format):
+    dump = run_tool("pg_dump", f"--format={dump_format}", source_dsn)
+    if dump_format == "plain":
+        run_script(target_dsn, dump.decode())
+    else:
+        run_tool("pg_restore", f"--dbname={target_dsn}", standard_input=dump)
+
+
+def read_state(dsn, queries=STATE_QUERIES):
+    return run_script(dsn, ";".join(["SET TimeZone = UTC", *queries])).splitlines()
+
+
+def dump_schema(dsn):
+    """Omits comments, the random key of each dump, and one CHECK that even PostgreSQL spells
+    differently after a restore."""
+    lines = run_tool("pg_dump", "--schema-only", "--no-owner", dsn).decode().splitlines()
+    return [line for line in lines
+            if line and not line.startswith(("--", "\\")) and "tier_check" not in line]
+
+
+@pytest.fixture(scope="module")
+def postgresql(base_port):
+    options = PostgresqlOptions(standby_count=0, shared_buffers_mb=16, wal_mb=128,
+                                settings="fsync = off")
+    with start_postgresql(base_port + POSTGRESQL_PORT_OFFSET, options) as server:
+        server.execute_sql("CREATE ROLE shop")
+        yield server
+
+
+@pytest.fixture
+def create_database(postgresql):
+    """Returns a function that creates an empty PostgreSQL database and returns its DSN."""
+
+    def create(name):
+        postgresql.execute_sql(f"DROP DATABASE IF EXISTS {name}", f"CREATE DATABASE {name}")
+        return f"{postgresql.list_dsns()[0]} dbname={name}"
+
+    return create
+
+
+@pytest.fixture
+def quorate(dsn):
+    """The DSN of a writer whose database has no relation or type, and has the role shop."""
+    drop_objects = r"""
+        SELECT format('DROP %s IF EXISTS %I CASCADE',
+                      CASE relkind WHEN 'r' THEN 'TABLE' WHEN 'v' THEN 'VIEW' ELSE 'SEQUENCE' END,
+                      relname)
+        FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind <> 'i' \gexec
+        SELECT format('DROP TYPE %I', typname) FROM pg_type WHERE typtype = 'e' \gexec
+        """
+    run_script(dsn, f"{drop_objects} CREATE ROLE shop")
+    yield dsn
+    run_script(dsn, f"{drop_objects} DROP ROLE shop")
+
+
+@pytest.mark.parametrize("dump_format", ["plain", "custom"])
+def test_round_trip(create_database, quorate, dump_format):
+    source, target = create_database("source"), create_database("target")
+    run_script(source, (Path(__file__).parent / "shop.sql").read_text())
+    copy_database(source, quorate, dump_format)
+    copy_database(quorate, target, dump_format)
+    assert read_state(source) == read_state(quorate) == read_state(target)
+    assert dump_schema(target) == dump_schema(source)
+
+
+def test_dump_of_definitions_with_unqualified_names(create_database, quorate):
+    run_script(quorate, (Path(__file__).parent / "shop.sql").read_text() + """
+        CREATE VIEW "All Orders" AS SELECT *, 'new'::order_status AS first FROM orders -- Comment.
+        ;
+        ALTER TABLE orders ADD COLUMN note text;
+        CREATE SEQUENCE unused START 7""")
+    target = create_database("target")
+    copy_database(quorate, target, "plain")
+    queries = [*STATE_QUERIES, 'TABLE "All Orders" ORDER BY 1', "SELECT nextval('unused')"]
+    assert read_state(target, queries) == read_state(quorate, queries)
+
+
+def test_empty_search_path_hides_user_relations(dsn):
+    with psycopg.connect(dsn, autocommit=True, prepare_threshold=0) as connection:
+        connection.execute("TABLE depots")
+        connection.execute("SET search_path = ''")
+        connection.execute("DROP TABLE IF EXISTS parcels CASCADE", prepare=False)
+        for statement, sqlstate in [("TABLE depots", "42P01"), ("DELETE FROM depots", "42P01"),
+                                    ("CREATE TABLE notes ()", "3F000")]:
+            with pytest.raises(psycopg.errors.lookup(sqlstate)):
+                connection.execute(statement)
+        assert connection.execute("""
+            SELECT count(*), current_schema(), to_regclass('depots'),
+                   'public.depots'::regclass::text
+            FROM public.heavy_parcels""").fetchone() == (0, None, None, "public.depots")
+
+
+def test_only_a_superuser_can_become_an_owner(quorate):
+    with psycopg.connect(quorate, autocommit=True) as connection:
+        connection.execute("CREATE TABLE notes (); ALTER TABLE notes OWNER TO CURRENT_USER")
+        for role, sqlstate in [("shop", "0A000"), ("missing", "42704")]:
+            with pytest.raises(psycopg.errors.lookup(sqlstate)):
+                connection.execute(f"ALTER TABLE notes OWNER TO {role}")
