@@ -61,3 +61,5 @@ profile showed the writer copying the message into six queues of freshly faulted
 second. Heartbeats also went by ticks, so five iterations of 250 ms would have ended any epoch.
 
 In the last row the stream is late enough that writers also fetch the entry, once.
+
+The [failover times in the manual](../docs/guarantees.md#failover-time) were measured at 548e4fc.
