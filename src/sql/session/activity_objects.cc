@@ -110,9 +110,10 @@ Result<Value> terminate_backend(StatementContext& statement_context, Arguments a
 
 void add_activity_objects(SystemObjects& objects) {
   add_activity_table(objects);
-  const auto add_function = [&](std::string name, std::vector<Type> argument_types, auto evaluate) {
-    objects.add_function({.name = std::move(name),
-                          .argument_types = std::move(argument_types),
+  const auto add_function = [&](const std::string& name, const std::vector<Type>& argument_types,
+                                auto evaluate) {
+    objects.add_function({.name = name,
+                          .argument_types = argument_types,
                           .result_type = {kBool},
                           .is_volatile = true,
                           .evaluate = evaluate});
