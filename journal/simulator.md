@@ -176,3 +176,15 @@ which a large transaction had its turn while it needed the registry. A batch now
 
 After oversized replies were replaced by announcements, the L5 mutation was no longer detected. Its
 script set `transfer_bytes` to 1, so the replies that it held back carried no entries any more.
+
+## A false alarm of the page oracle
+
+At `4280bef`, seed 3293 failed with "version 9 of page 1c does not follow from its base". Speculation, the move of a
+view to a sync point and redo that does not apply were suspected. The trace cleared all three.
+
+Version 8 was durable on four replicas, and the next claimant had evaluated L3 from their `WatchReply`s. Its own
+commit of version 9 was announced, while the author of version 8 had received only two reports. The run ended
+14 ms later, so the observer, which learns only of announced entries, had a gap.
+
+The final checks now wait up to 5 s for the observed entries to include their dependencies, and fail otherwise.
+Evaluating L3 in the observer was rejected, because it would then share a wrong L3 with the product.

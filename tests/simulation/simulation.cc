@@ -223,8 +223,15 @@ Result<void> Simulation::check_final_state() {
         TRY(commit_with_retries(writer, plan, get_scheduler().get_time() + kFinalReadTimeout));
   }
   TRY(check_history(recorder_.get_dataset(), recorder_.get_history(), *final_read->last_execution));
+  TRY(check_dependencies_are_chosen());
   cluster_.get_observer().check_served_pages();
   return check_pages_are_freed(recorder_.get_history().executions[*final_read->last_execution]);
+}
+
+Result<void> Simulation::check_dependencies_are_chosen() {
+  const auto is_closed = [&] { return cluster_.get_observer().is_chosen_snapshot_closed(); };
+  if (poll_until(is_closed, kRecoveryBound, [] { return false; })) return {};
+  return make_violation("a chosen entry depends on one that is not chosen");
 }
 
 Result<void> Simulation::check_pages_are_freed(const Execution& final_read) {
@@ -236,6 +243,7 @@ Result<void> Simulation::check_pages_are_freed(const Execution& final_read) {
   const ProtocolObserver& observer = cluster_.get_observer();
   // Each pass must free something.
   for (std::size_t previous_count = SIZE_MAX;;) {
+    TRY(check_dependencies_are_chosen());
     const std::vector<PageId> leaked = observer.get_pages().find_leaked_pages(trees);
     if (leaked.empty()) return {};
     if (std::exchange(previous_count, leaked.size()) == leaked.size()) {

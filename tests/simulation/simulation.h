@@ -70,6 +70,8 @@ class Simulation {
   Result<void> check_progress(std::span<const NodeId> writers,
                               const std::vector<RegisterId>& registers);
   Result<void> check_pages_are_freed(const Execution& final_read);
+  // Waits until the page oracle has the base of every commit that it has seen.
+  Result<void> check_dependencies_are_chosen();
 
   Time copy_end_time_{};
   Time move_end_time_{};

@@ -56,6 +56,13 @@ EntryHeader ProtocolObserver::get_last_chosen_header(Slot slot) const {
   return log.chosen.empty() ? EntryHeader() : log.chosen.back()->header;
 }
 
+bool ProtocolObserver::is_chosen_snapshot_closed() const {
+  const Snapshot chosen = get_chosen_snapshot();
+  return std::ranges::all_of(logs_, [&](const Log& log) {
+    return log.chosen.empty() || chosen.includes(log.chosen.back()->header.dependencies);
+  });
+}
+
 void ProtocolObserver::record_append(NodeId sender, const AppendRequest& request) {
   auto& appended = logs_.at(request.slot).appended;
   const LogPosition position = request.entry.header.position;

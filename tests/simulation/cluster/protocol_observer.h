@@ -23,6 +23,9 @@ class ProtocolObserver {
   // Returns the entries that some node has treated as chosen.
   [[nodiscard]] Snapshot get_chosen_snapshot() const;
   [[nodiscard]] EntryHeader get_last_chosen_header(Slot slot) const;
+  // Returns whether those entries include their dependencies. They may not for a while, because a
+  // claimant evaluates L3 for a rival's entry and tells nobody.
+  [[nodiscard]] bool is_chosen_snapshot_closed() const;
 
   // Returns the highest epoch of slot for which a grant was requested.
   [[nodiscard]] Epoch get_highest_epoch(Slot slot) const { return logs_.at(slot).highest_epoch; }

@@ -31,5 +31,27 @@ TEST_F(HotPageScenario, NextClaimantLearnsACommitFromFourLogReplicas) {
   EXPECT_EQ(claimant.outcome, Outcome::kCommitted);
 }
 
+TEST_F(HotPageScenario, ClaimantBuildsOnAnEntryThatOnlyItKnowsToBeChosen) {
+  EXPECT_EQ(read_number(kWriterA, kX), read_number(kWriterB, kX));
+  run_for(500ms);
+  const RuleId no_reports =
+      add_rule<LogStatusReport>(kAnyNode, kAnyNode, [](const Envelope& envelope) {
+        return envelope.get_if<LogStatusReport>()->status.slot != 0;
+      });
+  const TransactionRecord& rival = start(kWriterA, plan_increment({kX}));
+  run_for(5ms);
+  EXPECT_EQ(run(kWriterB, plan_increment({kX})), Outcome::kCommitted);
+  run_for(5ms);
+  EXPECT_FALSE(rival.has_ended());
+  const ProtocolObserver& observer = get_cluster().get_observer();
+  EXPECT_FALSE(observer.is_chosen_snapshot_closed());
+
+  crash({kWriterA});
+  remove_rule(no_reports);
+  wait_until([&] { return observer.is_chosen_snapshot_closed(); });
+  observer.check_served_pages();
+  EXPECT_EQ(read_number(kWriterC, kX), 2);
+}
+
 }  // namespace
 }  // namespace quorate::simulation
