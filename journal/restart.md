@@ -53,6 +53,24 @@ A witness that stays away until the new history is longer, and has been truncate
 none of these. A hash chain over the entries would not help either, because a skip has no predecessor to check.
 It would take a durable table of every epoch's first index. That was left: it is beyond the limit, and changes the stored entry.
 
+### A witness without a checkpoint
+
+Seed 900059 served a stale strong read. Its only witness had a damaged block under the checkpoint key, so it
+started as if it had applied nothing, although its pages held versions from entries 70 and 71 of a log that now ended at 65.
+
+| Option | Verdict |
+|---|---|
+| Have the test keep its witness undamaged | Rejected. The node does hold evidence |
+| Let the scrubber report origins | It skips incomplete segments, and takes up to a day |
+| Read every page before the log replicas start, for E1 | Damage to the page store would cost a log replica for hours |
+| Read every page in the background, for E2 | Chosen. The record of the damage stays until a checkpoint includes the origins, so a restart scans again |
+
+An origin has no epoch. It therefore proves nothing once the new history has reached its index, and it cannot be
+matched with a forced restart: such a witness halts the cluster instead of being fenced.
+
+Seeds 801030, 900028 and 1000420 lost every WAL, and so the membership. The nodes refused without a reason,
+and now report a page store without a WAL.
+
 ## The operator's command
 
 | Option | Verdict |

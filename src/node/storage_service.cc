@@ -85,7 +85,7 @@ class StorageService final : public NodeService {
     if (!status.page_store_error.empty()) report.detail = status.page_store_error;
     if (report.membership.version == 0) {
       report.detail = "waiting for the membership from a peer";
-      if (status.checkpointed != Snapshot()) report.detail.insert(0, "the WAL is lost; ");
+      if (status.is_wal_lost) report.detail.insert(0, "the WAL is lost; ");
     }
     if (status.is_disk_stalled) report.detail = "disk is stalled or full";
     add_restart_state(status, report);

@@ -9,10 +9,13 @@
 namespace quorate {
 
 std::string describe_lost_entry(const AppliedEntry& entry, const Membership& membership) {
+  // The origin of a page version has no epoch.
+  const std::string epoch =
+      entry.position.epoch == 0 ? "" : fmt::format(" of epoch {}", entry.position.epoch);
   const Member* const witness = membership.find_member(entry.witness);
   return fmt::format(
-      "commits are lost: the replicas of log {} lack entry {} of epoch {}, which {} has applied",
-      entry.slot, entry.position.index, entry.position.epoch,
+      "commits are lost: the replicas of log {} lack entry {}{}, which {} has applied", entry.slot,
+      entry.position.index, epoch,
       witness != nullptr ? witness->info.name
                          : fmt::format("node {}", get_node_index(entry.witness)));
 }

@@ -68,6 +68,10 @@ class HistoryGuard {
   // Halts this node and the storage nodes, because the log lacks an entry that this node has.
   void report_lost_entry(Slot slot, LogPosition position);
 
+  // The entries that have written the pages of a store that has lost its checkpoint.
+  void record_page_origins(const Snapshot& origins) { page_origins_.unite(origins); }
+  [[nodiscard]] const Snapshot& get_page_origins() const { return page_origins_; }
+
   // Returns whether the node now has list. Halts it if it holds what a new restart discards.
   bool adopt_forced_restarts(const ForcedRestartList& list);
   // Halts the node if its page store holds what a forced restart in its WAL has discarded.
@@ -91,6 +95,7 @@ class HistoryGuard {
   Storage* storage_ = nullptr;
   const LogConsumer* consumer_ = nullptr;
   std::optional<Halt> halt_;
+  Snapshot page_origins_;
   ForcedRestartList forced_restarts_;
   std::uint32_t history_id_ = 0;
   // Per node, when the forced restarts may be sent to it again.

@@ -22,7 +22,8 @@ LogProber::LogProber(NodeContext& context, ReplicaRanking& ranking, TargetHandle
 void LogProber::start_round() {
   if (rounds_.size() == kRetainedRoundCount) rounds_.pop_front();
   rounds_.push_back({.start_time = context_.get_time(),
-                     .received = context_.get_history_guard().get_received_positions()});
+                     .received = context_.get_history_guard().get_received_positions(),
+                     .page_origins = context_.get_history_guard().get_page_origins()});
   SyncRequest request{.nonce = nonce_offset_ + next_round_++,
                       .sender = context_.get_process(),
                       .tick_count = context_.get_tick_count()};
@@ -55,6 +56,8 @@ void LogProber::handle(NodeId sender, const SyncReply& reply) {
     targets.positions.at(slot) = positions[kQuorumOverlap - 1];
     if (!targets.positions.at(slot).can_extend(round.received.at(slot))) {
       context_.get_history_guard().report_lost_entry(slot, round.received.at(slot));
+    } else if (targets.positions.at(slot).index < round.page_origins[slot]) {
+      context_.get_history_guard().report_lost_entry(slot, {.index = round.page_origins[slot]});
     }
   }
   if (context_.get_history_guard().get_halt()) return;

@@ -48,6 +48,7 @@ class LogProber {
   struct Round {
     MonotonicTime start_time;
     LogPositions received;
+    Snapshot page_origins;
     NodeSet senders;
     std::array<absl::InlinedVector<LogPosition, kQuorum>, kSlotCount> last_positions;
   };

@@ -106,6 +106,9 @@ void PageDatabase::read_checkpoint(std::vector<KeyInterval> lost_keys) {
       }
     }
     has_lost_keys_ = !lost_keys.empty();
+    has_lost_checkpoint_ = std::ranges::any_of(lost_keys, [](const KeyInterval& keys) {
+      return keys.first <= kCheckpointKey && kCheckpointKey <= keys.last;
+    });
     may_have_quarantine_ = true;
     open_error_.clear();
     is_open_ = true;
@@ -228,6 +231,14 @@ void PageDatabase::find_stored_page(PageId first_page,
     return TRY(parse_store_key(entries.front().key));
   };
   run_query(find, std::move(completion));
+}
+
+void PageDatabase::scan_origins(PageId first_page, std::size_t byte_limit,
+                                Completion<OriginScan> completion) {
+  const auto scan = [=](KeyValueStore::Reader& reader) {
+    return scan_page_origins(reader, first_page, byte_limit);
+  };
+  run_query(scan, std::move(completion));
 }
 
 void PageDatabase::read_page(PageId page, const Snapshot& snapshot, std::string buffered,

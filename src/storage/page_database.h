@@ -51,6 +51,8 @@ class PageDatabase {
   // Returns the lowest stored page id that is at least first_page.
   void find_stored_page(PageId first_page, Completion<std::optional<PageId>> completion);
 
+  void scan_origins(PageId first_page, std::size_t byte_limit, Completion<OriginScan> completion);
+
   // Returns the page as of a closed snapshot, whose records are all stored or in the history
   // `buffered`. Fails with kDataCorrupted if the page is damaged or its redo does not apply.
   void read_page(PageId page, const Snapshot& snapshot, std::string buffered,
@@ -76,6 +78,8 @@ class PageDatabase {
   DamagedPages& get_damage() { return damage_; }
   void report_damage(PageRange pages, std::string_view cause);
 
+  // Returns whether the checkpoint that the store opened with may have been absent or outdated.
+  [[nodiscard]] bool has_lost_checkpoint() const { return has_lost_checkpoint_; }
   // Returns whether the store has a record of lost keys, which count as damaged at every start.
   [[nodiscard]] bool has_lost_keys() const { return has_lost_keys_; }
   // Deletes that record and the quarantined files, unless some pages are still damaged.
@@ -112,6 +116,7 @@ class PageDatabase {
   std::uint64_t reopen_count_ = 0;
   DamagedPages damage_;
   bool has_lost_keys_ = false;
+  bool has_lost_checkpoint_ = false;
   bool may_have_quarantine_ = false;
   VersionRuns unlisted_runs_;
   // Keeps a writer's retries from repeating a log line.

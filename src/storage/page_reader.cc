@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "protocol/placement.h"
 #include "storage/damaged_pages.h"
 #include "storage/page_history.h"
 #include "storage/page_keys.h"
@@ -95,6 +96,21 @@ Result<PageScan> scan_checked_pages(KeyValueStore::Reader& reader, PageRange ran
     scan.pages.push_back({.page = page, .history = std::move(history)});
   }
   scan.damaged_ranges = damaged_pages.take_ranges();
+  return scan;
+}
+
+Result<OriginScan> scan_page_origins(KeyValueStore::Reader& reader, PageId first_page,
+                                     std::size_t byte_limit) {
+  const StoredValues histories =
+      TRY(scan_values(reader, KeyKind::kPage, {first_page, kLastPage}, byte_limit));
+  OriginScan scan;
+  for (const auto& [page, history] : histories.values) {
+    for_each_revision(history, [&](const PageRevision& revision) {
+      const auto [slot, index] = revision.origin;
+      scan.origins[slot] = std::max(scan.origins[slot], index);
+    });
+  }
+  if (histories.is_partial) scan.next_page = get_next_page(histories.values.rbegin()->first);
   return scan;
 }
 

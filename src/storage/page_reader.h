@@ -25,6 +25,17 @@ struct PageScan {
 Result<PageScan> scan_checked_pages(KeyValueStore::Reader& reader, PageRange range,
                                     std::size_t byte_limit, const Snapshot& held);
 
+struct OriginScan {
+  // Per log, the last entry that has written one of the pages read.
+  Snapshot origins;
+  // Absent at the end of the store.
+  std::optional<PageId> next_page;
+};
+
+// Reads about byte_limit bytes of pages, starting at first_page.
+Result<OriginScan> scan_page_origins(KeyValueStore::Reader& reader, PageId first_page,
+                                     std::size_t byte_limit);
+
 // Returns the stored history of page followed by `buffered`, or nothing if that is damaged. It
 // should hold every record of the closed snapshot `held`.
 Result<std::optional<std::string>> read_checked_history(KeyValueStore::Reader& reader, PageId page,

@@ -32,6 +32,7 @@ SegmentReplica::SegmentReplica(NodeContext& context, const StorageOptions& optio
       copier_(context, options, database, inventory_, progress),
       repairer_(context, options, database, inventory_, progress),
       scrubber_(context, database, options.scrub_bytes),
+      origin_scanner_(database, context.get_history_guard()),
       reclaimer_(database, [this](SegmentId segment) { return is_obsolete(segment); }),
       retention_(context, options.silent_writer_timeout),
       ranking_(context),
@@ -97,10 +98,13 @@ bool SegmentReplica::has_recovered() const {
 
 void SegmentReplica::repair_damage() {
   repairer_.tick();
+  origin_scanner_.start_step();
   if (pages_.get_write_start_time()) return;
   if (database_.get_checkpoint().segments == inventory_.get_segments()) {
     repairer_.forget_other_segments();
   }
+  // The record of the lost keys is what makes the next process scan the origins again.
+  if (!origin_scanner_.is_covered_by_checkpoint()) return;
   if (has_checkpointed_recovery()) database_.clear_quarantine();
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "protocol/log_fetcher.h"
+#include "storage/origin_scanner.h"
 #include "storage/page_copier.h"
 #include "storage/page_repairer.h"
 #include "storage/page_scrubber.h"
@@ -109,6 +110,7 @@ class SegmentReplica final : private LogConsumer {
   PageCopier copier_;
   PageRepairer repairer_;
   PageScrubber scrubber_;
+  OriginScanner origin_scanner_;
   SegmentReclaimer reclaimer_;
   SnapshotRetention retention_;
   VotingFence fence_;

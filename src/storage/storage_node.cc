@@ -8,8 +8,9 @@ namespace {
 constexpr Duration kDiskStallThreshold = std::chrono::seconds(3);
 
 template <typename Receiver, typename T>
-concept Handles =
-    requires(Receiver& receiver, T message) { receiver.handle(NodeId{}, std::move(message)); };
+concept Handles = requires(Receiver& receiver, T message) {
+  receiver.handle(NodeId{}, std::move(message));
+};
 
 template <typename T, typename... Types>
 concept OneOf = (std::same_as<T, Types> || ...);
@@ -55,12 +56,11 @@ void StorageNode::handle_membership_change() {
 
 void StorageNode::start_segments() {
   if (segments_ || !database_.is_open()) return;
-  const LogPositions checkpointed = get_positions(database_.get_checkpoint().logs);
   if (get_placement().get_version() == 0) {
-    if (checkpointed != LogPositions())
-      spdlog::error("the WAL is lost: only the page store has data");
+    if (is_wal_lost()) spdlog::error("the WAL is lost: only the page store has data");
     return;
   }
+  const LogPositions checkpointed = get_positions(database_.get_checkpoint().logs);
   context_.get_history_guard().check_page_store(checkpointed);
   logs_.start_replicas(checkpointed);
   segments_.emplace(context_, options_, database_, progress_);
@@ -82,6 +82,12 @@ void StorageNode::tick() {
        .accepts_appends = logs_.has_room() && !is_stalled(logs_.get_wal().get_write_start_time())});
 }
 
+bool StorageNode::is_wal_lost() const {
+  return get_placement().get_version() == 0 &&
+         (database_.has_lost_checkpoint() ||
+          get_indexes(database_.get_checkpoint().logs) != Snapshot());
+}
+
 bool StorageNode::is_stalled(std::optional<MonotonicTime> write_start_time) const {
   return write_start_time && context_.get_time() - *write_start_time > kDiskStallThreshold;
 }
@@ -92,6 +98,7 @@ StorageStatus StorageNode::get_status() const {
                        .checkpointed = get_indexes(database_.get_checkpoint().logs),
                        .damaged_range_count = database_.get_damage().get_range_count(),
                        .page_store_error = database_.get_open_error(),
+                       .is_wal_lost = is_wal_lost(),
                        .halt = context_.get_history_guard().get_halt()};
   if (segments_) {
     status.are_logs_active = logs_.is_active();

@@ -29,6 +29,8 @@ struct StorageStatus {
   std::uint64_t page_mismatch_count = 0;
   // Why the page store does not open, or empty.
   std::string page_store_error;
+  // The page store has been used, but neither the WAL nor a peer has supplied a membership.
+  bool is_wal_lost = false;
   // Every log replica has completed its restart.
   bool are_logs_active = false;
   RestartObstacles restart_obstacles;
@@ -73,6 +75,7 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   void handle_membership_change();
   void start_segments();
   void tick();
+  [[nodiscard]] bool is_wal_lost() const;
   [[nodiscard]] bool is_stalled(std::optional<MonotonicTime> write_start_time) const;
 
   template <typename T>

@@ -114,11 +114,8 @@ Result<bool> ExcessLossRun::check_reads() {
 
 bool ExcessLossRun::is_refusal_explained() {
   return std::ranges::any_of(cluster_.get_storage_nodes(), [&](NodeId node) {
-    const StorageNode& storage = cluster_.find_storage(node)->storage_node;
-    const StorageStatus status = storage.get_status();
-    const bool reports_lost_wal =
-        storage.get_placement().get_version() == 0 && status.checkpointed != Snapshot();
-    return status.halt || reports_lost_wal || status.restart_obstacles.shows_loss() ||
+    const StorageStatus status = cluster_.find_storage(node)->storage_node.get_status();
+    return status.halt || status.is_wal_lost || status.restart_obstacles.shows_loss() ||
            !status.incomplete_segments.empty();
   });
 }

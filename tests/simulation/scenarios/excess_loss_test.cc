@@ -2,12 +2,19 @@
 
 #include <gmock/gmock.h>
 
+#include "storage/page_keys.h"
 #include "tests/simulation/scenarios/log_scenario.h"
 
 namespace quorate::simulation {
 namespace {
 
 using testing::HasSubstr;
+
+void lose_checkpoint(DeviceImage& image) {
+  const std::string key(kCheckpointKey);
+  image.store_entries.erase(key);
+  image.lost_keys.push_back({.first = key, .last = key});
+}
 
 class ExcessLossTest : public LogScenario {
  protected:
@@ -85,6 +92,49 @@ TEST_F(ExcessLossTest, OneCheckpointAheadOfEveryWalPreventsTheRestart) {
   restart(get_storage());
   wait_until_ready({kWriterB});
   EXPECT_EQ(read_number(kWriterB, kX), 4);
+}
+
+TEST_F(ExcessLossTest, PagesShowTheLossWhenTheCheckpointIsDamaged) {
+  const NodeId witness = get_storage_id(5);
+  DeviceImages old_images = commit_after_copying_disks(5);
+  crash(get_cluster().get_all_nodes());
+  DeviceImage& image = old_images.at(witness);
+  image.store_entries = get_cluster().get_device(witness).image.store_entries;
+  lose_checkpoint(image);
+  restore_images(old_images);
+
+  // The witness writes a new checkpoint after the first start, which must not hide the evidence.
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    restart(get_storage());
+    run_for(2s);
+    restart({kWriterB});
+    run_for(2s);
+    expect_halt();
+  }
+}
+
+TEST_F(ExcessLossTest, PageStoresReportThatEveryWalIsLost) {
+  commit_after_copying_disks(1);
+  crash(get_cluster().get_all_nodes());
+  const DeviceImages current_images = save_images(get_storage());
+  for (const NodeId node : get_storage()) {
+    get_cluster().get_device(node).image.files.clear();
+  }
+  const NodeId empty_node = get_storage_id(0);
+  wipe({empty_node});
+  lose_checkpoint(get_cluster().get_device(get_storage_id(1)).image);
+  restart(get_storage());
+  restart({kWriterB});
+  run_for(2s);
+  expect_refusal();
+  for (const NodeId node : get_storage()) {
+    EXPECT_EQ(get_storage_status(node).is_wal_lost, node != empty_node);
+  }
+
+  restore_images(current_images);
+  restart(get_storage());
+  wait_until_ready({kWriterB});
+  EXPECT_EQ(read_number(kWriterB, kX), 2);
 }
 
 TEST_F(ExcessLossTest, RunningWriterPreventsTheRestartAndOutlastsTheRepair) {
