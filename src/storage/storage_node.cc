@@ -8,9 +8,8 @@ namespace {
 constexpr Duration kDiskStallThreshold = std::chrono::seconds(3);
 
 template <typename Receiver, typename T>
-concept Handles = requires(Receiver& receiver, T message) {
-  receiver.handle(NodeId{}, std::move(message));
-};
+concept Handles =
+    requires(Receiver& receiver, T message) { receiver.handle(NodeId{}, std::move(message)); };
 
 template <typename T, typename... Types>
 concept OneOf = (std::same_as<T, Types> || ...);
