@@ -69,6 +69,11 @@ bool is_mutable_node(const plan::Expression& expression) {
   const auto* call = expression.get_if<plan::FunctionCall>();
   if (call == nullptr) return expression.get_if<plan::SystemCall>() != nullptr;
   if (call->function->volatility == Volatility::kImmutable) return false;
+  // Release 0.1.0 accepted a cast of an interval to text, and its backups must restore.
+  if (expression.operands.size() == 1 && expression.operands[0].type.id == TypeId::kInterval &&
+      get_type_info(expression.type.id).category == TypeCategory::kString) {
+    return false;
+  }
   // These are stable only because they cast an argument of any type to text.
   if (call->name != "||" && call->name != "quote_literal" && call->name != "quote_nullable") {
     return true;

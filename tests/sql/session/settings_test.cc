@@ -34,6 +34,13 @@ TEST_F(SettingsTest, ResetRestoresStartupValues) {
   EXPECT_THAT(session.select_rows("SHOW quorate.max_retries"), has_responses("7"));
 }
 
+TEST_F(SettingsTest, IndexOnTheTextOfAnIntervalIgnoresIntervalStyle) {
+  session_.run_statements(
+      "CREATE TABLE trip (length interval); CREATE INDEX ON trip ((length::text))");
+  session_.run_statements("SET IntervalStyle = iso_8601; INSERT INTO trip VALUES ('1 day')");
+  EXPECT_THAT(peer_.select_rows("SELECT quorate_verify_tables()"), has_responses("{}"));
+}
+
 TEST_F(SettingsTest, ReadCommittedIsALevelOfItsOwn) {
   session_.run_statements("BEGIN ISOLATION LEVEL READ COMMITTED");
   EXPECT_THAT(session_.select_rows("SHOW transaction_isolation"), has_responses("read committed"));
