@@ -17,8 +17,9 @@ constexpr std::size_t kMaxReportedLeafCount = 32;
 
 // A key that is inserted and erased again changes no leaf, so its absence needs a vote of its own.
 bool writes_leaf(const KeyRead& read, const RowBuffer& writes) {
-  return read.is_written && (read.kind != KeyRead::Kind::kPresence ||
-                             writes.find_write(read.tree, read.range.begin)->value.has_value());
+  if (!read.is_written) return false;
+  const RowBuffer::Write& write = *writes.find_write(read.tree, read.range.begin);
+  return write.value || write.previous == nullptr;
 }
 
 }  // namespace
