@@ -87,10 +87,7 @@ void add_run_command(CLI::App& application, Arguments& arguments) {
   command.add_option("--freight-rate", options.freight_rate, "0 is a closed loop");
   command.add_option("--min-freight-rate", options.min_freight_rate,
                      "Each round waits for a second with this many freight commits");
-  command.add_option("--freight-interactive", options.freight_interactive_percent, "In percent")
-      ->check(CLI::Range(0, 100));
-  command.add_flag("--regional-routing", options.uses_regional_routing,
-                   "Connect each freight client to its region's writer first");
+  command.add_flag("--plain-freight", options.uses_plain_freight, "The default mix of bench run");
   command.add_option("--output-dir", options.output_directory, "For the evidence of failures");
   set_action(command, [&arguments] { return run_scenarios(arguments); });
 }

@@ -42,21 +42,21 @@ class BackgroundLoad {
 
   // Returns once all clients have connected.
   Result<void> start_load(const std::vector<std::string>& dsns, const ScenarioOptions& options) {
-    ledger_ =
-        TRY(bench::load_database(dsns, {.scale = options.freight_scale, .features = {"tracking"}}));
-    plan_ =
-        TRY(bench::plan_run(dsns,
-                            {.client_count = options.freight_client_count,
-                             .seconds = 1'000'000,
-                             .warmup_seconds = 0,
-                             .rate = options.freight_rate,
-                             .weights = {{"hot", 5}, {"track", 10}},
-                             .interactive_percent = options.freight_interactive_percent,
-                             .routing = options.uses_regional_routing ? bench::Routing::kRegional
-                                                                      : bench::Routing::kRandom,
-                             .timeout_ms = 2000,
-                             .seed = options.seed},
-                            ledger_));
+    bench::LoadOptions load_options{.scale = options.freight_scale};
+    bench::RunOptions run_options{.client_count = options.freight_client_count,
+                                  .seconds = 1'000'000,
+                                  .warmup_seconds = 0,
+                                  .rate = options.freight_rate,
+                                  .timeout_ms = 2000,
+                                  .seed = options.seed};
+    if (!options.uses_plain_freight) {
+      load_options.features = {"tracking"};
+      run_options.weights = {{"hot", 5}, {"track", 10}};
+      run_options.interactive_percent = 20;
+      run_options.routing = bench::Routing::kRandom;
+    }
+    ledger_ = TRY(bench::load_database(dsns, load_options));
+    plan_ = TRY(bench::plan_run(dsns, run_options, ledger_));
     statistics_ = std::async(std::launch::async, [this] {
       return bench::run_workload(plan_, ledger_,
                                  [this](int /*second*/, const bench::Summary& summary) {

@@ -23,8 +23,9 @@ struct ScenarioOptions {
   double freight_rate = 300;
   // Each round of faults starts after a second with at least this many freight commits.
   int min_freight_rate = 0;
-  double freight_interactive_percent = 20;
-  bool uses_regional_routing = false;
+  // Otherwise it has random routing, interactive transactions, a hot row and reads through an
+  // index, which cause more conflicts but limit its rate.
+  bool uses_plain_freight = false;
   // Where a failed run leaves its history and the nodes' logs.
   std::filesystem::path output_directory = "promise-failures";
 };
