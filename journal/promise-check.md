@@ -90,3 +90,25 @@ Each of the 31 scenarios ran with the default settings and `--seed 11` on a mach
 passed, with 4.6 million recorded transactions and 5.9 million freight commits. `add_and_remove_storage`
 stopped when a new node found its port, 16438, in use; those machines reserve the ports from 16384 up.
 It passed with the same seed on the development machine.
+
+## After the first release
+
+| New promise | Check |
+|---|---|
+| Writes act on current data | History: a committed transaction that may write, and any empty `FOR UPDATE`, must show every append acknowledged before it began. The constraint load sends ten dependent statements through two writers in turn, and expects exact counts and errors |
+| Index entries and generated keys are placed at the commit, also with replay | Half as many clients again use a second table, with a serial key, only through two indexes. Three in four replay, and their last append returns no row, so that a replay can succeed |
+| Unique and foreign keys hold, and so does locking code for `READ COMMITTED` | The constraint load races on 12 keys, with savepoints and index builds. Later writes erase the evidence within milliseconds, so a final `verify --tables` would miss it; the clients check snapshots as they go |
+| Absent nodes cost only time | `pause_current_replicas`, `cut_random_links` |
+| A move does not lower fault tolerance | `lose_zone_during_moves`, `kill_two_during_moves` |
+| Damage on every replica is repaired | `damage_all_replicas`. Every scenario now ends with `verify` and `verify --tables` |
+| Beyond the limit, the cluster refuses; a forced restart with four intact disks loses nothing | `exceed_loss_limit`, `force_restart` |
+
+| Removed in a scratch copy | Scenario, 3 rounds | Result |
+|---|---|---|
+| W11: the vote on a foreign key's parent or children | `lag_one_writer` | A child without a parent |
+| W10: confirming a one-shot transaction that wrote nothing | `lag_one_writer` | 159 current-write violations |
+| R4: waiting for a silent peer for more than 1 s | `pause_current_replicas` | The cluster reports lost commits |
+
+Two of the first failures were the checker's own. "One winner" rejected a blind append that a replay
+had rightly repeated. And the last `pg_xact_status` lookups were skipped in half of the tries, so on an
+overloaded machine 287 ids were never asked for.

@@ -97,3 +97,4 @@ reply from an earlier process of the retired node.
 | Model: `R4_GRACE` became `R4_ALL_PEERS`, and `M4_RECOVERY` became `M8`. Cases with two restarts no longer reach a cold start | Equal. A cold start now needs more restarts, which new cases have |
 | Model: `R4_NON_EMPTY`, `R4_RETIRED` and `M3_EMPTY` are gone | Sound: with all six replies, counting intact disks only refuses, and matters only beyond the limit. The simulator keeps the mutations for that |
 | Model: `loss_during_cold_start` and `R4_WINDOW` are gone, and `M3_ADOPTION` is listed as redundant | **Weaker, and left so.** No model case restarts a replica during another's R4 exchange. The model's README says so, and the mutations "does not repeat the exchange" and "keeps the replies of an earlier version" cover both clauses in the simulator |
+| The final checks first wait up to 5 s until every observed entry's dependencies are observed as chosen | Equal. The oracle is unchanged, and a dependency that is never chosen is a new violation |
