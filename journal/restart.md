@@ -68,6 +68,9 @@ started as if it had applied nothing, although its pages held versions from entr
 An origin has no epoch. It therefore proves nothing once the new history has reached its index, and it cannot be
 matched with a forced restart: such a witness halts the cluster instead of being fenced.
 
+With the checkpoint of every witness damaged on purpose, 1 of 900 seeds failed. Its witness stored no segment, so no
+node held any evidence. A witness that lacks a segment now keeps its checkpoint.
+
 Seeds 801030, 900028 and 1000420 lost every WAL, and so the membership. The nodes refused without a reason,
 and now report a page store without a WAL.
 

@@ -1,5 +1,6 @@
 #include "tests/simulation/excess_loss_run.h"
 
+#include "storage/page_keys.h"
 #include "tests/simulation/workload/programs.h"
 #include "tests/simulation/workload/version_order.h"
 
@@ -11,6 +12,15 @@ constexpr Duration kDetectionBound = 3s;
 constexpr Duration kReadTimeout = 120s;
 // Messages that are in flight have arrived after this.
 constexpr Duration kDrainDuration = 100ms;
+
+// The pages of a node that lacks a segment cannot show the commits to it. Only its checkpoint can,
+// so an earlier fault must not have left that in a damaged block.
+void preserve_evidence(SimulatedCluster& cluster, NodeId witness) {
+  const Placement& placement = cluster.get_placement();
+  if (placement.get_stored_segments(witness).size() < placement.get_membership().segment_count) {
+    cluster.get_device(witness).image.corrupt_keys.erase(std::string(kCheckpointKey));
+  }
+}
 
 }  // namespace
 
@@ -68,6 +78,7 @@ NodeId ExcessLossRun::lose_disks() {
     if (writer != witness) cluster_.crash_node(writer);
   }
   std::vector<NodeId> lost_nodes = cluster_.get_storage_nodes();
+  if (std::ranges::count(lost_nodes, witness) > 0) preserve_evidence(cluster_, witness);
   random_.shuffle(lost_nodes);
   lost_nodes.resize(lost_nodes.size() - random_.draw_between(0, 2));
   for (const NodeId node : lost_nodes) {
