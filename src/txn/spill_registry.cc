@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/probe.h"
 #include "btree/merge.h"
+#include "txn/internal_records.h"
 #include "txn/internal_trees.h"
 #include "txn/runner.h"
 
@@ -11,12 +12,6 @@ namespace {
 
 // Keeps an entry below kMaxEntryBytes.
 constexpr std::size_t kPagesPerEntry = 256;
-
-// The entries of one witness are adjacent.
-std::string make_key(TreeId witness, PageId first_page) {
-  return fmt::format("{:016x}{:016x}", static_cast<std::uint64_t>(witness),
-                     static_cast<std::uint64_t>(first_page));
-}
 
 Result<void> free_pages(PageSource& source, std::span<const PageId> pages) {
   source.prefetch_pages(pages);
@@ -36,38 +31,38 @@ WriterTenure SpillRegistry::get_tenure() const {
 Result<void> SpillRegistry::register_pages(TreeId witness, const std::vector<PageId>& pages) {
   open_witnesses_.insert(witness);
   return Runner(services_).run_maintenance({}, [&](PageTransaction& transaction) -> Result<void> {
-    Entry entry{.witness = witness, .tenure = get_tenure()};
+    SpillEntry entry{.witness = witness, .tenure = get_tenure()};
     for (std::span rest = pages; !rest.empty(); rest = rest.subspan(entry.pages.size())) {
       entry.pages.assign(rest.begin(), std::ranges::next(rest.begin(), kPagesPerEntry, rest.end()));
-      TRY(transaction.put(kSpilledPageTree, make_key(witness, rest.front()), encode(entry)));
+      TRY(transaction.put(kSpilledPageTree, make_spill_key(witness, rest.front()), encode(entry)));
     }
     return {};
   });
 }
 
-bool SpillRegistry::is_reclaimable(const Entry& entry) const {
+bool SpillRegistry::is_reclaimable(const SpillEntry& entry) const {
   if (entry.tenure == get_tenure()) return !open_witnesses_.contains(entry.witness);
   const EntryHeader& applied = services_.writer.get_applier().get_applied(entry.tenure.slot);
   return applied.position.epoch > entry.tenure.epoch &&
          (entry.tenure.slot == get_tenure().slot || applied.kind == EntryKind::kCloseMarker);
 }
 
-Result<std::optional<SpillRegistry::Entry>> SpillRegistry::find_reclaimable_entry(
+Result<std::optional<SpillEntry>> SpillRegistry::find_reclaimable_entry(
     Transaction& transaction) const {
   for (KeyRange range;;) {
     const auto cursor =
         transaction.scan(kSpilledPageTree, range, ScanDirection::kForward, ReadMode::kSnapshot);
     if (!TRY(cursor->advance())) return std::nullopt;
-    Entry entry = TRY(decode<Entry>(cursor->get_value()));
+    SpillEntry entry = TRY(decode<SpillEntry>(cursor->get_value()));
     if (is_reclaimable(entry)) return entry;
-    range.begin = make_key(get_next_page(entry.witness), PageId::kNone);
+    range.begin = make_spill_key(get_next_page(entry.witness), PageId::kNone);
   }
 }
 
 Result<bool> SpillRegistry::reclaim_pages(PageTransaction& transaction) {
-  const std::optional<Entry> entry = TRY(find_reclaimable_entry(transaction));
+  const std::optional<SpillEntry> entry = TRY(find_reclaimable_entry(transaction));
   if (!entry) return false;
-  TRY(transaction.erase(kSpilledPageTree, make_key(entry->witness, entry->pages.front())));
+  TRY(transaction.erase(kSpilledPageTree, make_spill_key(entry->witness, entry->pages.front())));
   // Validated, because the commit may be undecided or after the snapshot.
   if (TRY(transaction.get(entry->witness, "", ReadMode::kValidated))) return true;
   TRY(transaction.restructure(

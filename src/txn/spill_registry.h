@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "txn/internal_records.h"
 #include "txn/transaction_manager.h"
 
 namespace quorate {
@@ -36,15 +37,9 @@ class SpillRegistry {
   Result<bool> reclaim_pages(PageTransaction& transaction);
 
  private:
-  struct Entry {
-    TreeId witness = PageId::kNone;
-    WriterTenure tenure;
-    std::vector<PageId> pages;
-  };
-
   [[nodiscard]] WriterTenure get_tenure() const;
-  [[nodiscard]] bool is_reclaimable(const Entry& entry) const;
-  Result<std::optional<Entry>> find_reclaimable_entry(Transaction& transaction) const;
+  [[nodiscard]] bool is_reclaimable(const SpillEntry& entry) const;
+  Result<std::optional<SpillEntry>> find_reclaimable_entry(Transaction& transaction) const;
 
   TransactionServices& services_;
   std::size_t spill_page_count_;

@@ -11,10 +11,13 @@
 #include "cli/backup/backup_file.h"
 #include "page/redo.h"
 #include "sql/catalog/catalog_store.h"
+#include "sql/session/outcome_log.h"
 #include "sql/table/row_format.h"
 #include "storage/checkpoint.h"
 #include "storage/durable_log.h"
 #include "storage/page_history.h"
+#include "txn/internal_records.h"
+#include "txn/internal_trees.h"
 #include "types/key_encoding.h"
 #include "types/wire_format.h"
 
@@ -241,6 +244,23 @@ TEST_F(ReleasedEncodingTest, RowFieldsAndIndexKeys) {
       expect_bytes("key " + name, key);
     }
   }
+}
+
+TEST_F(ReleasedEncodingTest, OutcomeLog) {
+  const TransactionId id{.tenure = {.slot = 2, .epoch = 300}, .lane_index = 4, .counter = 500};
+  expect_encoding("TransactionId", id.pack());
+  expect_encoding("outcome lane tree", get_lane_tree(id));
+  expect_bytes("outcome run key", make_run_key(300, 400));
+  expect_bytes("outcome run value", make_run_value(501));
+}
+
+TEST_F(ReleasedEncodingTest, SpillRegistryAndDroppedTrees) {
+  expect_encoding("internal trees", std::array{kDroppedTreeListTree, kDroppedTreeProgressTree, kSpilledPageTree, kMembershipTree});
+  expect_bytes("spill key", make_spill_key(TreeId{0xab}, PageId{0xcde}));
+  expect_encoding("SpillEntry", SpillEntry{.witness = TreeId{200}, .tenure = {.slot = 3, .epoch = 400}, .pages = {PageId{5}, PageId{600}}});
+  expect_bytes("dropped tree key", make_dropped_tree_key(0xabc));
+  expect_encoding("DroppedTreeEntry", DroppedTreeEntry{.number = 200, .tree = TreeId{300}});
+  expect_encoding("DroppedTreeProgress", DroppedTreeProgress{.tree_count = 200, .next_page = PageId{300}, .next_level = PageId{400}});
 }
 
 TEST_F(ReleasedEncodingTest, BackupStep) {

@@ -20,18 +20,6 @@ constexpr std::int64_t kCounterCount = 1 << 27;
 constexpr std::size_t kBackgroundStackBytes = std::size_t{1} << 20U;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 
-TreeId get_lane_tree(TransactionId id) {
-  return get_system_tree(kFirstOutcomeTreeIndex + id.tenure.slot * kLaneCount + id.lane_index);
-}
-
-// The value of the entry is the counter that follows the run.
-std::string make_run_key(std::uint32_t epoch, std::uint32_t run_start) {
-  std::array<unsigned char, sizeof(epoch) + sizeof(run_start)> key{};
-  boost::endian::store_big_u32(key.data(), epoch);
-  boost::endian::store_big_u32(key.data() + sizeof(epoch), run_start);
-  return {key.begin(), key.end()};
-}
-
 Result<TransactionOutcome> read_recorded_outcome(Transaction& transaction, TransactionId id) {
   const std::uint32_t epoch = id.tenure.epoch;
   const std::string boundary = make_run_key(epoch, id.counter + 1);
@@ -50,6 +38,21 @@ Result<TransactionOutcome> read_recorded_outcome(Transaction& transaction, Trans
 }
 
 }  // namespace
+
+TreeId get_lane_tree(TransactionId id) {
+  return get_system_tree(kFirstOutcomeTreeIndex + id.tenure.slot * kLaneCount + id.lane_index);
+}
+
+std::string make_run_key(std::uint32_t epoch, std::uint32_t run_start) {
+  std::array<unsigned char, sizeof(epoch) + sizeof(run_start)> key{};
+  boost::endian::store_big_u32(key.data(), epoch);
+  boost::endian::store_big_u32(key.data() + sizeof(epoch), run_start);
+  return {key.begin(), key.end()};
+}
+
+std::string make_run_value(std::uint32_t run_end) {
+  return encode(run_end);
+}
 
 std::int64_t TransactionId::pack() const {
   return ((tenure.epoch * kSlotCount + tenure.slot) * kLaneCount + lane_index) * kCounterCount +
@@ -124,7 +127,7 @@ Result<void> OutcomeLog::record_commit(Transaction& transaction, TransactionId i
                       "transaction id {} belongs to epoch {} of this writer, which has ended",
                       id.pack(), id.tenure.epoch);
   }
-  return transaction.put(get_lane_tree(id), *run_key, encode(id.counter + 1));
+  return transaction.put(get_lane_tree(id), *run_key, make_run_value(id.counter + 1));
 }
 
 void OutcomeLog::release_id(TransactionId id, TransactionOutcome outcome) {
@@ -165,7 +168,7 @@ void OutcomeLog::end_run(TransactionId id) {
     // If the outcome of id is unknown, its commit record now precedes this one or never appears.
     TRY(transaction.get(get_lane_tree(id), *run_key, ReadMode::kExclusive));
     return transaction.put(get_lane_tree(id), make_run_key(id.tenure.epoch, next_counter),
-                           encode(next_counter));
+                           make_run_value(next_counter));
   };
   while (!runner->run_one_shot({}, start_empty_run)) {
     sleep_fiber(kRetryDelay);

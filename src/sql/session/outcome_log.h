@@ -23,6 +23,11 @@ struct TransactionId {
   static TransactionId unpack(std::int64_t packed);
 };
 
+// The stored form of a run of OutcomeLog. run_end is the counter that follows the run.
+TreeId get_lane_tree(TransactionId id);
+std::string make_run_key(std::uint32_t epoch, std::uint32_t run_start);
+std::string make_run_value(std::uint32_t run_end);
+
 enum class TransactionOutcome : std::uint8_t { kInProgress, kCommitted, kAborted };
 
 // Assigns transaction ids on one writer, and answers pg_xact_status for those of any writer.
