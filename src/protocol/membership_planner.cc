@@ -61,8 +61,8 @@ class Planner {
     std::optional<NodeId> promoted;
     for (std::size_t index = 0; index < membership_.groups.size(); ++index) {
       ReplicaGroup& group = membership_.groups[index];
-      const ReplicaMove* const move = group.find_move();
-      if (move == nullptr || (promoted && promoted != move->learner)) continue;
+      const std::optional<ReplicaMove> move = find_candidate(group);
+      if (!move || (promoted && promoted != move->learner)) continue;
       if (!can_promote(index, *move)) continue;
       PROBE("membership.promoted_learner");
       promoted = move->learner;
@@ -72,14 +72,16 @@ class Planner {
     }
   }
 
-  // M8. A successor that has failed must be replaced in turn, and a group has one move at a time.
+  // M8. If both nodes have failed, a learner is needed, and a group has only one non-voter.
   void release_retired_nodes() {
     for (ReplicaGroup& group : membership_.groups) {
       const Retirement* const retirement = group.find_retirement();
       if (retirement == nullptr) continue;
       const State successor_state = get_state(group.replicas.at(retirement->replica_index).node);
+      const bool have_both_failed = successor_state == State::kFailed &&
+                                    get_state(retirement->predecessor.node) == State::kFailed;
       if (successor_state == State::kReady ||
-          (successor_state == State::kFailed && count_ready_replicas(group) >= kQuorum)) {
+          (have_both_failed && count_ready_replicas(group) >= kQuorum)) {
         PROBE("membership.released_retired_node");
         group.transition = {};
       }
@@ -94,6 +96,17 @@ class Planner {
   [[nodiscard]] State get_state(NodeId node) const {
     const auto health = health_.find(node);
     return health == health_.end() ? State::kUnready : health->second.state;
+  }
+
+  // Returns the move that a promotion would complete. M8: a retired node exchanges roles with a
+  // successor that has failed, because either may hold the last copy of an entry.
+  [[nodiscard]] std::optional<ReplicaMove> find_candidate(const ReplicaGroup& group) const {
+    if (const ReplicaMove* const move = group.find_move()) return *move;
+    const Retirement* const retirement = group.find_retirement();
+    if (retirement == nullptr) return std::nullopt;
+    const ReplicaMove reversal{retirement->replica_index, retirement->predecessor.node};
+    if (get_state(get_source(group, reversal)) != State::kFailed) return std::nullopt;
+    return reversal;
   }
 
   [[nodiscard]] bool is_leaving(NodeId node) const { return leaving_nodes_.contains(node); }

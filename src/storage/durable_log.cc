@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <limits>
+#include <utility>
+
 #include "base/probe.h"
 
 namespace quorate {
@@ -109,13 +112,29 @@ void DurableLog::skip_through(const EntryHeader& header) {
 }
 
 void DurableLog::write_state() {
-  wal_.append(WalRecord(LogStateRecord{.slot = slot_,
-                                       .assignment_version = assignment_version_,
-                                       .is_empty = is_empty_,
-                                       .promised_epoch = promised_epoch_,
-                                       .incarnations = incarnations_,
-                                       .base = log_.get_base(),
-                                       .last_index = log_.get_last().index}));
+  wal_.append(WalRecord(make_state_record()));
+}
+
+LogStateRecord DurableLog::make_state_record() const {
+  return {.slot = slot_,
+          .assignment_version = assignment_version_,
+          .is_empty = is_empty_,
+          .promised_epoch = promised_epoch_,
+          .incarnations = incarnations_,
+          .base = log_.get_base(),
+          .last_index = log_.get_last().index};
+}
+
+ReplayedLog DurableLog::copy_records() const {
+  ReplayedLog copy{.state = make_state_record()};
+  LogPosition previous = log_.get_base().position;
+  for (LogEntry& entry : log_.read_entries(previous.index, std::numeric_limits<std::size_t>::max(),
+                                           /*includes_unchosen=*/true)) {
+    copy.apply(LogEntryRecord{.slot = slot_,
+                              .previous = std::exchange(previous, entry.header.position),
+                              .entry = std::move(entry)});
+  }
+  return copy;
 }
 
 }  // namespace quorate

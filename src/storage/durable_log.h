@@ -73,6 +73,8 @@ class DurableLog {
   [[nodiscard]] Epoch get_promised_epoch() const { return promised_epoch_; }
   [[nodiscard]] const Incarnations& get_incarnations() const { return incarnations_; }
   [[nodiscard]] LogStatus get_status() const;
+  // Returns what a replay of the WAL would yield after write_state.
+  [[nodiscard]] ReplayedLog copy_records() const;
 
   void raise_promise(Epoch epoch);
   void learn_incarnations(const Incarnations& incarnations);
@@ -90,6 +92,7 @@ class DurableLog {
   void write_state();
 
  private:
+  [[nodiscard]] LogStateRecord make_state_record() const;
   void append_in_memory(LogEntry entry);
 
   Slot slot_;

@@ -52,9 +52,20 @@ void LogStore::handle_membership_change() {
     const MembershipVersion version =
         is_retired ? retirement->predecessor.version
                    : placement.get_assignment_version(slot, context_.get_self());
-    if (logs_.contains(slot) && logs_.at(slot)->get_assignment_version() != version) drop_log(slot);
+    const bool is_successor =
+        retirement != nullptr &&
+        placement.find_log_replica(slot, context_.get_self()) == retirement->replica_index;
     ReplayedLog log = std::exchange(replayed_logs_.at(slot), {});
-    if (log.state.assignment_version != version) log = {.state = {.assignment_version = version}};
+    if (log.state.assignment_version != version) log = {};
+    if (logs_.contains(slot) && logs_.at(slot)->get_assignment_version() != version) {
+      // M8: the node that is now retired may never have copied this log.
+      if (is_successor) {
+        log = extract_log(slot);
+      } else {
+        drop_log(slot);
+      }
+    }
+    log.state.assignment_version = version;
     if (is_retired) {
       retire_replica(slot, std::move(log));
     } else if (version != 0) {
@@ -94,11 +105,22 @@ void LogStore::start_replicas(const LogPositions& checkpointed) {
   }
 }
 
-void LogStore::drop_log(Slot slot) {
-  PROBE("log.dropped_replica");
+void LogStore::close_log(Slot slot) {
   logs_.erase(slot);
   retired_logs_.erase(slot);
   replicas_.erase(slot);
+}
+
+ReplayedLog LogStore::extract_log(Slot slot) {
+  PROBE("log.resumed_earlier_assignment");
+  ReplayedLog log = logs_.at(slot)->copy_records();
+  close_log(slot);
+  return log;
+}
+
+void LogStore::drop_log(Slot slot) {
+  PROBE("log.dropped_replica");
+  close_log(slot);
   for (FileBoundary& boundary : file_boundaries_) {
     boundary.last_indexes[slot] = 0;
   }

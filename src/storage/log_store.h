@@ -71,6 +71,9 @@ class LogStore {
   // These use replayed unless the log is in memory.
   void assign_replica(Slot slot, ReplayedLog&& replayed);
   void retire_replica(Slot slot, ReplayedLog replayed);
+  // Of these three, only drop_log lets the WAL release the entries.
+  void close_log(Slot slot);
+  ReplayedLog extract_log(Slot slot);
   void drop_log(Slot slot);
   void write_state();
   void report_obstacles();

@@ -175,6 +175,27 @@ TEST_F(RetirementPlannerTest, RetiredNodeKeepsItsGroupsUntilItsSuccessorIsReady)
   EXPECT_THAT(count_groups({0, 6}), ElementsAre(0, 16));
 }
 
+TEST_F(RetirementPlannerTest, FailedSuccessorExchangesRolesWithTheRetiredNode) {
+  const Assignment successor = membership_.groups[0].replicas[0];
+  set_state(6, State::kFailed);
+  set_state(0, State::kUnready);
+  EXPECT_FALSE(run_step());
+
+  set_state(0, State::kReady);
+  ASSERT_TRUE(run_step());
+  EXPECT_EQ(membership_.groups[0].replicas[0], (Assignment{NodeId{0}, membership_.version}));
+  EXPECT_THAT(membership_.groups[0].find_retirement(), testing::Pointee(Retirement{0, successor}));
+  EXPECT_THAT(count_groups({0, 6}), Each(16));
+}
+
+TEST_F(RetirementPlannerTest, RepairContinuesIfBothNodesHaveFailed) {
+  add_node(9);
+  set_state(0, State::kFailed);
+  set_state(6, State::kFailed);
+  run_to_completion();
+  EXPECT_THAT(count_groups({0, 6, 9}), ElementsAre(0, 0, 16));
+}
+
 TEST_F(RetirementPlannerTest, FailedSuccessorIsReplacedOnlyWithFourReadyPeers) {
   add_node(9);
   set_state(6, State::kFailed);
