@@ -26,10 +26,26 @@ move of a group became a variant, whose first two alternatives have the released
 The retired log was first to be frozen. Its last unchosen entry could then never be truncated, and would
 retain the node's whole WAL while N copies pages. It follows the replicas instead.
 
+## A successor that fails
+
+At first, A was released when N was declared failed, so that N could be replaced. A script paused N past
+that timeout and wiped three peers: only two logs were intact, and the cluster did not restart.
+
+| Option | Outcome |
+|---|---|
+| A third node replaces N and inherits A | N may have taken over and acknowledged entries that A lacks, and would drop them. A's confirmation also says nothing about N's version |
+| Wait for N | A dead N would block every repair of the group |
+| A is promoted again, and N is retired | Chosen. It is an ordinary promotion, so M3 and M4 apply unchanged and no format changes |
+
+M5 would void A's log at that promotion, although N may never have copied it. A therefore carries the
+log into the new assignment. It still answers no peer before it has copied from N or taken over with four
+peers. The models do not have this step.
+
 ## What remains
 
-A group lists one retired node. If N is declared failed before it has recovered, A is released so that
-N can be replaced, and that replica counts as lost. Avoiding this takes a chain of retired nodes.
+A group has one non-voter. If both A and N are declared failed before N has recovered, A is released to
+make room for a learner, and that replica counts as lost. Avoiding this takes a chain of retired nodes,
+and a takeover that each of them confirms.
 
 Without A, N still needs four peers, because nothing distinguishes a dead A from one that is cut off.
 A cold start in that window waits for A for the same reason.

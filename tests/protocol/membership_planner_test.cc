@@ -205,6 +205,11 @@ TEST_F(RetirementPlannerTest, FailedSuccessorIsReplacedOnlyWithFourReadyPeers) {
 
   set_state(2, State::kReady);
   run_to_completion();
+  EXPECT_THAT(count_groups({0, 6}), ElementsAre(16, 0));
+
+  // M7: the drain of node 0 needs five ready peers.
+  set_state(1, State::kReady);
+  run_to_completion();
   EXPECT_THAT(count_groups({0, 6, 9}), ElementsAre(0, 0, 16));
 }
 

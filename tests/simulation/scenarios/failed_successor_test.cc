@@ -48,6 +48,7 @@ class FailedSuccessorTest : public Scenario {
     set_paused(kNewNode, true);
     const RuleId no_recovery = drop<RestartReply>(kAnyNode, {kOldNode});
     run_for(kReplacementDelay + 2s);
+    EXPECT_EQ(get_replica(), kOldNode);
     crash(get_cluster().get_writers());
     wipe(kFirstPeers);
     restart({kOldNode});
