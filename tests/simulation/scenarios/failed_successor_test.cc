@@ -15,11 +15,16 @@ class FailedSuccessorTest : public Scenario {
   void SetUp() override {
     Scenario::SetUp();
     no_pages_ = drop<CopyPagesReply>(kAnyNode, kAnyNode);
-    wait_until_ready({get_cluster().add_storage_node()});
+    // A ready node would get replicas of both nodes of its zone before the drain starts.
+    const RuleId no_recovery = drop<SyncReply>(kAnyNode, {kNewNode});
+    ASSERT_EQ(get_cluster().add_storage_node(), kNewNode);
     run_for(1s);
     get_cluster().set_draining(kWriterA, kOldNode, true);
-    run_for(10s);
-    ASSERT_EQ(get_replica(), kOldNode);
+    run_for(1s);
+    remove_rule(no_recovery);
+    run_for(5s);
+    const ReplicaGroup& group = get_cluster().get_placement().get_membership().groups.front();
+    ASSERT_TRUE(group.find_move() != nullptr && *group.find_move() == (ReplicaMove{0, kNewNode}));
   }
 
   // These concern the moving replica of segment 0 and log 0.
