@@ -56,16 +56,15 @@ void LogStore::handle_membership_change() {
         retirement != nullptr &&
         placement.find_log_replica(slot, context_.get_self()) == retirement->replica_index;
     ReplayedLog log = std::exchange(replayed_logs_.at(slot), {});
-    if (log.state.assignment_version != version) log = {};
+    if (log.state.assignment_version != version) log = {.state = {.assignment_version = version}};
     if (logs_.contains(slot) && logs_.at(slot)->get_assignment_version() != version) {
       // M8: the node that is now retired may never have copied this log.
       if (is_successor) {
-        log = extract_log(slot);
+        log = reassign_log(slot, version);
       } else {
         drop_log(slot);
       }
     }
-    log.state.assignment_version = version;
     if (is_retired) {
       retire_replica(slot, std::move(log));
     } else if (version != 0) {
@@ -111,9 +110,10 @@ void LogStore::close_log(Slot slot) {
   replicas_.erase(slot);
 }
 
-ReplayedLog LogStore::extract_log(Slot slot) {
+ReplayedLog LogStore::reassign_log(Slot slot, MembershipVersion version) {
   PROBE("log.resumed_earlier_assignment");
   ReplayedLog log = logs_.at(slot)->copy_records();
+  log.state.assignment_version = version;
   close_log(slot);
   return log;
 }

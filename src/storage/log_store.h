@@ -71,9 +71,10 @@ class LogStore {
   // These use replayed unless the log is in memory.
   void assign_replica(Slot slot, ReplayedLog&& replayed);
   void retire_replica(Slot slot, ReplayedLog replayed);
-  // Of these three, only drop_log lets the WAL release the entries.
+  // Closes the log, and returns its records as those of the assignment that version made.
+  ReplayedLog reassign_log(Slot slot, MembershipVersion version);
+  // Both remove the log from memory, and drop_log also lets the WAL release its entries.
   void close_log(Slot slot);
-  ReplayedLog extract_log(Slot slot);
   void drop_log(Slot slot);
   void write_state();
   void report_obstacles();
