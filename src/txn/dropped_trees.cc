@@ -13,16 +13,18 @@ Result<void> record_dropped_tree(Transaction& transaction, TreeId tree) {
   DroppedTreeEntry entry{.tree = tree};
   const auto last =
       transaction.scan(kDroppedTreeListTree, {}, ScanDirection::kBackward, ReadMode::kSnapshot);
-  if (TRY(last->advance())) entry.number = TRY(decode<DroppedTreeEntry>(last->get_value())).number + 1;
+  if (TRY(last->advance()))
+    entry.number = TRY(decode<DroppedTreeEntry>(last->get_value())).number + 1;
   return transaction.put(kDroppedTreeListTree, make_dropped_tree_key(entry.number), encode(entry));
 }
 
 Result<bool> free_dropped_pages(PageTransaction& transaction, std::size_t max_page_count) {
   const auto stored = TRY(transaction.get(kDroppedTreeProgressTree, "", ReadMode::kSnapshot));
-  DroppedTreeProgress progress = stored ? TRY(decode<DroppedTreeProgress>(*stored)) : DroppedTreeProgress();
+  DroppedTreeProgress progress =
+      stored ? TRY(decode<DroppedTreeProgress>(*stored)) : DroppedTreeProgress();
   if (progress.next_page == PageId::kNone) {
-    const auto entry = TRY(transaction.get(kDroppedTreeListTree, make_dropped_tree_key(progress.tree_count),
-                                           ReadMode::kSnapshot));
+    const auto entry = TRY(transaction.get(
+        kDroppedTreeListTree, make_dropped_tree_key(progress.tree_count), ReadMode::kSnapshot));
     if (!entry) return false;
     progress = {.tree_count = progress.tree_count + 1,
                 .next_page = TRY(decode<DroppedTreeEntry>(*entry)).tree};

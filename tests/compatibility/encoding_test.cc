@@ -255,12 +255,17 @@ TEST_F(ReleasedEncodingTest, OutcomeLog) {
 }
 
 TEST_F(ReleasedEncodingTest, SpillRegistryAndDroppedTrees) {
-  expect_encoding("internal trees", std::array{kDroppedTreeListTree, kDroppedTreeProgressTree, kSpilledPageTree, kMembershipTree});
+  expect_encoding("internal trees", std::array{kDroppedTreeListTree, kDroppedTreeProgressTree,
+                                               kSpilledPageTree, kMembershipTree});
   expect_bytes("spill key", make_spill_key(TreeId{0xab}, PageId{0xcde}));
-  expect_encoding("SpillEntry", SpillEntry{.witness = TreeId{200}, .tenure = {.slot = 3, .epoch = 400}, .pages = {PageId{5}, PageId{600}}});
+  expect_encoding("SpillEntry", SpillEntry{.witness = TreeId{200},
+                                           .tenure = {.slot = 3, .epoch = 400},
+                                           .pages = {PageId{5}, PageId{600}}});
   expect_bytes("dropped tree key", make_dropped_tree_key(0xabc));
   expect_encoding("DroppedTreeEntry", DroppedTreeEntry{.number = 200, .tree = TreeId{300}});
-  expect_encoding("DroppedTreeProgress", DroppedTreeProgress{.tree_count = 200, .next_page = PageId{300}, .next_level = PageId{400}});
+  expect_encoding(
+      "DroppedTreeProgress",
+      DroppedTreeProgress{.tree_count = 200, .next_page = PageId{300}, .next_level = PageId{400}});
 }
 
 TEST_F(ReleasedEncodingTest, BackupStep) {

@@ -36,8 +36,9 @@ NodeSet FaultBudget::get_lost_nodes() {
   for (const NodeId node : cluster_.get_storage_nodes()) {
     DeviceImage& image = cluster_.get_device(node).image;
     // What a retired node has lost is recovered by its successor.
-    if (!retired_nodes.test(get_node_index(node)) && cluster_.is_ready(node) && cluster_.has_completed_promotion(node) &&
-        image.corrupt_keys.empty() && !has_omitted_values(image)) {
+    if (!retired_nodes.test(get_node_index(node)) && cluster_.is_ready(node) &&
+        cluster_.has_completed_promotion(node) && image.corrupt_keys.empty() &&
+        !has_omitted_values(image)) {
       lost_.reset(get_node_index(node));
     }
     // M8: a successor that fails before it has recovered may lose its predecessor.

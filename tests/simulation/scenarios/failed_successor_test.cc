@@ -39,10 +39,9 @@ class FailedSuccessorTest : public Scenario {
     const Nodes others = {excluded, kLastPeers[0], kLastPeers[1]};
     std::vector<RuleId> rules = {
         drop<AppendRequest>({kWriterB}, others),
-        add_rule<CopyLogReply>(kAnyNode, others,
-                               [](const Envelope& envelope) {
-                                 return envelope.get_if<CopyLogReply>()->slot != 1;
-                               })};
+        add_rule<CopyLogReply>(kAnyNode, others, [](const Envelope& envelope) {
+          return envelope.get_if<CopyLogReply>()->slot != 1;
+        })};
     commit(kWriterB, plan_increment({kX}));
     return rules;
   }
