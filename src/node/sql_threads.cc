@@ -18,17 +18,14 @@ std::filesystem::path get_temporary_directory() {
 
 SqlThreads::SqlThreads(EpollEventLoop& commit_loop, TransactionManager& transaction_manager,
                        std::size_t thread_count) {
-  if (thread_count == 1) {
-    add_database(commit_loop, transaction_manager);
-    return;
-  }
   std::size_t cores_per_thread = 1;
   if (getenv("X_IO")) cores_per_thread = 2;
-  while (threads_.size() < thread_count) {
+  while (thread_count > 1 && threads_.size() < thread_count) {
     EpollEventLoop& loop = threads_.emplace_back("sql", cores_per_thread).get_loop();
     if (!getenv("X_NODELAY")) commit_loop.add_request_loop(loop);
     add_database(loop, transaction_manager);
   }
+  add_database(commit_loop, transaction_manager);
 }
 
 void SqlThreads::add_database(EpollEventLoop& loop, TransactionManager& transaction_manager) {

@@ -12,7 +12,7 @@ namespace quorate {
 // The threads on which a writer executes SQL, each with its own Database.
 class SqlThreads {
  public:
-  // If thread_count is 1, commit_loop executes SQL itself and no thread is started.
+  // commit_loop also gets a Database. If thread_count is 1, that is the only one.
   SqlThreads(EpollEventLoop& commit_loop, TransactionManager& transaction_manager,
              std::size_t thread_count);
   ~SqlThreads() { stop(); }

@@ -131,14 +131,22 @@ class Server::State {
     if (std::exchange(is_listening_, false)) listener_.close();
   }
 
-  // A connection stays on one thread, because its plans and values belong to that.
+  // The only connection is served by loop_, which saves each commit two wake-ups of a thread. Any
+  // other one avoids loop_. A connection never moves, because its plans belong to its thread.
+  ConnectionThread& choose_thread() {
+    const bool is_only_connection = get_connection_count() == 0;
+    return *std::ranges::min_element(threads_, {}, [&](const ConnectionThread& thread) {
+      return std::pair((thread.environment.loop == &loop_) != is_only_connection,
+                       thread.get_connection_count());
+    });
+  }
+
   void accept(Listener::StreamFactory create_stream) {
     if (get_connection_count() >= max_socket_count_) {
       create_stream(loop_)->close();
       return;
     }
-    ConnectionThread& thread =
-        *std::ranges::min_element(threads_, {}, &ConnectionThread::get_connection_count);
+    ConnectionThread& thread = choose_thread();
     ++thread.connection_count;
     thread.spawn_fiber([this, &thread, create_stream = std::move(create_stream)]() mutable {
       const absl::Cleanup end_connection = [&] { --thread.connection_count; };

@@ -61,9 +61,11 @@ class Fiber : public std::enable_shared_from_this<Fiber> {
     suspend();
   }
 
-  void wait_on(Waiter& waiter) {
+  void wait_on(Waiter& waiter, bool keeps_monitor) {
+    CHECK(waiter.fiber_ == nullptr, "another fiber is already waiting");
     waiter.fiber_ = this;
     waiter_ = &waiter;
+    if (!keeps_monitor) Monitor::exchange_held(nullptr);
     suspend();
   }
 
@@ -177,8 +179,11 @@ Waiter::~Waiter() {
 }
 
 void Waiter::wait() {
-  CHECK(fiber_ == nullptr, "another fiber is already waiting");
-  get_current_fiber().wait_on(*this);
+  get_current_fiber().wait_on(*this, /*keeps_monitor=*/true);
+}
+
+void Waiter::wait_and_unlock() {
+  get_current_fiber().wait_on(*this, /*keeps_monitor=*/false);
 }
 
 void Waiter::notify() {

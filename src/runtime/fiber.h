@@ -45,6 +45,9 @@ class Waiter {
   // Requires a current fiber, and no other fiber waiting here.
   void wait();
 
+  // Like wait, but returns without the Monitor that the fiber holds.
+  void wait_and_unlock();
+
   // Posts the resumption of the waiting fiber, if there is one.
   void notify();
 

@@ -38,6 +38,20 @@ class ClientFiber {
     return get_interrupt();
   }
 
+  // Suspends until event is notified or the runner is interrupted. If is_finished then holds,
+  // returns true without the writer's lock.
+  template <typename Predicate>
+  bool wait_and_unlock_if(WaitList& event, Predicate is_finished) {
+    if (interrupt_) return false;
+    Monitor* const monitor = Monitor::find_held();
+    event.add(waiter_);
+    waiter_->wait_and_unlock();
+    slice_end_.reset();
+    if (is_finished()) return true;
+    Monitor::exchange_held(monitor);
+    return false;
+  }
+
   // Suspends until attempt has a result, or for tick_count ticks. Ignores interrupts.
   void wait_for_outcome(const Attempt& attempt, std::uint64_t tick_count);
 

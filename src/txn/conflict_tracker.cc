@@ -100,7 +100,7 @@ void ConflictTracker::tick() {
     conflicts.count /= 2;
     conflicts.cost /= 2;
   }
-  commit_count_ /= 2;
+  commit_count_ -= (commit_count_ + 1) / 2;
   for (auto& [tree, conflicts] : trees_) {
     conflicts.cost /= 2;
     conflicts.split_count -= std::min(conflicts.split_count, 1 + commit_count_ / kCommitsPerSplit);

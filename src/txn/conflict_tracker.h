@@ -17,6 +17,7 @@ class ConflictTracker {
   ConflictTracker(const Writer& writer, MaintenanceQueue& maintenance)
       : writer_(writer), maintenance_(maintenance) {}
 
+  // Does not need the writer's lock.
   void record_commit() { ++commit_count_; }
 
   // Records that a one-shot transaction lost on a page, or has to wait for it.
@@ -65,7 +66,7 @@ class ConflictTracker {
   MaintenanceQueue& maintenance_;
   absl::btree_map<PageId, PageConflicts> pages_;
   absl::btree_map<TreeId, TreeConflicts> trees_;
-  std::uint64_t commit_count_ = 0;
+  std::atomic<std::uint64_t> commit_count_ = 0;
 };
 
 }  // namespace quorate

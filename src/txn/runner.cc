@@ -377,14 +377,21 @@ Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, Contender& con
   prepared.pins.release_pages();
   services_.pending_commits.add(attempt);
   ticket.reset();
-  TRY(wait_for_commit(*attempt));
-  if (attempt->is_aborted()) {
-    return Outcome{.kind = kAborted, .write_set = attempt, .reason = attempt->get_abort_reason()};
-  }
-  if (!TRY(wait_for_predecessors(predecessors))) {
-    return Outcome{.kind = kAborted,
-                   .write_set = attempt,
-                   .reason = {.cause = AbortCause::kPredecessorAborted}};
+  // After a plain commit, the reply does not have to wait for the writer's lock.
+  const auto is_finished = [&] {
+    return attempt->is_committed() && std::ranges::all_of(predecessors, &Attempt::is_committed) &&
+           attempt->altered_trees.empty() && prepared.splits.empty();
+  };
+  if (attempt->has_result() || !fiber_.wait_and_unlock_if(attempt->get_waiters(), is_finished)) {
+    TRY(wait_for_commit(*attempt));
+    if (attempt->is_aborted()) {
+      return Outcome{.kind = kAborted, .write_set = attempt, .reason = attempt->get_abort_reason()};
+    }
+    if (!TRY(wait_for_predecessors(predecessors))) {
+      return Outcome{.kind = kAborted,
+                     .write_set = attempt,
+                     .reason = {.cause = AbortCause::kPredecessorAborted}};
+    }
   }
   if (!attempt->pages.empty()) services_.conflicts.record_commit();
   if (!attempt->altered_trees.empty()) TRY(wait_for_schema_change(*attempt));

@@ -102,7 +102,8 @@ class Runner final : public TransactionRunner {
 
   Contender take_contender(TurnKind kind);
 
-  // can_retry states that the caller queues and tries again after Outcome::Kind::kBlocked.
+  // can_retry states that the caller queues and tries again after Outcome::Kind::kBlocked. After
+  // kCommitted, the fiber may no longer hold the writer's lock.
   Result<Outcome> try_commit(PreparedAttempt prepared, Contender& contender, bool can_retry);
   Result<Outcome> submit(PreparedAttempt& prepared, Contender& contender, bool can_retry);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <optional>
 
 #include "base/check.h"
@@ -67,7 +68,7 @@ class Attempt : public WriteSet {
   void set_appended(LogIndex log_index) {
     CHECK(is_voting());
     check_predecessors_have_won();
-    state_ = AttemptState::kAppended;
+    state_.store(AttemptState::kAppended, std::memory_order_release);
     log_index_ = log_index;
     predecessors.clear();
   }
@@ -106,13 +107,14 @@ class Attempt : public WriteSet {
 
   void set_final_state(AttemptState state) {
     CHECK(is_undecided());
-    state_ = state;
+    state_.store(state, std::memory_order_release);
     predecessors.clear();
     waiters_.notify_all();
   }
 
   AttemptSequence sequence_;
-  AttemptState state_ = AttemptState::kVoting;
+  // Atomic, so that a client learns of its commit without the writer's lock.
+  std::atomic<AttemptState> state_ = AttemptState::kVoting;
   bool has_timed_out_ = false;
   AbortReason abort_reason_;
   LogIndex log_index_ = 0;
