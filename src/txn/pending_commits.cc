@@ -13,6 +13,12 @@ constexpr std::size_t kMaxPageCount = 32;
 
 constexpr std::uint64_t kWaitTicks = 5;
 
+std::uint64_t get_filter_bits(PageId page) {
+  const auto id = static_cast<std::uint64_t>(page);
+  const std::uint64_t hash = (id ^ (id >> 32U)) * 0x9E3779B97F4A7C15ULL;
+  return 1ULL << (hash >> 58U) | 1ULL << (hash >> 52U & 63U);
+}
+
 const PageAccess* find_write(const Attempt& attempt, PageId page) {
   const PageAccess* const access = attempt.find_access(page);
   return access != nullptr && access->kind == RecordKind::kWrite ? access : nullptr;
@@ -46,17 +52,23 @@ bool PendingCommits::is_awaitable(const WriteSet& write_set) {
 }
 
 void PendingCommits::add(const AttemptRef& attempt) {
-  while (!attempts_.empty() && !attempts_.front()->is_undecided()) {
+  while (!attempts_.empty() && !attempts_.front().attempt->is_undecided()) {
     attempts_.pop_front();
   }
-  if (attempt->is_awaitable) attempts_.push_back(attempt);
+  if (!attempt->is_awaitable) return;
+  std::uint64_t page_filter = 0;
+  for (const PageAccess& access : attempt->pages) {
+    if (access.kind == RecordKind::kWrite) page_filter |= get_filter_bits(access.page);
+  }
+  attempts_.push_back({attempt, page_filter});
 }
 
-std::vector<AttemptRef> PendingCommits::list_attempts() const {
-  std::vector<AttemptRef> attempts;
-  for (const AttemptRef& attempt : attempts_) {
+std::vector<PendingCommit> PendingCommits::list_attempts() const {
+  std::vector<PendingCommit> attempts;
+  attempts.reserve(std::min(attempts_.size(), kMaxAttemptCount));
+  for (const PendingCommit& pending : attempts_) {
     if (attempts.size() == kMaxAttemptCount) break;
-    if (attempt->is_undecided()) attempts.push_back(attempt);
+    if (pending.attempt->is_undecided()) attempts.push_back(pending);
   }
   return attempts;
 }
@@ -71,13 +83,16 @@ std::optional<PageHandle> IncludedCommits::read_page(const Writer& writer, Clien
       writer.get_pipeline().get_undecided().find_newest_write(page) == nullptr) {
     return std::nullopt;
   }
+  const std::uint64_t page_bits = get_filter_bits(page);
   while (true) {
-    const auto last = std::find_if(attempts_.rbegin(), attempts_.rend(), [&](const auto& attempt) {
+    const auto last = std::find_if(attempts_.rbegin(), attempts_.rend(), [&](const auto& pending) {
+      const auto& [attempt, page_filter] = pending;
+      if ((page_filter & page_bits) != page_bits) return false;
       const PageAccess* const write = attempt->is_aborted() ? nullptr : find_write(*attempt, page);
       return write != nullptr && (attempt->is_committed() || !key || affects_key(*write, *key));
     });
     if (last == attempts_.rend()) return std::nullopt;
-    const Attempt& attempt = **last;
+    const Attempt& attempt = *last->attempt;
     if (attempt.is_committed()) {
       const PageAccess& write = *find_write(attempt, page);
       return PageHandle{.id = page, .version = write.base_version + 1, .image = write.image};
@@ -92,14 +107,16 @@ std::optional<PageHandle> IncludedCommits::read_page(const Writer& writer, Clien
 }
 
 void IncludedCommits::remove_applied(const Writer& writer, const Snapshot& snapshot) {
-  std::erase_if(attempts_, [&](const AttemptRef& attempt) {
+  std::erase_if(attempts_, [&](const PendingCommit& pending) {
+    const AttemptRef& attempt = pending.attempt;
     return attempt->is_committed() &&
            snapshot.includes({.slot = writer.get_slot(), .index = attempt->get_log_index()});
   });
 }
 
 void IncludedCommits::exclude_uncommitted() {
-  std::erase_if(attempts_, [](const AttemptRef& attempt) { return !attempt->is_committed(); });
+  std::erase_if(attempts_,
+                [](const PendingCommit& pending) { return !pending.attempt->is_committed(); });
 }
 
 }  // namespace quorate

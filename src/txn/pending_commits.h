@@ -13,6 +13,12 @@
 
 namespace quorate {
 
+struct PendingCommit {
+  AttemptRef attempt;
+  // A Bloom filter of the pages that it writes, so that a search rarely touches the attempt.
+  std::uint64_t page_filter = 0;
+};
+
 // This writer's undecided attempts that views may include. Closed under predecessors.
 class PendingCommits {
  public:
@@ -22,10 +28,10 @@ class PendingCommits {
   void add(const AttemptRef& attempt);
 
   // Returns the oldest attempts, in submission order.
-  [[nodiscard]] std::vector<AttemptRef> list_attempts() const;
+  [[nodiscard]] std::vector<PendingCommit> list_attempts() const;
 
  private:
-  std::deque<AttemptRef> attempts_;
+  std::deque<PendingCommit> attempts_;
 };
 
 // The pending commits that one view includes.
@@ -52,7 +58,7 @@ class IncludedCommits {
   // together, because some may follow others.
   void exclude_uncommitted();
 
-  std::vector<AttemptRef> attempts_;
+  std::vector<PendingCommit> attempts_;
   std::uint64_t recovery_count_ = 0;
 };
 

@@ -169,10 +169,11 @@ void ReadView::prefetch_pages(std::span<const PageId> pages) {
 }
 
 Result<void> ReadView::load_leaves(TreeId tree, std::span<const std::string_view> keys) {
+  const MonitorScope unlock(nullptr);
   const std::vector<PageId> leaves = TRY(list_leaves(*this, tree, keys));
   prefetch_pages(leaves);
   for (const PageId leaf : leaves) {
-    TRY(read_newest_page(leaf));
+    if (!cache_.copy_newest(leaf).image) TRY(read_newest_page(leaf));
   }
   return {};
 }
