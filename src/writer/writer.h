@@ -59,18 +59,18 @@ class Writer final : private MessageReceiver,
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
 
   // Notified at each tick, completed sync_logs round and applied schema acknowledgement.
-  [[nodiscard]] WaitList& get_progress_waiters() { return require_lock(progress_waiters_); }
+  [[nodiscard]] WaitList& get_progress_waiters() { return require_lock(&progress_waiters_); }
 
   // --- Reading ---
 
-  [[nodiscard]] LogSync& get_sync() { return require_lock(sync_); }
-  [[nodiscard]] const LogSync& get_sync() const { return require_lock(sync_); }
-  [[nodiscard]] LogApplier& get_applier() { return require_lock(applier_); }
-  [[nodiscard]] const LogApplier& get_applier() const { return require_lock(applier_); }
-  [[nodiscard]] SnapshotRegistry& get_snapshots() { return require_lock(snapshots_); }
-  [[nodiscard]] PageCache& get_cache() { return require_lock(cache_); }
-  [[nodiscard]] const PageCache& get_cache() const { return require_lock(cache_); }
-  [[nodiscard]] PageFetcher& get_page_fetcher() { return require_lock(page_fetcher_); }
+  [[nodiscard]] LogSync& get_sync() { return require_lock(&sync_); }
+  [[nodiscard]] const LogSync& get_sync() const { return require_lock(&sync_); }
+  [[nodiscard]] LogApplier& get_applier() { return require_lock(&applier_); }
+  [[nodiscard]] const LogApplier& get_applier() const { return require_lock(&applier_); }
+  [[nodiscard]] SnapshotRegistry& get_snapshots() { return require_lock(&snapshots_); }
+  [[nodiscard]] PageCache& get_cache() { return require_lock(&cache_); }
+  [[nodiscard]] const PageCache& get_cache() const { return require_lock(&cache_); }
+  [[nodiscard]] PageFetcher& get_page_fetcher() { return require_lock(&page_fetcher_); }
 
   // Returns the newest version of page, committed or undecided, if it is known.
   [[nodiscard]] std::optional<PageVersion> find_newest_version(PageId page) const {
@@ -98,8 +98,8 @@ class Writer final : private MessageReceiver,
 
   // --- Committing ---
 
-  [[nodiscard]] CommitPipeline& get_pipeline() { return require_lock(pipeline_); }
-  [[nodiscard]] const CommitPipeline& get_pipeline() const { return require_lock(pipeline_); }
+  [[nodiscard]] CommitPipeline& get_pipeline() { return require_lock(&pipeline_); }
+  [[nodiscard]] const CommitPipeline& get_pipeline() const { return require_lock(&pipeline_); }
 
  private:
   enum class Phase : std::uint8_t {
@@ -110,9 +110,9 @@ class Writer final : private MessageReceiver,
   };
 
   template <typename Member>
-  Member& require_lock(Member& member) const {
+  Member& require_lock(Member* member) const {
     monitor_.check_held();
-    return member;
+    return *member;
   }
 
   void handle_message(NodeId sender, std::string_view encoded) override;
