@@ -98,3 +98,8 @@ reply from an earlier process of the retired node.
 | Model: `R4_NON_EMPTY`, `R4_RETIRED` and `M3_EMPTY` are gone | Sound: with all six replies, counting intact disks only refuses, and matters only beyond the limit. The simulator keeps the mutations for that |
 | Model: `loss_during_cold_start` and `R4_WINDOW` are gone, and `M3_ADOPTION` is listed as redundant | **Weaker, and left so.** No model case restarts a replica during another's R4 exchange. The model's README says so, and the mutations "does not repeat the exchange" and "keeps the replies of an earlier version" cover both clauses in the simulator |
 | The final checks first wait up to 5 s until every observed entry's dependencies are observed as chosen | Equal. The oracle is unchanged, and a dependency that is never chosen is a new violation |
+| `NodeWhoseCheckpointIsAheadOfTheLogsNeverVotes` went with its mechanism | Stricter: E1 stops the restart itself, which `WalsBehindTheirPageStoresAreRefused` and two mutations check |
+| `LeavesAreMergedOnlyWhenNoLongerWritten` deletes in one round instead of deleting and inserting in ten | Equal. The row buffer turns that pair into an update. The last assertion still proves that the leaves were candidates |
+| `FaultBudget` keeps a lost node lost until its promotion is complete | Fewer losses in some seeds, but it is the documented limit |
+| A lost WAL counts as the explanation of a refusal | Equal: `cluster status` reports it |
+| The SQL seeds' children refer to the parent's id as well as its code, after a seed had failed | Weaker in one case: a parent that is deleted and inserted again under the same key no longer fails a concurrent child. PostgreSQL allows that result too, if both commit before the child's check. The promise check's constraint load keeps a key that is reused |
