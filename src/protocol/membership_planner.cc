@@ -22,6 +22,7 @@ class Planner {
     for (const auto& [info, is_draining] : membership.members) {
       if (info.slot) continue;
       const State state = get_state(info.id);
+      if (is_draining) draining_nodes_.insert(info.id);
       if (is_draining || state == State::kFailed) leaving_nodes_.insert(info.id);
       if (!is_draining && state == State::kReady &&
           health.at(info.id).free_space == FreeSpace::kAmple) {
@@ -72,16 +73,18 @@ class Planner {
     }
   }
 
-  // M8. If both nodes have failed, a learner is needed, and a group has only one non-voter.
+  // M8. If both nodes have failed, a learner is needed, and a group has only one non-voter. They may
+  // only be absent, so it takes an operator's removal of the successor to give their replica up.
   void release_retired_nodes() {
     for (ReplicaGroup& group : membership_.groups) {
       const Retirement* const retirement = group.find_retirement();
       if (retirement == nullptr) continue;
-      const State successor_state = get_state(group.replicas.at(retirement->replica_index).node);
+      const NodeId successor = group.replicas.at(retirement->replica_index).node;
+      const State successor_state = get_state(successor);
       const bool have_both_failed = successor_state == State::kFailed &&
                                     get_state(retirement->predecessor.node) == State::kFailed;
       if (successor_state == State::kReady ||
-          (have_both_failed && count_ready_replicas(group) >= kQuorum)) {
+          (have_both_failed && draining_nodes_.contains(successor) && count_ready_replicas(group) >= kQuorum)) {
         PROBE("membership.released_retired_node");
         group.transition = {};
       }
@@ -196,6 +199,7 @@ class Planner {
 
   Membership& membership_;
   const std::map<NodeId, NodeHealth>& health_;
+  absl::flat_hash_set<NodeId> draining_nodes_;
   absl::flat_hash_set<NodeId> leaving_nodes_;
   // The number of replicas per node once the moves have ended.
   absl::flat_hash_map<NodeId, int> loads_;

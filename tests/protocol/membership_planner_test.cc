@@ -188,10 +188,15 @@ TEST_F(RetirementPlannerTest, FailedSuccessorExchangesRolesWithTheRetiredNode) {
   EXPECT_THAT(count_groups({0, 6}), Each(16));
 }
 
-TEST_F(RetirementPlannerTest, RepairContinuesIfBothNodesHaveFailed) {
+TEST_F(RetirementPlannerTest, RepairOfTwoFailedNodesWaitsForTheOperator) {
   add_node(9);
   set_state(0, State::kFailed);
   set_state(6, State::kFailed);
+  EXPECT_FALSE(run_step());
+
+  for (Member& member : membership_.members) {
+    member.is_draining |= member.info.id == NodeId{6};
+  }
   run_to_completion();
   EXPECT_THAT(count_groups({0, 6, 9}), ElementsAre(0, 0, 16));
 }
