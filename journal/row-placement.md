@@ -56,6 +56,19 @@ they have used the page that it came from. One that they then do not use passes 
 does not follow another's append point for ever. Fetches per commit in a run from empty event tables
 fell from 0.34 to 0.12 with replay, at 5,000 and 4,200 commits/s.
 
+## Fewer splits
+
+Cascading aborts and losses to the own writer no longer request splits. Lost votes still divided whole
+trees into eighths. Application mix with replay at scale 10, on 8 cores:
+
+| Lost votes divide a tree | Splits requested in 6 s | Re-executions | Pages after 90 s, against a fresh load | Commits/s in those 90 s |
+|---|--:|--:|--:|--:|
+| Above 1 per 256 commits | 1,860 | 2,051 | 3.02 | 10,664 |
+| Never | 379; 429 | 3,021; 3,146 | 1.75 | 9,605 |
+
+The two long runs were on different machines. We chose a threshold between them, 1 per 16 commits, so
+that only a small index that all writers share is divided.
+
 ## Long one-shot transactions
 
 A batched `INSERT` outlasts its time slice, so it cannot follow undecided attempts and needs exclusive

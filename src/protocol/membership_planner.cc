@@ -73,8 +73,9 @@ class Planner {
     }
   }
 
-  // M8. If both nodes have failed, a learner is needed, and a group has only one non-voter. They may
-  // only be absent, so it takes an operator's removal of the successor to give their replica up.
+  // M8. If both nodes have failed, a learner is needed, and a group has only one non-voter. They
+  // may only be absent, so it takes an operator's removal of the successor to give their replica
+  // up.
   void release_retired_nodes() {
     for (ReplicaGroup& group : membership_.groups) {
       const Retirement* const retirement = group.find_retirement();
@@ -84,7 +85,8 @@ class Planner {
       const bool have_both_failed = successor_state == State::kFailed &&
                                     get_state(retirement->predecessor.node) == State::kFailed;
       if (successor_state == State::kReady ||
-          (have_both_failed && draining_nodes_.contains(successor) && count_ready_replicas(group) >= kQuorum)) {
+          (have_both_failed && draining_nodes_.contains(successor) &&
+           count_ready_replicas(group) >= kQuorum)) {
         PROBE("membership.released_retired_node");
         group.transition = {};
       }

@@ -16,8 +16,10 @@ constexpr std::uint64_t kHalvingTicks = 250;
 constexpr std::uint64_t kPageCostThreshold = 5;
 // While the cost of a tree's conflicts exceeds both of these, they are too many to deal with row by
 // row, so each also divides its leaf into even parts.
-constexpr std::uint64_t kMinTreeCost = 32;
-constexpr std::uint64_t kCommitsPerTolerableCost = 256;
+constexpr std::uint64_t kMinTreeCost = 512;
+constexpr std::uint64_t kCommitsPerTolerableCost = 16;
+// A re-execution costs 1. Dividing leaves for rare ones would fragment every shared index.
+constexpr std::uint64_t kTreeCostOfClientError = 64;
 constexpr std::size_t kPartCount = 8;
 
 // Per tree: at once, and sustained. Even division gets half, so that it cannot starve a hot leaf.
@@ -75,7 +77,7 @@ void ConflictTracker::consider_splits(PageId page, const Page& image, Cost cost,
     return;
   }
   TreeConflicts& tree = trees_[conflicts.tree];
-  tree.cost += static_cast<std::uint64_t>(cost);
+  tree.cost += cost == Cost::kClientError ? kTreeCostOfClientError : 1;
   conflicts.cost += static_cast<std::uint64_t>(cost);
   if (tree.cost >= std::max(kMinTreeCost, commit_count_ / kCommitsPerTolerableCost) &&
       tree.split_count < kMaxSplitBurst / 2) {

@@ -113,12 +113,11 @@ void ContentionScheduler::replace_claim(PageId page, PageQueue& queue) {
   changed_claims_.insert(page);
 }
 
-std::vector<PageId> ContentionScheduler::find_blocked_pages(const WriteSet& write_set,
-                                                            bool avoids_rivals) const {
+std::vector<PageId> ContentionScheduler::find_blocked_pages(const WriteSet& write_set) const {
   std::vector<PageId> pages;
   for (const PageAccess& access : write_set.pages) {
     const auto queue = queues_.find(access.page);
-    if (queue != queues_.end() && is_blocked(queue->second, write_set.priority, avoids_rivals)) {
+    if (queue != queues_.end() && is_blocked(queue->second, write_set.priority)) {
       pages.push_back(access.page);
     }
   }
@@ -133,15 +132,14 @@ bool ContentionScheduler::has_held_page(const WriteSet& write_set) const {
   });
 }
 
-bool ContentionScheduler::is_blocked(const PageQueue& queue, Priority priority,
-                                     bool avoids_rivals) const {
+bool ContentionScheduler::is_blocked(const PageQueue& queue, Priority priority) const {
   if (queue.holder) return *queue.holder != priority;
   if (queue.granted_count > 0) return false;
   // A transaction that passes a waiting shared one costs it nothing, because they form a chain. If
   // it queued instead, the queue of a busy page would never empty.
-  const auto& older = avoids_rivals ? queue.exclusive_priorities : queue.priorities;
+  const auto& older = queue.exclusive_priorities;
   if (!older.empty() && *older.begin() < priority) return true;
-  return avoids_rivals && writer_.get_context().get_tick_count() < queue.rivalry_end_tick;
+  return writer_.get_context().get_tick_count() < queue.rivalry_end_tick;
 }
 
 void ContentionScheduler::handle(NodeId sender, const TurnNotice& notice) {

@@ -81,10 +81,9 @@ class ContentionScheduler {
   // Returns whether another transaction has an exclusive turn on a page of write_set.
   [[nodiscard]] bool has_held_page(const WriteSet& write_set) const;
 
-  // Returns the pages of write_set for which it should queue instead of being submitted now. With
-  // avoids_rivals, that includes pages for which other writers have competed recently.
-  [[nodiscard]] std::vector<PageId> find_blocked_pages(const WriteSet& write_set,
-                                                       bool avoids_rivals) const;
+  // Returns the pages of write_set for which it should queue instead of being submitted now. That
+  // includes pages for which other writers have competed recently.
+  [[nodiscard]] std::vector<PageId> find_blocked_pages(const WriteSet& write_set) const;
 
   void handle(NodeId sender, const TurnNotice& notice);
   void handle_page_changes();
@@ -112,8 +111,7 @@ class ContentionScheduler {
     std::optional<std::uint64_t> pin_generation;
   };
 
-  [[nodiscard]] bool is_blocked(const PageQueue& queue, Priority priority,
-                                bool avoids_rivals) const;
+  [[nodiscard]] bool is_blocked(const PageQueue& queue, Priority priority) const;
   [[nodiscard]] bool has_page_turn(PageId page, const PageQueue& queue) const;
   [[nodiscard]] bool can_grant(Ticket& ticket) const;
   void grant(Ticket& ticket);

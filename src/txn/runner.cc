@@ -116,7 +116,8 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, Contend
   PageTransaction& pages = transaction.get_pages();
   contender.duration = writer_.get_context().get_time() - pages.get_start_time();
   if (!transaction.has_buffered_work()) {
-    return try_commit(TRY(pages.prepare_attempt()), contender, /*can_retry=*/false);
+    return commit_pages(TRY(pages.prepare_attempt()), contender,
+                        transaction.get_options().max_retries);
   }
   // The placement is a one-shot transaction, so it follows the writer's undecided attempts, and is
   // repeated after a lost vote.
@@ -137,6 +138,32 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, Contend
   return Outcome{.kind = Outcome::Kind::kAborted,
                  .write_set = std::make_shared<WriteSet>(placer.list_checked_leaves()),
                  .reason = placer.get_conflict()->reason};
+}
+
+// A vote can be lost to an attempt that only validates the page, or that loses too. As long as its
+// pages are unchanged, the same write set can then be submitted again.
+Result<Runner::Outcome> Runner::commit_pages(PreparedAttempt prepared, Contender& contender,
+                                             std::uint32_t max_retries) {
+  const std::vector<Separator> splits = prepared.splits;
+  const PagePins pins = std::move(prepared.pins);
+  Outcome outcome = TRY(try_commit(std::move(prepared), contender));
+  for (std::uint32_t retry_count = 0;
+       outcome.kind == Outcome::Kind::kBlocked ||
+       (outcome.kind == Outcome::Kind::kAborted && retry_count++ < max_retries);) {
+    if (const auto reason = writer_.get_pipeline().validate_write_set(*outcome.write_set)) {
+      return Outcome{
+          .kind = Outcome::Kind::kAborted, .write_set = outcome.write_set, .reason = *reason};
+    }
+    if (!add_lost_pages(contender, outcome)) break;
+    PROBE("txn.submitted_again");
+    request_turn(contender, kOneShotWaitTimeout);
+    TRY(wait_for_turn(contender));
+    TRY(fiber_.wait_until_available());
+    outcome = TRY(try_commit(
+        {.write_set = *outcome.write_set, .pins = PagePins(writer_.get_cache()), .splits = splits},
+        contender));
+  }
+  return outcome;
 }
 
 // --- One-shot transactions ---
@@ -212,25 +239,24 @@ Result<void> Runner::run_with_retries(TransactionOptions options, Contender& con
 
 Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& options,
                                                  Contender& contender, PageBody body) {
-  const Outcome restart{.kind = Outcome::Kind::kRestarted};
   std::optional<PageTransaction> transaction(
       std::in_place, services_, fiber_, options,
       contender.kind == TurnKind::kShared ? Visibility::kUndecidedLeaves : Visibility::kCommitted);
   Result<void> result = execute_body(body, *transaction, contender);
   if (transaction->is_long()) contender.kind = TurnKind::kExclusive;
   contender.is_bufferable = is_bufferable(*transaction, /*write_count=*/0);
-  if (transaction->get_view().needs_restart()) return restart;
+  if (transaction->get_view().needs_restart()) return Outcome{.kind = Outcome::Kind::kRestarted};
 
   // Without an attempt, no vote round checks the reads.
   if ((!result || !transaction->has_pages()) && depends_on_data(result)) {
     if (transaction->get_view().is_speculative()) {
       contender.kind = TurnKind::kExclusive;
-      return restart;
+      return Outcome{.kind = Outcome::Kind::kRestarted};
     }
     if (FreshnessCheck& freshness = transaction->get_freshness();
         !freshness.get_unconfirmed_reads().empty()) {
       contender.ticket.reset();
-      if (!TRY(freshness.confirm_leaves())) return restart;
+      if (!TRY(freshness.confirm_leaves())) return Outcome{.kind = Outcome::Kind::kRestarted};
     }
   }
   if (!result) {
@@ -239,7 +265,8 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
     const auto predecessors = transaction->get_view().get_predecessors();
     transaction.reset();
     contender.ticket.reset();
-    if (!TRY(wait_for_predecessors(predecessors))) return restart;
+    if (!TRY(wait_for_predecessors(predecessors)))
+      return Outcome{.kind = Outcome::Kind::kRestarted};
     return Failure(std::move(result.error()));
   }
 
@@ -248,11 +275,11 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
   if (contender.may_run_unlocked && !contender.has_restarted && !transaction->is_long() &&
       is_overtaken(prepared)) {
     PROBE("txn.overtaken_by_thread");
-    return restart;
+    return Outcome{.kind = Outcome::Kind::kRestarted};
   }
   // Its snapshot is not retained during the commit.
   transaction.reset();
-  return try_commit(std::move(prepared), contender, /*can_retry=*/true);
+  return try_commit(std::move(prepared), contender);
 }
 
 // A long execution cannot follow undecided attempts, and would need its pages to itself. Placing
@@ -317,8 +344,7 @@ bool Runner::is_overtaken(const PreparedAttempt& prepared) const {
 
 // --- Committing ---
 
-Result<Runner::Outcome> Runner::try_commit(PreparedAttempt prepared, Contender& contender,
-                                           bool can_retry) {
+Result<Runner::Outcome> Runner::try_commit(PreparedAttempt prepared, Contender& contender) {
   SyncPolicy& policy = services_.sync_policy;
   if (std::ranges::any_of(prepared.confirming_pages,
                           [&](PageId page) { return policy.is_contended(page); })) {
@@ -326,7 +352,7 @@ Result<Runner::Outcome> Runner::try_commit(PreparedAttempt prepared, Contender& 
     return Outcome{.kind = Outcome::Kind::kUnconfirmed,
                    .write_set = std::make_shared<WriteSet>(std::move(prepared.write_set))};
   }
-  Outcome outcome = TRY(submit(prepared, contender, can_retry));
+  Outcome outcome = TRY(submit(prepared, contender));
   if (outcome.kind == Outcome::Kind::kCommitted) {
     for (Separator& split : prepared.splits) {
       services_.maintenance.add_separator(std::move(split));
@@ -344,8 +370,7 @@ Result<Runner::Outcome> Runner::try_commit(PreparedAttempt prepared, Contender& 
   return outcome;
 }
 
-Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, Contender& contender,
-                                       bool can_retry) {
+Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, Contender& contender) {
   using enum Outcome::Kind;
   WriteSet& write_set = prepared.write_set;
   const auto take_write_set = [&] { return std::make_shared<WriteSet>(std::move(write_set)); };
@@ -362,9 +387,8 @@ Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, Contender& con
                    .reason = {.cause = *prepared.abort_cause}};
   }
   write_set.priority = contender.priority;
-  if (!can_retry || !ticket || !ticket->has_timed_out() ||
-      services_.scheduler.has_held_page(write_set)) {
-    std::vector<PageId> pages = services_.scheduler.find_blocked_pages(write_set, can_retry);
+  if (!ticket || !ticket->has_timed_out() || services_.scheduler.has_held_page(write_set)) {
+    std::vector<PageId> pages = services_.scheduler.find_blocked_pages(write_set);
     if (!pages.empty()) {
       return Outcome{
           .kind = kBlocked, .write_set = take_write_set(), .blocked_pages = std::move(pages)};

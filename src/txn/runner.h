@@ -98,14 +98,15 @@ class Runner final : public TransactionRunner {
   Result<void> execute_body(PageBody body, PageTransaction& transaction,
                             const Contender& contender);
   [[nodiscard]] bool is_overtaken(const PreparedAttempt& prepared) const;
+  Result<Outcome> commit_pages(PreparedAttempt prepared, Contender& contender,
+                               std::uint32_t max_retries);
   Result<Outcome> commit_rows(RowTransaction& transaction, Contender& contender);
 
   Contender take_contender(TurnKind kind);
 
-  // can_retry states that the caller queues and tries again after Outcome::Kind::kBlocked. After
-  // kCommitted, the fiber may no longer hold the writer's lock.
-  Result<Outcome> try_commit(PreparedAttempt prepared, Contender& contender, bool can_retry);
-  Result<Outcome> submit(PreparedAttempt& prepared, Contender& contender, bool can_retry);
+  // After kCommitted, the fiber may no longer hold the writer's lock.
+  Result<Outcome> try_commit(PreparedAttempt prepared, Contender& contender);
+  Result<Outcome> submit(PreparedAttempt& prepared, Contender& contender);
 
   // Fails unless the submitted attempt is then committed or aborted.
   Result<void> wait_for_commit(const Attempt& attempt);

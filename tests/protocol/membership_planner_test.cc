@@ -194,9 +194,7 @@ TEST_F(RetirementPlannerTest, RepairOfTwoFailedNodesWaitsForTheOperator) {
   set_state(6, State::kFailed);
   EXPECT_FALSE(run_step());
 
-  for (Member& member : membership_.members) {
-    member.is_draining |= member.info.id == NodeId{6};
-  }
+  membership_.find_member(NodeId{6})->is_draining = true;
   run_to_completion();
   EXPECT_THAT(count_groups({0, 6, 9}), ElementsAre(0, 0, 16));
 }

@@ -42,12 +42,24 @@ class SplitVoteTest : public Scenario, public testing::WithParamInterface<std::p
 };
 
 TEST_P(SplitVoteTest, NeitherSideCommitsOnThatVote) {
-  for (const TransactionRecord* transaction :
-       start_split_vote(make_interactive(plan_increment({kX})))) {
+  TransactionPlan plan = make_interactive(plan_increment({kX}));
+  plan.options.max_retries = 0;
+  for (const TransactionRecord* transaction : start_split_vote(plan)) {
     wait_for_outcome(*transaction);
     EXPECT_EQ(transaction->error_code, ErrorCode::kSerializationFailure);
   }
   EXPECT_EQ(read_number(kWriterC, kX), 0);
+}
+
+TEST_P(SplitVoteTest, ExactlyOneInteractiveTransactionWinsALaterVote) {
+  TransactionPlan plan = make_interactive(plan_increment({kX}));
+  for (const bool is_buffered : {false, true}) {
+    plan.options.requires_current_data = is_buffered;
+    const auto [first, second] = start_split_vote(plan);
+    EXPECT_NE(wait_for_outcome(*first), wait_for_outcome(*second));
+    EXPECT_EQ(read_number(kWriterC, kX), is_buffered ? 2 : 1);
+    run_for(500ms);
+  }
 }
 
 TEST_P(SplitVoteTest, RetriesCommitBothOnce) {

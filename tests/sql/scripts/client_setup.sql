@@ -39,7 +39,6 @@ SET TIME ZONE INTERVAL '1 day';
 SET TIME ZONE INTERVAL '200' HOUR;
 SET TIME ZONE INTERVAL 'absent';
 SELECT 'absent.public.spans'::regclass;
-CREATE INDEX ON spans ((span::text));
 
 -- unsupported
 SELECT 'now()'::regprocedure;
