@@ -128,4 +128,5 @@ One profile at 6,000 commits/s and 0.7 page reads per commit, with 310 µs per c
 
 No function of Quorate had more than 0.5% on the loop, half of which is the kernel. Sorting versions
 took 2% on the read threads, because `RedoBuffer::append_history` wrote the newest revision first. It now
-writes them in the order of arrival.
+writes them in the order of arrival. Sorting still took 1.5% in a second profile, and no gain in total
+CPU could be measured.

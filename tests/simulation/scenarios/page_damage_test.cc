@@ -215,16 +215,30 @@ TEST_F(PageDamageTest, ComparisonFindsALossThatLeftNoLocalEvidence) {
 class UndetectedPageLossTest : public PageDamageTest {
  protected:
   void TearDown() override {}
+
+  // Returns the other three replicas.
+  Nodes erase_leaf_from_three_replicas() {
+    drop<PageComparison>(kAnyNode, kAnyNode);
+    const Nodes victims = select_storage({0, 1, 2});
+    for (const NodeId node : victims) {
+      erase_directory(node);
+      get_image(node).store_entries.erase(leaf_keys_.front());
+    }
+    return get_other_storage(victims);
+  }
 };
 
 TEST_F(UndetectedPageLossTest, WriterAsksOtherReplicasForAnAbsentPage) {
-  drop<PageComparison>(kAnyNode, kAnyNode);
-  const Nodes victims = select_storage({0, 1, 2});
-  for (const NodeId node : victims) {
-    erase_directory(node);
-    get_image(node).store_entries.erase(leaf_keys_.front());
-  }
-  delay<PageReply>(get_other_storage(victims), {kWriterC}, 200ms);
+  delay<PageReply>(erase_leaf_from_three_replicas(), {kWriterC}, 200ms);
+
+  EXPECT_EQ(scan_rows().outcome, Outcome::kCommitted);
+}
+
+TEST_F(UndetectedPageLossTest, WriterWaitsForAFourthReplyAboutAnAbsentPage) {
+  const Nodes intact_nodes = erase_leaf_from_three_replicas();
+  const Time end_time = get_time() + 3s;
+  add_rule<PageReply>(intact_nodes, {kWriterC},
+                      [this, end_time](const Envelope&) { return get_time() >= end_time; });
 
   EXPECT_EQ(scan_rows().outcome, Outcome::kCommitted);
 }
