@@ -10,9 +10,8 @@
 
 namespace quorate {
 
-// A mutex for critical sections that are shorter than a thread's wake-up. Unlike std::mutex, it
-// spins before it blocks, and wakes all blocked threads together instead of one after the other.
-// See journal/writer-threads.md.
+// A mutex for short critical sections. Unlike std::mutex, it polls before it blocks, and wakes all
+// blocked threads together instead of one after the other. See journal/writer-threads.md.
 class ABSL_LOCKABLE Mutex {
  public:
   void lock() ABSL_EXCLUSIVE_LOCK_FUNCTION() {

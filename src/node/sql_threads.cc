@@ -8,6 +8,11 @@
 namespace quorate {
 namespace {
 
+// See journal/writer-threads.md. With fewer cores, one loop and its I/O threads use them all. With
+// more threads, they mostly wait for the writer's lock.
+constexpr std::size_t kMinCoreCount = 8;
+constexpr std::size_t kMaxDefaultThreadCount = 6;
+
 // The default is not /tmp, because that is often in memory.
 std::filesystem::path get_temporary_directory() {
   const char* const directory = secure_getenv("TMPDIR");
@@ -16,13 +21,27 @@ std::filesystem::path get_temporary_directory() {
 
 }  // namespace
 
+SqlThreadPlan plan_sql_threads(std::optional<std::size_t> configured_count,
+                               const NodeConfig& writer, std::span<const NodeConfig> nodes,
+                               std::size_t host_core_count) {
+  const auto count_nodes_on_host = [&](NodeRole role) -> std::size_t {
+    return std::ranges::count_if(nodes, [&](const NodeConfig& node) {
+      return node.role == role && node.address.host == writer.address.host;
+    });
+  };
+  std::size_t core_count = host_core_count / count_nodes_on_host(NodeRole::kWriter);
+  if (count_nodes_on_host(NodeRole::kStorage) > 0) core_count /= 2;
+  const std::size_t thread_count = configured_count.value_or(
+      core_count < kMinCoreCount ? 1 : std::min(core_count / 2, kMaxDefaultThreadCount));
+  return {.thread_count = thread_count, .has_io_threads = core_count > 2 * thread_count};
+}
+
 SqlThreads::SqlThreads(EpollEventLoop& commit_loop, TransactionManager& transaction_manager,
-                       std::size_t thread_count) {
-  std::size_t cores_per_thread = 1;
-  if (getenv("X_IO")) cores_per_thread = 2;
-  while (thread_count > 1 && threads_.size() < thread_count) {
-    EpollEventLoop& loop = threads_.emplace_back("sql", cores_per_thread).get_loop();
-    if (!getenv("X_NODELAY")) commit_loop.add_request_loop(loop);
+                       const SqlThreadPlan& plan) {
+  while (plan.thread_count > 1 && threads_.size() < plan.thread_count) {
+    EpollEventLoop& loop =
+        threads_.emplace_back("sql", /*core_count=*/plan.has_io_threads ? 2 : 1).get_loop();
+    commit_loop.add_request_loop(loop);
     add_database(loop, transaction_manager);
   }
   add_database(commit_loop, transaction_manager);

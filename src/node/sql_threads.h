@@ -2,19 +2,34 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
+#include <span>
 #include <vector>
 
+#include "node/cluster_config.h"
 #include "runtime/loop_thread.h"
 #include "sql/session/database.h"
 
 namespace quorate {
 
+struct SqlThreadPlan {
+  std::size_t thread_count = 1;
+  // Each of several threads passes its socket I/O to another one while it is busy.
+  bool has_io_threads = false;
+};
+
+// Plans for the cores that writer, which is one of nodes, does not share with the others.
+[[nodiscard]] SqlThreadPlan plan_sql_threads(std::optional<std::size_t> configured_count,
+                                             const NodeConfig& writer,
+                                             std::span<const NodeConfig> nodes,
+                                             std::size_t host_core_count);
+
 // The threads on which a writer executes SQL, each with its own Database.
 class SqlThreads {
  public:
-  // commit_loop also gets a Database. If thread_count is 1, that is the only one.
+  // commit_loop also gets a Database. If plan.thread_count is 1, that is the only one.
   SqlThreads(EpollEventLoop& commit_loop, TransactionManager& transaction_manager,
-             std::size_t thread_count);
+             const SqlThreadPlan& plan);
   ~SqlThreads() { stop(); }
 
   [[nodiscard]] std::vector<Database*> get_databases();

@@ -10,8 +10,10 @@
 namespace quorate {
 namespace {
 
-std::size_t get_thread_count(const NodeEnvironment& environment) {
-  return environment.options.thread_count.value_or(environment.config.writer_threads.value_or(1));
+SqlThreadPlan get_thread_plan(const NodeEnvironment& environment) {
+  const std::optional<std::uint32_t> option = environment.options.thread_count;
+  return plan_sql_threads(option ? option : environment.config.writer_threads, environment.node,
+                          environment.config.nodes, get_core_count());
 }
 
 EngineOptions get_engine_options(const NodeEnvironment& environment) {
@@ -21,7 +23,7 @@ EngineOptions get_engine_options(const NodeEnvironment& environment) {
   const std::chrono::seconds delay(config.replace_after_s.value_or(kDefaultReplaceAfterSeconds));
   return {.cache_bytes = cache_mb << 20U,
           .membership = {.replacement_delay = delay},
-          .monitor = {.is_shared = get_thread_count(environment) > 1}};
+          .monitor = {.is_shared = get_thread_plan(environment).thread_count > 1}};
 }
 
 pgwire::ServerOptions get_server_options(const ClusterConfig& config,
@@ -64,7 +66,7 @@ class WriterService final : public NodeService {
   WriterService(const NodeEnvironment& environment, const SocketAddress& address)
       : engine_(get_topology(environment.config), static_cast<Slot>(environment.node.id),
                 get_engine_options(environment), environment.loop, environment.network),
-        sql_threads_(environment.loop, engine_, get_thread_count(environment)),
+        sql_threads_(environment.loop, engine_, get_thread_plan(environment)),
         listener_(create_tcp_listener(environment.loop, address, environment.client_tls,
                                       PeerKind::kClient)),
         server_(environment.loop, *listener_, engine_, databases_,
