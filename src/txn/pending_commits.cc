@@ -76,8 +76,7 @@ std::vector<PendingCommit> PendingCommits::list_attempts() const {
 std::optional<PageHandle> IncludedCommits::read_page(const Writer& writer, ClientFiber& fiber,
                                                      const Snapshot& snapshot, PageId page,
                                                      std::optional<std::string_view> key) {
-  // A recovery removes appended attempts from the undecided pages, although they may still commit.
-  if (writer.get_pipeline().get_recovery_count() != recovery_count_) exclude_uncommitted();
+  if (has_writer_recovered()) exclude_uncommitted();
   const CommittedPage* const newest = writer.get_cache().find_version(page);
   if (newest != nullptr && snapshot.includes(newest->origin) &&
       writer.get_pipeline().get_undecided().find_newest_write(page) == nullptr) {

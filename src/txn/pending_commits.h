@@ -40,7 +40,8 @@ class IncludedCommits {
   IncludedCommits() = default;
   IncludedCommits(const Writer& writer, const PendingCommits& pending)
       : attempts_(pending.list_attempts()),
-        recovery_count_(writer.get_pipeline().get_recovery_count()) {}
+        pipeline_(&writer.get_pipeline()),
+        recovery_count_(pipeline_->get_recovery_count()) {}
 
   // Returns the last version of page that the included attempts commit, or nothing if the version
   // at snapshot is the one to read. May suspend fiber briefly. For key, see ReadView::PointRead.
@@ -53,12 +54,19 @@ class IncludedCommits {
 
   [[nodiscard]] bool is_empty() const { return attempts_.empty(); }
 
+  // A recovery removes appended attempts from the undecided pages, although they may still commit.
+  // Unlike read_page, this does not need the writer's lock.
+  [[nodiscard]] bool has_writer_recovered() const {
+    return !is_empty() && pipeline_->get_recovery_count() != recovery_count_;
+  }
+
  private:
   // No read has seen an uncommitted attempt, so they can leave the view at any time, but only
   // together, because some may follow others.
   void exclude_uncommitted();
 
   std::vector<PendingCommit> attempts_;
+  const CommitPipeline* pipeline_ = nullptr;
   std::uint64_t recovery_count_ = 0;
 };
 

@@ -80,6 +80,7 @@ std::optional<PageHandle> ReadView::find_unchanged_page(PageId page) {
   CommittedPage committed;
   if (!write || !write->page->image->is_leaf()) committed = cache_.copy_newest(page);
   if (sees_undecided && has_lost_versions()) return std::nullopt;
+  if (included_commits_.has_writer_recovered()) return std::nullopt;
 
   // A committed leaf under an undecided internal page is a root that is being split.
   if (write && (!committed.image || committed.image->is_leaf())) {

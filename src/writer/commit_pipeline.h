@@ -118,7 +118,7 @@ class CommitPipeline final : private VoteRound::Observer {
 
   bool has_epoch_ = false;
   bool needs_entry_ = false;
-  std::uint64_t recovery_count_ = 0;
+  std::atomic<std::uint64_t> recovery_count_ = 0;
 };
 
 }  // namespace quorate

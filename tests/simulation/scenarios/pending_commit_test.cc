@@ -60,6 +60,32 @@ TEST_F(PendingCommitScenario, ReaderThatStopsWaitingSeesNoneOfIt) {
   EXPECT_EQ(numbers_, (std::vector<std::int64_t>{1, 1}));
 }
 
+TEST_F(PendingCommitScenario, ReaderThatPassesItAfterALostEpochSeesNoneOfIt) {
+  const TransactionRecord& pending = start_pending_commit();
+  const std::vector<RuleId> hidden_outcome = {
+      drop<LogStatusReport>(select_storage({1, 2, 3, 4, 5}), {kWriterA}),
+      drop<FetchReply>(kAnyNode, {kWriterA}), drop<RelayedPacket>(kAnyNode, {kWriterA})};
+  const TransactionRecord& reader =
+      start_interactive({.body = [this](RecordingTransaction& transaction) -> Result<void> {
+        for (const RegisterId id : {kX, kY}) {
+          sleep_fiber(3s);
+          numbers_.push_back(TRY(transaction.read_register(id))->number);
+        }
+        return {};
+      }});
+  wait_for_message<AppendRequest>({kWriterA});
+  run_for(10ms);
+  const RuleId silence = drop({kWriterA}, kAnyNode);
+  run_for(2s);
+  remove_rule(silence);
+  wait_until([&] { return numbers_.size() == 1; });
+  remove_rules(hidden_outcome);
+  wait_for_outcome(pending);
+  wait_for_outcome(reader);
+  EXPECT_EQ(read_number(kWriterB, kY), 2);
+  EXPECT_EQ(numbers_, (std::vector<std::int64_t>{1, 1}));
+}
+
 TEST_F(PendingCommitScenario, SuccessorOfACommitTooLargeToIncludeIsLeftOut) {
   const TransactionPlan large = {.body = [](RecordingTransaction& recording) -> Result<void> {
     for (std::size_t index = 20; index < 60; ++index) {
