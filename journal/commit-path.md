@@ -28,8 +28,8 @@ allow about 250,000 commits/s. Two other limits come first:
 The measured peak is 110,000 to 118,000/s (see [benchmarks](../docs/benchmarks.md) for current
 figures). The writer thread is saturated at about 50 µs per commit, and its profile is flat: no
 function has more than 5%, and the largest items are cache misses on pages and on per-connection
-state. The gap to the roofline is that thread. Executing on several threads of a writer has not been
-tried. The storage nodes' event loops are also fully busy at the peak, so they may be the next limit.
+state. The gap to the roofline is that thread. [Several threads](writer-threads.md) came
+later. The storage nodes' event loops are also fully busy at the peak, so they may be the next limit.
 
 ## What the baseline got wrong
 
@@ -130,8 +130,8 @@ each of the others.
 | 100,000/s for 8 s, p99 ms | 607; 525; 370 | 362; 85; 17.9 |
 
 The writer's loop is still 90% busy, at half of the roofline. Most of its 42 µs is one cache miss here and
-there, in about a hundred functions. Executing on several threads is the remaining large step, and has not
-been tried.
+there, in about a hundred functions. The next step was to execute on
+[several threads](writer-threads.md).
 
 ## Stalls
 
