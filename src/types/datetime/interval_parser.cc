@@ -149,6 +149,8 @@ class IntervalParser {
     const Quantity months = TRY(scan_unsigned_quantity());
     TRY(require(years.fraction.empty() && months.fraction.empty()));
     TRY(require_in_range(months.whole < kMonthsPerYear));
+    // The day of a date such as 2020-01-02 must not be read as a negative field.
+    TRY(require(scanner_.peek_character() != '-'));
     months_ += years.sign * ((__int128{years.whole} * kMonthsPerYear) + months.whole);
     return mark_used(kMonth);
   }
