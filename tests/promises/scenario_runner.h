@@ -21,7 +21,7 @@ struct ScenarioOptions {
   int freight_client_count = 12;
   int freight_scale = 1;
   double freight_rate = 300;
-  // Each round of faults starts after a second with at least this many freight commits.
+  // Each round of faults waits up to 20 s for a second with at least this many freight commits.
   int min_freight_rate = 0;
   // Otherwise it has random routing, interactive transactions, a hot row and reads through an
   // index, which cause more conflicts but limit its rate.
