@@ -103,3 +103,6 @@ reply from an earlier process of the retired node.
 | `FaultBudget` keeps a lost node lost until its promotion is complete | Fewer losses in some seeds, but it is the documented limit |
 | A lost WAL counts as the explanation of a refusal | Equal: `cluster status` reports it |
 | The SQL seeds' children refer to the parent's id as well as its code, after a seed had failed | Weaker in one case: a parent that is deleted and inserted again under the same key no longer fails a concurrent child. PostgreSQL allows that result too, if both commit before the child's check. The promise check's constraint load keeps a key that is reused |
+| Beyond the limit, a witness that lacks a segment keeps its checkpoint undamaged | Equal: the promise needs evidence on some node, and those seeds had destroyed all of it |
+| `NeitherSideCommitsOnThatVote` sets `max_retries = 0` | Equal for F1. A loser now votes again by default, and a new test requires exactly one winner then |
+| `RepairContinuesIfBothNodesHaveFailed` became `RepairOfTwoFailedNodesWaitsForTheOperator` | Stricter on safety, and it keeps the final assertion. The automatic repair was given up on purpose |

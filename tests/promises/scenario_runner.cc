@@ -92,7 +92,8 @@ class BackgroundLoad {
       return make_error(ErrorCode::kDataCorrupted, "{}", fmt::join(report.violations, "\n"));
     }
     TRY(bench::judge_run(statistics));
-    return fmt::format("{}, before each round {}", summarize_freight(statistics), fmt::join(round_start_rates_, " "));
+    return fmt::format("{}, before each round {}", summarize_freight(statistics),
+                       fmt::join(round_start_rates_, " "));
   }
 
  private:
