@@ -30,6 +30,7 @@ constexpr Duration kMaxLockedDuration = 10ms;
 
 // A turn lasts twice as long as the last execution did, plus the slack, up to the maximum.
 constexpr Duration kTurnSlack = 10ms;
+constexpr Duration kMaxIdleDuration = 500ms;
 constexpr Duration kMaxTurnDuration = std::chrono::minutes(2);
 // An execution of this length is too expensive to lose twice. Its retry claims all its pages, and
 // goes ahead even of the splits that the transactions behind it request.
@@ -114,7 +115,10 @@ Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
 
 Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, Contender& contender) {
   PageTransaction& pages = transaction.get_pages();
-  contender.duration = writer_.get_context().get_time() - pages.get_start_time();
+  // An idle client may be waiting for the transactions that its own turn delays, so idle time must not
+  // lengthen its next turn without bound.
+  const Duration duration = writer_.get_context().get_time() - pages.get_start_time();
+  contender.duration = pages.is_long() ? duration : std::min(duration, kMaxIdleDuration);
   if (!transaction.has_buffered_work()) {
     return commit_pages(TRY(pages.prepare_attempt()), contender,
                         transaction.get_options().max_retries);
