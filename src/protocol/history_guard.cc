@@ -115,7 +115,7 @@ bool HistoryGuard::adopt_forced_restarts(const ForcedRestartList& list) {
   const std::vector<ForcedRestart>& own = forced_restarts_.restarts;
   if (list.restarts.size() <= own.size()) return list.restarts == own;
   if (halt_ && halt_->cause != HaltCause::kLostEntry) return false;
-  const auto [rival, first_new] = std::ranges::mismatch(own, list.restarts);
+  const auto [conflicting_writer, first_new] = std::ranges::mismatch(own, list.restarts);
   const bool has_discarded_membership =
       context_.get_placement().get_version() > first_new->membership_version;
   if (storage_ == nullptr) {
@@ -132,7 +132,8 @@ bool HistoryGuard::adopt_forced_restarts(const ForcedRestartList& list) {
   if (fence_if_discarded(*held, {first_new, list.restarts.end()})) return false;
   // Of two concurrent restarts, one that has led to no entry can be replaced.
   if (has_discarded_membership ||
-      (rival != own.end() && std::ranges::max(*held).epoch > rival->boundary_epoch)) {
+      (conflicting_writer != own.end() &&
+       std::ranges::max(*held).epoch > conflicting_writer->boundary_epoch)) {
     halt(HaltCause::kFenced,
          "fenced: the disk holds a membership or a restart that a forced restart has discarded");
     return false;

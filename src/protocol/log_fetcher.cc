@@ -16,13 +16,13 @@ constexpr Duration kRankResetDelay = 500ms;
 
 }  // namespace
 
-void LogFetcher::require(Slot slot, LogPosition position) {
+void LogFetcher::fetch_entries_through(Slot slot, LogPosition position) {
   LogState& log = logs_.at(slot);
   log.required_position = std::max(log.required_position, position);
   start_timer(slot);
 }
 
-void LogFetcher::require(EntryId entry) {
+void LogFetcher::fetch_entries_through(EntryId entry) {
   LogState& log = logs_.at(entry.slot);
   log.required_index = std::max(log.required_index, entry.index);
   start_timer(entry.slot);

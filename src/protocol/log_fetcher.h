@@ -44,8 +44,8 @@ class LogFetcher {
   }
 
   // Fetches until the consumer has received position or a higher one, or the given entry.
-  void require(Slot slot, LogPosition position);
-  void require(EntryId entry);
+  void fetch_entries_through(Slot slot, LogPosition position);
+  void fetch_entries_through(EntryId entry);
 
   // Asks once for the next entry of slot, which may not exist yet.
   void poll(Slot slot);

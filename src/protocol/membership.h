@@ -22,7 +22,7 @@ struct Member {
   bool operator==(const Member&) const = default;
 };
 
-// One node's tenure of one replica of a group.
+// One node's epoch of one replica of a group.
 struct Assignment {
   NodeId node{};
   // The version that made the assignment.

@@ -42,7 +42,7 @@ struct Rejection {
   RejectionReason reason = RejectionReason::kStaleBase;
   PageId page = PageId::kNone;
   // The index is set only for kStaleBase and kBelowFloor. Apply that entry before retrying.
-  EntryId rival;
+  EntryId conflicting_entry;
 };
 
 struct VoteReply {
@@ -109,14 +109,14 @@ struct TurnNotice {
   // Set if version is undecided.
   std::optional<AttemptId> attempt;
   // Another writer has claimed the page or holds a vote on it.
-  bool has_rivals = false;
+  bool is_contended = false;
   // If the author's undecided votes lead from this version to `version`, their redo.
   std::optional<PageVersion> redo_base_version;
   std::string redo;
 };
 
 // The author's write on base_version, which a TurnNotice may have announced, was aborted.
-struct RivalAbortNotice {
+struct ForeignAbortNotice {
   PageId page = PageId::kNone;
   Slot author = 0;
   PageVersion base_version = 0;
@@ -424,10 +424,10 @@ using Message =
                  ClaimUpdate, TurnNotice, AppendRequest, LogStatusReport, EpochRequest, EpochReply,
                  Heartbeat, CopyLogRequest, CopyLogReply, RestartRequest, RestartReply, ChosenEntry,
                  FetchRequest, FetchReply, SyncRequest, SyncReply, PageRequest, PageReply,
-                 CheckpointReport, CopyPagesRequest, CopyPagesReply, RivalAbortNotice, WatchRequest,
-                 WatchReply, CheckpointRequest, MembershipNotice, MemberStatus, HandoverRequest,
-                 HandoverReply, PageComparison, SnapshotHold, LinkReport, RelayedPacket,
-                 LostEntryNotice, TickCountNotice, ForcedRestartList>;
+                 CheckpointReport, CopyPagesRequest, CopyPagesReply, ForeignAbortNotice,
+                 WatchRequest, WatchReply, CheckpointRequest, MembershipNotice, MemberStatus,
+                 HandoverRequest, HandoverReply, PageComparison, SnapshotHold, LinkReport,
+                 RelayedPacket, LostEntryNotice, TickCountNotice, ForcedRestartList>;
 
 // What the network carries.
 struct Packet {

@@ -104,7 +104,7 @@ void ClaimTable::notify_claimants(Claimants& claimants) {
     if (!notice || claimant.notified_version == notice->version) continue;
     claimant.notified_version = notice->version;
     notice->claim_id = claimant.claim.id;
-    notice->has_rivals |= claimants.size() > 1 && first_write != claimants.end();
+    notice->is_contended |= claimants.size() > 1 && first_write != claimants.end();
     context_.send(claimant.node, std::move(*notice));
   }
 }

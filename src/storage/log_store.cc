@@ -157,7 +157,7 @@ std::size_t LogStore::get_bytes() const {
 // Only a limit that truncation can lift is safe. Truncating an unchosen entry may take the append
 // of a marker, and truncating any takes checkpoints, for which restarting replicas must become
 // active.
-bool LogStore::has_room() const {
+bool LogStore::has_log_capacity() const {
   return !wal_.is_backlogged() && (!is_full() || !is_active());
 }
 

@@ -38,7 +38,7 @@ class LogStore {
   [[nodiscard]] RetiredLog* find_retired_log(Slot slot);
 
   // Returns whether messages that add to the logs may be handled.
-  [[nodiscard]] bool has_room() const;
+  [[nodiscard]] bool has_log_capacity() const;
 
   [[nodiscard]] const WriteAheadLog& get_wal() const { return wal_; }
   [[nodiscard]] std::size_t get_bytes() const;

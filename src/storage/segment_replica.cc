@@ -133,7 +133,7 @@ void SegmentReplica::tick() {
   });
   for (const WaitingRead& read : waiting_reads_) {
     for (Slot slot = 0; slot < kSlotCount; ++slot) {
-      fetcher_.require({.slot = slot, .index = read.request.snapshot[slot]});
+      fetcher_.fetch_entries_through({.slot = slot, .index = read.request.snapshot[slot]});
     }
   }
 
@@ -176,7 +176,7 @@ void SegmentReplica::handle_targets(const SyncTargets& targets) {
   // Commit notices have had a whole round to deliver the previous targets.
   const SyncTargets overdue = std::exchange(previous_targets_, targets).value_or(targets);
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    fetcher_.require(slot, overdue.positions.at(slot));
+    fetcher_.fetch_entries_through(slot, overdue.positions.at(slot));
   }
 }
 
@@ -212,7 +212,7 @@ void SegmentReplica::handle(NodeId /*sender*/, const CommitNotice& notice) {
   }
   if (notice.previous_index > applied_index || attempts.size() < notice.sequences.size()) {
     PROBE("segments.found_gap_in_notices");
-    fetcher_.require(notice.slot, notice.position);
+    fetcher_.fetch_entries_through(notice.slot, notice.position);
     return;
   }
   for (const AttemptRecords* const attempt : attempts) {

@@ -70,15 +70,15 @@ void StorageNode::tick() {
   if (segments_) segments_->tick();
   if (!context_.is_heartbeat_tick()) return;
   StorageStatus status = get_status();
-  context_.send_status(
-      {.info = context_.get_info(),
-       .is_ready = status.is_ready,
-       .is_disk_stalled = status.is_disk_stalled,
-       .free_space = free_space_,
-       .incomplete_segments = std::move(status.incomplete_segments),
-       .is_voting = status.is_voting,
-       .is_serving_pages = status.is_serving_pages,
-       .accepts_appends = logs_.has_room() && !is_stalled(logs_.get_wal().get_write_start_time())});
+  context_.send_status({.info = context_.get_info(),
+                        .is_ready = status.is_ready,
+                        .is_disk_stalled = status.is_disk_stalled,
+                        .free_space = free_space_,
+                        .incomplete_segments = std::move(status.incomplete_segments),
+                        .is_voting = status.is_voting,
+                        .is_serving_pages = status.is_serving_pages,
+                        .accepts_appends = logs_.has_log_capacity() &&
+                                           !is_stalled(logs_.get_wal().get_write_start_time())});
 }
 
 bool StorageNode::is_wal_lost() const {
@@ -158,7 +158,7 @@ void StorageNode::dispatch(NodeId sender, T& message) {
   if constexpr (Handles<ClusterProgress, T>) progress_.handle(sender, message);
   if constexpr (Handles<LogReplica, T>) {
     if constexpr (OneOf<T, AppendRequest, CopyLogReply>) {
-      if (!logs_.has_room()) return;
+      if (!logs_.has_log_capacity()) return;
     } else if constexpr (OneOf<T, EpochRequest, RestartRequest, RestartReply>) {
       if (logs_.get_wal().is_backlogged()) return;
     }

@@ -60,7 +60,7 @@ VoteReply VoteTable::receive(const VoteRequest& request, const LogProgress& appl
     }
     if (!may_vote) continue;
     if (!held->is_accepted) {
-      if (const std::optional<Rejection> rejection = judge(request, *held)) {
+      if (const std::optional<Rejection> rejection = validate_attempt(request, *held)) {
         reply.rejections.emplace_back(*rejection).sequence = held->sequence;
         continue;
       }
@@ -85,25 +85,26 @@ std::span<const VoteTable::Vote> VoteTable::find_votes(PageId page) const {
   return {votes->data(), votes->size()};
 }
 
-std::optional<Rejection> VoteTable::judge(const VoteRequest& request,
-                                          const AttemptRecords& attempt) const {
+std::optional<Rejection> VoteTable::validate_attempt(const VoteRequest& request,
+                                                     const AttemptRecords& attempt) const {
   const Snapshot& floor = pages_.get_floor();
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     if (request.snapshot[slot] < floor[slot]) {
       PROBE("votes.rejected_below_floor");
-      return Rejection{.reason = RejectionReason::kBelowFloor, .rival = {slot, floor[slot]}};
+      return Rejection{.reason = RejectionReason::kBelowFloor,
+                       .conflicting_entry = {slot, floor[slot]}};
     }
   }
   for (const Record& record : attempt.records) {
-    if (auto rejection = judge_record(request, attempt.priority, record)) return rejection;
+    if (auto rejection = validate_record(request, attempt.priority, record)) return rejection;
   }
   return std::nullopt;
 }
 
-std::optional<Rejection> VoteTable::judge_record(const VoteRequest& request, Priority priority,
-                                                 const Record& record) const {
-  const auto reject = [&](RejectionReason reason, EntryId rival) {
-    return Rejection{.reason = reason, .page = record.page, .rival = rival};
+std::optional<Rejection> VoteTable::validate_record(const VoteRequest& request, Priority priority,
+                                                    const Record& record) const {
+  const auto reject = [&](RejectionReason reason, EntryId conflicting_entry) {
+    return Rejection{.reason = reason, .page = record.page, .conflicting_entry = conflicting_entry};
   };
   if (const KnownVersion known = pages_.get_newest_version(record.page);
       known.version > record.base_version) {
@@ -163,7 +164,7 @@ VoteTable::HeldAttempts::iterator VoteTable::release(Slot slot, HeldAttempts::it
   return attempts_.at(slot).erase(attempt);
 }
 
-bool VoteTable::has_rivals(PageId page, Slot slot) const {
+bool VoteTable::is_contended(PageId page, Slot slot) const {
   return claims_.is_claimed(page) ||
          std::ranges::any_of(find_votes(page), [&](const Vote& vote) { return vote.slot != slot; });
 }
@@ -176,7 +177,7 @@ void VoteTable::handle(const AbortNotice& notice) {
     if (attempt == attempts.end()) continue;
     for (const Record& record : attempt->second->records) {
       if (attempt->second->is_accepted && record.kind == RecordKind::kWrite &&
-          has_rivals(record.page, notice.slot)) {
+          is_contended(record.page, notice.slot)) {
         contended_writes.try_emplace(record.page, record.base_version);
       }
     }
@@ -184,7 +185,7 @@ void VoteTable::handle(const AbortNotice& notice) {
   }
   for (const auto& [page, base_version] : contended_writes) {
     context_.send(context_.get_placement().get_writer_nodes(),
-                  RivalAbortNotice{page, notice.slot, base_version});
+                  ForeignAbortNotice{page, notice.slot, base_version});
   }
 }
 
@@ -198,7 +199,7 @@ std::optional<TurnNotice> VoteTable::build_notice(const Claim& claim, Slot claim
     if (vote.kind == RecordKind::kRead) return std::nullopt;
     if (vote.base_version < notice.version) continue;
     // Only the last rival's chain is announced, so the claimant stays at most one turn ahead.
-    if (!notice.has_rivals || vote.slot != notice.author || vote.base_version > notice.version) {
+    if (!notice.is_contended || vote.slot != notice.author || vote.base_version > notice.version) {
       notice.redo_base_version = vote.base_version;
       notice.redo.clear();
     }
@@ -209,7 +210,7 @@ std::optional<TurnNotice> VoteTable::build_notice(const Claim& claim, Slot claim
     notice.version = vote.base_version + 1;
     notice.author = vote.slot;
     notice.attempt = {vote.attempt->epoch, vote.attempt->sequence};
-    notice.has_rivals = true;
+    notice.is_contended = true;
   }
   return notice;
 }

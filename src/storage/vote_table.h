@@ -64,13 +64,14 @@ class VoteTable {
   static std::unique_ptr<HeldAttempt> decode_attempt(Decoder& decoder, Epoch epoch);
   void add_votes(Slot slot, HeldAttempt& attempt);
   [[nodiscard]] std::span<const Vote> find_votes(PageId page) const;
-  [[nodiscard]] std::optional<Rejection> judge(const VoteRequest& request,
-                                               const AttemptRecords& attempt) const;
-  [[nodiscard]] std::optional<Rejection> judge_record(const VoteRequest& request, Priority priority,
-                                                      const Record& record) const;
+  [[nodiscard]] std::optional<Rejection> validate_attempt(const VoteRequest& request,
+                                                          const AttemptRecords& attempt) const;
+  [[nodiscard]] std::optional<Rejection> validate_record(const VoteRequest& request,
+                                                         Priority priority,
+                                                         const Record& record) const;
   HeldAttempts::iterator release(Slot slot, HeldAttempts::iterator attempt);
   [[nodiscard]] std::optional<TurnNotice> build_notice(const Claim& claim, Slot claimant) const;
-  [[nodiscard]] bool has_rivals(PageId page, Slot slot) const;
+  [[nodiscard]] bool is_contended(PageId page, Slot slot) const;
 
   NodeContext& context_;
   const PageStore& pages_;

@@ -28,10 +28,12 @@ constexpr std::uint64_t kCommitsPerSplit = 256;
 
 }  // namespace
 
-void ConflictTracker::record_conflict(const PageAccess& loser, std::optional<Slot> rival) {
-  record(loser.tree, loser.page, Cost::kReExecution, rival, [&](const Page& image) {
+void ConflictTracker::record_conflict(const PageAccess& loser,
+                                      std::optional<Slot> conflicting_writer) {
+  record(loser.tree, loser.page, Cost::kReExecution, conflicting_writer, [&](const Page& image) {
     // A loss to a split is no reason for another one.
-    const bool may_split = loser.kind == RecordKind::kWrite && rival != writer_.get_slot() &&
+    const bool may_split = loser.kind == RecordKind::kWrite &&
+                           conflicting_writer != writer_.get_slot() &&
                            image.get_right_sibling() == loser.base_image->get_right_sibling();
     return may_split ? find_isolating_keys(*loser.base_image, *loser.image)
                      : std::vector<std::string>();
@@ -47,13 +49,13 @@ void ConflictTracker::record_interactive_loss(TreeId tree, PageId leaf,
   });
 }
 
-void ConflictTracker::record(TreeId tree, PageId page, Cost cost, std::optional<Slot> rival,
-                             KeyFinder find_keys) {
+void ConflictTracker::record(TreeId tree, PageId page, Cost cost,
+                             std::optional<Slot> conflicting_writer, KeyFinder find_keys) {
   if (pages_.size() >= kMaxPageCount && !pages_.contains(page)) return;
   PageConflicts& conflicts = pages_[page];
   conflicts.tree = tree;
   ++conflicts.count;
-  if (rival) conflicts.rival = rival;
+  if (conflicting_writer) conflicts.conflicting_writer = conflicting_writer;
 
   // Comparing images is slow, and a hot page that no split can help has many conflicts per tick.
   const std::uint64_t now = writer_.get_context().get_tick_count();
@@ -61,7 +63,8 @@ void ConflictTracker::record(TreeId tree, PageId page, Cost cost, std::optional<
   const CommittedPage* const newest = writer_.get_cache().find_version(page);
   if (newest == nullptr || !newest->image) return;
   const Page& image = *newest->image;
-  if (!rival && newest->origin.slot != writer_.get_slot()) conflicts.rival = newest->origin.slot;
+  if (!conflicting_writer && newest->origin.slot != writer_.get_slot())
+    conflicts.conflicting_writer = newest->origin.slot;
   if (image.get_entry_count() > 0) {
     conflicts.first_key = image.get_key(0);
     conflicts.last_key = image.get_key(image.get_entry_count() - 1);
@@ -124,7 +127,7 @@ std::vector<HotPage> ConflictTracker::get_hot_pages(std::size_t max_count) const
          .tree = conflicts.tree,
          .first_key = conflicts.first_key,
          .last_key = conflicts.last_key,
-         .rival_writer = writer_.get_writer_name(conflicts.rival),
+         .rival_writer = writer_.get_writer_name(conflicts.conflicting_writer),
          .conflicts_per_second = static_cast<double>(conflicts.count) / window.count()});
   }
   std::ranges::sort(pages, std::ranges::greater(), &HotPage::conflicts_per_second);

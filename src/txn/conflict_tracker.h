@@ -21,7 +21,7 @@ class ConflictTracker {
   void record_commit() { ++commit_count_; }
 
   // Records that a one-shot transaction lost on a page, or has to wait for it.
-  void record_conflict(const PageAccess& loser, std::optional<Slot> rival);
+  void record_conflict(const PageAccess& loser, std::optional<Slot> conflicting_writer);
 
   // Records that an interactive transaction wrote keys of a leaf, and failed because another one
   // wrote that leaf too.
@@ -47,7 +47,7 @@ class ConflictTracker {
     // As of the last sample.
     std::string first_key;
     std::string last_key;
-    std::optional<Slot> rival;
+    std::optional<Slot> conflicting_writer;
   };
 
   struct TreeConflicts {
@@ -59,7 +59,8 @@ class ConflictTracker {
 
   using KeyFinder = absl::FunctionRef<std::vector<std::string>(const Page& newest_image)>;
 
-  void record(TreeId tree, PageId page, Cost cost, std::optional<Slot> rival, KeyFinder find_keys);
+  void record(TreeId tree, PageId page, Cost cost, std::optional<Slot> conflicting_writer,
+              KeyFinder find_keys);
   void consider_splits(PageId page, const Page& image, Cost cost, std::vector<std::string> keys);
 
   const Writer& writer_;

@@ -8,7 +8,7 @@
 namespace quorate {
 namespace {
 
-constexpr std::uint64_t kRivalryTicks = 5;
+constexpr std::uint64_t kContentionTicks = 5;
 // A larger transaction would almost certainly also use a page of the rival that was not announced.
 constexpr std::size_t kMaxSpeculatedPageCount = 16;
 constexpr std::uint16_t kRenewalTicks = 2;
@@ -74,7 +74,7 @@ std::unique_ptr<ContentionScheduler::Ticket> ContentionScheduler::enqueue(Reques
 void ContentionScheduler::record_lost_vote(PageId page) {
   const std::uint64_t next_tick = writer_.get_context().get_tick_count() + 1;
   PageQueue& queue = queues_[page];
-  queue.rivalry_end_tick = std::max(queue.rivalry_end_tick, next_tick);
+  queue.contention_end_tick = std::max(queue.contention_end_tick, next_tick);
   schedule_visit(page, queue, next_tick);
 }
 
@@ -96,7 +96,7 @@ void ContentionScheduler::remove(Ticket& ticket) {
     queue.exclusive_priorities.erase(ticket.priority_);
     if (!std::ranges::binary_search(ticket.validated_pages_, page)) --queue.write_count;
     if (was_granted) {
-      has_ended_contended_turn_ |= ticket.has_rivals_;
+      has_ended_contended_turn_ |= ticket.is_contended_;
       --queue.granted_count;
       queue.holder.reset();
     }
@@ -139,7 +139,7 @@ bool ContentionScheduler::is_blocked(const PageQueue& queue, Priority priority) 
   // it queued instead, the queue of a busy page would never empty.
   const auto& older = queue.exclusive_priorities;
   if (!older.empty() && *older.begin() < priority) return true;
-  return writer_.get_context().get_tick_count() < queue.rivalry_end_tick;
+  return writer_.get_context().get_tick_count() < queue.contention_end_tick;
 }
 
 void ContentionScheduler::handle(NodeId sender, const TurnNotice& notice) {
@@ -150,7 +150,7 @@ void ContentionScheduler::handle(NodeId sender, const TurnNotice& notice) {
       find_replica_index(context.get_placement().get_page_replicas(notice.page), sender);
   if (!replica_index) return;
   PageQueue& queue = entry->second;
-  if (notice.has_rivals) queue.rivalry_end_tick = context.get_tick_count() + kRivalryTicks;
+  if (notice.is_contended) queue.contention_end_tick = context.get_tick_count() + kContentionTicks;
   queue.notices.at(*replica_index) = notice;
   if (!queue.first_notice_tick) queue.first_notice_tick = context.get_tick_count();
   run_queues_.request();
@@ -205,7 +205,7 @@ void ContentionScheduler::grant(Ticket& ticket) {
   for (const PageId page : ticket.pages_) {
     PageQueue& queue = queues_.at(page);
     ++queue.granted_count;
-    ticket.has_rivals_ |= writer_.get_context().get_tick_count() < queue.rivalry_end_tick;
+    ticket.is_contended_ |= writer_.get_context().get_tick_count() < queue.contention_end_tick;
     if (ticket.kind_ == TurnKind::kExclusive) queue.holder = ticket.priority_;
   }
   ticket.waiters_.notify_all();
@@ -295,7 +295,7 @@ void ContentionScheduler::maintain_queues() {
   while (!visits_.empty() && visits_.begin()->first <= now) {
     const PageId page = visits_.begin()->second;
     PageQueue& queue = queues_.at(page);
-    if (queue.priorities.empty() && now >= queue.rivalry_end_tick) {
+    if (queue.priorities.empty() && now >= queue.contention_end_tick) {
       if (queue.pin_generation == cache.get_generation()) cache.unpin(page);
       queues_.erase(page);
       visits_.erase(visits_.begin());

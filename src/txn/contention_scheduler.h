@@ -32,7 +32,7 @@ class ContentionScheduler {
     // Notified when the turn has come or the wait has timed out.
     [[nodiscard]] WaitList& get_waiters() { return waiters_; }
     // Returns whether other writers are probably waiting for this turn to end.
-    [[nodiscard]] bool has_rivals() const { return has_rivals_; }
+    [[nodiscard]] bool is_contended() const { return is_contended_; }
     [[nodiscard]] bool has_timed_out() const { return state_ == State::kTimedOut; }
 
    private:
@@ -50,7 +50,7 @@ class ContentionScheduler {
     std::size_t blocking_index_ = 0;
     Duration turn_duration_{};
     State state_ = State::kWaiting;
-    bool has_rivals_ = false;
+    bool is_contended_ = false;
     // The end of the wait, and then of the turn.
     MonotonicTime deadline_;
     WaitList waiters_;
@@ -103,7 +103,7 @@ class ContentionScheduler {
     // Each replica's latest notice for claim_id, and the tick at which the first arrived.
     std::array<std::optional<TurnNotice>, kReplicaCount> notices;
     std::optional<std::uint64_t> first_notice_tick;
-    std::uint64_t rivalry_end_tick = 0;
+    std::uint64_t contention_end_tick = 0;
     // When maintain_queues next handles this queue, and how often.
     std::uint64_t visit_tick = 0;
     std::uint16_t visit_interval_ticks = 1;
@@ -132,7 +132,7 @@ class ContentionScheduler {
   std::uint64_t last_priority_time_ = 0;
   std::uint64_t last_claim_id_;
   absl::btree_map<Priority, Ticket*> tickets_;
-  // A queue outlives its tickets until its rivalry ends.
+  // A queue outlives its tickets until its contention ends.
   absl::btree_map<PageId, PageQueue> queues_;
   // The visit_tick of each queue.
   absl::btree_set<std::pair<std::uint64_t, PageId>> visits_;

@@ -51,10 +51,11 @@ Duration Engine::get_cache_lag() const {
   return writer_.get_sync().get_lag();
 }
 
-bool Engine::has_ended(WriterTenure tenure) const {
+bool Engine::has_ended(WriterEpoch writer_epoch) const {
   const MonitorScope lock = writer_.acquire_lock();
   const LogApplier& applier = writer_.get_applier();
-  return tenure.slot < kSlotCount && applier.get_applied(tenure.slot).position.epoch > tenure.epoch;
+  return writer_epoch.slot < kSlotCount &&
+         applier.get_applied(writer_epoch.slot).position.epoch > writer_epoch.epoch;
 }
 
 void Engine::tick() {

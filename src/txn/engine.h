@@ -46,10 +46,10 @@ class Engine final : public TransactionManager, private Writer::Observer {
 
   std::unique_ptr<TransactionRunner> create_runner() override;
   [[nodiscard]] bool is_available() const override;
-  [[nodiscard]] WriterTenure get_tenure() const override {
+  [[nodiscard]] WriterEpoch get_writer_epoch() const override {
     return {.slot = writer_.get_slot(), .epoch = writer_.get_epoch()};
   }
-  [[nodiscard]] bool has_ended(WriterTenure tenure) const override;
+  [[nodiscard]] bool has_ended(WriterEpoch writer_epoch) const override;
   [[nodiscard]] std::vector<HotPage> get_hot_pages(std::size_t max_count) const override;
   [[nodiscard]] Duration get_cache_lag() const override;
 

@@ -34,14 +34,14 @@ struct DroppedTreeProgress {
 
 // A value of kSpilledPageTree.
 struct SpillEntry {
-  TreeId witness = PageId::kNone;
-  WriterTenure tenure;
+  TreeId commit_marker = PageId::kNone;
+  WriterEpoch writer_epoch;
   std::vector<PageId> pages;
 };
 
-// The entries of one witness are adjacent.
-inline std::string make_spill_key(TreeId witness, PageId first_page) {
-  return fmt::format("{:016x}{:016x}", static_cast<std::uint64_t>(witness),
+// The entries of one commit marker are adjacent.
+inline std::string make_spill_key(TreeId commit_marker, PageId first_page) {
+  return fmt::format("{:016x}{:016x}", static_cast<std::uint64_t>(commit_marker),
                      static_cast<std::uint64_t>(first_page));
 }
 

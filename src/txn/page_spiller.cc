@@ -29,9 +29,9 @@ PageSpiller::PageSpiller(Writer& writer, ClientFiber& fiber, ReadView& view, Wri
       next_spill_page_count_(registry.get_spill_page_count()) {}
 
 PageSpiller::~PageSpiller() {
-  for (const auto& [generation, witness] : witnesses_) {
+  for (const auto& [generation, commit_marker] : commit_markers_) {
     const MonitorScope lock = writer_.acquire_lock();
-    registry_.release_witness(witness);
+    registry_.release_commit_marker(commit_marker);
   }
 }
 
@@ -59,12 +59,13 @@ Result<void> PageSpiller::spill_pages(PageSource& source,
                                       absl::FunctionRef<bool(PageId)> is_selected) {
   // A rollback makes the pages allocated since the last savepoint unreachable, but restores others.
   const std::uint64_t generation = buffer_.get_savepoint_generation();
-  const auto witness = witnesses_.find(generation);
+  const auto commit_marker = commit_markers_.find(generation);
   std::vector<PageAccess> pages = buffer_.take_pages([&](PageId page) {
     const auto allocation = allocations_.find(page);
     return allocation != allocations_.end() &&
            allocation->second.savepoint_generation == generation &&
-           (witness == witnesses_.end() || witness->second != page) && is_selected(page);
+           (commit_marker == commit_markers_.end() || commit_marker->second != page) &&
+           is_selected(page);
   });
   filled_leaves_.clear();
   has_spilled_ = true;
@@ -87,12 +88,12 @@ Result<void> PageSpiller::register_pages(PageSource& source, const std::vector<P
     }
   }
   if (new_pages.empty()) return {};
-  TreeId& witness = witnesses_[buffer_.get_savepoint_generation()];
-  if (witness == PageId::kNone) {
+  TreeId& commit_marker = commit_markers_[buffer_.get_savepoint_generation()];
+  if (commit_marker == PageId::kNone) {
     PageHandle root = source.allocate_page();
-    witness = root.id;
+    commit_marker = root.id;
     source.edit_page(std::move(root)).apply(FormatPage());
-    TRY(store_entry(source, witness, "", "", OnExistingKey::kReplace));
+    TRY(store_entry(source, commit_marker, "", "", OnExistingKey::kReplace));
   }
   // Doubles the pages of the transaction, so that a small one leaves few ids unused.
   reserved_pages_.resize(std::min(allocations_.size(), registry_.get_spill_page_count()));
@@ -100,7 +101,7 @@ Result<void> PageSpiller::register_pages(PageSource& source, const std::vector<P
     page = new_pages.emplace_back(writer_.get_pipeline().allocate_page());
   }
   reservation_generation_ = buffer_.get_savepoint_generation();
-  if (!registry_.register_pages(witness, new_pages)) return make_spill_error();
+  if (!registry_.register_pages(commit_marker, new_pages)) return make_spill_error();
   return {};
 }
 

@@ -35,7 +35,7 @@ class PageSpiller {
 
   void disable_spilling() { next_spill_page_count_ = std::numeric_limits<std::size_t>::max(); }
 
-  // Call after each write. source is the transaction, through which a witness is written.
+  // Call after each write. source is the transaction, through which a commit marker is written.
   Result<void> spill_if_due(PageSource& source);
 
   // Suspends until the last spill has a result. Fails unless it has committed.
@@ -69,12 +69,12 @@ class PageSpiller {
   std::uint64_t recovery_count_;
 
   absl::flat_hash_map<PageId, Allocation> allocations_;
-  // Unused ids that are listed with the witness of reservation_generation_, so that spilling their
-  // pages need not wait for another commit. The last one is used first.
+  // Unused ids that are listed with the commit marker of reservation_generation_, so that spilling
+  // their pages need not wait for another commit. The last one is used first.
   std::vector<PageId> reserved_pages_;
   std::uint64_t reservation_generation_ = 0;
   // By savepoint generation, because a rollback undoes whole generations. See SpillRegistry.
-  std::map<std::uint64_t, TreeId> witnesses_;
+  std::map<std::uint64_t, TreeId> commit_markers_;
   std::size_t next_spill_page_count_;
   // Recorded since the last spill.
   absl::flat_hash_set<PageId> filled_leaves_;

@@ -56,21 +56,21 @@ bool depends_on_data(const Result<void>& result) {
 
 Runner::~Runner() {
   const MonitorScope lock = writer_.acquire_lock();
-  contender_ = {};
+  retry_state_ = {};
 }
 
-bool Runner::Contender::is_long() const {
+bool Runner::RetryState::is_long() const {
   return duration >= kLongExecutionDuration;
 }
 
-Runner::Contender Runner::take_contender(TurnKind kind) {
-  Contender contender = std::exchange(contender_, {});
+Runner::RetryState Runner::take_retry_state(TurnKind kind) {
+  RetryState retry_state = std::exchange(retry_state_, {});
   const MonotonicTime deadline = std::exchange(retry_deadline_, MonotonicTime::min());
   if (deadline == MonotonicTime::min() || writer_.get_context().get_time() >= deadline) {
-    contender = {.priority = services_.scheduler.make_priority()};
+    retry_state = {.priority = services_.scheduler.make_priority()};
   }
-  contender.kind = kind;
-  return contender;
+  retry_state.kind = kind;
+  return retry_state;
 }
 
 // --- Interactive transactions ---
@@ -81,53 +81,54 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
   effective_options.is_strong |=
       options.requires_current_data && services_.sync_policy.should_synchronize();
   if (effective_options.is_strong) TRY(fiber_.synchronize());
-  Contender contender = take_contender(TurnKind::kExclusive);
-  if (!contender.pages.empty()) request_turn(contender, kInteractiveWaitTimeout);
-  TRY(wait_for_turn(contender));
+  RetryState retry_state = take_retry_state(TurnKind::kExclusive);
+  if (!retry_state.pages.empty()) request_turn(retry_state, kInteractiveWaitTimeout);
+  TRY(wait_for_turn(retry_state));
   TRY(fiber_.wait_until_available());
-  contender_ = std::move(contender);
+  retry_state_ = std::move(retry_state);
   return std::make_unique<RowTransaction>(services_, fiber_, effective_options);
 }
 
 Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
   const MonitorScope lock = writer_.acquire_lock();
-  Contender contender = std::exchange(contender_, {});
+  RetryState retry_state = std::exchange(retry_state_, {});
   auto& rows = dynamic_cast<RowTransaction&>(*transaction);
   TRY(rows.finish_execution());
-  const Outcome outcome = TRY(commit_rows(rows, contender));
+  const Outcome outcome = TRY(commit_rows(rows, retry_state));
   if (outcome.kind == Outcome::Kind::kCommitted) return {};
 
   PROBE("txn.interactive_loss");
-  if (!rows.has_buffered_work() && !contender.is_long()) record_conflict(outcome);
+  if (!rows.has_buffered_work() && !retry_state.is_long()) record_conflict(outcome);
   // The client may retry late, on another connection or never, so no page is reserved until its
   // next transaction begins. Even then, one loss on a page that is not known to be hot is no reason
   // to.
   std::vector<PageId> lost_pages = outcome.get_lost_pages();
-  if (!rows.get_options().is_replayed && (std::exchange(contender.is_retry, true) ||
-                                          lost_pages == last_lost_pages_ || contender.is_long())) {
-    add_lost_pages(contender, outcome);
+  if (!rows.get_options().is_replayed &&
+      (std::exchange(retry_state.is_retry, true) || lost_pages == last_lost_pages_ ||
+       retry_state.is_long())) {
+    add_lost_pages(retry_state, outcome);
   }
   last_lost_pages_ = std::move(lost_pages);
-  contender_ = std::move(contender);
+  retry_state_ = std::move(retry_state);
   retry_deadline_ = writer_.get_context().get_time() + kRetryWindow;
   return make_loss_error(outcome);
 }
 
-Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, Contender& contender) {
+Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetryState& retry_state) {
   PageTransaction& pages = transaction.get_pages();
-  // An idle client may be waiting for the transactions that its own turn delays, so idle time must not
-  // lengthen its next turn without bound.
+  // An idle client may be waiting for the transactions that its own turn delays, so idle time must
+  // not lengthen its next turn without bound.
   const Duration duration = writer_.get_context().get_time() - pages.get_start_time();
-  contender.duration = pages.is_long() ? duration : std::min(duration, kMaxIdleDuration);
+  retry_state.duration = pages.is_long() ? duration : std::min(duration, kMaxIdleDuration);
   if (!transaction.has_buffered_work()) {
-    return commit_pages(TRY(pages.prepare_attempt()), contender,
+    return commit_pages(TRY(pages.prepare_attempt()), retry_state,
                         transaction.get_options().max_retries);
   }
   // The placement is a one-shot transaction, so it follows the writer's undecided attempts, and is
   // repeated after a lost vote.
   RowPlacer placer(services_, transaction);
   TRY(placer.load_leaves());
-  Contender placement{.priority = contender.priority, .ticket = std::move(contender.ticket)};
+  RetryState placement{.priority = retry_state.priority, .ticket = std::move(retry_state.ticket)};
   Result<void> result = run_with_retries(
       {.requires_current_data = transaction.get_pages().get_freshness().is_unconfirmed(),
        .max_retries = transaction.get_options().max_retries,
@@ -137,8 +138,8 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, Contend
   if (!placer.get_conflict() || result.error()->code != ErrorCode::kSerializationFailure) {
     return Failure(std::move(result.error()));
   }
-  contender.ticket = std::move(placement.ticket);
-  if (!transaction.get_options().is_replayed && !contender.is_long()) placer.report_lost_leaves();
+  retry_state.ticket = std::move(placement.ticket);
+  if (!transaction.get_options().is_replayed && !retry_state.is_long()) placer.report_lost_leaves();
   return Outcome{.kind = Outcome::Kind::kAborted,
                  .write_set = std::make_shared<WriteSet>(placer.list_checked_leaves()),
                  .reason = placer.get_conflict()->reason};
@@ -146,11 +147,11 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, Contend
 
 // A vote can be lost to an attempt that only validates the page, or that loses too. As long as its
 // pages are unchanged, the same write set can then be submitted again.
-Result<Runner::Outcome> Runner::commit_pages(PreparedAttempt prepared, Contender& contender,
+Result<Runner::Outcome> Runner::commit_pages(PreparedAttempt prepared, RetryState& retry_state,
                                              std::uint32_t max_retries) {
   const std::vector<Separator> splits = prepared.splits;
   const PagePins pins = std::move(prepared.pins);
-  Outcome outcome = TRY(try_commit(std::move(prepared), contender));
+  Outcome outcome = TRY(try_commit(std::move(prepared), retry_state));
   for (std::uint32_t retry_count = 0;
        outcome.kind == Outcome::Kind::kBlocked ||
        (outcome.kind == Outcome::Kind::kAborted && retry_count++ < max_retries);) {
@@ -158,14 +159,14 @@ Result<Runner::Outcome> Runner::commit_pages(PreparedAttempt prepared, Contender
       return Outcome{
           .kind = Outcome::Kind::kAborted, .write_set = outcome.write_set, .reason = *reason};
     }
-    if (!add_lost_pages(contender, outcome)) break;
+    if (!add_lost_pages(retry_state, outcome)) break;
     PROBE("txn.submitted_again");
-    request_turn(contender, kOneShotWaitTimeout);
-    TRY(wait_for_turn(contender));
+    request_turn(retry_state, kOneShotWaitTimeout);
+    TRY(wait_for_turn(retry_state));
     TRY(fiber_.wait_until_available());
     outcome = TRY(try_commit(
         {.write_set = *outcome.write_set, .pins = PagePins(writer_.get_cache()), .splits = splits},
-        contender));
+        retry_state));
   }
   return outcome;
 }
@@ -174,31 +175,31 @@ Result<Runner::Outcome> Runner::commit_pages(PreparedAttempt prepared, Contender
 
 Result<void> Runner::run_one_shot(const TransactionOptions& options, Body body) {
   const MonitorScope lock = writer_.acquire_lock();
-  Contender contender = take_contender(TurnKind::kShared);
-  contender.may_run_unlocked = writer_.get_monitor().is_shared();
+  RetryState retry_state = take_retry_state(TurnKind::kShared);
+  retry_state.may_run_unlocked = writer_.get_monitor().is_shared();
   return run_with_retries(
-      options, contender, [&](PageTransaction& transaction) { return body(transaction); },
+      options, retry_state, [&](PageTransaction& transaction) { return body(transaction); },
       options.requires_current_data && options.max_retries > 0 ? std::optional(body)
                                                                : std::nullopt);
 }
 
 Result<void> Runner::run_with_precedence(PageBody body) {
   const MonitorScope lock = writer_.acquire_lock();
-  Contender contender = take_contender(TurnKind::kShared);
-  contender.priority -= kPrecedence;
-  return run_without_spilling({}, std::move(contender), body);
+  RetryState retry_state = take_retry_state(TurnKind::kShared);
+  retry_state.priority -= kPrecedence;
+  return run_without_spilling({}, std::move(retry_state), body);
 }
 
 // A spill is registered by another transaction, which might queue behind this one.
-Result<void> Runner::run_without_spilling(const TransactionOptions& options, Contender contender,
+Result<void> Runner::run_without_spilling(const TransactionOptions& options, RetryState retry_state,
                                           PageBody body) {
-  return run_with_retries(options, contender, [&](PageTransaction& transaction) {
+  return run_with_retries(options, retry_state, [&](PageTransaction& transaction) {
     transaction.disable_spilling();
     return body(transaction);
   });
 }
 
-Result<void> Runner::run_with_retries(TransactionOptions options, Contender& contender,
+Result<void> Runner::run_with_retries(TransactionOptions options, RetryState& retry_state,
                                       PageBody body, std::optional<Body> row_body) {
   using enum Outcome::Kind;
   const std::uint64_t arrival_round = writer_.get_sync().get_next_round();
@@ -209,15 +210,15 @@ Result<void> Runner::run_with_retries(TransactionOptions options, Contender& con
   while (true) {
     const bool is_buffered = row_body && buffers_long_transactions_;
     if (is_buffered && !writer_.get_sync().is_complete(arrival_round)) TRY(fiber_.synchronize());
-    TRY(wait_for_turn(contender));
+    TRY(wait_for_turn(retry_state));
     TRY(fiber_.wait_until_available());
     options.is_strong = writer_.get_sync().is_complete(arrival_round);
-    const Outcome outcome = TRY(is_buffered ? execute_buffered(options, contender, *row_body)
-                                            : execute_on_pages(options, contender, body));
+    const Outcome outcome = TRY(is_buffered ? execute_buffered(options, retry_state, *row_body)
+                                            : execute_on_pages(options, retry_state, body));
     if (outcome.kind == kCommitted) return {};
-    contender.has_restarted |= outcome.kind == kRestarted;
+    retry_state.has_restarted |= outcome.kind == kRestarted;
     if (outcome.kind == kRestarted && ++restart_count >= kMaxRestartCount) {
-      contender.kind = TurnKind::kExclusive;
+      retry_state.kind = TurnKind::kExclusive;
     }
     if (outcome.kind == kUnconfirmed) TRY(fiber_.synchronize());
     if (outcome.kind == kAborted) {
@@ -227,39 +228,40 @@ Result<void> Runner::run_with_retries(TransactionOptions options, Contender& con
       PROBE("txn.re_executed");
       if (outcome.reason.cause == AbortCause::kWriterRecovered) TRY(fiber_.synchronize());
     }
-    if (!contender.is_long()) record_conflict(outcome);
+    if (!retry_state.is_long()) record_conflict(outcome);
     if (is_buffered) {
       row_body.reset();
-    } else if (row_body && contender.is_bufferable) {
+    } else if (row_body && retry_state.is_bufferable) {
       buffers_long_transactions_ = true;
-      contender.ticket.reset();
+      retry_state.ticket.reset();
       continue;
     }
-    if (!can_follow_winner(contender, outcome) && add_lost_pages(contender, outcome)) {
-      request_turn(contender, kOneShotWaitTimeout);
+    if (!can_follow_winner(retry_state, outcome) && add_lost_pages(retry_state, outcome)) {
+      request_turn(retry_state, kOneShotWaitTimeout);
     }
   }
 }
 
 Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& options,
-                                                 Contender& contender, PageBody body) {
-  std::optional<PageTransaction> transaction(
-      std::in_place, services_, fiber_, options,
-      contender.kind == TurnKind::kShared ? Visibility::kUndecidedLeaves : Visibility::kCommitted);
-  Result<void> result = execute_body(body, *transaction, contender);
-  if (transaction->is_long()) contender.kind = TurnKind::kExclusive;
-  contender.is_bufferable = is_bufferable(*transaction, /*write_count=*/0);
+                                                 RetryState& retry_state, PageBody body) {
+  std::optional<PageTransaction> transaction(std::in_place, services_, fiber_, options,
+                                             retry_state.kind == TurnKind::kShared
+                                                 ? Visibility::kUndecidedLeaves
+                                                 : Visibility::kCommitted);
+  Result<void> result = execute_body(body, *transaction, retry_state);
+  if (transaction->is_long()) retry_state.kind = TurnKind::kExclusive;
+  retry_state.is_bufferable = is_bufferable(*transaction, /*write_count=*/0);
   if (transaction->get_view().needs_restart()) return Outcome{.kind = Outcome::Kind::kRestarted};
 
   // Without an attempt, no vote round checks the reads.
   if ((!result || !transaction->has_pages()) && depends_on_data(result)) {
     if (transaction->get_view().is_speculative()) {
-      contender.kind = TurnKind::kExclusive;
+      retry_state.kind = TurnKind::kExclusive;
       return Outcome{.kind = Outcome::Kind::kRestarted};
     }
     if (FreshnessCheck& freshness = transaction->get_freshness();
         !freshness.get_unconfirmed_reads().empty()) {
-      contender.ticket.reset();
+      retry_state.ticket.reset();
       if (!TRY(freshness.confirm_leaves())) return Outcome{.kind = Outcome::Kind::kRestarted};
     }
   }
@@ -268,28 +270,28 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
     if (options.is_replayed && !depends_on_data(result)) return Failure(std::move(result.error()));
     const auto predecessors = transaction->get_view().get_predecessors();
     transaction.reset();
-    contender.ticket.reset();
+    retry_state.ticket.reset();
     if (!TRY(wait_for_predecessors(predecessors)))
       return Outcome{.kind = Outcome::Kind::kRestarted};
     return Failure(std::move(result.error()));
   }
 
-  contender.duration = writer_.get_context().get_time() - transaction->get_start_time();
+  retry_state.duration = writer_.get_context().get_time() - transaction->get_start_time();
   PreparedAttempt prepared = TRY(transaction->prepare_attempt());
-  if (contender.may_run_unlocked && !contender.has_restarted && !transaction->is_long() &&
+  if (retry_state.may_run_unlocked && !retry_state.has_restarted && !transaction->is_long() &&
       is_overtaken(prepared)) {
     PROBE("txn.overtaken_by_thread");
     return Outcome{.kind = Outcome::Kind::kRestarted};
   }
   // Its snapshot is not retained during the commit.
   transaction.reset();
-  return try_commit(std::move(prepared), contender);
+  return try_commit(std::move(prepared), retry_state);
 }
 
 // A long execution cannot follow undecided attempts, and would need its pages to itself. Placing
 // its rows afterwards is short, so long transactions that share only leaves run side by side.
-Result<Runner::Outcome> Runner::execute_buffered(TransactionOptions options, Contender& contender,
-                                                 Body body) {
+Result<Runner::Outcome> Runner::execute_buffered(TransactionOptions options,
+                                                 RetryState& retry_state, Body body) {
   PROBE("txn.buffered_one_shot");
   options.is_replayed = true;
   RowTransaction transaction(services_, fiber_, options);
@@ -305,14 +307,14 @@ Result<Runner::Outcome> Runner::execute_buffered(TransactionOptions options, Con
     return Outcome{.kind = Outcome::Kind::kRestarted};
   }
   TRY(std::move(result));
-  return commit_rows(transaction, contender);
+  return commit_rows(transaction, retry_state);
 }
 
 // A short transaction loses to its own writer only if it was suspended, which a claim does not
 // help.
-bool Runner::can_follow_winner(const Contender& contender, const Outcome& outcome) const {
+bool Runner::can_follow_winner(const RetryState& retry_state, const Outcome& outcome) const {
   const UndecidedPages& undecided = writer_.get_pipeline().get_undecided();
-  return contender.kind == TurnKind::kShared && outcome.kind == Outcome::Kind::kAborted &&
+  return retry_state.kind == TurnKind::kShared && outcome.kind == Outcome::Kind::kAborted &&
          outcome.reason.conflicting_slot == writer_.get_slot() &&
          undecided.find_newest_write(outcome.reason.page) != nullptr &&
          undecided.find_newest_write(outcome.reason.page) ==
@@ -331,10 +333,10 @@ void Runner::record_conflict(const Outcome& outcome) {
 // On a hot page, an execution without the lock would be overtaken again and again. One that holds
 // it joins the chain, but keeps every other thread from committing, so it must be short.
 Result<void> Runner::execute_body(PageBody body, PageTransaction& transaction,
-                                  const Contender& contender) {
-  if (!contender.may_run_unlocked) return body(transaction);
-  const bool keeps_lock =
-      (contender.has_restarted || contender.ticket) && contender.duration <= kMaxLockedDuration;
+                                  const RetryState& retry_state) {
+  if (!retry_state.may_run_unlocked) return body(transaction);
+  const bool keeps_lock = (retry_state.has_restarted || retry_state.ticket) &&
+                          retry_state.duration <= kMaxLockedDuration;
   const MonitorScope scope(keeps_lock ? Monitor::find_held() : nullptr);
   transaction.unlock_at_yield();
   Result<void> result = body(transaction);
@@ -348,15 +350,15 @@ bool Runner::is_overtaken(const PreparedAttempt& prepared) const {
 
 // --- Committing ---
 
-Result<Runner::Outcome> Runner::try_commit(PreparedAttempt prepared, Contender& contender) {
+Result<Runner::Outcome> Runner::try_commit(PreparedAttempt prepared, RetryState& retry_state) {
   SyncPolicy& policy = services_.sync_policy;
   if (std::ranges::any_of(prepared.confirming_pages,
                           [&](PageId page) { return policy.is_contended(page); })) {
-    contender.ticket.reset();
+    retry_state.ticket.reset();
     return Outcome{.kind = Outcome::Kind::kUnconfirmed,
                    .write_set = std::make_shared<WriteSet>(std::move(prepared.write_set))};
   }
-  Outcome outcome = TRY(submit(prepared, contender));
+  Outcome outcome = TRY(submit(prepared, retry_state));
   if (outcome.kind == Outcome::Kind::kCommitted) {
     for (Separator& split : prepared.splits) {
       services_.maintenance.add_separator(std::move(split));
@@ -374,11 +376,11 @@ Result<Runner::Outcome> Runner::try_commit(PreparedAttempt prepared, Contender& 
   return outcome;
 }
 
-Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, Contender& contender) {
+Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, RetryState& retry_state) {
   using enum Outcome::Kind;
   WriteSet& write_set = prepared.write_set;
   const auto take_write_set = [&] { return std::make_shared<WriteSet>(std::move(write_set)); };
-  auto ticket = std::move(contender.ticket);
+  auto ticket = std::move(retry_state.ticket);
   const auto predecessors = write_set.predecessors;
   if (write_set.is_empty()) {
     ticket.reset();
@@ -390,7 +392,7 @@ Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, Contender& con
                    .write_set = take_write_set(),
                    .reason = {.cause = *prepared.abort_cause}};
   }
-  write_set.priority = contender.priority;
+  write_set.priority = retry_state.priority;
   if (!ticket || !ticket->has_timed_out() || services_.scheduler.has_held_page(write_set)) {
     std::vector<PageId> pages = services_.scheduler.find_blocked_pages(write_set);
     if (!pages.empty()) {
@@ -399,7 +401,7 @@ Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, Contender& con
     }
   }
 
-  write_set.is_urgent = ticket && ticket->has_rivals();
+  write_set.is_urgent = ticket && ticket->is_contended();
   write_set.is_awaitable = PendingCommits::is_awaitable(write_set);
   const AttemptRef attempt = writer_.get_pipeline().try_submit(std::move(write_set));
   prepared.pins.release_pages();
@@ -473,54 +475,54 @@ Result<void> Runner::wait_for_schema_change(const Attempt& attempt) {
 
 // --- Losing ---
 
-bool Runner::add_lost_pages(Contender& contender, const Outcome& outcome) {
+bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) {
   const std::vector<PageId> lost_pages = outcome.get_lost_pages();
   if (lost_pages.empty()) return false;
-  std::vector<PageId>& pages = contender.pages;
+  std::vector<PageId>& pages = retry_state.pages;
   // A split may have moved its rows since an earlier loss.
   std::erase_if(pages,
                 [&](PageId page) { return outcome.write_set->find_access(page) == nullptr; });
   if (outcome.kind == Outcome::Kind::kAborted && !std::ranges::includes(pages, lost_pages)) {
-    ++contender.loss_count;
+    ++retry_state.loss_count;
   }
   std::ranges::copy(lost_pages, std::back_inserter(pages));
-  if (contender.is_long() && !std::exchange(contender.precedes_splits, true)) {
-    contender.kind = TurnKind::kExclusive;
-    contender.priority -= 2 * kPrecedence;
+  if (retry_state.is_long() && !std::exchange(retry_state.precedes_splits, true)) {
+    retry_state.kind = TurnKind::kExclusive;
+    retry_state.priority -= 2 * kPrecedence;
   }
   // A transaction that keeps losing may do so on a different page each time.
-  if (contender.is_long() ||
-      contender.loss_count > (outcome.write_set->pages.size() > kLargePageCount ? 0 : 1)) {
+  if (retry_state.is_long() ||
+      retry_state.loss_count > (outcome.write_set->pages.size() > kLargePageCount ? 0 : 1)) {
     for (const PageAccess& access : outcome.write_set->pages) {
       if (!access.is_private && pages.size() < kMaxClaimedPageCount) pages.push_back(access.page);
     }
   }
   std::ranges::sort(pages);
   pages.erase(std::ranges::unique(pages).begin(), pages.end());
-  contender.validated_pages.clear();
-  std::ranges::copy_if(pages, std::back_inserter(contender.validated_pages), [&](PageId page) {
+  retry_state.validated_pages.clear();
+  std::ranges::copy_if(pages, std::back_inserter(retry_state.validated_pages), [&](PageId page) {
     const PageAccess* const access = outcome.write_set->find_access(page);
-    return contender.kind == TurnKind::kShared && access != nullptr &&
+    return retry_state.kind == TurnKind::kShared && access != nullptr &&
            access->kind == RecordKind::kRead;
   });
   return true;
 }
 
-void Runner::request_turn(Contender& contender, Duration timeout) {
-  contender.ticket.reset();
-  contender.ticket = services_.scheduler.enqueue(
-      {.priority = contender.priority,
-       .kind = contender.kind,
-       .pages = contender.pages,
-       .validated_pages = contender.validated_pages,
-       .wait_timeout = timeout + std::min(2 * contender.duration, kMaxTurnDuration),
-       .turn_duration = std::min(2 * contender.duration + kTurnSlack, kMaxTurnDuration)});
+void Runner::request_turn(RetryState& retry_state, Duration timeout) {
+  retry_state.ticket.reset();
+  retry_state.ticket = services_.scheduler.enqueue(
+      {.priority = retry_state.priority,
+       .kind = retry_state.kind,
+       .pages = retry_state.pages,
+       .validated_pages = retry_state.validated_pages,
+       .wait_timeout = timeout + std::min(2 * retry_state.duration, kMaxTurnDuration),
+       .turn_duration = std::min(2 * retry_state.duration + kTurnSlack, kMaxTurnDuration)});
 }
 
-Result<void> Runner::wait_for_turn(const Contender& contender) {
-  if (!contender.ticket) return {};
-  return fiber_.wait_interruptibly(contender.ticket->get_waiters(),
-                                   [&] { return !contender.ticket->is_waiting(); });
+Result<void> Runner::wait_for_turn(const RetryState& retry_state) {
+  if (!retry_state.ticket) return {};
+  return fiber_.wait_interruptibly(retry_state.ticket->get_waiters(),
+                                   [&] { return !retry_state.ticket->is_waiting(); });
 }
 
 Failure Runner::make_loss_error(const Outcome& outcome) const {
@@ -544,11 +546,11 @@ Failure Runner::make_loss_error(const Outcome& outcome) const {
       break;
   }
   const PageAccess* const access = outcome.find_lost_access();
-  const std::string rival = writer_.get_writer_name(reason.conflicting_slot);
+  const std::string conflicting_writer = writer_.get_writer_name(reason.conflicting_slot);
   return make_conflict_error(
       fmt::format("concurrent update of {} on {}",
                   access != nullptr && describe_tree_ ? describe_tree_(access->tree) : "a page",
-                  rival.empty() ? "an unknown writer" : rival));
+                  conflicting_writer.empty() ? "an unknown writer" : conflicting_writer));
 }
 
 std::vector<PageId> Runner::Outcome::get_lost_pages() const {

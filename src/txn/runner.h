@@ -31,7 +31,7 @@ class Runner final : public TransactionRunner {
   // Like run_one_shot, but body sees committed pages only, and never spills.
   Result<void> run_maintenance(const TransactionOptions& options, PageBody body) {
     const MonitorScope lock = writer_.acquire_lock();
-    return run_without_spilling(options, take_contender(TurnKind::kExclusive), body);
+    return run_without_spilling(options, take_retry_state(TurnKind::kExclusive), body);
   }
 
   // Like run_one_shot, but never spills, and goes ahead of every waiting transaction. For short
@@ -40,7 +40,7 @@ class Runner final : public TransactionRunner {
 
  private:
   // What one transaction carries from each execution to the next.
-  struct Contender {
+  struct RetryState {
     Priority priority = 0;
     TurnKind kind = TurnKind::kShared;
     // It is a client's one-shot transaction, whose body does not need the writer's lock.
@@ -87,26 +87,26 @@ class Runner final : public TransactionRunner {
     [[nodiscard]] const PageAccess* find_lost_access() const;
   };
 
-  Result<void> run_without_spilling(const TransactionOptions& options, Contender contender,
+  Result<void> run_without_spilling(const TransactionOptions& options, RetryState retry_state,
                                     PageBody body);
   // row_body is the same as body, if that can also run as a RowTransaction.
-  Result<void> run_with_retries(TransactionOptions options, Contender& contender, PageBody body,
+  Result<void> run_with_retries(TransactionOptions options, RetryState& retry_state, PageBody body,
                                 std::optional<Body> row_body = std::nullopt);
-  Result<Outcome> execute_on_pages(const TransactionOptions& options, Contender& contender,
+  Result<Outcome> execute_on_pages(const TransactionOptions& options, RetryState& retry_state,
                                    PageBody body);
-  Result<Outcome> execute_buffered(TransactionOptions options, Contender& contender, Body body);
+  Result<Outcome> execute_buffered(TransactionOptions options, RetryState& retry_state, Body body);
   Result<void> execute_body(PageBody body, PageTransaction& transaction,
-                            const Contender& contender);
+                            const RetryState& retry_state);
   [[nodiscard]] bool is_overtaken(const PreparedAttempt& prepared) const;
-  Result<Outcome> commit_pages(PreparedAttempt prepared, Contender& contender,
+  Result<Outcome> commit_pages(PreparedAttempt prepared, RetryState& retry_state,
                                std::uint32_t max_retries);
-  Result<Outcome> commit_rows(RowTransaction& transaction, Contender& contender);
+  Result<Outcome> commit_rows(RowTransaction& transaction, RetryState& retry_state);
 
-  Contender take_contender(TurnKind kind);
+  RetryState take_retry_state(TurnKind kind);
 
   // After kCommitted, the fiber may no longer hold the writer's lock.
-  Result<Outcome> try_commit(PreparedAttempt prepared, Contender& contender);
-  Result<Outcome> submit(PreparedAttempt& prepared, Contender& contender);
+  Result<Outcome> try_commit(PreparedAttempt prepared, RetryState& retry_state);
+  Result<Outcome> submit(PreparedAttempt& prepared, RetryState& retry_state);
 
   // Fails unless the submitted attempt is then committed or aborted.
   Result<void> wait_for_commit(const Attempt& attempt);
@@ -114,11 +114,11 @@ class Runner final : public TransactionRunner {
   Result<bool> wait_for_predecessors(std::span<const AttemptRef> predecessors);
   Result<void> wait_for_schema_change(const Attempt& attempt);
   void record_conflict(const Outcome& outcome);
-  [[nodiscard]] bool can_follow_winner(const Contender& contender, const Outcome& outcome) const;
+  [[nodiscard]] bool can_follow_winner(const RetryState& retry_state, const Outcome& outcome) const;
   // Returns false if the outcome has no lost page.
-  static bool add_lost_pages(Contender& contender, const Outcome& outcome);
-  void request_turn(Contender& contender, Duration timeout);
-  Result<void> wait_for_turn(const Contender& contender);
+  static bool add_lost_pages(RetryState& retry_state, const Outcome& outcome);
+  void request_turn(RetryState& retry_state, Duration timeout);
+  Result<void> wait_for_turn(const RetryState& retry_state);
   [[nodiscard]] Failure make_loss_error(const Outcome& outcome) const;
 
   TransactionServices& services_;
@@ -128,7 +128,7 @@ class Runner final : public TransactionRunner {
 
   // Of the open interactive transaction, or left by a loser for the client's retry until the
   // deadline.
-  Contender contender_;
+  RetryState retry_state_;
   MonotonicTime retry_deadline_ = MonotonicTime::min();
   // Set while the client's one-shot transactions are long, once one of them has had a conflict.
   bool buffers_long_transactions_ = false;

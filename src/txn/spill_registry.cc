@@ -24,27 +24,30 @@ Result<void> free_pages(PageSource& source, std::span<const PageId> pages) {
 
 }  // namespace
 
-WriterTenure SpillRegistry::get_tenure() const {
+WriterEpoch SpillRegistry::get_writer_epoch() const {
   return {.slot = services_.writer.get_slot(), .epoch = services_.writer.get_epoch()};
 }
 
-Result<void> SpillRegistry::register_pages(TreeId witness, const std::vector<PageId>& pages) {
-  open_witnesses_.insert(witness);
+Result<void> SpillRegistry::register_pages(TreeId commit_marker, const std::vector<PageId>& pages) {
+  open_commit_markers_.insert(commit_marker);
   return Runner(services_).run_maintenance({}, [&](PageTransaction& transaction) -> Result<void> {
-    SpillEntry entry{.witness = witness, .tenure = get_tenure()};
+    SpillEntry entry{.commit_marker = commit_marker, .writer_epoch = get_writer_epoch()};
     for (std::span rest = pages; !rest.empty(); rest = rest.subspan(entry.pages.size())) {
       entry.pages.assign(rest.begin(), std::ranges::next(rest.begin(), kPagesPerEntry, rest.end()));
-      TRY(transaction.put(kSpilledPageTree, make_spill_key(witness, rest.front()), encode(entry)));
+      TRY(transaction.put(kSpilledPageTree, make_spill_key(commit_marker, rest.front()),
+                          encode(entry)));
     }
     return {};
   });
 }
 
 bool SpillRegistry::is_reclaimable(const SpillEntry& entry) const {
-  if (entry.tenure == get_tenure()) return !open_witnesses_.contains(entry.witness);
-  const EntryHeader& applied = services_.writer.get_applier().get_applied(entry.tenure.slot);
-  return applied.position.epoch > entry.tenure.epoch &&
-         (entry.tenure.slot == get_tenure().slot || applied.kind == EntryKind::kCloseMarker);
+  if (entry.writer_epoch == get_writer_epoch())
+    return !open_commit_markers_.contains(entry.commit_marker);
+  const EntryHeader& applied = services_.writer.get_applier().get_applied(entry.writer_epoch.slot);
+  return applied.position.epoch > entry.writer_epoch.epoch &&
+         (entry.writer_epoch.slot == get_writer_epoch().slot ||
+          applied.kind == EntryKind::kCloseMarker);
 }
 
 Result<std::optional<SpillEntry>> SpillRegistry::find_reclaimable_entry(
@@ -55,16 +58,17 @@ Result<std::optional<SpillEntry>> SpillRegistry::find_reclaimable_entry(
     if (!TRY(cursor->advance())) return std::nullopt;
     SpillEntry entry = TRY(decode<SpillEntry>(cursor->get_value()));
     if (is_reclaimable(entry)) return entry;
-    range.begin = make_spill_key(get_next_page(entry.witness), PageId::kNone);
+    range.begin = make_spill_key(get_next_page(entry.commit_marker), PageId::kNone);
   }
 }
 
 Result<bool> SpillRegistry::reclaim_pages(PageTransaction& transaction) {
   const std::optional<SpillEntry> entry = TRY(find_reclaimable_entry(transaction));
   if (!entry) return false;
-  TRY(transaction.erase(kSpilledPageTree, make_spill_key(entry->witness, entry->pages.front())));
+  TRY(transaction.erase(kSpilledPageTree,
+                        make_spill_key(entry->commit_marker, entry->pages.front())));
   // Validated, because the commit may be undecided or after the snapshot.
-  if (TRY(transaction.get(entry->witness, "", ReadMode::kValidated))) return true;
+  if (TRY(transaction.get(entry->commit_marker, "", ReadMode::kValidated))) return true;
   TRY(transaction.restructure(
       kSpilledPageTree, [&](PageSource& source) { return free_pages(source, entry->pages); }));
   return true;

@@ -15,9 +15,9 @@ struct TransactionServices;
 // The volume's list of the pages that large transactions have committed ahead of themselves, so
 // that those of a transaction that never commits can be freed.
 //
-// Each listed page has a *witness*: a tree that the transaction writes and does not spill. The
-// witness is therefore non-empty if and only if the transaction, and the part of it that allocated
-// the page, has committed.
+// Each listed page has a *commit marker*: a tree that the transaction writes and does not spill.
+// The commit marker is therefore non-empty if and only if the transaction, and the part of it that
+// allocated the page, has committed.
 class SpillRegistry {
  public:
   // A transaction spills its new pages whenever it has buffered spill_page_count more.
@@ -27,23 +27,23 @@ class SpillRegistry {
   [[nodiscard]] std::size_t get_spill_page_count() const { return spill_page_count_; }
 
   // Lists pages, in a transaction of its own. Precedes their first spill.
-  Result<void> register_pages(TreeId witness, const std::vector<PageId>& pages);
+  Result<void> register_pages(TreeId commit_marker, const std::vector<PageId>& pages);
 
-  // Declares that the transaction of witness has been submitted or will never be.
-  void release_witness(TreeId witness) { open_witnesses_.erase(witness); }
+  // Declares that the transaction of commit marker has been submitted or will never be.
+  void release_commit_marker(TreeId commit_marker) { open_commit_markers_.erase(commit_marker); }
 
   // Removes some pages of an ended transaction from the list, and frees them unless it committed.
   // Covers this writer's slot and those without a writer. Returns false if there are none.
   Result<bool> reclaim_pages(PageTransaction& transaction);
 
  private:
-  [[nodiscard]] WriterTenure get_tenure() const;
+  [[nodiscard]] WriterEpoch get_writer_epoch() const;
   [[nodiscard]] bool is_reclaimable(const SpillEntry& entry) const;
   Result<std::optional<SpillEntry>> find_reclaimable_entry(Transaction& transaction) const;
 
   TransactionServices& services_;
   std::size_t spill_page_count_;
-  absl::flat_hash_set<TreeId> open_witnesses_;
+  absl::flat_hash_set<TreeId> open_commit_markers_;
 };
 
 }  // namespace quorate

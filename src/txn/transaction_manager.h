@@ -71,12 +71,12 @@ class TransactionRunner {
   virtual void set_tree_describer(std::function<std::string(TreeId)> describe) = 0;
 };
 
-// One process's tenure of a writer slot. No two processes ever have the same one.
-struct WriterTenure {
+// The period in which one process owns a writer slot. No two processes ever have the same one.
+struct WriterEpoch {
   std::uint8_t slot = 0;
   std::uint32_t epoch = 0;
 
-  auto operator<=>(const WriterTenure&) const = default;
+  auto operator<=>(const WriterEpoch&) const = default;
 };
 
 // A page on which this writer's transactions have recently lost or had to wait.
@@ -102,11 +102,11 @@ class TransactionManager {
   // Returns whether transactions can start now.
   [[nodiscard]] virtual bool is_available() const = 0;
 
-  // A transaction can commit only in the tenure in which its execution began.
-  [[nodiscard]] virtual WriterTenure get_tenure() const = 0;
+  // A transaction can commit only in the epoch in which its execution began.
+  [[nodiscard]] virtual WriterEpoch get_writer_epoch() const = 0;
 
-  // Returns true if tenure has ended and all its commits are in every later snapshot.
-  [[nodiscard]] virtual bool has_ended(WriterTenure tenure) const = 0;
+  // Returns true if writer_epoch has ended and all its commits are in every later snapshot.
+  [[nodiscard]] virtual bool has_ended(WriterEpoch writer_epoch) const = 0;
 
   // Returns the pages with the highest conflict rates, highest first.
   [[nodiscard]] virtual std::vector<HotPage> get_hot_pages(std::size_t max_count) const = 0;

@@ -107,7 +107,7 @@ void CommitPipeline::end_epoch() {
   undecided_.clear();
 }
 
-void CommitPipeline::handle(const RivalAbortNotice& notice) {
+void CommitPipeline::handle(const ForeignAbortNotice& notice) {
   speculations_.handle(notice);
   check_speculative_attempts();
 }

@@ -75,7 +75,7 @@ class CommitPipeline final : private VoteRound::Observer {
   std::vector<LogEntry> handle(NodeId sender, const LogStatusReport& report) {
     return appender_.handle(sender, report);
   }
-  void handle(const RivalAbortNotice& notice);
+  void handle(const ForeignAbortNotice& notice);
   void handle_membership_change();
   void tick(bool is_quorum_answering);
 

@@ -18,7 +18,7 @@ void LogApplier::offer_entry(Slot slot, LogEntry entry) {
   const LogPosition position = entry.header.position;
   logs_.at(slot).offered_index = position.index;
   fetcher_.deliver_entry(slot, std::move(entry));
-  fetcher_.require(slot, position);
+  fetcher_.fetch_entries_through(slot, position);
 }
 
 void LogApplier::receive_entry(Slot slot, LogEntry entry) {
@@ -67,7 +67,7 @@ void LogApplier::apply_ready_entries() {
 void LogApplier::require_snapshot(const Snapshot& snapshot) {
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     if (snapshot[slot] > applied_indexes_[slot]) {
-      fetcher_.require({.slot = slot, .index = snapshot[slot]});
+      fetcher_.fetch_entries_through({.slot = slot, .index = snapshot[slot]});
     }
   }
 }

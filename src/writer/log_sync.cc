@@ -52,7 +52,7 @@ void LogSync::handle_targets(const SyncTargets& targets) {
   if (answered_rounds_.size() == kMaxAnsweredRoundCount) answered_rounds_.pop_back();
   answered_rounds_.push_back(targets);
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    applier_.get_fetcher().require(slot, targets.positions.at(slot));
+    applier_.get_fetcher().fetch_entries_through(slot, targets.positions.at(slot));
   }
   start_requested_round();
   complete_rounds();

@@ -74,7 +74,7 @@ Speculations::Pages::iterator Speculations::end_speculation(Pages::iterator spec
   return pages_.erase(speculation);
 }
 
-void Speculations::handle(const RivalAbortNotice& notice) {
+void Speculations::handle(const ForeignAbortNotice& notice) {
   const auto speculation = pages_.find(notice.page);
   if (speculation != pages_.end() && speculation->second.author == notice.author &&
       notice.base_version >= speculation->second.base_version &&

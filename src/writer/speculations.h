@@ -37,7 +37,7 @@ class Speculations {
   // it.
   [[nodiscard]] bool has_stale_read(const Attempt& attempt) const;
 
-  void handle(const RivalAbortNotice& notice);
+  void handle(const ForeignAbortNotice& notice);
   void abort_all();
   void tick();
 

@@ -140,7 +140,7 @@ void VoteRound::handle(NodeId sender, const VoteReply& reply) {
   }
   if (reply.rejections.empty()) return;
   for (const Rejection& rejection : reply.rejections) {
-    observer_.handle_conflicting_entry(rejection.rival);
+    observer_.handle_conflicting_entry(rejection.conflicting_entry);
     VoteTracker* const tracker = find_tracker(rejection.sequence);
     if (tracker != nullptr && !tracker->has_quorum) record_rejection(*tracker, sender, rejection);
   }
@@ -165,7 +165,8 @@ void VoteRound::record_rejection(VoteTracker& tracker, NodeId sender, const Reje
   const AbortReason reason =
       rejection.reason == RejectionReason::kBelowFloor
           ? AbortReason{.cause = AbortCause::kWriterRecovered}
-          : AbortReason{.page = rejection.page, .conflicting_slot = rejection.rival.slot};
+          : AbortReason{.page = rejection.page,
+                        .conflicting_slot = rejection.conflicting_entry.slot};
   tracker.rejections.set(get_node_index(sender));
   const auto is_unreachable = [&](const NodeSet* replicas) {
     return (tracker.rejections & *replicas).count() > kReplicaCount - kQuorum;

@@ -79,7 +79,7 @@ void Writer::handle_message(NodeId sender, std::string_view encoded) {
                           observer_.handle(sender, notice);
                         },
                         [&](WatchReply& reply) { watcher_.handle(sender, std::move(reply)); },
-                        [&](RivalAbortNotice& notice) { pipeline_.handle(notice); },
+                        [&](ForeignAbortNotice& notice) { pipeline_.handle(notice); },
                         [&](MemberStatus& status) { observer_.handle(sender, std::move(status)); },
                         [&](EpochReply& reply) { election_.handle(sender, reply); },
                         [&](FenceRequest& request) {

@@ -135,7 +135,9 @@ class Writer final : private MessageReceiver,
     return applier_.get_snapshot();
   }
   [[nodiscard]] bool is_consistent() const override { return applier_.is_consistent(); }
-  void fetch_entries_through(EntryId entry) override { applier_.get_fetcher().require(entry); }
+  void fetch_entries_through(EntryId entry) override {
+    applier_.get_fetcher().fetch_entries_through(entry);
+  }
   void handle_attempt_changes() override { observer_.handle_page_changes(); }
 
   mutable Monitor monitor_;

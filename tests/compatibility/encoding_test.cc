@@ -247,7 +247,8 @@ TEST_F(ReleasedEncodingTest, RowFieldsAndIndexKeys) {
 }
 
 TEST_F(ReleasedEncodingTest, OutcomeLog) {
-  const TransactionId id{.tenure = {.slot = 2, .epoch = 300}, .lane_index = 4, .counter = 500};
+  const TransactionId id{
+      .writer_epoch = {.slot = 2, .epoch = 300}, .lane_index = 4, .counter = 500};
   expect_encoding("TransactionId", id.pack());
   expect_encoding("outcome lane tree", get_lane_tree(id));
   expect_bytes("outcome run key", make_run_key(300, 400));
@@ -258,8 +259,8 @@ TEST_F(ReleasedEncodingTest, SpillRegistryAndDroppedTrees) {
   expect_encoding("internal trees", std::array{kDroppedTreeListTree, kDroppedTreeProgressTree,
                                                kSpilledPageTree, kMembershipTree});
   expect_bytes("spill key", make_spill_key(TreeId{0xab}, PageId{0xcde}));
-  expect_encoding("SpillEntry", SpillEntry{.witness = TreeId{200},
-                                           .tenure = {.slot = 3, .epoch = 400},
+  expect_encoding("SpillEntry", SpillEntry{.commit_marker = TreeId{200},
+                                           .writer_epoch = {.slot = 3, .epoch = 400},
                                            .pages = {PageId{5}, PageId{600}}});
   expect_bytes("dropped tree key", make_dropped_tree_key(0xabc));
   expect_encoding("DroppedTreeEntry", DroppedTreeEntry{.number = 200, .tree = TreeId{300}});

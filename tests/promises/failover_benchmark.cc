@@ -44,7 +44,7 @@ Result<void> measure_failover(FaultInjector& faults, std::string_view kind,
         return injection.has_value();
       }));
   TRY(injection);
-  TRY(bench::judge_run(statistics));
+  TRY(bench::check_run_statistics(statistics));
   const std::span regions = statistics.regions;
   const auto [failed_gap, failed_latency] = get_worst_delays_ms(regions.first(1));
   const auto [other_gap, other_latency] = get_worst_delays_ms(regions.subspan(1));
@@ -78,7 +78,7 @@ Result<void> run_failover_benchmark(const FailoverOptions& options) {
   }
   const bench::CheckReport report = TRY(bench::check_invariants(dsns, ledger));
   bench::print_check_json(report, ledger);
-  return bench::judge_check(report);
+  return bench::check_invariant_report(report);
 }
 
 }  // namespace quorate::promises

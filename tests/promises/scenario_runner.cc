@@ -91,7 +91,7 @@ class BackgroundLoad {
     if (!report.violations.empty()) {
       return make_error(ErrorCode::kDataCorrupted, "{}", fmt::join(report.violations, "\n"));
     }
-    TRY(bench::judge_run(statistics));
+    TRY(bench::check_run_statistics(statistics));
     return fmt::format("{}, before each round {}", summarize_freight(statistics),
                        fmt::join(round_start_rates_, " "));
   }

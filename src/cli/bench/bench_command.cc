@@ -73,7 +73,7 @@ Result<void> execute_run(const BenchArguments& arguments) {
   print_run_table(TRY(statistics));
   print_run_json(plan, *statistics);
   TRY(client::check_for_interrupt());
-  return judge_run(*statistics);
+  return check_run_statistics(*statistics);
 }
 
 Result<void> execute_check(const BenchArguments& arguments) {
@@ -83,7 +83,7 @@ Result<void> execute_check(const BenchArguments& arguments) {
   const CheckReport report = TRY(check_invariants(target.dsns, ledger));
   print_check_list(report);
   print_check_json(report, ledger);
-  return judge_check(report);
+  return check_invariant_report(report);
 }
 
 // Adds an option that selects value by name. The first of choices is the default.

@@ -53,7 +53,7 @@ Result<void> run_with_crash(const std::filesystem::path& data_directory, const D
       }));
   TRY(status);
   print_run_table(statistics);
-  return judge_run(statistics);
+  return check_run_statistics(statistics);
 }
 
 Result<void> run_steps(const std::filesystem::path& data_directory, const DemoOptions& options) {
@@ -77,7 +77,7 @@ Result<void> run_steps(const std::filesystem::path& data_directory, const DemoOp
   const CheckReport report =
       TRY(check_invariants(TRY(get_running_writer_dsns(data_directory)), ledger));
   print_check_list(report);
-  TRY(judge_check(report));
+  TRY(check_invariant_report(report));
   std::int64_t commit_count = 0;
   for (const auto& [name, count] : ledger.acknowledged_counts) {
     commit_count += count;

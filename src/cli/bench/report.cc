@@ -189,7 +189,7 @@ void print_check_json(const CheckReport& report, const Ledger& ledger) {
               {"unfinished_runs", ledger.started_run_count - ledger.finished_run_count}});
 }
 
-Result<void> judge_run(const RunStatistics& statistics) {
+Result<void> check_run_statistics(const RunStatistics& statistics) {
   if (const ErrorStatistics& unexpected = statistics.unexpected_results; unexpected.count > 0) {
     return make_error(ErrorCode::kInternalError, "{} unexpected results; the first was: {}",
                       unexpected.count, unexpected.first_message);
@@ -200,7 +200,7 @@ Result<void> judge_run(const RunStatistics& statistics) {
   return {};
 }
 
-Result<void> judge_check(const CheckReport& report) {
+Result<void> check_invariant_report(const CheckReport& report) {
   if (report.violations.empty()) return {};
   return make_error(ErrorCode::kDataCorrupted, "{} invariant violations", report.violations.size());
 }

@@ -16,9 +16,9 @@ void print_check_list(const CheckReport& report);
 void print_check_json(const CheckReport& report, const Ledger& ledger);
 
 // Fails if the run had an unexpected result or no commit.
-Result<void> judge_run(const RunStatistics& statistics);
+Result<void> check_run_statistics(const RunStatistics& statistics);
 
 // Fails if an invariant is violated.
-Result<void> judge_check(const CheckReport& report);
+Result<void> check_invariant_report(const CheckReport& report);
 
 }  // namespace quorate::bench

@@ -71,9 +71,10 @@ Result<Catalog> CatalogCache::read_catalog(Transaction& transaction, const Catal
 }
 
 std::string CatalogCache::describe_tree(TreeId tree) const {
-  if (tree == kCatalogTree || tree == kCatalogChangeTree || tree == kProposalTree || tree == kProposalOutcomeTree) {
- return "the catalog";
-}
+  if (tree == kCatalogTree || tree == kCatalogChangeTree || tree == kProposalTree ||
+      tree == kProposalOutcomeTree) {
+    return "the catalog";
+  }
   if (tree == kSequenceTree) return "the sequence counters";
   if (!entries_by_schema_version_.empty()) {
     const Catalog& catalog = *entries_by_schema_version_.rbegin()->second;

@@ -21,7 +21,7 @@ constexpr std::size_t kBackgroundStackBytes = std::size_t{1} << 20U;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 
 Result<TransactionOutcome> read_recorded_outcome(Transaction& transaction, TransactionId id) {
-  const std::uint32_t epoch = id.tenure.epoch;
+  const std::uint32_t epoch = id.writer_epoch.epoch;
   const std::string boundary = make_run_key(epoch, id.counter + 1);
   const std::unique_ptr<Cursor> earlier_runs =
       transaction.scan(get_lane_tree(id), {make_run_key(epoch, 0), boundary},
@@ -40,7 +40,8 @@ Result<TransactionOutcome> read_recorded_outcome(Transaction& transaction, Trans
 }  // namespace
 
 TreeId get_lane_tree(TransactionId id) {
-  return get_system_tree(kFirstOutcomeTreeIndex + id.tenure.slot * kLaneCount + id.lane_index);
+  return get_system_tree(kFirstOutcomeTreeIndex + id.writer_epoch.slot * kLaneCount +
+                         id.lane_index);
 }
 
 std::string make_run_key(std::uint32_t epoch, std::uint32_t run_start) {
@@ -55,7 +56,8 @@ std::string make_run_value(std::uint32_t run_end) {
 }
 
 std::int64_t TransactionId::pack() const {
-  return ((tenure.epoch * kSlotCount + tenure.slot) * kLaneCount + lane_index) * kCounterCount +
+  return ((writer_epoch.epoch * kSlotCount + writer_epoch.slot) * kLaneCount + lane_index) *
+             kCounterCount +
          counter;
 }
 
@@ -66,8 +68,8 @@ TransactionId TransactionId::unpack(std::int64_t packed) {
   TransactionId id;
   id.counter = take_field(kCounterCount);
   id.lane_index = take_field(kLaneCount);
-  id.tenure.slot = take_field(kSlotCount);
-  id.tenure.epoch = take_field(kEpochCount);
+  id.writer_epoch.slot = take_field(kSlotCount);
+  id.writer_epoch.epoch = take_field(kEpochCount);
   return id;
 }
 
@@ -75,10 +77,10 @@ OutcomeLog::OutcomeLog(EventLoop& loop, TransactionManager& manager)
     : loop_(loop), manager_(manager), background_fibers_(loop, kBackgroundStackBytes) {}
 
 Result<TransactionId> OutcomeLog::allocate_id(std::uint64_t release_count_at_start) {
-  const WriterTenure tenure = manager_.get_tenure();
+  const WriterEpoch writer_epoch = manager_.get_writer_epoch();
   const MutexLock lock(mutex_);
-  if (tenure_ < tenure) {
-    tenure_ = tenure;
+  if (writer_epoch_ < writer_epoch) {
+    writer_epoch_ = writer_epoch;
     lanes_.clear();
     free_lanes_.clear();
   }
@@ -87,11 +89,11 @@ Result<TransactionId> OutcomeLog::allocate_id(std::uint64_t release_count_at_sta
   const auto first_too_recent =
       std::ranges::upper_bound(free_lanes_, release_count_at_start, {}, &FreeLane::release_count);
   const bool needs_new_lane = first_too_recent == free_lanes_.begin();
-  if (tenure_.slot >= kSlotCount || tenure_.epoch >= kEpochCount ||
+  if (writer_epoch_.slot >= kSlotCount || writer_epoch_.epoch >= kEpochCount ||
       (needs_new_lane && std::ssize(lanes_) == kLaneCount)) {
     return make_error(ErrorCode::kProgramLimitExceeded,
                       "no transaction id is available in slot {}, epoch {}, with {} lanes in use",
-                      tenure_.slot, tenure_.epoch, lanes_.size());
+                      writer_epoch_.slot, writer_epoch_.epoch, lanes_.size());
   }
   auto lane_index = static_cast<std::uint32_t>(lanes_.size());
   if (needs_new_lane) {
@@ -100,15 +102,16 @@ Result<TransactionId> OutcomeLog::allocate_id(std::uint64_t release_count_at_sta
     lane_index = std::prev(first_too_recent)->lane_index;
     free_lanes_.erase(std::prev(first_too_recent));
   }
-  return TransactionId{tenure_, lane_index, lanes_[lane_index].counter};
+  return TransactionId{writer_epoch_, lane_index, lanes_[lane_index].counter};
 }
 
 bool OutcomeLog::is_current(TransactionId id) const {
-  return id.tenure == manager_.get_tenure();
+  return id.writer_epoch == manager_.get_writer_epoch();
 }
 
 OutcomeLog::Lane* OutcomeLog::find_lane(TransactionId id) {
-  return id.tenure == tenure_ && id.lane_index < lanes_.size() ? &lanes_[id.lane_index] : nullptr;
+  return id.writer_epoch == writer_epoch_ && id.lane_index < lanes_.size() ? &lanes_[id.lane_index]
+                                                                           : nullptr;
 }
 
 std::optional<std::string> OutcomeLog::find_run_key(TransactionId id) {
@@ -116,7 +119,7 @@ std::optional<std::string> OutcomeLog::find_run_key(TransactionId id) {
   const MutexLock lock(mutex_);
   const Lane* const lane = find_lane(id);
   if (lane == nullptr) return std::nullopt;
-  return make_run_key(id.tenure.epoch, lane->run_start);
+  return make_run_key(id.writer_epoch.epoch, lane->run_start);
 }
 
 Result<void> OutcomeLog::record_commit(Transaction& transaction, TransactionId id) {
@@ -125,7 +128,7 @@ Result<void> OutcomeLog::record_commit(Transaction& transaction, TransactionId i
   if (!run_key) {
     return make_error(ErrorCode::kSerializationFailure,
                       "transaction id {} belongs to epoch {} of this writer, which has ended",
-                      id.pack(), id.tenure.epoch);
+                      id.pack(), id.writer_epoch.epoch);
   }
   return transaction.put(get_lane_tree(id), *run_key, make_run_value(id.counter + 1));
 }
@@ -151,8 +154,8 @@ Result<TransactionOutcome> OutcomeLog::read_outcome(TransactionRunner& runner, T
       return TransactionOutcome::kAborted;
     }
   }
-  // Asked before the snapshot is taken, so that the snapshot has every commit of the tenure.
-  const bool has_ended = manager_.has_ended(id.tenure);
+  // Asked before the snapshot is taken, so that the snapshot has every commit of the epoch.
+  const bool has_ended = manager_.has_ended(id.writer_epoch);
   const std::unique_ptr<Transaction> transaction = TRY(runner.begin({.is_strong = true}));
   const TransactionOutcome outcome = TRY(read_recorded_outcome(*transaction, id));
   return outcome == TransactionOutcome::kInProgress && has_ended ? TransactionOutcome::kAborted
@@ -167,7 +170,7 @@ void OutcomeLog::end_run(TransactionId id) {
     if (!run_key) return {};
     // If the outcome of id is unknown, its commit record now precedes this one or never appears.
     TRY(transaction.get(get_lane_tree(id), *run_key, ReadMode::kExclusive));
-    return transaction.put(get_lane_tree(id), make_run_key(id.tenure.epoch, next_counter),
+    return transaction.put(get_lane_tree(id), make_run_key(id.writer_epoch.epoch, next_counter),
                            make_run_value(next_counter));
   };
   while (!runner->run_one_shot({}, start_empty_run)) {

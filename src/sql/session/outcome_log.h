@@ -14,7 +14,7 @@ namespace quorate {
 
 // The result of pg_current_xact_id.
 struct TransactionId {
-  WriterTenure tenure;
+  WriterEpoch writer_epoch;
   std::uint32_t lane_index = 0;
   std::uint32_t counter = 0;
 
@@ -35,7 +35,7 @@ enum class TransactionOutcome : std::uint8_t { kInProgress, kCommitted, kAborted
 // A transaction that asks for an id leases a lane: a system tree that no other transaction writes
 // meanwhile, so the commit record that it adds there never conflicts. An entry of a lane is a run
 // of committed counters, and a commit extends the last run. An abort starts a new, empty run. So a
-// counter that is in no run is aborted if a later run exists, or if its tenure has ended.
+// counter that is in no run is aborted if a later run exists, or if its epoch has ended.
 //
 // Thread-safe.
 class OutcomeLog {
@@ -76,9 +76,9 @@ class OutcomeLog {
     std::uint32_t lane_index;
   };
 
-  // Returns nullptr if the lanes belong to a later tenure than id.
+  // Returns nullptr if the lanes belong to a later epoch than id.
   Lane* find_lane(TransactionId id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  // Returns the key of the last run in the lane of id, unless its tenure has ended.
+  // Returns the key of the last run in the lane of id, unless its epoch has ended.
   std::optional<std::string> find_run_key(TransactionId id);
   void end_run(TransactionId id);
   void free_lane(TransactionId id, bool starts_run);
@@ -86,8 +86,8 @@ class OutcomeLog {
   EventLoop& loop_;
   TransactionManager& manager_;
   Mutex mutex_;
-  // The tenure that lanes_ belong to.
-  WriterTenure tenure_ ABSL_GUARDED_BY(mutex_);
+  // The epoch that lanes_ belong to.
+  WriterEpoch writer_epoch_ ABSL_GUARDED_BY(mutex_);
   std::vector<Lane> lanes_ ABSL_GUARDED_BY(mutex_);
   // In the order of release.
   std::vector<FreeLane> free_lanes_ ABSL_GUARDED_BY(mutex_);

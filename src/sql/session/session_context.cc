@@ -24,7 +24,7 @@ SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sin
   superuser_name = options.superuser_name;
   database_name = options.database_name;
   rows_per_scan_step = options.rows_per_scan_step.value_or(rows_per_scan_step);
-  writer_slot = shared.transaction_manager.get_tenure().slot;
+  writer_slot = shared.transaction_manager.get_writer_epoch().slot;
   evaluation.read_clock = [this] { return read_clock(); };
   evaluation.random = {.seed_high = shared.loop.generate_random(),
                        .seed_low = shared.loop.generate_random()};
@@ -34,17 +34,18 @@ SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sin
   independent_runner->set_tree_describer(describe_tree);
 }
 
-// No two processes have the same tenure, so ids need no coordination. Each session numbers its ids
+// No two processes have the same epoch, so ids need no coordination. Each session numbers its ids
 // from a block of its own, so that concurrent inserts land on different leaves.
 UniqueId SessionContext::generate_unique_id() {
   if (next_id_number_ % kIdBlockSize == 0) {
     next_id_number_ = shared.writer.id_block_count++ * kIdBlockSize;
   }
-  const WriterTenure tenure = shared.transaction_manager.get_tenure();
+  const WriterEpoch writer_epoch = shared.transaction_manager.get_writer_epoch();
   std::array<unsigned char, sizeof(UniqueId)> id{};
-  boost::endian::store_big_u32(id.data(), tenure.epoch);
-  id[sizeof(tenure.epoch)] = tenure.slot;
-  boost::endian::store_big_u64(&id[sizeof(tenure.epoch) + sizeof(tenure.slot)], next_id_number_++);
+  boost::endian::store_big_u32(id.data(), writer_epoch.epoch);
+  id[sizeof(writer_epoch.epoch)] = writer_epoch.slot;
+  boost::endian::store_big_u64(&id[sizeof(writer_epoch.epoch) + sizeof(writer_epoch.slot)],
+                               next_id_number_++);
   return std::bit_cast<UniqueId>(id);
 }
 

@@ -74,7 +74,7 @@ TEST_F(LoadGeneratorTest, CountsStayExactAcrossLostConnections) {
       R"(SELECT pg_terminate_backend(pid) FROM pg_stat_activity
          WHERE backend_type = 'client backend' AND pid <> pg_backend_pid())");
 
-  EXPECT_TRUE(is_success(judge_run(statistics)));
+  EXPECT_TRUE(is_success(check_run_statistics(statistics)));
   EXPECT_GT(statistics.total.failover_count, 0);
   EXPECT_THAT(ledger_.unresolved_counts, testing::Each(testing::Pair(testing::_, 0)));
   EXPECT_THAT(find_violations(), IsEmpty());
@@ -92,7 +92,7 @@ TEST_F(LoadGeneratorTest, ReportsWrongAnswers) {
   execute_sql("DELETE FROM counters");
   const RunStatistics statistics = run_clients({.client_count = 1, .seconds = 1, .mix = "hot"});
   EXPECT_THAT(statistics.unexpected_results.first_message, HasSubstr("\"UPDATE 0\""));
-  EXPECT_FALSE(judge_run(statistics));
+  EXPECT_FALSE(check_run_statistics(statistics));
 }
 
 TEST_F(LoadGeneratorTest, PurgedEventsStayAccountedFor) {
@@ -104,7 +104,7 @@ TEST_F(LoadGeneratorTest, PurgedEventsStayAccountedFor) {
   for (int seconds = 2;
        server_.connect().execute("SELECT 1 FROM purges WHERE event_count > 0").rows.empty();
        seconds *= 2) {
-    ASSERT_TRUE(is_success(judge_run(
+    ASSERT_TRUE(is_success(check_run_statistics(
         run_clients({.client_count = 2, .seconds = seconds, .weights = {{"purge", 5}}}))));
   }
   ASSERT_THAT(find_violations(), IsEmpty());
@@ -116,11 +116,11 @@ TEST_F(LoadGeneratorTest, PurgedEventsStayAccountedFor) {
 TEST_F(LoadGeneratorTest, CheckerDetectsEachAnomaly) {
   load_features(
       {"tracking", "random-index", "timestamp-index", "status-index", "upserts", "serial-keys"});
-  ASSERT_TRUE(is_success(judge_run(run_clients({.client_count = 6,
-                                                .seconds = 2,
-                                                .weights = {{"track", 10}},
-                                                .bulk_update_interval_seconds = 0.5,
-                                                .bulk_row_count = 1000}))));
+  ASSERT_TRUE(is_success(check_run_statistics(run_clients({.client_count = 6,
+                                                           .seconds = 2,
+                                                           .weights = {{"track", 10}},
+                                                           .bulk_update_interval_seconds = 0.5,
+                                                           .bulk_row_count = 1000}))));
   expect_detection({
       {"UPDATE counters SET total = 1 WHERE counter_id = 2", "1 hot transactions are stored"},
       {"UPDATE shipments SET scan_count = scan_count + 1 WHERE shipment_id = 7", "scan counts"},
@@ -163,7 +163,7 @@ TEST_F(LoadGeneratorTest, DisjointWritesHaveNoRowConflicts) {
   for (const std::string& mix : mixes) {
     const RunStatistics statistics = run_clients(
         {.client_count = 2, .seconds = 1, .mix = mix, .isolation_level = "repeatable read"});
-    EXPECT_TRUE(is_success(judge_run(statistics))) << mix;
+    EXPECT_TRUE(is_success(check_run_statistics(statistics))) << mix;
     EXPECT_EQ(statistics.total.conflict_count, 0) << mix;
   }
   expect_detection(
@@ -174,7 +174,8 @@ TEST_F(LoadGeneratorTest, DisjointWritesHaveNoRowConflicts) {
 
 TEST_F(LoadGeneratorTest, TpccKeepsItsConditionsAndTheCheckerDetectsEachViolation) {
   ledger_ = load_database(dsns_, {.region_count = 2, .features = {"tpcc"}}).value();
-  ASSERT_TRUE(is_success(judge_run(run_clients({.client_count = 6, .seconds = 2, .mix = "tpcc"}))));
+  ASSERT_TRUE(is_success(
+      check_run_statistics(run_clients({.client_count = 6, .seconds = 2, .mix = "tpcc"}))));
   ASSERT_THAT(find_violations(), IsEmpty());
 
   execute_sql(R"(

@@ -15,8 +15,8 @@ bool is_initial_tree(PageId page) {
          (1ULL << 40U);
 }
 
-// The witness of a committed spill stays, and is no larger than a tombstone.
-bool is_spill_witness(const Page& page) {
+// The commit marker of a committed spill stays, and is no larger than a tombstone.
+bool is_spill_commit_marker(const Page& page) {
   return page.is_leaf() && page.get_entry_count() == 1 && page.get_key(0).empty();
 }
 
@@ -69,7 +69,7 @@ std::vector<PageId> PageOracle::find_leaked_pages(std::vector<TreeId> created_tr
     for (const auto& [version, commit] : history.commits) {
       CHECK(apply_redo(page, commit.redo));
     }
-    if (history.commits.empty() || is_freed(page) || is_spill_witness(page)) continue;
+    if (history.commits.empty() || is_freed(page) || is_spill_commit_marker(page)) continue;
     unvisited.emplace(id, page);
     if (is_initial_tree(id)) reachable.push_back(id);
   }

@@ -64,7 +64,7 @@ class MembershipTest : public Scenario {
   }
 };
 
-TEST_F(MembershipTest, VersionThatNobodyHeardOfTakesEffect) {
+TEST_F(MembershipTest, UnannouncedMembershipVersionIsAdopted) {
   const NodeId node = get_cluster().add_storage_node();
   run_for(20s);
   ASSERT_TRUE(is_promoted(node));

@@ -104,7 +104,7 @@ TransactionPlan ClientPool::draw_plan(const Program& program, Random& random) co
   plan.options.is_replayed = !random.draw_bool(0.8) && !plan.is_one_shot;
   if (random.draw_bool(0.1)) plan.options.max_retries = random.draw_one_of({0U, 1U, 3U});
   const auto& executions = recorder_.get_history().executions;
-  if (!executions.empty()) plan.queried_tenure = random.draw_element(executions).tenure;
+  if (!executions.empty()) plan.queried_epoch = random.draw_element(executions).writer_epoch;
   return plan;
 }
 

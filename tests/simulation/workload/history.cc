@@ -42,7 +42,8 @@ std::string History::describe_execution(ExecutionId id) const {
       id, execution.transaction, transaction.is_one_shot ? "one-shot" : "interactive",
       transaction.options.is_serializable ? "serializable " : "",
       transaction.options.is_strong ? "strong " : "", transaction.name, transaction.client,
-      execution.tenure.slot, execution.tenure.epoch, convert_to_seconds(transaction.start_time),
+      execution.writer_epoch.slot, execution.writer_epoch.epoch,
+      convert_to_seconds(transaction.start_time),
       kOutcomeNames.at(static_cast<std::size_t>(transaction.outcome)),
       transaction.error_code ? get_sqlstate(*transaction.error_code) : "without error");
   for (const Read& read : execution.reads) {

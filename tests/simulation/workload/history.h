@@ -76,7 +76,7 @@ struct RangeRead {
 // One call of a transaction's body.
 struct Execution {
   TransactionId transaction = 0;
-  WriterTenure tenure;
+  WriterEpoch writer_epoch;
   std::uint64_t schema_version = 0;
   std::vector<Read> reads;
   std::vector<RangeRead> range_reads;
@@ -102,8 +102,8 @@ struct TransactionRecord {
   std::size_t client = 0;
   TransactionOptions options;
   bool is_one_shot = false;
-  // A tenure for which has_ended returned true before the start.
-  std::optional<WriterTenure> ended_tenure;
+  // A epoch for which has_ended returned true before the start.
+  std::optional<WriterEpoch> ended_epoch;
   Time start_time{};
   Time end_time = Time::max();
   Outcome outcome = Outcome::kUnknown;

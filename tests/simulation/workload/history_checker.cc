@@ -95,7 +95,7 @@ class HistoryChecker {
     const auto read = std::ranges::find(execution.reads, dataset_.schema, &Read::register_id);
     if (read == execution.reads.end()) return {};
     const VersionId expected =
-        schemas_.try_emplace({execution.tenure, execution.schema_version}, read->version)
+        schemas_.try_emplace({execution.writer_epoch, execution.schema_version}, read->version)
             .first->second;
     if (read->version == expected && order_.find_rank(read->version)) return {};
     return report(id, fmt::format("schema version {} stands for version {}, which is uncommitted "
@@ -146,7 +146,7 @@ class HistoryChecker {
     for (ExecutionId id = 0; id < history_.executions.size(); ++id) {
       if (!order_.has_committed_write(id)) continue;
       const Frontier& past = causal_pasts_[id];
-      merge_frontier(commits_by_tenure_[history_.executions[id].tenure], past);
+      merge_frontier(commits_by_epoch_[history_.executions[id].writer_epoch], past);
       if (get_transaction(id).outcome == Outcome::kCommitted) {
         merge_frontier(acknowledged_by_time_[get_transaction(id).end_time], past);
       }
@@ -177,8 +177,8 @@ class HistoryChecker {
       TRY(check_reads_include(id, get_acknowledged_before(transaction.start_time),
                               "writes on current data"));
     }
-    if (transaction.ended_tenure) {
-      TRY(check_reads_include(id, commits_by_tenure_[*transaction.ended_tenure], "has_ended"));
+    if (transaction.ended_epoch) {
+      TRY(check_reads_include(id, commits_by_epoch_[*transaction.ended_epoch], "has_ended"));
     }
     Session& session = sessions_[transaction.client];
     TRY(check_reads_include(id, session.observed, "read-your-writes or monotonic reads"));
@@ -219,10 +219,10 @@ class HistoryChecker {
   std::vector<Frontier> causal_pasts_;
   // Everything acknowledged at or before each time.
   std::map<Time, Frontier> acknowledged_by_time_;
-  std::map<WriterTenure, Frontier> commits_by_tenure_;
+  std::map<WriterEpoch, Frontier> commits_by_epoch_;
   std::vector<ExecutionId> relation_writers_;
   std::map<std::size_t, Session> sessions_;
-  std::map<std::pair<WriterTenure, std::uint64_t>, VersionId> schemas_;
+  std::map<std::pair<WriterEpoch, std::uint64_t>, VersionId> schemas_;
 };
 
 }  // namespace

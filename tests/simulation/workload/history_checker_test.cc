@@ -169,9 +169,9 @@ TEST_F(HistoryCheckerTest, RejectsSessionThatMissesItsOwnWrite) {
   EXPECT_THAT(find_violation({x}), HasSubstr("read-your-writes"));
 }
 
-TEST_F(HistoryCheckerTest, RejectsMissingCommitOfEndedTenure) {
+TEST_F(HistoryCheckerTest, RejectsMissingCommitOfEndedEpoch) {
   const VersionId x = add_first_write(kX);
-  add_transaction({{kX}}).ended_tenure = WriterTenure();
+  add_transaction({{kX}}).ended_epoch = WriterEpoch();
   EXPECT_THAT(find_violation({x}), HasSubstr("has_ended"));
 }
 

@@ -43,13 +43,13 @@ TransactionId HistoryRecorder::add_transaction(std::size_t client, const Transac
 void HistoryRecorder::run_transaction(TransactionId id, const TransactionPlan& plan,
                                       TransactionManager& manager, TransactionRunner& runner) {
   TransactionRecord& record = history_.transactions[id];
-  if (plan.queried_tenure && manager.has_ended(*plan.queried_tenure)) {
-    record.ended_tenure = plan.queried_tenure;
+  if (plan.queried_epoch && manager.has_ended(*plan.queried_epoch)) {
+    record.ended_epoch = plan.queried_epoch;
   }
   const auto execute = [&](Transaction& transaction) {
-    RecordingTransaction recording(transaction, dataset_, history_, id, manager.get_tenure());
+    RecordingTransaction recording(transaction, dataset_, history_, id, manager.get_writer_epoch());
     scheduler_.print_trace("execution {} of transaction {} ({}) starts on slot {}",
-                           *record.last_execution, id, plan.name, manager.get_tenure().slot);
+                           *record.last_execution, id, plan.name, manager.get_writer_epoch().slot);
     return plan.body(recording);
   };
   const Result<void> result = plan.is_one_shot ? runner.run_one_shot(plan.options, execute)

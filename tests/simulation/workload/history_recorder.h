@@ -15,8 +15,8 @@ struct TransactionPlan {
   std::function<Result<void>(RecordingTransaction&)> body;
   TransactionOptions options;
   bool is_one_shot = true;
-  // The transaction first asks whether this tenure has ended.
-  std::optional<WriterTenure> queried_tenure;
+  // The transaction first asks whether this epoch has ended.
+  std::optional<WriterEpoch> queried_epoch;
 };
 
 // Runs transactions and keeps their history.

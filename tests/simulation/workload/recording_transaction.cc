@@ -10,14 +10,14 @@ namespace quorate::simulation {
 
 RecordingTransaction::RecordingTransaction(Transaction& transaction, const Dataset& dataset,
                                            History& history, TransactionId transaction_id,
-                                           WriterTenure tenure)
+                                           WriterEpoch writer_epoch)
     : transaction_(transaction),
       dataset_(dataset),
       history_(history),
       execution_id_(history.executions.size()),
       execution_(history.executions.emplace_back(
           Execution{.transaction = transaction_id,
-                    .tenure = tenure,
+                    .writer_epoch = writer_epoch,
                     .schema_version = transaction.get_schema_version()})) {
   history_.transactions[transaction_id].last_execution = execution_id_;
 }

@@ -19,7 +19,7 @@ class RecordingTransaction {
 
   // Adds an execution of the transaction with transaction_id to history.
   RecordingTransaction(Transaction& transaction, const Dataset& dataset, History& history,
-                       TransactionId transaction_id, WriterTenure tenure);
+                       TransactionId transaction_id, WriterEpoch writer_epoch);
 
   [[nodiscard]] const Dataset& get_dataset() const { return dataset_; }
   Transaction& get_transaction() { return transaction_; }

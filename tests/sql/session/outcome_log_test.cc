@@ -30,17 +30,17 @@ TEST_F(OutcomeLogTest, AnotherWriterSeesEveryOutcome) {
   }
 }
 
-TEST_F(OutcomeLogTest, UnrecordedIdOfAnEndedTenureIsAbortedAndCannotCommit) {
+TEST_F(OutcomeLogTest, UnrecordedIdOfAnEndedEpochIsAbortedAndCannotCommit) {
   const std::string committed_id = begin_with_id(session_);
   session_.run_statements("COMMIT");
   const std::string open_id = begin_with_id(session_);
-  writer_.end_tenure();
+  writer_.end_epoch();
   EXPECT_EQ(get_status(peer_, committed_id), "committed");
   EXPECT_EQ(get_status(peer_, open_id), "aborted");
   EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001"));
 }
 
-TEST_F(OutcomeLogTest, ReplayKeepsTheIdOnlyWithinItsTenure) {
+TEST_F(OutcomeLogTest, ReplayKeepsTheIdOnlyWithinItsEpoch) {
   session_.run_statements("SET quorate.on_conflict = replay");
   const std::string replayed_id = begin_with_id(session_);
   writer_.forced_conflict_count = 1;
@@ -48,7 +48,7 @@ TEST_F(OutcomeLogTest, ReplayKeepsTheIdOnlyWithinItsTenure) {
   EXPECT_EQ(get_status(peer_, replayed_id), "committed");
 
   const std::string fenced_id = begin_with_id(session_);
-  writer_.end_tenure();
+  writer_.end_epoch();
   EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001"));
   EXPECT_EQ(get_status(peer_, fenced_id), "aborted");
 }

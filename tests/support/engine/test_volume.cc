@@ -45,14 +45,14 @@ void TestVolume::stop_writer(Slot slot) {
 
 void TestVolume::end_epoch(Slot slot) {
   const Engine& engine = get_engine(slot);
-  const Epoch epoch = engine.get_tenure().epoch;
+  const Epoch epoch = engine.get_writer_epoch().epoch;
   const auto filter = cluster_.add_filter([slot](const simulation::Envelope& envelope) {
     return envelope.sender != get_writer_id(slot);
   });
   run_until(
       [&] { return cluster_.get_observer().get_last_chosen_header(slot).position.epoch > epoch; });
   cluster_.remove_filter(filter);
-  run_until([&] { return engine.is_available() && engine.get_tenure().epoch > epoch; });
+  run_until([&] { return engine.is_available() && engine.get_writer_epoch().epoch > epoch; });
   replicate_commits(slot);
 }
 

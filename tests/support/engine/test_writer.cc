@@ -120,7 +120,7 @@ class BlockingRunner final : public TransactionRunner {
     }
     writer_.written_key_count += written_keys.size();
     if (writer_.waits_for_replication && !changes.empty()) {
-      volume_.replicate_commits(writer_.get_tenure().slot);
+      volume_.replicate_commits(writer_.get_writer_epoch().slot);
     }
   }
 
@@ -162,15 +162,15 @@ TestWriter::TestWriter(const TestWriter& peer, std::uint8_t slot)
     : volume_(peer.volume_), engine_(volume_->start_writer(slot)) {}
 
 TestWriter::~TestWriter() {
-  volume_->stop_writer(engine_.get_tenure().slot);
+  volume_->stop_writer(engine_.get_writer_epoch().slot);
 }
 
 std::unique_ptr<TransactionRunner> TestWriter::create_runner() {
   return std::make_unique<BlockingRunner>(*this, engine_);
 }
 
-void TestWriter::end_tenure() {
-  volume_->end_epoch(get_tenure().slot);
+void TestWriter::end_epoch() {
+  volume_->end_epoch(get_writer_epoch().slot);
 }
 
 std::size_t TestWriter::count_entries() const {
@@ -186,7 +186,7 @@ void TestWriter::split_leaves() {
           });
     });
   }
-  volume_->replicate_commits(get_tenure().slot);
+  volume_->replicate_commits(get_writer_epoch().slot);
 }
 
 }  // namespace quorate

@@ -30,9 +30,9 @@ class TestWriter final : public TransactionManager {
   [[nodiscard]] bool is_available() const override {
     return !is_unavailable && engine_.is_available();
   }
-  [[nodiscard]] WriterTenure get_tenure() const override { return engine_.get_tenure(); }
-  [[nodiscard]] bool has_ended(WriterTenure tenure) const override {
-    return engine_.has_ended(tenure);
+  [[nodiscard]] WriterEpoch get_writer_epoch() const override { return engine_.get_writer_epoch(); }
+  [[nodiscard]] bool has_ended(WriterEpoch writer_epoch) const override {
+    return engine_.has_ended(writer_epoch);
   }
   [[nodiscard]] std::vector<HotPage> get_hot_pages(std::size_t max_count) const override {
     return hot_pages.empty() ? engine_.get_hot_pages(max_count) : hot_pages;
@@ -42,7 +42,7 @@ class TestWriter final : public TransactionManager {
   }
 
   // Makes storage close this writer's epoch. Transactions that are open can no longer commit.
-  void end_tenure();
+  void end_epoch();
 
   // Returns the number of entries in all trees that have not been dropped. Like written_key_count,
   // it omits kCatalogChangeTree, whose size is bounded.
