@@ -119,7 +119,9 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
   // An idle client may be waiting for the transactions that its own turn delays, so idle time must
   // not lengthen its next turn without bound.
   const Duration duration = writer_.get_context().get_time() - pages.get_start_time();
-  retry_state.duration = pages.is_long() ? duration : std::min(duration, kMaxIdleDuration);
+  retry_state.duration = !retry_state.ticket || pages.is_long()
+                             ? duration
+                             : std::min(duration, std::max(retry_state.duration, kMaxIdleDuration));
   if (!transaction.has_buffered_work()) {
     return commit_pages(TRY(pages.prepare_attempt()), retry_state,
                         transaction.get_options().max_retries);
