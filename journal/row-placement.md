@@ -84,4 +84,8 @@ operations.
   re-executed for ever. Random seeds found it.
 - A transaction that inserted a key and erased it again placed nothing, so it cast no vote and missed
   another writer's insert. The promise check found it.
+- A transaction on private pages failed on any lost vote, even to a read vote. It is now submitted again
+  while its pages are unchanged.
+- A loser's turn was twice its last duration, which included the time that it waited for the writes
+  behind its own turn. From one client thread the wait doubled with each retry, to 25 s.
 - A replay bypassed a schema change that was being committed. The SQL simulation found it.
