@@ -188,3 +188,30 @@ commit of version 9 was announced, while the author of version 8 had received on
 
 The final checks now wait up to 5 s for the observed entries to include their dependencies, and fail otherwise.
 Evaluating L3 in the observer was rejected, because it would then share a wrong L3 with the product.
+
+## A move that broke a writer's quorum
+
+Near `5ce2d03`, five of 72,000 seeds missed the 5 s bound: 1024558, 1520423, 1522177, 1625460 and 1922351.
+The contention scheduler, R4, the log handover, page repair and delayed commit notices were suspected,
+all wrongly. In each seed, a rebalance or a drain was still running during the lasting partition. It
+promoted a node to which one writer had no direct link, which left that writer three replicas of a group.
+Member statuses are relayed, so every node looked ready to the planner.
+
+The planner now defers such a promotion, by the `LinkReport`s that its writer already receives. A node
+that it does not hear directly counts as linked to no writer. The cost is that a drain can wait for a
+failed link. The repair of a failed node does not wait, and can still break a writer's quorum.
+
+| Option | Verdict |
+|---|---|
+| Exempt every writer that loses its quorum from the check | Rejected: it would accept an outage that an optional move causes |
+| Wait for the moves to end before blocking links | Rejected: it removes this case from the seeds |
+| Add each node's links to `MemberStatus` | Not needed. It would only defer fewer promotions |
+
+Link reports can take 800 ms to show a failure, and in two of the seeds the promotion came 195 and 367 ms after
+the blocking. No planner can avoid a link that fails just before its commit, so the check was wrong there.
+When a promotion breaks a quorum in the first second, the test now unblocks that writer's links to the
+promoted node, and the writer must still commit within the bound. The planner does not move a replica
+back to restore a writer's quorum.
+
+With both changes on `5ce2d03`, all five seeds pass, and only 1522177 has a link unblocked. With the new
+check alone, 1024558 and 1625460 still fail.

@@ -65,6 +65,12 @@ class Planner {
       const std::optional<ReplicaMove> move = find_candidate(group);
       if (!move || (promoted && promoted != move->learner)) continue;
       if (!can_promote(index, *move)) continue;
+      // A repair restores durability, which takes precedence over one writer's availability.
+      if (get_state(get_source(group, *move)) != State::kFailed &&
+          breaks_writer_quorum(group, *move)) {
+        PROBE("membership.deferred_promotion");
+        continue;
+      }
       PROBE("membership.promoted_learner");
       promoted = move->learner;
       const Assignment predecessor = std::exchange(group.replicas.at(move->replica_index),
@@ -185,6 +191,18 @@ class Planner {
       sort_targets(index / kReplicasPerZone);
       return;
     }
+  }
+
+  // Returns whether a writer might have direct links to fewer than four replicas after move.
+  [[nodiscard]] bool breaks_writer_quorum(const ReplicaGroup& group, ReplicaMove move) const {
+    return std::ranges::any_of(health_.at(move.learner).unlinked_writers, [&](NodeId writer) {
+      const auto stays_linked = [&](const Assignment& replica) {
+        return replica.node != get_source(group, move) &&
+               get_state(replica.node) == State::kReady &&
+               std::ranges::count(health_.at(replica.node).unlinked_writers, writer) == 0;
+      };
+      return std::cmp_less(std::ranges::count_if(group.replicas, stays_linked), kQuorum);
+    });
   }
 
   // Without its predecessor, the new log replica needs four active peers (M3). It also votes only

@@ -21,6 +21,8 @@ struct NodeHealth {
   FreeSpace free_space = FreeSpace::kAmple;
   // The segments that it stores and has not copied yet, in ascending order.
   std::vector<SegmentId> incomplete_segments;
+  // The writers with an open epoch to which it is not known to have a direct link.
+  std::vector<NodeId> unlinked_writers;
 };
 
 // Returns membership, with its version unchanged, after the next step towards six replicas of each

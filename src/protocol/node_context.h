@@ -39,6 +39,7 @@ class NodeContext {
 
   // The result, and whatever refers into it, is valid until the membership changes.
   [[nodiscard]] const Placement& get_placement() const { return placement_; }
+  [[nodiscard]] const Router& get_router() const { return router_; }
   // Has no effect unless membership is newer than the current one. Requires that it is committed.
   void adopt_membership(Membership membership);
 

@@ -29,6 +29,13 @@ void Router::add_routes(NodeId peer, const LinkReport& report) {
   routes_.at(get_node_index(self_)) = {};
 }
 
+bool Router::is_link_reported(NodeId peer, NodeId node) const {
+  const auto entry = peers_.find(peer);
+  if (entry == peers_.end()) return false;
+  const std::vector<std::uint8_t>& hop_counts = entry->second.report.hop_counts;
+  return get_node_index(node) < hop_counts.size() && hop_counts[get_node_index(node)] == 1;
+}
+
 LinkReport Router::start_interval() {
   std::erase_if(peers_, [](const auto& entry) {
     return entry.second.silent_interval_count == kMaxSilentIntervalCount;

@@ -28,6 +28,9 @@ class Router {
     return route.hop_count > 1 ? std::optional(route.first_hop) : std::nullopt;
   }
 
+  // Returns whether a recent report of peer shows a link to node that works in both directions.
+  [[nodiscard]] bool is_link_reported(NodeId peer, NodeId node) const;
+
  private:
   struct Route {
     NodeId first_hop{};

@@ -11,6 +11,19 @@ namespace {
 constexpr std::size_t kStackBytes = std::size_t{512} << 10U;
 constexpr std::uint64_t kReportLifetimeTicks = 3 * kTicksPerHeartbeat;
 
+std::vector<NodeId> find_unlinked_writers(Writer& observer, NodeId storage_node) {
+  const NodeContext& context = observer.get_context();
+  std::vector<NodeId> writers;
+  for (const auto& [info, is_draining] : context.get_placement().get_membership().members) {
+    if (info.slot &&
+        observer.get_applier().get_applied(*info.slot).kind != EntryKind::kCloseMarker &&
+        !context.get_router().is_link_reported(storage_node, info.id)) {
+      writers.push_back(info.id);
+    }
+  }
+  return writers;
+}
+
 }  // namespace
 
 MembershipController::MembershipController(TransactionServices& services, MembershipOptions options)
@@ -84,7 +97,8 @@ NodeHealth MembershipController::get_health(NodeId node) {
   if (!is_recent(report) || !report.status.is_ready || report.status.is_disk_stalled) return {};
   return {.state = NodeHealth::State::kReady,
           .free_space = report.status.free_space,
-          .incomplete_segments = report.status.incomplete_segments};
+          .incomplete_segments = report.status.incomplete_segments,
+          .unlinked_writers = find_unlinked_writers(services_.writer, node)};
 }
 
 Membership MembershipController::plan_membership() {

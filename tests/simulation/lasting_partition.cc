@@ -8,6 +8,8 @@ namespace quorate::simulation {
 namespace {
 
 constexpr Duration kHealthBound = 60s;
+// LinkReports show a failed link to the planner within this time.
+constexpr Duration kLinkDetectionBound = 1s;
 
 struct Partition {
   std::set<std::pair<NodeId, NodeId>> blocked_links;
@@ -51,6 +53,22 @@ bool reaches_quorum(const Placement& placement, const Partition& partition, Node
   });
 }
 
+// Unblocks the links between writer and the replicas that the current version has promoted.
+void unblock_promoted_replicas(SimulatedCluster& cluster, Partition& partition, NodeId writer) {
+  for (const ReplicaGroup& group : cluster.get_placement().get_membership().groups) {
+    for (const auto& [node, version] : group.replicas) {
+      if (version != cluster.get_placement().get_version()) continue;
+      for (const auto& link : {std::pair(writer, node), std::pair(node, writer)}) {
+        if (partition.blocked_links.erase(link) == 0) continue;
+        cluster.get_scheduler().print_trace("link {} -> {} is unblocked after a promotion",
+                                            get_node_index(link.first),
+                                            get_node_index(link.second));
+        cluster.get_network().unblock_link(link.first, link.second);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 Result<void> check_progress_in_lasting_partition(Simulation& simulation,
@@ -62,7 +80,8 @@ Result<void> check_progress_in_lasting_partition(Simulation& simulation,
     return make_violation("the cluster does not become healthy after the faults");
   }
   const NodeId survivor = random.draw_element(cluster.get_writers());
-  const Partition partition = draw_partition(cluster, survivor, random);
+  Partition partition = draw_partition(cluster, survivor, random);
+  const Time detection_deadline = scheduler.get_time() + kLinkDetectionBound;
   for (const auto& [sender, destination] : partition.blocked_links) {
     scheduler.print_trace("link {} -> {} stays blocked", get_node_index(sender),
                           get_node_index(destination));
@@ -89,7 +108,20 @@ Result<void> check_progress_in_lasting_partition(Simulation& simulation,
     cluster.crash_node(node);
     cluster.start_node(node);
   }
-  TRY(simulation.check_recovery(connected_writers, is_executing));
+  // A promotion may break a writer's quorum before the planner can know of the blocked links. That
+  // writer gets a quorum again, and must still commit within the bound.
+  const SimulatedCluster::FilterId filter = cluster.add_filter([&](const Envelope& /*envelope*/) {
+    if (scheduler.get_time() >= detection_deadline) return true;
+    for (const NodeId writer : connected_writers) {
+      if (!reaches_quorum(cluster.get_placement(), partition, writer)) {
+        unblock_promoted_replicas(cluster, partition, writer);
+      }
+    }
+    return true;
+  });
+  Result<void> recovery = simulation.check_recovery(connected_writers, is_executing);
+  cluster.remove_filter(filter);
+  TRY(std::move(recovery));
 
   for (const auto& [sender, destination] : partition.blocked_links) {
     cluster.get_network().unblock_link(sender, destination);

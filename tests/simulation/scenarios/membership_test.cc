@@ -87,6 +87,19 @@ TEST_F(MembershipTest, CopyEndsThoughEveryReplyComesAfterTheTimeout) {
   remove_rule(slow_pages);
 }
 
+TEST_F(MembershipTest, PromotionWaitsWhileItWouldBreakTheQuorumOfAWriter) {
+  drop({kWriterB}, select_storage({2, 5}));
+  const RuleId no_link = drop({kLearner}, {kWriterB});
+  ASSERT_EQ(get_cluster().add_storage_node(), kLearner);
+  run_for(10s);
+  EXPECT_FALSE(is_promoted(kLearner));
+  EXPECT_EQ(run(kWriterB, plan_increment({kX})), Outcome::kCommitted);
+
+  remove_rule(no_link);
+  wait_until([&] { return is_promoted(kLearner); });
+  commit(kWriterB, plan_increment({kX}));
+}
+
 TEST_F(MembershipTest, PromotedReplicasDoNotVoteAgainstAnAppendedAttempt) {
   const RuleId no_pages = start_replacement();
   drop<VoteRequest>({kWriterC}, select_storage({4, 5, 6, 7}));
