@@ -1,5 +1,6 @@
 #include "node/node_process.h"
 #include "node/sql_threads.h"
+#include "page/page_threading.h"
 #include "pgwire/server.h"
 #include "runtime/tcp.h"
 #include "runtime/time_slice.h"
@@ -64,7 +65,8 @@ void append_sql_metrics(const std::vector<Database*>& databases, std::vector<Met
 class WriterService final : public NodeService {
  public:
   WriterService(const NodeEnvironment& environment, const SocketAddress& address)
-      : engine_(get_topology(environment.config), static_cast<Slot>(environment.node.id),
+      : page_threading_(/*is_concurrent=*/get_thread_plan(environment).thread_count > 1),
+        engine_(get_topology(environment.config), static_cast<Slot>(environment.node.id),
                 get_engine_options(environment), environment.loop, environment.network),
         sql_threads_(environment.loop, engine_, get_thread_plan(environment)),
         listener_(create_tcp_listener(environment.loop, address, environment.client_tls,
@@ -115,6 +117,7 @@ class WriterService final : public NodeService {
 
  private:
   TimeSliceClock time_slice_clock_;
+  PageThreading page_threading_;
   Engine engine_;
   SqlThreads sql_threads_;
   const std::vector<Database*> databases_ = sql_threads_.get_databases();

@@ -7,10 +7,12 @@
 #include <new>
 #include <optional>
 
+#include "page/page_threading.h"
+
 namespace quorate {
 
 // Append-only memory for the entries of a page. The versions of the page share it, so a new version
-// costs only the bytes that it adds. Thread-safe.
+// costs only the bytes that it adds. Thread-safe, subject to PageThreading.
 class CellHeap {
  public:
   // allocation_bytes includes this header, and is below 64 KiB.
@@ -31,7 +33,7 @@ class CellHeap {
 
   // Returns the offset of byte_count new bytes, unless fewer are free.
   std::optional<std::uint16_t> try_allocate(std::size_t byte_count) {
-    const bool is_exclusive = reference_count_ == 1;
+    const bool is_exclusive = !PageThreading::is_concurrent() || reference_count_ == 1;
     for (std::uint16_t offset = end_; offset + byte_count <= allocation_bytes_;) {
       if (is_exclusive) set_end_offset(offset + byte_count);
       if (is_exclusive || end_.compare_exchange_weak(offset, offset + byte_count)) return offset;
@@ -42,6 +44,7 @@ class CellHeap {
   // Call when a version is copied.
   void mark_shared() {
     const std::uint16_t end = end_;
+    if (!PageThreading::is_concurrent()) shared_end_.store(end, std::memory_order_relaxed);
     std::uint16_t shared_end = shared_end_;
     while (shared_end < end && !shared_end_.compare_exchange_weak(shared_end, end)) {
     }
@@ -55,9 +58,13 @@ class CellHeap {
  private:
   explicit CellHeap(std::size_t allocation_bytes) : allocation_bytes_(allocation_bytes) {}
 
-  friend void intrusive_ptr_add_ref(CellHeap* heap) { ++heap->reference_count_; }
+  friend void intrusive_ptr_add_ref(CellHeap* heap) {
+    PageReferenceCounter::increment(heap->reference_count_);
+  }
   friend void intrusive_ptr_release(CellHeap* heap) {
-    if (--heap->reference_count_ == 0) ::operator delete(heap, heap->get_allocation_bytes());
+    if (PageReferenceCounter::decrement(heap->reference_count_) == 0) {
+      ::operator delete(heap, heap->get_allocation_bytes());
+    }
   }
 
   std::atomic<std::uint32_t> reference_count_ = 1;

@@ -22,8 +22,8 @@ inline constexpr std::size_t kPageBytes = 8192;
 // result.
 //
 // A copy has its own slots and shares the cells (journal/page-versions.md). Any thread may read
-// or copy a shared page.
-class Page : public boost::intrusive_ref_counter<Page, boost::thread_safe_counter> {
+// or copy a shared page, subject to PageThreading.
+class Page : public boost::intrusive_ref_counter<Page, PageReferenceCounter> {
  public:
   // The bytes available to entries and the high key. Part of the storage format.
   static constexpr std::size_t kCapacity = 8160;

@@ -1,16 +1,19 @@
 #pragma once
 
-#include <array>
+#include <optional>
+#include <vector>
 
 #include "base/mutex.h"
 #include "page/page_map.h"
+#include "page/page_threading.h"
 
 namespace quorate {
 
 // A PageMap that only the holder of the writer's lock changes, and that every thread can read. The
-// holder reads without a latch. Any other access needs the latch of the page's shard.
+// holder reads without a latch. Any other access needs the latch of the page's shard. If
+// PageThreading is not concurrent, there is one shard, and its latch does nothing.
 template <typename Value>
-class LatchedPageMap {
+class alignas(64) LatchedPageMap {
   struct alignas(64) Shard {
     Mutex mutex;
     PageMap<Value> pages;
@@ -20,13 +23,15 @@ class LatchedPageMap {
   // Gives access to one shard, while it holds its latch.
   class Latch {
    public:
-    explicit Latch(Shard& shard) : lock_(shard.mutex), pages_(shard.pages) {}
+    explicit Latch(Shard& shard) : pages_(shard.pages) {
+      if (PageThreading::is_concurrent()) lock_.emplace(shard.mutex);
+    }
 
     PageMap<Value>& operator*() const { return pages_; }
     PageMap<Value>* operator->() const { return &pages_; }
 
    private:
-    MutexLock lock_;
+    std::optional<MutexLock> lock_;
     PageMap<Value>& pages_;
   };
 
@@ -59,10 +64,12 @@ class LatchedPageMap {
 
   // The multiplier differs from that of PageMap, so that the pages of a shard use all its buckets.
   Shard& get_shard(PageId page) const {
-    return shards_[(static_cast<std::uint64_t>(page) * 0xD6E8FEB86659FD93ULL) >> (64 - kShardBits)];
+    const std::uint64_t hash = static_cast<std::uint64_t>(page) * 0xD6E8FEB86659FD93ULL;
+    return shards_[(hash >> (64 - kShardBits)) & shard_mask_];
   }
 
-  mutable std::array<Shard, 1U << kShardBits> shards_;
+  const std::size_t shard_mask_ = PageThreading::is_concurrent() ? (1U << kShardBits) - 1 : 0;
+  mutable std::vector<Shard> shards_ = std::vector<Shard>(shard_mask_ + 1);
 };
 
 }  // namespace quorate

@@ -62,7 +62,12 @@ void change_randomly(ModelledPage& version, const std::string& prefix, std::mt19
   }
 }
 
-TEST(PageTest, VersionsThatShareCellsDoNotSeeEachOthersChanges) {
+class PageThreadingTest : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(IsConcurrent, PageThreadingTest, testing::Bool());
+
+TEST_P(PageThreadingTest, VersionsThatShareCellsDoNotSeeEachOthersChanges) {
+  const PageThreading threading(/*is_concurrent=*/GetParam());
   std::mt19937 random(1);  // NOLINT(*-msc32-c, *-msc51-cpp): reproducible.
   for (const std::string& prefix : {std::string(), std::string(40, 'p')}) {
     std::vector<ModelledPage> versions(4);
