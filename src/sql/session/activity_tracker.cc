@@ -34,12 +34,12 @@ ActivityTracker::ActivityTracker(const SessionContext& context, const SessionOpt
       entry_(context.shared.writer.sessions, context.shared.loop,
              make_initial_activity(options, context.read_clock()), std::move(handle_signal)) {}
 
-void ActivityTracker::record_preparation(std::string_view sql) {
-  record_execution(sql);
+void ActivityTracker::record_preparation(std::string_view sql, const SharedText& source) {
+  record_execution(sql, source);
   is_preparing_ = true;
 }
 
-void ActivityTracker::record_execution(std::string_view sql) {
+void ActivityTracker::record_execution(std::string_view sql, const SharedText& source) {
   const std::string_view query = truncate_to_bytes(sql, kMaxQueryBytes);
   if (std::exchange(is_preparing_, false) && entry_.has_query(query)) return;
   const std::int64_t now = context_.read_clock();
@@ -50,7 +50,8 @@ void ActivityTracker::record_execution(std::string_view sql) {
     activity.state_change = now;
     activity.transaction_start = get_transaction_start().value_or(now);
     activity.query_start = now;
-    activity.query = query;
+    activity.shared_query = sql.size() <= kMaxQueryBytes ? source : nullptr;
+    if (!activity.shared_query) activity.query = query;
   });
 }
 

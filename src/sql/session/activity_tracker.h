@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "sql/session/session_context.h"
@@ -13,13 +15,15 @@ namespace quorate {
 // Publishes what a session is doing to the SessionRegistry, and logs its slow statements.
 class ActivityTracker {
  public:
+  using SharedText = std::shared_ptr<const std::string>;
+
   ActivityTracker(const SessionContext& context, const SessionOptions& options,
                   std::function<void(SessionSignal)> handle_signal);
 
   // Each ends the current statement and starts one with the text sql, unless the current one has
-  // that text and is still being prepared.
-  void record_preparation(std::string_view sql);
-  void record_execution(std::string_view sql);
+  // that text and is still being prepared. source, if not null, is equal to sql.
+  void record_preparation(std::string_view sql, const SharedText& source = nullptr);
+  void record_execution(std::string_view sql, const SharedText& source = nullptr);
 
   // Ends the current statement, because the session is going to wait for its client.
   void record_idle();

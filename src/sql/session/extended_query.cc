@@ -58,8 +58,9 @@ class ExtendedQuery final : public Batch {
   }
 
   // A one-shot transaction can wait for others before its first step is executed.
-  void record_first_statement(std::string_view sql) {
-    if (!session_.activity.is_active()) session_.activity.record_preparation(sql);
+  void record_first_statement(std::string_view sql,
+                              const ActivityTracker::SharedText& source = nullptr) {
+    if (!session_.activity.is_active()) session_.activity.record_preparation(sql, source);
   }
 
   // A request that is going to fail, or that uses a portal which a re-execution could not
@@ -78,7 +79,8 @@ class ExtendedQuery final : public Batch {
     if (!effect) {
       const auto* statement = session_.statements.find_statement(request.statement_name);
       if (statement == nullptr) return StatementEffect::kInteractive;
-      record_first_statement(*(*statement)->get_parsed().get_source());
+      const ActivityTracker::SharedText& source = (*statement)->get_parsed().get_source();
+      record_first_statement(*source, source);
       effect = get_effect((*statement)->get_parsed());
     }
     // A one-shot transaction commits ahead of its COMMIT, so the prediction has to be certain.
@@ -169,7 +171,9 @@ class ExtendedQuery final : public Batch {
   Result<void> execute_request(const ExecuteRequest& request) {
     const std::shared_ptr<Portal> portal = TRY(session_.portals.get_portal(request.portal_name));
     const ParsedStatement& statement = portal->statement->get_parsed();
-    if (!is_reexecuting()) session_.activity.record_execution(*statement.get_source());
+    if (!is_reexecuting()) {
+      session_.activity.record_execution(*statement.get_source(), statement.get_source());
+    }
     if (!portal->tag) {
       TRY(locate_failure(start_portal(*portal), *statement.get_source()));
       // The Sync of this batch has arrived in copy-in mode, which ignores it.

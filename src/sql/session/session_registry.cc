@@ -20,12 +20,15 @@ SessionRegistry::Entry::~Entry() {
 
 SessionActivity SessionRegistry::Entry::copy_activity() const {
   const MutexLock lock(mutex_);
-  return activity_;
+  SessionActivity activity = activity_;
+  if (activity.shared_query) activity.query = *std::exchange(activity.shared_query, nullptr);
+  return activity;
 }
 
 bool SessionRegistry::Entry::has_query(std::string_view query) const {
   const MutexLock lock(mutex_);
-  return activity_.query == query;
+  const std::string& text = activity_.shared_query ? *activity_.shared_query : activity_.query;
+  return text == query;
 }
 
 std::vector<SessionActivity> SessionRegistry::list_sessions() const {

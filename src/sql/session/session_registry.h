@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -22,6 +23,8 @@ struct SessionActivity {
   std::int64_t state_change = 0;
   std::optional<std::int64_t> transaction_start;
   std::optional<std::int64_t> query_start;
+  // If not null, stands for query, which saves a copy per statement. Null outside the registry.
+  std::shared_ptr<const std::string> shared_query;
   std::string query;
 
   std::int32_t process_id = 0;
