@@ -52,7 +52,6 @@ PageTransaction::PageTransaction(TransactionServices& services, ClientFiber& fib
       maintenance_(services.maintenance),
       is_read_committed_(options.is_read_committed),
       validates_all_reads_(options.is_serializable),
-      start_time_(writer_.get_context().get_time()),
       start_(writer_.get_pipeline().get_execution_start()),
       pins_(writer_.get_cache()),
       view_(writer_, fiber, visibility),

@@ -101,7 +101,7 @@ class PageTransaction final : public Transaction, private PageSource {
 
   [[nodiscard]] ReadView& get_view() { return view_; }
   [[nodiscard]] FreshnessCheck& get_freshness() { return freshness_; }
-  [[nodiscard]] MonotonicTime get_start_time() const { return start_time_; }
+  [[nodiscard]] MonotonicTime get_start_time() const { return view_.get_start_time(); }
 
   [[nodiscard]] bool has_pages() const { return !buffer_.is_empty(); }
 
@@ -146,7 +146,6 @@ class PageTransaction final : public Transaction, private PageSource {
   MaintenanceQueue& maintenance_;
   bool is_read_committed_;
   bool validates_all_reads_;
-  MonotonicTime start_time_;
   ExecutionStart start_;
   PagePins pins_;
   ReadView view_;

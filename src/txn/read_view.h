@@ -90,6 +90,8 @@ class ReadView final : public TreeReader {
     return predecessors_;
   }
 
+  [[nodiscard]] MonotonicTime get_start_time() const { return initial_snapshot_.get_start_time(); }
+
  private:
   Result<PageHandle> find_page_version(PageId page);
   std::optional<PageHandle> find_unchanged_page(PageId page);

@@ -32,6 +32,7 @@ class SnapshotRegistry {
     }
 
     [[nodiscard]] const Snapshot& get_snapshot() const { return registration_->snapshot; }
+    [[nodiscard]] MonotonicTime get_start_time() const { return registration_->start_time; }
 
    private:
     Monitor* monitor_;
