@@ -246,10 +246,11 @@ Result<void> Runner::run_with_retries(TransactionOptions options, RetryState& re
 
 Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& options,
                                                  RetryState& retry_state, PageBody body) {
-  std::optional<PageTransaction> transaction(std::in_place, services_, fiber_, options,
-                                             retry_state.kind == TurnKind::kShared
-                                                 ? Visibility::kUndecidedLeaves
-                                                 : Visibility::kCommitted);
+  // The allocator reuses the memory of the previous transaction, whereas this stack is cold.
+  auto transaction = std::make_unique<PageTransaction>(services_, fiber_, options,
+                                                       retry_state.kind == TurnKind::kShared
+                                                           ? Visibility::kUndecidedLeaves
+                                                           : Visibility::kCommitted);
   Result<void> result = execute_body(body, *transaction, retry_state);
   if (transaction->is_long()) retry_state.kind = TurnKind::kExclusive;
   retry_state.is_bufferable = is_bufferable(*transaction, /*write_count=*/0);
@@ -352,7 +353,7 @@ bool Runner::is_overtaken(const PreparedAttempt& prepared) const {
 
 // --- Committing ---
 
-Result<Runner::Outcome> Runner::try_commit(PreparedAttempt prepared, RetryState& retry_state) {
+Result<Runner::Outcome> Runner::try_commit(PreparedAttempt&& prepared, RetryState& retry_state) {
   SyncPolicy& policy = services_.sync_policy;
   if (std::ranges::any_of(prepared.confirming_pages,
                           [&](PageId page) { return policy.is_contended(page); })) {

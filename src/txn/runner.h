@@ -105,7 +105,7 @@ class Runner final : public TransactionRunner {
   RetryState take_retry_state(TurnKind kind);
 
   // After kCommitted, the fiber may no longer hold the writer's lock.
-  Result<Outcome> try_commit(PreparedAttempt prepared, RetryState& retry_state);
+  Result<Outcome> try_commit(PreparedAttempt&& prepared, RetryState& retry_state);
   Result<Outcome> submit(PreparedAttempt& prepared, RetryState& retry_state);
 
   // Fails unless the submitted attempt is then committed or aborted.
