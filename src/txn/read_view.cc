@@ -68,6 +68,8 @@ Failure ReadView::request_restart() {
 
 // Returns the newest version of page if the view had it at its start.
 std::optional<PageHandle> ReadView::find_unchanged_page(PageId page) {
+  // The cache misses of the two lookups overlap.
+  if (writer_.get_monitor().is_held()) cache_.prefetch(page);
   const bool sees_undecided = visibility_ != Visibility::kCommitted;
   writer_.get_monitor().allow_preemption();
   std::optional<UndecidedPages::Access> write;

@@ -187,6 +187,7 @@ void CommitPipeline::prefetch_own_attempts(const std::vector<MutableAttemptRef>&
   for (const MutableAttemptRef& attempt : attempts) {
     attempt->get_waiters().prefetch();
     for (const PageAccess& access : attempt->pages) {
+      recent_writes_.prefetch(access.page);
       undecided_.prefetch(access.page);
       cache_.prefetch(access.page);
       __builtin_prefetch(access.base_image.get());
@@ -228,6 +229,7 @@ bool CommitPipeline::apply_foreign_attempts(EntryId origin, std::string_view enc
   bool has_lost_entry = false;
   for_each_record_batch(encoded_attempts, [&](std::span<const Record> records) {
     for (const Record& record : records) {
+      recent_writes_.prefetch(record.page);
       undecided_.prefetch(record.page);
     }
     cache_.prefetch(records);

@@ -14,6 +14,7 @@ class RecentWrites {
  public:
   // Call for each write of each applied entry.
   void record_write(PageId page) { current_.written_pages.insert(page); }
+  void prefetch(PageId page) const { current_.written_pages.prefetch(page); }
 
   // Call when entries are skipped, because they may have written any page.
   void record_unknown_writes() {
@@ -44,6 +45,7 @@ class RecentWrites {
   class PageFilter {
    public:
     void insert(PageId page) { words_[get_word_index(page)] |= get_mask(page); }
+    void prefetch(PageId page) const { __builtin_prefetch(&words_[get_word_index(page)]); }
     void clear() { words_.fill(0); }
 
     [[nodiscard]] bool may_contain(PageId page) const {
