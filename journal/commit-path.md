@@ -133,6 +133,29 @@ The writer's loop is still 90% busy, at half of the roofline. Most of its 42 µs
 there, in about a hundred functions. The next step was to execute on
 [several threads](writer-threads.md).
 
+## A regression with one thread per writer
+
+After threads, row buffers and activity tracking were added, freight on idle cores fell from 135,800/s
+at `3563e5c` to 115,500/s. The loop took about 8 µs more per commit, and no new function had more than 0.7.
+
+The figures are `cpu-clock` samples of the loops of two writers under the regional mix, with both binaries
+running at once on an oversubscribed machine. The changes were applied together, so each gain is that of the
+functions that it touches. Totals varied by more than the sum of the gains.
+
+| Change | Functions | ns per commit |
+|---|---|---|
+| With one thread, no latches, one shard and plain reference counts (`PageThreading`) | `copy_readable_write`, `make_exclusive`, `UndecidedPages::add` | 1,309 to 282 |
+| | Releasing page references, which is no longer inlined | At least 598 to 798 |
+| The session registry shares a prepared statement's text | `record_execution` | 421 to 263 |
+| A transaction's start reads the clock once | `clock_gettime`, `MonitoredLoop::get_time` | 1,008 to 662 |
+| `PageTransaction` is on the heap, not on the connection's cold stack, and `PreparedAttempt` is moved once less | Its constructor, `try_commit`, `~PreparedAttempt` | 849 to 300, less about 200 for allocating |
+| The cache's table is prefetched before the undecided pages are searched, as it once was | `copy_newest` | 1,447 to 1,042, but the prefetch takes about as much as that saves |
+| The filter of recent writes is prefetched | `apply_record` | 397 to 33 |
+
+**Atomic instructions looked more expensive than they were.** A profile charges them for the earlier cache
+misses that they wait for. After the first three changes, the total moved only from 44.4 to 44.1 µs, and the
+rate from 31,491/s to 32,640/s, against 36.1 µs and 33,275/s at `3563e5c`.
+
 ## Stalls
 
 Nodes now log any event loop delay or WAL write of 50 ms or more. In the three rounds above, the last ten
