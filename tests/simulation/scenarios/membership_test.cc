@@ -89,13 +89,14 @@ TEST_F(MembershipTest, CopyEndsThoughEveryReplyComesAfterTheTimeout) {
 
 TEST_F(MembershipTest, PromotionWaitsWhileItWouldBreakTheQuorumOfAWriter) {
   drop({kWriterB}, select_storage({2, 5}));
-  const RuleId no_link = drop({kLearner}, {kWriterB});
+  // Unlike drop, this passes relayed messages, which the new node needs to become ready.
+  get_cluster().get_network().block_link(kLearner, kWriterB);
   ASSERT_EQ(get_cluster().add_storage_node(), kLearner);
   run_for(10s);
   EXPECT_FALSE(is_promoted(kLearner));
   EXPECT_EQ(run(kWriterB, plan_increment({kX})), Outcome::kCommitted);
 
-  remove_rule(no_link);
+  get_cluster().get_network().unblock_link(kLearner, kWriterB);
   wait_until([&] { return is_promoted(kLearner); });
   commit(kWriterB, plan_increment({kX}));
 }
