@@ -25,3 +25,10 @@ A transaction that outlives its epoch could now read its own pages after another
 them, and return wrong rows before its commit failed. Rule F2 closes that.
 
 [The simulator's journal](simulator.md#pages-that-are-never-freed) has the faults of the first version.
+
+## Ids of an earlier epoch
+
+One seed in 48,000 freed a live table. A transaction allocated pages, and its writer lost the slot before
+any entry recorded those ids. A second process used the same ids. The first then regained the slot, and
+the transaction, still running, listed its pages for its first spill. It could not commit, so they were
+freed. The listing now fails after a recovery (F2). Release 0.1.0 has the same code.

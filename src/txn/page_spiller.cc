@@ -101,8 +101,9 @@ Result<void> PageSpiller::register_pages(PageSource& source, const std::vector<P
     page = new_pages.emplace_back(writer_.get_pipeline().allocate_page());
   }
   reservation_generation_ = buffer_.get_savepoint_generation();
-  if (!registry_.register_pages(commit_marker, new_pages)) return make_spill_error();
-  return {};
+  if (registry_.register_pages(commit_marker, new_pages, recovery_count_)) return {};
+  return writer_.get_pipeline().get_recovery_count() == recovery_count_ ? make_spill_error()
+                                                                        : view_.request_restart();
 }
 
 Result<void> PageSpiller::submit_pages(std::span<PageAccess> pages) {

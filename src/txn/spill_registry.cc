@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/probe.h"
 #include "btree/merge.h"
+#include "txn/conflict_error.h"
 #include "txn/internal_records.h"
 #include "txn/internal_trees.h"
 #include "txn/runner.h"
@@ -28,9 +29,14 @@ WriterEpoch SpillRegistry::get_writer_epoch() const {
   return {.slot = services_.writer.get_slot(), .epoch = services_.writer.get_epoch()};
 }
 
-Result<void> SpillRegistry::register_pages(TreeId commit_marker, const std::vector<PageId>& pages) {
+Result<void> SpillRegistry::register_pages(TreeId commit_marker, const std::vector<PageId>& pages,
+                                           std::uint64_t recovery_count) {
   open_commit_markers_.insert(commit_marker);
   return Runner(services_).run_maintenance({}, [&](PageTransaction& transaction) -> Result<void> {
+    // F2: after a lost epoch, another process may have allocated the same ids for live pages.
+    if (services_.writer.get_pipeline().get_recovery_count() != recovery_count) {
+      return make_conflict_error("a recovery of this writer");
+    }
     SpillEntry entry{.commit_marker = commit_marker, .writer_epoch = get_writer_epoch()};
     for (std::span rest = pages; !rest.empty(); rest = rest.subspan(entry.pages.size())) {
       entry.pages.assign(rest.begin(), std::ranges::next(rest.begin(), kPagesPerEntry, rest.end()));

@@ -26,8 +26,10 @@ class SpillRegistry {
 
   [[nodiscard]] std::size_t get_spill_page_count() const { return spill_page_count_; }
 
-  // Lists pages, in a transaction of its own. Precedes their first spill.
-  Result<void> register_pages(TreeId commit_marker, const std::vector<PageId>& pages);
+  // Lists pages, in a transaction of its own. Precedes their first spill. Fails unless the writer
+  // still has the recovery_count at which they were allocated.
+  Result<void> register_pages(TreeId commit_marker, const std::vector<PageId>& pages,
+                              std::uint64_t recovery_count);
 
   // Declares that the transaction of commit marker has been submitted or will never be.
   void release_commit_marker(TreeId commit_marker) { open_commit_markers_.erase(commit_marker); }

@@ -22,9 +22,9 @@ class LargeTransactionTest : public Scenario {
     return value;
   }
 
-  static Result<TreeId> fill_new_tree(Transaction& transaction) {
+  static Result<TreeId> fill_new_tree(Transaction& transaction, std::size_t row_count = kRowCount) {
     const TreeId tree = TRY(transaction.create_tree());
-    for (std::size_t row = 0; row < kRowCount; ++row) {
+    for (std::size_t row = 0; row < row_count; ++row) {
       TRY(transaction.insert(tree, fmt::format("{:08}", row), make_value(row)));
     }
     return tree;
@@ -68,6 +68,33 @@ TEST_F(LargeTransactionTest, CommitsAtomicallyAcrossAReplicaRestart) {
   EXPECT_FALSE(load.has_ended());
   restart(select_storage({0, 1}));
   EXPECT_EQ(wait_for_outcome(load), Outcome::kCommitted);
+  EXPECT_EQ(count_rows(kWriterB), kRowCount);
+}
+
+TEST_F(LargeTransactionTest, PageIdsThatASecondProcessHasReusedAreNotFreed) {
+  bool may_continue = false;
+  const auto allocate_and_spill = [&](RecordingTransaction& recording) -> Result<void> {
+    TRY(fill_new_tree(recording.get_transaction(), /*row_count=*/30));
+    while (!may_continue) {
+      sleep_fiber(10ms);
+    }
+    TRY(fill_new_tree(recording.get_transaction()));
+    return {};
+  };
+  const TransactionRecord& load = start(kWriterA, make_interactive({.body = allocate_and_spill}));
+  run_for(1ms);
+  set_paused(kWriterA, true);
+  restart({kRivalOfA});
+  wait_until_ready({kRivalOfA});
+  commit(kRivalOfA, plan_bulk_load());
+  run_for(3s);
+  crash({kRivalOfA});
+  set_paused(kWriterA, false);
+  commit(kWriterA, plan_increment({kX}));
+
+  may_continue = true;
+  EXPECT_EQ(wait_for_outcome(load), Outcome::kFailed);
+  run_for(3s);
   EXPECT_EQ(count_rows(kWriterB), kRowCount);
 }
 
