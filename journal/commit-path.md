@@ -151,10 +151,20 @@ functions that it touches. Totals varied by more than the sum of the gains.
 | `PageTransaction` is on the heap, not on the connection's cold stack, and `PreparedAttempt` is moved once less | Its constructor, `try_commit`, `~PreparedAttempt` | 849 to 300, less about 200 for allocating |
 | The cache's table is prefetched before the undecided pages are searched, as it once was | `copy_newest` | 1,447 to 1,042, but the prefetch takes about as much as that saves |
 | The filter of recent writes is prefetched | `apply_record` | 397 to 33 |
+| A woken fiber prefetches its attempt, and applying one prefetches two lines of each superseded page | `submit`, its callers and the destructors | 5.3% to 4.7% of the loop |
 
 **Atomic instructions looked more expensive than they were.** A profile charges them for the earlier cache
 misses that they wait for. After the first three changes, the total moved only from 44.4 to 44.1 µs, and the
 rate from 31,491/s to 32,640/s, against 36.1 µs and 33,275/s at `3563e5c`.
+
+Means and ranges of four simultaneous runs of 3 s, at a load average of 35 to 49:
+
+| | Commits/s | Loop, µs per commit |
+|---|---|---|
+| `3563e5c` | 31,362 | 35.4 (31.9 to 39.8) |
+| Before the changes | 25,603 | 48.4 (45.0 to 51.3) |
+| Without the last one | 27,322 | 44.7 (42.3 to 50.3) |
+| With all | 29,814 | 40.7 (35.9 to 43.4) |
 
 ## Stalls
 

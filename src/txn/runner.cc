@@ -412,6 +412,9 @@ Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, RetryState& re
   ticket.reset();
   // After a plain commit, the reply does not have to wait for the writer's lock.
   const auto is_finished = [&] {
+    // Both have left the processor's cache during the wait, and are about to be destroyed.
+    prefetch_memory(attempt.get(), sizeof(Attempt));
+    prefetch_memory(&prepared, sizeof(prepared));
     return attempt->is_committed() && std::ranges::all_of(predecessors, &Attempt::is_committed) &&
            attempt->altered_trees.empty() && prepared.splits.empty();
   };

@@ -190,7 +190,8 @@ void CommitPipeline::prefetch_own_attempts(const std::vector<MutableAttemptRef>&
       recent_writes_.prefetch(access.page);
       undecided_.prefetch(access.page);
       cache_.prefetch(access.page);
-      __builtin_prefetch(access.base_image.get());
+      // Freeing a page reads two cache lines of it.
+      if (access.base_image) prefetch_memory(access.base_image.get(), 2 * kCacheLineBytes);
       __builtin_prefetch(access.image.get());
     }
   }
