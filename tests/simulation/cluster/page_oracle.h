@@ -14,7 +14,8 @@ class PageOracle {
   // header and record must outlive this object.
   void record_commit(Slot slot, const EntryHeader& header, const Record& record);
 
-  void record_heartbeat(const Heartbeat& heartbeat) { horizon_.unite(heartbeat.oldest_snapshot); }
+  // A writer has announced that it reads no snapshot older than oldest_snapshot.
+  void record_release(const Snapshot& oldest_snapshot) { horizon_.unite(oldest_snapshot); }
   void record_request(NodeId requester, const PageRequest& request);
   void record_reply(NodeId replica, NodeId requester, const PageReply& reply);
 

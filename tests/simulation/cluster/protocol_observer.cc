@@ -36,7 +36,9 @@ void ProtocolObserver::observe(const Envelope& envelope) {
     Epoch& highest_epoch = logs_.at(election->slot).highest_epoch;
     highest_epoch = std::max(highest_epoch, election->epoch);
   } else if (const auto* heartbeat = envelope.get_if<Heartbeat>()) {
-    pages_.record_heartbeat(*heartbeat);
+    pages_.record_release(heartbeat->oldest_snapshot);
+  } else if (const auto* hold = envelope.get_if<SnapshotHold>()) {
+    pages_.record_release(hold->snapshot);
   } else if (const auto* request = envelope.get_if<PageRequest>()) {
     pages_.record_request(envelope.sender, *request);
   } else if (const auto* reply = envelope.get_if<PageReply>()) {
