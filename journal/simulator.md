@@ -215,3 +215,18 @@ back to restore a writer's quorum.
 
 With both changes on `5ce2d03`, all five seeds pass, and only 1522177 has a link unblocked. With the new
 check alone, 1024558 and 1625460 still fail.
+
+## Four failures in 204,000 seeds
+
+At `1bb2cbe`, seeds 51600190 and 52006428 reported that a replica had collected a version that no writer
+had released. S9 and page repair were suspected, wrongly. The oracle counted only heartbeats as releases,
+but a writer without an epoch sends only `SnapshotHold`, which carries the same oldest snapshot. The oracle
+now counts both. An independent review agreed, and noted a gap that both versions have: the oracle unites
+the releases of all writers, so only the scripted tests check retention for each writer.
+
+Seed 50906010 was still freeing abandoned spills, one entry per transaction, when the 20 s for convergence
+ended. With 100 s, tried once for diagnosis, it passes every final check. The bound is unchanged, because
+the fix belongs in `SpillRegistry::reclaim_pages`.
+
+Seed 50910589 starves a one-shot `SERIALIZABLE` transaction on one writer. Its claim gets a turn, but a
+younger transaction on the same page is submitted first each time. The cause is not yet known.
