@@ -230,3 +230,7 @@ the fix belongs in `SpillRegistry::reclaim_pages`.
 
 Seed 50910589 starves a one-shot `SERIALIZABLE` transaction on one writer. Its claim gets a turn, but a
 younger transaction on the same page is submitted first each time. The cause is not yet known.
+
+Two mutations survived at the same commit. The test of M6 slowed the store for only 1 µs after its request,
+and most scans started later than that; with 2 ms, about half of the rounds expose the mutant. The mutant of M8
+had come to differ only after an operator removes the successor, which no script did.

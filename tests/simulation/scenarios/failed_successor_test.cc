@@ -34,6 +34,13 @@ class FailedSuccessorTest : public Scenario {
     wait_until([&] { return get_replica() == kNewNode; });
   }
 
+  // Every third node is in the zone of the old one.
+  NodeId add_spare_node() {
+    get_cluster().add_storage_node();
+    get_cluster().add_storage_node();
+    return get_cluster().add_storage_node();
+  }
+
   // Commits an increment of kX of which neither kLastPeers nor excluded learns.
   std::vector<RuleId> commit_without(NodeId excluded) {
     const Nodes others = {excluded, kLastPeers[0], kLastPeers[1]};
@@ -90,6 +97,18 @@ TEST_F(FailedSuccessorTest, PausedSuccessorDoesNotCountAsALostDisk) {
   resume_new_node_and_expect_increment();
 }
 
+TEST_F(FailedSuccessorTest, RemovalOfAPausedSuccessorKeepsTheRetiredNode) {
+  promote_new_node();
+  set_paused(kNewNode, true);
+  add_spare_node();
+  run_for(1s);
+  get_cluster().set_draining(kWriterA, kNewNode, true);
+
+  wait_until([&] { return get_replica() != kNewNode; });
+  EXPECT_EQ(get_replica(), kOldNode);
+  set_paused(kNewNode, false);
+}
+
 TEST_F(FailedSuccessorTest, SuccessorKeepsTheLastCopyOfAnEntry) {
   promote_new_node();
   const RuleId no_reports = drop<MemberStatus>({kNewNode}, kAnyNode);
@@ -106,10 +125,7 @@ TEST_F(FailedSuccessorTest, SuccessorKeepsTheLastCopyOfAnEntry) {
 TEST_F(FailedSuccessorTest, DeadSuccessorIsReplaced) {
   promote_new_node();
   wipe({kNewNode});
-  // Every third node is in the zone of the old one.
-  get_cluster().add_storage_node();
-  get_cluster().add_storage_node();
-  const NodeId spare_node = get_cluster().add_storage_node();
+  const NodeId spare_node = add_spare_node();
 
   wait_until([&] {
     const Membership& membership = get_cluster().get_placement().get_membership();

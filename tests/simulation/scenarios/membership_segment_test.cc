@@ -194,7 +194,7 @@ TEST_F(ErasureTest, ErasedSegmentIsNotOfferedAsACopy) {
     const CopyPagesRequest request{.nonce = 0, .pages = {get_first_page(0), get_last_page(0)}};
     get_cluster().get_network().inject(
         target, source, encode(Packet{get_cluster().get_placement().get_id(), request}));
-    run_for(1us);
+    run_for(2ms);
   });
 }
 
