@@ -112,3 +112,40 @@ It passed with the same seed on the development machine.
 Two of the first failures were the checker's own. "One winner" rejected a blind append that a replay
 had rightly repeated. And the last `pg_xact_status` lookups were skipped in half of the tries, so on an
 overloaded machine 287 ids were never asked for.
+
+## 20,000 commits per second on 8 cores
+
+Single runs without faults, with 900 freight clients unless stated, and at least 21,900 writes
+offered per second:
+
+| Freight settings | Commits/s |
+|---|--:|
+| The check's own mix with regional routing and 256 MiB caches: 20% interactive, with a hot row | 1,799 |
+| The same with no interactive transactions | 23,720 |
+| That with 3 writers of 2 threads | 18,969 |
+| That with 32 MiB caches | 8,982 |
+| 6 writers, 1 GiB caches, half the recording clients; 1,500 and 3,000 freight clients | 27,377 and 14,812 |
+
+Interactive transactions on the hot row probably set the first figure, since each needs a turn to
+itself. Even without them, the rate stayed at 11,000 to 15,000 after writers had been killed, probably
+because clients do not return to their region's writer. `--plain-freight` drops the hot row and the
+tracking reads, and mostly regains 20,000. A low rate first failed the scenario, which threw its
+history away unchecked; it is now only reported.
+
+## The run at 1bb2cbe
+
+No run of this commit failed.
+
+| Run | Scenarios × rounds | Recorded transactions | Rounds begun at 20,000/s or more | Mean rate |
+|---|---|--:|---|--:|
+| Defaults, seed 13 | 38 × 6 | 4,914,480 | 0 | 1,582 |
+| High rate, one thread per writer, seed 12 | 38 × 8 | 3,162,559 | 280 of 304 | 16,818 |
+| High rate, two threads per writer, seed 14 | 19 × 4 | 1,068,677 | 70 of 76 | 15,533 |
+
+The means of single scenarios in the second run were 7,192 to 31,982; many stop all commits on
+purpose. `lose_zone_during_moves` began none of its rounds at 20,000. It passed again on a faster
+machine, with four rounds begun at 20,154 to 23,753. The constraint load checked 130,860 snapshots and
+407,349 dependent writes in all.
+
+The check found no fault of the database in this round. The one that [the review](review.md) found
+needs a transaction that inserts and deletes one key, which the list workload never does.

@@ -107,3 +107,5 @@ reply from an earlier process of the retired node.
 | `NeitherSideCommitsOnThatVote` sets `max_retries = 0` | Equal for F1. A loser now votes again by default, and a new test requires exactly one winner then |
 | `RepairContinuesIfBothNodesHaveFailed` became `RepairOfTwoFailedNodesWaitsForTheOperator` | Stricter on safety, and it keeps the final assertion. The automatic repair was given up on purpose |
 | In a lasting partition, a writer gets its links to a promoted node back if the promotion took its quorum within the first second | Weaker for that second, in which the planner cannot know of the links. It restores only the promise's premise, and the 5 s bound stays |
+| The page oracle also takes a writer's oldest snapshot from its holds | Equal: a hold announces the same snapshot as a heartbeat |
+| `ErasedSegmentIsNotOfferedAsACopy` waits 2 ms instead of 1 µs before the retirement | Stricter: the request now has time to arrive under the old membership |
