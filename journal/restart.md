@@ -37,7 +37,7 @@ For each kind of timeout in `protocol/`, `storage/` and `writer/`, the question 
 | Storage forgets a silent writer's snapshots | The read fails (S7) |
 | Claims, turns, S8's 100 ms | Hints, or an older consistent snapshot |
 | S4's second | It is the staleness bound itself, and needs a monotonic clock that runs while the process is paused |
-| Replacing a silent node | The membership rules assume that it is alive. One exception remains: M8 releases a retired node when it and its successor are both silent, which turns those two absences into one lost replica |
+| Replacing a silent node | The membership rules assume that it is alive. If a retired node and its successor are both silent, M8 waits for an operator to remove the successor |
 
 ## Evidence of loss
 

@@ -28,8 +28,11 @@ bool appends_to(const TransactionRecord& transaction, Key key) {
 
 // A replay may repeat such an append on a newer list.
 bool appends_blindly_to(const TransactionRecord& transaction, Key key) {
-  const Operation& last = transaction.operations.back();
-  return transaction.is_replayed && last.key == key && !last.is_answered;
+  const auto has_observed_key = [&](const Operation& operation) {
+    return operation.key == key && operation.is_answered;
+  };
+  return transaction.is_replayed && transaction.operations.back().key == key &&
+         absl::c_none_of(transaction.operations, has_observed_key);
 }
 
 // Returns whether observation must include every commit acknowledged before its transaction began.
@@ -156,7 +159,7 @@ class Checker {
       if (rival == &transaction || !index_.has_committed(*rival)) continue;
       // Each took its snapshot before the other asked to commit, so neither includes the other.
       if (kind == OperationKind::kAppend && rival->is_interactive && rival->id < transaction.id &&
-          !appends_blindly_to(*rival, key) &&
+          (!appends_blindly_to(*rival, key) || contains_id(observation.snapshot, rival->id)) &&
           transaction.first_answer_time < rival->commit_send_time &&
           rival->first_answer_time < transaction.commit_send_time) {
         report(Promise::kOneWinner, {transaction.id, rival->id},

@@ -143,8 +143,11 @@ TEST_F(CheckerTest, DetectsTwoWinnersEvenIfBothAppendsSurvive) {
   transactions_[0].is_replayed = true;
   EXPECT_THAT(check_with_final_state({0, 1}), ElementsAre(kOneWinner));
   transactions_[0].operations = {make_unanswered_append(kKeyA)};
+  EXPECT_THAT(check_with_final_state({0, 1}), Contains(kOneWinner));
   second.operations = {make_append(kKeyA, {1})};
   EXPECT_THAT(check_with_final_state({1, 0}), IsEmpty());
+  transactions_[0].operations = {make_read(kKeyA, {}), make_unanswered_append(kKeyA)};
+  EXPECT_THAT(check_with_final_state({1, 0}), Contains(kOneWinner));
 }
 
 TEST_F(CheckerTest, DetectsLostUpdate) {
