@@ -18,7 +18,7 @@ include(cmake/layers.cmake)
 add_layer(base fmt::fmt tl::expected Boost::headers absl::flat_hash_map absl::flat_hash_set
           absl::btree absl::inlined_vector absl::function_ref absl::any_invocable absl::strings
           absl::cleanup spdlog::spdlog isal)
-add_layer(runtime base Boost::context rocksdb OpenSSL::SSL Threads::Threads)
+add_layer(runtime base Boost::context OpenSSL::Crypto Threads::Threads)
 add_layer(page base lz4)
 add_layer(protocol page runtime)
 add_layer(btree page)
@@ -28,7 +28,8 @@ add_layer(txn writer btree)
 add_layer(types runtime absl::time gmp mpfr re2 nlohmann_json::nlohmann_json OpenSSL::Crypto)
 add_layer(sql types txn raw_sql_parser idn)
 add_layer(pgwire sql)
-add_layer(node pgwire storage tomlplusplus::tomlplusplus)
+add_layer(platform runtime rocksdb OpenSSL::SSL)
+add_layer(node pgwire storage platform tomlplusplus::tomlplusplus)
 add_layer(cli node CLI11::CLI11 PostgreSQL::PostgreSQL nlohmann_json::nlohmann_json)
 
 add_executable(quorate src/cli/main.cc)

@@ -40,8 +40,9 @@ test: configure
 # The tests of the code that starts threads, for PRESET=tsan.
 test-threads: export TSAN_OPTIONS = suppressions=$(CURDIR)/tests/thread_sanitizer.supp
 test-threads: configure
-	$(BUILD) --target runtime_test quorate promise_check
+	$(BUILD) --target runtime_test platform_test quorate promise_check
 	$(BUILD_DIRECTORY)/runtime_test --gtest_brief=1
+	$(BUILD_DIRECTORY)/platform_test --gtest_brief=1
 	$(BUILD_DIRECTORY)/promise_check run kill_writers --rounds 1 --writers 3 --clients 12 \
 		--freight-clients 12 --freight-scale 1 --freight-rate 100
 

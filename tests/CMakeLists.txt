@@ -16,6 +16,7 @@ endfunction()
 add_layer_test(base)
 
 add_layer_test(runtime)
+add_layer_test(platform)
 
 add_layer_test(page)
 add_layer_test(btree)

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "node/cluster_config.h"
-#include "runtime/signal_watch.h"
+#include "platform/signal_watch.h"
 
 namespace quorate {
 

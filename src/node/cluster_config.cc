@@ -10,7 +10,7 @@
 
 #include "base/checksum.h"
 #include "base/codec.h"
-#include "runtime/certificates.h"
+#include "platform/certificates.h"
 #include "runtime/crypto.h"
 #include "types/tzdata.h"
 

@@ -8,9 +8,9 @@
 #include <string_view>
 #include <vector>
 
+#include "platform/handshake.h"
+#include "platform/socket_address.h"
 #include "protocol/placement.h"
-#include "runtime/handshake.h"
-#include "runtime/socket_address.h"
 
 namespace quorate {
 

@@ -5,7 +5,7 @@
 #include <set>
 #include <sstream>
 
-#include "runtime/certificates.h"
+#include "platform/certificates.h"
 #include "runtime/file.h"
 
 namespace quorate {

@@ -1,7 +1,7 @@
 #include "node/control.h"
 
 #include "base/codec.h"
-#include "runtime/tcp_network.h"
+#include "platform/tcp_network.h"
 
 namespace quorate {
 namespace {

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "node/cluster_config.h"
-#include "runtime/tcp_network.h"
+#include "platform/tcp_network.h"
 
 namespace quorate {
 

@@ -16,9 +16,9 @@
 #include "node/cluster_file.h"
 #include "node/generation_registry.h"
 #include "node/metrics_server.h"
+#include "platform/tcp.h"
+#include "platform/tcp_network.h"
 #include "runtime/machine.h"
-#include "runtime/tcp.h"
-#include "runtime/tcp_network.h"
 
 namespace quorate {
 namespace {

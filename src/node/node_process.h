@@ -7,8 +7,8 @@
 
 #include "node/data_directory.h"
 #include "node/fault_controller.h"
+#include "platform/epoll_event_loop.h"
 #include "protocol/snapshot.h"
-#include "runtime/epoll_event_loop.h"
 
 namespace quorate {
 

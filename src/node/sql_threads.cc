@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "runtime/disk_temporary_storage.h"
+#include "platform/disk_temporary_storage.h"
 
 namespace quorate {
 namespace {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "node/cluster_config.h"
-#include "runtime/loop_thread.h"
+#include "platform/loop_thread.h"
 #include "sql/session/database.h"
 
 namespace quorate {

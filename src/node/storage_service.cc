@@ -1,9 +1,9 @@
 #include <spdlog/spdlog.h>
 
 #include "node/node_process.h"
+#include "platform/file_disk.h"
+#include "platform/rocksdb_store.h"
 #include "runtime/fiber.h"
-#include "runtime/file_disk.h"
-#include "runtime/rocksdb_store.h"
 #include "storage/storage_node.h"
 
 namespace quorate {

@@ -2,7 +2,7 @@
 #include "node/sql_threads.h"
 #include "page/page_threading.h"
 #include "pgwire/server.h"
-#include "runtime/tcp.h"
+#include "platform/tcp.h"
 #include "runtime/time_slice.h"
 #include "sql/session/sql_metrics.h"
 #include "sql/spill/memory_pool.h"

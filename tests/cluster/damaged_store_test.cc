@@ -2,13 +2,13 @@
 
 #include "base/codec.h"
 #include "page/redo.h"
+#include "platform/rocksdb_store.h"
 #include "protocol/placement.h"
-#include "runtime/rocksdb_store.h"
 #include "storage/cluster_progress.h"
 #include "storage/page_database.h"
 #include "storage/page_keys.h"
 #include "tests/cluster/cluster_fixture.h"
-#include "tests/runtime/real_loop.h"
+#include "tests/platform/real_loop.h"
 #include "tests/support/file_damage.h"
 #include "tests/support/wait.h"
 

@@ -1,7 +1,7 @@
 #include <csignal>
 #include <future>
 
-#include "runtime/certificates.h"
+#include "platform/certificates.h"
 #include "tests/cluster/cluster_fixture.h"
 #include "tests/support/wait.h"
 

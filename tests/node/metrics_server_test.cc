@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "runtime/tcp.h"
+#include "platform/tcp.h"
 #include "tests/support/port_range.h"
 #include "tests/support/result_assertions.h"
 

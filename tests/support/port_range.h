@@ -7,8 +7,8 @@
 #include <cstdint>
 
 #include "base/check.h"
+#include "platform/socket_address.h"
 #include "runtime/file.h"
-#include "runtime/socket_address.h"
 
 namespace quorate {
 

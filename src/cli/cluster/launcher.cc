@@ -14,7 +14,7 @@
 #include "cli/cluster/status.h"
 #include "node/cluster_file.h"
 #include "node/node_process.h"
-#include "runtime/tcp.h"
+#include "platform/tcp.h"
 
 namespace quorate {
 namespace {

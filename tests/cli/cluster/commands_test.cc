@@ -4,7 +4,7 @@
 
 #include "cli/cluster/daemon.h"
 #include "node/cluster_file.h"
-#include "runtime/tcp.h"
+#include "platform/tcp.h"
 #include "tests/support/local_cluster.h"
 #include "tests/support/postgres_server.h"
 #include "tests/support/result_assertions.h"

@@ -1,0 +1,110 @@
+#include "platform/file_disk.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <boost/align/align_up.hpp>
+#include <boost/align/aligned_allocator.hpp>
+#include <optional>
+
+#include "base/check.h"
+#include "platform/worker_pool.h"
+#include "runtime/file.h"
+
+namespace quorate {
+namespace {
+
+// A write that extends a file pads it with zeros to a multiple of this size. The following writes
+// then change no file system metadata, which about halves their latency
+// (journal/wal-write-mode.md).
+constexpr std::size_t kExtensionBytes = 256 * 1024;
+
+struct WritableFile {
+  std::filesystem::path path;
+  FileDescriptor descriptor;
+  std::uint64_t size = 0;
+};
+
+Result<WritableFile> open_writable_file(const std::filesystem::path& path) {
+  constexpr int kFlags = O_WRONLY | O_CREAT | O_DSYNC;
+  Result<FileDescriptor> descriptor = open_file(path, kFlags | O_DIRECT);
+  // Some file systems, such as tmpfs before Linux 6.6, refuse O_DIRECT.
+  if (!descriptor) descriptor = TRY(open_file(path, kFlags));
+  struct stat status{};
+  if (fstat(descriptor->get_number(), &status) != 0) return make_file_error("inspect", path);
+  TRY(sync_parent_directory(path));
+  return WritableFile{path, std::move(*descriptor), static_cast<std::uint64_t>(status.st_size)};
+}
+
+class FileDisk final : public Disk {
+ public:
+  FileDisk(EpollEventLoop& loop, std::filesystem::path directory)
+      : directory_(std::move(directory)), worker_(loop, 1, "disk") {}
+
+  Result<std::vector<std::string>> list_files() override {
+    std::error_code error;
+    std::vector<std::string> names;
+    for (std::filesystem::directory_iterator entry(directory_, error);
+         !error && entry != end(entry); entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    if (error) return make_file_error("list", directory_, error.value());
+    std::ranges::sort(names);
+    return names;
+  }
+
+  Result<std::string> read_file(const std::string& name) override {
+    return read_whole_file(directory_ / name);
+  }
+
+  void write_durably(const std::string& name, std::uint64_t offset, std::string data,
+                     Completion<void> completion) override {
+    CHECK(offset % kDiskBlockBytes == 0 && data.size() % kDiskBlockBytes == 0, "offset {}, size {}",
+          offset, data.size());
+    worker_.submit(
+        [this, name, offset, data = std::move(data)] { return execute_write(name, offset, data); },
+        std::move(completion));
+  }
+
+  void remove_file(const std::string& name, Completion<void> completion) override {
+    worker_.submit([this, name] { return execute_removal(name); }, std::move(completion));
+  }
+
+ private:
+  Result<void> execute_write(const std::string& name, std::uint64_t offset, std::string_view data) {
+    if (!file_ || file_name_ != name) {
+      file_ = TRY(open_writable_file(directory_ / name));
+      file_name_ = name;
+    }
+    std::uint64_t end = offset + data.size();
+    if (end > file_->size) end = boost::alignment::align_up(end, kExtensionBytes);
+    buffer_.resize(std::max(buffer_.size(), end - offset));
+    std::fill_n(std::ranges::copy(data, buffer_.data()).out, end - offset - data.size(), 0);
+    // Raised also by a failed write, so that padding never overwrites what may have been written.
+    file_->size = std::max(file_->size, end);
+    return write_at_offset(file_->descriptor, file_->path, offset, {buffer_.data(), end - offset});
+  }
+
+  Result<void> execute_removal(const std::string& name) {
+    if (file_name_ == name) file_.reset();
+    return remove_file_durably(directory_ / name);
+  }
+
+  const std::filesystem::path directory_;
+  // The file written last, and a buffer aligned for direct I/O. Used by the worker thread only.
+  std::string file_name_;
+  std::optional<WritableFile> file_;
+  std::vector<char, boost::alignment::aligned_allocator<char, kDiskBlockBytes>> buffer_;
+  WorkerPool worker_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Disk>> open_file_disk(EpollEventLoop& loop,
+                                             std::filesystem::path directory) {
+  TRY(ensure_directory(directory));
+  return std::make_unique<FileDisk>(loop, std::move(directory));
+}
+
+}  // namespace quorate

@@ -1,0 +1,333 @@
+#include "platform/rocksdb_store.h"
+
+#include <absl/functional/function_ref.h>
+#include <rocksdb/convenience.h>
+#include <rocksdb/db.h>
+#include <rocksdb/sst_file_writer.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <mutex>
+#include <shared_mutex>
+#include <thread>
+
+#include "platform/rocksdb_options.h"
+#include "platform/rocksdb_quarantine.h"
+#include "platform/rocksdb_salvage.h"
+#include "platform/worker_pool.h"
+#include "runtime/file.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kReadThreadCount = 8;
+// Ingestion bypasses RocksDB's write stalls, so writes wait for compaction above this count.
+constexpr int kMaxLevelZeroFiles = 32;
+constexpr std::size_t kEraseStepBytes = std::size_t{4} << 20U;
+
+class DatabaseReader final : public KeyValueStore::Reader {
+ public:
+  explicit DatabaseReader(rocksdb::DB& database) : database_(database) {}
+
+  Result<std::string> read(const std::string& key) override {
+    std::string value;
+    const rocksdb::Status status =
+        database_.Get(create_read_options(/*fills_cache=*/true), key, &value);
+    if (!status.IsNotFound()) TRY(convert_status(status));
+    return value;
+  }
+
+  Result<std::vector<KeyValue>> scan(const std::string& begin, const std::string& end,
+                                     std::size_t byte_limit) override {
+    const rocksdb::Slice upper_bound(end);
+    rocksdb::ReadOptions options = create_read_options(/*fills_cache=*/false);
+    options.iterate_upper_bound = &upper_bound;
+    const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator(options));
+    std::vector<KeyValue> entries;
+    std::size_t byte_count = 0;
+    for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
+      entries.push_back({iterator->key().ToString(), iterator->value().ToString()});
+      byte_count += iterator->key().size() + iterator->value().size();
+      if (byte_count > byte_limit) break;
+    }
+    TRY(convert_status(iterator->status()));
+    return entries;
+  }
+
+ private:
+  rocksdb::DB& database_;
+};
+
+// Writes a batch straight to a table file: the keys are sorted, so a memtable would only copy them.
+class TableFileBatch final : public KeyValueStore::Batch {
+ public:
+  // read_merged returns the stored value of a key, merged with a newer value.
+  using ReadMerged =
+      absl::FunctionRef<Result<std::string>(std::string_view key, std::string_view value)>;
+
+  TableFileBatch(const rocksdb::Options& options, const std::filesystem::path& path,
+                 ReadMerged read_merged)
+      : read_merged_(read_merged),
+        writer_(rocksdb::EnvOptions(options), options, /*column_family=*/nullptr,
+                /*invalidate_page_cache=*/false),
+        status_(writer_.Open(path)) {}
+
+  void put(std::string_view key, std::string_view value) override {
+    is_empty_ = false;
+    if (status_.ok()) status_ = writer_.Put(key, value);
+  }
+
+  void merge(std::string_view key, std::string_view value) override {
+    is_empty_ = false;
+    if (status_.ok()) status_ = writer_.Merge(key, value);
+  }
+
+  void merge_eagerly(std::string_view key, std::string_view value) override {
+    // Whoever reads the key next reports the damage.
+    if (const Result<std::string> merged = read_merged_(key, value)) {
+      put(key, *merged);
+    } else {
+      merge(key, value);
+    }
+  }
+
+  void erase(std::string_view key) {
+    is_empty_ = false;
+    if (status_.ok()) status_ = writer_.Delete(key);
+  }
+
+  [[nodiscard]] bool is_empty() const { return is_empty_; }
+
+  Result<void> finish() { return convert_status(status_.ok() ? writer_.Finish() : status_); }
+
+ private:
+  ReadMerged read_merged_;
+  rocksdb::SstFileWriter writer_;
+  rocksdb::Status status_;
+  bool is_empty_ = true;
+};
+
+class RocksDbStore final : public KeyValueStore {
+ public:
+  RocksDbStore(EpollEventLoop& loop, std::filesystem::path directory, std::size_t cache_bytes)
+      : directory_(std::move(directory)),
+        batch_path_(directory_ / "batch.tmp"),
+        cache_bytes_(cache_bytes),
+        quarantine_(directory_, options_),
+        write_worker_(loop, 1, "store-write"),
+        read_workers_(loop, kReadThreadCount, "store-read") {}
+
+  void open(MergeFunction merge, Completion<std::vector<KeyInterval>> completion) override {
+    write_worker_.submit(
+        [this, merge = std::move(merge)] {
+          merge_ = merge;
+          options_ = create_rocksdb_options(merge, cache_bytes_);
+          return execute_open();
+        },
+        std::move(completion));
+  }
+
+  void clear_quarantine(Completion<void> completion) override {
+    write_worker_.submit([this] { return quarantine_.clear(); }, std::move(completion));
+  }
+
+  void write(absl::AnyInvocable<void(Batch&)> fill, Completion<void> completion) override {
+    write_worker_.submit(
+        [this, fill = std::move(fill)]() mutable {
+          return record_damage(execute_write([&](TableFileBatch& batch) { fill(batch); }));
+        },
+        std::move(completion));
+  }
+
+  void erase_range(std::string begin, std::string end, Completion<void> completion) override {
+    write_worker_.submit(
+        [this, begin = std::move(begin), end = std::move(end)] {
+          return record_damage(execute_erase(begin, end));
+        },
+        std::move(completion));
+  }
+
+  void read(Query query, Completion<void> completion) override {
+    read_workers_.submit(
+        [this, query = std::move(query)]() mutable -> Result<void> {
+          const std::shared_lock lock(database_mutex_);
+          DatabaseReader reader = TRY(create_reader());
+          return record_damage(query(reader));
+        },
+        std::move(completion));
+  }
+
+ private:
+  Result<void> record_damage(Result<void> result) {
+    if (!result && result.error()->code == ErrorCode::kDataCorrupted) {
+      const std::scoped_lock lock(damage_mutex_);
+      damage_message_ = result.error()->message;
+    }
+    return result;
+  }
+
+  std::string take_damage_message() {
+    const std::scoped_lock lock(damage_mutex_);
+    return std::exchange(damage_message_, {});
+  }
+
+  Result<std::vector<KeyInterval>> execute_open() {
+    close_database();
+    TRY(quarantine_.keep_unlisted_tables());
+    if (const std::string message = take_damage_message(); !message.empty()) {
+      TRY(quarantine_.detach_damaged_tables(message));
+    }
+    for (bool has_rebuilt = false;;) {
+      const Result<void> opened = open_database().and_then([this] { return salvage_tables(); });
+      if (opened) return quarantine_.read_lost_keys();
+      if (opened.error()->code != ErrorCode::kDataCorrupted) return Failure(opened.error());
+      close_database();
+      if (TRY(quarantine_.detach_damaged_tables(opened.error()->message))) continue;
+      if (std::exchange(has_rebuilt, true)) return Failure(opened.error());
+      TRY(quarantine_.detach_all_tables(opened.error()->message));
+      last_sequence_ = 0;
+    }
+  }
+
+  void close_database() {
+    const std::unique_lock lock(database_mutex_);
+    database_ = nullptr;
+    needs_reopen_ = true;
+  }
+
+  Result<void> open_database() {
+    close_database();
+    TRY(ensure_directory(directory_));
+    TRY(quarantine_.check_manifest_exists());
+    rocksdb::DB* opened = nullptr;
+    TRY(convert_status(rocksdb::DB::Open(options_, directory_, &opened)));
+    std::unique_ptr<rocksdb::DB> database(opened);
+    // The caller has been told that these batches are durable.
+    if (database->GetLatestSequenceNumber() < last_sequence_) {
+      return make_error(ErrorCode::kDataCorrupted, "page store: sequence number fell from {} to {}",
+                        last_sequence_, database->GetLatestSequenceNumber());
+    }
+    const std::unique_lock lock(database_mutex_);
+    database_ = std::move(database);
+    needs_reopen_ = false;
+    return {};
+  }
+
+  Result<void> salvage_tables() {
+    for (const DetachedTable& table : TRY(quarantine_.list_detached_tables())) {
+      std::vector<KeyInterval> lost_keys;
+      TRY(execute_write([&](TableFileBatch& batch) {
+        lost_keys = salvage_table(options_, table.path, table.key_bounds,
+                                  std::bind_front(&TableFileBatch::merge, &batch));
+      }));
+      TRY(quarantine_.release_table(table.path, lost_keys));
+    }
+    return {};
+  }
+
+  Result<void> execute_write(absl::FunctionRef<void(TableFileBatch&)> fill) {
+    // After a crash during ingestion, batch_path_ is a hard link to a live table file.
+    TRY(remove_file_durably(batch_path_));
+    Result<void> result = ingest_batch(fill);
+    // Frees the space of a failed batch. If this fails, the next write reports it.
+    unlink(batch_path_.c_str());
+    return result;
+  }
+
+  Result<void> ingest_batch(absl::FunctionRef<void(TableFileBatch&)> fill) {
+    const auto read_merged = [this](std::string_view key,
+                                    std::string_view value) -> Result<std::string> {
+      const std::string stored = TRY(TRY(create_reader()).read(std::string(key)));
+      return merge_(key, std::array<std::string_view, 2>{stored, value});
+    };
+    TableFileBatch batch(options_, batch_path_, read_merged);
+    fill(batch);
+    if (batch.is_empty()) return {};
+    TRY(batch.finish());
+    // A failed compaction or manifest write leaves RocksDB read-only. Reopening needs disk space,
+    // so it is attempted only here, after a batch has fit.
+    if (needs_reopen_) TRY(open_database());
+    TRY(wait_for_compaction());
+    rocksdb::IngestExternalFileOptions options;
+    options.move_files = true;
+    options.write_global_seqno = false;
+    const rocksdb::Status status = database_->IngestExternalFile({batch_path_}, options);
+    needs_reopen_ = !status.ok();
+    TRY(convert_status(status));
+    last_sequence_ = database_->GetLatestSequenceNumber();
+    return {};
+  }
+
+  // Range tombstones are avoided (journal/rocksdb-audit.md). Dropping whole files frees most of the
+  // space at once, and point tombstones cover the rest.
+  Result<void> execute_erase(const std::string& begin, const std::string& end) {
+    DatabaseReader reader = TRY(create_reader());
+    const rocksdb::Slice begin_key(begin);
+    const rocksdb::Slice end_key(end);
+    TRY(convert_status(rocksdb::DeleteFilesInRange(database_.get(),
+                                                   database_->DefaultColumnFamily(), &begin_key,
+                                                   &end_key, /*include_end=*/false)));
+    std::vector<std::string> keys;
+    for (std::string next = begin;; next = keys.back() + '\0') {
+      const std::vector<KeyValue> entries = TRY(reader.scan(next, end, kEraseStepBytes));
+      if (entries.empty()) break;
+      std::ranges::transform(entries, std::back_inserter(keys), &KeyValue::key);
+    }
+    return execute_write([&](TableFileBatch& batch) {
+      std::ranges::for_each(keys, std::bind_front(&TableFileBatch::erase, &batch));
+    });
+  }
+
+  Result<void> wait_for_compaction() {
+    const int initial_error_count = get_property("rocksdb.background-errors");
+    while (get_property("rocksdb.num-files-at-level0") >= kMaxLevelZeroFiles &&
+           get_property("rocksdb.num-running-compactions") > 0) {
+      // RocksDB retries a compaction that does not fit on the disk indefinitely.
+      if (get_property("rocksdb.background-errors") > initial_error_count) {
+        return make_error(ErrorCode::kDiskFull, "page store: compaction is failing");
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    }
+    return {};
+  }
+
+  int get_property(const char* name) {
+    std::string value;
+    return database_->GetProperty(name, &value) ? std::stoi(value) : 0;
+  }
+
+  // Requires the write thread, or a shared lock on database_mutex_.
+  Result<DatabaseReader> create_reader() {
+    if (database_ == nullptr) return make_error(ErrorCode::kIoError, "page store is not open");
+    return DatabaseReader(*database_);
+  }
+
+  const std::filesystem::path directory_;
+  const std::filesystem::path batch_path_;
+  const std::size_t cache_bytes_;
+  // Used by the write thread only.
+  MergeFunction merge_;
+  rocksdb::Options options_;
+  TableQuarantine quarantine_;
+  rocksdb::SequenceNumber last_sequence_ = 0;
+  bool needs_reopen_ = true;
+  std::mutex damage_mutex_;
+  // The latest kDataCorrupted error since open. Guarded by damage_mutex_.
+  std::string damage_message_;
+  // The write thread replaces database_ under the exclusive lock, and uses it without a lock.
+  std::shared_mutex database_mutex_;
+  std::unique_ptr<rocksdb::DB> database_;
+  WorkerPool write_worker_;
+  WorkerPool read_workers_;
+};
+
+}  // namespace
+
+std::unique_ptr<KeyValueStore> create_rocksdb_store(EpollEventLoop& loop,
+                                                    std::filesystem::path directory,
+                                                    std::size_t cache_bytes) {
+  return std::make_unique<RocksDbStore>(loop, std::move(directory), cache_bytes);
+}
+
+}  // namespace quorate

@@ -1,0 +1,357 @@
+#include "platform/rocksdb_store.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <map>
+#include <random>
+#include <thread>
+
+#include "platform/rocksdb_options.h"
+#include "runtime/file.h"
+#include "tests/platform/real_loop.h"
+#include "tests/support/file_damage.h"
+#include "tests/support/result_assertions.h"
+#include "tests/support/temporary_directory.h"
+
+namespace quorate {
+namespace {
+
+using Entries = std::map<std::string, std::string>;
+using LostKeys = std::vector<KeyInterval>;
+
+std::string concatenate_values(std::string_view /*key*/, std::span<const std::string_view> values) {
+  return fmt::format("{}", fmt::join(values, ""));
+}
+
+// About 16 of the values fill a block.
+Entries generate_entries(int first_index, int count) {
+  std::mt19937 random(first_index);
+  Entries entries;
+  for (int index = first_index; index < first_index + count; ++index) {
+    std::string& value = entries[fmt::format("key{:04}", index)];
+    std::generate_n(std::back_inserter(value), 1000, [&] { return static_cast<char>(random()); });
+  }
+  return entries;
+}
+
+class RocksDbStoreTest : public testing::Test {
+ protected:
+  void SetUp() override { restart_store(); }
+
+  void restart_store() {
+    store_ = create_rocksdb_store(loop_, path_, std::size_t{8} << 20U);
+    ASSERT_TRUE(is_success(open_store()));
+  }
+
+  Result<LostKeys> open_store() {
+    return await_completion<LostKeys>(loop_, [&](Completion<LostKeys> completion) {
+      store_->open(concatenate_values, std::move(completion));
+    });
+  }
+
+  Result<void> erase_range(const std::string& begin, const std::string& end) {
+    return await_completion<void>(loop_, [&](Completion<void> completion) {
+      store_->erase_range(begin, end, std::move(completion));
+    });
+  }
+
+  template <typename T>
+  Result<T> run_query(const std::function<Result<T>(KeyValueStore::Reader&)>& query) {
+    T value;
+    const auto assign = [&](KeyValueStore::Reader& reader) {
+      return query(reader).map([&](const T& result) { value = result; });
+    };
+    TRY(await_completion<void>(
+        loop_, [&](Completion<void> completion) { store_->read(assign, std::move(completion)); }));
+    return value;
+  }
+
+  Result<void> write_entries(const Entries& entries, bool is_merge = true) {
+    const auto fill = [&](KeyValueStore::Batch& batch) {
+      for (const auto& [key, value] : entries) {
+        is_merge ? batch.merge(key, value) : batch.put(key, value);
+      }
+    };
+    return await_completion<void>(
+        loop_, [&](Completion<void> completion) { store_->write(fill, std::move(completion)); });
+  }
+
+  Result<std::string> read_value(const std::string& key) {
+    return run_query<std::string>([&](auto& reader) { return reader.read(key); });
+  }
+
+  Result<std::string> scan_keys(const std::string& begin, const std::string& end,
+                                std::size_t byte_limit) {
+    std::string keys;
+    const auto scan = [&](auto& reader) { return reader.scan(begin, end, byte_limit); };
+    for (const KeyValue& entry : TRY(run_query<std::vector<KeyValue>>(scan))) {
+      keys += entry.key;
+    }
+    return keys;
+  }
+
+  [[nodiscard]] std::filesystem::path find_file(std::string_view name_part) const {
+    for (const auto& entry : std::filesystem::directory_iterator(path_)) {
+      if (entry.path().filename().native().find(name_part) != std::string::npos) {
+        return entry.path();
+      }
+    }
+    return {};
+  }
+
+  // Reads every entry, reopening the store after each error. Returns how many are reported as lost,
+  // and expects the others to be intact.
+  std::size_t count_lost_entries(const Entries& entries) {
+    for (const auto& [key, value] : entries) {
+      EXPECT_TRUE(read_value(key) || open_store());
+    }
+    const LostKeys lost_keys = open_store().value();
+    return std::ranges::count_if(entries, [&](const auto& entry) {
+      const bool is_lost = std::ranges::any_of(lost_keys, [&](const KeyInterval& keys) {
+        return keys.first <= entry.first && entry.first <= keys.last;
+      });
+      const std::string value = read_value(entry.first).value();
+      EXPECT_TRUE(value == entry.second || (is_lost && value.empty())) << entry.first;
+      return is_lost;
+    });
+  }
+
+  TemporaryDirectory directory_;
+  std::filesystem::path path_ = directory_.get_path() / "pages";
+  EpollEventLoop loop_;
+  std::unique_ptr<KeyValueStore> store_;
+};
+
+TEST_F(RocksDbStoreTest, EagerMergeKeepsOlderValuesAndAcceptsLaterOnes) {
+  ASSERT_TRUE(is_success(write_entries({{"a", "1"}})));
+  const auto fill = [](KeyValueStore::Batch& batch) {
+    batch.merge_eagerly("a", "2");
+    batch.merge_eagerly("b", "3");
+  };
+  ASSERT_TRUE(is_success(await_completion<void>(
+      loop_, [&](Completion<void> completion) { store_->write(fill, std::move(completion)); })));
+  ASSERT_TRUE(is_success(write_entries({{"a", "4"}})));
+
+  EXPECT_EQ(read_value("a").value(), "124");
+  EXPECT_EQ(read_value("b").value(), "3");
+}
+
+TEST_F(RocksDbStoreTest, MergesOldestFirstAcrossCompactionAndRestart) {
+  ASSERT_TRUE(is_success(write_entries({{"key", "replaced"}})));
+  ASSERT_TRUE(is_success(write_entries({{"key", "base"}}, /*is_merge=*/false)));
+  ASSERT_TRUE(is_success(write_entries({})));
+  std::string expected = "base";
+  for (int index = 0; index < 50; ++index) {
+    const std::string operand = fmt::format(",{}", index);
+    ASSERT_TRUE(is_success(write_entries({{"key", operand}})));
+    ASSERT_EQ(read_value("key").value(), expected += operand);
+  }
+  restart_store();
+  EXPECT_EQ(read_value("key").value(), expected);
+  EXPECT_EQ(read_value("absent").value(), "");
+}
+
+TEST_F(RocksDbStoreTest, ErasedRangeStaysErasedAndAcceptsNewValues) {
+  ASSERT_TRUE(is_success(write_entries({{"a", "1"}, {"b", "2"}, {"c", "3"}, {"d", "4"}})));
+  ASSERT_TRUE(is_success(erase_range("b", "d")));
+  ASSERT_TRUE(is_success(write_entries({{"c", "5"}})));
+  restart_store();
+
+  EXPECT_EQ(scan_keys("", "z", 100).value(), "acd");
+  EXPECT_EQ(read_value("c").value(), "5");
+}
+
+TEST_F(RocksDbStoreTest, RangesThatAreErasedAndWrittenAgainKeepTheirNewValues) {
+  std::mt19937 random(1);
+  Entries expected;
+  for (int step = 0; step < 400; ++step) {
+    const std::string prefix(1, static_cast<char>('a' + random() % 8));
+    Entries entries;
+    if (random() % 4 == 0) {
+      ASSERT_TRUE(is_success(erase_range(prefix, prefix + "~")));
+      expected.erase(expected.lower_bound(prefix), expected.lower_bound(prefix + "~"));
+    } else if (random() % 2 == 0) {
+      entries["0"] = "c";
+    }
+    entries[prefix + std::to_string(random() % 10)] = std::to_string(step);
+    ASSERT_TRUE(is_success(write_entries(entries)));
+    for (const auto& [key, value] : entries) {
+      expected[key] += value;
+    }
+    for (const auto& [key, value] : expected) {
+      ASSERT_TRUE(step % 10 != 0 || read_value(key).value() == value) << key << " at " << step;
+    }
+  }
+}
+
+TEST_F(RocksDbStoreTest, UnreadableSectorIsDamage) {
+  const Entries entries = generate_entries(0, 100);
+  ASSERT_TRUE(is_success(write_entries(entries)));
+  const std::string table = find_file(".sst");
+  const rocksdb::Status status =
+      rocksdb::Status::IOError("While pread offset 0 len 9: " + table, "Input/output error");
+  const auto fail = [&](auto& /*reader*/) { return convert_status(status).map([] { return 0; }); };
+  EXPECT_EQ(get_result_sqlstate(run_query<int>(fail)), "XX001");
+
+  EXPECT_EQ(count_lost_entries(entries), 0);
+  EXPECT_FALSE(std::filesystem::exists(table));
+}
+
+TEST_F(RocksDbStoreTest, ScanRespectsRangeAndByteLimit) {
+  ASSERT_TRUE(is_success(write_entries({{"a", "1"}, {"b", "2"}, {"c", "3"}, {"d", "4"}})));
+  EXPECT_EQ(scan_keys("b", "d", 100).value(), "bc");
+  EXPECT_EQ(scan_keys("", "z", 0).value(), "a");
+  EXPECT_EQ(scan_keys("", "z", 3).value(), "ab");
+  EXPECT_EQ(scan_keys("e", "z", 100).value(), "");
+}
+
+TEST_F(RocksDbStoreTest, DamagedBlocksLoseOnlyTheirKeysAndTheFileIsKeptUntilCleared) {
+  const Entries entries = generate_entries(0, 1000);
+  ASSERT_TRUE(is_success(write_entries(entries)));
+  const std::filesystem::path table = find_file(".sst");
+  for (const std::size_t offset : {20, 500'000, 1'000'000}) {
+    ASSERT_TRUE(is_success(flip_bit(table, offset)));
+  }
+  EXPECT_EQ(get_result_sqlstate(scan_keys("key0100", "z", SIZE_MAX)), "XX001");
+
+  EXPECT_EQ(open_store().value().size(), 3);
+  restart_store();
+  EXPECT_THAT(count_lost_entries(entries), testing::AllOf(testing::Gt(32), testing::Lt(60)));
+  EXPECT_FALSE(std::filesystem::is_empty(path_ / "damaged"));
+
+  ASSERT_TRUE(is_success(await_completion<void>(loop_, [&](Completion<void> completion) {
+    store_->clear_quarantine(std::move(completion));
+  })));
+  EXPECT_TRUE(open_store().value().empty());
+  EXPECT_FALSE(std::filesystem::exists(path_ / "damaged"));
+}
+
+TEST_F(RocksDbStoreTest, DamagedTableMetadataLosesNoKeySilently) {
+  const Entries entries = generate_entries(0, 40);
+  // The filter, the index, the properties and the footer are at the end of the file.
+  for (std::size_t distance = 1; distance < 1300; distance += 61) {
+    store_ = nullptr;
+    std::filesystem::remove_all(path_);
+    restart_store();
+    ASSERT_TRUE(is_success(write_entries(entries)));
+    store_ = nullptr;
+    const std::filesystem::path table = find_file(".sst");
+    ASSERT_TRUE(is_success(flip_bit(table, std::filesystem::file_size(table) - distance)));
+    restart_store();
+    count_lost_entries(entries);
+    ASSERT_TRUE(is_success(write_entries({{"key0020", "new"}}))) << distance;
+  }
+}
+
+TEST_F(RocksDbStoreTest, ScanFailsAtADamagedFirstBlockOfALaterFile) {
+  // Batches that do not overlap become files of the last level.
+  ASSERT_TRUE(is_success(write_entries(generate_entries(100, 100), /*is_merge=*/false)));
+  const std::filesystem::path table = find_file(".sst");
+  ASSERT_TRUE(is_success(write_entries(generate_entries(0, 100), /*is_merge=*/false)));
+  ASSERT_TRUE(is_success(flip_bit(table, 500)));
+  restart_store();
+
+  EXPECT_EQ(get_result_sqlstate(scan_keys("", "z", SIZE_MAX)), "XX001");
+}
+
+TEST_F(RocksDbStoreTest, CompactionStopsAtDamageAndResumesAfterSalvage) {
+  const Entries entries = generate_entries(100, 100);
+  ASSERT_TRUE(is_success(write_entries(entries)));
+  const std::filesystem::path table = find_file(".sst");
+  ASSERT_TRUE(is_success(write_entries(generate_entries(0, 100))));
+  ASSERT_TRUE(is_success(flip_bit(table, 500)));
+
+  // Empties the block cache.
+  restart_store();
+  Result<void> written;
+  for (int count = 0; written && count < 3000; ++count) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    written = write_entries({{"a", "1"}, {"z", "1"}});
+  }
+  ASSERT_EQ(get_result_sqlstate(written), "XX001");
+  ASSERT_EQ(open_store().value().size(), 1);
+  for (int count = 0; count < 40; ++count) {
+    ASSERT_TRUE(is_success(write_entries({{"a", "1"}, {"z", "1"}})));
+  }
+  EXPECT_LT(count_lost_entries(entries), 20);
+}
+
+TEST_F(RocksDbStoreTest, MissingOrTruncatedTableLosesOnlyItsKeys) {
+  ASSERT_TRUE(is_success(write_entries({{"a", "1"}, {"b", "2"}})));
+  std::filesystem::resize_file(find_file(".sst"), 100);
+  ASSERT_EQ(open_store().value(), LostKeys({{"a", "b"}}));
+  ASSERT_TRUE(is_success(write_entries({{"c", "3"}, {"d", "4"}})));
+  const std::filesystem::path table = find_file(".sst");
+  ASSERT_TRUE(is_success(write_entries({{"e", "5"}})));
+  std::filesystem::remove(table);
+
+  EXPECT_EQ(open_store().value(), LostKeys({{"a", "b"}, {"c", "d"}}));
+  EXPECT_EQ(scan_keys("", "z", 100).value(), "e");
+}
+
+TEST_F(RocksDbStoreTest, LostManifestKeepsEveryValueAndReportsEveryKey) {
+  ASSERT_TRUE(is_success(write_entries({{"key", "value"}})));
+  for (const char* name_part : {"MANIFEST", "CURRENT"}) {
+    for (const bool is_removed : {false, true}) {
+      std::filesystem::remove(path_ / "lost-keys");
+      const std::filesystem::path file = find_file(name_part);
+      ASSERT_TRUE(is_removed ? std::filesystem::remove(file) : flip_bit(file, 12).has_value());
+      EXPECT_EQ(open_store().value(), LostKeys{KeyValueStore::get_all_keys()}) << name_part;
+      EXPECT_EQ(read_value("key").value(), "value");
+    }
+  }
+}
+
+TEST_F(RocksDbStoreTest, TableThatATruncatedManifestOmitsIsKept) {
+  const std::uintmax_t manifest_size = std::filesystem::file_size(find_file("MANIFEST"));
+  ASSERT_TRUE(is_success(write_entries({{"key", "value"}})));
+  const std::filesystem::path table = find_file(".sst");
+  store_ = nullptr;
+  std::filesystem::resize_file(find_file("MANIFEST"), manifest_size);
+  restart_store();
+
+  EXPECT_TRUE(std::filesystem::exists(path_ / "damaged" / table.filename()));
+}
+
+TEST_F(RocksDbStoreTest, DamagedRecordOfLostKeysStandsForEveryKey) {
+  ASSERT_TRUE(is_success(write_entries({{"a", "1"}})));
+  std::filesystem::remove(find_file(".sst"));
+  ASSERT_EQ(open_store().value(), LostKeys({{"a", "a"}}));
+  ASSERT_TRUE(is_success(flip_bit(path_ / "lost-keys", 3)));
+  EXPECT_EQ(open_store().value(), LostKeys{KeyValueStore::get_all_keys()});
+}
+
+TEST_F(RocksDbStoreTest, BatchFileLeftByCrashDoesNotDamageLiveTable) {
+  ASSERT_TRUE(is_success(write_entries({{"key", "1"}})));
+  std::filesystem::create_hard_link(find_file(".sst"), path_ / "batch.tmp");
+  restart_store();
+  ASSERT_TRUE(is_success(write_entries({{"key", "2"}})));
+  EXPECT_EQ(read_value("key").value(), "12");
+}
+
+TEST_F(RocksDbStoreTest, WritesResumeWhenSpaceReturns) {
+  std::signal(SIGXFSZ, SIG_IGN);
+  rlimit original_limit{};
+  getrlimit(RLIMIT_FSIZE, &original_limit);
+  int written_count = 0;
+  {
+    // Batches fit, so the first failure is inside RocksDB, when its manifest reaches the limit.
+    const rlimit limit{.rlim_cur = 4096, .rlim_max = original_limit.rlim_max};
+    setrlimit(RLIMIT_FSIZE, &limit);
+    const absl::Cleanup restore = [&] { setrlimit(RLIMIT_FSIZE, &original_limit); };
+    while (write_entries({{"key", std::to_string(written_count)}}, /*is_merge=*/false)) {
+      ASSERT_LT(++written_count, 1000);
+    }
+    EXPECT_EQ(read_value("key").value(), std::to_string(written_count - 1));
+  }
+  ASSERT_TRUE(is_success(write_entries({{"key", "resumed"}}, /*is_merge=*/false)));
+  EXPECT_EQ(read_value("key").value(), "resumed");
+}
+
+}  // namespace
+}  // namespace quorate
