@@ -228,8 +228,10 @@ Seed 50906010 was still freeing abandoned spills, one entry per transaction, whe
 ended. With 100 s, tried once for diagnosis, it passes every final check. The bound is unchanged, because
 the fix belongs in `SpillRegistry::reclaim_pages`.
 
-Seed 50910589 starves a one-shot `SERIALIZABLE` transaction on one writer. Its claim gets a turn, but a
-younger transaction on the same page is submitted first each time. The cause is not yet known.
+Seed 50910589 starved a one-shot transaction on one writer. Its body slept for 19 ms in every execution,
+which neither ends a time slice nor counts as long. So its turns were shared, and those do not exclude the
+own writer. The third loss to the own writer now makes the turn exclusive. The period first suggested a wait
+for the next tick, and the isolation level had no part in it.
 
 Two mutations survived at the same commit. The test of M6 slowed the store for only 1 µs after its request,
 and most scans started later than that; with 2 ms, about half of the rounds expose the mutant. The mutant of M8

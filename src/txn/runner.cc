@@ -13,6 +13,9 @@ using std::chrono_literals::operator""ms;
 
 // After this many restarts, a one-shot transaction stops reading undecided versions.
 constexpr std::uint32_t kMaxRestartCount = 16;
+// The same after this many losses to its own writer. The first ones are usually due to cache
+// misses, but a body that is suspended in every execution would never commit in a shared turn.
+constexpr std::uint32_t kMaxLocalLossCount = 3;
 // A transaction with more pages than this claims them all after its first loss.
 constexpr std::size_t kLargePageCount = 16;
 constexpr std::size_t kMaxClaimedPageCount = 32'768;
@@ -209,6 +212,7 @@ Result<void> Runner::run_with_retries(TransactionOptions options, RetryState& re
   options.includes_pending_commits = true;
   std::uint32_t retry_count = 0;
   std::uint32_t restart_count = 0;
+  std::uint32_t local_loss_count = 0;
   while (true) {
     const bool is_buffered = row_body && buffers_long_transactions_;
     if (is_buffered && !writer_.get_sync().is_complete(arrival_round)) TRY(fiber_.synchronize());
@@ -228,6 +232,10 @@ Result<void> Runner::run_with_retries(TransactionOptions options, RetryState& re
         return make_loss_error(outcome);
       }
       PROBE("txn.re_executed");
+      if (outcome.reason.conflicting_slot == writer_.get_slot() &&
+          ++local_loss_count >= kMaxLocalLossCount) {
+        retry_state.kind = TurnKind::kExclusive;
+      }
       if (outcome.reason.cause == AbortCause::kWriterRecovered) TRY(fiber_.synchronize());
     }
     if (!retry_state.is_long()) record_conflict(outcome);

@@ -101,6 +101,23 @@ TEST_F(InterferenceScenario, LongInteractiveBatchCommitsAtItsSecondExecution) {
   EXPECT_EQ(count_batch_executions(/*is_one_shot=*/false), 2);
 }
 
+TEST_F(InterferenceScenario, SuspendedOneShotTransactionIsNotStarvedByItsOwnWriter) {
+  const auto write_row = [this](Transaction& transaction) {
+    return write_rows(transaction, 1, fmt::format("{:8}", commit_count_));
+  };
+  start_client(kWriterA, 1ms, write_row);
+  int execution_count = 0;
+  const TransactionPlan plan = plan_one_shot([&](Transaction& transaction) -> Result<void> {
+    ++execution_count;
+    TRY(write_row(transaction));
+    sleep_fiber(20ms);
+    return {};
+  });
+  EXPECT_EQ(run(kWriterA, plan), Outcome::kCommitted);
+  EXPECT_LE(execution_count, 4);
+  stop_clients();
+}
+
 TEST_F(InterferenceScenario, ClaimsOfALargeTransactionArePacedAndEndWithItsWriter) {
   constexpr int kRowCount = 4000;
   load_rows(kWriterA, kRowCount, std::string(1500, 'a'));
