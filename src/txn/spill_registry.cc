@@ -68,16 +68,21 @@ Result<std::optional<SpillEntry>> SpillRegistry::find_reclaimable_entry(
   }
 }
 
+// Entries can be small, and a commit for each would tie the rate to the latency of the network.
 Result<bool> SpillRegistry::reclaim_pages(PageTransaction& transaction) {
-  const std::optional<SpillEntry> entry = TRY(find_reclaimable_entry(transaction));
-  if (!entry) return false;
-  TRY(transaction.erase(kSpilledPageTree,
-                        make_spill_key(entry->commit_marker, entry->pages.front())));
-  // Validated, because the commit may be undecided or after the snapshot.
-  if (TRY(transaction.get(entry->commit_marker, "", ReadMode::kValidated))) return true;
-  TRY(transaction.restructure(
-      kSpilledPageTree, [&](PageSource& source) { return free_pages(source, entry->pages); }));
-  return true;
+  std::size_t page_count = 0;
+  while (page_count < kPagesPerEntry) {
+    const std::optional<SpillEntry> entry = TRY(find_reclaimable_entry(transaction));
+    if (!entry) break;
+    page_count += entry->pages.size();
+    TRY(transaction.erase(kSpilledPageTree,
+                          make_spill_key(entry->commit_marker, entry->pages.front())));
+    // Validated, because the commit may be undecided or after the snapshot.
+    if (TRY(transaction.get(entry->commit_marker, "", ReadMode::kValidated))) continue;
+    TRY(transaction.restructure(
+        kSpilledPageTree, [&](PageSource& source) { return free_pages(source, entry->pages); }));
+  }
+  return page_count > 0;
 }
 
 }  // namespace quorate

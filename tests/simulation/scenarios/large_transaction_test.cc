@@ -224,6 +224,34 @@ class EarlySpillTest : public Scenario {
   void adjust_options(ClusterOptions& options) override { options.engine.spill_page_count = 2; }
 };
 
+TEST_F(EarlySpillTest, ManySmallSpillsAreReclaimedInFewCommits) {
+  const auto spill_and_fail = [](RecordingTransaction& recording) -> Result<void> {
+    Transaction& transaction = recording.get_transaction();
+    const TreeId tree = TRY(transaction.create_tree());
+    for (std::size_t row = 0; row < 2000; ++row) {
+      TRY(transaction.insert(tree, fmt::format("{:08}", row), std::string(2500, 'x')));
+    }
+    return make_error(ErrorCode::kQueryCanceled, "canceled");
+  };
+  std::size_t entry_count = 0;
+  const auto count_entries = [&](RecordingTransaction& recording) -> Result<void> {
+    const auto cursor = recording.get_transaction().scan(
+        kSpilledPageTree, {}, ScanDirection::kForward, ReadMode::kSnapshot);
+    for (entry_count = 0; TRY(cursor->advance());) {
+      ++entry_count;
+    }
+    return {};
+  };
+  ASSERT_EQ(run(kWriterA, {.body = spill_and_fail}), Outcome::kFailed);
+  commit(kWriterB, {.body = count_entries});
+  ASSERT_GT(entry_count, 150);
+
+  delay<VoteRequest>({kWriterA}, kAnyNode, 100ms);
+  run_for(3s);
+  commit(kWriterB, {.body = count_entries});
+  EXPECT_EQ(entry_count, 0);
+}
+
 TEST_F(EarlySpillTest, SearchThroughAnUndecidedLeafLinksNoSpilledPageIntoTheTree) {
   commit(kWriterA, plan_put_rows(0, 6));
   run_for(100ms);
