@@ -28,9 +28,13 @@ using ScannedTrees = std::array<TreeId, 2>;
 // Runs transactions on one index or constraint, each with the definition at its own snapshot.
 class ConstraintTask {
  public:
-  ConstraintTask(ConstraintId constraint, TransactionRunner& runner, CatalogCache& catalogs,
-                 StatementContext& context)
-      : constraint_(constraint), runner_(runner), catalogs_(catalogs), context_(context) {}
+  ConstraintTask(ConstraintId constraint, TransactionManager& manager, TransactionRunner& runner,
+                 CatalogCache& catalogs, StatementContext& context)
+      : constraint_(constraint),
+        manager_(manager),
+        runner_(runner),
+        catalogs_(catalogs),
+        context_(context) {}
 
   // Makes the entries complete, but not yet readable.
   Result<void> build_index() {
@@ -99,9 +103,10 @@ class ConstraintTask {
 
   Result<void> drop_on_failure(Result<void> result) {
     if (result) return {};
-    // The failure being cleaned up may be a cancellation.
-    runner_.set_interrupt(std::nullopt);
-    const Result<void> dropped = run_step([&](CatalogEditor& editor, TableSchema&) {
+    // Neither a cancellation nor a timeout of the statement reaches this runner.
+    const std::unique_ptr<TransactionRunner> runner = manager_.create_runner();
+    ConstraintTask cleanup(constraint_, manager_, *runner, catalogs_, context_);
+    const Result<void> dropped = cleanup.run_step([&](CatalogEditor& editor, TableSchema&) {
       return drop_constraint(editor, constraint_, /*cascades=*/false);
     });
     if (!dropped && dropped.error()->code != ErrorCode::kObjectNotInPrerequisiteState) {
@@ -154,6 +159,7 @@ class ConstraintTask {
   }
 
   ConstraintId constraint_;
+  TransactionManager& manager_;
   TransactionRunner& runner_;
   CatalogCache& catalogs_;
   StatementContext& context_;
@@ -161,9 +167,10 @@ class ConstraintTask {
 
 }  // namespace
 
-Result<void> run_post_commit_task(const PostCommitTask& task, TransactionRunner& runner,
-                                  CatalogCache& catalogs, StatementContext& context) {
-  ConstraintTask constraint(task.constraint, runner, catalogs, context);
+Result<void> run_post_commit_task(const PostCommitTask& task, TransactionManager& manager,
+                                  TransactionRunner& runner, CatalogCache& catalogs,
+                                  StatementContext& context) {
+  ConstraintTask constraint(task.constraint, manager, runner, catalogs, context);
   switch (task.kind) {
     case PostCommitTask::Kind::kBuildIndex:
       return constraint.drop_on_failure(constraint.create_index());
@@ -177,7 +184,7 @@ Result<void> run_post_commit_task(const PostCommitTask& task, TransactionRunner&
       log_failure("mark a foreign key as propagated", constraint.mark_propagated());
       break;
     case PostCommitTask::Kind::kEraseProposals:
-      erase_proposals(runner, {});
+      erase_proposals(manager, {});
       break;
     case PostCommitTask::Kind::kEraseSequenceCounter:
       // Not done by the schema change itself, which would conflict with its own calls of nextval.

@@ -11,7 +11,8 @@ namespace quorate {
 // transactions and then restored.
 //
 // kPropagateForeignKey and kEraseSequenceCounter are optimizations, and cannot fail.
-Result<void> run_post_commit_task(const PostCommitTask& task, TransactionRunner& runner,
-                                  CatalogCache& catalogs, StatementContext& context);
+Result<void> run_post_commit_task(const PostCommitTask& task, TransactionManager& manager,
+                                  TransactionRunner& runner, CatalogCache& catalogs,
+                                  StatementContext& context);
 
 }  // namespace quorate

@@ -256,10 +256,9 @@ Result<void> cover_concurrent_writes(StatementContext& context, const Uncommitte
   return decide_proposal(*context.transaction, proposal_ids.back(), ProposalOutcome::kCommitted);
 }
 
-void erase_proposals(TransactionRunner& runner, std::span<const std::string> ids) {
-  // The transaction may have been cancelled.
-  runner.set_interrupt(std::nullopt);
-  const Result<void> result = runner.run_one_shot(
+void erase_proposals(TransactionManager& manager, std::span<const std::string> ids) {
+  // Neither a cancellation nor a timeout of the statement reaches a new runner.
+  const Result<void> result = manager.create_runner()->run_one_shot(
       {}, [&](Transaction& transaction) { return erase_stored_proposals(transaction, ids); });
   if (!result) spdlog::info("could not erase a schema proposal: {}", result.error()->message);
 }

@@ -40,6 +40,6 @@ Result<void> cover_concurrent_writes(StatementContext& context, const Uncommitte
 
 // Removes the given proposals, whose transaction has ended, and those that no longer apply. After a
 // failure, which is only logged, the next schema change removes them.
-void erase_proposals(TransactionRunner& runner, std::span<const std::string> ids);
+void erase_proposals(TransactionManager& manager, std::span<const std::string> ids);
 
 }  // namespace quorate

@@ -231,7 +231,8 @@ Result<void> TransactionController::commit() {
   end_transaction(result.has_value());
   for (const PostCommitTask& task : tasks) {
     if (!result) break;
-    result = run_post_commit_task(task, *context_.runner, context_.shared.catalogs, context_);
+    result = run_post_commit_task(task, context_.shared.transaction_manager, *context_.runner,
+                                  context_.shared.catalogs, context_);
   }
   // The expressions that a task evaluates can change the state, as those of a statement do.
   if (!tasks.empty()) end_transaction(result.has_value());
@@ -312,7 +313,7 @@ Result<void> TransactionController::finish_commit(Result<void> result) {
   }
   release_transaction_id(get_outcome(result));
   if (!state_.proposal_ids.empty()) {
-    erase_proposals(*context_.independent_runner, std::exchange(state_.proposal_ids, {}));
+    erase_proposals(context_.shared.transaction_manager, std::exchange(state_.proposal_ids, {}));
   }
   return result;
 }

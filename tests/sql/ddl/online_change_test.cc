@@ -133,5 +133,27 @@ TEST_F(OnlineChangeTest, FailureThatLeavesTheConstraintHasAnUnknownOutcome) {
               has_responses("ERROR 23514"));
 }
 
+TEST_F(OnlineChangeTest, CancellationDoesNotInterruptTheCleanupOfAFailedChange) {
+  create_tables(1100);
+  for (const std::string_view change :
+       {"CREATE UNIQUE INDEX added ON parcel (depot_id)", "ALTER TABLE parcel ADD CHECK (code < 9)",
+        "REINDEX TABLE parcel", "BEGIN; CREATE INDEX added ON parcel (depot_id); COMMIT"}) {
+    session_.run_statements("CREATE INDEX ON parcel (code)");
+    const std::size_t entry_count = writer_.count_entries();
+    writer_.before_commit = [&] {
+      writer_.on_interrupt_check = [&] {
+        const auto cancel_statement = [this] {
+          session_.get_session().interrupt(Error({.code = ErrorCode::kQueryCanceled}));
+        };
+        cancel_statement();
+        writer_.before_transaction = cancel_statement;
+      };
+    };
+    EXPECT_EQ(session_.execute_query(change).back(), "ERROR 57014") << change;
+    writer_.before_commit = writer_.before_transaction = writer_.on_interrupt_check = nullptr;
+    EXPECT_EQ(writer_.count_entries(), entry_count) << change;
+  }
+}
+
 }  // namespace
 }  // namespace quorate

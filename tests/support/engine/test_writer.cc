@@ -38,6 +38,7 @@ class BlockingRunner final : public TransactionRunner {
 
   Result<void> run_one_shot(const TransactionOptions& options, Body body) override {
     ++writer_.one_shot_count;
+    if (writer_.before_transaction) writer_.before_transaction();
     TRY(check_availability());
     if (writer_.repeats_one_shot_bodies) {
       BlockingTransaction discarded(writer_, caller_,

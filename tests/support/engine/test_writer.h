@@ -64,6 +64,8 @@ class TestWriter final : public TransactionManager {
   std::uint32_t forced_conflict_count = 0;
   // Makes every one-shot body run twice, the first time without effect.
   bool repeats_one_shot_bodies = false;
+  // Called before each one-shot transaction starts.
+  std::function<void()> before_transaction;
   // Called before each commit with writes is validated. It may run other transactions.
   std::function<void()> before_commit;
   // Called by Transaction::check_for_interrupt. It may suspend.
