@@ -9,7 +9,12 @@ from collections.abc import Iterator
 from pathlib import Path
 
 # The subdirectories of a layer, lowest first. Each may not include a later one.
-SUBLAYERS = {"cli": ["client", "cluster", "backup", "bench"]}
+SUBLAYERS = {
+    "cli": ["client", "cluster", "backup", "bench"],
+    "sql": ["spill", "catalog", "parser", "plan", "binder", "planner", "evaluator", "table",
+            "executor", "plan_cache", "copy", "ddl", "system", "settings", "context",
+            "foreign_key", "builtins", "session"],
+}
 
 
 def read_visible_layers(cmake_text: str) -> dict[str, set[str]]:

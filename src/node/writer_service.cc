@@ -4,7 +4,7 @@
 #include "pgwire/server.h"
 #include "platform/tcp.h"
 #include "runtime/time_slice.h"
-#include "sql/session/sql_metrics.h"
+#include "sql/context/sql_metrics.h"
 #include "sql/spill/memory_pool.h"
 #include "txn/engine.h"
 

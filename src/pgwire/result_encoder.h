@@ -1,7 +1,7 @@
 #pragma once
 
 #include "pgwire/message_writer.h"
-#include "sql/session/result_sink.h"
+#include "sql/context/result_sink.h"
 #include "types/evaluation_context.h"
 
 namespace quorate::pgwire {

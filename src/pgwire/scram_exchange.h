@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/result.h"
-#include "sql/system/scram_verifier.h"
+#include "sql/catalog/scram_verifier.h"
 
 namespace quorate::pgwire {
 

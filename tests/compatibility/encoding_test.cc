@@ -11,7 +11,7 @@
 #include "cli/backup/backup_file.h"
 #include "page/redo.h"
 #include "sql/catalog/catalog_store.h"
-#include "sql/session/outcome_log.h"
+#include "sql/context/outcome_log.h"
 #include "sql/table/row_format.h"
 #include "storage/checkpoint.h"
 #include "storage/durable_log.h"

@@ -7,7 +7,7 @@
 #include <numeric>
 #include <sstream>
 
-#include "sql/session/sql_metrics.h"
+#include "sql/context/sql_metrics.h"
 #include "tests/pgwire/test_server.h"
 
 namespace quorate::pgwire {

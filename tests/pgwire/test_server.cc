@@ -10,7 +10,7 @@
 #include <map>
 
 #include "runtime/crypto.h"
-#include "sql/system/scram_verifier.h"
+#include "sql/catalog/scram_verifier.h"
 
 namespace quorate::pgwire {
 namespace {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "sql/catalog/schema.h"
-#include "sql/system/scram_verifier.h"
+#include "sql/catalog/scram_verifier.h"
 
 namespace quorate {
 

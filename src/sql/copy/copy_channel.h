@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "base/result.h"
-#include "sql/session/request.h"
+#include "types/value_format.h"
 
 namespace quorate {
 

@@ -7,7 +7,7 @@
 
 #include "base/result.h"
 #include "sql/parser/copy_ast.h"
-#include "sql/session/request.h"
+#include "types/value_format.h"
 
 namespace quorate {
 

@@ -7,8 +7,8 @@
 
 #include "sql/copy/copy_encoder.h"
 #include "sql/executor/execution.h"
+#include "sql/plan/privileges.h"
 #include "sql/planner/planner.h"
-#include "sql/system/privileges.h"
 
 namespace quorate {
 namespace {

@@ -8,11 +8,11 @@
 #include "sql/ddl/drop.h"
 #include "sql/ddl/enums.h"
 #include "sql/ddl/reindex.h"
+#include "sql/ddl/role_commands.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/tables.h"
 #include "sql/ddl/views.h"
-#include "sql/system/privileges.h"
-#include "sql/system/role_commands.h"
+#include "sql/plan/privileges.h"
 
 namespace quorate {
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-#include "sql/executor/row_expression.h"
+#include "sql/evaluator/row_expression.h"
 
 namespace quorate {
 

@@ -4,8 +4,8 @@
 #include <map>
 
 #include "sql/ddl/stored_expression.h"
+#include "sql/plan/privileges.h"
 #include "sql/spill/record_sorter.h"
-#include "sql/system/privileges.h"
 #include "sql/table/constraint_violation.h"
 #include "sql/table/foreign_key.h"
 #include "sql/table/index_encoder.h"

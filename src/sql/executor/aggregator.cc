@@ -1,6 +1,6 @@
 #include "sql/executor/aggregator.h"
 
-#include "sql/executor/evaluator.h"
+#include "sql/evaluator/evaluator.h"
 
 namespace quorate::executor {
 namespace {

@@ -1,25 +1,25 @@
 #include "sql/executor/frame.h"
 
-#include <algorithm>
-
 #include "sql/executor/common_table.h"
 #include "sql/executor/subquery.h"
-#include "sql/plan/yield.h"
-#include "types/size_limits.h"
 
 namespace quorate::executor {
 
 Frame::Frame(const Plan& executed_plan)
     : plan(executed_plan),
-
-      slots(plan.slot_count),
-      cached_values(plan.cached_value_count),
       subqueries_(plan.subqueries.size()),
       common_tables_(plan.common_tables.size()) {
+  slots.resize(plan.slot_count);
+  cached_values.resize(plan.cached_value_count);
   if (plan.explain_mode == ExplainMode::kAnalyze) statistics = std::make_unique<PlanStatistics>();
 }
 
 Frame::~Frame() = default;
+
+Result<Value> Frame::evaluate_subquery(const plan::SubqueryReference& reference,
+                                       std::span<const Value> operands) {
+  return get_subquery(reference.index).evaluate(reference, operands);
+}
 
 Subquery& Frame::get_subquery(std::uint32_t index) {
   std::unique_ptr<Subquery>& subquery = subqueries_[index];
@@ -33,12 +33,6 @@ CommonTable& Frame::get_common_table(std::uint32_t index) {
   return *table;
 }
 
-Result<void> Frame::end_time_slice(std::size_t row_bytes) {
-  TRY(check_row_size(row_bytes));
-  processed_bytes_ = 0;
-  return yield_statement(*context);
-}
-
 void Frame::reset() {
   for (const std::unique_ptr<Subquery>& subquery : subqueries_) {
     if (subquery) subquery->close();
@@ -46,13 +40,7 @@ void Frame::reset() {
   for (const std::unique_ptr<CommonTable>& table : common_tables_) {
     if (table) table->close();
   }
-  for (Value& value : slots) {
-    value = Value();
-  }
-  parameters.clear();
-  processed_bytes_ = 0;
-  large_values_.clear();
-  std::ranges::fill(cached_values, std::nullopt);
+  clear_values();
   if (statistics) statistics->clear();
   clear_and_trim(write_runs);
   if (written_keys) written_keys->clear();

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "sql/executor/evaluator.h"
+#include "sql/evaluator/evaluator.h"
+#include "sql/executor/frame.h"
 
 namespace quorate::executor {
 

@@ -1,6 +1,6 @@
 #include <limits>
 
-#include "sql/executor/evaluator.h"
+#include "sql/evaluator/evaluator.h"
 #include "sql/executor/merge_join.h"
 #include "sql/executor/operator.h"
 

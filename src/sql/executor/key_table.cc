@@ -64,8 +64,4 @@ bool are_rows_equal(std::span<const TypeId> types, Row left, Row right) {
   return true;
 }
 
-bool has_null(Row row) {
-  return std::ranges::any_of(row, &Value::is_null);
-}
-
 }  // namespace quorate::executor

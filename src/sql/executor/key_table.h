@@ -7,12 +7,11 @@
 #include <vector>
 
 #include "sql/catalog/schema.h"
+#include "sql/evaluator/expression_frame.h"
 #include "sql/spill/row_buffer.h"
 #include "types/type.h"
 
 namespace quorate::executor {
-
-using Row = std::span<const Value>;
 
 // Numbers distinct keys from 0, in the order of their first insertion. NULL equals NULL.
 class KeyTable {
@@ -75,7 +74,5 @@ class KeyTable {
 [[nodiscard]] std::vector<TypeId> get_key_types(const TableSchema& table, const IndexSchema& index);
 
 [[nodiscard]] bool are_rows_equal(std::span<const TypeId> types, Row left, Row right);
-
-[[nodiscard]] bool has_null(Row row);
 
 }  // namespace quorate::executor

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/executor/evaluator.h"
+#include "sql/evaluator/evaluator.h"
 
 namespace quorate::executor {
 namespace {

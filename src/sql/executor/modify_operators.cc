@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "sql/executor/evaluator.h"
+#include "sql/evaluator/evaluator.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/write_queue.h"
 

@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "sql/executor/evaluator.h"
+#include "sql/evaluator/evaluator.h"
 #include "sql/executor/operator.h"
 
 namespace quorate::executor {

@@ -2,7 +2,7 @@
 
 #include <limits>
 
-#include "sql/executor/evaluator.h"
+#include "sql/evaluator/evaluator.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/write_queue.h"
 

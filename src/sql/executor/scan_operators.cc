@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/executor/evaluator.h"
+#include "sql/evaluator/evaluator.h"
 #include "sql/executor/lookup_cache.h"
 #include "sql/executor/operator.h"
 #include "sql/table/table_reader.h"

@@ -2,8 +2,8 @@
 #include <cstdlib>
 #include <limits>
 
+#include "sql/evaluator/evaluator.h"
 #include "sql/executor/aggregator.h"
-#include "sql/executor/evaluator.h"
 #include "sql/executor/operator.h"
 #include "sql/spill/row_store.h"
 #include "types/comparison.h"

@@ -7,8 +7,8 @@
 #include <string>
 #include <string_view>
 
-#include "sql/session/session_context.h"
-#include "sql/session/session_registry.h"
+#include "sql/context/session_context.h"
+#include "sql/context/session_registry.h"
 
 namespace quorate {
 

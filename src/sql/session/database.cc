@@ -1,9 +1,9 @@
 #include "sql/session/database.h"
 
+#include "sql/builtins/activity_objects.h"
+#include "sql/builtins/session_functions.h"
+#include "sql/context/session_context.h"
 #include "sql/ddl/table_verification.h"
-#include "sql/session/activity_objects.h"
-#include "sql/session/session_context.h"
-#include "sql/session/session_functions.h"
 #include "sql/system/monitoring_tables.h"
 #include "sql/system/system_catalog.h"
 

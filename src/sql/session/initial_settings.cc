@@ -2,8 +2,8 @@
 
 #include "sql/catalog/database_locale.h"
 #include "sql/ddl/catalog_editor.h"
+#include "sql/plan/privileges.h"
 #include "sql/system/catalog_listing.h"
-#include "sql/system/privileges.h"
 
 namespace quorate {
 namespace {

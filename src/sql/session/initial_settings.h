@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "sql/session/session_context.h"
+#include "sql/context/session_context.h"
 
 namespace quorate {
 

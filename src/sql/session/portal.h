@@ -9,7 +9,7 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/session/prepared_statement.h"
+#include "sql/context/prepared_statement.h"
 #include "sql/session/row_stream.h"
 
 namespace quorate {

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "base/codec.h"
-#include "sql/session/referential_actions.h"
+#include "sql/foreign_key/referential_actions.h"
 #include "types/wire_format.h"
 
 namespace quorate {

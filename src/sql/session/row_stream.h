@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "sql/session/session_context.h"
+#include "sql/context/session_context.h"
 
 namespace quorate {
 

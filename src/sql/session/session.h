@@ -10,43 +10,16 @@
 
 #include "base/result.h"
 #include "runtime/event_loop.h"
-#include "sql/catalog/role.h"
+#include "sql/context/result_sink.h"
+#include "sql/context/transaction_status.h"
 #include "sql/session/request.h"
-#include "sql/session/result_sink.h"
+#include "sql/settings/session_options.h"
 
 namespace quorate {
 
 class Database;
 struct EvaluationContext;
 struct SessionState;
-
-struct SettingValue {
-  std::string name;
-  std::string value;
-};
-
-struct SessionOptions {
-  std::string user_name;
-  // The role that user_name has authenticated as.
-  ObjectId role_id = kSuperuserId;
-  bool is_superuser = true;
-  // The name of the role kSuperuserId.
-  std::string superuser_name;
-  std::string database_name;
-  // For pg_backend_pid.
-  std::int32_t process_id = 0;
-  // For pg_stat_activity.
-  std::string client_address;
-  // For pg_terminate_backend. Called on the session's thread, and must not suspend.
-  std::function<void(const Error&)> close_connection;
-  // The remaining startup parameters. They become the values that RESET restores.
-  std::vector<SettingValue> settings;
-  // Overrides that of StatementContext, so that a small table can take many steps.
-  std::optional<std::size_t> rows_per_scan_step;
-};
-
-// The values are those of ReadyForQuery.
-enum class TransactionStatus : char { kIdle = 'I', kInBlock = 'T', kFailed = 'E' };
 
 // The connection is to be closed with error if no message arrives within duration.
 struct IdleTimeout {

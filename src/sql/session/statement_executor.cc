@@ -5,8 +5,8 @@
 #include "base/overloaded.h"
 #include "sql/copy/copy_plan.h"
 #include "sql/copy/replayable_input.h"
-#include "sql/session/referential_actions.h"
-#include "sql/system/privileges.h"
+#include "sql/foreign_key/referential_actions.h"
+#include "sql/plan/privileges.h"
 
 namespace quorate {
 namespace {

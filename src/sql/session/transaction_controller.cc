@@ -8,7 +8,8 @@
 #include "sql/catalog/system_trees.h"
 #include "sql/ddl/post_commit.h"
 #include "sql/ddl/schema_proposal.h"
-#include "sql/session/referential_actions.h"
+#include "sql/foreign_key/referential_actions.h"
+#include "sql/session/replay.h"
 
 namespace quorate {
 namespace {
@@ -350,7 +351,7 @@ Result<void> TransactionController::replay_transaction(Error conflict) {
     }
     // Planning again could give a literal such as 'today' another value.
     context_.set_catalog(catalog);
-    Result<bool> is_unchanged = state_.replay_log.replay_queries(context_);
+    Result<bool> is_unchanged = replay_queries(context_);
     if (!is_unchanged && !is_data_error(is_unchanged.error()->code)) {
       return Failure(std::move(is_unchanged.error()));
     }

@@ -3,9 +3,9 @@
 #include <array>
 #include <limits>
 
-#include "sql/executor/row_expression.h"
+#include "sql/evaluator/row_expression.h"
+#include "sql/foreign_key/referential_actions.h"
 #include "sql/session/initial_settings.h"
-#include "sql/session/referential_actions.h"
 #include "sql/session/statement_executor.h"
 
 namespace quorate {

@@ -7,9 +7,9 @@
 #include <utility>
 
 #include "sql/parser/format.h"
+#include "sql/plan/privileges.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/definitions.h"
-#include "sql/system/privileges.h"
 #include "sql/system/qualified_names.h"
 #include "sql/system/system_catalog.h"
 #include "sql/system/table_builder.h"

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "sql/plan/privileges.h"
 #include "sql/system/catalog_listing.h"
-#include "sql/system/privileges.h"
 #include "sql/system/table_builder.h"
 #include "sql/table/index_key.h"
 #include "types/key_encoding.h"

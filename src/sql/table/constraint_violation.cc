@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "sql/system/privileges.h"
+#include "sql/plan/privileges.h"
 #include "types/utf8.h"
 #include "types/wire_format.h"
 

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "sql/executor/row_expression.h"
+#include "sql/evaluator/row_expression.h"
 #include "sql/parser/parser.h"
 #include "sql/table/index_key.h"
 #include "types/wire_format.h"

@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "sql/executor/row_expression.h"
+#include "sql/evaluator/row_expression.h"
 
 namespace quorate {
 

@@ -1,6 +1,6 @@
 #include "sql/catalog/catalog_cache.h"
 
-#include "sql/session/session_context.h"
+#include "sql/context/session_context.h"
 #include "tests/sql/session/session_fixture.h"
 
 namespace quorate {

@@ -4,8 +4,8 @@
 #include <utility>
 #include <vector>
 
+#include "sql/context/result_sink.h"
 #include "sql/copy/copy_channel.h"
-#include "sql/session/result_sink.h"
 #include "types/wire_format.h"
 
 namespace quorate {

@@ -1,4 +1,4 @@
-#include "sql/session/query_template.h"
+#include "sql/plan_cache/query_template.h"
 
 #include <absl/strings/str_replace.h>
 

@@ -1,0 +1,371 @@
+#include "sql/builtins/restore_script.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/check.h"
+#include "sql/catalog/column_collation.h"
+#include "sql/catalog/database_locale.h"
+#include "sql/context/session_context.h"
+#include "sql/ddl/relation_references.h"
+#include "sql/ddl/views.h"
+#include "sql/parser/format.h"
+#include "sql/plan/privileges.h"
+#include "sql/system/definitions.h"
+#include "sql/system/table_builder.h"
+#include "types/enum_type.h"
+
+namespace quorate {
+namespace {
+
+using Rows = std::vector<std::vector<Value>>;
+
+// The qualifier keeps a system table of a later version from hiding the relation.
+std::string format_relation_name(std::string_view name) {
+  return fmt::format("{}.{}", kUserNamespace, quote_identifier(name));
+}
+
+std::string format_sequence_options(const Catalog& catalog, const SequenceSchema& sequence) {
+  const std::optional<std::int64_t> cache_size = catalog.find_cache_size(sequence);
+  return fmt::format("AS {} INCREMENT {} MINVALUE {} MAXVALUE {} START {} {}CYCLE{}",
+                     format_type(sequence.type), sequence.increment, sequence.minimum,
+                     sequence.maximum, sequence.start, sequence.is_cyclic ? "" : "NO ",
+                     cache_size ? fmt::format(" CACHE {}", *cache_size) : "");
+}
+
+// Each part of the name is an identifier, whose length is limited.
+std::string format_setting_name(const std::string& name) {
+  std::vector<std::string> parts = absl::StrSplit(name, '.');
+  std::ranges::transform(parts, parts.begin(), quote_identifier);
+  return fmt::to_string(fmt::join(parts, "."));
+}
+
+std::string format_constraint(const ConstraintEntry& constraint) {
+  return fmt::format("CONSTRAINT {} {}", quote_identifier(constraint.name),
+                     format_constraint_definition(constraint));
+}
+
+std::string format_role(const RoleSchema& role) {
+  return fmt::format("CREATE ROLE {} {}LOGIN {}SUPERUSER PASSWORD {}", quote_identifier(role.name),
+                     role.can_log_in ? "" : "NO", role.is_superuser ? "" : "NO",
+                     role.verifier ? quote_literal(format_scram_verifier(*role.verifier)) : "NULL");
+}
+
+bool stores_relation_names(const TableSchema& table) {
+  return std::ranges::any_of(table.columns, [](const ColumnSchema& column) {
+    return get_scalar_type(column.type.id) == TypeId::kRegclass;
+  });
+}
+
+class ScriptBuilder {
+ public:
+  explicit ScriptBuilder(SessionContext& context)
+      : context_(context), catalog_(*context.catalog), tables_(list_schemas<TableSchema>(context)) {
+    for (const ConstraintEntry& constraint : list_constraints(context)) {
+      constraints_.emplace(constraint.id, constraint);
+    }
+  }
+
+  // Rows are loaded before anything that would index or check them one by one, and roles come last
+  // so that no application can log in to an incomplete database.
+  Result<Rows> build_script() && {
+    stage_ = "locale";
+    add_locale();
+    stage_ = "tables";
+    add_enums();
+    TRY(add_tables_and_sequences());
+    stage_ = "rows";
+    add_rows(/*with_relation_names=*/false);
+    stage_ = "indexes";
+    add_indexes();
+    stage_ = "views";
+    add_views();
+    stage_ = "rows";
+    add_rows(/*with_relation_names=*/true);
+    stage_ = "constraints";
+    add_defaults();
+    add_unvalidated_constraints();
+    stage_ = "validation";
+    add_validations();
+    stage_ = "comments";
+    add_comments();
+    stage_ = "settings";
+    add_settings(0, "ALL");
+    // The target has no other role yet than its own superuser.
+    add_settings(kSuperuserId, "CURRENT_USER");
+    stage_ = "roles";
+    add_roles();
+    return std::move(rows_);
+  }
+
+ private:
+  void add_step(const std::optional<std::string>& statement, const TableSchema* table = nullptr) {
+    rows_.push_back({make_value(stage_),
+                     make_value(table == nullptr ? "" : format_relation_name(table->name)),
+                     make_value(statement)});
+  }
+
+  static std::string format_alteration(const TableSchema& table, std::string_view action) {
+    return fmt::format("ALTER TABLE {} {}", format_relation_name(table.name), action);
+  }
+
+  [[nodiscard]] std::string get_object_name(ObjectId id) const {
+    return std::visit([](const auto& schema) { return schema.name; },
+                      *catalog_.find_any_object(id));
+  }
+
+  // The script of a new database is empty.
+  void add_locale() {
+    const CharacterType type = get_character_type(catalog_);
+    if (type == CharacterType::kUnicode && catalog_.list_all_objects().size() == 1) return;
+    add_step(
+        fmt::format("ALTER DATABASE current_database SET lc_ctype = '{}'", get_locale_name(type)));
+  }
+
+  void add_settings(ObjectId role_id, std::string_view role) {
+    using Scope = OptionOwner::Scope;
+    for (const Scope scope : {Scope::kSettings, Scope::kDatabaseSettings}) {
+      for (const ObjectOption* option : catalog_.list_options({role_id, scope})) {
+        add_step(fmt::format("ALTER ROLE {}{} SET {} = {}", role,
+                             scope == Scope::kSettings ? "" : " IN DATABASE current_database",
+                             format_setting_name(option->name), quote_literal(option->value)));
+      }
+    }
+  }
+
+  void add_enums() {
+    for (const EnumSchema* schema : list_schemas<EnumSchema>(context_)) {
+      std::vector<std::string> labels;
+      for (const std::string& value : schema->values) {
+        labels.push_back(quote_literal(get_enum_label(value)));
+      }
+      add_step(fmt::format("CREATE TYPE {} AS ENUM ({})", quote_identifier(schema->name),
+                           fmt::join(labels, ", ")));
+    }
+  }
+
+  Result<void> add_tables_and_sequences() {
+    for (const TableSchema* table : tables_) {
+      TRY(add_table(*table));
+    }
+    for (const SequenceSchema* sequence : list_schemas<SequenceSchema>(context_)) {
+      const std::string name = format_relation_name(sequence->name);
+      if (!identity_sequence_ids_.contains(sequence->id)) {
+        add_step(fmt::format("CREATE SEQUENCE {} {}", name,
+                             format_sequence_options(catalog_, *sequence)));
+      }
+      const SequencePosition position = TRY(context_.sequences.read_position(*sequence));
+      add_step(fmt::format("SELECT setval({}, {}, {})", quote_literal(name), position.last_value,
+                           position.is_called));
+    }
+    for (const auto [sequence, column] : list_owned_sequences(context_)) {
+      if (identity_sequence_ids_.contains(sequence->id)) continue;
+      add_step(fmt::format("ALTER SEQUENCE {} OWNED BY {}.{}", format_relation_name(sequence->name),
+                           format_relation_name(get_object_name(sequence->owner_table_id)),
+                           quote_identifier(column->name)));
+    }
+    return {};
+  }
+
+  Result<void> add_table(const TableSchema& table) {
+    std::vector<std::string> elements;
+    for (const ColumnSchema& column : table.columns) {
+      std::string& element = elements.emplace_back(
+          fmt::format("{} {}", quote_identifier(column.name), format_type(catalog_, column.type)));
+      if (has_c_collation(catalog_, table.id, column)) element += R"( COLLATE "C")";
+      if (column.is_generated()) {
+        element += fmt::format(" GENERATED ALWAYS AS ({}) STORED", column.generation_sql);
+      }
+      if (column.is_not_null) element += " NOT NULL";
+      if (column.identity != IdentityKind::kNone) element += TRY(format_identity(column));
+    }
+    if (const IndexSchema& index = table.get_clustered_index(); index.is_constraint()) {
+      elements.push_back(format_constraint(constraints_.at(index.id)));
+    }
+    add_step(fmt::format("CREATE TABLE {} ({})", format_relation_name(table.name),
+                         fmt::join(elements, ", ")));
+    return {};
+  }
+
+  Result<std::string> format_identity(const ColumnSchema& column) {
+    const SequenceSchema* sequence = TRY(find_default_sequence(catalog_, column));
+    if (sequence == nullptr) {
+      return make_error(ErrorCode::kUndefinedObject, R"(identity column "{}" has no sequence)",
+                        column.name);
+    }
+    identity_sequence_ids_.insert(sequence->id);
+    return fmt::format(" GENERATED {} AS IDENTITY (SEQUENCE NAME {} {})",
+                       column.identity == IdentityKind::kAlways ? "ALWAYS" : "BY DEFAULT",
+                       quote_identifier(sequence->name),
+                       format_sequence_options(catalog_, *sequence));
+  }
+
+  void add_rows(bool with_relation_names) {
+    for (const TableSchema* table : tables_) {
+      if (stores_relation_names(*table) == with_relation_names) add_step(std::nullopt, table);
+    }
+  }
+
+  // An incomplete index is omitted: its rows may not even be unique.
+  void add_indexes() {
+    for (const auto [table, index] : list_indexes(context_)) {
+      if (index->is_clustered() || !index->is_readable) continue;
+      add_step(
+          index->is_constraint()
+              ? format_alteration(*table, "ADD " + format_constraint(constraints_.at(index->id)))
+              : format_index_definition({table, index}, /*is_qualified=*/true),
+          table);
+    }
+  }
+
+  // CREATE OR REPLACE can make a view depend on a newer one, so the order of ids is not enough.
+  void add_views() {
+    std::map<ObjectId, const ViewSchema*> pending_views;
+    for (const ViewSchema* view : list_schemas<ViewSchema>(context_)) {
+      pending_views.emplace(view->id, view);
+    }
+    const auto is_pending = [&](ObjectId id) { return pending_views.contains(id); };
+    while (!pending_views.empty()) {
+      const auto next = std::ranges::find_if(pending_views, [&](const auto& entry) {
+        return std::ranges::none_of(entry.second->dependencies, is_pending);
+      });
+      CHECK(next != pending_views.end());
+      add_step(format_view(*next->second));
+      pending_views.erase(next);
+    }
+  }
+
+  [[nodiscard]] std::string format_view(const ViewSchema& view) const {
+    std::vector<std::string> names;
+    for (const ColumnSchema& column : view.columns) {
+      names.push_back(quote_identifier(column.name));
+    }
+    std::set<std::string> options;
+    for (std::size_t index = 0; index < view.dependencies.size(); ++index) {
+      const ObjectId id = view.dependencies[index];
+      const std::span<const ColumnSchema> columns = get_stored_columns(catalog_, id);
+      const auto first_hidden =
+          std::ranges::lower_bound(columns, view.column_id_limits[index], {}, &ColumnSchema::id);
+      if (first_hidden == columns.end()) continue;
+      options.insert(fmt::format("visible_columns.{} = {}", quote_identifier(get_object_name(id)),
+                                 first_hidden - columns.begin()));
+    }
+    std::string sql = "CREATE VIEW " + format_relation_name(view.name);
+    if (!names.empty()) sql += fmt::format(" ({})", fmt::join(names, ", "));
+    if (!options.empty()) sql += fmt::format(" WITH ({})", fmt::join(options, ", "));
+    return fmt::format("{} AS {}", sql, view.sql);
+  }
+
+  void add_defaults() {
+    for (const ColumnEntry& entry : list_columns(context_)) {
+      if (!has_default(entry) || entry.column->is_generated()) continue;
+      add_step(format_alteration(
+          *entry.relation.table,
+          fmt::format("ALTER {} SET DEFAULT {}", quote_identifier(entry.column->name),
+                      entry.column->default_sql)));
+    }
+  }
+
+  // A CHECK that depends on the time can fail its validation, and is then still enforced.
+  void add_unvalidated_constraints() {
+    for (const auto& [id, constraint] : constraints_) {
+      if (constraint.check == nullptr && constraint.foreign_key == nullptr) continue;
+      add_step(format_alteration(*constraint.table,
+                                 fmt::format("ADD {} NOT VALID", format_constraint(constraint))));
+    }
+  }
+
+  void add_validations() {
+    for (const auto& [id, constraint] : constraints_) {
+      if ((constraint.check != nullptr && constraint.check->is_validated) ||
+          (constraint.foreign_key != nullptr && constraint.foreign_key->is_validated)) {
+        add_step(format_alteration(*constraint.table,
+                                   "VALIDATE CONSTRAINT " + quote_identifier(constraint.name)),
+                 constraint.table);
+      }
+    }
+  }
+
+  void add_comment(std::string_view kind, std::string_view name, std::string_view comment) {
+    if (comment.empty()) return;
+    add_step(fmt::format("COMMENT ON {} {} IS {}", kind, name, quote_literal(comment)));
+  }
+
+  template <typename Schema>
+  void add_relation_comments(std::string_view kind) {
+    for (const Schema* schema : list_schemas<Schema>(context_)) {
+      const std::string name = format_relation_name(schema->name);
+      add_comment(kind, name, schema->comment);
+      for (const ColumnSchema& column : get_stored_columns(catalog_, schema->id)) {
+        add_comment("COLUMN", fmt::format("{}.{}", name, quote_identifier(column.name)),
+                    column.comment);
+      }
+    }
+  }
+
+  void add_comments() {
+    add_relation_comments<TableSchema>("TABLE");
+    add_relation_comments<ViewSchema>("VIEW");
+    add_relation_comments<SequenceSchema>("SEQUENCE");
+    for (const auto [table, index] : list_indexes(context_)) {
+      if (index->is_readable) {
+        add_comment("INDEX", format_relation_name(index->name), index->comment);
+      }
+    }
+  }
+
+  void add_roles() {
+    for (const RoleSchema* role : list_schemas<RoleSchema>(context_)) {
+      if (role->name != kPublicRoleName) add_step(format_role(*role));
+      add_settings(role->id, quote_identifier(role->name));
+      std::map<ObjectId, std::vector<std::string_view>> privileges_by_relation;
+      for (const Grant grant : role->grants) {
+        privileges_by_relation[grant.relation_id].push_back(get_privilege_name(grant.privilege));
+      }
+      for (const auto& [id, privileges] : privileges_by_relation) {
+        // Every role can read the system tables, and a dropped relation leaves its grants behind.
+        if (catalog_.find_any_object(id) == nullptr) continue;
+        add_step(fmt::format("GRANT {} ON {} {} TO {}", fmt::join(privileges, ", "),
+                             catalog_.find_object<SequenceSchema>(id) ? "SEQUENCE" : "TABLE",
+                             format_relation_name(get_object_name(id)),
+                             quote_identifier(role->name)));
+      }
+    }
+  }
+
+  SessionContext& context_;
+  const Catalog& catalog_;
+  const std::vector<const TableSchema*> tables_;
+  std::map<ObjectId, ConstraintEntry> constraints_;
+  std::set<ObjectId> identity_sequence_ids_;
+  std::string_view stage_;
+  Rows rows_;
+};
+
+Result<Rows> generate_script(StatementContext& context) {
+  // The script holds password verifiers.
+  if (!is_superuser(*context.catalog, context.role_id)) {
+    return make_error(ErrorCode::kInsufficientPrivilege,
+                      "permission denied: quorate_restore_script requires a superuser");
+  }
+  return ScriptBuilder(static_cast<SessionContext&>(context)).build_script();
+}
+
+}  // namespace
+
+void add_restore_script_table(SystemObjects& objects) {
+  constexpr ObjectId kTableId = 12301;
+  objects.add_table({.id = kTableId,
+                     .namespace_name = std::string(kSystemNamespace),
+                     .name = "quorate_restore_script",
+                     .columns = {{.name = "stage", .type = {TypeId::kText}},
+                                 {.name = "table_name", .type = {TypeId::kText}, .id = 1},
+                                 {.name = "statement", .type = {TypeId::kText}, .id = 2}},
+                     .generate_rows = generate_script});
+}
+
+}  // namespace quorate

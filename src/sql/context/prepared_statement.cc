@@ -1,0 +1,111 @@
+#include "sql/context/prepared_statement.h"
+
+#include <algorithm>
+
+#include "txn/conflict_error.h"
+
+namespace quorate {
+
+Result<std::shared_ptr<PreparedStatement>> PreparedStatement::create(
+    // NOLINTNEXTLINE(performance-unnecessary-value-param): the check misses moves into make_shared.
+    std::shared_ptr<ParsedStatement> statement, SessionContext& context) {
+  std::shared_ptr<CachedPlan> plan;
+  if (statement->has_plan()) plan = TRY(statement->get_plan(context, context.get_catalog()));
+  std::weak_ptr<PreparedStatement>& latest = statement->latest_preparation;
+  std::shared_ptr<PreparedStatement> prepared = latest.lock();
+  if (!prepared || prepared->plan_ != plan) {
+    prepared = std::make_shared<PreparedStatement>(std::move(statement), std::move(plan));
+    latest = prepared;
+  }
+  return prepared;
+}
+
+PreparedStatement::PreparedStatement(std::shared_ptr<ParsedStatement> statement,
+                                     std::shared_ptr<CachedPlan> plan)
+    : parsed_(std::move(statement)),
+      plan_(std::move(plan)),
+      parameter_types_(plan_ ? plan_->plan->parameter_types : parsed_->get_declared_types()) {}
+
+Result<std::shared_ptr<CachedPlan>> PreparedStatement::get_current_plan(SessionContext& context) {
+  if (plan_->catalog.get() == context.catalog && !context.has_empty_search_path()) [[likely]] {
+    return plan_;
+  }
+  const Plan& old_plan = *plan_->plan;
+  std::shared_ptr<CachedPlan> plan =
+      parsed_->get_plan(context, context.get_catalog()).value_or(nullptr);
+  if (!old_plan.literal_casts.empty() || (plan && !plan->plan->literal_casts.empty())) {
+    if (!plan) plan = TRY(parsed_->get_plan(context, context.get_catalog()));
+    // The caller has converted the literals for old_plan.
+    if (plan->plan->parameter_types != old_plan.parameter_types ||
+        !std::ranges::equal(plan->plan->literal_casts, old_plan.literal_casts, {},
+                            &plan::LiteralCast::source_index, &plan::LiteralCast::source_index)) {
+      return make_conflict_error("a concurrent schema change");
+    }
+  } else if (!plan || plan->plan->parameter_types != old_plan.parameter_types) {
+    plan = TRY(parsed_->create_plan(context, context.get_catalog(), old_plan.parameter_types));
+  }
+  if (!std::ranges::equal(plan->plan->columns, old_plan.columns,
+                          [](const ResultColumn& left, const ResultColumn& right) {
+                            return left.name == right.name && left.type == right.type;
+                          })) {
+    return make_error(ErrorCode::kFeatureNotSupported, "cached plan must not change result type");
+  }
+  // Other sessions can hold this statement only if plan_ is shareable.
+  if (plan->is_shareable || !plan_->is_shareable) plan_ = plan;
+  return plan;
+}
+
+const std::shared_ptr<PreparedStatement>* PreparedStatementSet::find_statement(
+    std::string_view name) const {
+  if (name.empty()) return unnamed_ ? &unnamed_ : nullptr;
+  const auto entry = named_->find(absl::string_view(name.data(), name.size()));
+  return entry == named_->end() ? nullptr : &entry->second;
+}
+
+Result<std::shared_ptr<PreparedStatement>> PreparedStatementSet::get_statement(
+    std::string_view name) const {
+  if (const auto* statement = find_statement(name)) return *statement;
+  return make_error(ErrorCode::kInvalidSqlStatementName,
+                    R"(prepared statement "{}" does not exist)", name);
+}
+
+Result<void> PreparedStatementSet::add_statement(std::string_view name,
+                                                 std::shared_ptr<PreparedStatement> statement) {
+  if (name.empty()) {
+    unnamed_ = std::move(statement);
+    return {};
+  }
+  if (!get_unshared_map().emplace(name, std::move(statement)).second) {
+    return make_error(ErrorCode::kDuplicatePreparedStatement,
+                      R"(prepared statement "{}" already exists)", name);
+  }
+  share_equal_map();
+  return {};
+}
+
+void PreparedStatementSet::remove_statement(std::string_view name) {
+  if (name.empty()) {
+    unnamed_.reset();
+  } else {
+    get_unshared_map().erase(std::string(name));
+  }
+}
+
+PreparedStatementSet::Map& PreparedStatementSet::get_unshared_map() {
+  if (named_.use_count() > 1) named_ = std::make_shared<Map>(*named_);
+  return *named_;
+}
+
+// The connections of a pool prepare the same statements. One map for all of them stays in the
+// processor's cache.
+void PreparedStatementSet::share_equal_map() {
+  if (named_->size() >= shared_->statement_maps_by_size.size()) return;
+  std::weak_ptr<Map>& latest = shared_->statement_maps_by_size[named_->size()];
+  if (std::shared_ptr<Map> map = latest.lock(); map && *map == *named_) {
+    named_ = std::move(map);
+  } else {
+    latest = named_;
+  }
+}
+
+}  // namespace quorate

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/context/session_context.h"
+
+namespace quorate {
+
+// A statement whose parameter and result types are fixed. The sessions that prepare a statement
+// with the same plan share one.
+class PreparedStatement {
+ public:
+  // Plans statement with the catalog of context, if it has a plan.
+  static Result<std::shared_ptr<PreparedStatement>> create(
+      std::shared_ptr<ParsedStatement> statement, SessionContext& context);
+
+  // Use create.
+  PreparedStatement(std::shared_ptr<ParsedStatement> statement, std::shared_ptr<CachedPlan> plan);
+
+  [[nodiscard]] const ParsedStatement& get_parsed() const { return *parsed_; }
+  [[nodiscard]] std::span<const Type> get_parameter_types() const { return parameter_types_; }
+
+  // Requires has_plan. Every later plan has the same parameter types and result columns.
+  [[nodiscard]] std::shared_ptr<const Plan> get_latest_plan() const { return plan_->plan; }
+
+  // Returns the plan for the catalog of context. Requires has_plan.
+  Result<std::shared_ptr<CachedPlan>> get_current_plan(SessionContext& context);
+
+ private:
+  std::shared_ptr<ParsedStatement> parsed_;
+  // Any session can replace it.
+  std::shared_ptr<CachedPlan> plan_;
+  std::vector<Type> parameter_types_;
+};
+
+// The prepared statements of a session. A copy is cheap, and serves to undo an execution.
+class PreparedStatementSet {
+ public:
+  explicit PreparedStatementSet(SharedState& shared) : shared_(&shared) {}
+
+  // The empty name is the unnamed statement. Returns nullptr if there is no such statement.
+  [[nodiscard]] const std::shared_ptr<PreparedStatement>* find_statement(
+      std::string_view name) const;
+
+  // Fails with kInvalidSqlStatementName.
+  [[nodiscard]] Result<std::shared_ptr<PreparedStatement>> get_statement(
+      std::string_view name) const;
+
+  // Replaces the unnamed statement, and fails with kDuplicatePreparedStatement for another.
+  Result<void> add_statement(std::string_view name, std::shared_ptr<PreparedStatement> statement);
+
+  void remove_statement(std::string_view name);
+  void remove_named_statements() { named_ = std::make_shared<Map>(); }
+
+ private:
+  using Map = PreparedStatementMap;
+
+  Map& get_unshared_map();
+  void share_equal_map();
+
+  SharedState* shared_;
+  std::shared_ptr<PreparedStatement> unnamed_;
+  std::shared_ptr<Map> named_ = std::make_shared<Map>();
+};
+
+}  // namespace quorate

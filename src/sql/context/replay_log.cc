@@ -1,0 +1,47 @@
+#include "sql/context/replay_log.h"
+
+#include <algorithm>
+
+#include "sql/context/prepared_statement.h"
+#include "sql/context/replay_dependencies.h"
+
+namespace quorate {
+
+void ReplayLog::stop_recording() {
+  is_recording_ = false;
+  entries_.clear();
+  relation_ids_.clear();
+  total_bytes_ = 0;
+}
+
+std::shared_ptr<ResultDigest> ReplayLog::record_query(
+    const SessionContext& context, const std::shared_ptr<PreparedStatement>& statement,
+    const Plan& plan, std::span<const Value> parameters) {
+  if (!is_recording_) return nullptr;
+  total_bytes_ +=
+      sizeof(Entry) + statement->get_parsed().get_syntax()->length + parameters.size_bytes();
+  for (const Value& parameter : parameters) {
+    total_bytes_ += parameter.get_heap_size();
+  }
+  if (total_bytes_ > kMaxReplayLogBytes) {
+    stop_recording();
+    return nullptr;
+  }
+  std::ranges::transform(plan.accesses, std::back_inserter(relation_ids_), &RelationAccess::id);
+  entries_.push_back({.statement = statement,
+                      .parameters = {parameters.begin(), parameters.end()},
+                      .settings = context.settings.get_snapshot(),
+                      .statement_timestamp = context.evaluation.statement_timestamp,
+                      .digest = std::make_shared<ResultDigest>()});
+  return entries_.back().digest;
+}
+
+bool ReplayLog::is_applicable(const SessionContext& context, const Catalog& old_catalog) const {
+  if (context.catalog == &old_catalog) return true;
+  // The replay uses old_catalog, so it would neither maintain nor veto a newer proposal.
+  return std::ranges::equal(old_catalog.get_proposals(), context.catalog->get_proposals(), {},
+                            &SchemaProposal::id, &SchemaProposal::id) &&
+         have_same_dependencies(old_catalog, *context.catalog, context.role_id, relation_ids_);
+}
+
+}  // namespace quorate

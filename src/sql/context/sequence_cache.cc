@@ -1,0 +1,283 @@
+#include "sql/context/sequence_cache.h"
+
+#include <absl/numeric/int128.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "sql/catalog/system_trees.h"
+#include "sql/context/session_context.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::int64_t kMaxRangeSize = 8192;
+// A closed connection wastes its range, so a sequence must have room for this many ranges of the
+// size that get_shared_range_size returns.
+constexpr std::int64_t kMinSharedRangeCount = std::int64_t{1} << 23U;
+// A range that is used up within this time is followed by one of twice the size.
+constexpr Duration kRangeLifetime = std::chrono::seconds(5);
+
+// Each new range starts on the last leaf of an index on the values, which all connections share.
+// So a connection takes as many values as the others reserved since previous_value, its last one.
+std::int64_t get_shared_range_size(const SequenceParameters& parameters,
+                                   std::int64_t previous_value, std::int64_t next_value) {
+  const absl::int128 increment = parameters.increment;
+  const absl::int128 foreign_count = (absl::int128(next_value) - previous_value) / increment - 1;
+  const absl::int128 value_count = (absl::int128(parameters.maximum) - parameters.minimum) /
+                                   (increment > 0 ? increment : -increment);
+  return static_cast<std::int64_t>(std::clamp<absl::int128>(
+      std::min(foreign_count, value_count / kMinSharedRangeCount), 1, kMaxRangeSize));
+}
+
+SequenceParameters get_own_parameters(const SessionContext& context,
+                                      const SequenceSchema& sequence) {
+  std::optional<SequenceParameters> parameters =
+      find_sequence_parameters(*context.catalog, sequence.id);
+  CHECK(parameters, "sequence {} is not in the catalog of the statement", sequence.id);
+  return std::move(*parameters);
+}
+
+// An uncommitted ALTER SEQUENCE shares its counter with the committed definition, which would give
+// out values again if the counter moved back.
+Result<void> check_counter_advances(const SequenceSchema& sequence,
+                                    const Catalog& committed_catalog,
+                                    const SequenceParameters& parameters,
+                                    const SequenceCounter& before, const SequenceCounter& after) {
+  const std::optional<SequenceParameters> committed =
+      find_sequence_parameters(committed_catalog, sequence.id);
+  if (!committed || committed == parameters || committed->counter_key != parameters.counter_key ||
+      (committed->increment > 0 ? before.last_value <= after.last_value
+                                : before.last_value >= after.last_value)) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kFeatureNotSupported,
+      R"(moving sequence "{}" backward before the commit of its ALTER SEQUENCE is not )"
+      "supported",
+      sequence.name);
+}
+
+}  // namespace
+
+Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequence) {
+  const VersionedCatalog& newest = *TRY(get_newest_catalog());
+  const SequenceParameters parameters = TRY(resolve_parameters(sequence, newest));
+  State& state = use_state(sequence.id);
+  CounterLog& log = get_log(sequence, parameters);
+  std::optional<std::int64_t> value = TRY(log.repeat_value());
+  if (!value) {
+    Range& range = state.range;
+    if (range.parameters != parameters) range = {};
+    TRY(confirm_range(range, newest.schema_version));
+    if (range.remaining_count == 0) range = TRY(reserve_range(sequence, range));
+    value = range.next_value;
+    log.record_value(range.next_value);
+    if (--range.remaining_count > 0) range.next_value += range.parameters.increment;
+  }
+  last_sequence_id_ = sequence.id;
+  return state.current_value.emplace(*value);
+}
+
+Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
+                                         SequencePosition position) {
+  State& state = use_state(sequence.id);
+  CounterLog& log =
+      get_log(sequence, TRY(resolve_parameters(sequence, *TRY(get_newest_catalog()))));
+  if (!TRY(log.repeat_assignment(position))) {
+    TRY(context_.independent_runner->run_one_shot(
+        {}, [&](Transaction& transaction) -> Result<void> {
+          const SequenceParameters parameters =
+              TRY(resolve_parameters(sequence, *TRY(update_newest_catalog(transaction))));
+          if (position.last_value < parameters.minimum ||
+              position.last_value > parameters.maximum) {
+            return make_error(ErrorCode::kNumericValueOutOfRange,
+                              R"(setval: value {} is out of bounds for sequence "{}" ({}..{}))",
+                              position.last_value, sequence.name, parameters.minimum,
+                              parameters.maximum);
+          }
+          state.range = {};
+          // The new schema version makes every session confirm its ranges.
+          transaction.mark_schema_change(kSequenceTree);
+          const std::uint64_t generation =
+              TRY(read_counter(transaction, parameters)).generation + 1;
+          return write_counter(transaction, parameters,
+                               {position.last_value, position.is_called, generation});
+        }));
+    log.record_assignment(position);
+  }
+  if (position.is_called) state.current_value = position.last_value;
+  return {};
+}
+
+Result<SequencePosition> SequenceCache::read_position(const SequenceSchema& sequence) {
+  const SequenceParameters parameters = get_own_parameters(context_, sequence);
+  SequenceCounter counter = TRY(read_counter(*context_.transaction, parameters));
+  // A value can be reserved on one writer and stored through another, and a snapshot can include
+  // only the second commit. The newer counter is unrelated after a setval or a RESTART.
+  const std::unique_ptr<Transaction> newer =
+      TRY(context_.independent_runner->begin({.is_strong = true}));
+  const SequenceCounter newer_counter = TRY(read_counter(*newer, parameters));
+  if (newer_counter.is_called && newer_counter.generation == counter.generation) {
+    counter = newer_counter;
+  }
+  return SequencePosition{std::clamp(counter.last_value, sequence.minimum, sequence.maximum),
+                          counter.is_called};
+}
+
+Result<std::int64_t> SequenceCache::prepare_change(const SequenceSchema& sequence) {
+  const SequenceParameters parameters = get_own_parameters(context_, sequence);
+  const Range range = std::exchange(states_[sequence.id].range, {});
+  // As in PostgreSQL, the unused values of an explicit CACHE are lost.
+  const bool has_unused_values =
+      range.remaining_count > 0 && range.parameters == parameters && !parameters.cache_size;
+  SequenceCounter counter;
+  TRY(context_.independent_runner->run_one_shot(
+      {.is_strong = true}, [&](Transaction& transaction) -> Result<void> {
+        counter = TRY(read_counter(transaction, parameters));
+        if (!has_unused_values || counter != range.counter) return {};
+        counter.last_value = range.next_value - parameters.increment;
+        return write_counter(transaction, parameters, counter);
+      }));
+  return counter.last_value;
+}
+
+Result<std::int64_t> SequenceCache::get_current_value(const SequenceSchema& sequence) const {
+  const auto entry = states_.find(sequence.id);
+  if (entry != states_.end() && entry->second.current_value) return *entry->second.current_value;
+  return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                    R"(currval of sequence "{}" is not yet defined in this session)",
+                    sequence.name);
+}
+
+Result<const SequenceSchema*> SequenceCache::get_last_sequence() const {
+  if (const auto* sequence = context_.catalog->find_object<SequenceSchema>(last_sequence_id_)) {
+    return sequence;
+  }
+  return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                    "lastval is not yet defined in this session");
+}
+
+void SequenceCache::rewind_transaction() {
+  context_.transaction_state.sequence_log.rewind();
+  for (State* state : used_states_) {
+    state->current_value = state->initial_value;
+  }
+  last_sequence_id_ = initial_last_sequence_id_;
+}
+
+void SequenceCache::end_transaction() {
+  for (State* state : used_states_) {
+    state->is_used = false;
+  }
+  used_states_.clear();
+  initial_last_sequence_id_ = last_sequence_id_;
+}
+
+void SequenceCache::discard_values() {
+  for (auto& [id, state] : states_) {
+    state.current_value.reset();
+    if (state.range.parameters.cache_size) state.range = {};
+  }
+  last_sequence_id_ = 0;
+}
+
+void SequenceCache::forget_missing_sequences() {
+  for (auto& [id, state] : states_) {
+    if (context_.catalog->find_object<SequenceSchema>(id) != nullptr) continue;
+    state.current_value.reset();
+    if (last_sequence_id_ == id) last_sequence_id_ = 0;
+  }
+}
+
+SequenceCache::State& SequenceCache::use_state(ObjectId sequence_id) {
+  State& state = states_[sequence_id];
+  if (!state.is_used) {
+    state.is_used = true;
+    state.initial_value = state.current_value;
+    used_states_.push_back(&state);
+  }
+  return state;
+}
+
+CounterLog& SequenceCache::get_log(const SequenceSchema& sequence,
+                                   const SequenceParameters& parameters) {
+  return context_.transaction_state.sequence_log.get_counter_log(sequence.id,
+                                                                 parameters.counter_key);
+}
+
+// A schema change is acknowledged only when every writer has applied it, so no new snapshot lags.
+Result<const VersionedCatalog*> SequenceCache::get_newest_catalog() {
+  if (const auto& newest = context_.transaction_state.execution.newest_catalog) return &*newest;
+  return update_newest_catalog(*TRY(context_.independent_runner->begin({})));
+}
+
+Result<const VersionedCatalog*> SequenceCache::update_newest_catalog(Transaction& transaction) {
+  return &context_.transaction_state.execution.newest_catalog.emplace(VersionedCatalog{
+      TRY(context_.shared.catalogs.get_catalog(transaction)), transaction.get_schema_version()});
+}
+
+Result<SequenceParameters> SequenceCache::resolve_parameters(const SequenceSchema& sequence,
+                                                             const VersionedCatalog& newest) {
+  ExecutionState& execution = context_.transaction_state.execution;
+  const Catalog* snapshot = execution.snapshot_catalog.get();
+  SequenceParameters own = get_own_parameters(context_, sequence);
+  if (snapshot == nullptr || snapshot == newest.catalog.get() ||
+      find_sequence_parameters(*snapshot, sequence.id) != own) {
+    return own;
+  }
+  if (auto parameters = find_sequence_parameters(*newest.catalog, sequence.id)) {
+    return std::move(*parameters);
+  }
+  execution.has_used_dropped_sequence = true;
+  return make_error(ErrorCode::kSerializationFailure,
+                    R"(could not serialize access due to a concurrent drop of sequence "{}")",
+                    sequence.name);
+}
+
+// Discards range if a setval has followed its reservation.
+Result<void> SequenceCache::confirm_range(Range& range, std::uint64_t schema_version) {
+  if (range.remaining_count == 0 || range.schema_version >= schema_version) return {};
+  const std::unique_ptr<Transaction> transaction = TRY(context_.independent_runner->begin({}));
+  const SequenceCounter counter = TRY(read_counter(*transaction, range.parameters));
+  if (counter.generation != range.counter.generation) range = {};
+  range.schema_version = schema_version;
+  return {};
+}
+
+Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& sequence,
+                                                          const Range& previous) {
+  Range range{.reservation_time = context_.shared.loop.get_time()};
+  TRY(context_.independent_runner->run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
+    // RESTART and DROP erase the old counter, which would then read as a new one. So the definition
+    // comes from the same snapshot as the counter.
+    const VersionedCatalog& newest = *TRY(update_newest_catalog(transaction));
+    range.parameters = TRY(resolve_parameters(sequence, newest));
+    range.schema_version = newest.schema_version;
+    const SequenceCounter counter = TRY(read_counter(transaction, range.parameters));
+    range.counter = counter;
+    range.next_value = TRY(get_next_value(range.parameters, counter, sequence.name));
+    range.size = choose_range_size(range, previous);
+    range.remaining_count =
+        advance_counter(range.parameters, range.next_value, range.size, range.counter);
+    TRY(check_counter_advances(sequence, *newest.catalog, range.parameters, counter,
+                               range.counter));
+    return write_counter(transaction, range.parameters, range.counter);
+  }));
+  return range;
+}
+
+std::int64_t SequenceCache::choose_range_size(const Range& range, const Range& previous) {
+  if (range.parameters.cache_size) return *range.parameters.cache_size;
+  const bool is_busy = range.reservation_time - previous.reservation_time < kRangeLifetime;
+  const auto size = std::clamp<std::int64_t>(
+      is_busy ? 2 * std::min(previous.size, kMaxRangeSize) : previous.size / 2, 1, kMaxRangeSize);
+  if (!is_busy || previous.parameters != range.parameters ||
+      previous.counter.generation != range.counter.generation) {
+    return size;
+  }
+  return std::max(size,
+                  get_shared_range_size(range.parameters, previous.next_value, range.next_value));
+}
+
+}  // namespace quorate

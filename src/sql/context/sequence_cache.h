@@ -1,0 +1,96 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/result.h"
+#include "runtime/event_loop.h"
+#include "sql/context/sequence_counter.h"
+#include "sql/context/sequence_log.h"
+
+namespace quorate {
+
+class SessionContext;
+struct VersionedCatalog;
+
+// One session's view of the sequences. The session reserves ranges of values in independent
+// transactions. Without an explicit CACHE, a range starts as one value and doubles while ranges are
+// used up quickly, so a rarely used sequence has no gaps, and busy sessions insert into different
+// leaves.
+//
+// Sequences are not transactional, so they follow their newest committed definition rather than the
+// snapshot's, unless the transaction has changed it. Each sequence argument is of context.catalog.
+class SequenceCache {
+ public:
+  explicit SequenceCache(SessionContext& context) : context_(context) {}
+
+  Result<std::int64_t> generate_value(const SequenceSchema& sequence);
+
+  // Also discards the cached ranges of all sessions, from their next statements on.
+  Result<void> set_position(const SequenceSchema& sequence, SequencePosition position);
+
+  // Returns a position beyond every value that a row in the transaction's snapshot can hold.
+  Result<SequencePosition> read_position(const SequenceSchema& sequence);
+
+  // See StatementContext::prepare_sequence_change.
+  Result<std::int64_t> prepare_change(const SequenceSchema& sequence);
+
+  // Returns the result of currval.
+  [[nodiscard]] Result<std::int64_t> get_current_value(const SequenceSchema& sequence) const;
+  // Returns the sequence whose current value lastval returns.
+  [[nodiscard]] Result<const SequenceSchema*> get_last_sequence() const;
+
+  // Makes the calls of the current transaction repeat their results, for its re-execution.
+  void rewind_transaction();
+  void end_transaction();
+
+  // Forgets currval, lastval and the ranges of an explicit CACHE.
+  void discard_values();
+
+  // Forgets the sequences that context.catalog lacks. After a rollback, their ids are used again.
+  void forget_missing_sequences();
+
+ private:
+  struct Range {
+    // The definition that the values follow.
+    SequenceParameters parameters;
+    // The last value if none remains.
+    std::int64_t next_value = 0;
+    std::int64_t remaining_count = 0;
+    std::int64_t size = 0;
+    MonotonicTime reservation_time;
+    // As the reservation stored it.
+    SequenceCounter counter;
+    // The schema version at which the generation of counter was last confirmed.
+    std::uint64_t schema_version = 0;
+  };
+
+  struct State {
+    Range range;
+    std::optional<std::int64_t> current_value;
+    // Whether the current transaction has used the sequence, and current_value before that.
+    bool is_used = false;
+    std::optional<std::int64_t> initial_value;
+  };
+
+  State& use_state(ObjectId sequence_id);
+  CounterLog& get_log(const SequenceSchema& sequence, const SequenceParameters& parameters);
+  Result<const VersionedCatalog*> get_newest_catalog();
+  Result<const VersionedCatalog*> update_newest_catalog(Transaction& transaction);
+  Result<SequenceParameters> resolve_parameters(const SequenceSchema& sequence,
+                                                const VersionedCatalog& newest);
+  Result<void> confirm_range(Range& range, std::uint64_t schema_version);
+  Result<Range> reserve_range(const SequenceSchema& sequence, const Range& previous);
+  static std::int64_t choose_range_size(const Range& range, const Range& previous);
+
+  SessionContext& context_;
+  std::map<ObjectId, State> states_;
+  std::vector<State*> used_states_;
+  // The sequence of the last nextval, or 0; and that before the current transaction.
+  ObjectId last_sequence_id_ = 0;
+  ObjectId initial_last_sequence_id_ = 0;
+};
+
+}  // namespace quorate

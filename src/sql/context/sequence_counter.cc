@@ -1,0 +1,64 @@
+#include "sql/context/sequence_counter.h"
+
+#include <absl/numeric/int128.h>
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "sql/catalog/system_trees.h"
+
+namespace quorate {
+
+std::optional<SequenceParameters> find_sequence_parameters(const Catalog& catalog,
+                                                           ObjectId sequence_id) {
+  const auto* sequence = catalog.find_object<SequenceSchema>(sequence_id);
+  if (sequence == nullptr) return std::nullopt;
+  return SequenceParameters{.counter_key = sequence->counter_key,
+                            .initial_value = sequence->initial_value,
+                            .increment = sequence->increment,
+                            .minimum = sequence->minimum,
+                            .maximum = sequence->maximum,
+                            .is_cyclic = sequence->is_cyclic,
+                            .cache_size = catalog.find_cache_size(*sequence)};
+}
+
+Result<SequenceCounter> read_counter(Transaction& transaction,
+                                     const SequenceParameters& parameters) {
+  const std::optional<std::string_view> encoding =
+      TRY(transaction.get(kSequenceTree, parameters.counter_key, ReadMode::kSnapshot));
+  if (!encoding) return SequenceCounter{.last_value = parameters.initial_value};
+  return decode<SequenceCounter>(*encoding);
+}
+
+Result<void> write_counter(Transaction& transaction, const SequenceParameters& parameters,
+                           const SequenceCounter& counter) {
+  return transaction.put(kSequenceTree, parameters.counter_key, encode(counter));
+}
+
+Result<std::int64_t> get_next_value(const SequenceParameters& parameters,
+                                    const SequenceCounter& counter,
+                                    std::string_view sequence_name) {
+  const absl::int128 value =
+      absl::int128(counter.last_value) + (counter.is_called ? parameters.increment : 0);
+  const bool is_ascending = parameters.increment > 0;
+  if (is_ascending ? value <= parameters.maximum : value >= parameters.minimum) {
+    return std::clamp(static_cast<std::int64_t>(value), parameters.minimum, parameters.maximum);
+  }
+  if (parameters.is_cyclic) return is_ascending ? parameters.minimum : parameters.maximum;
+  return make_error(ErrorCode::kSequenceLimitExceeded,
+                    R"(nextval: reached {} value of sequence "{}" ({}))",
+                    is_ascending ? "maximum" : "minimum", sequence_name,
+                    is_ascending ? parameters.maximum : parameters.minimum);
+}
+
+std::int64_t advance_counter(const SequenceParameters& parameters, std::int64_t first_value,
+                             std::int64_t max_count, SequenceCounter& counter) {
+  const absl::int128 limit = parameters.increment > 0 ? parameters.maximum : parameters.minimum;
+  const absl::int128 step_count =
+      std::min<absl::int128>(max_count - 1, (limit - first_value) / parameters.increment);
+  counter.last_value = static_cast<std::int64_t>(first_value + step_count * parameters.increment);
+  counter.is_called = true;
+  return static_cast<std::int64_t>(step_count) + 1;
+}
+
+}  // namespace quorate

@@ -1,0 +1,95 @@
+#include "sql/context/session_context.h"
+
+#include <bit>
+#include <boost/endian/conversion.hpp>
+
+#include "sql/catalog/database_locale.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::uint64_t kIdBlockSize = std::uint64_t{1} << 24U;
+
+}  // namespace
+
+SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sink,
+                               const SessionOptions& options)
+    : shared(shared_state),
+      sink(result_sink),
+      process_id(options.process_id),
+      runner(shared.transaction_manager.create_runner()),
+      independent_runner(shared.transaction_manager.create_runner()) {
+  user_name = options.user_name;
+  role_id = options.role_id;
+  superuser_name = options.superuser_name;
+  database_name = options.database_name;
+  rows_per_scan_step = options.rows_per_scan_step.value_or(rows_per_scan_step);
+  writer_slot = shared.transaction_manager.get_writer_epoch().slot;
+  evaluation.read_clock = [this] { return read_clock(); };
+  evaluation.random = {.seed_high = shared.loop.generate_random(),
+                       .seed_low = shared.loop.generate_random()};
+  evaluation.object_names = &name_resolver_;
+  const auto describe_tree = [this](TreeId tree) { return shared.catalogs.describe_tree(tree); };
+  runner->set_tree_describer(describe_tree);
+  independent_runner->set_tree_describer(describe_tree);
+}
+
+// No two processes have the same epoch, so ids need no coordination. Each session numbers its ids
+// from a block of its own, so that concurrent inserts land on different leaves.
+UniqueId SessionContext::generate_unique_id() {
+  if (next_id_number_ % kIdBlockSize == 0) {
+    next_id_number_ = shared.writer.id_block_count++ * kIdBlockSize;
+  }
+  const WriterEpoch writer_epoch = shared.transaction_manager.get_writer_epoch();
+  std::array<unsigned char, sizeof(UniqueId)> id{};
+  boost::endian::store_big_u32(id.data(), writer_epoch.epoch);
+  id[sizeof(writer_epoch.epoch)] = writer_epoch.slot;
+  boost::endian::store_big_u64(&id[sizeof(writer_epoch.epoch) + sizeof(writer_epoch.slot)],
+                               next_id_number_++);
+  return std::bit_cast<UniqueId>(id);
+}
+
+MemoryLimits SessionContext::get_memory_limits(MemoryUse use) const {
+  const SettingValues& values = settings.get_values();
+  const std::size_t threshold_bytes =
+      use == MemoryUse::kQuery ? values.work_memory_bytes : values.maintenance_memory_bytes;
+  return {.spill_threshold_bytes = threshold_bytes,
+          .max_bytes = threshold_bytes + kMaxUnspillableBytes,
+          .temporary_storage = shared.temporary_storage,
+          .max_file_bytes = values.max_temporary_file_bytes,
+          .pool = &shared.writer.memory_pool};
+}
+
+void SessionContext::set_catalog(std::shared_ptr<const Catalog> new_catalog) {
+  if (new_catalog != catalog_) evaluation.character_type = get_character_type(*new_catalog);
+  catalog_ = std::move(new_catalog);
+  catalog = catalog_.get();
+}
+
+std::int64_t SessionContext::read_clock() const {
+  return make_timestamp_from_unix(shared.loop.get_wall_time().time_since_epoch().count());
+}
+
+void SessionContext::add_notice(NoticeSeverity severity, const ErrorFields& notice) {
+  const SettingValues& values = settings.get_values();
+  if (severity == NoticeSeverity::kNotice ? values.shows_notices : values.shows_warnings) {
+    sink.add_notice(severity, notice);
+  }
+}
+
+void SessionContext::add_warning(ErrorCode code, std::string message) {
+  add_notice(NoticeSeverity::kWarning, {.code = code, .message = std::move(message)});
+}
+
+Result<void> SessionContext::check_writable(std::string_view command) const {
+  if (!settings.is_read_only()) return {};
+  return make_error(ErrorCode::kReadOnlySqlTransaction,
+                    "cannot execute {} in a read-only transaction", command);
+}
+
+void SessionContext::set_interrupt(const std::optional<Error>& error) {
+  runner->set_interrupt(error);
+  independent_runner->set_interrupt(error);
+}
+
+}  // namespace quorate

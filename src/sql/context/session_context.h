@@ -1,0 +1,95 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "sql/catalog/catalog_cache.h"
+#include "sql/catalog/statement_context.h"
+#include "sql/context/name_resolver.h"
+#include "sql/context/result_sink.h"
+#include "sql/context/sequence_cache.h"
+#include "sql/context/sql_metrics.h"
+#include "sql/context/transaction_state.h"
+#include "sql/context/writer_state.h"
+#include "sql/plan_cache/query_template.h"
+#include "sql/plan_cache/statement_cache.h"
+#include "sql/settings/settings.h"
+
+namespace quorate {
+
+using PreparedStatementMap = absl::flat_hash_map<std::string, std::shared_ptr<PreparedStatement>>;
+
+// What the sessions on one thread of a writer share.
+struct SharedState {
+  EventLoop& loop;
+  TransactionManager& transaction_manager;
+  TemporaryStorage* temporary_storage;
+  WriterState& writer;
+  SystemObjects system_objects{};
+  CatalogCache catalogs{system_objects};
+  StatementCache statements{};
+  QueryTemplateCache query_templates{};
+  SqlMetricsRecorder metrics{};
+  OutcomeLog& outcomes = writer.outcomes;
+  // Of the last session. The connections of a pool then keep one copy in the processor's cache.
+  std::shared_ptr<const SettingValues> initial_settings{};
+  // For each size, the named statements of the last session that reached it.
+  std::array<std::weak_ptr<PreparedStatementMap>, 128> statement_maps_by_size{};
+};
+
+// The state of a session that its statements and functions can use.
+class SessionContext final : public StatementContext {
+ public:
+  SessionContext(SharedState& shared_state, ResultSink& result_sink, const SessionOptions& options);
+  SessionContext(const SessionContext&) = delete;
+  SessionContext& operator=(const SessionContext&) = delete;
+  ~SessionContext() override = default;
+
+  UniqueId generate_unique_id() override;
+  [[nodiscard]] MemoryLimits get_memory_limits(MemoryUse use) const override;
+  [[nodiscard]] bool has_empty_search_path() const override {
+    return settings.get_values().search_path.empty();
+  }
+  Result<std::int64_t> prepare_sequence_change(const SequenceSchema& sequence) override {
+    return sequences.prepare_change(sequence);
+  }
+
+  // Returns the owner of catalog.
+  [[nodiscard]] const std::shared_ptr<const Catalog>& get_catalog() const { return catalog_; }
+  void set_catalog(std::shared_ptr<const Catalog> new_catalog);
+
+  // Returns the current time in the representation of timestamptz.
+  [[nodiscard]] std::int64_t read_clock() const;
+
+  // Sends notice unless client_min_messages suppresses it.
+  void add_notice(NoticeSeverity severity, const ErrorFields& notice);
+  void add_warning(ErrorCode code, std::string message);
+
+  // Fails with kReadOnlySqlTransaction in a read-only transaction.
+  [[nodiscard]] Result<void> check_writable(std::string_view command) const;
+
+  // Applies to both runners.
+  void set_interrupt(const std::optional<Error>& error);
+
+  SharedState& shared;
+  ResultSink& sink;
+  const std::int32_t process_id;
+  // Runs the session's transactions.
+  const std::unique_ptr<TransactionRunner> runner;
+  // Runs the transactions that nextval and pg_xact_status need in the middle of those.
+  const std::unique_ptr<TransactionRunner> independent_runner;
+  Settings settings{evaluation};
+  SequenceCache sequences{*this};
+  TransactionState transaction_state;
+
+ private:
+  std::shared_ptr<const Catalog> catalog_;
+  CatalogNameResolver name_resolver_{*this};
+  std::uint64_t next_id_number_ = 0;
+};
+
+}  // namespace quorate

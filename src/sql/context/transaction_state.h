@@ -1,0 +1,79 @@
+#pragma once
+
+// What a session keeps for one transaction. Each struct is reset as a whole, so a new field needs
+// only the right struct.
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sql/context/deferred_constraints.h"
+#include "sql/context/outcome_log.h"
+#include "sql/context/replay_log.h"
+#include "sql/context/sequence_log.h"
+#include "sql/context/transaction_status.h"
+#include "sql/ddl/ddl.h"
+#include "sql/settings/settings.h"
+
+namespace quorate {
+
+struct Savepoint {
+  std::string name;
+  SavepointId id;
+  Settings::Snapshot settings;
+  std::shared_ptr<const Catalog> catalog;
+  std::size_t task_count = 0;
+  ConstraintModes constraint_modes;
+  std::size_t deferred_check_count = 0;
+  std::size_t write_count = 0;
+  std::uint64_t portal_creation_count = 0;
+};
+
+// A committed catalog, with the Transaction::get_schema_version at which it was read.
+struct VersionedCatalog {
+  std::shared_ptr<const Catalog> catalog;
+  std::uint64_t schema_version = 0;
+};
+
+// Starts empty in each execution: the first, a re-execution or a replay.
+struct ExecutionState {
+  // Without the transaction's own schema changes. Null until it has a snapshot.
+  std::shared_ptr<const Catalog> snapshot_catalog;
+  // Includes each schema change acknowledged before the current statement arrived, unless absent.
+  std::optional<VersionedCatalog> newest_catalog;
+  std::vector<Savepoint> savepoints;
+  // Kept even once checked, so that a savepoint needs only a count.
+  std::vector<DeferredCheck> deferred_checks;
+  std::vector<PostCommitTask> post_commit_tasks;
+  // See DdlResult. Those of statements that were rolled back are harmless.
+  std::vector<ObjectId> unlocked_table_ids;
+  bool has_writing_statement = false;
+  bool has_requested_id = false;
+  // A sequence of the snapshot was needed after another transaction had dropped it.
+  bool has_used_dropped_sequence = false;
+};
+
+// Lasts from the first statement to the commit or rollback.
+struct TransactionState {
+  TransactionStatus status = TransactionStatus::kIdle;
+  bool has_timestamp = false;
+  // All its statements have arrived, and none of them modifies rows.
+  bool has_only_queries = false;
+  // A transaction that changes these after taking its snapshot is never executed again.
+  ConstraintModes constraint_modes;
+  // Set once any execution has asked for it.
+  std::optional<TransactionId> id;
+  // OutcomeLog::get_release_count before the snapshot.
+  std::uint64_t release_count_at_start = 0;
+  // When an execution with a writing statement first tried to commit.
+  std::optional<MonotonicTime> commit_start;
+  // The schema proposals of all executions.
+  std::vector<std::string> proposal_ids;
+  SequenceLog sequence_log;
+  ReplayLog replay_log;
+  ExecutionState execution;
+};
+
+}  // namespace quorate

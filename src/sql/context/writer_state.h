@@ -1,0 +1,26 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "sql/context/outcome_log.h"
+#include "sql/context/session_registry.h"
+#include "sql/spill/memory_pool.h"
+
+namespace quorate {
+
+// What the sessions on all threads of one writer share. Every member is thread-safe, and holds no
+// Value, catalog or plan, because those belong to one thread.
+struct WriterState {
+  // Background work runs on loop.
+  WriterState(EventLoop& loop, TransactionManager& transaction_manager)
+      : outcomes(loop, transaction_manager) {}
+
+  MemoryPool memory_pool;
+  OutcomeLog outcomes;
+  SessionRegistry sessions;
+  // The number of blocks of unique ids that sessions have taken.
+  std::atomic<std::uint64_t> id_block_count = 0;
+};
+
+}  // namespace quorate

@@ -1,0 +1,195 @@
+#include "sql/ddl/role_commands.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "runtime/crypto.h"
+#include "sql/plan/privileges.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kMd5PasswordBytes = 35;
+constexpr std::size_t kMaxPasswordBytes = 1024;
+
+// An empty name stands for the current role.
+Result<const RoleSchema*> resolve_role(const CatalogEditor& editor, const std::string& name) {
+  const StatementContext& context = editor.get_context();
+  if (name.empty() ? context.role_id == kSuperuserId : name == context.superuser_name) {
+    return make_error(ErrorCode::kReservedName, R"(role "{}" is defined by the cluster file)",
+                      context.superuser_name);
+  }
+  const Catalog& catalog = editor.get_catalog();
+  const RoleSchema* role =
+      name.empty() ? catalog.find_object<RoleSchema>(context.role_id) : catalog.find_role(name);
+  if (role == nullptr || name == kPublicRoleName) {
+    return make_error(ErrorCode::kUndefinedObject, R"(role "{}" does not exist)",
+                      name.empty() ? context.user_name : name);
+  }
+  return role;
+}
+
+Result<RoleSchema> create_role(CatalogEditor& editor, const std::string& name) {
+  if (name.starts_with("pg_")) {
+    return make_error(ErrorCode::kReservedName, R"(role name "{}" is reserved)", name);
+  }
+  if (name == editor.get_context().superuser_name || editor.get_catalog().find_role(name)) {
+    return make_error(ErrorCode::kDuplicateObject, R"(role "{}" already exists)", name);
+  }
+  return RoleSchema{.id = editor.allocate_id(), .name = name};
+}
+
+// password is plain text, a verifier that the client has derived, or empty for none.
+Result<std::optional<ScramVerifier>> create_verifier(const std::string& password) {
+  if (password.empty()) return std::nullopt;
+  if (password.size() > kMaxPasswordBytes) {
+    return make_error(ErrorCode::kProgramLimitExceeded, "password is longer than {} bytes",
+                      kMaxPasswordBytes);
+  }
+  if (password.size() == kMd5PasswordBytes && password.starts_with("md5")) {
+    return make_error(ErrorCode::kFeatureNotSupported, "MD5 password hashes are not supported");
+  }
+  if (std::optional<ScramVerifier> verifier = parse_scram_verifier(password)) return verifier;
+  return derive_scram_verifier(password, generate_secret_bytes(kScramSaltBytes));
+}
+
+template <typename Schema>
+void append_object_ids(const Catalog& catalog, std::vector<ObjectId>& ids) {
+  for (const Schema* schema : catalog.list_objects<Schema>()) {
+    ids.push_back(schema->id);
+  }
+}
+
+Result<std::vector<ObjectId>> resolve_targets(CatalogEditor& editor,
+                                              const ast::ChangePrivileges& statement) {
+  std::vector<ObjectId> ids;
+  if (statement.relations.empty() && statement.targets_sequences) {
+    append_object_ids<SequenceSchema>(editor.get_catalog(), ids);
+  } else if (statement.relations.empty()) {
+    append_object_ids<TableSchema>(editor.get_catalog(), ids);
+    append_object_ids<ViewSchema>(editor.get_catalog(), ids);
+  }
+  for (const ast::QualifiedName& name : statement.relations) {
+    const Relation relation = TRY(editor.resolve_relation(name, false)).value();
+    if (statement.targets_sequences) {
+      TRY(check_kind(relation, name.name, ast::ObjectKind::kSequence));
+    } else if (std::holds_alternative<IndexReference>(relation)) {
+      return make_error(ErrorCode::kWrongObjectType, R"("{}" is an index)", name.name);
+    }
+    ids.push_back(get_relation_id(relation));
+  }
+  return ids;
+}
+
+Result<std::vector<Grant>> list_grants(CatalogEditor& editor,
+                                       const ast::ChangePrivileges& statement) {
+  using enum Privilege;
+  std::vector<Grant> grants;
+  for (const ObjectId id : TRY(resolve_targets(editor, statement))) {
+    const bool is_sequence = editor.get_catalog().find_object<SequenceSchema>(id) != nullptr;
+    const std::vector applicable = is_sequence
+                                       ? std::vector{kSelect, kUpdate, kUsage}
+                                       : std::vector{kSelect, kInsert, kUpdate, kDelete, kTruncate};
+    if (statement.privilege_names.empty()) {
+      for (const Privilege privilege : applicable) {
+        grants.push_back({id, privilege});
+      }
+    }
+    for (const std::string& name : statement.privilege_names) {
+      grants.push_back({id, TRY(resolve_privilege(name))});
+      if (std::ranges::count(applicable, grants.back().privilege) == 0) {
+        return make_error(ErrorCode::kInvalidGrantOperation, "invalid privilege type {} for a {}",
+                          name, is_sequence ? "sequence" : "table");
+      }
+    }
+  }
+  return grants;
+}
+
+Result<RoleSchema> resolve_grantee(CatalogEditor& editor, const std::string& name) {
+  if (name != kPublicRoleName) return *TRY(resolve_role(editor, name));
+  const RoleSchema* role = editor.get_catalog().find_role(name);
+  return role != nullptr ? *role : RoleSchema{.id = editor.allocate_id(), .name = name};
+}
+
+}  // namespace
+
+Result<void> define_role(CatalogEditor& editor, const ast::DefineRole& statement) {
+  RoleSchema role = statement.is_new ? TRY(create_role(editor, statement.name))
+                                     : *TRY(resolve_role(editor, statement.name));
+  role.can_log_in = statement.can_log_in.value_or(role.can_log_in);
+  role.is_superuser = statement.is_superuser.value_or(role.is_superuser);
+  if (statement.password) role.verifier = TRY(create_verifier(*statement.password));
+  return editor.put_object(std::move(role));
+}
+
+Result<void> drop_roles(CatalogEditor& editor, const ast::DropRoles& statement) {
+  for (const std::string& name : statement.names) {
+    const Result<const RoleSchema*> role = resolve_role(editor, name);
+    if (!role && statement.if_exists && role.error()->code == ErrorCode::kUndefinedObject) {
+      editor.add_notice(ErrorCode::kSuccessfulCompletion, "{}, skipping", role.error()->message);
+      continue;
+    }
+    const ObjectId id = TRY(role)->id;
+    if (id == editor.get_context().role_id) {
+      return make_error(ErrorCode::kObjectInUse, "current user cannot be dropped");
+    }
+    TRY(editor.erase_object(id));
+  }
+  return {};
+}
+
+Result<void> change_privileges(CatalogEditor& editor, const ast::ChangePrivileges& statement) {
+  const std::vector<Grant> changed_grants = TRY(list_grants(editor, statement));
+  for (const std::string& name : statement.role_names) {
+    const StatementContext& context = editor.get_context();
+    // Grants do not affect the superuser of the cluster file.
+    if ((name.empty() ? context.user_name : name) == context.superuser_name) continue;
+    RoleSchema role = TRY(resolve_grantee(editor, name));
+    std::set<Grant> grants(role.grants.begin(), role.grants.end());
+    std::erase_if(grants, [&](Grant grant) {
+      return editor.get_catalog().find_any_object(grant.relation_id) == nullptr;
+    });
+    for (const Grant grant : changed_grants) {
+      if (statement.is_grant) {
+        grants.insert(grant);
+      } else {
+        grants.erase(grant);
+      }
+    }
+    role.grants.assign(grants.begin(), grants.end());
+    TRY(editor.put_object(std::move(role)));
+  }
+  return {};
+}
+
+Result<void> check_owner_change(CatalogEditor& editor, const ast::ChangeOwner& statement) {
+  using Kind = ast::ChangeOwner::Kind;
+  const ast::QualifiedName& name = statement.name;
+  if (statement.kind == Kind::kRelation &&
+      !TRY(editor.resolve_relation(name, statement.if_exists))) {
+    return {};
+  }
+  if (statement.kind == Kind::kSchema && name.name != kUserNamespace) {
+    return make_error(ErrorCode::kInvalidSchemaName, R"(schema "{}" has no user objects)",
+                      name.name);
+  }
+  if (statement.kind == Kind::kType && ((!name.schema.empty() && name.schema != kUserNamespace) ||
+                                        editor.get_catalog().find_enum(name.name) == nullptr)) {
+    return make_error(ErrorCode::kUndefinedObject, R"(type "{}" does not exist)", name.name);
+  }
+  // Only a superuser can execute the statement, so CURRENT_USER is one.
+  const std::string& owner = statement.role_name;
+  if (owner.empty() || owner == editor.get_context().superuser_name ||
+      TRY(resolve_role(editor, owner))->is_superuser) {
+    return {};
+  }
+  Failure failure =
+      make_error(ErrorCode::kFeatureNotSupported,
+                 R"(OWNER TO role "{}", which is not a superuser, is not supported)", owner);
+  failure.value()->hint = "Use GRANT, and pass --no-owner to pg_dump or pg_restore.";
+  return failure;
+}
+
+}  // namespace quorate

@@ -1,0 +1,250 @@
+#include "sql/foreign_key/referential_actions.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+
+#include "sql/parser/format.h"
+#include "sql/table/constraint_violation.h"
+#include "sql/table/foreign_key.h"
+
+namespace quorate {
+namespace {
+
+using Kind = ForeignKeyEvent::Kind;
+
+// Returns `column = value` for each referencing column. The values are parameters from
+// first_parameter on, unless constant is given.
+std::vector<std::string> format_equalities(ForeignKeyReference constraint,
+                                           std::size_t first_parameter,
+                                           std::string_view constant = {}) {
+  std::vector<std::string> equalities;
+  equalities.reserve(constraint.foreign_key->column_indexes.size());
+  for (const std::uint16_t column_index : constraint.foreign_key->column_indexes) {
+    equalities.push_back(fmt::format(
+        "{} = {}", quote_identifier(constraint.table->columns[column_index].name),
+        constant.empty() ? fmt::format("${}", first_parameter + equalities.size()) : constant));
+  }
+  return equalities;
+}
+
+// Runs `command WHERE <the child has event.key>`, whose parameters are event.key and then new_key.
+// Going through the planner gives the search an index, and the changes their own constraints.
+// Returns whether there is a result row.
+Result<bool> run_on_children(SessionContext& context, const ForeignKeyEvent& event,
+                             std::string_view command, std::span<const Value> new_key = {}) {
+  const auto [parent, index] = get_parent_index(*context.catalog, *event.constraint.foreign_key);
+  std::vector<Value> parameters = event.key;
+  parameters.insert(parameters.end(), new_key.begin(), new_key.end());
+  std::vector<std::uint32_t> type_oids;
+  for (std::size_t position = 0; position < parameters.size(); ++position) {
+    const IndexColumn& column = index->columns[position % index->columns.size()];
+    type_oids.push_back(get_oid(parent->columns[column.column_index].type.id));
+  }
+  const std::string sql = fmt::format("{} WHERE {}", command,
+                                      fmt::join(format_equalities(event.constraint, 1), " AND "));
+  const std::shared_ptr<ParsedStatement> statement =
+      TRY(context.shared.statements.get_statement(sql, type_oids));
+  const ExecutionLease execution(TRY(statement->get_plan(context, context.get_catalog())));
+  TRY(execution->open(context, parameters));
+  return execution->advance();
+}
+
+std::string format_child_name(const ForeignKeyEvent& event) {
+  return fmt::format("{}.{}", kUserNamespace, quote_identifier(event.constraint.table->name));
+}
+
+Result<bool> has_children(SessionContext& context, const ForeignKeyEvent& event) {
+  if (event.child_row_key.empty()) {
+    return run_on_children(context, event, "SELECT FROM " + format_child_name(event));
+  }
+  return has_child_row(context, event.constraint, event.child_row_key, event.key);
+}
+
+Result<void> check_no_children(SessionContext& context, const ForeignKeyEvent& event) {
+  if (!TRY(has_children(context, event))) return {};
+  if (!event.is_parent_change()) {
+    return make_missing_parent_violation(context, event.constraint, event.key);
+  }
+  const auto [child, foreign_key] = event.constraint;
+  const auto [parent, index] = get_parent_index(*context.catalog, *foreign_key);
+  return Failure(Error(
+      {.code = ErrorCode::kForeignKeyViolation,
+       .message = fmt::format(
+           R"(update or delete on table "{}" violates foreign key constraint "{}" on table "{}")",
+           parent->name, foreign_key->name, child->name),
+       .detail = fmt::format(R"({} is still referenced from table "{}".)",
+                             describe_key(context, *parent, index->get_column_indexes(), event.key),
+                             child->name),
+       .table_name = child->name,
+       .constraint_name = foreign_key->name}));
+}
+
+Result<void> update_children(SessionContext& context, const ForeignKeyEvent& event,
+                             std::string_view constant, std::span<const Value> new_key = {}) {
+  const std::string command = fmt::format(
+      "UPDATE {} SET {}", format_child_name(event),
+      fmt::join(format_equalities(event.constraint, event.key.size() + 1, constant), ", "));
+  TRY(run_on_children(context, event, command, new_key));
+  return {};
+}
+
+Result<bool> has_parent(SessionContext& context, const ForeignKeyEvent& event) {
+  const ForeignKey& foreign_key = *event.constraint.foreign_key;
+  return has_parent_row(context, foreign_key, event.key, get_parent_read_mode(foreign_key));
+}
+
+Result<void> check_key(SessionContext& context, const ForeignKeyEvent& event) {
+  return TRY(has_parent(context, event)) ? Result<void>() : check_no_children(context, event);
+}
+
+// Returns false if event has no action, and needs a check that can be deferred.
+Result<bool> perform_action(SessionContext& context, const ForeignKeyEvent& event) {
+  if (!event.is_parent_change()) return false;
+  const ForeignKey& foreign_key = *event.constraint.foreign_key;
+  const bool is_delete = event.kind == Kind::kParentDelete;
+  switch (is_delete ? foreign_key.on_delete : foreign_key.on_update) {
+    case ReferentialAction::kNoAction:
+      return false;
+    case ReferentialAction::kRestrict:
+      TRY(check_no_children(context, event));
+      break;
+    case ReferentialAction::kCascade:
+      if (is_delete) {
+        TRY(run_on_children(context, event, "DELETE FROM " + format_child_name(event)));
+      } else {
+        TRY(update_children(context, event, "", event.new_key));
+      }
+      break;
+    case ReferentialAction::kSetNull:
+      TRY(update_children(context, event, "NULL"));
+      break;
+    case ReferentialAction::kSetDefault:
+      TRY(update_children(context, event, "DEFAULT"));
+      // The default can be the key that was removed.
+      TRY(check_key(context, event));
+      break;
+  }
+  return true;
+}
+
+using EventQueue = std::deque<ForeignKeyEvent>;
+
+// Moves the events of one statement or action to the end of queue.
+void enqueue_events(SessionContext& context, EventQueue& queue) {
+  std::vector<ForeignKeyEvent> events = std::exchange(context.foreign_key_events, {});
+  for (auto first = events.begin(); first != events.end();) {
+    const auto last = std::find_if(first, events.end(), [&](const ForeignKeyEvent& event) {
+      return event.updater != first->updater;
+    });
+    // An UPDATE of a table that references itself can reach a row before the parent that was
+    // inserted earlier. The unchanged key of that row is still checked after the parent's action.
+    for (const bool is_rewrite : {false, true}) {
+      for (ForeignKeyEvent& event : std::span(first, last)) {
+        if ((event.kind == Kind::kChildRewrite) == is_rewrite) queue.push_back(std::move(event));
+      }
+    }
+    first = last;
+  }
+}
+
+Result<void> check_or_defer_key(SessionContext& context, ForeignKeyEvent event,
+                                const EventQueue& later_events) {
+  const TableSchema& table = *event.constraint.table;
+  const ForeignKey* foreign_key = event.constraint.foreign_key;
+  if (TRY(has_parent(context, event))) return {};
+  if (context.transaction_state.constraint_modes.is_deferred(*foreign_key)) {
+    context.transaction_state.execution.deferred_checks.push_back(
+        {event.kind, table.id, foreign_key->id, std::move(event.key),
+         table.get_clustered_index().tree, std::move(event.child_row_key)});
+    return {};
+  }
+  const auto checks_newer_version = [&](const ForeignKeyEvent& later) {
+    return later.constraint.foreign_key == foreign_key &&
+           later.child_row_key == event.child_row_key;
+  };
+  if (!event.is_parent_change() && (!TRY(has_children(context, event)) ||
+                                    std::ranges::any_of(later_events, checks_newer_version))) {
+    return {};
+  }
+  return check_no_children(context, event);
+}
+
+// Makes reads validated until the result is destroyed.
+auto validate_reads(SessionContext& context) {
+  context.minimum_read_mode = ReadMode::kValidated;
+  return absl::Cleanup([&context] { context.minimum_read_mode = ReadMode::kSnapshot; });
+}
+
+std::optional<ForeignKeyReference> find_constraint(const Catalog& catalog,
+                                                   const DeferredCheck& check) {
+  const auto* table = catalog.find_object<TableSchema>(check.table_id);
+  if (table == nullptr) return std::nullopt;
+  const auto key = std::ranges::find(table->foreign_keys, check.foreign_key_id, &ForeignKey::id);
+  if (key == table->foreign_keys.end()) return std::nullopt;
+  return ForeignKeyReference{table, &*key};
+}
+
+}  // namespace
+
+Result<void> enforce_foreign_keys(SessionContext& context) {
+  if (context.foreign_key_events.empty()) return {};
+  const auto restore_mode = validate_reads(context);
+  context.is_enforcing_foreign_keys = true;
+  const absl::Cleanup end_enforcement = [&] { context.is_enforcing_foreign_keys = false; };
+  // Actions and checks run in the order of their events, as PostgreSQL's triggers do. An action
+  // appends the events of its own changes, so a cascade of any depth needs no recursion.
+  EventQueue queue;
+  for (enqueue_events(context, queue); !queue.empty(); enqueue_events(context, queue)) {
+    ForeignKeyEvent event = std::move(queue.front());
+    queue.pop_front();
+    if (TRY(perform_action(context, event))) continue;
+    TRY(check_or_defer_key(context, std::move(event), queue));
+  }
+  return {};
+}
+
+Result<void> run_deferred_checks(SessionContext& context, bool is_commit) {
+  const auto restore_mode = validate_reads(context);
+  for (const DeferredCheck& check : context.transaction_state.execution.deferred_checks) {
+    const std::optional<ForeignKeyReference> constraint = find_constraint(*context.catalog, check);
+    if (!constraint || (!is_commit && context.transaction_state.constraint_modes.is_deferred(
+                                          *constraint->foreign_key))) {
+      continue;
+    }
+    ForeignKeyEvent event{.kind = check.kind, .constraint = *constraint, .key = check.key};
+    // A rewrite of the table changes the keys of its rows.
+    if (check.child_tree == constraint->table->get_clustered_index().tree) {
+      event.child_row_key = check.child_row_key;
+    }
+    TRY(check_key(context, event));
+  }
+  return {};
+}
+
+Result<void> check_no_deferred_keys(const SessionContext& context,
+                                    const ast::DdlStatement& statement) {
+  const auto changes_type = [](const ast::TableAction& action) {
+    return std::holds_alternative<ast::SetColumnType>(action);
+  };
+  const auto* alteration = std::get_if<ast::AlterTable>(&statement.body);
+  if (alteration == nullptr || std::ranges::none_of(alteration->actions, changes_type)) return {};
+  const std::string& name = alteration->table.name;
+  for (const DeferredCheck& check : context.transaction_state.execution.deferred_checks) {
+    const std::optional<ForeignKeyReference> constraint = find_constraint(*context.catalog, check);
+    if (constraint &&
+        (constraint->table->name == name ||
+         get_parent_index(*context.catalog, *constraint->foreign_key).table->name == name)) {
+      return make_error(ErrorCode::kObjectInUse,
+                        R"(cannot change a column type of table "{}" in a transaction that has )"
+                        R"(deferred a check of constraint "{}")",
+                        name, constraint->foreign_key->name);
+    }
+  }
+  return {};
+}
+
+}  // namespace quorate

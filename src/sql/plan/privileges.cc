@@ -1,0 +1,122 @@
+#include "sql/plan/privileges.h"
+
+#include <algorithm>
+#include <array>
+
+namespace quorate {
+namespace {
+
+// In the order of Privilege.
+constexpr std::array<std::string_view, 6> kPrivilegeNames = {"insert", "select",   "update",
+                                                             "delete", "truncate", "usage"};
+
+bool has_grant(const RoleSchema* role, Grant grant) {
+  return role != nullptr && std::ranges::binary_search(role->grants, grant);
+}
+
+Privilege get_required_privilege(QueryCommand command) {
+  switch (command) {
+    case QueryCommand::kSelect:
+      return Privilege::kSelect;
+    case QueryCommand::kInsert:
+      return Privilege::kInsert;
+    case QueryCommand::kUpdate:
+      return Privilege::kUpdate;
+    case QueryCommand::kDelete:
+      return Privilege::kDelete;
+  }
+}
+
+Result<void> check_truncate_privileges(const StatementContext& context,
+                                       const ast::Truncate& truncate) {
+  for (const ast::QualifiedName& name : truncate.tables) {
+    const Relation relation = TRY(context.catalog->resolve_relation(name.schema, name.name));
+    TRY(check_privilege(context, {get_relation_id(relation), Privilege::kTruncate}));
+  }
+  return {};
+}
+
+bool changes_only_own_password(const StatementContext& context, const ast::DefineRole& definition) {
+  if (definition.is_new || definition.can_log_in || definition.is_superuser) return false;
+  const RoleSchema* role = context.catalog->find_role(definition.name);
+  return definition.name.empty() || (role != nullptr && role->id == context.role_id);
+}
+
+}  // namespace
+
+bool is_superuser(const Catalog& catalog, ObjectId role_id) {
+  if (role_id == kSuperuserId) return true;
+  const auto* role = catalog.find_object<RoleSchema>(role_id);
+  return role != nullptr && role->is_superuser;
+}
+
+bool is_granted_to_public(const Catalog& catalog, Grant grant) {
+  if (grant.relation_id < kFirstUserObjectId) return grant.privilege == Privilege::kSelect;
+  return has_grant(catalog.find_role(kPublicRoleName), grant);
+}
+
+bool has_privilege(const Catalog& catalog, ObjectId role_id, Grant grant) {
+  if (is_superuser(catalog, role_id)) return true;
+  // The open sessions of a dropped role lose even the privileges of PUBLIC.
+  const auto* role = catalog.find_object<RoleSchema>(role_id);
+  return role != nullptr && (has_grant(role, grant) || is_granted_to_public(catalog, grant));
+}
+
+Result<void> check_privilege(const StatementContext& context, Grant grant) {
+  if (has_privilege(*context.catalog, context.role_id, grant)) return {};
+  const CatalogObject* object = context.catalog->find_any_object(grant.relation_id);
+  const std::string name =
+      object == nullptr ? std::to_string(grant.relation_id)
+                        : std::visit([](const auto& schema) { return schema.name; }, *object);
+  return make_error(ErrorCode::kInsufficientPrivilege,
+                    R"(permission denied for relation {}: role "{}" lacks the {} privilege)", name,
+                    context.user_name, get_privilege_name(grant.privilege));
+}
+
+Result<void> check_plan_privileges(const StatementContext& context, const Plan& plan) {
+  if (context.role_id == kSuperuserId) return {};
+  for (const RelationAccess& access : plan.accesses) {
+    TRY(check_privilege(context, {access.id, get_required_privilege(access.command)}));
+  }
+  return {};
+}
+
+Result<void> check_ddl_privileges(const StatementContext& context,
+                                  const ast::DdlStatement& statement) {
+  if (is_superuser(*context.catalog, context.role_id)) return {};
+  const auto* truncate = std::get_if<ast::Truncate>(&statement.body);
+  if (truncate != nullptr && !truncate->cascades && !truncate->restarts_sequences) {
+    return check_truncate_privileges(context, *truncate);
+  }
+  const auto* definition = std::get_if<ast::DefineRole>(&statement.body);
+  if (definition != nullptr && changes_only_own_password(context, *definition)) return {};
+  return make_error(ErrorCode::kInsufficientPrivilege,
+                    "permission denied: this {} statement requires a superuser", statement.tag);
+}
+
+Result<void> check_sequence_usage(const StatementContext& context, const SequenceSchema& sequence) {
+  // Whoever may insert rows may also generate their serial and identity values.
+  for (const Grant grant : {Grant{sequence.owner_table_id, Privilege::kInsert},
+                            Grant{sequence.id, Privilege::kUpdate}}) {
+    if (has_privilege(*context.catalog, context.role_id, grant)) return {};
+  }
+  return check_privilege(context, {sequence.id, Privilege::kUsage});
+}
+
+std::string_view get_privilege_name(Privilege privilege) {
+  return kPrivilegeNames.at(static_cast<std::size_t>(privilege));
+}
+
+Result<Privilege> resolve_privilege(std::string_view name) {
+  const auto* entry = std::ranges::find(kPrivilegeNames, name);
+  if (entry != kPrivilegeNames.end()) {
+    return static_cast<Privilege>(entry - kPrivilegeNames.begin());
+  }
+  if (name == "references" || name == "trigger") {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "the {} privilege is not supported: only superusers change the schema", name);
+  }
+  return make_error(ErrorCode::kSyntaxError, R"(unrecognized privilege type "{}")", name);
+}
+
+}  // namespace quorate

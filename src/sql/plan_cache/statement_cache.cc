@@ -1,0 +1,216 @@
+#include "sql/plan_cache/statement_cache.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+#include "sql/plan/traversal.h"
+#include "sql/planner/planner.h"
+
+namespace quorate {
+namespace {
+
+// A full cache is emptied. Statements that sessions have prepared live on without it.
+constexpr std::size_t kMaxCachedStatements = 4096;
+constexpr std::size_t kMaxCachedBytes = std::size_t{4} << 20U;
+constexpr std::size_t kMaxIdleExecutions = 32;
+
+// Misses a locking clause in a subquery. Such a query runs interactively, which is as correct.
+bool is_writing(const ast::Query& query) {
+  return std::holds_alternative<ast::Insert>(query.body) ||
+         std::holds_alternative<ast::Update>(query.body) ||
+         std::holds_alternative<ast::Delete>(query.body) || !query.locking.empty() ||
+         std::ranges::any_of(query.with, [](const ast::CommonTableExpression& common_table) {
+           return is_writing(*common_table.query);
+         });
+}
+
+StatementEffect classify_utility(const ast::UtilityStatement& statement) {
+  using enum StatementEffect;
+  return std::visit(Overloaded{
+                        [](const ast::DdlStatement&) { return kWrite; },
+                        [](const ast::SetInitialSetting&) { return kWrite; },
+                        // Refined when the prepared statement is known.
+                        [](const ast::Execute&) { return kWrite; },
+                        [](const ast::BeginTransaction&) { return kBegin; },
+                        // AND CHAIN fails outside a block, so nothing may be committed ahead of it.
+                        [](const ast::EndTransaction& end) {
+                          return end.commits && !end.chains ? kCommit : kInteractive;
+                        },
+                        [](const ast::SetSettings&) { return kSetting; },
+                        [](const ast::ShowSetting&) { return kNone; },
+                        [](const ast::Prepare&) { return kPrepare; },
+                        [](const ast::Deallocate&) { return kNone; },
+                        [](const ast::NoOperation&) { return kNone; },
+                        [](const auto&) { return kInteractive; },
+                    },
+                    statement.body);
+}
+
+StatementEffect classify_statement(const ast::Statement& statement) {
+  using enum StatementEffect;
+  return std::visit(
+      Overloaded{
+          [](const ast::QueryPointer& query) { return is_writing(*query) ? kWrite : kRead; },
+          [](const ast::Explain& explain) { return is_writing(*explain.query) ? kWrite : kRead; },
+          [](const ast::CopyStatement&) { return kInteractive; },
+          [](const ast::UtilityStatement& utility) { return classify_utility(utility); },
+      },
+      statement.body);
+}
+
+template <typename... Bodies>
+bool is_any_utility(const ParsedStatement& statement) {
+  return ((statement.find_utility<Bodies>() != nullptr) || ...);
+}
+
+Result<std::shared_ptr<ParsedStatement>> parse_statement(
+    std::string_view sql, std::span<const std::uint32_t> parameter_type_oids) {
+  std::vector<ast::Statement> statements = TRY(parse_statements(sql));
+  if (statements.size() > 1) {
+    return make_error(ErrorCode::kSyntaxError,
+                      "cannot insert multiple commands into a prepared statement");
+  }
+  std::vector<Type> types;
+  for (const std::uint32_t oid : parameter_type_oids) {
+    const std::optional<TypeId> type = oid == 0 ? TypeId::kUnknown : find_type_by_oid(oid);
+    if (!type || get_type_info(*type).category == TypeCategory::kPseudo) {
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        "the type of parameter ${} (OID {}) is not supported", types.size() + 1,
+                        oid);
+    }
+    types.push_back({*type});
+  }
+  std::optional<ast::Statement> syntax;
+  if (!statements.empty()) syntax = std::move(statements.front());
+  return std::make_shared<ParsedStatement>(std::make_shared<const std::string>(sql),
+                                           std::move(syntax), std::move(types));
+}
+
+}  // namespace
+
+StatementKind classify_plan(const Plan& plan) {
+  if (!plan.is_writing || plan.explain_mode == ExplainMode::kPlan) return StatementKind::kRead;
+  bool has_lock = false;
+  const auto find_lock = [&](const plan::Query& query) {
+    plan::visit_nodes(query.root, [&](const plan::Node& node) {
+      has_lock |= node.get_if<plan::Lock>() != nullptr;
+    });
+  };
+  find_lock(plan.query);
+  std::ranges::for_each(plan.subqueries, find_lock);
+  std::ranges::for_each(plan.common_tables, find_lock, &plan::CommonTable::query);
+  return has_lock ? StatementKind::kLocking : StatementKind::kWrite;
+}
+
+ExecutionLease::ExecutionLease(std::shared_ptr<CachedPlan> plan) : plan_(std::move(plan)) {
+  if (plan_->idle_executions.empty()) {
+    execution_ = std::make_unique<Execution>(plan_->plan);
+  } else {
+    execution_ = std::move(plan_->idle_executions.back());
+    plan_->idle_executions.pop_back();
+  }
+}
+
+ExecutionLease::~ExecutionLease() {
+  execution_->close();
+  if (plan_->idle_executions.size() < kMaxIdleExecutions) {
+    plan_->idle_executions.push_back(std::move(execution_));
+  }
+}
+
+ParsedStatement::ParsedStatement(std::shared_ptr<const std::string> source,
+                                 std::optional<ast::Statement> syntax,
+                                 std::vector<Type> declared_types)
+    : source_(std::move(source)),
+      syntax_(std::move(syntax)),
+      declared_types_(std::move(declared_types)),
+      effect_(syntax_ ? classify_statement(*syntax_) : StatementEffect::kNone) {}
+
+// A replay executes only the queries, each with the settings that it first had. A statement is
+// listed here if that reproduces its effect, or if it has none on the transaction's data.
+bool ParsedStatement::is_replayable() const {
+  if (!syntax_) return true;
+  // The rows of a holdable cursor are sent after the commit, too late for a comparison.
+  if (const auto* cursor = find_utility<ast::DeclareCursor>()) return !cursor->is_holdable;
+  if (const auto* savepoint = find_utility<ast::SavepointCommand>()) {
+    return savepoint->kind != ast::SavepointCommand::Kind::kRollBack;
+  }
+  return has_plan() || is_any_utility<ast::BeginTransaction, ast::EndTransaction, ast::SetSettings,
+                                      ast::ShowSetting, ast::Prepare, ast::Execute, ast::Deallocate,
+                                      ast::Fetch, ast::CloseCursor, ast::NoOperation>(*this);
+}
+
+bool ParsedStatement::has_plan() const {
+  return syntax_ && (std::holds_alternative<ast::QueryPointer>(syntax_->body) ||
+                     std::holds_alternative<ast::Explain>(syntax_->body) ||
+                     find_utility<ast::DeclareCursor>() != nullptr);
+}
+
+Result<std::shared_ptr<CachedPlan>> ParsedStatement::get_plan(
+    StatementContext& context, const std::shared_ptr<const Catalog>& catalog) {
+  // The cached plan may have resolved names that this session cannot see.
+  if (context.has_empty_search_path()) return create_plan(context, catalog, declared_types_);
+  if (plan_ && plan_->catalog == catalog) return plan_;
+  if (plan_ && catalog->shares_dependencies(*plan_->catalog, *plan_->dependencies)) {
+    // The executions are not kept, because they also depend on the foreign keys of other tables.
+    plan_ = std::make_shared<CachedPlan>(catalog, plan_->plan, plan_->dependencies, plan_->kind);
+    return plan_;
+  }
+  std::shared_ptr<CachedPlan> plan = TRY(create_plan(context, catalog, declared_types_));
+  if (plan->is_shareable) plan_ = plan;
+  return plan;
+}
+
+Result<std::shared_ptr<CachedPlan>> ParsedStatement::create_plan(
+    StatementContext& context, const std::shared_ptr<const Catalog>& catalog,
+    std::span<const Type> parameter_types) const {
+  const auto dependencies = std::make_shared<CatalogDependencies>();
+  auto cached =
+      std::make_shared<CachedPlan>(CachedPlan{.catalog = catalog, .dependencies = dependencies});
+  const Catalog traced_catalog = catalog->trace_lookups(*dependencies);
+  const absl::Cleanup restore_catalog =
+      [&context, original = std::exchange(context.catalog, &traced_catalog)] {
+        context.catalog = original;
+      };
+  const std::uint64_t input_count = context.evaluation.session_dependent_input_count;
+  if (const auto* explain = std::get_if<ast::Explain>(&syntax_->body)) {
+    cached->plan = TRY(plan_explain(*explain, context, parameter_types));
+  } else {
+    const auto* cursor = find_utility<ast::DeclareCursor>();
+    const ast::QueryPointer& query =
+        cursor == nullptr ? std::get<ast::QueryPointer>(syntax_->body) : cursor->query;
+    cached->plan = TRY(plan_query(*query, context, parameter_types));
+  }
+  cached->kind = classify_plan(*cached->plan);
+  cached->is_shareable = context.evaluation.session_dependent_input_count == input_count;
+  return cached;
+}
+
+bool StatementCache::is_cacheable(std::string_view sql) {
+  return sql.size() <= kMaxCachedBytes / 16;
+}
+
+Result<std::shared_ptr<ParsedStatement>> StatementCache::get_statement(
+    std::string_view sql, std::span<const std::uint32_t> parameter_type_oids) {
+  if (!is_cacheable(sql)) return parse_statement(sql, parameter_type_oids);
+  key_.clear();
+  encode_to(key_, parameter_type_oids);
+  key_.append(sql);
+  if (const auto entry = statements_.find(key_); entry != statements_.end()) return entry->second;
+
+  // Parsing can suspend, and other sessions then overwrite key_.
+  std::string key = key_;
+  std::shared_ptr<ParsedStatement> statement = TRY(parse_statement(sql, parameter_type_oids));
+  if (statements_.size() == kMaxCachedStatements || total_key_bytes_ > kMaxCachedBytes) {
+    statements_.clear();
+    total_key_bytes_ = 0;
+  }
+  total_key_bytes_ += key.size();
+  statements_.emplace(std::move(key), statement);
+  return statement;
+}
+
+}  // namespace quorate

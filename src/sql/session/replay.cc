@@ -1,0 +1,33 @@
+#include "sql/session/replay.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "sql/context/prepared_statement.h"
+#include "sql/session/row_stream.h"
+
+namespace quorate {
+
+Result<bool> replay_queries(SessionContext& context) {
+  const absl::Cleanup restore_settings = [&, settings = context.settings.get_snapshot()] {
+    context.settings.restore_snapshot(settings);
+  };
+  for (const ReplayLog::Entry& entry : context.transaction_state.replay_log.get_entries()) {
+    context.settings.restore_snapshot(entry.settings);
+    context.evaluation.statement_timestamp = entry.statement_timestamp;
+    const auto digest = std::make_shared<ResultDigest>();
+    std::shared_ptr<CachedPlan> plan = TRY(entry.statement->get_current_plan(context));
+    TRY(context.transaction->begin_statement(plan->kind));
+    RowStream rows;
+    TRY(rows.open(context, std::move(plan), entry.parameters, digest));
+    // Reads as far as the client did.
+    const ResultDigest& expected = *entry.digest;
+    const std::uint64_t read_count = expected.read_row_count + (expected.has_reached_end ? 1 : 0);
+    for (std::uint64_t count = 0; count < read_count; ++count) {
+      TRY(rows.read_row());
+    }
+    if (*digest != expected) return false;
+  }
+  return true;
+}
+
+}  // namespace quorate

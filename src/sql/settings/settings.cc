@@ -1,0 +1,256 @@
+#include "sql/settings/settings.h"
+
+#include <absl/strings/ascii.h>
+
+#include "sql/catalog/database_locale.h"
+#include "sql/settings/postgres_settings.h"
+
+namespace quorate {
+namespace {
+
+Failure make_unknown_setting_error(std::string_view name) {
+  if (is_postgres_setting(name)) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      R"(configuration parameter "{}" is not supported)", name);
+  }
+  return make_error(ErrorCode::kUndefinedObject, R"(unrecognized configuration parameter "{}")",
+                    name);
+}
+
+// Applications may keep text of their own under any qualified name.
+bool is_custom_name(std::string_view lower_case_name) {
+  return lower_case_name.find('.') != std::string_view::npos &&
+         !lower_case_name.starts_with("quorate.");
+}
+
+Result<void> store_value(std::string_view name, std::string_view text, SettingValues& values) {
+  const SettingDefinition* definition = find_setting_definition(name);
+  if (definition == nullptr) {
+    const std::string custom_name = absl::AsciiStrToLower(std::string(name));
+    if (!is_custom_name(custom_name)) return make_unknown_setting_error(name);
+    values.texts.insert_or_assign(custom_name, text);
+    return {};
+  }
+  if (definition->parse == nullptr) {
+    return make_error(ErrorCode::kCannotChangeSetting, R"(parameter "{}" cannot be changed)",
+                      definition->name);
+  }
+  const Result<std::string> canonical_text = definition->parse(text, values);
+  if (!canonical_text) {
+    return make_error(canonical_text.error()->code, R"(invalid value for parameter "{}": "{}": {})",
+                      definition->name, text, canonical_text.error()->message);
+  }
+  values.texts.insert_or_assign(std::string(definition->name), *canonical_text);
+  return {};
+}
+
+// transaction_defaults supplies the modes that values does not set.
+Result<SettingValue> find_value(const SettingValues& values,
+                                const SettingValues& transaction_defaults, std::string_view name) {
+  const SettingDefinition* definition = find_setting_definition(name);
+  std::string canonical_name =
+      definition ? std::string(definition->name) : absl::AsciiStrToLower(std::string(name));
+  if (const auto entry = values.texts.find(canonical_name); entry != values.texts.end()) {
+    return SettingValue{canonical_name, entry->second};
+  }
+  if (definition == nullptr) return make_unknown_setting_error(name);
+  return SettingValue{canonical_name, transaction_defaults.texts.at("default_" + canonical_name)};
+}
+
+bool is_transaction_mode(std::string_view name) {
+  const SettingDefinition* definition = find_setting_definition(name);
+  return definition != nullptr && definition->kind == SettingKind::kTransactionMode;
+}
+
+Result<void> check_setting_privilege(std::string_view name, const SettingValues& values) {
+  const SettingDefinition* definition = find_setting_definition(name);
+  if (definition == nullptr || definition->kind != SettingKind::kPrivileged ||
+      values.texts.at("is_superuser") == "on") {
+    return {};
+  }
+  return make_error(ErrorCode::kInsufficientPrivilege, R"(permission denied to set parameter "{}")",
+                    definition->name);
+}
+
+}  // namespace
+
+Result<std::vector<Error>> Settings::initialize(
+    const SessionOptions& options, std::span<const SettingValue> stored_settings,
+    std::shared_ptr<const SettingValues>& latest_initial_values) {
+  auto values = std::make_shared<SettingValues>();
+  for (const SettingDefinition& definition : get_setting_definitions()) {
+    if (definition.kind == SettingKind::kTransactionMode) continue;
+    values->texts.emplace(definition.name, definition.default_value);
+    if (definition.parse != nullptr) TRY(definition.parse(definition.default_value, *values));
+  }
+  values->texts["session_authorization"] = options.user_name;
+  values->texts["is_superuser"] = options.is_superuser ? "on" : "off";
+  values->date_order = DateOrder::kDefault;
+  std::vector<Error> errors;
+  for (const auto& [name, text] : stored_settings) {
+    if (Result<void> result = store_value(name, text, *values); !result)
+      errors.push_back(std::move(result.error()));
+  }
+  const bool is_month_first_stored = values->date_order == DateOrder::kMonthFirst;
+  for (const auto& [name, text] : options.settings) {
+    TRY(check_setting_privilege(name, *values));
+    TRY(store_value(is_transaction_mode(name) ? "default_" + name : name, text, *values));
+  }
+  // Some drivers send "ISO, MDY" on every connection, so it does not show the user's choice.
+  if (values->date_order == DateOrder::kMonthFirst && !is_month_first_stored) {
+    values->date_order = DateOrder::kDefault;
+  }
+  if (!latest_initial_values || latest_initial_values->texts != values->texts ||
+      latest_initial_values->date_order != values->date_order) {
+    latest_initial_values = std::move(values);
+  }
+  initial_ = committed_ = latest_initial_values;
+  roll_back();
+  return errors;
+}
+
+Result<std::string> Settings::validate_initial_value(std::string_view name,
+                                                     std::optional<std::string_view> text) const {
+  if (is_transaction_mode(name)) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "storing {0} is not supported: use default_{0}", name);
+  }
+  SettingValues values = *initial_;
+  const std::string initial_text = find_value(values, values, name).value_or(SettingValue{}).value;
+  TRY(store_value(name, text.value_or(initial_text), values));
+  return TRY(find_value(values, values, name)).name;
+}
+
+Result<SettingValue> Settings::get_setting(std::string_view name) const {
+  Result<SettingValue> setting = find_value(*state_.current, *committed_, name);
+  if (!setting) {
+    const auto entry = custom_name_indexes_.find(absl::AsciiStrToLower(std::string(name)));
+    if (entry != custom_name_indexes_.end() && entry->second < state_.custom_name_count) {
+      return SettingValue{.name = entry->first};
+    }
+  } else if (setting->name == kLocaleOptionName) {
+    setting->value = get_locale_name(evaluation_.character_type);
+  }
+  return setting;
+}
+
+Result<void> Settings::set_value(std::string_view name, std::optional<std::string_view> text,
+                                 bool is_local, bool has_snapshot) {
+  TRY(check_setting_privilege(name, *initial_));
+  const std::string new_text =
+      text ? std::string(*text)
+           : find_value(*initial_, *committed_, name).value_or(SettingValue{}).value;
+  const auto copy_with_value =
+      [&](const SettingValues& values) -> Result<std::shared_ptr<const SettingValues>> {
+    auto copy = std::make_shared<SettingValues>(values);
+    TRY(store_value(name, new_text, *copy));
+    // The text does not distinguish DateOrder::kDefault.
+    if (!text && find_setting_definition(name) == find_setting_definition("DateStyle")) {
+      copy->date_order = initial_->date_order;
+    }
+    return copy;
+  };
+  Snapshot snapshot{TRY(copy_with_value(*state_.current)), state_.persistent};
+  if (is_transaction_mode(name)) {
+    if (has_snapshot) TRY(check_mode_change(*snapshot.current));
+  } else if (!is_local) {
+    snapshot.persistent = TRY(copy_with_value(*state_.persistent));
+  }
+  if (find_setting_definition(name) == nullptr) define_custom_name(name);
+  snapshot.custom_name_count = state_.custom_name_count;
+  restore_snapshot(snapshot);
+  return {};
+}
+
+void Settings::reset_all() {
+  auto values = std::make_shared<SettingValues>(*initial_);
+  values->isolation = state_.current->isolation;
+  values->is_read_only = state_.current->is_read_only;
+  values->is_deferrable = state_.current->is_deferrable;
+  for (const auto& [name, text] : state_.current->texts) {
+    if (is_transaction_mode(name)) values->texts.emplace(name, text);
+  }
+  restore_snapshot({.current = std::move(values),
+                    .persistent = initial_,
+                    .custom_name_count = state_.custom_name_count});
+}
+
+void Settings::restore_snapshot(const Snapshot& snapshot) {
+  state_.custom_name_count = snapshot.custom_name_count;
+  if (state_.current == snapshot.current && state_.persistent == snapshot.persistent) return;
+  state_ = snapshot;
+  evaluation_.time_zone = state_.current->time_zone;
+  evaluation_.date_order = state_.current->date_order;
+  evaluation_.interval_style = state_.current->interval_style;
+  evaluation_.extra_float_digits = state_.current->extra_float_digits;
+}
+
+void Settings::roll_back_to(Snapshot snapshot) {
+  snapshot.custom_name_count = state_.custom_name_count;
+  restore_snapshot(snapshot);
+}
+
+void Settings::define_custom_name(std::string_view name) {
+  const auto entry =
+      custom_name_indexes_
+          .try_emplace(absl::AsciiStrToLower(std::string(name)), custom_name_indexes_.size())
+          .first;
+  state_.custom_name_count = std::max(state_.custom_name_count, entry->second + 1);
+}
+
+Result<void> Settings::restore_access_mode(const Snapshot& snapshot) {
+  const bool was_read_only =
+      snapshot.current->is_read_only.value_or(committed_->is_read_only_by_default);
+  if (was_read_only == is_read_only()) return {};
+  return set_value("transaction_read_only", was_read_only ? "on" : "off", /*is_local=*/true,
+                   /*has_snapshot=*/false);
+}
+
+// PostgreSQL waits for a snapshot with which the transaction cannot fail. Here, only the validation
+// at its commit shows that a snapshot is serializable.
+Result<void> Settings::check_interactive_modes() const {
+  if (!state_.current->is_deferrable.value_or(committed_->is_deferrable_by_default) ||
+      !is_serializable() || !is_read_only()) {
+    return {};
+  }
+  Failure failure =
+      make_error(ErrorCode::kFeatureNotSupported,
+                 "a SERIALIZABLE READ ONLY DEFERRABLE transaction block is not supported");
+  failure.value()->hint = "Omit DEFERRABLE and retry after 40001, or use REPEATABLE READ.";
+  return failure;
+}
+
+void Settings::commit() {
+  committed_ = state_.persistent;
+  roll_back();
+}
+
+void Settings::roll_back() {
+  if (state_.current != committed_) roll_back_to({committed_, committed_});
+}
+
+std::vector<SettingValue> Settings::take_changes() {
+  std::vector<SettingValue> changes;
+  if (reported_ == state_.current) return changes;
+  for (const SettingDefinition& definition : get_setting_definitions()) {
+    if (definition.kind != SettingKind::kReported) continue;
+    const auto& [name, text] = *state_.current->texts.find(definition.name);
+    if (!reported_ || reported_->texts.at(name) != text) changes.push_back({name, text});
+  }
+  reported_ = state_.current;
+  return changes;
+}
+
+Result<void> Settings::check_mode_change(const SettingValues& values) const {
+  if (values.isolation.value_or(get_isolation()) != get_isolation()) {
+    return make_error(ErrorCode::kActiveSqlTransaction,
+                      "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+  }
+  if (is_read_only() && !values.is_read_only.value_or(true)) {
+    return make_error(ErrorCode::kActiveSqlTransaction,
+                      "transaction read-write mode must be set before any query");
+  }
+  return {};
+}
+
+}  // namespace quorate

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/settings/session_options.h"
+#include "sql/settings/setting_definitions.h"
+#include "types/evaluation_context.h"
+
+namespace quorate {
+
+// The settings of one session. Changes are transactional. Values are immutable and shared, so that
+// a transaction that changes nothing pays only for pointer comparisons.
+class Settings {
+ public:
+  // What a re-execution restores.
+  struct Snapshot {
+    std::shared_ptr<const SettingValues> current;
+    // Without the effects of SET LOCAL: what a commit keeps.
+    std::shared_ptr<const SettingValues> persistent;
+    // How many of custom_name_indexes_ the session has defined.
+    std::size_t custom_name_count = 0;
+  };
+
+  // Keeps the time zone, date order and output formats of evaluation up to date.
+  explicit Settings(EvaluationContext& evaluation) : evaluation_(evaluation) {}
+
+  // Must be the first call. options.settings take precedence over stored_settings. One of those
+  // that has become invalid must not prevent a login, so it is skipped and its error is returned.
+  // Shares latest_initial_values if they equal the session's own, and otherwise replaces them.
+  Result<std::vector<Error>> initialize(
+      const SessionOptions& options, std::span<const SettingValue> stored_settings,
+      std::shared_ptr<const SettingValues>& latest_initial_values);
+
+  // Returns the canonical name if sessions can start with text, or without text, with any value.
+  [[nodiscard]] Result<std::string> validate_initial_value(
+      std::string_view name, std::optional<std::string_view> text) const;
+
+  [[nodiscard]] const SettingValues& get_values() const { return *state_.current; }
+  [[nodiscard]] IsolationLevel get_isolation() const {
+    return state_.current->isolation.value_or(committed_->default_isolation);
+  }
+  [[nodiscard]] bool is_serializable() const {
+    return get_isolation() == IsolationLevel::kSerializable;
+  }
+  [[nodiscard]] bool is_read_only() const {
+    return state_.current->is_read_only.value_or(committed_->is_read_only_by_default);
+  }
+
+  // Fails with kFeatureNotSupported if the modes promise what an interactive transaction lacks.
+  [[nodiscard]] Result<void> check_interactive_modes() const;
+
+  // Returns the canonical name and the value. Fails with kUndefinedObject or kFeatureNotSupported.
+  [[nodiscard]] Result<SettingValue> get_setting(std::string_view name) const;
+
+  // Without text, restores the value that the session started with. has_snapshot says that the
+  // transaction has run a query, after which its modes can only be restricted.
+  Result<void> set_value(std::string_view name, std::optional<std::string_view> text, bool is_local,
+                         bool has_snapshot);
+  void reset_all();
+
+  [[nodiscard]] const Snapshot& get_snapshot() const { return state_; }
+  void restore_snapshot(const Snapshot& snapshot);
+  // Restores the values. As in PostgreSQL, a setting of the application stays defined, and is
+  // empty.
+  void roll_back_to(Snapshot snapshot);
+  // Restores only transaction_read_only, as the release of a savepoint does.
+  Result<void> restore_access_mode(const Snapshot& snapshot);
+  void commit();
+  void roll_back();
+
+  // Returns the reported settings that have changed since the last call.
+  std::vector<SettingValue> take_changes();
+
+ private:
+  void define_custom_name(std::string_view name);
+  Result<void> check_mode_change(const SettingValues& values) const;
+
+  EvaluationContext& evaluation_;
+  Snapshot state_;
+  std::shared_ptr<const SettingValues> committed_;
+  std::shared_ptr<const SettingValues> initial_;
+  std::shared_ptr<const SettingValues> reported_;
+  // The names of the application's settings, numbered in the order of their first assignments.
+  std::map<std::string, std::size_t> custom_name_indexes_;
+};
+
+}  // namespace quorate
