@@ -33,6 +33,11 @@ PageId EvictionPolicy::evict_page(absl::FunctionRef<Usage&(PageId)> get_usage) {
   }
 }
 
+void EvictionPolicy::remove_page(PageId page) {
+  std::erase(probation_, page);
+  std::erase(main_, page);
+}
+
 void EvictionPolicy::clear() {
   probation_.clear();
   main_.clear();

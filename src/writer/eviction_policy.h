@@ -45,6 +45,8 @@ class EvictionPolicy {
   // Removes a page and returns it. Requires get_page_count() > 0.
   PageId evict_page(absl::FunctionRef<Usage&(PageId)> get_usage);
 
+  // Takes linear time.
+  void remove_page(PageId page);
   void clear();
 
   [[nodiscard]] std::size_t get_page_count() const { return probation_.size() + main_.size(); }

@@ -1,5 +1,7 @@
 #include "writer/page_cache.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/probe.h"
 #include "page/redo.h"
 
@@ -97,10 +99,14 @@ void PageCache::apply(const Record& record, EntryId origin, PageRef image) {
     entry = &(*shard)[record.page];
     entry->newest.version = record.base_version;
   }
-  advance(record.page, *entry, record, origin, std::move(image));
+  if (advance(record.page, *entry, record, origin, std::move(image))) return;
+  spdlog::error("the redo of entry {} of log {} does not apply to page {:x}", origin.index,
+                origin.slot, fmt::underlying(record.page));
+  policy_.remove_page(record.page);
+  drop_image(record.page, *shard);
 }
 
-void PageCache::advance(PageId page, Entry& entry, const Record& record, EntryId origin,
+bool PageCache::advance(PageId page, Entry& entry, const Record& record, EntryId origin,
                         PageRef image) {
   CommittedPage& newest = entry.newest;
   CHECK(newest.version == record.base_version, "page {:x}: cached version {}, base_version {}",
@@ -118,12 +124,13 @@ void PageCache::advance(PageId page, Entry& entry, const Record& record, EntryId
     set_image(page, entry, std::move(image));
   } else if (newest.image && !record.redo.empty()) {
     const PageId old_sibling = newest.image->get_right_sibling();
-    CHECK(apply_redo(make_exclusive(newest.image), record.redo));
+    if (!apply_redo(make_exclusive(newest.image), record.redo)) return false;
     if (newest.image->get_right_sibling() != old_sibling && entry.usage.was_accessed) {
       new_siblings_.push_back(newest.image->get_right_sibling());
     }
   }
   update_bytes(entry);
+  return true;
 }
 
 void PageCache::adopt_new_siblings(std::string_view encoded_attempts, EntryId origin) {
@@ -141,7 +148,7 @@ void PageCache::adopt_new_siblings(std::string_view encoded_attempts, EntryId or
       CommittedPage sibling{.image = create_empty_page(), .origin = origin};
       for (const Record& record : records.mapped()) {
         CHECK(record.base_version == sibling.version++);
-        CHECK(apply_redo(make_exclusive(sibling.image), record.redo));
+        if (!apply_redo(make_exclusive(sibling.image), record.redo)) return;
       }
       const PageId next = sibling.image->get_right_sibling();
       if (loads_.try_emplace(page).second) {
@@ -170,19 +177,19 @@ void PageCache::update_bytes(Entry& entry) {
 void PageCache::finish_load(PageId page, std::optional<CommittedPage> loaded) {
   const auto load = loads_.extract(page);
   if (!loaded || find_newest(page) != nullptr) return;
-  const auto shard = entries_.latch_shard(page);
-  Entry& entry = (*shard)[page];
-  entry.newest = {.version = loaded->version, .origin = loaded->origin};
-  set_image(page, entry, std::move(loaded->image));
   for (const BufferedRecord& record : load.mapped()) {
     PROBE("cache.applied_record_after_load");
     // Unlike advance, this keeps no superseded version, which could be older than those kept
     // before.
-    CHECK(entry.newest.version == record.base_version);
-    CHECK(apply_redo(make_exclusive(entry.newest.image), record.redo));
-    entry.newest.version = record.base_version + 1;
-    entry.newest.origin = record.origin;
+    CHECK(loaded->version == record.base_version);
+    if (!apply_redo(make_exclusive(loaded->image), record.redo)) return;
+    loaded->version = record.base_version + 1;
+    loaded->origin = record.origin;
   }
+  const auto shard = entries_.latch_shard(page);
+  Entry& entry = (*shard)[page];
+  entry.newest = {.version = loaded->version, .origin = loaded->origin};
+  set_image(page, entry, std::move(loaded->image));
   update_bytes(entry);
 }
 
@@ -203,14 +210,16 @@ void PageCache::evict() {
   // The last page stays, even if it is larger than the capacity.
   while (is_overfull() && policy_.get_page_count() > 1) {
     const PageId page = policy_.evict_page(get_usage);
-    const auto shard = entries_.latch_shard(page);
-    Entry& entry = *shard->find(page);
-    entry.newest.image.reset();
-    image_bytes_ -= std::exchange(entry.bytes, 0);
-    if (entry.pin_count > 0) continue;
     PROBE("cache.evicted_page");
-    shard->erase(page);
+    drop_image(page, *entries_.latch_shard(page));
   }
+}
+
+void PageCache::drop_image(PageId page, PageMap<Entry>& shard) {
+  Entry& entry = *shard.find(page);
+  entry.newest.image.reset();
+  image_bytes_ -= std::exchange(entry.bytes, 0);
+  if (entry.pin_count == 0) shard.erase(page);
 }
 
 }  // namespace quorate

@@ -50,7 +50,7 @@ class PageCache {
   void prefetch_image(PageId page) const;
 
   // Applies a committed write record. A non-null image is its result, and is cached even if the
-  // page was not.
+  // page was not. Redo that does not apply drops the image, so that readers get storage's error.
   void apply(const Record& record, EntryId origin, PageRef image);
 
   // Call after the records of another writer's entry are applied. Caches the pages that they have
@@ -87,7 +87,10 @@ class PageCache {
   };
 
   void set_image(PageId page, Entry& entry, PageRef image);
-  void advance(PageId page, Entry& entry, const Record& record, EntryId origin, PageRef image);
+  // Requires the latch, and a page that has left policy_. Erases the entry unless it is pinned.
+  void drop_image(PageId page, PageMap<Entry>& shard);
+  // Returns false if the redo does not apply.
+  bool advance(PageId page, Entry& entry, const Record& record, EntryId origin, PageRef image);
   [[nodiscard]] bool is_overfull() const { return get_bytes() > capacity_pages_ * kPageBytes; }
   void update_bytes(Entry& entry);
   void evict();

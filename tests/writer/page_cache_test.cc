@@ -41,6 +41,30 @@ TEST_F(PageCacheTest, RecordsAppliedDuringALoadReachTheLoadedPage) {
   EXPECT_EQ(cache_.find_at(kPage, {.indexes = {1}}), nullptr);
 }
 
+TEST_F(PageCacheTest, RedoThatDoesNotApplyDropsOnlyItsImage) {
+  constexpr PageId kPinnedPage{2};
+  constexpr PageId kLoadingPage{3};
+  load(kPage);
+  load(kPinnedPage);
+  ASSERT_TRUE(cache_.pin(kPinnedPage));
+  cache_.begin_load(kLoadingPage);
+  const std::string redo = encode(PageOperation(EraseEntry{.index = 1000}));
+  for (const PageId page : {kPage, kPinnedPage, kLoadingPage}) {
+    cache_.apply({.page = page, .redo = redo}, {.index = 1}, nullptr);
+  }
+  cache_.finish_load(kLoadingPage, CommittedPage{.image = create_empty_page()});
+
+  EXPECT_EQ(cache_.find_version(kPage), nullptr);
+  EXPECT_EQ(cache_.find_version(kLoadingPage), nullptr);
+  EXPECT_EQ(cache_.find_newest(kPinnedPage), nullptr);
+  EXPECT_EQ(cache_.find_version(kPinnedPage)->version, 1);
+  for (std::uint64_t id = 4; id < 100; ++id) {
+    load(PageId{id});
+  }
+  loop_.run_until_idle();
+  EXPECT_EQ(cache_.get_bytes(), kCapacityPages * kPageBytes);
+}
+
 TEST_F(PageCacheTest, SupersededVersionIsKeptOnlyWhileASnapshotReadsIt) {
   load(kPage);
   commit(1);
