@@ -39,6 +39,8 @@ struct ForcedRestart {
   MembershipVersion membership_version = 0;
   // The nodes that the restart does not wait for.
   std::vector<NodeId> excluded_nodes;
+  // Random. Tells apart two volumes that were salvaged from equal disks.
+  std::uint64_t id = 0;
 
   [[nodiscard]] bool discards_entry(Slot slot, LogPosition position) const {
     return position > last_positions.at(slot) && position.epoch < boundary_epoch;

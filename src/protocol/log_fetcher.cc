@@ -120,8 +120,12 @@ void LogFetcher::handle(FetchReply reply) {
   const LogIndex last_index =
       reply.entries.empty() ? 0 : reply.entries.back().header.position.index;
   if (reply.skipped_through && reply.skipped_through->position.index > initial_index) {
-    if (!reply.skipped_through->position.can_extend(consumer_.get_received(slot))) {
-      context_.get_history_guard().report_lost_entry(slot, consumer_.get_received(slot));
+    const LogPosition received = consumer_.get_received(slot);
+    // A reply to an earlier process can name a later start.
+    const bool has_other_epoch =
+        reply.epoch_start.index <= received.index && !received.can_extend(reply.epoch_start);
+    if (has_other_epoch || !reply.skipped_through->position.can_extend(received)) {
+      context_.get_history_guard().report_lost_entry(slot, received);
       return;
     }
     consumer_.skip_through(slot, *reply.skipped_through);

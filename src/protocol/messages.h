@@ -270,6 +270,8 @@ struct FetchReply {
   std::optional<EntryHeader> skipped_through;
   std::vector<LogEntry> entries;
   std::optional<SizeAnnouncement> announcement;
+  // With skipped_through, the last epoch start up to after_index that the sender knows (E2).
+  LogPosition epoch_start;
 };
 
 // Answered once the replica's durable entries decide attempt, whether or not they are chosen.

@@ -1,8 +1,26 @@
 #include "storage/commit_log.h"
 
+#include <algorithm>
+
 #include "base/probe.h"
 
 namespace quorate {
+namespace {
+
+constexpr std::size_t kMaxEpochStartCount = 64;
+
+}  // namespace
+
+LogPosition CommitLog::find_epoch_start(LogIndex max_index) const {
+  const auto next = std::ranges::upper_bound(epoch_starts_, max_index, {}, &LogPosition::index);
+  return next == epoch_starts_.begin() ? LogPosition() : *std::prev(next);
+}
+
+void CommitLog::record_dropped_position(LogPosition position) {
+  if (position.epoch <= (epoch_starts_.empty() ? 0 : epoch_starts_.back().epoch)) return;
+  if (epoch_starts_.size() == kMaxEpochStartCount) epoch_starts_.erase(epoch_starts_.begin());
+  epoch_starts_.push_back(position);
+}
 
 const EntryHeader& CommitLog::get_header(LogIndex index) const {
   return index == base_.position.index ? base_ : get_entry(index).header;
@@ -66,9 +84,11 @@ void CommitLog::truncate_through(const EntryHeader& header) {
   const std::size_t dropped_count =
       contains(base.position) ? base.position.index - base_.position.index : entries_.size();
   for (std::size_t count = 0; count < dropped_count; ++count) {
+    record_dropped_position(entries_.front().header.position);
     bytes_ -= entries_.front().get_bytes();
     entries_.pop_front();
   }
+  record_dropped_position(base.position);
   base_ = std::move(base);
   chosen_index_ = std::max(chosen_index_, base_.position.index);
 }

@@ -11,8 +11,16 @@ namespace quorate {
 // position are equal up to it.
 class CommitLog {
  public:
+  explicit CommitLog(std::vector<LogPosition> epoch_starts = {})
+      : epoch_starts_(std::move(epoch_starts)) {}
+
   // The header of the last entry that was dropped. It is chosen.
   [[nodiscard]] const EntryHeader& get_base() const { return base_; }
+
+  // The first known position of each recent epoch among the dropped entries, in ascending order.
+  [[nodiscard]] const std::vector<LogPosition>& get_epoch_starts() const { return epoch_starts_; }
+  // Returns the last of them whose index is at most max_index, or position 0.
+  [[nodiscard]] LogPosition find_epoch_start(LogIndex max_index) const;
 
   // Requires an index from that of the base to that of the last entry.
   [[nodiscard]] const EntryHeader& get_header(LogIndex index) const;
@@ -58,7 +66,9 @@ class CommitLog {
   [[nodiscard]] const LogEntry& get_entry(LogIndex index) const {
     return entries_.at(index - base_.position.index - 1);
   }
+  void record_dropped_position(LogPosition position);
 
+  std::vector<LogPosition> epoch_starts_;
   EntryHeader base_;
   std::deque<LogEntry> entries_;
   LogIndex chosen_index_ = 0;

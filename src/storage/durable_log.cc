@@ -16,6 +16,7 @@ void ReplayedLog::apply(LogStateRecord record) {
   // An empty state was written by a start that had met the gap.
   if (entries.empty() || record.is_empty) may_lack_last_entry = false;
   state = std::move(record);
+  epoch_starts.clear();
 }
 
 void ReplayedLog::apply(LogEntryRecord record) {
@@ -50,7 +51,8 @@ DurableLog::DurableLog(Slot slot, WriteAheadLog& wal, ReplayedLog replayed)
       assignment_version_(replayed.state.assignment_version),
       is_empty_(replayed.state.is_empty),
       promised_epoch_(replayed.state.promised_epoch),
-      incarnations_(replayed.state.incarnations) {
+      incarnations_(replayed.state.incarnations),
+      log_(std::move(replayed.epoch_starts)) {
   log_.truncate_through(replayed.state.base);
   if (!replayed.drop_disconnected_entries()) {
     PROBE("log.found_damaged_wal");
@@ -113,6 +115,7 @@ void DurableLog::skip_through(const EntryHeader& header) {
 
 void DurableLog::write_state() {
   wal_.append(WalRecord(make_state_record()));
+  wal_.append(WalRecord(EpochStartsRecord{slot_, log_.get_epoch_starts()}));
 }
 
 LogStateRecord DurableLog::make_state_record() const {
@@ -126,7 +129,7 @@ LogStateRecord DurableLog::make_state_record() const {
 }
 
 ReplayedLog DurableLog::copy_records() const {
-  ReplayedLog copy{.state = make_state_record()};
+  ReplayedLog copy{.state = make_state_record(), .epoch_starts = log_.get_epoch_starts()};
   LogPosition previous = log_.get_base().position;
   for (LogEntry& entry : log_.read_entries(previous.index, std::numeric_limits<std::size_t>::max(),
                                            /*includes_unchosen=*/true)) {

@@ -29,13 +29,21 @@ struct LogEntryRecord {
   LogEntry entry;
 };
 
+// Follows a LogStateRecord. See CommitLog::get_epoch_starts.
+struct EpochStartsRecord {
+  Slot slot = 0;
+  std::vector<LogPosition> positions;
+};
+
 // The order of the alternatives is part of the storage format.
-using WalRecord = std::variant<LogStateRecord, LogEntryRecord, Membership, ForcedRestartList>;
+using WalRecord =
+    std::variant<LogStateRecord, LogEntryRecord, Membership, ForcedRestartList, EpochStartsRecord>;
 
 // What the WAL holds of one log.
 struct ReplayedLog {
   void apply(LogStateRecord record);
   void apply(LogEntryRecord record);
+  void apply(EpochStartsRecord record) { epoch_starts = std::move(record.positions); }
   // Records of this log may be absent at this point of the WAL.
   void record_gap() { may_lack_state = may_lack_last_entry = true; }
 
@@ -47,6 +55,7 @@ struct ReplayedLog {
   [[nodiscard]] MembershipVersion get_latest_version() const;
 
   LogStateRecord state;
+  std::vector<LogPosition> epoch_starts;
   std::map<LogIndex, LogEntryRecord> entries;
   // No record after the last gap has made it irrelevant. The absence of an entry record would bring
   // back the entry that it replaced.

@@ -70,9 +70,10 @@ Failure make_restart_refusal(const std::string& reason) {
 }
 
 Result<ForcedRestartList> plan_forced_restart(const Membership& membership,
-                                              const std::map<NodeId, DiskSummary>& disks) {
+                                              const std::map<NodeId, DiskSummary>& disks,
+                                              std::uint64_t id) {
   ForcedRestartList list;
-  ForcedRestart restart{.membership_version = membership.version};
+  ForcedRestart restart{.membership_version = membership.version, .id = id};
   PresentLogs logs;
   for (const auto& [node, disk] : disks) {
     if (disk.forced_restarts.restarts.size() > list.restarts.size()) list = disk.forced_restarts;

@@ -27,8 +27,9 @@ struct DiskSummary {
 
 // Plans a restart of every log from the disks of the given storage nodes alone (R5). Returns the
 // earlier forced restarts followed by the new one, or why those nodes cannot continue by
-// themselves. Requires that they all have membership.
+// themselves. Requires that they all have membership, and a random id.
 Result<ForcedRestartList> plan_forced_restart(const Membership& membership,
-                                              const std::map<NodeId, DiskSummary>& disks);
+                                              const std::map<NodeId, DiskSummary>& disks,
+                                              std::uint64_t id);
 
 }  // namespace quorate

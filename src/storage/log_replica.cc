@@ -241,6 +241,7 @@ void LogReplica::answer_fetches() {
     }
     if (previous_index > request.after_index) {
       reply.skipped_through = entries.get_header(previous_index);
+      reply.epoch_start = entries.find_epoch_start(request.after_index);
     }
     context_.send(requester, std::move(reply));
     return true;

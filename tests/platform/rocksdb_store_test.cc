@@ -334,16 +334,38 @@ TEST_F(RocksDbStoreTest, BatchFileLeftByCrashDoesNotDamageLiveTable) {
   EXPECT_EQ(read_value("key").value(), "12");
 }
 
-TEST_F(RocksDbStoreTest, WritesResumeWhenSpaceReturns) {
+// Fails each write beyond byte_count in any file, until the result is destroyed.
+auto limit_file_size(rlim_t byte_count) {
   std::signal(SIGXFSZ, SIG_IGN);
   rlimit original_limit{};
   getrlimit(RLIMIT_FSIZE, &original_limit);
+  const rlimit limit{.rlim_cur = byte_count, .rlim_max = original_limit.rlim_max};
+  setrlimit(RLIMIT_FSIZE, &limit);
+  return absl::Cleanup([=] { setrlimit(RLIMIT_FSIZE, &original_limit); });
+}
+
+TEST_F(RocksDbStoreTest, FailureToWriteANewManifestKeepsTheOldOne) {
+  // Each batch becomes a table, so a new manifest exceeds the limit.
+  const Entries entries = generate_entries(0, 30);
+  for (const auto& entry : entries) {
+    ASSERT_TRUE(is_success(write_entries({entry})));
+  }
+  {
+    const auto limit = limit_file_size(2048);
+    for (int count = 0; count < 3; ++count) {
+      EXPECT_FALSE(write_entries({{"a", "1"}}));
+    }
+    EXPECT_FALSE(open_store());
+  }
+  restart_store();
+  EXPECT_EQ(count_lost_entries(entries), 0);
+}
+
+TEST_F(RocksDbStoreTest, WritesResumeWhenSpaceReturns) {
   int written_count = 0;
   {
     // Batches fit, so the first failure is inside RocksDB, when its manifest reaches the limit.
-    const rlimit limit{.rlim_cur = 4096, .rlim_max = original_limit.rlim_max};
-    setrlimit(RLIMIT_FSIZE, &limit);
-    const absl::Cleanup restore = [&] { setrlimit(RLIMIT_FSIZE, &original_limit); };
+    const auto limit = limit_file_size(4096);
     while (write_entries({{"key", std::to_string(written_count)}}, /*is_merge=*/false)) {
       ASSERT_LT(++written_count, 1000);
     }

@@ -53,10 +53,16 @@ TEST(WalRecordTest, ForcedRestartListKeepsItsStoredBytes) {
   const ForcedRestart restart{.last_positions = {{{.epoch = 2, .index = 4}}},
                               .boundary_epoch = 5,
                               .membership_version = 6,
-                              .excluded_nodes = {NodeId{17}}};
+                              .excluded_nodes = {NodeId{17}},
+                              .id = 7};
 
   EXPECT_EQ(encode(WalRecord(ForcedRestartList{{restart}})),
-            "\x03\x01\x02\x04" + std::string(30, '\0') + "\x05\x06\x01\x11");
+            "\x03\x01\x02\x04" + std::string(30, '\0') + "\x05\x06\x01\x11\x07");
+}
+
+TEST(WalRecordTest, EpochStartsKeepTheirStoredBytes) {
+  EXPECT_EQ(encode(WalRecord(EpochStartsRecord{2, {{.epoch = 3, .index = 5}}})),
+            "\x04\x02\x01\x03\x05");
 }
 
 }  // namespace

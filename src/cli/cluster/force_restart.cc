@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <random>
 #include <thread>
 
 #include "node/control.h"
@@ -101,7 +102,7 @@ Result<ForcedRestartList> plan_restart(const std::vector<Participant>& participa
     is_blocked |= report.shows_loss || !report.awaited_nodes.empty();
   }
   if (!is_blocked) return make_restart_refusal("none of the remaining nodes is waiting for one");
-  return plan_forced_restart(participants.front().report.membership, disks);
+  return plan_forced_restart(participants.front().report.membership, disks, std::random_device()());
 }
 
 void print_warning(const ForceRestartOptions& options, const ForcedRestart& restart) {
@@ -113,7 +114,9 @@ void print_warning(const ForceRestartOptions& options, const ForcedRestart& rest
   }
   fmt::print(stderr,
              "Any later commit is lost. There is none if three of the remaining replicas of each "
-             "log have disks that were not wiped, damaged or restored from a copy.\n");
+             "log have disks that were not wiped, damaged or restored from a copy.\n"
+             "A node that was started with an empty directory must not also run elsewhere with its "
+             "old one: both copies of the volume could accept commits.\n");
   if (options.excluded_names.empty()) return;
   fmt::print(stderr,
              "Fencing {}: a node that returns with later entries keeps its disk, takes no part, "

@@ -172,6 +172,26 @@ TEST_F(ExcessLossTest, WitnessRejectsTheEntriesOfALongerHistory) {
   expect_halt();
 }
 
+class TruncatedLossTest : public ExcessLossTest {
+  // The WAL then soon releases the markers of the new history.
+  void adjust_options(ClusterOptions& options) override {
+    options.storage.wal_file_bytes = kDiskBlockBytes;
+  }
+};
+
+TEST_F(TruncatedLossTest, WitnessDoesNotSkipToALongerHistory) {
+  roll_back_behind_paused_writer(5);
+  for (int count = 0; count < 10; ++count) {
+    commit(kWriterA, plan_increment({kX}));
+    run_for(500ms);
+  }
+  restart(get_storage());
+  wait_until_ready(get_storage());
+  run_for(1s);
+  overtake_paused_writer();
+  expect_halt();
+}
+
 TEST_F(ExcessLossTest, ProcessHaltsIfAPeerHasHeardFromItsFuture) {
   const NodeId node = get_storage_id(0);
   SyncRequest request;

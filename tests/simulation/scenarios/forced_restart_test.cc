@@ -16,7 +16,8 @@ Result<ForcedRestartList> plan_restart(SimulatedCluster& cluster, const Nodes& p
     disks[node] =
         cluster.find_storage(node)->storage_node.get_disk_summary().value_or(DiskSummary());
   }
-  return plan_forced_restart(cluster.get_placement().get_membership(), disks);
+  return plan_forced_restart(cluster.get_placement().get_membership(), disks,
+                             cluster.find_process(participants.front())->loop.generate_random());
 }
 
 // Returns the error's message, or an empty string.
@@ -230,6 +231,39 @@ TEST_F(ForcedRestartTest, OneIntactDiskIsSalvaged) {
 
   ASSERT_EQ(force_restart(get_cluster(), get_cluster().get_storage_nodes()), "");
   EXPECT_EQ(increment_through_new_writer(), 3);
+}
+
+// An operator can start the missing node ids with empty disks on each side of a partition.
+TEST_F(ForcedRestartTest, DisksOfTwoSalvagedVolumesDoNotMix) {
+  commit(kWriterA, plan_increment({kX}));
+  run_for(1s);
+  crash(get_cluster().get_all_nodes());
+  disable_history_checks();
+  const Nodes& nodes = get_cluster().get_storage_nodes();
+  const DeviceImages common_images = save_images(nodes);
+  const auto salvage_and_increment = [&](const Nodes& survivors, RegisterId id) {
+    restore_images(common_images);
+    wipe(get_other_storage(survivors));
+    run_for(100ms);
+    restart(nodes);
+    run_for(2s);
+    ASSERT_EQ(force_restart(get_cluster(), nodes), "");
+    restart({kWriterB});
+    commit(kWriterB, plan_increment({id}));
+    run_for(1s);
+  };
+  const NodeId foreign_node = get_storage_id(0);
+  salvage_and_increment(select_storage({0, 1}), kX);
+  const DeviceImages foreign_image = save_images({foreign_node});
+  crash({kWriterB});
+  salvage_and_increment(select_storage({4, 5}), kZ);
+
+  restore_images(foreign_image);
+  restart({foreign_node});
+  run_for(2s);
+  EXPECT_FALSE(get_cluster().is_ready(foreign_node));
+  EXPECT_EQ(read_from_replica(foreign_node, kX), std::nullopt);
+  EXPECT_EQ(read_number(kWriterB, kX), 1);
 }
 
 using ForcedHandoverTest = MembershipScenario;

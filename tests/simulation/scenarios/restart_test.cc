@@ -106,6 +106,35 @@ TEST_F(RestartTest, WalWithAFlippedBitIsNotIntact) {
   EXPECT_EQ(read_number(kWriterA, kX), 5);
 }
 
+// Such damage looks like a torn write, so the disks count as intact although they are rolled back.
+TEST_F(RestartTest, DamageInTheLastFramesOfThreeWalsLosesNothing) {
+  const std::vector<RuleId> rules = commit_on_four_replicas();
+  crash(get_cluster().get_all_nodes());
+  run_for(100ms);
+  remove_rules(rules);
+  for (const NodeId node : select_storage({0, 1, 2})) {
+    std::string& file = get_cluster().get_device(node).image.files.begin()->second;
+    file.at(file.size() - kDiskBlockBytes + 40) ^= 1;
+  }
+  restart(get_other_storage({get_storage_id(3)}));
+  restart({kWriterB});
+  run_for(2s);
+  expect_refusal();
+  const auto get_last_index = [&](std::size_t node_index) {
+    const StorageNode& node = get_cluster().find_storage(get_storage_id(node_index))->storage_node;
+    return node.get_disk_summary().value_or(DiskSummary()).held_positions.front().index;
+  };
+  const LogIndex rolled_back_index = get_last_index(0);
+
+  const std::vector<RuleId> isolation = isolate({get_storage_id(3)});
+  restart({get_storage_id(3)});
+  run_for(100ms);
+  ASSERT_GT(get_last_index(3), rolled_back_index);
+  remove_rules(isolation);
+  wait_until_ready({kWriterB});
+  EXPECT_EQ(read_number(kWriterB, kX), 1);
+}
+
 TEST_F(RestartTest, WriterReportsThatItCannotCommitWithThreeHungDisks) {
   const Engine& engine = get_cluster().find_writer(kWriterA)->engine;
   wait_until([&] { return !engine.get_status().commit_obstacle; });
