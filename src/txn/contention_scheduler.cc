@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "txn/bulk_turns.h"
 
 namespace quorate {
 namespace {
@@ -213,6 +214,8 @@ void ContentionScheduler::grant(Ticket& ticket) {
 
 // A version that a quorum of replicas has voted for will very likely commit.
 void ContentionScheduler::speculate(PageId page) {
+  // A turn page stands for leaves whose redo is not announced.
+  if (is_turn_page(page)) return;
   const PageQueue& queue = queues_.at(page);
   if (!queue.exclusive_priorities.empty() || has_page_turn(page, queue)) return;
   for (const std::optional<TurnNotice>& notice : queue.notices) {

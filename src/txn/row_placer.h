@@ -24,6 +24,9 @@ class RowPlacer {
         view_(transaction.get_pages().get_view()),
         writes_(transaction.get_writes().list_last_writes()) {}
 
+  // Ordered by tree and key.
+  [[nodiscard]] std::span<const RowBuffer::Write* const> get_writes() const { return writes_; }
+
   // Loads the leaves that the writes go to, because a cache miss would restart place_rows.
   Result<void> load_leaves();
 

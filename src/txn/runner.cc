@@ -33,6 +33,8 @@ constexpr Duration kMaxLockedDuration = 10ms;
 
 // A turn lasts twice as long as the last execution did, plus the slack, up to the maximum.
 constexpr Duration kTurnSlack = 10ms;
+// Stands for the last execution of a bulk placement that has had none.
+constexpr Duration kExpectedBulkDuration = 25ms;
 constexpr Duration kMaxIdleDuration = 500ms;
 constexpr Duration kMaxTurnDuration = std::chrono::minutes(2);
 // An execution of this length is too expensive to lose twice. Its retry claims all its pages, and
@@ -133,12 +135,24 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
   // repeated after a lost vote.
   RowPlacer placer(services_, transaction);
   TRY(placer.load_leaves());
-  RetryState placement{.priority = retry_state.priority, .ticket = std::move(retry_state.ticket)};
+  RetryState placement{.priority = retry_state.priority,
+                       .turn_pages = list_turn_pages(placer.get_writes()),
+                       .ticket = std::move(retry_state.ticket)};
+  const bool is_bulk = !placement.turn_pages.empty();
+  if (is_bulk && bulk_turn_policy_.should_queue() && !placement.ticket) {
+    placement.pages = placement.turn_pages;
+    placement.duration = kExpectedBulkDuration;
+    request_turn(placement, kOneShotWaitTimeout);
+  }
   Result<void> result = run_with_retries(
       {.requires_current_data = transaction.get_pages().get_freshness().is_unconfirmed(),
        .max_retries = transaction.get_options().max_retries,
        .is_replayed = transaction.get_options().is_replayed},
-      placement, [&](PageTransaction& target) { return placer.place_rows(target); });
+      placement, [&](PageTransaction& target) -> Result<void> {
+        TRY(placer.place_rows(target));
+        return write_turn_pages(target, placement.pages);
+      });
+  if (is_bulk) bulk_turn_policy_.record_placement(/*has_queued=*/!placement.pages.empty());
   if (result) return Outcome{.kind = Outcome::Kind::kCommitted};
   if (!placer.get_conflict() || result.error()->code != ErrorCode::kSerializationFailure) {
     return Failure(std::move(result.error()));
@@ -500,13 +514,15 @@ bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) {
     ++retry_state.loss_count;
   }
   std::ranges::copy(lost_pages, std::back_inserter(pages));
+  std::ranges::copy(retry_state.turn_pages, std::back_inserter(pages));
   if (retry_state.is_long() && !std::exchange(retry_state.precedes_splits, true)) {
     retry_state.kind = TurnKind::kExclusive;
     retry_state.priority -= 2 * kPrecedence;
   }
   // A transaction that keeps losing may do so on a different page each time.
-  if (retry_state.is_long() ||
-      retry_state.loss_count > (outcome.write_set->pages.size() > kLargePageCount ? 0 : 1)) {
+  const bool is_large = outcome.write_set->pages.size() > kLargePageCount;
+  const std::uint32_t tolerated_loss_count = !retry_state.turn_pages.empty() ? 2 : !is_large;
+  if (retry_state.is_long() || retry_state.loss_count > tolerated_loss_count) {
     for (const PageAccess& access : outcome.write_set->pages) {
       if (!access.is_private && pages.size() < kMaxClaimedPageCount) pages.push_back(access.page);
     }

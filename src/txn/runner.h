@@ -1,5 +1,6 @@
 #pragma once
 
+#include "txn/bulk_turns.h"
 #include "txn/row_transaction.h"
 #include "txn/transaction_manager.h"
 #include "txn/transaction_services.h"
@@ -55,6 +56,8 @@ class Runner final : public TransactionRunner {
     // The pages for which it queues, and those of them that it does not write.
     std::vector<PageId> pages;
     std::vector<PageId> validated_pages;
+    // Of a bulk placement, which queues for them too.
+    std::vector<PageId> turn_pages;
     std::unique_ptr<ContentionScheduler::Ticket> ticket;
     // How long its last execution took.
     Duration duration{};
@@ -132,6 +135,7 @@ class Runner final : public TransactionRunner {
   MonotonicTime retry_deadline_ = MonotonicTime::min();
   // Set while the client's one-shot transactions are long, once one of them has had a conflict.
   bool buffers_long_transactions_ = false;
+  BulkTurnPolicy bulk_turn_policy_;
   // Of the client's last interactive loser.
   std::vector<PageId> last_lost_pages_;
 };
