@@ -17,7 +17,7 @@ include(cmake/layers.cmake)
 # Each layer lists the layers and libraries that it may include.
 add_layer(base fmt::fmt tl::expected Boost::headers absl::flat_hash_map absl::flat_hash_set
           absl::btree absl::inlined_vector absl::function_ref absl::any_invocable absl::strings
-          absl::cleanup spdlog::spdlog isal)
+          absl::cleanup spdlog::spdlog isal zstd)
 add_layer(runtime base Boost::context OpenSSL::Crypto Threads::Threads)
 add_layer(page base lz4)
 add_layer(protocol page runtime)

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "node/backup_messages.h"
 #include "node/cluster_config.h"
 #include "storage/forced_restart.h"
 #include "storage/page_digest.h"
@@ -38,6 +39,8 @@ struct NodeReport {
   bool is_fenced = false;
   // The answer to ControlRequest::describes_disk.
   std::optional<DiskSummary> disk;
+  // The answer to ControlRequest::backup.
+  BackupReply backup;
 };
 
 enum class FaultKind { kDropOutgoing, kDropIncoming, kDelay, kStallDisk, kFillDisk, kHeal };
@@ -68,6 +71,9 @@ struct ControlRequest {
   // For a storage node.
   bool describes_disk = false;
   std::optional<ForcedRestartList> forced_restarts;
+  // For a storage node. The report then has nothing but the answer.
+  std::optional<BackupRequest> backup;
+  std::optional<RestoreRequest> restore;
 };
 
 struct ControlReply {

@@ -8,6 +8,7 @@ namespace {
 constexpr std::string_view kLockFileName = "lock";
 constexpr std::string_view kIdentityFileName = "identity";
 constexpr std::string_view kNewVolumeFileName = "new-volume";
+constexpr std::string_view kRestoreFileName = "awaits-restore";
 
 Result<FileDescriptor> lock_directory(const std::filesystem::path& path) {
   TRY(ensure_directory(path));
@@ -45,14 +46,26 @@ Result<DataDirectory> DataDirectory::open(const std::filesystem::path& path,
   return DataDirectory(path, std::move(lock));
 }
 
-Result<void> DataDirectory::create_volume(const std::filesystem::path& path) {
-  const FileDescriptor lock = TRY(lock_directory(path));
-  if (is_existing_path(path / kIdentityFileName)) {
+Result<void> DataDirectory::create_volume(const std::filesystem::path& path,
+                                          VolumeContents contents) {
+  const DataDirectory directory(path, TRY(lock_directory(path)));
+  if (is_existing_path(path / kIdentityFileName) || is_existing_path(directory.get_wal_path()) ||
+      is_existing_path(directory.get_pages_path())) {
     return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                       "cannot create a volume in {}: it already belongs to a cluster",
                       path.native());
   }
-  return replace_file(path / kNewVolumeFileName, "");
+  const bool is_empty = contents == VolumeContents::kEmpty;
+  TRY(remove_file_durably(path / (is_empty ? kRestoreFileName : kNewVolumeFileName)));
+  return replace_file(path / (is_empty ? kNewVolumeFileName : kRestoreFileName), "");
+}
+
+bool DataDirectory::awaits_restore() const {
+  return is_existing_path(path_ / kRestoreFileName);
+}
+
+Result<void> DataDirectory::clear_restore_marker() {
+  return remove_file_durably(path_ / kRestoreFileName);
 }
 
 bool DataDirectory::is_new_volume() const {

@@ -7,6 +7,9 @@
 
 namespace quorate {
 
+// What a new volume starts with.
+enum class VolumeContents : std::uint8_t { kEmpty, kRestored };
+
 // A node's locked data directory, which records whose data it holds.
 class DataDirectory {
  public:
@@ -17,13 +20,19 @@ class DataDirectory {
 
   // Marks the directory as part of a new volume. An unmarked empty directory counts as a lost
   // disk, whose contents the node recovers from its peers. Fails if a node has run in it.
-  static Result<void> create_volume(const std::filesystem::path& path);
+  static Result<void> create_volume(const std::filesystem::path& path,
+                                    VolumeContents contents = VolumeContents::kEmpty);
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  [[nodiscard]] std::filesystem::path get_wal_path() const { return path_ / "wal"; }
+  [[nodiscard]] std::filesystem::path get_pages_path() const { return path_ / "pages"; }
   [[nodiscard]] bool is_new_volume() const;
+  [[nodiscard]] bool awaits_restore() const;
 
   // Call once the node's own files show that it has been active.
   Result<void> clear_new_volume_marker();
+  // Call once the restored WAL and pages are durable.
+  Result<void> clear_restore_marker();
 
  private:
   DataDirectory(std::filesystem::path path, FileDescriptor lock)

@@ -18,12 +18,15 @@
 #include "node/metrics_server.h"
 #include "platform/tcp.h"
 #include "platform/tcp_network.h"
+#include "runtime/completion_waiter.h"
 #include "runtime/machine.h"
 
 namespace quorate {
 namespace {
 
 constexpr Duration kDrainTimeout = std::chrono::seconds(5);
+constexpr Duration kDigestCallDuration = std::chrono::seconds(1);
+constexpr Duration kCheckpointPollInterval = std::chrono::milliseconds(10);
 
 void configure_process(const std::string& name) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt(name));
@@ -115,8 +118,9 @@ class NodeProcess {
         .client_tls = certificates_.get_client_context(),
         .data_directory = data_directory_ ? &*data_directory_ : nullptr,
         .disk_fault_injector = faults_ ? &faults_->get_disk_injector() : nullptr};
-    return node_.role == NodeRole::kWriter ? create_writer_service(environment)
-                                           : create_storage_service(environment);
+    if (node_.role == NodeRole::kWriter) return create_writer_service(environment);
+    return data_directory_->awaits_restore() ? create_restore_service(environment)
+                                             : create_storage_service(environment);
   }
 
   Result<void> start_listeners() {
@@ -151,12 +155,39 @@ class NodeProcess {
       const Result<void> result = service_->force_restart(*request->forced_restarts);
       if (!result) return {.error = result.error()->message};
     }
+    if (request->backup) {
+      Result<BackupReply> result = service_->serve_backup(*request->backup);
+      if (!result) return {.error = result.error()->message};
+      return {.report = {.backup = std::move(*result)}};
+    }
+    if (request->restore) {
+      const Result<void> result = service_->serve_restore(*request->restore);
+      if (!result) return {.error = result.error()->message};
+    }
     ControlReply reply{.report = get_report()};
     if (request->describes_disk) reply.report.disk = service_->get_disk_summary();
     if (request->digest) {
-      const Result<DigestReply> digest = service_->compute_digest(*request->digest);
+      const Result<DigestReply> digest = compute_digest(*request->digest);
       if (!digest) return {.error = digest.error()->message};
       reply.report.digest = *digest;
+    }
+    return reply;
+  }
+
+  Result<DigestReply> compute_digest(const DigestRequest& request) {
+    PageDatabase* const database = service_->find_page_database();
+    if (database == nullptr) {
+      return make_error(ErrorCode::kFeatureNotSupported, "the node stores no pages");
+    }
+    DigestReply reply{.next_page = request.first_page};
+    const MonotonicTime deadline = loop_.get_time() + kDigestCallDuration;
+    while (reply.next_page && loop_.get_time() < deadline) {
+      const DigestReply step = TRY(wait_for_completion<DigestReply>([&](auto completion) {
+        compute_page_digest(*database, {request.snapshot, *reply.next_page}, std::move(completion));
+      }));
+      if (step.next_page == reply.next_page) sleep_fiber(kCheckpointPollInterval);
+      reply.digest.add(step.digest);
+      reply.next_page = step.next_page;
     }
     return reply;
   }

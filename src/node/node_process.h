@@ -51,10 +51,8 @@ class NodeService {
   virtual Result<void> start() = 0;
   [[nodiscard]] virtual NodeReport get_report() const = 0;
 
-  // Suspends the calling fiber for about a second at most.
-  virtual Result<DigestReply> compute_digest(const DigestRequest& /*request*/) {
-    return make_error(ErrorCode::kFeatureNotSupported, "the node stores no pages");
-  }
+  // Returns nullptr at a writer.
+  [[nodiscard]] virtual PageDatabase* find_page_database() { return nullptr; }
 
   // Suspends the calling fiber until the change is committed.
   virtual Result<void> change_membership(const MembershipChange& /*change*/) {
@@ -67,6 +65,15 @@ class NodeService {
     return make_error(ErrorCode::kFeatureNotSupported, "the node stores no logs");
   }
 
+  // These can suspend the calling fiber.
+  virtual Result<BackupReply> serve_backup(const BackupRequest& /*request*/) {
+    return make_error(ErrorCode::kFeatureNotSupported, "the node stores no volume");
+  }
+  virtual Result<void> serve_restore(const RestoreRequest& /*request*/) {
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                      "the node does not await a restore, which needs a new cluster");
+  }
+
   // Once this holds, the process replaces itself with a new one. See HaltCause::kStaleProcess.
   [[nodiscard]] virtual bool is_stale() const = 0;
 
@@ -77,6 +84,8 @@ class NodeService {
 
 Result<std::unique_ptr<NodeService>> create_writer_service(const NodeEnvironment& environment);
 Result<std::unique_ptr<NodeService>> create_storage_service(const NodeEnvironment& environment);
+// Stands in for the storage service until a restore has filled the data directory.
+Result<std::unique_ptr<NodeService>> create_restore_service(const NodeEnvironment& environment);
 
 // Returns the number of log entries in snapshot. Its difference between nodes is their lag.
 [[nodiscard]] std::uint64_t count_entries(const Snapshot& snapshot);

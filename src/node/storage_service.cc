@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include "node/backup_source.h"
 #include "node/node_process.h"
 #include "platform/file_disk.h"
 #include "platform/rocksdb_store.h"
@@ -13,7 +14,6 @@ constexpr std::uint32_t kDefaultCacheMb = 256;
 constexpr Duration kReadinessPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kSpacePollInterval = std::chrono::milliseconds(500);
 constexpr std::uintmax_t kDefaultReservePercent = 15;
-constexpr Duration kDigestCallDuration = std::chrono::seconds(1);
 
 StorageOptions get_storage_options(const NodeEnvironment& environment) {
   StorageOptions options{.creates_volume = environment.data_directory->is_new_volume()};
@@ -48,10 +48,12 @@ class StorageService final : public NodeService {
         disk_(std::move(disk)),
         store_(std::move(store)),
         node_(get_topology(environment.config), environment.node.id,
-              get_storage_options(environment), loop_, environment.network, *disk_, *store_) {}
+              get_storage_options(environment), loop_, environment.network, *disk_, *store_),
+        backup_source_(loop_, node_, data_directory_.get_path() / "archived") {}
 
   Result<void> start() override {
     poll_free_space();
+    backup_source_.start();
     TRY(node_.start());
     if (data_directory_.is_new_volume()) finish_volume_creation();
     return {};
@@ -92,16 +94,9 @@ class StorageService final : public NodeService {
     return report;
   }
 
-  Result<DigestReply> compute_digest(const DigestRequest& request) override {
-    DigestReply reply{.next_page = request.first_page};
-    const MonotonicTime deadline = loop_.get_time() + kDigestCallDuration;
-    while (reply.next_page && loop_.get_time() < deadline) {
-      const DigestReply step = TRY(compute_digest_step({request.snapshot, *reply.next_page}));
-      if (step.next_page == reply.next_page) sleep_fiber(kReadinessPollInterval);
-      reply.digest.add(step.digest);
-      reply.next_page = step.next_page;
-    }
-    return reply;
+  [[nodiscard]] PageDatabase* find_page_database() override { return &node_.get_database(); }
+  Result<BackupReply> serve_backup(const BackupRequest& request) override {
+    return backup_source_.serve_request(request);
   }
 
   [[nodiscard]] std::optional<DiskSummary> get_disk_summary() const override {
@@ -115,17 +110,6 @@ class StorageService final : public NodeService {
   }
 
  private:
-  Result<DigestReply> compute_digest_step(const DigestRequest& request) {
-    std::optional<Result<DigestReply>> result;
-    Waiter waiter;
-    node_.compute_digest(request, [&](Result<DigestReply> reply) {
-      result = std::move(reply);
-      waiter.notify();
-    });
-    waiter.wait_until([&] { return result.has_value(); });
-    return std::move(*result);
-  }
-
   void poll_free_space() {
     std::error_code error;
     const auto space = std::filesystem::space(data_directory_.get_path(), error);
@@ -157,18 +141,19 @@ class StorageService final : public NodeService {
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<KeyValueStore> store_;
   StorageNode node_;
+  BackupSource backup_source_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<NodeService>> create_storage_service(const NodeEnvironment& environment) {
   CHECK(environment.data_directory != nullptr);
-  const std::filesystem::path& path = environment.data_directory->get_path();
+  const DataDirectory& directory = *environment.data_directory;
   const std::size_t cache_mb = environment.options.cache_mb.value_or(
       environment.config.storage_cache_mb.value_or(kDefaultCacheMb));
-  std::unique_ptr<Disk> disk = TRY(open_file_disk(environment.loop, path / "wal"));
+  std::unique_ptr<Disk> disk = TRY(open_file_disk(environment.loop, directory.get_wal_path()));
   std::unique_ptr<KeyValueStore> store =
-      create_rocksdb_store(environment.loop, path / "pages", cache_mb << 20U);
+      create_rocksdb_store(environment.loop, directory.get_pages_path(), cache_mb << 20U);
   if (DiskFaultInjector* const injector = environment.disk_fault_injector) {
     disk = injector->decorate(std::move(disk));
     store = injector->decorate(std::move(store));

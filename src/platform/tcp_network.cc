@@ -21,8 +21,7 @@ constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(50);
 constexpr Duration kFallbackConnectDelay = std::chrono::milliseconds(150);
 constexpr Duration kConfirmationTimeout = std::chrono::seconds(5);
 constexpr Duration kRejectionLogInterval = std::chrono::seconds(10);
-constexpr Duration kControlTimeout = std::chrono::seconds(5);
-constexpr std::size_t kMaxControlBytes = std::size_t{16} << 20U;
+constexpr Duration kControlIdleTimeout = std::chrono::minutes(1);
 constexpr std::size_t kMaxGreetingBytes = std::size_t{64} << 10U;
 
 }  // namespace
@@ -138,9 +137,11 @@ Result<void> TcpNetwork::handle_accepted_stream(FramedStream stream) {
   if (!connection) return Failure(connection.error());
   const NodeId sender = connection->peer;
   if (sender == kControlClientId) {
-    const std::string_view request =
-        TRY(connection->stream.read_frame(kMaxControlBytes, kControlTimeout));
-    return connection->stream.write_frame(control_handler_(request));
+    while (const auto request =
+               connection->stream.read_frame(kMaxMessageBytes, kControlIdleTimeout)) {
+      TRY(connection->stream.write_frame(control_handler_(*request)));
+    }
+    return {};
   }
   if (sender == credentials_.local_id) {
     return make_error(ErrorCode::kConfigFileError, "peer has the local node's id {}",
@@ -210,12 +211,10 @@ void TcpNetwork::tick() {
   loop_.schedule(PeerLink::kTickInterval, [this] { tick(); });
 }
 
-Result<std::string> send_control_request(EpollEventLoop& loop, const Credentials& credentials,
-                                         const NodeAddress& node, std::string_view request) {
-  FramedStream stream =
-      TRY(connect_to_node(loop, credentials, node.id, node.name, node.address)).stream;
+Result<std::string_view> send_control_request(FramedStream& stream, std::string_view request,
+                                              Duration timeout) {
   TRY(stream.write_frame(request));
-  return std::string(TRY(stream.read_frame(kMaxControlBytes, kControlTimeout)));
+  return stream.read_frame(kMaxMessageBytes, timeout);
 }
 
 }  // namespace quorate

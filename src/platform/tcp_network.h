@@ -95,9 +95,9 @@ class TcpNetwork final : public Network {
   FiberGroup fibers_;
 };
 
-// Sends request to the control handler of node, and returns the reply. Suspends the calling fiber.
-// Requires credentials.local_id == kControlClientId.
-Result<std::string> send_control_request(EpollEventLoop& loop, const Credentials& credentials,
-                                         const NodeAddress& node, std::string_view request);
+// Sends request to a node's control handler, and returns the reply, which is valid until the next
+// call. Suspends the calling fiber. Requires a stream that was opened as kControlClientId.
+Result<std::string_view> send_control_request(FramedStream& stream, std::string_view request,
+                                              Duration timeout);
 
 }  // namespace quorate

@@ -46,7 +46,8 @@ struct Record {
 // An attempt, or the part of it that concerns one storage node.
 struct AttemptRecords {
   AttemptSequence sequence = 0;
-  // Only for the vote round; zero in log entries.
+  // A log entry needs no priorities. Its first attempt has the commit time here instead, in
+  // microseconds since 1970 on its writer's clock, and the others have zero.
   Priority priority = 0;
   // Its redo must not be shown to a rival.
   bool is_hidden = false;

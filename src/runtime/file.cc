@@ -1,5 +1,6 @@
 #include "runtime/file.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -58,14 +59,24 @@ Result<void> replace_file(const std::filesystem::path& path, std::string_view co
   // An existing file would keep its mode.
   unlink(temporary_path.c_str());
   const FileDescriptor file = TRY(open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL));
+  // A failed write must not occupy a disk that is full.
+  absl::Cleanup remove_temporary_file = [&] { unlink(temporary_path.c_str()); };
   TRY(write_at_offset(file, temporary_path, 0, contents));
   if (fsync(file.get_number()) != 0) return make_file_error("sync", temporary_path);
   if (rename(temporary_path.c_str(), path.c_str()) != 0) return make_file_error("replace", path);
+  std::move(remove_temporary_file).Cancel();
   return sync_parent_directory(path);
 }
 
 Result<void> remove_file_durably(const std::filesystem::path& path) {
   if (unlink(path.c_str()) != 0 && errno != ENOENT) return make_file_error("remove", path);
+  return sync_parent_directory(path);
+}
+
+Result<void> remove_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::remove_all(path, error);
+  if (error) return make_file_error("remove", path, error.value());
   return sync_parent_directory(path);
 }
 

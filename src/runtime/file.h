@@ -48,6 +48,9 @@ Result<void> replace_file(const std::filesystem::path& path, std::string_view co
 // Durably removes the file, if it exists.
 Result<void> remove_file_durably(const std::filesystem::path& path);
 
+// Durably removes the directory and its contents, if it exists.
+Result<void> remove_directory(const std::filesystem::path& path);
+
 // Durably creates the directory and its missing ancestors.
 Result<void> ensure_directory(const std::filesystem::path& path);
 

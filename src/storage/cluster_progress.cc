@@ -71,7 +71,7 @@ Snapshot ClusterProgress::get_droppable_entries(SegmentId segment) const {
 }
 
 Snapshot ClusterProgress::get_consumed_entries() const {
-  Snapshot consumed = make_unbounded_snapshot();
+  Snapshot consumed = archived_entries_;
   for (const std::vector<NodeId>& nodes : context_.get_placement().get_node_classes()) {
     consumed.intersect(get_consumed_entries(nodes));
   }

@@ -24,6 +24,8 @@ class ClusterProgress {
 
   void handle(NodeId sender, const CheckpointReport& report) { reports_[sender] = report; }
   void handle(NodeId sender, const Heartbeat& heartbeat);
+  // Archivers will not read these entries any more.
+  void set_archived_entries(const Snapshot& entries) { archived_entries_ = entries; }
 
   // Returns the entries of which node, which stores segment, has checkpointed every record for it.
   [[nodiscard]] Snapshot get_held(NodeId node, SegmentId segment) const;
@@ -31,7 +33,7 @@ class ClusterProgress {
   // Returns the entries that T1 permits dropping.
   [[nodiscard]] Snapshot get_droppable_entries() const;
 
-  // Returns the entries that no replica or learner will read any more.
+  // Returns the entries that no replica, learner or archiver will read any more.
   [[nodiscard]] Snapshot get_consumed_entries() const;
 
   // Returns a closed snapshot that every snapshot of a recently heard writer includes, or nothing
@@ -52,6 +54,7 @@ class ClusterProgress {
   std::vector<SegmentId> representative_segments_;
   std::map<NodeId, CheckpointReport> reports_;
   std::map<NodeId, WriterReport> writers_;
+  Snapshot archived_entries_ = make_unbounded_snapshot();
 };
 
 }  // namespace quorate

@@ -36,6 +36,10 @@ class LogStore {
   // These return nullptr if this node does not hold the log in that role.
   [[nodiscard]] LogReplica* find_replica(Slot slot);
   [[nodiscard]] RetiredLog* find_retired_log(Slot slot);
+  // Returns nullptr if this node holds the log in neither role.
+  [[nodiscard]] const CommitLog* find_entries(Slot slot) const {
+    return logs_.contains(slot) ? &logs_.at(slot)->get_entries() : nullptr;
+  }
 
   // Returns whether messages that add to the logs may be handled.
   [[nodiscard]] bool has_log_capacity() const;

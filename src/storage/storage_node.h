@@ -50,6 +50,11 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   Result<void> start();
 
   void set_free_space(FreeSpace free_space) { free_space_ = free_space; }
+  // The node keeps later entries as it does for a lagging replica.
+  void set_archived_entries(const Snapshot& entries) { progress_.set_archived_entries(entries); }
+
+  [[nodiscard]] const LogStore& get_logs() const { return logs_; }
+  [[nodiscard]] PageDatabase& get_database() { return database_; }
 
   [[nodiscard]] StorageStatus get_status() const;
   [[nodiscard]] const Placement& get_placement() const { return context_.get_placement(); }

@@ -64,6 +64,9 @@ void LogAppender::append(EntryHeader header, std::vector<MutableAttemptRef> atte
     CHECK(attempt->get_log_index() == header.position.index);
     std::ranges::copy(attempt->altered_trees, std::back_inserter(header.altered_trees));
     AttemptRecords logged{.sequence = attempt->get_sequence()};
+    if (encoded.empty()) {
+      logged.priority = context_.get_loop().get_wall_time().time_since_epoch().count();
+    }
     for (const PageAccess& access : attempt->pages) {
       if (access.kind == RecordKind::kWrite) logged.records.push_back(access.to_record());
     }

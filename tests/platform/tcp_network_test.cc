@@ -69,9 +69,12 @@ class TcpNetworkTest : public testing::Test {
     std::optional<Result<std::string>> reply;
     FiberGroup fibers(first_->loop, std::size_t{1} << 20U);
     fibers.spawn([&] {
-      reply = send_control_request(
-          first_->loop, credentials,
-          {.id = expected_id, .name = nodes_[1].name, .address = nodes_[1].address}, "status");
+      reply =
+          connect_to_node(first_->loop, credentials, expected_id, nodes_[1].name, nodes_[1].address)
+              .and_then([](NodeConnection connection) -> Result<std::string> {
+                return std::string(TRY(
+                    send_control_request(connection.stream, "status", std::chrono::seconds(5))));
+              });
     });
     CHECK(run_nodes_until([&] { return reply.has_value(); }));
     return *reply;

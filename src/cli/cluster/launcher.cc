@@ -250,11 +250,7 @@ Result<void> stop_local_nodes(const std::filesystem::path& data_directory,
 
 Result<void> delete_local_node(const std::filesystem::path& data_directory,
                                const NodeConfig& node) {
-  const std::filesystem::path path = ClusterDirectory(data_directory).get_data_directory(node);
-  std::error_code error;
-  std::filesystem::remove_all(path, error);
-  if (error) return make_file_error("remove", path, error.value());
-  return {};
+  return remove_directory(ClusterDirectory(data_directory).get_data_directory(node));
 }
 
 Result<void> stop_cluster(const std::filesystem::path& data_directory) {

@@ -1,0 +1,101 @@
+#pragma once
+
+// The control requests by which a volume is copied from and to storage nodes. All are idempotent.
+// The labels refer to docs/backup-format.md.
+
+#include <variant>
+
+#include "base/compression.h"
+#include "protocol/messages.h"
+
+namespace quorate {
+
+// One header per log.
+using LogHeaders = std::array<EntryHeader, kSlotCount>;
+
+// Pages of one segment, in ascending order.
+using PageBlock = Compressed<std::vector<CopiedPage>>;
+
+// --- Backups and archiving ---
+
+// Asks a node to keep the entries that an archive lacks.
+struct ArchiveHold {
+  std::uint64_t archive_id = 0;
+  Snapshot archived;
+};
+
+struct DescribeVolumeRequest {
+  std::optional<ArchiveHold> hold;
+};
+
+struct RetainedLog {
+  // The node has the entries after this one.
+  LogIndex base_index = 0;
+  EntryHeader last_chosen;
+  // As in SyncReply.
+  std::optional<LogPosition> last_durable;
+};
+
+struct VolumeDescription {
+  Membership membership;
+  std::uint32_t history_id = 0;
+  std::array<std::optional<RetainedLog>, kSlotCount> logs;
+};
+
+// Asks for the first chosen entries after each position that is set.
+struct ReadLogsRequest {
+  std::uint32_t history_id = 0;
+  std::array<std::optional<LogPosition>, kSlotCount> previous;
+};
+
+using EntriesBySlot = std::array<std::vector<LogEntry>, kSlotCount>;
+
+// Asks for those of the first pages from first_page on that have changed after `since` (B2).
+struct ReadPagesRequest {
+  std::uint32_t history_id = 0;
+  PageId first_page = PageId::kNone;
+  // Both are closed.
+  Snapshot since;
+  Snapshot required;
+};
+
+struct ReadPagesReply {
+  PageBlock block;
+  // The reply covers the ids up to here, within one segment.
+  PageId last_page = PageId::kNone;
+  std::uint64_t scanned_bytes = 0;
+};
+
+using BackupRequest = std::variant<DescribeVolumeRequest, ReadLogsRequest, ReadPagesRequest>;
+using BackupReply = std::variant<std::monostate, VolumeDescription, EntriesBySlot, ReadPagesReply>;
+
+// --- The steps of a restore, in order ---
+
+// Discards what an earlier restore has left.
+struct BeginRestore {};
+
+struct ImportPages {
+  // In ascending order.
+  std::vector<PageBlock> blocks;
+};
+
+// Ends the logs after these entries, whose records have all been imported. The node then computes
+// digests.
+struct CloseLogs {
+  LogHeaders last_headers;
+};
+
+// Makes the node restart as a storage node.
+struct FinishRestore {};
+
+using RestoreStep = std::variant<BeginRestore, ImportPages, CloseLogs, FinishRestore>;
+
+struct RestoreRequest {
+  // Random. A node that has lost or discarded a step refuses the later ones.
+  std::uint64_t restore_id = 0;
+  // The sender has routed the pages by this initial membership.
+  MembershipId membership;
+  RestoreStep step;
+};
+
+}  // namespace quorate

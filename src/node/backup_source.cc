@@ -1,0 +1,138 @@
+#include "node/backup_source.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/completion_waiter.h"
+#include "runtime/file.h"
+
+namespace quorate {
+namespace {
+
+constexpr Duration kHoldLifetime = std::chrono::minutes(30);
+constexpr Duration kExpiryInterval = std::chrono::minutes(1);
+// Stands for the holds of the previous process, until an archiver renews one.
+constexpr std::uint64_t kUnknownArchiveId = 0;
+// The event loop copies and encrypts each reply, so these bound the delay of commits.
+constexpr std::size_t kScanBytes = std::size_t{1} << 20U;
+constexpr std::size_t kEntryBytesPerLog = std::size_t{1} << 20U;
+constexpr std::size_t kEntryBytesPerReply = std::size_t{16} << 20U;
+
+Result<ReadPagesReply> create_pages_reply(PageScan scan, const Snapshot& since) {
+  if (!scan.damaged_ranges.empty()) {
+    return make_error(ErrorCode::kDataCorrupted, "page {:x} is damaged",
+                      fmt::underlying(scan.damaged_ranges.front().first));
+  }
+  std::vector<CopiedPage> pages;
+  for (const CopiedPage& stored : scan.pages) {
+    const std::string_view history = stored.history;
+    if (!has_changed_since(history, since)) continue;
+    pages.push_back(
+        {stored.page, compact_histories({&history, 1}, {.horizon = make_unbounded_snapshot()})});
+  }
+  return ReadPagesReply{PageBlock::compress_value(pages), scan.range.last, scan.byte_count};
+}
+
+}  // namespace
+
+void BackupSource::start() {
+  has_marker_ = is_existing_path(marker_path_);
+  if (has_marker_) holds_[kUnknownArchiveId] = {.renewal_time = loop_.get_time()};
+  expire_holds();
+}
+
+void BackupSource::expire_holds() {
+  std::erase_if(holds_, [&](const auto& entry) {
+    return loop_.get_time() - entry.second.renewal_time > kHoldLifetime;
+  });
+  apply_holds();
+  loop_.schedule(kExpiryInterval, [this] { expire_holds(); });
+}
+
+void BackupSource::apply_holds() {
+  Snapshot archived = make_unbounded_snapshot();
+  for (const auto& [archive_id, hold] : holds_) {
+    archived.intersect(hold.archived);
+  }
+  node_.set_archived_entries(archived);
+  const bool needs_marker = !holds_.empty();
+  if (std::exchange(has_marker_, needs_marker) == needs_marker) return;
+  const auto update_marker = [needs_marker, path = marker_path_] {
+    const Result<void> result = needs_marker ? replace_file(path, "") : remove_file_durably(path);
+    if (!result) spdlog::warn("{}", result.error()->message);
+  };
+  loop_.run_in_background(update_marker, [] {});
+}
+
+Result<BackupReply> BackupSource::serve_request(const BackupRequest& request) {
+  if (const std::optional<Halt>& halt = node_.get_history_guard().get_halt()) {
+    return make_error(ErrorCode::kUnavailable, "{}", halt->description);
+  }
+  return std::visit([this](const auto& alternative) { return create_reply(alternative); }, request);
+}
+
+Result<void> BackupSource::check_history(std::uint32_t history_id) const {
+  if (history_id == node_.get_history_guard().get_history_id()) return {};
+  return make_error(ErrorCode::kUnavailable, "the node has passed other forced restarts");
+}
+
+Result<BackupReply> BackupSource::create_reply(const DescribeVolumeRequest& request) {
+  if (request.hold) {
+    holds_.erase(kUnknownArchiveId);
+    holds_[request.hold->archive_id] = {request.hold->archived, loop_.get_time()};
+    apply_holds();
+  }
+  VolumeDescription description{.membership = node_.get_placement().get_membership(),
+                                .history_id = node_.get_history_guard().get_history_id()};
+  const auto durable_positions = node_.get_logs().get_durable_positions();
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    const CommitLog* const log = node_.get_logs().find_entries(slot);
+    if (log == nullptr) continue;
+    description.logs.at(slot) = {.base_index = log->get_base().position.index,
+                                 .last_chosen = log->get_header(log->get_chosen().index),
+                                 .last_durable = durable_positions.at(slot)};
+  }
+  return description;
+}
+
+Result<BackupReply> BackupSource::create_reply(const ReadLogsRequest& request) {
+  TRY(check_history(request.history_id));
+  EntriesBySlot entries;
+  std::size_t byte_count = 0;
+  for (Slot slot = 0; slot < kSlotCount && byte_count < kEntryBytesPerReply; ++slot) {
+    const CommitLog* const log = node_.get_logs().find_entries(slot);
+    const std::optional<LogPosition>& previous = request.previous.at(slot);
+    if (!previous) continue;
+    if (log == nullptr || !log->contains(*previous)) {
+      return make_error(ErrorCode::kUnavailable, "log {} has no entry {} of epoch {}", slot,
+                        previous->index, previous->epoch);
+    }
+    byte_count += log->measure_entries(previous->index, kEntryBytesPerLog, false);
+    entries.at(slot) = log->read_entries(previous->index, kEntryBytesPerLog, false);
+  }
+  return entries;
+}
+
+Result<BackupReply> BackupSource::create_reply(const ReadPagesRequest& request) {
+  TRY(check_history(request.history_id));
+  PageDatabase& database = node_.get_database();
+  const SegmentId segment = get_segment(request.first_page);
+  if (!database.get_checkpoint().is_complete(segment) ||
+      !database.get_checkpoint().get_held(segment).includes(request.required)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "segment {} is not checkpointed through the start of the backup", segment);
+  }
+  const MembershipVersion version = node_.get_placement().get_version();
+  ReadPagesReply reply = TRY(wait_for_completion<ReadPagesReply>([&](auto completion) {
+    database.scan_pages<ReadPagesReply>(
+        {request.first_page, get_last_page(segment)}, kScanBytes,
+        [since = request.since](PageScan scan) {
+          return create_pages_reply(std::move(scan), since);
+        },
+        std::move(completion));
+  }));
+  // M6: under a later membership, the segment may have been erased during the scan.
+  if (version == node_.get_placement().get_version()) return reply;
+  return make_error(ErrorCode::kUnavailable, "the membership has changed during the scan");
+}
+
+}  // namespace quorate

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "node/backup_messages.h"
+#include "storage/storage_node.h"
+
+namespace quorate {
+
+// Serves the pages and logs of a storage node to backups and archivers.
+class BackupSource {
+ public:
+  // marker_path exists while there is a hold, so that the node keeps its entries after a restart.
+  BackupSource(EventLoop& loop, StorageNode& node, std::filesystem::path marker_path)
+      : loop_(loop), node_(node), marker_path_(std::move(marker_path)) {}
+
+  // Precedes the start of the node.
+  void start();
+
+  // Can suspend the calling fiber.
+  Result<BackupReply> serve_request(const BackupRequest& request);
+
+ private:
+  struct Hold {
+    Snapshot archived;
+    MonotonicTime renewal_time;
+  };
+
+  Result<BackupReply> create_reply(const DescribeVolumeRequest& request);
+  Result<BackupReply> create_reply(const ReadLogsRequest& request);
+  Result<BackupReply> create_reply(const ReadPagesRequest& request);
+  [[nodiscard]] Result<void> check_history(std::uint32_t history_id) const;
+  void expire_holds();
+  void apply_holds();
+
+  EventLoop& loop_;
+  StorageNode& node_;
+  std::filesystem::path marker_path_;
+  bool has_marker_ = false;
+  // By archive id.
+  std::map<std::uint64_t, Hold> holds_;
+};
+
+}  // namespace quorate

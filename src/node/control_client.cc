@@ -1,0 +1,80 @@
+#include "node/control_client.h"
+
+#include "base/codec.h"
+#include "platform/tcp_network.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kFiberStackBytes = std::size_t{1} << 20U;
+// A connection survives a reply that is late by up to this.
+constexpr Duration kReplyGracePeriod = std::chrono::seconds(5);
+
+}  // namespace
+
+ControlClient::ControlClient(Credentials credentials)
+    : credentials_(std::move(credentials)), fibers_(loop_, kFiberStackBytes) {}
+
+std::vector<Result<NodeReport>> ControlClient::call_nodes(const std::vector<ControlCall>& calls,
+                                                          Duration timeout) {
+  struct Outcome {
+    std::vector<Result<NodeReport>> results;
+    std::size_t pending_count = 0;
+  };
+  const auto outcome = std::make_shared<Outcome>();
+  outcome->results.resize(calls.size(),
+                          make_error(ErrorCode::kConnectionFailure, "not responding"));
+  for (std::size_t index = 0; index < calls.size(); ++index) {
+    Peer& peer = peers_[calls[index].node.id];
+    if (peer.pending_count > 0) continue;
+    ++outcome->pending_count;
+    fibers_.spawn([this, &peer, index, timeout, node = calls[index].node,
+                   request = encode(calls[index].request), receiver = std::weak_ptr(outcome)] {
+      ++peer.pending_count;
+      Result<NodeReport> result = call_node(node, request, timeout + kReplyGracePeriod);
+      --peer.pending_count;
+      if (const std::shared_ptr<Outcome> awaited = receiver.lock()) {
+        awaited->results[index] = std::move(result);
+        --awaited->pending_count;
+      }
+    });
+  }
+  run_loop(timeout, [&] { return outcome->pending_count == 0; });
+  return std::move(outcome->results);
+}
+
+Result<NodeReport> ControlClient::call_node(const NodeConfig& node, std::string_view request,
+                                            Duration timeout) {
+  std::optional<FramedStream> stream = std::exchange(peers_[node.id].idle_stream, std::nullopt);
+  if (!stream) {
+    const Credentials credentials = credentials_;
+    stream = TRY(connect_to_node(loop_, credentials, node.id, node.name, node.address)).stream;
+  }
+  ControlReply reply =
+      TRY(decode<ControlReply>(TRY(send_control_request(*stream, request, timeout))));
+  peers_[node.id].idle_stream = std::move(stream);
+  if (reply.error) return make_error(ErrorCode::kInsufficientPrivilege, "{}", *reply.error);
+  return std::move(reply.report);
+}
+
+void ControlClient::sleep_for(Duration duration) {
+  run_loop(duration, [] { return false; });
+}
+
+void ControlClient::run_loop(Duration timeout, absl::FunctionRef<bool()> is_finished) {
+  const auto is_timed_out = std::make_shared<bool>();
+  loop_.schedule(is_finished() ? Duration() : timeout, [is_timed_out] { *is_timed_out = true; });
+  loop_.run_until([&] { return *is_timed_out || is_finished(); });
+}
+
+Result<Credentials> load_control_credentials(const ClusterConfig& config) {
+  return load_credentials(config, kControlClientId, kControlClientName);
+}
+
+Result<std::vector<Result<NodeReport>>> call_nodes(const ClusterConfig& config,
+                                                   const std::vector<ControlCall>& calls,
+                                                   Duration timeout) {
+  return ControlClient(TRY(load_control_credentials(config))).call_nodes(calls, timeout);
+}
+
+}  // namespace quorate

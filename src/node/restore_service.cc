@@ -1,0 +1,172 @@
+#include <spdlog/spdlog.h>
+
+#include "node/node_process.h"
+#include "platform/file_disk.h"
+#include "platform/rocksdb_store.h"
+#include "runtime/background.h"
+#include "runtime/completion_waiter.h"
+#include "storage/cluster_progress.h"
+#include "storage/durable_log.h"
+#include "storage/page_database.h"
+#include "storage/storage_options.h"
+#include "txn/internal_trees.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kCacheBytes = std::size_t{64} << 20U;
+constexpr Duration kOpenPollInterval = std::chrono::milliseconds(10);
+// Lets the reply to FinishRestore leave before the process is replaced.
+constexpr Duration kRestartDelay = std::chrono::milliseconds(100);
+
+// B5: the logs of the new volume continue those of the old one, so that no page id, epoch or entry
+// that the pages mention is used again.
+LogHeaders create_close_markers(const LogHeaders& last_headers) {
+  Snapshot restored;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    restored[slot] = last_headers.at(slot).position.index;
+  }
+  LogHeaders markers;
+  std::ranges::transform(last_headers, markers.begin(), [&](const EntryHeader& last) {
+    return EntryHeader{.position = {last.position.epoch + 1, last.position.index + 1},
+                       .kind = EntryKind::kCloseMarker,
+                       .dependencies = restored,
+                       .next_page_number = last.next_page_number,
+                       .membership_version = kInitialMembershipVersion};
+  });
+  return markers;
+}
+
+Result<std::vector<CopiedPage>> decompress_pages(const std::vector<PageBlock>& blocks) {
+  std::vector<CopiedPage> pages;
+  for (const PageBlock& block : blocks) {
+    std::vector<CopiedPage> block_pages = TRY(block.decompress_value());
+    std::ranges::move(block_pages, std::back_inserter(pages));
+  }
+  // B5: with an unwritten root, the tree stands for the initial membership.
+  std::erase_if(pages, [](const CopiedPage& page) { return page.page == kMembershipTree; });
+  return pages;
+}
+
+// Writes the page store and the WAL of one storage node. It ignores the other nodes.
+class RestoreService final : public NodeService, private MessageReceiver {
+ public:
+  RestoreService(const NodeEnvironment& environment, std::unique_ptr<Disk> disk)
+      : loop_(environment.loop),
+        directory_(*environment.data_directory),
+        placement_(create_initial_membership(get_topology(environment.config))),
+        self_(environment.node.id),
+        disk_(std::move(disk)),
+        store_(create_rocksdb_store(environment.loop, directory_.get_pages_path(), kCacheBytes)),
+        wal_(loop_, *disk_, StorageOptions().wal_file_bytes),
+        database_(loop_, *store_) {
+    environment.network.set_receiver(*this);
+  }
+
+  Result<void> start() override {
+    // Every imported revision is in the restored snapshot.
+    database_.set_retained_snapshots({.horizon = make_unbounded_snapshot()});
+    database_.open();
+    return wal_.replay([](std::string_view /*records*/) { return Result<void>(); }, [] {});
+  }
+
+  [[nodiscard]] NodeReport get_report() const override {
+    return {.detail = "waiting for `quorate restore` to finish"};
+  }
+  [[nodiscard]] PageDatabase* find_page_database() override { return &database_; }
+  [[nodiscard]] bool is_stale() const override { return is_stale_; }
+
+  Result<void> serve_restore(const RestoreRequest& request) override {
+    if (request.membership != placement_.get_id()) {
+      return make_error(ErrorCode::kConfigFileError, "the node's cluster file lists other nodes");
+    }
+    if (std::holds_alternative<BeginRestore>(request.step)) {
+      if (restore_id_ && restore_id_ != request.restore_id) {
+        // The next process starts with empty files, and the sender repeats its request.
+        is_stale_ = true;
+        Waiter().wait();
+      }
+      restore_id_ = request.restore_id;
+    }
+    if (restore_id_ != request.restore_id) {
+      return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                        "the node has restarted, or another restore has begun");
+    }
+    return std::visit([this](const auto& step) { return execute_step(step); }, request.step);
+  }
+
+ private:
+  void handle_message(NodeId /*sender*/, std::string_view /*encoded*/) override {}
+  void handle_disconnect(NodeId /*peer*/) override {}
+
+  Result<void> execute_step(const BeginRestore& /*step*/) {
+    while (!database_.is_open() && database_.get_open_error().empty()) {
+      sleep_fiber(kOpenPollInterval);
+    }
+    if (database_.is_open()) return {};
+    return make_error(ErrorCode::kIoError, "{}", database_.get_open_error());
+  }
+
+  Result<void> execute_step(const ImportPages& step) {
+    Result<std::vector<CopiedPage>> decompressed;
+    call_in_background([&] { decompressed = decompress_pages(step.blocks); });
+    std::vector<CopiedPage> pages = TRY(std::move(decompressed));
+    return wait_for_completion<void>(
+        [&](auto completion) { database_.import_pages(std::move(pages), std::move(completion)); });
+  }
+
+  Result<void> execute_step(const CloseLogs& step) {
+    const LogHeaders markers = create_close_markers(step.last_headers);
+    Checkpoint checkpoint{.segments = placement_.get_stored_segments(self_)};
+    wal_.append(WalRecord(placement_.get_membership()));
+    for (Slot slot = 0; slot < kSlotCount; ++slot) {
+      const EntryHeader& marker = markers.at(slot);
+      checkpoint.logs.at(slot) = {.position = marker.position,
+                                  .membership_version = marker.membership_version};
+      wal_.append(WalRecord(LogStateRecord{.slot = slot,
+                                           .assignment_version = kInitialMembershipVersion,
+                                           .is_empty = false,
+                                           .promised_epoch = marker.position.epoch,
+                                           .base = marker,
+                                           .last_index = marker.position.index}));
+    }
+    checkpoint.closed_snapshot = get_indexes(checkpoint.logs);
+    TRY(wait_for_completion<void>([&](auto completion) {
+      database_.write_checkpoint(std::make_shared<RedoBuffer>(0), checkpoint,
+                                 std::move(completion));
+    }));
+    return wait_for_completion<void>([&](auto completion) {
+      wal_.run_when_durable(this, [finish = std::move(completion)]() mutable { finish({}); });
+    });
+  }
+
+  Result<void> execute_step(const FinishRestore& /*step*/) {
+    TRY(directory_.clear_restore_marker());
+    spdlog::info("the restore has finished");
+    loop_.schedule(kRestartDelay, [this] { is_stale_ = true; });
+    return {};
+  }
+
+  EventLoop& loop_;
+  DataDirectory& directory_;
+  Placement placement_;
+  NodeId self_;
+  std::unique_ptr<Disk> disk_;
+  std::unique_ptr<KeyValueStore> store_;
+  WriteAheadLog wal_;
+  PageDatabase database_;
+  std::optional<std::uint64_t> restore_id_;
+  bool is_stale_ = false;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<NodeService>> create_restore_service(const NodeEnvironment& environment) {
+  const DataDirectory& directory = *environment.data_directory;
+  TRY(remove_directory(directory.get_wal_path()));
+  TRY(remove_directory(directory.get_pages_path()));
+  return std::make_unique<RestoreService>(
+      environment, TRY(open_file_disk(environment.loop, directory.get_wal_path())));
+}
+
+}  // namespace quorate
