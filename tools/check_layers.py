@@ -10,7 +10,7 @@ from pathlib import Path
 
 # The subdirectories of a layer, lowest first. Each may not include a later one.
 SUBLAYERS = {
-    "cli": ["client", "cluster", "backup", "bench"],
+    "cli": ["client", "cluster", "backup", "repository", "bench"],
     "sql": ["spill", "catalog", "parser", "plan", "binder", "planner", "evaluator", "table",
             "executor", "plan_cache", "copy", "ddl", "system", "settings", "context",
             "foreign_key", "builtins", "session"],

@@ -13,6 +13,13 @@ void set_action(CLI::App& command, std::function<Result<void>()> action) {
   });
 }
 
+CLI::Option* add_address_option(CLI::App& command, const std::string& name,
+                                std::optional<SocketAddress>& address,
+                                const std::string& description) {
+  return add_parsed_option(command, name, address, parse_socket_address, description)
+      ->type_name("HOST:PORT");
+}
+
 CLI::Option* add_delay_option(CLI::App& command, const std::string& name, Duration& delay,
                               const std::string& description) {
   static constexpr double kMaxMilliseconds = 60'000;

@@ -1,9 +1,10 @@
 #include <CLI/CLI.hpp>
 
-#include "cli/backup/backup_commands.h"
+#include "cli/backup_commands.h"
 #include "cli/bench/bench_command.h"
 #include "cli/cluster_commands.h"
 #include "cli/node_commands.h"
+#include "cli/repository_commands.h"
 
 // Read by jemalloc. Page caches and hash tables are accessed at random, so huge pages save many TLB
 // misses. See journal/commit-path.md.
@@ -22,6 +23,7 @@ int main(int argument_count, char** arguments) {
   quorate::add_node_commands(application);
   quorate::add_cluster_commands(application);
   quorate::add_backup_commands(application);
+  quorate::add_repository_commands(application);
   quorate::add_bench_commands(application);
   CLI11_PARSE(application, argument_count, arguments);
 }

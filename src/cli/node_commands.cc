@@ -6,16 +6,6 @@
 namespace quorate {
 namespace {
 
-void add_address_option(CLI::App& command, const std::string& name,
-                        std::optional<SocketAddress>& address, const std::string& description) {
-  const auto store = [&address, name](const std::string& text) {
-    const Result<SocketAddress> parsed_address = parse_socket_address(text);
-    if (!parsed_address) throw CLI::ValidationError(name, parsed_address.error()->message);
-    address = *parsed_address;
-  };
-  command.add_option_function<std::string>(name, store, description)->type_name("HOST:PORT");
-}
-
 // These are hidden, because only `cluster start` passes them.
 void add_fault_options(CLI::App& command, NodeOptions& options) {
   CLI::Option* const enable =
@@ -58,7 +48,13 @@ void add_create_volume_command(CLI::App& application) {
   CLI::App& command = *application.add_subcommand(
       "create-volume", "Prepare a storage node's directory for the first start of a new cluster");
   command.add_option("--data-dir", *path, "The storage node's data directory")->required();
-  set_action(command, [path] { return DataDirectory::create_volume(*path); });
+  const CLI::Option* const for_restore =
+      command.add_flag("--for-restore")
+          ->description("The node will wait for `quorate restore --repository` to send its pages");
+  set_action(command, [path, for_restore] {
+    return DataDirectory::create_volume(
+        *path, *for_restore ? VolumeContents::kRestored : VolumeContents::kEmpty);
+  });
 }
 
 }  // namespace

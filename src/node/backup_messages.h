@@ -13,6 +13,22 @@ namespace quorate {
 // One header per log.
 using LogHeaders = std::array<EntryHeader, kSlotCount>;
 
+inline Snapshot get_indexes(const LogHeaders& headers) {
+  Snapshot indexes;
+  std::ranges::transform(headers, indexes.indexes.begin(),
+                         [](const EntryHeader& header) { return header.position.index; });
+  return indexes;
+}
+
+// Returns the smallest closed snapshot that includes the entries of headers.
+inline Snapshot get_closure(const LogHeaders& headers) {
+  Snapshot closure = get_indexes(headers);
+  for (const EntryHeader& header : headers) {
+    closure.unite(header.dependencies);
+  }
+  return closure;
+}
+
 // Pages of one segment, in ascending order.
 using PageBlock = Compressed<std::vector<CopiedPage>>;
 
@@ -52,6 +68,9 @@ using EntriesBySlot = std::array<std::vector<LogEntry>, kSlotCount>;
 
 // Asks for those of the first pages from first_page on that have changed after `since` (B2).
 struct ReadPagesRequest {
+  // The event loop copies and encrypts each reply, so this bounds the delay of commits.
+  static constexpr std::size_t kScanBytes = std::size_t{1} << 20U;
+
   std::uint32_t history_id = 0;
   PageId first_page = PageId::kNone;
   // Both are closed.

@@ -12,8 +12,6 @@ constexpr Duration kHoldLifetime = std::chrono::minutes(30);
 constexpr Duration kExpiryInterval = std::chrono::minutes(1);
 // Stands for the holds of the previous process, until an archiver renews one.
 constexpr std::uint64_t kUnknownArchiveId = 0;
-// The event loop copies and encrypts each reply, so these bound the delay of commits.
-constexpr std::size_t kScanBytes = std::size_t{1} << 20U;
 constexpr std::size_t kEntryBytesPerLog = std::size_t{1} << 20U;
 constexpr std::size_t kEntryBytesPerReply = std::size_t{16} << 20U;
 
@@ -124,7 +122,7 @@ Result<BackupReply> BackupSource::create_reply(const ReadPagesRequest& request) 
   const MembershipVersion version = node_.get_placement().get_version();
   ReadPagesReply reply = TRY(wait_for_completion<ReadPagesReply>([&](auto completion) {
     database.scan_pages<ReadPagesReply>(
-        {request.first_page, get_last_page(segment)}, kScanBytes,
+        {request.first_page, get_last_page(segment)}, ReadPagesRequest::kScanBytes,
         [since = request.since](PageScan scan) {
           return create_pages_reply(std::move(scan), since);
         },

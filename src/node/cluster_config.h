@@ -56,6 +56,7 @@ struct ClusterConfig {
   std::optional<std::uint32_t> storage_cache_mb;
   std::optional<std::uint32_t> replace_after_s;
   std::optional<std::uint32_t> repair_mb_per_s;
+  std::optional<std::uint32_t> log_retention_mb;
   std::optional<std::uint32_t> disk_reserve_mb;
   std::optional<std::uint32_t> writer_work_mem_mb;
   std::optional<std::filesystem::path> tls_directory;

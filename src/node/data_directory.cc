@@ -60,8 +60,8 @@ Result<void> DataDirectory::create_volume(const std::filesystem::path& path,
   return replace_file(path / (is_empty ? kNewVolumeFileName : kRestoreFileName), "");
 }
 
-bool DataDirectory::awaits_restore() const {
-  return is_existing_path(path_ / kRestoreFileName);
+bool DataDirectory::awaits_restore(const std::filesystem::path& path) {
+  return is_existing_path(path / kRestoreFileName);
 }
 
 Result<void> DataDirectory::clear_restore_marker() {

@@ -22,12 +22,12 @@ class DataDirectory {
   // disk, whose contents the node recovers from its peers. Fails if a node has run in it.
   static Result<void> create_volume(const std::filesystem::path& path,
                                     VolumeContents contents = VolumeContents::kEmpty);
+  [[nodiscard]] static bool awaits_restore(const std::filesystem::path& path);
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] std::filesystem::path get_wal_path() const { return path_ / "wal"; }
   [[nodiscard]] std::filesystem::path get_pages_path() const { return path_ / "pages"; }
   [[nodiscard]] bool is_new_volume() const;
-  [[nodiscard]] bool awaits_restore() const;
 
   // Call once the node's own files show that it has been active.
   Result<void> clear_new_volume_marker();

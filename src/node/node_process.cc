@@ -28,21 +28,6 @@ constexpr Duration kDrainTimeout = std::chrono::seconds(5);
 constexpr Duration kDigestCallDuration = std::chrono::seconds(1);
 constexpr Duration kCheckpointPollInterval = std::chrono::milliseconds(10);
 
-void configure_process(const std::string& name) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(name));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %n: %v", spdlog::pattern_time_type::utc);
-  spdlog::cfg::load_env_levels();
-  std::signal(SIGPIPE, SIG_IGN);
-  // This applies until CertificateReloader blocks the signal, after which Linux queues it.
-  std::signal(SIGHUP, SIG_IGN);
-  // A write beyond RLIMIT_FSIZE then fails like any other write.
-  std::signal(SIGXFSZ, SIG_IGN);
-  if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    setrlimit(RLIMIT_NOFILE, &limit);
-  }
-}
-
 std::vector<NodeAddress> get_node_addresses(const std::vector<NodeConfig>& nodes) {
   std::vector<NodeAddress> addresses;
   addresses.reserve(nodes.size());
@@ -119,8 +104,9 @@ class NodeProcess {
         .data_directory = data_directory_ ? &*data_directory_ : nullptr,
         .disk_fault_injector = faults_ ? &faults_->get_disk_injector() : nullptr};
     if (node_.role == NodeRole::kWriter) return create_writer_service(environment);
-    return data_directory_->awaits_restore() ? create_restore_service(environment)
-                                             : create_storage_service(environment);
+    return DataDirectory::awaits_restore(data_directory_->get_path())
+               ? create_restore_service(environment)
+               : create_storage_service(environment);
   }
 
   Result<void> start_listeners() {
@@ -242,6 +228,21 @@ class NodeProcess {
 };
 
 }  // namespace
+
+void configure_process(const std::string& name) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(name));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %n: %v", spdlog::pattern_time_type::utc);
+  spdlog::cfg::load_env_levels();
+  std::signal(SIGPIPE, SIG_IGN);
+  // This applies until CertificateReloader blocks the signal, after which Linux queues it.
+  std::signal(SIGHUP, SIG_IGN);
+  // A write beyond RLIMIT_FSIZE then fails like any other write.
+  std::signal(SIGXFSZ, SIG_IGN);
+  if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
 
 std::uint64_t count_entries(const Snapshot& snapshot) {
   return std::reduce(snapshot.indexes.begin(), snapshot.indexes.end());

@@ -87,6 +87,9 @@ Result<std::unique_ptr<NodeService>> create_storage_service(const NodeEnvironmen
 // Stands in for the storage service until a restore has filled the data directory.
 Result<std::unique_ptr<NodeService>> create_restore_service(const NodeEnvironment& environment);
 
+// Sets up the log, the signals and the limits of a long-running process.
+void configure_process(const std::string& name);
+
 // Returns the number of log entries in snapshot. Its difference between nodes is their lag.
 [[nodiscard]] std::uint64_t count_entries(const Snapshot& snapshot);
 

@@ -22,15 +22,11 @@ constexpr Duration kRestartDelay = std::chrono::milliseconds(100);
 // B5: the logs of the new volume continue those of the old one, so that no page id, epoch or entry
 // that the pages mention is used again.
 LogHeaders create_close_markers(const LogHeaders& last_headers) {
-  Snapshot restored;
-  for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    restored[slot] = last_headers.at(slot).position.index;
-  }
   LogHeaders markers;
   std::ranges::transform(last_headers, markers.begin(), [&](const EntryHeader& last) {
     return EntryHeader{.position = {last.position.epoch + 1, last.position.index + 1},
                        .kind = EntryKind::kCloseMarker,
-                       .dependencies = restored,
+                       .dependencies = get_indexes(last_headers),
                        .next_page_number = last.next_page_number,
                        .membership_version = kInitialMembershipVersion};
   });

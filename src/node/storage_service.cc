@@ -20,6 +20,11 @@ StorageOptions get_storage_options(const NodeEnvironment& environment) {
   if (const std::optional<std::uint32_t> rate = environment.config.repair_mb_per_s) {
     options.copy_bytes_per_second = std::size_t{*rate} << 20U;
   }
+  if (const std::optional<std::uint32_t> retention_mb = environment.config.log_retention_mb) {
+    const std::size_t margin_bytes = options.max_log_bytes - options.log_retention_bytes;
+    options.log_retention_bytes = std::size_t{*retention_mb} << 20U;
+    options.max_log_bytes = options.log_retention_bytes + margin_bytes;
+  }
   return options;
 }
 

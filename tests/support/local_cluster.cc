@@ -44,19 +44,34 @@ int wait_for_exit(pid_t pid) {
 
 }  // namespace
 
-Result<std::string> run_quorate(const std::vector<std::string>& arguments) {
-  const TemporaryDirectory directory;
-  const std::filesystem::path output_path = directory.get_path() / "stdout";
-  const std::filesystem::path error_path = directory.get_path() / "stderr";
-  const FileDescriptor output = TRY(open_file(output_path, O_WRONLY | O_CREAT));
-  const FileDescriptor error = TRY(open_file(error_path, O_WRONLY | O_CREAT));
-  std::vector<std::string> command = arguments;
-  command.insert(command.begin(), QUORATE_EXECUTABLE);
-  const int status = wait_for_exit(spawn_process(
-      command, {{STDOUT_FILENO, output.get_number()}, {STDERR_FILENO, error.get_number()}}));
-  std::string text = TRY(read_whole_file(output_path));
+QuorateProcess::QuorateProcess(std::vector<std::string> arguments) {
+  const auto output = open_file(directory_.get_path() / "stdout", O_WRONLY | O_CREAT).value();
+  const auto error = open_file(directory_.get_path() / "stderr", O_WRONLY | O_CREAT).value();
+  arguments.insert(arguments.begin(), QUORATE_EXECUTABLE);
+  pid_ = spawn_process(arguments,
+                       {{STDOUT_FILENO, output.get_number()}, {STDERR_FILENO, error.get_number()}});
+}
+
+QuorateProcess::~QuorateProcess() {
+  if (has_exited_) return;
+  kill(pid_, SIGKILL);
+  wait_for_exit(pid_);
+}
+
+std::string QuorateProcess::read_error_output() const {
+  return read_whole_file(directory_.get_path() / "stderr").value();
+}
+
+Result<std::string> QuorateProcess::wait_for_output() {
+  has_exited_ = true;
+  const int status = wait_for_exit(pid_);
+  std::string text = TRY(read_whole_file(directory_.get_path() / "stdout"));
   if (status == 0) return text;
-  return make_error(ErrorCode::kInternalError, "{}{}", text, TRY(read_whole_file(error_path)));
+  return make_error(ErrorCode::kInternalError, "{}{}", text, read_error_output());
+}
+
+Result<std::string> run_quorate(const std::vector<std::string>& arguments) {
+  return QuorateProcess(arguments).wait_for_output();
 }
 
 LocalCluster::LocalCluster() {

@@ -17,6 +17,24 @@ namespace quorate {
 // zero, the error's message is all of its output.
 Result<std::string> run_quorate(const std::vector<std::string>& arguments);
 
+// The built `quorate`, running in the background. The destructor kills it.
+class QuorateProcess {
+ public:
+  explicit QuorateProcess(std::vector<std::string> arguments);
+  ~QuorateProcess();
+
+  [[nodiscard]] pid_t get_pid() const { return pid_; }
+  [[nodiscard]] std::string read_error_output() const;
+
+  // Waits for the exit, and returns what run_quorate would. Call at most once.
+  Result<std::string> wait_for_output();
+
+ private:
+  TemporaryDirectory directory_;
+  pid_t pid_ = 0;
+  bool has_exited_ = false;
+};
+
 // A cluster of real processes, on free ports and in a temporary directory, driven through the
 // `quorate cluster` commands.
 class LocalCluster {

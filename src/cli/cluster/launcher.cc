@@ -46,7 +46,8 @@ Result<void> check_ports_are_free(const ClusterConfig& config) {
   return {};
 }
 
-Result<void> create_cluster(const ClusterDirectory& directory, const ClusterStartOptions& options) {
+Result<void> create_cluster(const ClusterDirectory& directory, const ClusterStartOptions& options,
+                            VolumeContents contents) {
   const std::size_t writer_count = options.writer_count.value_or(kDefaultNodeCount);
   const std::size_t storage_node_count = options.storage_node_count.value_or(kDefaultNodeCount);
   ClusterConfig config =
@@ -61,7 +62,7 @@ Result<void> create_cluster(const ClusterDirectory& directory, const ClusterStar
   config.disk_reserve_mb = kDiskReserveMb;
   TRY(check_ports_are_free(config));
   for (const NodeConfig& node : get_nodes(config, NodeRole::kStorage)) {
-    TRY(DataDirectory::create_volume(directory.get_data_directory(node)));
+    TRY(DataDirectory::create_volume(directory.get_data_directory(node), contents));
   }
   return create_cluster_file(config, directory.get_cluster_file());
 }
@@ -96,7 +97,8 @@ Result<void> check_fixed_options(const ClusterConfig& config, const ClusterStart
 }
 
 Result<ClusterConfig> load_or_create_cluster(const ClusterDirectory& directory,
-                                             const ClusterStartOptions& options) {
+                                             const ClusterStartOptions& options,
+                                             VolumeContents contents) {
   if (!is_existing_path(directory.get_cluster_file())) {
     TRY(ensure_directory(directory.get_path() / "run"));
     const auto lock = TRY(try_lock_file(directory.get_path() / "run" / "creation"));
@@ -105,11 +107,20 @@ Result<ClusterConfig> load_or_create_cluster(const ClusterDirectory& directory,
                         "another process is creating a cluster in {}",
                         directory.get_path().native());
     }
-    if (!is_existing_path(directory.get_cluster_file())) TRY(create_cluster(directory, options));
+    if (!is_existing_path(directory.get_cluster_file())) {
+      TRY(create_cluster(directory, options, contents));
+    }
   }
   ClusterConfig config = TRY(directory.load_config());
   TRY(check_fixed_options(config, options));
   return config;
+}
+
+std::size_t count_nodes_awaiting_restore(const ClusterDirectory& directory,
+                                         const ClusterConfig& config) {
+  return std::ranges::count_if(config.nodes, [&](const NodeConfig& node) {
+    return DataDirectory::awaits_restore(directory.get_data_directory(node));
+  });
 }
 
 // Starts each of the given nodes that is down, and waits until all are up.
@@ -150,7 +161,6 @@ class Launcher {
     }
   }
 
- private:
   Result<void> launch_missing_nodes() {
     for (const NodeConfig& node : nodes_) {
       if (directory_.find_process(node)) continue;
@@ -161,6 +171,7 @@ class Launcher {
     return {};
   }
 
+ private:
   [[nodiscard]] Failure make_exit_error(const NodeConfig& node) const {
     const std::filesystem::path log_file = directory_.get_log_file(node);
     std::string log = read_whole_file(log_file).value_or("");
@@ -228,9 +239,28 @@ bool terminate_nodes(const ClusterDirectory& directory, const std::vector<NodeCo
 
 Result<std::string> start_cluster(const ClusterStartOptions& options) {
   const ClusterDirectory directory(options.data_directory);
-  const ClusterConfig config = TRY(load_or_create_cluster(directory, options));
+  const ClusterConfig config =
+      TRY(load_or_create_cluster(directory, options, VolumeContents::kEmpty));
+  if (count_nodes_awaiting_restore(directory, config) > 0) {
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                      "the restore into {} has not finished; repeat `quorate restore`",
+                      directory.get_path().native());
+  }
   TRY(Launcher(directory, config, options, config.nodes).run());
   return format_dsn(config, get_nodes(config, NodeRole::kWriter));
+}
+
+Result<ClusterConfig> start_restore_target(const ClusterStartOptions& options) {
+  const ClusterDirectory directory(options.data_directory);
+  ClusterConfig config = TRY(load_or_create_cluster(directory, options, VolumeContents::kRestored));
+  const std::vector<NodeConfig> nodes = get_nodes(config, NodeRole::kStorage);
+  if (count_nodes_awaiting_restore(directory, config) < nodes.size()) {
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                      "{} already holds a cluster; restore into a new directory",
+                      directory.get_path().native());
+  }
+  TRY(Launcher(directory, config, options, nodes).launch_missing_nodes());
+  return config;
 }
 
 Result<void> start_local_node(const std::filesystem::path& data_directory, const NodeConfig& node) {

@@ -24,8 +24,7 @@ struct ClusterStartOptions {
   bool uses_tls = false;
 
   // These apply to the processes that this call starts. The cache size and the thread count given
-  // at
-  // creation are the defaults of later calls.
+  // at creation are the defaults of later calls.
   std::optional<std::uint32_t> cache_mb;
   std::optional<std::uint32_t> writer_thread_count;
   Duration zone_round_trip{};
@@ -36,6 +35,9 @@ struct ClusterStartOptions {
 // Creates the cluster if necessary, starts the nodes that are down as copies of the current
 // executable, waits until all writers accept commits, and returns a multi-host connection string.
 Result<std::string> start_cluster(const ClusterStartOptions& options);
+
+// Creates a cluster that awaits a restore, unless one exists, and starts its storage nodes.
+Result<ClusterConfig> start_restore_target(const ClusterStartOptions& options);
 
 // Starts one node of an existing cluster, and waits until it is up.
 Result<void> start_local_node(const std::filesystem::path& data_directory, const NodeConfig& node);

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
 
 #include "cli/client/connection.h"
 #include "cli/cluster/status.h"
@@ -71,11 +70,10 @@ Result<bool> advance_scans(const ClusterConfig& config, const Snapshot& snapshot
   return has_advanced;
 }
 
-// Returns the names of the replicas of segment, grouped by their digests.
-Result<std::map<PageDigest, std::vector<std::string>>> scan_segment(const ClusterConfig& config,
-                                                                    const Placement& placement,
-                                                                    const Snapshot& snapshot,
-                                                                    SegmentId segment) {
+}  // namespace
+
+Result<NamesByDigest> digest_replicas(const ClusterConfig& config, const Placement& placement,
+                                      const Snapshot& snapshot, SegmentId segment) {
   std::vector<ReplicaScan> scans;
   for (const NodeConfig& node : config.nodes) {
     if (!find_replica_index(placement.get_segment_replicas(segment), node.id)) continue;
@@ -96,14 +94,12 @@ Result<std::map<PageDigest, std::vector<std::string>>> scan_segment(const Cluste
                         kCheckpointTimeout.count());
     }
   }
-  std::map<PageDigest, std::vector<std::string>> names_by_digest;
+  NamesByDigest names_by_digest;
   for (const auto& [node, progress] : scans) {
     names_by_digest[progress.digest].push_back(node.name);
   }
   return names_by_digest;
 }
-
-}  // namespace
 
 Result<void> verify_replicas(const ClusterConfig& config) {
   const PinnedSnapshot pinned = TRY(pin_snapshot_on_any_writer(config));
@@ -111,7 +107,7 @@ Result<void> verify_replicas(const ClusterConfig& config) {
   std::uint32_t different_count = 0;
   for (std::uint32_t segment = 0; segment < config.segment_count; ++segment) {
     const auto names_by_digest =
-        TRY(scan_segment(config, placement, pinned.snapshot, static_cast<SegmentId>(segment)));
+        TRY(digest_replicas(config, placement, pinned.snapshot, static_cast<SegmentId>(segment)));
     for (const auto& [digest, names] : names_by_digest) {
       fmt::print("segment {}: {} pages, digest {:016x} on {}\n", segment, digest.page_count,
                  digest.hash, fmt::join(names, ", "));

@@ -1,0 +1,170 @@
+#include "cli/backup_commands.h"
+
+#include "cli/backup/backup.h"
+#include "cli/backup/restore.h"
+#include "cli/client/interrupt.h"
+#include "cli/cluster/status.h"
+#include "cli/cluster_commands.h"
+#include "cli/cluster_location.h"
+#include "cli/command_support.h"
+#include "cli/repository/volume_backup.h"
+#include "cli/repository/volume_restore.h"
+#include "cli/repository_commands.h"
+#include "node/node_process.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kDefaultConnectionCount = 6;
+constexpr std::size_t kMaxConnectionCount = 256;
+constexpr std::uint32_t kMaxNodeMbPerSecond = 100'000;
+
+// Exactly one member is set.
+struct Target : ClusterLocation {
+  std::vector<std::string> dsns;
+};
+
+struct BackupOptions {
+  std::string output_file;
+  std::string repository;
+  Target source;
+  VolumeBackupOptions volume;
+};
+
+struct RestoreOptions {
+  std::string input_file;
+  std::string repository;
+  std::optional<UnixTime> time;
+  Target target;
+  ClusterStartOptions new_cluster;
+  std::size_t connection_count = kDefaultConnectionCount;
+  bool is_verify_only = false;
+};
+
+CLI::App& add_target_options(CLI::App& command, Target& target) {
+  CLI::App& group = *command.add_option_group("Database")->require_option(1);
+  add_data_directory_option(group, target.data_directory);
+  group.add_option("--cluster-file", target.cluster_file, "File of a cluster on many machines");
+  group.add_option("--dsn", target.dsns,
+                   "Connection string of a superuser; pass the password in PGPASSWORD");
+  return group;
+}
+
+// Returns at least one connection string.
+Result<std::vector<std::string>> resolve_dsns(const Target& target) {
+  if (!target.dsns.empty()) return target.dsns;
+  return get_running_writer_dsns(TRY(target.cluster_file.empty()
+                                         ? get_cluster_status(target.data_directory)
+                                         : get_remote_cluster_status(target.cluster_file)));
+}
+
+Result<void> restore_from_file(RestoreOptions options) {
+  ProgressPrinter progress;
+  const BackupReader reader = TRY(BackupReader::open(options.input_file));
+  const RestorePlan plan = TRY(plan_restore(reader, options.connection_count, progress));
+  if (options.is_verify_only) return {};
+  if (!options.target.data_directory.empty()) {
+    options.new_cluster.data_directory = options.target.data_directory;
+    fmt::print("{}\n", TRY(start_cluster(options.new_cluster)));
+  }
+  const std::vector<std::string> writer_dsns = TRY(resolve_dsns(options.target));
+  std::vector<std::string> dsns;
+  while (dsns.size() < options.connection_count) {
+    dsns.push_back(writer_dsns[dsns.size() % writer_dsns.size()]);
+  }
+  return restore_backup(reader, plan, dsns, progress);
+}
+
+Result<void> restore_local_cluster(const RestoreSource& source, ClusterStartOptions options,
+                                   ProgressPrinter& progress) {
+  options.segment_count = options.segment_count.value_or(source.volume.segment_count);
+  TRY(check_segment_count(source, *options.segment_count));
+  const ClusterConfig config = TRY(start_restore_target(options));
+  if (Result<void> result = restore_volume(source, config, progress); !result) {
+    TRY(stop_cluster(options.data_directory));
+    return result;
+  }
+  fmt::print("{}\n", TRY(start_cluster(options)));
+  return {};
+}
+
+Result<void> restore_from_repository(RestoreOptions options) {
+  client::install_interrupt_handler();
+  configure_process("restore");
+  ProgressPrinter progress;
+  const RestoreSource source =
+      TRY(select_restore_source(Repository(options.repository), options.time, progress));
+  if (options.is_verify_only) return verify_page_files(source.repository, source.chain, progress);
+  if (!options.target.is_local()) {
+    return restore_volume(source, TRY(options.target.load_config()), progress);
+  }
+  options.new_cluster.data_directory = options.target.data_directory;
+  return restore_local_cluster(source, options.new_cluster, progress);
+}
+
+Result<void> execute_backup(const BackupOptions& options) {
+  client::install_interrupt_handler();
+  if (options.repository.empty()) {
+    return create_backup(TRY(resolve_dsns(options.source)).front(), options.output_file);
+  }
+  configure_process("backup");
+  return back_up_volume(options.source.get_cluster_file(), Repository(options.repository),
+                        options.volume);
+}
+
+void add_backup_command(CLI::App& application) {
+  const auto options = std::make_shared<BackupOptions>();
+  CLI::App& command = *application.add_subcommand("backup", "Back up a running cluster");
+  CLI::App& source = add_target_options(command, options->source);
+  CLI::App& destination = *command.add_option_group("Destination")->require_option(1);
+  CLI::Option* const repository =
+      add_repository_option(destination, options->repository)->excludes(source.get_option("--dsn"));
+  destination.add_option("--output", options->output_file, "Logical backup file to create");
+  command.add_flag("--full", options->volume.is_full, "Copy the unchanged pages too")
+      ->needs(repository);
+  command
+      .add_option("--node-mb-per-s", options->volume.node_mb_per_second,
+                  "MiB of pages that each storage node reads per second")
+      ->capture_default_str()
+      ->check(CLI::Range(1U, kMaxNodeMbPerSecond))
+      ->needs(repository);
+  set_action(command, [options] { return execute_backup(*options); });
+}
+
+void add_restore_command(CLI::App& application) {
+  const auto options = std::make_shared<RestoreOptions>();
+  CLI::App& command = *application.add_subcommand(
+      "restore", "Load a backup into an empty cluster; --data-dir creates one if necessary");
+  CLI::App& source = *command.add_option_group("Source")->require_option(1);
+  CLI::Option* const repository = add_repository_option(source, options->repository);
+  CLI::Option* const input =
+      source.add_option("--input", options->input_file, "Logical backup file");
+  add_time_option(command, "--to-time", options->time,
+                  "Omit the commits after this time (default: the end of the archive)")
+      ->needs(repository);
+  command.add_option("--connections", options->connection_count, "Concurrent connections")
+      ->capture_default_str()
+      ->check(CLI::Range(std::size_t{1}, kMaxConnectionCount))
+      ->needs(input);
+  CLI::App& target = add_target_options(command, options->target);
+  target.add_flag("--verify-only", options->is_verify_only, "Only check the backup");
+  repository->excludes(target.get_option("--dsn"));
+  CLI::App& creation = *command.add_option_group("New cluster");
+  add_cluster_creation_options(creation, options->new_cluster);
+  for (CLI::Option* option : creation.get_options()) {
+    option->needs(target.get_option("--data-dir"));
+  }
+  set_action(command, [options] {
+    return options->repository.empty() ? restore_from_file(*options)
+                                       : restore_from_repository(*options);
+  });
+}
+
+}  // namespace
+
+void add_backup_commands(CLI::App& application) {
+  add_backup_command(application);
+  add_restore_command(application);
+}
+
+}  // namespace quorate

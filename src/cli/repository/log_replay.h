@@ -1,0 +1,32 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "cli/repository/repository.h"
+
+namespace quorate {
+
+// A closed snapshot.
+struct RestorePoint {
+  LogHeaders last_headers;
+  // Of the replayed entries, or 0 if none of them has one.
+  UnixTime last_commit_time = 0;
+};
+
+using EntryVisitor = absl::FunctionRef<Result<void>(Slot, const LogEntry&)>;
+
+// Returns how far the archive continues without a gap from its earlier state `start`.
+[[nodiscard]] ArchiveEnd find_contiguous_end(const ArchiveState& start, const ArchiveState& state);
+
+// B3: visits the entries from the start of the backup to the largest closed snapshot that has no
+// commit after `time`, each after its dependencies. Reads no file beyond `end`. Fails unless that
+// snapshot includes what the backup requires (B4).
+Result<RestorePoint> replay_archive(const Repository& repository, const BackupManifest& backup,
+                                    ArchiveEnd end, std::optional<UnixTime> time,
+                                    EntryVisitor visit);
+
+// Like replay_archive, without a visitor.
+Result<RestorePoint> find_restore_point(const Repository& repository, const BackupManifest& backup,
+                                        ArchiveEnd end, std::optional<UnixTime> time);
+
+}  // namespace quorate

@@ -1,0 +1,46 @@
+#include "cli/repository/prune.h"
+
+#include "cli/repository/backup_chain.h"
+#include "cli/repository/log_replay.h"
+
+namespace quorate {
+
+Result<PruneResult> prune_repository(const Repository& repository, UnixTime oldest_time) {
+  const ArchiveState state = TRY(repository.read_state());
+  const FileDescriptor lock = TRY(repository.lock_backups());
+  const std::optional<BackupNumber> oldest_kept = TRY(find_backup(repository, oldest_time));
+  if (!oldest_kept) return PruneResult();
+  const BackupChain chain = TRY(load_backup_chain(repository, state.volume, *oldest_kept));
+  const BackupManifest& kept = chain.back().manifest;
+
+  std::vector<Backup> superseded;
+  for (const BackupNumber number : TRY(repository.list_complete_backups())) {
+    if (number >= *oldest_kept) break;
+    // A backup whose manifest is damaged is outside the chain, and is removed below.
+    auto manifest = read_record<BackupManifest>(repository.get_manifest_path(number));
+    if (manifest && !manifest->is_base_only) superseded.push_back({number, std::move(*manifest)});
+  }
+  // Until now, the older backups could have stood in for a damaged one.
+  if (!superseded.empty()) {
+    ProgressPrinter progress;
+    TRY(verify_page_files(repository, chain, progress));
+    const ArchiveEnd end = find_contiguous_end(kept.start.archive, TRY(repository.read_state()));
+    TRY(find_restore_point(repository, kept, end, kept.consistent_time));
+  }
+  for (auto& [number, manifest] : superseded) {
+    manifest.is_base_only = true;
+    TRY(write_record(repository.get_manifest_path(number), manifest));
+  }
+
+  PruneResult result;
+  for (const BackupNumber number : TRY(repository.list_backups())) {
+    if (number >= chain.front().number) break;
+    TRY(remove_directory(repository.get_backup_path(number)));
+    ++result.backup_count;
+  }
+  result.log_file_count =
+      TRY(repository.remove_log_files_before(kept.start.archive.end.file_count));
+  return result;
+}
+
+}  // namespace quorate

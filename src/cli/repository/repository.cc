@@ -1,0 +1,166 @@
+#include "cli/repository/repository.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "base/checksum.h"
+#include "runtime/crypto.h"
+#include "sql/copy/big_endian.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::string_view kMagic = "QUORATE REPOSITORY\r\n";
+constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::size_t kHeaderBytes = kMagic.size() + sizeof(kFormatVersion);
+constexpr std::size_t kChecksumBytes = sizeof(std::uint32_t);
+constexpr std::uint64_t kLogFilesPerDirectory = 10'000;
+
+// Returns the names in a directory that are numbers, in ascending order.
+Result<std::vector<std::uint64_t>> list_numbers(const std::filesystem::path& directory) {
+  std::vector<std::uint64_t> numbers;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    std::uint64_t number = 0;
+    if (absl::SimpleAtoi(entry->path().filename().native(), &number)) numbers.push_back(number);
+  }
+  if (error && error.value() != ENOENT) return make_file_error("list", directory, error.value());
+  std::ranges::sort(numbers);
+  return numbers;
+}
+
+}  // namespace
+
+std::uint64_t generate_id() {
+  return load_big_endian<std::uint64_t>(generate_secret_bytes(sizeof(std::uint64_t)).data()) | 1U;
+}
+
+Failure make_damaged_file_error(const std::filesystem::path& path, std::string_view cause) {
+  return make_error(ErrorCode::kDataCorrupted, "{} is damaged: {}", path.native(), cause);
+}
+
+Result<void> write_record(const std::filesystem::path& path, const RepositoryRecord& record) {
+  std::string bytes(kMagic);
+  append_big_endian(kFormatVersion, bytes);
+  encode_to(bytes, record);
+  append_big_endian(compute_checksum(bytes), bytes);
+  TRY(ensure_directory(path.parent_path()));
+  return replace_file(path, bytes);
+}
+
+Result<RepositoryRecord> read_any_record(const std::filesystem::path& path) {
+  const std::string bytes = TRY(read_whole_file(path));
+  if (bytes.size() < kHeaderBytes + kChecksumBytes || !bytes.starts_with(kMagic)) {
+    return make_damaged_file_error(path, "it lacks the header of a repository file");
+  }
+  const std::string_view contents(bytes.data(), bytes.size() - kChecksumBytes);
+  if (compute_checksum(contents) != load_big_endian<std::uint32_t>(&bytes[contents.size()])) {
+    return make_damaged_file_error(path, "checksum mismatch");
+  }
+  if (const auto version = load_big_endian<std::uint32_t>(&bytes[kMagic.size()]);
+      version != kFormatVersion) {
+    return make_error(ErrorCode::kFeatureNotSupported, "{} has format version {}, expected {}",
+                      path.native(), version, kFormatVersion);
+  }
+  Result<RepositoryRecord> record = decode<RepositoryRecord>(contents.substr(kHeaderBytes));
+  if (!record) return make_damaged_file_error(path, record.error()->message);
+  return record;
+}
+
+std::filesystem::path Repository::get_log_file_path(std::uint64_t file_number) const {
+  return path_ / fmt::format("log/{:06}/{:010}", file_number / kLogFilesPerDirectory, file_number);
+}
+
+std::filesystem::path Repository::get_backup_path(BackupNumber backup) const {
+  return path_ / fmt::format("backups/{:06}", backup);
+}
+
+std::filesystem::path Repository::get_start_path(BackupNumber backup) const {
+  return get_backup_path(backup) / "start";
+}
+
+std::filesystem::path Repository::get_manifest_path(BackupNumber backup) const {
+  return get_backup_path(backup) / "manifest";
+}
+
+std::filesystem::path Repository::get_page_file_path(BackupNumber backup, PageId first_page) const {
+  return get_backup_path(backup) / fmt::format("pages-{:016x}", fmt::underlying(first_page));
+}
+
+Result<std::optional<FileDescriptor>> Repository::try_lock_archive() const {
+  TRY(ensure_directory(path_));
+  return try_lock_file(path_ / "archive.lock");
+}
+
+Result<FileDescriptor> Repository::lock_backups() const {
+  std::optional<FileDescriptor> lock = TRY(try_lock_file(path_ / "backups.lock"));
+  if (lock) return std::move(*lock);
+  return make_error(ErrorCode::kObjectInUse, "another process is backing up to or pruning {}",
+                    path_.native());
+}
+
+Result<std::optional<ArchiveState>> Repository::find_state() const {
+  if (is_existing_path(get_state_path())) return TRY(read_record<ArchiveState>(get_state_path()));
+  for (auto directories = TRY(list_numbers(path_ / "log")); !directories.empty();
+       directories.pop_back()) {
+    const std::vector<std::uint64_t> numbers = TRY(
+        list_numbers(get_log_file_path(directories.back() * kLogFilesPerDirectory).parent_path()));
+    if (!numbers.empty()) return TRY(read_record<LogFile>(get_log_file_path(numbers.back()))).state;
+  }
+  if (TRY(list_complete_backups()).empty()) return std::nullopt;
+  return make_file_error("open", get_state_path(), ENOENT);
+}
+
+Result<ArchiveState> Repository::read_state() const {
+  if (std::optional<ArchiveState> state = TRY(find_state())) return std::move(*state);
+  return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{} is not a repository",
+                    path_.native());
+}
+
+Result<LogFile> Repository::read_log_file(const VolumeIdentity& volume,
+                                          std::uint64_t file_number) const {
+  const std::filesystem::path path = get_log_file_path(file_number);
+  LogFile file = TRY(read_record<LogFile>(path));
+  if (file.state.volume == volume && file.state.end.file_count == file_number + 1) return file;
+  return make_damaged_file_error(path, "it belongs to another archive, or was renamed");
+}
+
+Result<PageFile> Repository::read_page_file(BackupNumber backup, const BackupStart& start,
+                                            PageId first_page) const {
+  const std::filesystem::path path = get_page_file_path(backup, first_page);
+  PageFile file = TRY(read_record<PageFile>(path));
+  if (file.backup_id == start.backup_id && file.range.first == first_page) return file;
+  return make_damaged_file_error(path, "it belongs to another backup, or was renamed");
+}
+
+Result<std::vector<BackupNumber>> Repository::list_backups() const {
+  return list_numbers(path_ / "backups");
+}
+
+Result<std::vector<BackupNumber>> Repository::list_complete_backups() const {
+  std::vector<BackupNumber> backups = TRY(list_backups());
+  std::erase_if(backups,
+                [&](BackupNumber backup) { return !is_existing_path(get_manifest_path(backup)); });
+  return backups;
+}
+
+Result<std::uint64_t> Repository::remove_log_files_before(std::uint64_t file_number) const {
+  std::uint64_t removed_count = 0;
+  for (const std::uint64_t directory_number : TRY(list_numbers(path_ / "log"))) {
+    const std::uint64_t first_number = directory_number * kLogFilesPerDirectory;
+    if (first_number >= file_number) break;
+    const std::filesystem::path directory = get_log_file_path(first_number).parent_path();
+    for (const std::uint64_t number : TRY(list_numbers(directory))) {
+      if (number >= file_number) break;
+      const std::filesystem::path path = get_log_file_path(number);
+      if (unlink(path.c_str()) != 0) return make_file_error("remove", path);
+      ++removed_count;
+    }
+    if (first_number + kLogFilesPerDirectory <= file_number) TRY(remove_directory(directory));
+  }
+  return removed_count;
+}
+
+}  // namespace quorate

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "cli/repository/repository.h"
+#include "node/control.h"
+
+namespace quorate {
+
+// The report is ready if a restore could reach the last few seconds before `now`. Otherwise its
+// detail says why not.
+[[nodiscard]] NodeReport get_repository_report(const Repository& repository, UnixTime now);
+
+// Returns a table of the backups, with the times to which each can be restored.
+Result<std::string> format_backup_table(const Repository& repository);
+
+}  // namespace quorate

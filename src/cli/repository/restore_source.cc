@@ -1,0 +1,51 @@
+#include "cli/repository/restore_source.h"
+
+namespace quorate {
+namespace {
+
+Result<void> check_coverage(const ArchiveState& state, const RestoreSource& source) {
+  const UnixTime end_time = source.end.complete_time;
+  const bool has_gap = state.gaps.size() > source.chain.back().manifest.start.archive.gaps.size();
+  if (source.time ? *source.time <= end_time : !has_gap) return {};
+  return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                    "the archive {0} after {1}: the closest earlier point is --to-time {1}",
+                    has_gap ? "has a gap" : "may lack commits", format_unix_time(end_time));
+}
+
+}  // namespace
+
+Result<RestoreSource> select_restore_source(const Repository& repository,
+                                            std::optional<UnixTime> time,
+                                            ProgressPrinter& progress) {
+  const ArchiveState state = TRY(repository.read_state());
+  if (!time && !is_existing_path(repository.get_state_path())) {
+    return make_error(ErrorCode::kDataCorrupted,
+                      "{} is missing, so the last log files may be too: the latest known point is "
+                      "--to-time {}",
+                      repository.get_state_path().native(),
+                      format_unix_time(state.end.complete_time));
+  }
+  const std::optional<BackupNumber> number = TRY(find_backup(repository, time));
+  if (!number) {
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{} has no complete backup{}",
+                      repository.get_path().native(),
+                      time ? " from before " + format_unix_time(*time) : "");
+  }
+  RestoreSource source{.repository = repository,
+                       .volume = state.volume,
+                       .chain = TRY(load_backup_chain(repository, state.volume, *number)),
+                       .time = time};
+  const BackupManifest& last = source.chain.back().manifest;
+  source.end = find_contiguous_end(last.start.archive, state);
+  TRY(check_coverage(state, source));
+  progress.print_line(fmt::format("using backups {} to {} of cluster {}, and the logs through {}",
+                                  source.chain.front().number, *number, state.volume.cluster_id,
+                                  format_unix_time(time.value_or(source.end.complete_time))));
+  source.point = TRY(find_restore_point(repository, last, source.end, time));
+  if (source.point.last_commit_time > 0) {
+    progress.print_line("the last commit is of " + format_unix_time(source.point.last_commit_time));
+  }
+  return source;
+}
+
+}  // namespace quorate

@@ -1,0 +1,45 @@
+#include "cli/repository/source_scheduler.h"
+
+namespace quorate {
+namespace {
+
+constexpr Duration kMaxStartDelay = std::chrono::milliseconds(50);
+constexpr Duration kFailureDelay = std::chrono::milliseconds(250);
+
+}  // namespace
+
+void SourceScheduler::set_sources(const Membership& membership, std::vector<NodeConfig> nodes) {
+  const MutexLock lock(mutex_);
+  if (membership.version != placement_.get_version()) placement_ = Placement(membership);
+  nodes_ = std::move(nodes);
+}
+
+std::optional<SourceScheduler::Scan> SourceScheduler::reserve_scan(SegmentId segment,
+                                                                   Clock::time_point now) {
+  const MutexLock lock(mutex_);
+  const NodeConfig* source = nullptr;
+  Clock::time_point start_time = now + kMaxStartDelay;
+  for (const NodeConfig& node : nodes_) {
+    const Load& load = loads_[node.id];
+    if (load.scan_count < kMaxScansPerNode && load.next_start_time < start_time &&
+        find_replica_index(placement_.get_segment_replicas(segment), node.id)) {
+      source = &node;
+      start_time = load.next_start_time;
+    }
+  }
+  if (source == nullptr) return std::nullopt;
+  start_time = std::max(start_time, now);
+  Load& load = loads_[source->id];
+  load.next_start_time = start_time + scan_interval_;
+  ++load.scan_count;
+  return Scan{*source, start_time};
+}
+
+void SourceScheduler::finish_scan(const Scan& scan, bool has_succeeded, Clock::time_point now) {
+  const MutexLock lock(mutex_);
+  Load& load = loads_[scan.node.id];
+  --load.scan_count;
+  if (!has_succeeded) load.next_start_time = std::max(load.next_start_time, now + kFailureDelay);
+}
+
+}  // namespace quorate

@@ -1,0 +1,165 @@
+#include "cli/repository/volume_backup.h"
+
+#include <future>
+#include <thread>
+
+#include "cli/backup/progress.h"
+#include "cli/repository/archiver.h"
+#include "cli/repository/log_replay.h"
+#include "cli/repository/segment_backup.h"
+#include "cli/repository/segment_workers.h"
+#include "cli/repository/volume_client.h"
+
+namespace quorate {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(20);
+constexpr auto kArchiveTimeout = std::chrono::seconds(60);
+
+class VolumeBackup {
+ public:
+  // The archiver requests `stop` if it fails.
+  VolumeBackup(const Repository& repository, VolumeClient& client,
+               const VolumeBackupOptions& options, std::stop_token stop)
+      : repository_(repository), client_(client), options_(options), stop_(std::move(stop)) {}
+
+  Result<void> run() {
+    const std::vector<BackupNumber> earlier = TRY(repository_.list_complete_backups());
+    const BackupNumber number = earlier.empty() ? 1 : earlier.back() + 1;
+    const Duration scan_interval = Duration(std::chrono::seconds(1)) *
+                                   ReadPagesRequest::kScanBytes /
+                                   (std::size_t{options_.node_mb_per_second} << 20U);
+    BackupJob job{.repository = repository_,
+                  .number = number,
+                  .start = TRY(start_or_resume(number)),
+                  .credentials = TRY(load_control_credentials(client_.get_config())),
+                  .scheduler = SourceScheduler(scan_interval)};
+    BackupManifest manifest = TRY(copy_pages(job));
+
+    const UnixTime copy_end_time = get_unix_time();
+    const ArchiveState state = TRY(wait_for_archive(copy_end_time, manifest.required));
+    TRY(check_for_gap(job.start, state));
+    const RestorePoint point = TRY(find_restore_point(repository_, manifest, state.end, {}));
+    manifest.consistent_time = std::max(copy_end_time, point.last_commit_time);
+    TRY(write_record(repository_.get_manifest_path(number), manifest));
+    progress_.print_line(fmt::format(
+        "backup {} is complete and verified: {} MB scanned, {} MB in {} files ({} reused). It "
+        "restores to {} or later",
+        number, job.scanned_bytes / 1'000'000, count_file_bytes(manifest) / 1'000'000,
+        manifest.files.size(), job.reused_file_count.load(),
+        format_unix_time(manifest.consistent_time)));
+    return {};
+  }
+
+ private:
+  Result<BackupStart> start_or_resume(BackupNumber number) {
+    BackupStart start{.backup_id = generate_id(),
+                      .archive = TRY(wait_for_archive(get_unix_time(), {}))};
+    const Result<BackupStart> interrupted =
+        read_record<BackupStart>(repository_.get_start_path(number));
+    const bool is_full = options_.is_full || number == 1 || (interrupted && !interrupted->since);
+    if (!is_full) {
+      Result<BackupChain> chain = load_backup_chain(repository_, start.archive.volume, number - 1);
+      if (!chain) chain.error()->message += "; take a backup with --full";
+      start.since = get_closure(TRY(chain).back().manifest.start.archive.last_headers);
+    }
+    if (interrupted && interrupted->archive.volume == start.archive.volume &&
+        interrupted->since == start.since && check_for_gap(*interrupted, start.archive)) {
+      progress_.print_line(fmt::format("resuming backup {}", number));
+      return interrupted;
+    }
+    TRY(remove_directory(repository_.get_backup_path(number)));
+    TRY(write_record(repository_.get_start_path(number), start));
+    progress_.print_line(
+        fmt::format("starting {} backup {}", is_full ? "full" : "incremental", number));
+    return start;
+  }
+
+  Result<BackupManifest> copy_pages(BackupJob& job) {
+    const std::uint32_t segment_count = job.start.archive.volume.segment_count;
+    const std::size_t node_count = get_nodes(client_.get_config(), NodeRole::kStorage).size();
+    std::vector<std::vector<VerifiedPageFile>> files_by_segment(segment_count);
+    const auto copy_segment = [&](SegmentId segment, const std::stop_token& stop) -> Result<void> {
+      files_by_segment[segment] = TRY(back_up_segment(job, segment, stop));
+      return {};
+    };
+    const auto monitor = [&](std::uint32_t finished_count) -> Result<void> {
+      update_sources(job.scheduler);
+      progress_.print_line_if_due(fmt::format("{} of {} segments, {} MB scanned", finished_count,
+                                              segment_count, job.scanned_bytes / 1'000'000));
+      TRY(check_for_stop(stop_));
+      return check_for_gap(job.start, TRY(repository_.read_state()));
+    };
+    TRY(process_segments(segment_count, SourceScheduler::kMaxScansPerNode * node_count,
+                         copy_segment, monitor));
+
+    BackupManifest manifest{.start = job.start,
+                            .required = get_closure(job.start.archive.last_headers)};
+    for (const std::vector<VerifiedPageFile>& files : files_by_segment) {
+      for (const auto& [entry, origins] : files) {
+        manifest.files.push_back(entry);
+        manifest.required.unite(origins);
+      }
+    }
+    return manifest;
+  }
+
+  void update_sources(SourceScheduler& scheduler) {
+    const Result<VolumeStatus> status = client_.query_status(std::nullopt);
+    if (!status) return;
+    std::vector<NodeConfig> nodes;
+    std::ranges::transform(status->nodes, std::back_inserter(nodes), &DescribedNode::node);
+    scheduler.set_sources(status->nodes.front().description.membership, std::move(nodes));
+  }
+
+  // Waits until the archive is complete through time, and has reached entries.
+  Result<ArchiveState> wait_for_archive(UnixTime time, const Snapshot& entries) {
+    for (const auto deadline = Clock::now() + kArchiveTimeout; Clock::now() < deadline;
+         std::this_thread::sleep_for(kPollInterval)) {
+      TRY(check_for_stop(stop_));
+      const std::optional<ArchiveState> state = TRY(repository_.find_state());
+      if (!state) continue;
+      TRY(client_.check_volume(state->volume));
+      if (state->end.complete_time >= time && get_indexes(state->last_headers).includes(entries)) {
+        return *state;
+      }
+    }
+    return make_error(ErrorCode::kUnavailable, "the archive has not reached {} within {} s",
+                      format_unix_time(time), kArchiveTimeout.count());
+  }
+
+  static Result<void> check_for_gap(const BackupStart& start, const ArchiveState& state) {
+    if (state.gaps.size() == start.archive.gaps.size()) return {};
+    return make_error(ErrorCode::kUnavailable,
+                      "the archive has a gap since the start of the backup; repeat the command");
+  }
+
+  const Repository& repository_;
+  VolumeClient& client_;
+  const VolumeBackupOptions& options_;
+  std::stop_token stop_;
+  ProgressPrinter progress_;
+};
+
+}  // namespace
+
+Result<void> back_up_volume(const std::filesystem::path& cluster_file, const Repository& repository,
+                            const VolumeBackupOptions& options) {
+  const std::unique_ptr<VolumeClient> client = TRY(VolumeClient::create(cluster_file));
+  TRY(ensure_directory(repository.get_backup_path(1).parent_path()));
+  const FileDescriptor lock = TRY(repository.lock_backups());
+  std::stop_source stop;
+  std::future<Result<void>> archiver = std::async(std::launch::async, [&] {
+    Result<void> result = archive_logs(cluster_file, repository, stop.get_token());
+    stop.request_stop();
+    return result;
+  });
+  Result<void> result = VolumeBackup(repository, *client, options, stop.get_token()).run();
+  stop.request_stop();
+  TRY(archiver.get());
+  return result;
+}
+
+}  // namespace quorate

@@ -1,0 +1,91 @@
+#include "cli/repository/volume_client.h"
+
+#include "node/cluster_file.h"
+
+namespace quorate {
+namespace {
+
+// A silent node delays the archive by this much.
+constexpr Duration kStatusTimeout = std::chrono::milliseconds(500);
+constexpr Duration kReloadInterval = std::chrono::seconds(2);
+
+Result<LogPosition> find_target(const std::vector<DescribedNode>& nodes, Slot slot,
+                                std::string_view last_error) {
+  std::vector<LogPosition> positions;
+  for (const DescribedNode& node : nodes) {
+    const std::optional<RetainedLog>& log = node.description.logs.at(slot);
+    if (log && log->last_durable) positions.push_back(*log->last_durable);
+  }
+  if (positions.size() < kQuorum) {
+    return make_error(ErrorCode::kUnavailable, "{} replicas of log {} are active, expected {}{}",
+                      positions.size(), slot, kQuorum, last_error);
+  }
+  // At most two replicas lack a chosen entry.
+  std::ranges::sort(positions);
+  return positions[kReplicaCount - kQuorum];
+}
+
+}  // namespace
+
+Result<std::unique_ptr<VolumeClient>> VolumeClient::create(
+    const std::filesystem::path& cluster_file) {
+  const ClusterConfig config = TRY(load_cluster_file(cluster_file));
+  return std::make_unique<VolumeClient>(cluster_file, config,
+                                        TRY(load_control_credentials(config)));
+}
+
+Result<void> VolumeClient::reload_config() {
+  ClusterConfig config = TRY(load_cluster_file(cluster_file_));
+  if (config.cluster_id != config_.cluster_id) {
+    return make_error(ErrorCode::kConfigFileError, "{} now describes another cluster",
+                      cluster_file_.native());
+  }
+  control_.set_credentials(TRY(load_control_credentials(config)));
+  config_ = std::move(config);
+  return {};
+}
+
+Result<VolumeStatus> VolumeClient::query_status(const std::optional<ArchiveHold>& hold) {
+  std::string last_error;
+  if (const auto now = std::chrono::steady_clock::now(); now >= next_reload_time_) {
+    next_reload_time_ = now + kReloadInterval;
+    // The previous configuration may still reach a quorum.
+    if (const auto result = reload_config(); !result) last_error = "; " + result.error()->message;
+  }
+  std::vector<ControlCall> calls;
+  for (const NodeConfig& node : get_nodes(config_, NodeRole::kStorage)) {
+    calls.push_back({node, {.backup = DescribeVolumeRequest{hold}}});
+  }
+  VolumeStatus status{.start_time = get_unix_time()};
+  std::vector<Result<NodeReport>> reports = control_.call_nodes(calls, kStatusTimeout);
+
+  // M1, R6: a quorum has one membership and one history.
+  std::map<std::pair<MembershipVersion, std::uint32_t>, std::vector<DescribedNode>> groups;
+  for (std::size_t index = 0; index < calls.size(); ++index) {
+    if (auto reply = take_reply<VolumeDescription>(calls[index].node, reports[index])) {
+      auto& group = groups[{reply->membership.version, reply->history_id}];
+      group.push_back({calls[index].node, std::move(*reply)});
+    } else {
+      last_error = "; " + reply.error()->message;
+    }
+  }
+  for (auto& [key, nodes] : groups) {
+    if (nodes.size() >= status.nodes.size() && key.first > 0) status.nodes = std::move(nodes);
+  }
+  status.has_every_node = status.nodes.size() == calls.size();
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    status.targets.at(slot) = TRY(find_target(status.nodes, slot, last_error));
+  }
+  return status;
+}
+
+Result<void> VolumeClient::check_volume(const VolumeIdentity& volume) const {
+  if (volume.cluster_id == config_.cluster_id && volume.segment_count == config_.segment_count) {
+    return {};
+  }
+  return make_error(ErrorCode::kConfigFileError,
+                    "the repository belongs to the cluster with cluster_id {}, not to {}",
+                    volume.cluster_id, config_.cluster_id);
+}
+
+}  // namespace quorate

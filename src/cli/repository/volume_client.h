@@ -1,0 +1,60 @@
+#pragma once
+
+#include "cli/repository/records.h"
+#include "node/control_client.h"
+
+namespace quorate {
+
+struct DescribedNode {
+  NodeConfig node;
+  VolumeDescription description;
+};
+
+// The answers of the storage nodes that agree on the membership and the history. They include a
+// quorum of every log.
+struct VolumeStatus {
+  UnixTime start_time = 0;
+  // S2: every entry that was chosen before start_time is at or below its log's position.
+  LogPositions targets;
+  std::vector<DescribedNode> nodes;
+  bool has_every_node = false;
+};
+
+// Calls the storage nodes of a cluster file, which it reloads to follow new nodes and certificates.
+class VolumeClient {
+ public:
+  static Result<std::unique_ptr<VolumeClient>> create(const std::filesystem::path& cluster_file);
+
+  VolumeClient(std::filesystem::path cluster_file, ClusterConfig config, Credentials credentials)
+      : cluster_file_(std::move(cluster_file)),
+        config_(std::move(config)),
+        control_(std::move(credentials)) {}
+
+  [[nodiscard]] const ClusterConfig& get_config() const { return config_; }
+  [[nodiscard]] ControlClient& get_control() { return control_; }
+
+  // Fails with kUnavailable without a quorum.
+  Result<VolumeStatus> query_status(const std::optional<ArchiveHold>& hold);
+
+  // Fails unless volume is this cluster's.
+  [[nodiscard]] Result<void> check_volume(const VolumeIdentity& volume) const;
+
+ private:
+  Result<void> reload_config();
+
+  std::filesystem::path cluster_file_;
+  ClusterConfig config_;
+  std::chrono::steady_clock::time_point next_reload_time_;
+  ControlClient control_;
+};
+
+// Returns the answer to a BackupRequest, or an error that names the node.
+template <typename Reply>
+Result<Reply> take_reply(const NodeConfig& node, Result<NodeReport>& report) {
+  if (!report) {
+    return make_error(ErrorCode::kUnavailable, "{}: {}", node.name, report.error()->message);
+  }
+  return std::move(std::get<Reply>(report->backup));
+}
+
+}  // namespace quorate

@@ -1,0 +1,54 @@
+#include "cli/repository/prune.h"
+
+#include "tests/cli/repository/repository_fixture.h"
+#include "tests/support/file_damage.h"
+
+namespace quorate {
+namespace {
+
+// Backup n is consistent at time 100 n, and followed by one log file. The odd ones are full.
+class PruneTest : public RepositoryFixture {
+ protected:
+  void SetUp() override {
+    for (const UnixTime time : {100, 200, 300, 400}) {
+      write_backup(time, /*is_full=*/time % 200 != 0);
+      add_entry(0, time + 50);
+      write_log_file(time + 99);
+    }
+  }
+
+  // Returns the numbers of removed backups and log files, or the error.
+  std::string prune_before(UnixTime time) {
+    const Result<PruneResult> result = prune_repository(repository_, time);
+    return result ? fmt::format("{} {}", result->backup_count, result->log_file_count)
+                  : result.error()->message;
+  }
+};
+
+TEST_F(PruneTest, KeepsWhatLaterRestoresRead) {
+  EXPECT_EQ(prune_before(99), "0 0");
+  EXPECT_EQ(prune_before(199), "0 0");
+  EXPECT_EQ(describe_restore(100), "backups 1-1, entries 0 0 0");
+
+  EXPECT_EQ(prune_before(260), "0 1");
+  EXPECT_THAT(describe_restore(199), testing::HasSubstr("no complete backup from before"));
+  EXPECT_EQ(describe_restore(260), "backups 1-2, entries 2 0 0");
+
+  EXPECT_EQ(prune_before(1000), "2 2");
+  EXPECT_EQ(prune_before(1000), "0 0");
+  EXPECT_EQ(describe_restore({}), "backups 3-4, entries 4 0 0");
+}
+
+TEST_F(PruneTest, RemovesNothingIfTheRemainingBackupIsDamaged) {
+  ASSERT_TRUE(is_success(flip_bit(get_page_file_path(3), 30)));
+  EXPECT_THAT(prune_before(1000), testing::HasSubstr("is damaged"));
+  EXPECT_EQ(describe_restore(160), "backups 1-1, entries 1 0 0");
+}
+
+TEST_F(PruneTest, RefusesDuringABackup) {
+  const FileDescriptor lock = repository_.lock_backups().value();
+  EXPECT_THAT(prune_before(1000), testing::HasSubstr("another process is backing up"));
+}
+
+}  // namespace
+}  // namespace quorate

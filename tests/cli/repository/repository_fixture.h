@@ -1,0 +1,76 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "cli/repository/restore_source.h"
+#include "tests/support/result_assertions.h"
+#include "tests/support/temporary_directory.h"
+
+namespace quorate {
+
+// Builds the repository of a volume with one segment, without a cluster.
+class RepositoryFixture : public testing::Test {
+ protected:
+  static constexpr UnixTime kSecond = 1'000'000;
+
+  void add_entry(Slot slot, UnixTime commit_time, const Snapshot& dependencies = {}) {
+    EntryHeader& header = state_.last_headers.at(slot);
+    header = {.position = {1, header.position.index + 1},
+              .kind = EntryKind::kCommit,
+              .dependencies = dependencies};
+    entries_.at(slot).push_back(
+        {header, encode(AttemptRecords{.priority = static_cast<Priority>(commit_time)})});
+  }
+
+  void write_log_file(UnixTime time) {
+    state_.end = {state_.end.file_count + 1, time};
+    write_file(repository_.get_log_file_path(state_.end.file_count - 1),
+               LogFile{state_, time,
+                       Compressed<EntriesBySlot>::compress_value(std::exchange(entries_, {}))});
+    write_file(repository_.get_state_path(), state_);
+  }
+
+  void write_backup(UnixTime consistent_time, bool is_full, const Snapshot& required = {}) {
+    const BackupStart start{++backup_count_, state_,
+                            is_full ? std::nullopt : std::optional(last_backup_start_)};
+    last_backup_start_ = get_closure(state_.last_headers);
+    const std::filesystem::path path = get_page_file_path(backup_count_);
+    write_file(path, PageFile{start.backup_id, {}, {PageBlock::compress_value({})}});
+    write_file(repository_.get_manifest_path(backup_count_),
+               BackupManifest{start, {{{}, file_size(path)}}, required, consistent_time});
+    write_file(repository_.get_state_path(), state_);
+  }
+
+  [[nodiscard]] std::filesystem::path get_page_file_path(BackupNumber backup) const {
+    return repository_.get_page_file_path(backup, PageId::kNone);
+  }
+
+  // Returns the backups that a restore reads and the last indexes of logs 0 to 2, or the error.
+  [[nodiscard]] std::string describe_restore(std::optional<UnixTime> time) const {
+    const auto describe = [&]() -> Result<std::string> {
+      ProgressPrinter progress;
+      const RestoreSource source = TRY(select_restore_source(repository_, time, progress));
+      TRY(verify_page_files(repository_, source.chain, progress));
+      const Snapshot point = get_indexes(source.point.last_headers);
+      return fmt::format("backups {}-{}, entries {} {} {}", source.chain.front().number,
+                         source.chain.back().number, point[0], point[1], point[2]);
+    };
+    const Result<std::string> description = describe();
+    return description ? *description : description.error()->message;
+  }
+
+  TemporaryDirectory directory_;
+  const Repository repository_{directory_.get_path()};
+  ArchiveState state_{.volume = {.archive_id = 1, .cluster_id = "source", .segment_count = 1}};
+
+ private:
+  static void write_file(const std::filesystem::path& path, const RepositoryRecord& record) {
+    ASSERT_TRUE(is_success(write_record(path, record)));
+  }
+
+  EntriesBySlot entries_;
+  BackupNumber backup_count_ = 0;
+  Snapshot last_backup_start_;
+};
+
+}  // namespace quorate

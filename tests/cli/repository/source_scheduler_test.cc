@@ -1,0 +1,43 @@
+#include "cli/repository/source_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include "cli/cluster/init.h"
+
+namespace quorate {
+namespace {
+
+using std::chrono_literals::operator""ms;
+
+TEST(SourceSchedulerTest, LimitsEachReplicaAndAvoidsThoseThatFailOrHang) {
+  const ClusterConfig config =
+      plan_cluster({.writer_hosts = {"127.0.0.1"},
+                    .storage_hosts = std::vector<std::string>(9, "127.0.0.1")})
+          .value();
+  const Placement placement(create_initial_membership(get_topology(config)));
+  const ReplicaSet& replicas = placement.get_segment_replicas(0);
+  const NodeId failing = replicas[0];
+  const NodeId hanging = replicas[1];
+  SourceScheduler scheduler(/*scan_interval=*/10ms);
+  scheduler.set_sources(placement.get_membership(), get_nodes(config, NodeRole::kStorage));
+
+  std::map<NodeId, std::size_t> scan_counts;
+  const SourceScheduler::Clock::time_point end_time(1000ms);
+  for (SourceScheduler::Clock::time_point now; now < end_time; now += 1ms) {
+    while (const auto scan = scheduler.reserve_scan(0, now)) {
+      if (scan->start_time < end_time) ++scan_counts[scan->node.id];
+      if (scan->node.id != hanging) {
+        scheduler.finish_scan(*scan, scan->node.id != failing, scan->start_time);
+      }
+    }
+  }
+  ASSERT_EQ(scan_counts.size(), kReplicaCount);
+  EXPECT_EQ(scan_counts[failing], 4);
+  EXPECT_EQ(scan_counts[hanging], SourceScheduler::kMaxScansPerNode);
+  for (const NodeId node : std::span(replicas).subspan(2)) {
+    EXPECT_EQ(scan_counts[node], 100);
+  }
+}
+
+}  // namespace
+}  // namespace quorate
