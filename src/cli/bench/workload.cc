@@ -37,7 +37,8 @@ const std::map<std::string, Workload>& get_features() {
                      {"tpcc-foreign-keys", define_tpcc_foreign_keys()},
                      {"inserts", define_inserts()},
                      {"orm", define_orm()},
-                     {"batch-load", define_batch_load()}});
+                     {"batch-load", define_batch_load()},
+                     {"queue", define_queue()}});
     return features;
   }();
   return kFeatures;

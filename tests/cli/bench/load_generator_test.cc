@@ -172,6 +172,17 @@ TEST_F(LoadGeneratorTest, DisjointWritesHaveNoRowConflicts) {
        {"DELETE FROM sales WHERE line_number = 7", "every batch is complete"}});
 }
 
+TEST_F(LoadGeneratorTest, QueueConsumersTakeEachRowOnce) {
+  ledger_ = load_database(dsns_, {.scale = 1, .features = {"queue"}}).value();
+  RunOptions options = {.client_count = 4, .seconds = 1, .mix = "queue"};
+  options.rate = 500;
+  options.weights = {{"add_job", 1}, {"delete_message", 1}};
+  ASSERT_TRUE(is_success(check_run_statistics(run_clients(options))));
+  expect_detection({{"UPDATE jobs SET status = 0", "claim_job transactions"},
+                    {"DELETE FROM messages WHERE id = (SELECT min(id) FROM messages)",
+                     "delete_message transactions"}});
+}
+
 TEST_F(LoadGeneratorTest, TpccKeepsItsConditionsAndTheCheckerDetectsEachViolation) {
   ledger_ = load_database(dsns_, {.region_count = 2, .features = {"tpcc"}}).value();
   ASSERT_TRUE(is_success(

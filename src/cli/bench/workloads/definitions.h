@@ -17,4 +17,6 @@ Workload define_inserts();
 Workload define_orm();
 Workload define_batch_load();
 
+Workload define_queue();
+
 }  // namespace quorate::bench

@@ -48,6 +48,7 @@ const std::map<std::string, Mix>& get_mixes() {
       {"orm",
        {.weights = {{"scan_own_parcel", 1}}, .features = {"orm"}, .interactive_percent = 100}},
       {"batch-load", {.weights = {{"insert_batch", 1}}, .features = {"batch-load"}}},
+      {"queue", {.weights = {{"claim_job", 1}}, .features = {"queue"}}},
   };
   return kMixes;
 }
