@@ -54,16 +54,33 @@ bool Speculations::match_committed_record(const Record& record) {
   return true;
 }
 
-bool Speculations::has_stale_read(const Attempt& attempt) const {
+bool Speculations::take_has_ended() {
+  if (ended_.empty()) return false;
+  dependents_.clear();
+  for (const AttemptRef& attempt : std::exchange(ended_, {})) {
+    dependents_.insert(attempt.get());
+  }
+  return true;
+}
+
+bool Speculations::has_stale_read(const Attempt& attempt) {
+  const auto is_dependent = [&](const AttemptRef& other) {
+    return dependents_.contains(other.get());
+  };
+  if (std::ranges::none_of(attempt.predecessors, is_dependent)) return false;
+  dependents_.insert(&attempt);
   return std::ranges::any_of(attempt.speculative_reads, [&](const auto& read) {
     const CommittedPage* const committed = cache_.find_version(read.page);
-    return committed == nullptr || committed->version > read.version;
+    if (committed != nullptr) return committed->version > read.version;
+    // A page that an undecided attempt has allocated has no committed version.
+    const auto accesses = undecided_.find_accesses(read.page);
+    return accesses.empty() || !accesses.front().page->is_private;
   });
 }
 
 Speculations::Pages::iterator Speculations::end_speculation(Pages::iterator speculation,
                                                             bool is_confirmed) {
-  has_ended_ = true;
+  ended_.push_back(speculation->second.attempt);
   undecided_.remove(*speculation->second.attempt);
   if (is_confirmed) {
     speculation->second.attempt->set_committed();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "writer/page_cache.h"
 #include "writer/undecided_pages.h"
@@ -30,12 +31,12 @@ class Speculations {
   bool match_committed_record(const Record& record);
 
   // Returns whether a speculation has been confirmed or refuted since the last call.
-  bool take_has_ended() { return std::exchange(has_ended_, false); }
+  bool take_has_ended();
 
-  // Returns whether a page that attempt read has a later committed version (W9). A speculation
-  // shows only one page of the rival's attempt, so this means that attempt may have seen part of
-  // it.
-  [[nodiscard]] bool has_stale_read(const Attempt& attempt) const;
+  // Returns whether attempt depends on one of those speculations, and a page that it read has a
+  // later committed version (W9). A speculation shows only one page of the rival's attempt, so this
+  // means that attempt may have seen part of it. Call for every voting attempt, oldest first.
+  bool has_stale_read(const Attempt& attempt);
 
   void handle(const ForeignAbortNotice& notice);
   void abort_all();
@@ -57,7 +58,10 @@ class Speculations {
   PageCache& cache_;
   UndecidedPages& undecided_;
   Pages pages_;
-  bool has_ended_ = false;
+  // Since the last take_has_ended.
+  std::vector<AttemptRef> ended_;
+  // The speculations of the last take_has_ended, and the attempts found to depend on them.
+  absl::flat_hash_set<const Attempt*> dependents_;
 };
 
 }  // namespace quorate
