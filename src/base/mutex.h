@@ -15,10 +15,12 @@ namespace quorate {
 class ABSL_LOCKABLE Mutex {
  public:
   void lock() ABSL_EXCLUSIVE_LOCK_FUNCTION() {
-    if (!try_lock()) [[unlikely]] {
+    if (!try_set_locked()) [[unlikely]] {
       wait_and_lock();
     }
   }
+
+  bool try_lock() ABSL_EXCLUSIVE_TRYLOCK_FUNCTION(true) { return try_set_locked(); }
 
   void unlock() ABSL_UNLOCK_FUNCTION() {
     if (state_.exchange(kUnlocked, std::memory_order_release) == kContended) [[unlikely]] {
@@ -32,7 +34,7 @@ class ABSL_LOCKABLE Mutex {
   // Locked, and a thread may be blocked.
   static constexpr std::uint32_t kContended = 2;
 
-  bool try_lock() {
+  bool try_set_locked() {
     std::uint32_t expected = kUnlocked;
     return state_.compare_exchange_strong(expected, kLocked, std::memory_order_acquire);
   }

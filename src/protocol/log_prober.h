@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <atomic>
 #include <deque>
 
 #include "protocol/node_context.h"
@@ -58,7 +59,8 @@ class LogProber {
   TargetHandler on_targets_;
   // A round's nonce is its number plus this.
   Nonce nonce_offset_;
-  std::uint64_t next_round_ = 1;
+  // Atomic, so that any thread may call get_next_round.
+  std::atomic<std::uint64_t> next_round_ = 1;
   std::uint64_t last_answered_round_ = 0;
   // From this tick on, the node is taken to lack a quorum.
   std::uint64_t quorum_expiry_tick_ = 0;

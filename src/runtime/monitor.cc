@@ -20,15 +20,23 @@ void Monitor::post_task(EventLoop& loop, Task task) {
 
 // Which monitor a fiber holds is known only at run time, so check_held replaces the analysis.
 void Monitor::replace_held(Monitor* monitor) ABSL_NO_THREAD_SAFETY_ANALYSIS {
-  if (held_monitor != nullptr) {
+  if (held_monitor != nullptr && held_monitor->is_shared()) {
+    if (held_monitor->options_.publish_state) held_monitor->options_.publish_state();
     std::exchange(held_monitor, nullptr)->mutex_.unlock();
     for (auto& [loop, task] : delayed_posts) {
       loop->post(std::move(task));
     }
     delayed_posts.clear();
   }
-  if (monitor != nullptr) monitor->mutex_.lock();
+  if (monitor != nullptr && monitor->is_shared()) monitor->mutex_.lock();
   held_monitor = monitor;
+}
+
+bool Monitor::try_hold() ABSL_NO_THREAD_SAFETY_ANALYSIS {
+  CHECK(held_monitor == nullptr);
+  if (is_shared() && !mutex_.try_lock()) return false;
+  held_monitor = this;
+  return true;
 }
 
 }  // namespace quorate

@@ -14,10 +14,12 @@ namespace quorate {
 class Monitor {
  public:
   struct Options {
-    // More than one thread uses the monitor, so releasing it early can pay.
+    // More than one thread uses the monitor, so it needs its mutex.
     bool is_shared = false;
     // Called by allow_preemption. The simulator suspends the fiber here, to interleave its threads.
     std::function<void()> preempt_fiber;
+    // Called before a shared monitor is released, when the state that it guards is consistent.
+    std::function<void()> publish_state;
   };
 
   Monitor() : options_() {}
@@ -42,6 +44,9 @@ class Monitor {
     if (previous != monitor) replace_held(monitor);
     return previous;
   }
+
+  // Requires that the calling thread holds no monitor. Returns false if another one holds this.
+  [[nodiscard]] bool try_hold();
 
   // Posts task to loop. If that belongs to another thread, this is delayed until the caller holds
   // no monitor, because it can take a system call.

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "runtime/monitor_entry.h"
 #include "runtime/time_slice.h"
 #include "writer/writer.h"
 
@@ -12,6 +13,11 @@ namespace quorate {
 class ClientFiber {
  public:
   explicit ClientFiber(Writer& writer) : writer_(writer) {}
+
+  // Like Writer::acquire_lock, but lets other fibers run while another thread holds the lock.
+  [[nodiscard]] SuspendingMonitorScope wait_for_lock() const {
+    return SuspendingMonitorScope(writer_.get_monitor());
+  }
 
   void set_interrupt(std::optional<Error> error);
 
@@ -43,12 +49,11 @@ class ClientFiber {
   template <typename Predicate>
   bool wait_and_unlock_if(WaitList& event, Predicate is_finished) {
     if (interrupt_) return false;
-    Monitor* const monitor = Monitor::find_held();
     event.add(waiter_);
     waiter_->wait_and_unlock();
     slice_end_.reset();
     if (is_finished()) return true;
-    Monitor::exchange_held(monitor);
+    enter_monitor(writer_.get_monitor());
     return false;
   }
 

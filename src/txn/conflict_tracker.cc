@@ -42,11 +42,12 @@ void ConflictTracker::record_conflict(const PageAccess& loser,
 
 void ConflictTracker::record_interactive_loss(TreeId tree, PageId leaf,
                                               std::span<const std::string_view> keys) {
-  record(tree, leaf, Cost::kClientError, writer_.find_last_writer(leaf), [&](const Page& image) {
-    const bool has_keys = image.is_leaf() && (image.get_right_sibling() == PageId::kNone ||
-                                              std::ranges::max(keys) < image.get_high_key());
-    return has_keys ? find_isolating_keys(image, keys) : std::vector<std::string>();
-  });
+  record(tree, leaf, Cost::kClientError, writer_.get_reader().find_last_writer(leaf),
+         [&](const Page& image) {
+           const bool has_keys = image.is_leaf() && (image.get_right_sibling() == PageId::kNone ||
+                                                     std::ranges::max(keys) < image.get_high_key());
+           return has_keys ? find_isolating_keys(image, keys) : std::vector<std::string>();
+         });
 }
 
 void ConflictTracker::record(TreeId tree, PageId page, Cost cost,
@@ -60,7 +61,7 @@ void ConflictTracker::record(TreeId tree, PageId page, Cost cost,
   // Comparing images is slow, and a hot page that no split can help has many conflicts per tick.
   const std::uint64_t now = writer_.get_context().get_tick_count();
   if (conflicts.indivisible_tick == now) return;
-  const CommittedPage* const newest = writer_.get_cache().find_version(page);
+  const CommittedPage* const newest = writer_.get_reader().find_version(page);
   if (newest == nullptr || !newest->image) return;
   const Page& image = *newest->image;
   if (!conflicting_writer && newest->origin.slot != writer_.get_slot())

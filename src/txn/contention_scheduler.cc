@@ -27,8 +27,13 @@ ContentionScheduler::ContentionScheduler(Writer& writer)
 
 Priority ContentionScheduler::make_priority() {
   const auto now = writer_.get_context().get_loop().get_wall_time().time_since_epoch().count();
-  last_priority_time_ = std::max(last_priority_time_ + 1, static_cast<std::uint64_t>(now));
-  return last_priority_time_ * kSlotCount + writer_.get_slot();
+  std::uint64_t last_time = last_priority_time_;
+  while (true) {
+    const std::uint64_t time = std::max(last_time + 1, static_cast<std::uint64_t>(now));
+    if (last_priority_time_.compare_exchange_weak(last_time, time)) {
+      return time * kSlotCount + writer_.get_slot();
+    }
+  }
 }
 
 std::unique_ptr<ContentionScheduler::Ticket> ContentionScheduler::enqueue(Request request) {
@@ -42,7 +47,6 @@ std::unique_ptr<ContentionScheduler::Ticket> ContentionScheduler::enqueue(Reques
   ticket->deadline_ = writer_.get_context().get_time() + request.wait_timeout;
   CHECK(tickets_.emplace(request.priority, ticket.get()).second);
 
-  PageCache& cache = writer_.get_cache();
   const std::uint64_t now = writer_.get_context().get_tick_count();
   const std::size_t interval_ticks = (ticket->pages_.size() + kClaimsPerTick - 1) / kClaimsPerTick;
   for (std::size_t index = 0; index < ticket->pages_.size(); ++index) {
@@ -54,8 +58,8 @@ std::unique_ptr<ContentionScheduler::Ticket> ContentionScheduler::enqueue(Reques
         !std::ranges::binary_search(ticket->validated_pages_, page) && queue.write_count++ == 0;
     if (queue.priorities.empty() || queue.granted_count > 0 || is_first_write)
       replace_claim(page, queue);
-    if (queue.pin_generation != cache.get_generation() && cache.pin(page)) {
-      queue.pin_generation = cache.get_generation();
+    if (!queue.pin || !queue.pin->has_pages()) {
+      queue.pin.emplace(writer_.get_reader().create_pins()).pin_page(page);
     }
     if (queue.priorities.insert(request.priority).first == queue.priorities.begin()) {
       changed_claims_.insert(page);
@@ -165,7 +169,7 @@ void ContentionScheduler::handle_page_changes() {
 // names too low a version, and one that missed an abort notice names a version that will never
 // exist.
 bool ContentionScheduler::has_page_turn(PageId page, const PageQueue& queue) const {
-  const CommittedPage* const newest = writer_.get_cache().find_version(page);
+  const CommittedPage* const newest = writer_.get_reader().find_version(page);
   if (newest == nullptr) {
     // There is no version to compare, so retries are paced by ticks.
     return queue.first_notice_tick &&
@@ -294,12 +298,10 @@ void ContentionScheduler::expire_tickets() {
 
 void ContentionScheduler::maintain_queues() {
   const std::uint64_t now = writer_.get_context().get_tick_count();
-  PageCache& cache = writer_.get_cache();
   while (!visits_.empty() && visits_.begin()->first <= now) {
     const PageId page = visits_.begin()->second;
     PageQueue& queue = queues_.at(page);
     if (queue.priorities.empty() && now >= queue.contention_end_tick) {
-      if (queue.pin_generation == cache.get_generation()) cache.unpin(page);
       queues_.erase(page);
       visits_.erase(visits_.begin());
       continue;

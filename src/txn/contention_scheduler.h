@@ -69,7 +69,7 @@ class ContentionScheduler {
 
   explicit ContentionScheduler(Writer& writer);
 
-  // Returns a priority younger than all earlier ones.
+  // Returns a priority younger than all earlier ones. Thread-safe.
   Priority make_priority();
 
   // Requires that no other ticket has the same priority.
@@ -107,8 +107,8 @@ class ContentionScheduler {
     // When maintain_queues next handles this queue, and how often.
     std::uint64_t visit_tick = 0;
     std::uint16_t visit_interval_ticks = 1;
-    // The cache generation of the pin that keeps the page's version known.
-    std::optional<std::uint64_t> pin_generation;
+    // Keeps the page's version known.
+    std::optional<PagePins> pin;
   };
 
   [[nodiscard]] bool is_blocked(const PageQueue& queue, Priority priority) const;
@@ -129,7 +129,6 @@ class ContentionScheduler {
   DeferredCall run_queues_;
   BatchedCall send_claims_;
   bool has_ended_contended_turn_ = false;
-  std::uint64_t last_priority_time_ = 0;
   std::uint64_t last_claim_id_;
   absl::btree_map<Priority, Ticket*> tickets_;
   // A queue outlives its tickets until its contention ends.
@@ -137,6 +136,7 @@ class ContentionScheduler {
   // The visit_tick of each queue.
   absl::btree_set<std::pair<std::uint64_t, PageId>> visits_;
   absl::btree_set<PageId> changed_claims_;
+  alignas(64) std::atomic<std::uint64_t> last_priority_time_ = 0;
 };
 
 }  // namespace quorate

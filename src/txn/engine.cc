@@ -21,7 +21,7 @@ EngineStatus Engine::get_status() const {
   const MonitorScope lock = writer_.acquire_lock();
   return {.is_available = writer_.is_available(),
           .epoch = writer_.get_epoch(),
-          .cache_bytes = writer_.get_cache().get_bytes(),
+          .cache_bytes = writer_.get_reader().get_cache_bytes(),
           .applied = writer_.get_applier().get_snapshot(),
           .commit_obstacle = find_commit_obstacle()};
 }

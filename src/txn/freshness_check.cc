@@ -9,7 +9,7 @@ FreshnessCheck::FreshnessCheck(TransactionServices& services, ClientFiber& fiber
     : services_(services),
       fiber_(fiber),
       view_(view),
-      schema_version_(services.writer.get_pipeline().get_schema().get_version()),
+      schema_version_(view.get_start_state().start.schema_version),
       state_(is_required ? State::kRecording : State::kFresh) {}
 
 void FreshnessCheck::set_fresh() {
@@ -32,11 +32,11 @@ Result<SyncPointRef> FreshnessCheck::wait_for_sync_point() {
 Result<bool> FreshnessCheck::confirm_leaves() {
   CHECK(state_ == State::kRecording);
   const SyncPointRef point = TRY(wait_for_sync_point());
-  PageCache& cache = services_.writer.get_cache();
+  const PageReader& reader = services_.writer.get_reader();
   // The version that was read is the higher one if a commit that the view includes is still
   // pending.
   const auto is_unchanged = [&](const LeafRead& read) {
-    const CommittedPage* const page = cache.find_at(read.page, point->snapshot->get_snapshot());
+    const CommittedPage* const page = reader.find_at(read.page, *point->snapshot);
     return page != nullptr && page->version <= read.version;
   };
   if (!view_.get_predecessors().empty() || point->schema_version != schema_version_ ||

@@ -25,7 +25,7 @@ PageSpiller::PageSpiller(Writer& writer, ClientFiber& fiber, ReadView& view, Wri
       view_(view),
       buffer_(buffer),
       registry_(registry),
-      recovery_count_(writer.get_pipeline().get_recovery_count()),
+      recovery_count_(view.get_start_state().start.recovery_count),
       next_spill_page_count_(registry.get_spill_page_count()) {}
 
 PageSpiller::~PageSpiller() {

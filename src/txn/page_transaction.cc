@@ -46,15 +46,16 @@ class PageTransaction::RangeCursor final : public Cursor {
 };
 
 PageTransaction::PageTransaction(TransactionServices& services, ClientFiber& fiber,
-                                 const TransactionOptions& options, Visibility visibility)
+                                 const TransactionOptions& options, Visibility visibility,
+                                 OpenSnapshot start)
     : writer_(services.writer),
       fiber_(fiber),
       maintenance_(services.maintenance),
       is_read_committed_(options.is_read_committed),
       validates_all_reads_(options.is_serializable),
-      start_(writer_.get_pipeline().get_execution_start()),
-      pins_(writer_.get_cache()),
-      view_(writer_, fiber, visibility),
+      start_(start.state->start),
+      pins_(writer_.get_reader().create_pins(*start.state)),
+      view_(writer_.get_reader(), fiber, visibility, std::move(start)),
       spiller_(writer_, fiber, view_, buffer_, services.spills),
       freshness_(services, fiber, view_, options.requires_current_data && !options.is_strong) {
   if (visibility == Visibility::kCommitted && options.includes_pending_commits) {
@@ -64,6 +65,7 @@ PageTransaction::PageTransaction(TransactionServices& services, ClientFiber& fib
 }
 
 PageTransaction::~PageTransaction() {
+  if (!pins_.has_pages()) return;
   const MonitorScope lock = writer_.acquire_lock();
   pins_.release_pages();
 }

@@ -37,7 +37,12 @@ class PageTransaction final : public Transaction, private PageSource {
   // Requires an available writer, and its lock. options.is_strong states that the writer has
   // synchronized since the transaction arrived.
   PageTransaction(TransactionServices& services, ClientFiber& fiber,
-                  const TransactionOptions& options, Visibility visibility);
+                  const TransactionOptions& options, Visibility visibility)
+      : PageTransaction(services, fiber, options, visibility,
+                        services.writer.get_reader().open_snapshot()) {}
+  // Needs no lock, unless the transaction includes pending commits.
+  PageTransaction(TransactionServices& services, ClientFiber& fiber,
+                  const TransactionOptions& options, Visibility visibility, OpenSnapshot start);
   PageTransaction(const PageTransaction&) = delete;
   PageTransaction& operator=(const PageTransaction&) = delete;
   ~PageTransaction() override;
@@ -95,7 +100,7 @@ class PageTransaction final : public Transaction, private PageSource {
   void inherit_start(const PageTransaction& original) { start_ = original.start_; }
 
   [[nodiscard]] bool has_writer_recovered() const {
-    return writer_.get_pipeline().get_recovery_count() != start_.recovery_count;
+    return writer_.get_reader().get_recovery_count() != start_.recovery_count;
   }
   [[nodiscard]] bool validates_all_reads() const { return validates_all_reads_; }
 
@@ -104,6 +109,12 @@ class PageTransaction final : public Transaction, private PageSource {
   [[nodiscard]] MonotonicTime get_start_time() const { return view_.get_start_time(); }
 
   [[nodiscard]] bool has_pages() const { return !buffer_.is_empty(); }
+
+  // Returns whether its results are final without a vote, a confirmation or a predecessor.
+  [[nodiscard]] bool is_plain_read() const {
+    return !has_pages() && !spiller_.has_spilled() && !view_.needs_restart() &&
+           view_.get_predecessors().empty() && freshness_.get_unconfirmed_reads().empty();
+  }
 
   [[nodiscard]] bool has_allocated(PageId page) const { return spiller_.is_private(page); }
 

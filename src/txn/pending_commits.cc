@@ -73,13 +73,13 @@ std::vector<PendingCommit> PendingCommits::list_attempts() const {
   return attempts;
 }
 
-std::optional<PageHandle> IncludedCommits::read_page(const Writer& writer, ClientFiber& fiber,
-                                                     const Snapshot& snapshot, PageId page,
+std::optional<PageHandle> IncludedCommits::read_page(ClientFiber& fiber, const Snapshot& snapshot,
+                                                     PageId page,
                                                      std::optional<std::string_view> key) {
   if (has_writer_recovered()) exclude_uncommitted();
-  const CommittedPage* const newest = writer.get_cache().find_version(page);
+  const CommittedPage* const newest = reader_->find_version(page);
   if (newest != nullptr && snapshot.includes(newest->origin) &&
-      writer.get_pipeline().get_undecided().find_newest_write(page) == nullptr) {
+      reader_->find_newest_version(page) == newest->version) {
     return std::nullopt;
   }
   const std::uint64_t page_bits = get_filter_bits(page);
@@ -105,11 +105,11 @@ std::optional<PageHandle> IncludedCommits::read_page(const Writer& writer, Clien
   }
 }
 
-void IncludedCommits::remove_applied(const Writer& writer, const Snapshot& snapshot) {
+void IncludedCommits::remove_applied(const Snapshot& snapshot) {
   std::erase_if(attempts_, [&](const PendingCommit& pending) {
     const AttemptRef& attempt = pending.attempt;
     return attempt->is_committed() &&
-           snapshot.includes({.slot = writer.get_slot(), .index = attempt->get_log_index()});
+           snapshot.includes({.slot = reader_->get_slot(), .index = attempt->get_log_index()});
   });
 }
 

@@ -38,26 +38,25 @@ class PendingCommits {
 class IncludedCommits {
  public:
   IncludedCommits() = default;
-  IncludedCommits(const Writer& writer, const PendingCommits& pending)
+  IncludedCommits(const PageReader& reader, const PendingCommits& pending)
       : attempts_(pending.list_attempts()),
-        pipeline_(&writer.get_pipeline()),
-        recovery_count_(pipeline_->get_recovery_count()) {}
+        reader_(&reader),
+        recovery_count_(reader_->get_recovery_count()) {}
 
   // Returns the last version of page that the included attempts commit, or nothing if the version
   // at snapshot is the one to read. May suspend fiber briefly. For key, see ReadView::PointRead.
-  std::optional<PageHandle> read_page(const Writer& writer, ClientFiber& fiber,
-                                      const Snapshot& snapshot, PageId page,
+  std::optional<PageHandle> read_page(ClientFiber& fiber, const Snapshot& snapshot, PageId page,
                                       std::optional<std::string_view> key);
 
   // Call when the view moves to snapshot, which may have later versions of their pages.
-  void remove_applied(const Writer& writer, const Snapshot& snapshot);
+  void remove_applied(const Snapshot& snapshot);
 
   [[nodiscard]] bool is_empty() const { return attempts_.empty(); }
 
   // A recovery removes appended attempts from the undecided pages, although they may still commit.
   // Unlike read_page, this does not need the writer's lock.
   [[nodiscard]] bool has_writer_recovered() const {
-    return !is_empty() && pipeline_->get_recovery_count() != recovery_count_;
+    return !is_empty() && reader_->get_recovery_count() != recovery_count_;
   }
 
  private:
@@ -66,7 +65,7 @@ class IncludedCommits {
   void exclude_uncommitted();
 
   std::vector<PendingCommit> attempts_;
-  const CommitPipeline* pipeline_ = nullptr;
+  const PageReader* reader_ = nullptr;
   std::uint64_t recovery_count_ = 0;
 };
 

@@ -20,38 +20,34 @@ bool has_failed(const PageFetch& fetch) {
 
 }  // namespace
 
-ReadView::ReadView(Writer& writer, ClientFiber& fiber, Visibility visibility)
-    : writer_(writer),
+ReadView::ReadView(PageReader& reader, ClientFiber& fiber, Visibility visibility,
+                   OpenSnapshot start)
+    : reader_(reader),
       fiber_(fiber),
-      cache_(writer.get_cache()),
-      undecided_(writer.get_pipeline().get_undecided()),
-      initial_snapshot_(writer.get_snapshots(), writer.get_applier().get_snapshot(),
-                        writer.get_context().get_time()),
+      start_(std::move(start)),
       visibility_(visibility),
-      change_count_(writer.get_change_count()),
-      may_speculate_(visibility != Visibility::kCommitted &&
-                     !writer.get_pipeline().get_speculations().is_empty()) {}
+      may_speculate_(visibility != Visibility::kCommitted && start_.state->has_speculations) {}
 
 void ReadView::move_to(SyncPointRef point) {
   CHECK(predecessors_.empty());
   sync_point_ = std::move(point);
-  snapshot_ = &sync_point_->snapshot->get_snapshot();
+  snapshot_ = sync_point_->snapshot.get();
   visibility_ = Visibility::kCommitted;
   may_speculate_ = false;
-  included_commits_.remove_applied(writer_, *snapshot_);
+  included_commits_.remove_applied(*snapshot_);
   old_pages_.clear();
 }
 
 bool ReadView::has_version(PageRead read) {
-  if (writer_.find_newest_version(read.page) != read.version) return false;
+  if (reader_.find_newest_version(read.page) != read.version) return false;
   if (may_speculate_) leaf_reads_.push_back(read);
   return true;
 }
 
 Result<void> ReadView::check_for_changes() {
   if (visibility_ == Visibility::kCommitted) return {};
-  const MonitorScope lock = writer_.acquire_lock();
-  if (writer_.get_change_count() == change_count_) return {};
+  const MonitorScope lock = reader_.acquire_lock();
+  if (!reader_.has_changed_since(start_)) return {};
   if (predecessors_.empty()) {
     visibility_ = Visibility::kCommitted;
     may_speculate_ = false;
@@ -67,55 +63,49 @@ Failure ReadView::request_restart() {
 }
 
 // Returns the newest version of page if the view had it at its start.
-std::optional<PageHandle> ReadView::find_unchanged_page(PageId page) {
-  // The cache misses of the two lookups overlap.
-  if (writer_.get_monitor().is_held()) cache_.prefetch(page);
+std::optional<PageHandle> ReadView::find_unchanged_page(PageId page, const PageEntry& entry) {
   const bool sees_undecided = visibility_ != Visibility::kCommitted;
-  writer_.get_monitor().allow_preemption();
-  std::optional<UndecidedPages::Access> write;
-  if (sees_undecided || !included_commits_.is_empty()) write = undecided_.copy_readable_write(page);
-  if (write && (!sees_undecided || write->change_count > undecided_change_count_))
-    return std::nullopt;
-
-  // A version moves from the undecided pages to the cache, so they are searched in that order.
-  writer_.get_monitor().allow_preemption();
-  CommittedPage committed;
-  if (!write || !write->page->image->is_leaf()) committed = cache_.copy_newest(page);
   if (sees_undecided && has_lost_versions()) return std::nullopt;
   if (included_commits_.has_writer_recovered()) return std::nullopt;
 
+  const CommittedPage& committed = entry.newest;
+  const UndecidedAccess* const write =
+      sees_undecided || !included_commits_.is_empty() ? entry.find_readable_write() : nullptr;
   // A committed leaf under an undecided internal page is a root that is being split.
-  if (write && (!committed.image || committed.image->is_leaf())) {
-    const PageAccess& access = *write->page;
+  if (write != nullptr &&
+      (write->page->image->is_leaf() || !committed.image || committed.image->is_leaf())) {
+    if (!sees_undecided || write->change_count > start_.undecided_change_count) return std::nullopt;
     if (std::ranges::find(predecessors_, write->attempt) == predecessors_.end()) {
-      predecessors_.push_back(std::move(write->attempt));
+      predecessors_.push_back(write->attempt);
     }
+    const PageAccess& access = *write->page;
     return PageHandle{.id = page, .version = access.base_version + 1, .image = access.image};
   }
   if (!committed.image || !snapshot_->includes(committed.origin)) return std::nullopt;
-  return make_handle(page, std::move(committed));
+  committed.image->prefetch_header();
+  return make_handle(page, committed);
 }
 
 Result<PageHandle> ReadView::read_page(PageId page) {
-  Result<PageHandle> handle = find_page_version(page);
-  if (may_speculate_ && handle && handle->image->is_leaf()) {
-    leaf_reads_.push_back({page, handle->version});
-  }
-  return handle;
+  reader_.get_monitor().allow_preemption();
+  std::optional<PageHandle> handle = reader_.visit_page(
+      page, [&](const PageEntry& entry) { return find_unchanged_page(page, entry); });
+  if (!handle) handle = TRY(read_changed_page(page));
+  if (may_speculate_ && handle->image->is_leaf()) leaf_reads_.push_back({page, handle->version});
+  return std::move(*handle);
 }
 
-Result<PageHandle> ReadView::find_page_version(PageId page) {
-  if (std::optional<PageHandle> handle = find_unchanged_page(page)) return std::move(*handle);
-  const MonitorScope lock = writer_.acquire_lock();
+// Reads a page that is not cached, or may have changed since the view was taken.
+Result<PageHandle> ReadView::read_changed_page(PageId page) {
+  const auto lock = fiber_.wait_for_lock();
   TRY(check_for_changes());
-  PageCache& cache = writer_.get_cache();
   const Snapshot& snapshot = *snapshot_;
   if (!included_commits_.is_empty()) {
-    if (auto handle = included_commits_.read_page(writer_, fiber_, snapshot, page, point_key_)) {
+    if (auto handle = included_commits_.read_page(fiber_, snapshot, page, point_key_)) {
       return std::move(*handle);
     }
   }
-  if (const CommittedPage* const cached = cache.find_at(page, snapshot)) {
+  if (const CommittedPage* const cached = reader_.find_at(page, snapshot)) {
     return make_handle(page, *cached);
   }
   // No undecided attempt had written the page when the view was taken, so from here on the version
@@ -124,9 +114,10 @@ Result<PageHandle> ReadView::find_page_version(PageId page) {
       old != old_pages_.end() && !has_failed(*old->second)) {
     return make_handle(page, TRY(wait_for_page(std::shared_ptr(old->second))));
   }
-  if (cache.find_newest(page) == nullptr && writer_.get_applier().is_consistent()) {
-    TRY(load_page(page));
-    if (const CommittedPage* const loaded = cache.find_at(page, snapshot)) {
+  if (const auto load =
+          reader_.find_newest(page) == nullptr ? reader_.try_load_page(page) : nullptr) {
+    TRY(wait_for_page(load));
+    if (const CommittedPage* const loaded = reader_.find_at(page, snapshot)) {
       return make_handle(page, *loaded);
     }
   }
@@ -138,63 +129,41 @@ Result<PageHandle> ReadView::find_page_version(PageId page) {
 // and the first page that needs an older one starts the fetches for the pages after it.
 std::shared_ptr<PageFetch> ReadView::fetch_old_versions(PageId page) {
   if (old_pages_.size() >= kMaxOldPageCount) old_pages_.clear();
-  PageFetcher& fetcher = writer_.get_page_fetcher();
-  PageCache& cache = writer_.get_cache();
-  std::shared_ptr<PageFetch> fetch = old_pages_[page] = fetcher.fetch(page, *snapshot_);
+  std::shared_ptr<PageFetch> fetch = old_pages_[page] = reader_.fetch_page(page, *snapshot_);
   const std::span next_pages(std::ranges::find(hinted_pages_, page), hinted_pages_.end());
   for (const PageId next_page : next_pages.first(std::min(next_pages.size(), kMaxOldPageCount))) {
-    if (!old_pages_.contains(next_page) && cache.find_at(next_page, *snapshot_) == nullptr) {
-      old_pages_[next_page] = fetcher.fetch(next_page, *snapshot_);
+    if (!old_pages_.contains(next_page) && reader_.find_at(next_page, *snapshot_) == nullptr) {
+      old_pages_[next_page] = reader_.fetch_page(next_page, *snapshot_);
     }
   }
   return fetch;
 }
 
-// Each loop depends on the loads of the one before, and its own cache misses overlap.
 void ReadView::prefetch_pages(std::span<const PageId> pages) {
   if (pages.size() > 1) hinted_pages_.assign(pages.begin(), pages.end());
-  for (const PageId page : pages) {
-    cache_.prefetch_image(page);
-  }
-  absl::InlinedVector<PageRef, 64> images;
-  for (const PageId page : pages) {
-    if (PageRef image = cache_.copy_newest(page).image) {
-      images.push_back(std::move(image));
-      continue;
-    }
-    const MonitorScope lock = writer_.acquire_lock();
-    if (writer_.get_applier().is_consistent()) {
-      PROBE("txn.prefetched_page");
-      writer_.get_page_fetcher().load(page, writer_.get_applier().get_snapshot());
-    }
-  }
-  std::ranges::for_each(images, &Page::prefetch_search_keys);
+  reader_.prefetch_pages(pages);
 }
 
 Result<void> ReadView::load_leaves(TreeId tree, std::span<const std::string_view> keys) {
   const MonitorScope unlock(nullptr);
   const std::vector<PageId> leaves = TRY(list_leaves(*this, tree, keys));
   prefetch_pages(leaves);
+  const auto has_image = [](const PageEntry& entry) { return entry.newest.image != nullptr; };
   for (const PageId leaf : leaves) {
-    if (!cache_.copy_newest(leaf).image) TRY(read_newest_page(leaf));
+    if (!reader_.visit_page(leaf, has_image)) TRY(read_newest_page(leaf));
   }
   return {};
 }
 
 Result<PageHandle> ReadView::read_newest_page(PageId page) {
-  const MonitorScope lock = writer_.acquire_lock();
+  const auto lock = fiber_.wait_for_lock();
   while (true) {
-    if (const CommittedPage* const cached = writer_.get_cache().find_newest(page)) {
+    if (const CommittedPage* const cached = reader_.find_newest(page)) {
       return make_handle(page, *cached);
     }
     TRY(fiber_.wait_until_available());
-    TRY(load_page(page));
+    TRY(wait_for_page(reader_.try_load_page(page)));
   }
-}
-
-Result<void> ReadView::load_page(PageId page) {
-  TRY(wait_for_page(writer_.get_page_fetcher().load(page, writer_.get_applier().get_snapshot())));
-  return {};
 }
 
 Result<CommittedPage> ReadView::wait_for_page(const std::shared_ptr<PageFetch>& fetch) {

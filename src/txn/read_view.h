@@ -42,10 +42,13 @@ class ReadView final : public TreeReader {
   };
 
   // Requires an available writer, and its lock.
-  ReadView(Writer& writer, ClientFiber& fiber, Visibility visibility);
+  ReadView(Writer& writer, ClientFiber& fiber, Visibility visibility)
+      : ReadView(writer.get_reader(), fiber, visibility, writer.get_reader().open_snapshot()) {}
+
+  ReadView(PageReader& reader, ClientFiber& fiber, Visibility visibility, OpenSnapshot start);
 
   // Requires Visibility::kCommitted, and no read or suspension since construction.
-  void include_commits(const PendingCommits& pending) { included_commits_ = {writer_, pending}; }
+  void include_commits(const PendingCommits& pending) { included_commits_ = {reader_, pending}; }
 
   void include_commits_of(const ReadView& other) { included_commits_ = other.included_commits_; }
 
@@ -79,7 +82,7 @@ class ReadView final : public TreeReader {
 
   // Returns whether an attempt has aborted or a speculation has ended since the view was taken.
   [[nodiscard]] bool has_lost_versions() const {
-    return undecided_.get_removal_count() != removal_count_;
+    return reader_.has_lost_versions_since(*start_.state);
   }
 
   // Acts like the read of a changed page, if any page may have changed.
@@ -90,26 +93,21 @@ class ReadView final : public TreeReader {
     return predecessors_;
   }
 
-  [[nodiscard]] MonotonicTime get_start_time() const { return initial_snapshot_.get_start_time(); }
+  [[nodiscard]] MonotonicTime get_start_time() const { return start_.start_time; }
+  [[nodiscard]] const ReadState& get_start_state() const { return *start_.state; }
 
  private:
-  Result<PageHandle> find_page_version(PageId page);
-  std::optional<PageHandle> find_unchanged_page(PageId page);
-  Result<void> load_page(PageId page);
+  Result<PageHandle> read_changed_page(PageId page);
+  std::optional<PageHandle> find_unchanged_page(PageId page, const PageEntry& entry);
   std::shared_ptr<PageFetch> fetch_old_versions(PageId page);
   Result<CommittedPage> wait_for_page(const std::shared_ptr<PageFetch>& fetch);
 
-  Writer& writer_;
+  PageReader& reader_;
   ClientFiber& fiber_;
-  const PageCache& cache_;
-  const UndecidedPages& undecided_;
-  SnapshotRegistry::Pin initial_snapshot_;
+  OpenSnapshot start_;
   SyncPointRef sync_point_;
-  const Snapshot* snapshot_ = &initial_snapshot_.get_snapshot();
+  const Snapshot* snapshot_ = &start_.state->snapshot;
   Visibility visibility_;
-  std::uint64_t change_count_;
-  std::uint64_t undecided_change_count_ = undecided_.get_change_count();
-  std::uint64_t removal_count_ = undecided_.get_removal_count();
   bool may_speculate_;
   std::vector<PageRead> leaf_reads_;
   bool needs_restart_ = false;

@@ -81,7 +81,7 @@ Runner::RetryState Runner::take_retry_state(TurnKind kind) {
 // --- Interactive transactions ---
 
 Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& options) {
-  const MonitorScope lock = writer_.acquire_lock();
+  const auto lock = fiber_.wait_for_lock();
   TransactionOptions effective_options = options;
   effective_options.is_strong |=
       options.requires_current_data && services_.sync_policy.should_synchronize();
@@ -95,7 +95,7 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
 }
 
 Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
-  const MonitorScope lock = writer_.acquire_lock();
+  const auto lock = fiber_.wait_for_lock();
   RetryState retry_state = std::exchange(retry_state_, {});
   auto& rows = dynamic_cast<RowTransaction&>(*transaction);
   TRY(rows.finish_execution());
@@ -183,9 +183,10 @@ Result<Runner::Outcome> Runner::commit_pages(PreparedAttempt prepared, RetryStat
     request_turn(retry_state, kOneShotWaitTimeout);
     TRY(wait_for_turn(retry_state));
     TRY(fiber_.wait_until_available());
-    outcome = TRY(try_commit(
-        {.write_set = *outcome.write_set, .pins = PagePins(writer_.get_cache()), .splits = splits},
-        retry_state));
+    outcome = TRY(try_commit({.write_set = *outcome.write_set,
+                              .pins = writer_.get_reader().create_pins(),
+                              .splits = splits},
+                             retry_state));
   }
   return outcome;
 }
@@ -193,9 +194,10 @@ Result<Runner::Outcome> Runner::commit_pages(PreparedAttempt prepared, RetryStat
 // --- One-shot transactions ---
 
 Result<void> Runner::run_one_shot(const TransactionOptions& options, Body body) {
-  const MonitorScope lock = writer_.acquire_lock();
+  Monitor& monitor = writer_.get_monitor();
+  const MonitorScope scope(monitor.is_shared() && !retry_state_.ticket ? nullptr : &monitor);
   RetryState retry_state = take_retry_state(TurnKind::kShared);
-  retry_state.may_run_unlocked = writer_.get_monitor().is_shared();
+  retry_state.may_run_unlocked = monitor.is_shared();
   return run_with_retries(
       options, retry_state, [&](PageTransaction& transaction) { return body(transaction); },
       options.requires_current_data && options.max_retries > 0 ? std::optional(body)
@@ -221,7 +223,7 @@ Result<void> Runner::run_without_spilling(const TransactionOptions& options, Ret
 Result<void> Runner::run_with_retries(TransactionOptions options, RetryState& retry_state,
                                       PageBody body, std::optional<Body> row_body) {
   using enum Outcome::Kind;
-  const std::uint64_t arrival_round = writer_.get_sync().get_next_round();
+  const std::uint64_t arrival_round = writer_.get_next_sync_round();
   if (options.is_strong) TRY(fiber_.synchronize());
   options.includes_pending_commits = true;
   std::uint32_t retry_count = 0;
@@ -229,12 +231,22 @@ Result<void> Runner::run_with_retries(TransactionOptions options, RetryState& re
   std::uint32_t local_loss_count = 0;
   while (true) {
     const bool is_buffered = row_body && buffers_long_transactions_;
-    if (is_buffered && !writer_.get_sync().is_complete(arrival_round)) TRY(fiber_.synchronize());
-    TRY(wait_for_turn(retry_state));
-    TRY(fiber_.wait_until_available());
-    options.is_strong = writer_.get_sync().is_complete(arrival_round);
-    const Outcome outcome = TRY(is_buffered ? execute_buffered(options, retry_state, *row_body)
-                                            : execute_on_pages(options, retry_state, body));
+    std::optional<OpenSnapshot> snapshot;
+    if (!is_buffered && !writer_.get_monitor().is_held()) {
+      TRY(fiber_.get_interrupt());
+      snapshot = writer_.get_reader().try_open_published_snapshot();
+    }
+    if (!snapshot) {
+      enter_monitor(writer_.get_monitor());
+      if (is_buffered && !writer_.get_sync().is_complete(arrival_round)) TRY(fiber_.synchronize());
+      TRY(wait_for_turn(retry_state));
+      TRY(fiber_.wait_until_available());
+      options.is_strong = writer_.get_sync().is_complete(arrival_round);
+      if (!is_buffered) snapshot = writer_.get_reader().open_snapshot();
+    }
+    const Outcome outcome =
+        TRY(is_buffered ? execute_buffered(options, retry_state, *row_body)
+                        : execute_on_pages(options, retry_state, body, std::move(*snapshot)));
     if (outcome.kind == kCommitted) return {};
     retry_state.has_restarted |= outcome.kind == kRestarted;
     if (outcome.kind == kRestarted && ++restart_count >= kMaxRestartCount) {
@@ -267,13 +279,16 @@ Result<void> Runner::run_with_retries(TransactionOptions options, RetryState& re
 }
 
 Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& options,
-                                                 RetryState& retry_state, PageBody body) {
+                                                 RetryState& retry_state, PageBody body,
+                                                 OpenSnapshot snapshot) {
   // The allocator reuses the memory of the previous transaction, whereas this stack is cold.
-  auto transaction = std::make_unique<PageTransaction>(services_, fiber_, options,
-                                                       retry_state.kind == TurnKind::kShared
-                                                           ? Visibility::kUndecidedLeaves
-                                                           : Visibility::kCommitted);
+  auto transaction = std::make_unique<PageTransaction>(
+      services_, fiber_, options,
+      retry_state.kind == TurnKind::kShared ? Visibility::kUndecidedLeaves : Visibility::kCommitted,
+      std::move(snapshot));
   Result<void> result = execute_body(body, *transaction, retry_state);
+  if (result && transaction->is_plain_read() && !retry_state.ticket) return Outcome();
+  enter_monitor(writer_.get_monitor());
   if (transaction->is_long()) retry_state.kind = TurnKind::kExclusive;
   retry_state.is_bufferable = is_bufferable(*transaction, /*write_count=*/0);
   if (transaction->get_view().needs_restart()) return Outcome{.kind = Outcome::Kind::kRestarted};
@@ -432,12 +447,15 @@ Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, RetryState& re
   prepared.pins.release_pages();
   services_.pending_commits.add(attempt);
   ticket.reset();
+  const auto is_visible = [&reader = writer_.get_reader()](const AttemptRef& candidate) {
+    return candidate->is_committed() && reader.is_published(*candidate);
+  };
   // After a plain commit, the reply does not have to wait for the writer's lock.
   const auto is_finished = [&] {
     // Both have left the processor's cache during the wait, and are about to be destroyed.
     prefetch_memory(attempt.get(), sizeof(Attempt));
     prefetch_memory(&prepared, sizeof(prepared));
-    return attempt->is_committed() && std::ranges::all_of(predecessors, &Attempt::is_committed) &&
+    return is_visible(attempt) && std::ranges::all_of(predecessors, is_visible) &&
            attempt->altered_trees.empty() && prepared.splits.empty();
   };
   if (attempt->has_result() || !fiber_.wait_and_unlock_if(attempt->get_waiters(), is_finished)) {

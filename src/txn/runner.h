@@ -92,11 +92,12 @@ class Runner final : public TransactionRunner {
 
   Result<void> run_without_spilling(const TransactionOptions& options, RetryState retry_state,
                                     PageBody body);
-  // row_body is the same as body, if that can also run as a RowTransaction.
+  // row_body is the same as body, if that can also run as a RowTransaction. Takes the writer's lock
+  // if necessary, but the caller's scope releases it.
   Result<void> run_with_retries(TransactionOptions options, RetryState& retry_state, PageBody body,
                                 std::optional<Body> row_body = std::nullopt);
   Result<Outcome> execute_on_pages(const TransactionOptions& options, RetryState& retry_state,
-                                   PageBody body);
+                                   PageBody body, OpenSnapshot snapshot);
   Result<Outcome> execute_buffered(TransactionOptions options, RetryState& retry_state, Body body);
   Result<void> execute_body(PageBody body, PageTransaction& transaction,
                             const RetryState& retry_state);

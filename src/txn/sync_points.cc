@@ -28,9 +28,9 @@ void SyncPoints::handle_sync_completion() {
     const std::shared_ptr<SyncPoint> point = points_.front().lock();
     if (!point) continue;
     if (!writer_.get_sync().is_complete(point->round)) return;
-    point->snapshot.emplace(writer_.get_snapshots(), writer_.get_applier().get_snapshot(),
-                            writer_.get_context().get_time());
-    point->schema_version = writer_.get_pipeline().get_schema().get_version();
+    const std::shared_ptr<const ReadState> state = writer_.get_reader().open_snapshot().state;
+    point->snapshot = {state, &state->snapshot};
+    point->schema_version = state->start.schema_version;
   }
 }
 

@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <memory>
-#include <optional>
 
 #include "writer/writer.h"
 
@@ -13,7 +12,7 @@ namespace quorate {
 struct SyncPoint {
   std::uint64_t round = 0;
   // Both are set when the round completes.
-  std::optional<SnapshotRegistry::Pin> snapshot;
+  std::shared_ptr<const Snapshot> snapshot;
   std::uint64_t schema_version = 0;
 };
 

@@ -140,9 +140,9 @@ void TreeMaintainer::merge_underfull_leaves() {
     }
     // Merging a leaf that is still written would undo a contention split, or abort a transaction.
     const auto is_idle = [&](PageId page) {
-      const CommittedPage* const newest = writer.get_cache().find_version(page);
+      const CommittedPage* const newest = writer.get_reader().find_version(page);
       return newest == nullptr || (history.front().second.includes(newest->origin) &&
-                                   !writer.get_cache().is_pinned(page));
+                                   !writer.get_reader().is_pinned(page));
     };
     std::vector<TreeKey> leaves =
         services_.maintenance.take_underfull_leaves(kMergesPerPass, now - merge_delay_, is_idle);

@@ -21,6 +21,7 @@ CommitPipeline::CommitPipeline(NodeContext& context, BatchTimer& batch_timer, Sl
       slot_(slot),
       cache_(cache),
       host_(host),
+      undecided_(cache.get_table()),
       speculations_(context, cache, undecided_),
       votes_(context, batch_timer, slot, undecided_, *this),
       appender_(context, batch_timer, slot),
@@ -188,7 +189,6 @@ void CommitPipeline::prefetch_own_attempts(const std::vector<MutableAttemptRef>&
     attempt->get_waiters().prefetch();
     for (const PageAccess& access : attempt->pages) {
       recent_writes_.prefetch(access.page);
-      undecided_.prefetch(access.page);
       cache_.prefetch(access.page);
       // Freeing a page reads two cache lines of it.
       if (access.base_image) prefetch_memory(access.base_image.get(), 2 * kCacheLineBytes);
@@ -231,17 +231,17 @@ bool CommitPipeline::apply_foreign_attempts(EntryId origin, std::string_view enc
   for_each_record_batch(encoded_attempts, [&](std::span<const Record> records) {
     for (const Record& record : records) {
       recent_writes_.prefetch(record.page);
-      undecided_.prefetch(record.page);
     }
     cache_.prefetch(records);
     for (const Record& record : records) {
       apply_record(record, origin, nullptr);
       if (speculations_.match_committed_record(record)) continue;
-      for (const auto& [own, access, change_count] : undecided_.find_accesses(record.page)) {
+      for (const UndecidedAccess& access : undecided_.find_accesses(record.page)) {
+        const AttemptRef& own = access.attempt;
         if (own->is_voting()) {
           has_conflict = true;  // W7
           votes_.mark_for_abort(*own, {.page = record.page, .conflicting_slot = origin.slot});
-        } else if (access->kind == RecordKind::kWrite) {
+        } else if (access.is_write) {
           // The replicas released the votes of an appended attempt without logging it.
           has_lost_entry = true;
         }

@@ -38,6 +38,7 @@ class CommitPipeline final : private VoteRound::Observer {
   [[nodiscard]] const SchemaTracker& get_schema() const { return schema_; }
   [[nodiscard]] const UndecidedPages& get_undecided() const { return undecided_; }
   [[nodiscard]] Speculations& get_speculations() { return speculations_; }
+  [[nodiscard]] bool has_speculations() const { return !speculations_.is_empty(); }
 
   PageId allocate_page() { return allocator_.allocate_page(); }
 
@@ -118,7 +119,8 @@ class CommitPipeline final : private VoteRound::Observer {
 
   bool has_epoch_ = false;
   bool needs_entry_ = false;
-  std::atomic<std::uint64_t> recovery_count_ = 0;
+  // Other threads read this often, so it has a cache line of its own.
+  alignas(64) std::atomic<std::uint64_t> recovery_count_ = 0;
 };
 
 }  // namespace quorate

@@ -3,17 +3,15 @@
 namespace quorate {
 namespace {
 
-// Divisors of the capacity: the length of the probation queue, and of its part in which accesses
-// are ignored.
+// Divides the capacity into the length of the probation queue.
 constexpr std::size_t kProbationDivisor = 8;
-constexpr std::size_t kMaturityDivisor = 32;
 
 }  // namespace
 
 EvictionPolicy::Usage EvictionPolicy::admit_page(PageId page) {
   ++admission_count_;
   (ghosts_.erase(page) > 0 ? main_ : probation_).push_back(page);
-  return {.maturity = admission_count_ + capacity_pages_ / kMaturityDivisor};
+  return {.admission_number = admission_count_};
 }
 
 PageId EvictionPolicy::evict_page(absl::FunctionRef<Usage&(PageId)> get_usage) {

@@ -21,8 +21,8 @@ class EvictionPolicy {
  public:
   // The cache stores this beside each page, so that recording an access needs no further lookup.
   struct Usage {
-    // The admission count from which accesses are recorded.
-    std::uint64_t maturity = 0;
+    // The admission count after that of the page. It wraps around.
+    std::uint32_t admission_number = 0;
     std::uint8_t access_count = 0;
     // Whether the page has been accessed at all.
     bool was_accessed = false;
@@ -37,7 +37,8 @@ class EvictionPolicy {
     if (const std::atomic_ref was_accessed(usage.was_accessed); !was_accessed) was_accessed = true;
     const std::atomic_ref access_count(usage.access_count);
     if (const std::uint8_t count = access_count;
-        count < kMaxAccessCount && admission_count_ >= usage.maturity) {
+        count < kMaxAccessCount &&
+        admission_count_ - usage.admission_number >= capacity_pages_ / kMaturityDivisor) {
       access_count.store(count + 1, std::memory_order_relaxed);
     }
   }
@@ -53,11 +54,13 @@ class EvictionPolicy {
 
  private:
   static constexpr std::uint8_t kMaxAccessCount = 3;
+  // Divides the capacity into the length of the probation queue's part that ignores accesses.
+  static constexpr std::size_t kMaturityDivisor = 32;
 
   void add_ghost(PageId page);
 
   std::size_t capacity_pages_;
-  std::atomic<std::uint64_t> admission_count_ = 0;
+  std::atomic<std::uint32_t> admission_count_ = 0;
   std::deque<PageId> probation_;
   std::deque<PageId> main_;
   // The pages last evicted from probation. The queue keeps those that were readmitted since.

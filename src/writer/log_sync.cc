@@ -39,10 +39,6 @@ void LogSync::tick() {
   if (context_.is_heartbeat_tick()) prober_.start_round();
 }
 
-Duration LogSync::get_staleness() const {
-  return completed_round_ == 0 ? Duration::max() : context_.get_time() - completed_start_time_;
-}
-
 bool LogSync::has_quorum() const {
   return last_answer_tick_ && context_.get_tick_count() - *last_answer_tick_ <= kQuorumTimeoutTicks;
 }
@@ -72,7 +68,7 @@ void LogSync::complete_rounds() {
     completed_start_time_ = answered_rounds_.front().start_time;
   }
   if (completed_round_ == initial_round) return;
-  lag_ = get_staleness();
+  lag_ = context_.get_time() - completed_start_time_;
   on_completion_();
 }
 

@@ -16,11 +16,12 @@ class LogSync {
   // Returns the number of a round that starts after this call.
   std::uint64_t request_round();
   // Like request_round, but leaves it to other callers or the next heartbeat to start the round.
+  // Thread-safe.
   [[nodiscard]] std::uint64_t get_next_round() const { return prober_.get_next_round(); }
   [[nodiscard]] bool is_complete(std::uint64_t round) const { return completed_round_ >= round; }
 
-  // Returns how long ago the last completed round started, which bounds the writer's staleness.
-  [[nodiscard]] Duration get_staleness() const;
+  // Returns when the last completed round started, which bounds the writer's staleness.
+  [[nodiscard]] MonotonicTime get_completed_start_time() const { return completed_start_time_; }
 
   // Returns how long the last completed round took.
   [[nodiscard]] Duration get_lag() const { return lag_; }

@@ -11,6 +11,12 @@ namespace {
 // At most one part in this many holds superseded versions. Others are read from storage.
 constexpr std::size_t kOldVersionShare = 4;
 
+// Returns whether nothing else is left in entry.
+bool drop_version(PageEntry& entry) {
+  entry = {.undecided_accesses = std::move(entry.undecided_accesses)};
+  return !entry.undecided_accesses;
+}
+
 }  // namespace
 
 PageCache::PageCache(EventLoop& loop, std::size_t capacity_bytes, const SnapshotRegistry& snapshots)
@@ -19,7 +25,7 @@ PageCache::PageCache(EventLoop& loop, std::size_t capacity_bytes, const Snapshot
       evict_(loop, [this] { evict(); }) {}
 
 const CommittedPage* PageCache::find_newest(PageId page) {
-  Entry* const entry = entries_.find(page);
+  PageEntry* const entry = entries_.find(page);
   if (entry == nullptr || !entry->newest.image) return nullptr;
   policy_.record_access(entry->usage);
   return &entry->newest;
@@ -31,38 +37,29 @@ const CommittedPage* PageCache::find_at(PageId page, const Snapshot& snapshot) {
   return old_versions_.find_at(page, snapshot);
 }
 
-CommittedPage PageCache::copy_newest(PageId page) const {
-  const auto shard = entries_.latch_shard(page);
-  Entry* const entry = shard->find(page);
-  if (entry == nullptr || !entry->newest.image) return {};
-  entry->newest.image->prefetch_header();
-  policy_.record_access(entry->usage);
-  return entry->newest;
-}
-
 const CommittedPage* PageCache::find_version(PageId page) const {
-  const Entry* const entry = entries_.find(page);
-  return entry == nullptr ? nullptr : &entry->newest;
+  const PageEntry* const entry = entries_.find(page);
+  return entry != nullptr && entry->has_version ? &entry->newest : nullptr;
 }
 
 bool PageCache::pin(PageId page, std::uint64_t generation) {
   const auto shard = entries_.latch_shard(page);
-  Entry* const entry = shard->find(page);
-  if (entry == nullptr || generation != generation_) return false;
+  PageEntry* const entry = shard->find(page);
+  if (entry == nullptr || !entry->has_version || generation != generation_) return false;
   ++entry->pin_count;
   return true;
 }
 
 bool PageCache::is_pinned(PageId page) const {
   const auto shard = entries_.latch_shard(page);
-  const Entry* const entry = shard->find(page);
+  const PageEntry* const entry = shard->find(page);
   return entry != nullptr && entry->pin_count > 0;
 }
 
 void PageCache::unpin(PageId page) {
   const auto shard = entries_.latch_shard(page);
-  Entry& entry = *shard->find(page);
-  if (--entry.pin_count == 0 && !entry.newest.image) shard->erase(page);
+  PageEntry& entry = *shard->find(page);
+  if (--entry.pin_count == 0 && !entry.newest.image && drop_version(entry)) shard->erase(page);
 }
 
 // Each loop depends on the loads of the one before, and its own cache misses overlap.
@@ -84,7 +81,7 @@ void PageCache::prefetch(std::span<const Record> records) const {
 
 void PageCache::prefetch_image(PageId page) const {
   const auto shard = entries_.latch_shard(page);
-  const Entry* const entry = shard->find(page);
+  const PageEntry* const entry = shard->find(page);
   if (entry != nullptr && entry->newest.image) entry->newest.image->prefetch_header();
 }
 
@@ -92,21 +89,18 @@ void PageCache::apply(const Record& record, EntryId origin, PageRef image) {
   if (const auto load = loads_.find(record.page); load != loads_.end()) {
     load->second.push_back({record.base_version, origin, std::string(record.redo)});
   }
-  if (!image && entries_.find(record.page) == nullptr) return;
+  if (!image && find_version(record.page) == nullptr) return;
   const auto shard = entries_.latch_shard(record.page);
-  Entry* entry = shard->find(record.page);
-  if (entry == nullptr) {
-    entry = &(*shard)[record.page];
-    entry->newest.version = record.base_version;
-  }
-  if (advance(record.page, *entry, record, origin, std::move(image))) return;
+  PageEntry& entry = (*shard)[record.page];
+  if (!entry.has_version) entry.newest.version = record.base_version;
+  if (advance(record.page, entry, record, origin, std::move(image))) return;
   spdlog::error("the redo of entry {} of log {} does not apply to page {:x}", origin.index,
                 origin.slot, fmt::underlying(record.page));
   policy_.remove_page(record.page);
   drop_image(record.page, *shard);
 }
 
-bool PageCache::advance(PageId page, Entry& entry, const Record& record, EntryId origin,
+bool PageCache::advance(PageId page, PageEntry& entry, const Record& record, EntryId origin,
                         PageRef image) {
   CommittedPage& newest = entry.newest;
   CHECK(newest.version == record.base_version, "page {:x}: cached version {}, base_version {}",
@@ -160,13 +154,14 @@ void PageCache::adopt_new_siblings(std::string_view encoded_attempts, EntryId or
   }
 }
 
-void PageCache::set_image(PageId page, Entry& entry, PageRef image) {
+void PageCache::set_image(PageId page, PageEntry& entry, PageRef image) {
   if (!entry.newest.image) entry.usage = policy_.admit_page(page);
   entry.newest.image = std::move(image);
+  entry.has_version = true;
 }
 
 // Counting at least kPageBytes keeps the page count within capacity_pages_.
-void PageCache::update_bytes(Entry& entry) {
+void PageCache::update_bytes(PageEntry& entry) {
   const PageRef& image = entry.newest.image;
   image_bytes_ -= entry.bytes;
   entry.bytes = image ? std::max(image->get_memory_bytes(), kPageBytes) : 0;
@@ -187,7 +182,7 @@ void PageCache::finish_load(PageId page, std::optional<CommittedPage> loaded) {
     loaded->origin = record.origin;
   }
   const auto shard = entries_.latch_shard(page);
-  Entry& entry = (*shard)[page];
+  PageEntry& entry = (*shard)[page];
   entry.newest = {.version = loaded->version, .origin = loaded->origin};
   set_image(page, entry, std::move(loaded->image));
   update_bytes(entry);
@@ -195,7 +190,7 @@ void PageCache::finish_load(PageId page, std::optional<CommittedPage> loaded) {
 
 void PageCache::clear() {
   ++generation_;
-  entries_.clear();
+  entries_.erase_if(drop_version);
   image_bytes_ = 0;
   policy_.clear();
   old_versions_ = {};
@@ -215,11 +210,11 @@ void PageCache::evict() {
   }
 }
 
-void PageCache::drop_image(PageId page, PageMap<Entry>& shard) {
-  Entry& entry = *shard.find(page);
+void PageCache::drop_image(PageId page, PageMap<PageEntry>& shard) {
+  PageEntry& entry = *shard.find(page);
   entry.newest.image.reset();
   image_bytes_ -= std::exchange(entry.bytes, 0);
-  if (entry.pin_count == 0) shard.erase(page);
+  if (entry.pin_count == 0 && drop_version(entry)) shard.erase(page);
 }
 
 }  // namespace quorate

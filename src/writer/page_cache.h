@@ -9,9 +9,7 @@
 
 #include "page/page.h"
 #include "protocol/node_context.h"
-#include "writer/eviction_policy.h"
-#include "writer/latched_page_map.h"
-#include "writer/old_versions.h"
+#include "writer/page_table.h"
 #include "writer/snapshot_registry.h"
 
 namespace quorate {
@@ -27,8 +25,17 @@ class PageCache {
   const CommittedPage* find_newest(PageId page);
   const CommittedPage* find_at(PageId page, const Snapshot& snapshot);
 
-  // Like find_newest, but thread-safe. The result has no image unless that is cached.
-  CommittedPage copy_newest(PageId page) const;
+  // Returns visit(entry), for an empty entry if page has none. Thread-safe.
+  template <typename Visitor>
+  auto visit_page(PageId page, Visitor visit) const {
+    const auto shard = entries_.latch_shard(page);
+    PageEntry* const entry = shard->find(page);
+    if (entry == nullptr) return visit(PageEntry());
+    if (entry->newest.image) policy_.record_access(entry->usage);
+    return visit(*entry);
+  }
+
+  [[nodiscard]] PageTable& get_table() { return entries_; }
 
   // Like find_newest, but the result has no image if the page is only pinned.
   [[nodiscard]] const CommittedPage* find_version(PageId page) const;
@@ -37,7 +44,6 @@ class PageCache {
   // page is not cached. Pins do not survive clear, so this also fails if get_generation is no
   // longer generation. Thread-safe, unlike unpin.
   bool pin(PageId page, std::uint64_t generation);
-  bool pin(PageId page) { return pin(page, generation_); }
   void unpin(PageId page);
   [[nodiscard]] bool is_pinned(PageId page) const;
   [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
@@ -46,7 +52,7 @@ class PageCache {
   void prefetch(PageId page) const { entries_.prefetch(page); }
   void prefetch(std::span<const Record> records) const;
 
-  // Starts loading what copy_newest will read. Thread-safe.
+  // Starts loading what a search of page reads first. Thread-safe.
   void prefetch_image(PageId page) const;
 
   // Applies a committed write record. A non-null image is its result, and is cached even if the
@@ -71,28 +77,19 @@ class PageCache {
   }
 
  private:
-  struct Entry {
-    CommittedPage newest;
-    // Needs the latch even for reading.
-    std::uint32_t pin_count = 0;
-    // Its share of image_bytes_.
-    std::uint32_t bytes = 0;
-    EvictionPolicy::Usage usage;
-  };
-
   struct BufferedRecord {
     PageVersion base_version = 0;
     EntryId origin;
     std::string redo;
   };
 
-  void set_image(PageId page, Entry& entry, PageRef image);
-  // Requires the latch, and a page that has left policy_. Erases the entry unless it is pinned.
-  void drop_image(PageId page, PageMap<Entry>& shard);
+  void set_image(PageId page, PageEntry& entry, PageRef image);
+  // Requires the latch, and a page that has left policy_. The version stays if it is pinned.
+  void drop_image(PageId page, PageMap<PageEntry>& shard);
   // Returns false if the redo does not apply.
-  bool advance(PageId page, Entry& entry, const Record& record, EntryId origin, PageRef image);
+  bool advance(PageId page, PageEntry& entry, const Record& record, EntryId origin, PageRef image);
   [[nodiscard]] bool is_overfull() const { return get_bytes() > capacity_pages_ * kPageBytes; }
-  void update_bytes(Entry& entry);
+  void update_bytes(PageEntry& entry);
   void evict();
 
   std::size_t capacity_pages_;
@@ -102,7 +99,7 @@ class PageCache {
   std::atomic<std::uint64_t> generation_ = 0;
 
   // Reserved, because growing it would stall every connection.
-  LatchedPageMap<Entry> entries_{capacity_pages_};
+  PageTable entries_{capacity_pages_};
   std::size_t image_bytes_ = 0;
   // Holds the pages that have an image.
   EvictionPolicy policy_{capacity_pages_};

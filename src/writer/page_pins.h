@@ -9,7 +9,7 @@ namespace quorate {
 // Keeps the newest versions of some pages known, even if their images are evicted.
 class PagePins {
  public:
-  explicit PagePins(PageCache& cache) : cache_(cache), generation_(cache.get_generation()) {}
+  PagePins(PageCache& cache, std::uint64_t generation) : cache_(cache), generation_(generation) {}
   PagePins(PagePins&& other) noexcept
       : cache_(other.cache_),
         generation_(other.generation_),
@@ -20,6 +20,11 @@ class PagePins {
   // Unlike release_pages, this does not need the writer's lock.
   void pin_page(PageId page) {
     if (cache_.pin(page, generation_)) pages_.push_back(page);
+  }
+
+  // Pins end when the cache is cleared. Needs no lock.
+  [[nodiscard]] bool has_pages() const {
+    return !pages_.empty() && cache_.get_generation() == generation_;
   }
 
   void release_pages() {

@@ -1,80 +1,68 @@
 #pragma once
 
-#include <list>
+#include <atomic>
+#include <deque>
+#include <memory>
 #include <vector>
 
 #include "protocol/snapshot.h"
-#include "runtime/monitor.h"
+#include "runtime/event_loop.h"
+#include "writer/write_set.h"
 
 namespace quorate {
 
+// Everything about the writer that an execution records at its start, except for the attempts that
+// were submitted. It changes far less often than executions start, so many of them share it.
+struct ReadState {
+  // The applied snapshot.
+  Snapshot snapshot;
+  ExecutionStart start;
+  // Counts the entries that were applied or skipped.
+  std::uint64_t applied_count = 0;
+  // See UndecidedPages::get_removal_count.
+  std::uint64_t removal_count = 0;
+  std::uint64_t cache_generation = 0;
+  bool has_speculations = false;
+  // No execution may start from this state later (S4).
+  MonotonicTime availability_deadline = MonotonicTime::min();
+
+  bool operator==(const ReadState&) const = default;
+};
+
+struct RegisteredState : ReadState {
+  MonotonicTime registration_time;
+  // The last UndecidedPages::get_change_count that was published together with this state.
+  alignas(64) std::atomic<std::uint64_t> undecided_change_count = 0;
+};
+
 // The snapshots that this writer's transactions are reading. Each includes the earlier ones.
+// Requires the writer's lock.
 class SnapshotRegistry {
-  struct Registration {
-    Snapshot snapshot;
-    MonotonicTime start_time;
-  };
-
  public:
-  // Keeps a snapshot registered. Any thread may destroy it.
-  class Pin {
-   public:
-    // snapshot includes every registered one.
-    Pin(SnapshotRegistry& registry, const Snapshot& snapshot, MonotonicTime now)
-        : monitor_(registry.monitor_),
-          list_(registry.registrations_),
-          registration_(list_.insert(list_.end(), {snapshot, now})) {}
-    Pin(const Pin&) = delete;
-    Pin& operator=(const Pin&) = delete;
-    ~Pin() {
-      const MonitorScope lock(monitor_);
-      list_.erase(registration_);
-    }
+  explicit SnapshotRegistry(const EventLoop& loop) : loop_(loop) {}
 
-    [[nodiscard]] const Snapshot& get_snapshot() const { return registration_->snapshot; }
-    [[nodiscard]] MonotonicTime get_start_time() const { return registration_->start_time; }
+  // The snapshot of state is in use until the last copy of the result is destroyed, which any
+  // thread may do. It includes every registered one.
+  const std::shared_ptr<RegisteredState>& register_state(const ReadState& state);
 
-   private:
-    Monitor* monitor_;
-    std::list<Registration>& list_;
-    std::list<Registration>::iterator registration_;
-  };
+  // Ends the sharing of the newest registration, so that its time stays close to that of its use.
+  void tick();
 
-  // monitor, if any, guards the registry.
-  explicit SnapshotRegistry(Monitor* monitor = nullptr) : monitor_(monitor) {}
-
-  // Both return nullptr if there is no such snapshot.
-
-  [[nodiscard]] const Snapshot* find_newest() const {
-    return registrations_.empty() ? nullptr : &registrations_.back().snapshot;
-  }
-
-  [[nodiscard]] const Snapshot* find_oldest(MonotonicTime not_before = MonotonicTime::min()) const {
-    for (const Registration& registration : registrations_) {
-      if (registration.start_time >= not_before) return &registration.snapshot;
-    }
-    return nullptr;
-  }
+  // Both return nullptr if no such snapshot is in use.
+  [[nodiscard]] const Snapshot* find_newest() const;
+  [[nodiscard]] const Snapshot* find_oldest(MonotonicTime not_before = MonotonicTime::min()) const;
 
   // Returns at most max_count distinct snapshots, oldest first, of those taken from not_before on.
   // The list ends at the first one taken after cutoff, or else with `next`, which includes them
   // all.
   [[nodiscard]] std::vector<Snapshot> list_snapshots(MonotonicTime not_before, MonotonicTime cutoff,
                                                      std::size_t max_count,
-                                                     const Snapshot& next) const {
-    std::vector<Snapshot> snapshots;
-    for (const auto& [snapshot, start_time] : registrations_) {
-      if (start_time < not_before) continue;
-      if (snapshots.empty() || snapshots.back() != snapshot) snapshots.push_back(snapshot);
-      if (start_time >= cutoff || snapshots.size() == max_count) return snapshots;
-    }
-    snapshots.push_back(next);
-    return snapshots;
-  }
+                                                     const Snapshot& next) const;
 
  private:
-  Monitor* monitor_;
-  std::list<Registration> registrations_;
+  const EventLoop& loop_;
+  std::deque<std::shared_ptr<RegisteredState>> states_;
+  bool can_share_newest_ = false;
 };
 
 }  // namespace quorate

@@ -3,47 +3,34 @@
 #include <algorithm>
 
 namespace quorate {
-namespace {
 
-using Access = UndecidedPages::Access;
-
-template <typename Predicate>
-const Access* find_last_write(std::span<const Access> accesses, Predicate is_eligible) {
-  const auto access =
-      std::find_if(accesses.rbegin(), accesses.rend(), [&](const Access& candidate) {
-        return candidate.page->kind == RecordKind::kWrite && is_eligible(*candidate.attempt);
-      });
-  return access == accesses.rend() ? nullptr : &*access;
+std::span<const UndecidedAccess> UndecidedPages::find_accesses(PageId page) const {
+  const PageEntry* const entry = pages_.find(page);
+  if (entry == nullptr) return {};
+  return entry->get_undecided_accesses();
 }
 
-}  // namespace
-
-std::span<const Access> UndecidedPages::find_accesses(PageId page) const {
-  const auto* const accesses = pages_.find(page);
-  if (accesses == nullptr) return {};
-  return {accesses->data(), accesses->size()};
+const UndecidedAccess* UndecidedPages::find_newest_write(PageId page) const {
+  const PageEntry* const entry = pages_.find(page);
+  return entry == nullptr ? nullptr : entry->find_newest_write();
 }
 
-const Access* UndecidedPages::find_newest_write(PageId page) const {
-  return find_last_write(find_accesses(page), [](const Attempt&) { return true; });
-}
-
-const Access* UndecidedPages::find_readable_write(PageId page) const {
-  return find_last_write(find_accesses(page),
-                         [](const Attempt& attempt) { return !attempt.is_hidden; });
-}
-
-std::optional<Access> UndecidedPages::copy_readable_write(PageId page) const {
-  const auto shard = pages_.latch_shard(page);
-  const Access* const write = find_readable_write(page);
-  return write == nullptr ? std::nullopt : std::optional(*write);
+const UndecidedAccess* UndecidedPages::find_readable_write(PageId page) const {
+  const PageEntry* const entry = pages_.find(page);
+  return entry == nullptr ? nullptr : entry->find_readable_write();
 }
 
 void UndecidedPages::add(const AttemptRef& attempt) {
   ++change_count_;
   for (const PageAccess& access : attempt->pages) {
     const auto shard = pages_.latch_shard(access.page);
-    (*shard)[access.page].push_back({attempt, &access, change_count_});
+    std::unique_ptr<UndecidedAccesses>& accesses = (*shard)[access.page].undecided_accesses;
+    if (!accesses) accesses = std::make_unique<UndecidedAccesses>();
+    accesses->push_back({.attempt = attempt,
+                         .page = &access,
+                         .change_count = change_count_,
+                         .is_write = access.kind == RecordKind::kWrite,
+                         .is_hidden = attempt->is_hidden});
   }
 }
 
@@ -58,18 +45,24 @@ void UndecidedPages::remove_applied(const Attempt& attempt) {
   ++change_count_;
   for (const PageAccess& access : attempt.pages) {
     const auto shard = pages_.latch_shard(access.page);
-    auto* const accesses = shard->find(access.page);
-    if (accesses == nullptr) continue;
-    const auto* const own = std::ranges::find(*accesses, &access, &Access::page);
-    if (own != accesses->end()) accesses->erase(own);
-    if (accesses->empty()) shard->erase(access.page);
+    PageEntry* const entry = shard->find(access.page);
+    if (entry == nullptr || !entry->undecided_accesses) continue;
+    UndecidedAccesses& accesses = *entry->undecided_accesses;
+    const auto* const own = std::ranges::find(accesses, &access, &Access::page);
+    if (own != accesses.end()) accesses.erase(own);
+    if (!accesses.empty()) continue;
+    entry->undecided_accesses.reset();
+    if (!entry->has_version) shard->erase(access.page);
   }
 }
 
 void UndecidedPages::clear() {
   ++change_count_;
   ++removal_count_;
-  pages_.clear();
+  pages_.erase_if([](PageEntry& entry) {
+    entry.undecided_accesses.reset();
+    return !entry.has_version;
+  });
 }
 
 }  // namespace quorate

@@ -3,8 +3,7 @@
 #include <atomic>
 #include <span>
 
-#include "writer/attempt.h"
-#include "writer/latched_page_map.h"
+#include "writer/page_table.h"
 
 namespace quorate {
 
@@ -12,25 +11,14 @@ namespace quorate {
 // require the writer's lock.
 class UndecidedPages {
  public:
-  struct Access {
-    AttemptRef attempt;
-    const PageAccess* page = nullptr;
-    // The result of get_change_count after the attempt was added.
-    std::uint64_t change_count = 0;
-  };
+  using Access = UndecidedAccess;
 
-  // Returns the accesses to page, oldest first. The writes among them form a chain of versions.
+  explicit UndecidedPages(PageTable& pages) : pages_(pages) {}
+
+  // See PageEntry.
   [[nodiscard]] std::span<const Access> find_accesses(PageId page) const;
-
-  // Returns the last write of the chain, or nullptr.
   [[nodiscard]] const Access* find_newest_write(PageId page) const;
-
-  // Like find_newest_write, but ignores a hidden attempt.
   [[nodiscard]] const Access* find_readable_write(PageId page) const;
-  // Like find_readable_write, but thread-safe.
-  [[nodiscard]] std::optional<Access> copy_readable_write(PageId page) const;
-
-  void prefetch(PageId page) const { pages_.prefetch(page); }
 
   void add(const AttemptRef& attempt);
   // Has no effect on an attempt that is absent.
@@ -46,9 +34,7 @@ class UndecidedPages {
   [[nodiscard]] std::uint64_t get_removal_count() const { return removal_count_; }
 
  private:
-  static constexpr std::size_t kReservedPageCount = 256;
-
-  LatchedPageMap<absl::InlinedVector<Access, 1>> pages_{kReservedPageCount};
+  PageTable& pages_;
   std::uint64_t change_count_ = 0;
   // Every read of a page loads this, so it does not share the cache line of change_count_.
   alignas(64) std::atomic<std::uint64_t> removal_count_ = 0;

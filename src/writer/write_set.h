@@ -41,6 +41,8 @@ using AttemptRef = std::shared_ptr<const Attempt>;
 struct ExecutionStart {
   std::uint64_t recovery_count = 0;
   std::uint64_t schema_version = 0;
+
+  bool operator==(const ExecutionStart&) const = default;
 };
 
 // What one execution of a transaction asks to commit.

@@ -24,7 +24,7 @@ NodeId find_writer(const Topology& topology, Slot slot) {
 
 Writer::Writer(const Topology& topology, Slot slot, std::size_t cache_bytes, EventLoop& loop,
                Network& network, Observer& observer, Monitor::Options monitor_options)
-    : monitor_(std::move(monitor_options)),
+    : monitor_(add_publisher(std::move(monitor_options))),
       loop_(monitor_, loop),
       slot_(slot),
       network_(monitor_, loop_, network),
@@ -32,16 +32,22 @@ Writer::Writer(const Topology& topology, Slot slot, std::size_t cache_bytes, Eve
       context_(topology, find_writer(topology, slot), loop_, network_,
                [this] { handle_membership_change(); }),
       ranking_(context_),
-      snapshots_(&monitor_),
+      snapshots_(loop),
       cache_(loop_, cache_bytes, snapshots_),
       applier_(context_, ranking_, *this),
       watcher_(context_, applier_),
       sync_(context_, ranking_, applier_, [this] { handle_sync_completion(); }),
       pipeline_(context_, batch_timer_, slot, cache_, *this),
       page_fetcher_(context_, ranking_, cache_, pipeline_.get_recent_writes()),
+      reader_(loop, monitor_, slot, snapshots_, cache_, pipeline_, page_fetcher_, *this),
       election_(context_, slot, EntryKind::kOpenMarker,
                 [this](const EntryHeader& marker) { handle_election(marker); }),
       last_available_time_(loop.get_time()) {}
+
+Monitor::Options Writer::add_publisher(Monitor::Options options) {
+  options.publish_state = [this] { reader_.publish_state(); };
+  return options;
+}
 
 void Writer::start() {
   network_.set_receiver(*this);
@@ -57,8 +63,22 @@ std::string Writer::get_writer_name(std::optional<Slot> slot) const {
 
 bool Writer::is_available() const {
   monitor_.check_held();
-  return phase_ == Phase::kOpen && applier_.is_consistent() &&
-         sync_.get_staleness() <= kMaxStaleness;
+  return context_.get_time() <= get_availability_deadline();
+}
+
+MonotonicTime Writer::get_availability_deadline() const {
+  if (phase_ != Phase::kOpen || !applier_.is_consistent()) return MonotonicTime::min();
+  return sync_.get_completed_start_time() + kMaxStaleness;
+}
+
+ReadState Writer::get_read_state() const {
+  return {.snapshot = applier_.get_snapshot(),
+          .start = pipeline_.get_execution_start(),
+          .applied_count = applied_count_,
+          .removal_count = pipeline_.get_undecided().get_removal_count(),
+          .cache_generation = cache_.get_generation(),
+          .has_speculations = pipeline_.has_speculations(),
+          .availability_deadline = get_availability_deadline()};
 }
 
 void Writer::handle_message(NodeId sender, std::string_view encoded) {
@@ -105,6 +125,7 @@ void Writer::handle_status(NodeId sender, const LogStatusReport& report) {
 }
 
 void Writer::tick() {
+  reader_.tick();
   if (context_.is_heartbeat_tick() && !context_.is_member()) {
     context_.send_status({.info = context_.get_info()});
   }

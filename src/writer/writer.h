@@ -6,7 +6,7 @@
 #include "writer/commit_pipeline.h"
 #include "writer/commit_watcher.h"
 #include "writer/log_sync.h"
-#include "writer/page_fetcher.h"
+#include "writer/page_reader.h"
 
 namespace quorate {
 
@@ -16,7 +16,8 @@ namespace quorate {
 // Its tasks run on one event loop. Any thread may use it while it holds the writer's lock.
 class Writer final : private MessageReceiver,
                      private LogApplier::Observer,
-                     private CommitPipeline::Host {
+                     private CommitPipeline::Host,
+                     private PageReader::Host {
  public:
   // The layer above.
   class Observer {
@@ -38,7 +39,7 @@ class Writer final : private MessageReceiver,
 
   // Holds the writer's lock until the result is destroyed, except while the fiber is suspended.
   [[nodiscard]] MonitorScope acquire_lock() const { return MonitorScope(&monitor_); }
-  [[nodiscard]] const Monitor& get_monitor() const { return monitor_; }
+  [[nodiscard]] Monitor& get_monitor() const { return monitor_; }
 
   [[nodiscard]] NodeContext& get_context() { return context_; }
   BatchTimer& get_batch_timer() { return batch_timer_; }
@@ -67,30 +68,16 @@ class Writer final : private MessageReceiver,
   [[nodiscard]] const LogSync& get_sync() const { return require_lock(&sync_); }
   [[nodiscard]] LogApplier& get_applier() { return require_lock(&applier_); }
   [[nodiscard]] const LogApplier& get_applier() const { return require_lock(&applier_); }
-  [[nodiscard]] SnapshotRegistry& get_snapshots() { return require_lock(&snapshots_); }
-  [[nodiscard]] PageCache& get_cache() { return require_lock(&cache_); }
-  [[nodiscard]] const PageCache& get_cache() const { return require_lock(&cache_); }
-  [[nodiscard]] PageFetcher& get_page_fetcher() { return require_lock(&page_fetcher_); }
 
-  // Returns the newest version of page, committed or undecided, if it is known.
+  // These need no lock.
+  [[nodiscard]] PageReader& get_reader() const { return reader_; }
+  [[nodiscard]] std::uint64_t get_next_sync_round() const { return sync_.get_next_round(); }
+
   [[nodiscard]] std::optional<PageVersion> find_newest_version(PageId page) const {
-    if (const auto* const write = get_pipeline().get_undecided().find_newest_write(page)) {
-      return write->page->base_version + 1;
-    }
-    const CommittedPage* const committed = cache_.find_version(page);
-    return committed == nullptr ? std::nullopt : std::optional(committed->version);
+    return reader_.find_newest_version(page);
   }
-
-  // Returns the slot that wrote that version, if it is known.
   [[nodiscard]] std::optional<Slot> find_last_writer(PageId page) const {
-    if (get_pipeline().get_undecided().find_newest_write(page) != nullptr) return slot_;
-    const CommittedPage* const committed = cache_.find_version(page);
-    return committed == nullptr ? std::nullopt : std::optional(committed->origin.slot);
-  }
-
-  // Changes whenever the newest version of any page, committed or undecided, may have changed.
-  [[nodiscard]] std::uint64_t get_change_count() const {
-    return applied_count_ + get_pipeline().get_undecided().get_change_count();
+    return reader_.find_last_writer(page);
   }
 
   // Returns whether every log is closed or has an applied entry that depends on entry (C2).
@@ -140,6 +127,11 @@ class Writer final : private MessageReceiver,
   }
   void handle_attempt_changes() override { observer_.handle_page_changes(); }
 
+  [[nodiscard]] ReadState get_read_state() const override;
+  // Returns until when is_available holds, unless another sync_logs round completes.
+  [[nodiscard]] MonotonicTime get_availability_deadline() const;
+  Monitor::Options add_publisher(Monitor::Options options);
+
   mutable Monitor monitor_;
   MonitoredLoop loop_;
   Slot slot_;
@@ -156,6 +148,7 @@ class Writer final : private MessageReceiver,
   LogSync sync_;
   CommitPipeline pipeline_;
   PageFetcher page_fetcher_;
+  mutable PageReader reader_;
   EpochElection election_;
   WaitList progress_waiters_;
 

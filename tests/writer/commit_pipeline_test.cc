@@ -71,7 +71,7 @@ class CommitPipelineTest : public testing::Test, private Network, private Commit
   NodeContext context_{make_topology(), NodeId{kReplicaCount}, loop_, *this,
                        [this] { pipeline_.handle_membership_change(); }};
   BatchTimer batch_timer_{loop_};
-  SnapshotRegistry snapshots_;
+  SnapshotRegistry snapshots_{loop_};
   PageCache cache_{loop_, 8 * kPageBytes, snapshots_};
   CommitPipeline pipeline_{context_, batch_timer_, /*slot=*/0, cache_, *this};
   ExecutionStart start_ = pipeline_.get_execution_start();

@@ -27,7 +27,7 @@ class PageCacheTest : public testing::Test {
   }
 
   ManualEventLoop loop_;
-  SnapshotRegistry snapshots_;
+  SnapshotRegistry snapshots_{loop_};
   PageCache cache_{loop_, kCapacityPages* kPageBytes, snapshots_};
 };
 
@@ -46,7 +46,7 @@ TEST_F(PageCacheTest, RedoThatDoesNotApplyDropsOnlyItsImage) {
   constexpr PageId kLoadingPage{3};
   load(kPage);
   load(kPinnedPage);
-  ASSERT_TRUE(cache_.pin(kPinnedPage));
+  ASSERT_TRUE(cache_.pin(kPinnedPage, cache_.get_generation()));
   cache_.begin_load(kLoadingPage);
   const std::string redo = encode(PageOperation(EraseEntry{.index = 1000}));
   for (const PageId page : {kPage, kPinnedPage, kLoadingPage}) {
@@ -70,7 +70,7 @@ TEST_F(PageCacheTest, SupersededVersionIsKeptOnlyWhileASnapshotReadsIt) {
   commit(1);
   const Snapshot snapshot{.indexes = {1}};
   {
-    const SnapshotRegistry::Pin pin(snapshots_, snapshot, loop_.get_time());
+    const auto pin = snapshots_.register_state({.snapshot = snapshot});
     commit(2);
     commit(3);
     loop_.run_until_idle();
@@ -86,11 +86,10 @@ TEST_F(PageCacheTest, SupersededVersionIsKeptOnlyWhileASnapshotReadsIt) {
 TEST_F(PageCacheTest, EachSnapshotFindsItsOwnSupersededVersion) {
   load(kPage);
   commit(1);
-  std::optional<SnapshotRegistry::Pin> first_pin(std::in_place, snapshots_,
-                                                 Snapshot{.indexes = {1}}, loop_.get_time());
+  auto first_pin = snapshots_.register_state({.snapshot = {.indexes = {1}}});
   commit(2);
   commit(3);
-  const SnapshotRegistry::Pin second_pin(snapshots_, {.indexes = {3}}, loop_.get_time());
+  const auto second_pin = snapshots_.register_state({.snapshot = {.indexes = {3}}});
   commit(4);
   EXPECT_EQ(cache_.find_at(kPage, {.indexes = {1}})->version, 1);
   EXPECT_EQ(cache_.find_at(kPage, {.indexes = {2}}), nullptr);
@@ -103,7 +102,7 @@ TEST_F(PageCacheTest, EachSnapshotFindsItsOwnSupersededVersion) {
 
 TEST_F(PageCacheTest, EvictionBoundsMemoryAndKeepsTrackingPinnedVersions) {
   load(kPage);
-  ASSERT_TRUE(cache_.pin(kPage));
+  ASSERT_TRUE(cache_.pin(kPage, cache_.get_generation()));
   for (std::uint64_t id = 2; id < 100; ++id) {
     load(PageId{id});
   }

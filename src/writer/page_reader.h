@@ -1,0 +1,139 @@
+#pragma once
+
+#include "runtime/monitor.h"
+#include "writer/commit_pipeline.h"
+#include "writer/page_fetcher.h"
+#include "writer/page_pins.h"
+
+namespace quorate {
+
+// The start of an execution: an applied snapshot, which stays registered while this exists, and
+// the attempts that were undecided then.
+struct OpenSnapshot {
+  std::shared_ptr<const ReadState> state;
+  // Attempts with a higher UndecidedAccess::change_count were submitted later.
+  std::uint64_t undecided_change_count = 0;
+  MonotonicTime start_time;
+};
+
+// The writer as transactions read it: snapshots, and the page versions in the cache, in undecided
+// attempts and in storage. CommitPipeline is the other half.
+class PageReader {
+ public:
+  class Host {
+   public:
+    virtual ~Host() = default;
+    [[nodiscard]] virtual ReadState get_read_state() const = 0;
+    // Returns whether the applied entries form a snapshot. They do not just after a skip (T3).
+    [[nodiscard]] virtual bool is_consistent() const = 0;
+  };
+
+  PageReader(const EventLoop& loop, Monitor& monitor, Slot slot, SnapshotRegistry& snapshots,
+             PageCache& cache, const CommitPipeline& pipeline, PageFetcher& fetcher,
+             const Host& host)
+      : loop_(loop),
+        monitor_(monitor),
+        slot_(slot),
+        snapshots_(snapshots),
+        cache_(cache),
+        pipeline_(pipeline),
+        fetcher_(fetcher),
+        host_(host) {}
+
+  // --- Thread-safe ---
+
+  // See Writer.
+  [[nodiscard]] MonitorScope acquire_lock() const { return MonitorScope(&monitor_); }
+  [[nodiscard]] Monitor& get_monitor() const { return monitor_; }
+  [[nodiscard]] Slot get_slot() const { return slot_; }
+
+  // Like open_snapshot, but as of the last publish_state. Returns nothing unless the writer is
+  // available.
+  [[nodiscard]] std::optional<OpenSnapshot> try_open_published_snapshot() const;
+
+  // Returns whether every snapshot that is opened from now on includes the committed attempt.
+  [[nodiscard]] bool is_published(const Attempt& attempt) const {
+    return !monitor_.is_shared() || published_log_index_ >= attempt.get_log_index();
+  }
+
+  // See PageCache.
+  template <typename Visitor>
+  auto visit_page(PageId page, Visitor visit) const {
+    return cache_.visit_page(page, visit);
+  }
+
+  // Returns the newest version of page, committed or undecided, if it is known.
+  [[nodiscard]] std::optional<PageVersion> find_newest_version(PageId page) const;
+
+  // Starts loading pages from storage, or from the page cache into the processor's.
+  void prefetch_pages(std::span<const PageId> pages);
+
+  // Returns whether an attempt has aborted or a speculation has ended since state.
+  [[nodiscard]] bool has_lost_versions_since(const ReadState& state) const {
+    return pipeline_.get_undecided().get_removal_count() != state.removal_count;
+  }
+
+  // See CommitPipeline.
+  [[nodiscard]] std::uint64_t get_recovery_count() const { return pipeline_.get_recovery_count(); }
+
+  [[nodiscard]] PagePins create_pins(const ReadState& state) const {
+    return {cache_, state.cache_generation};
+  }
+
+  // --- Require the writer's lock ---
+
+  [[nodiscard]] OpenSnapshot open_snapshot();
+
+  // Call before a shared lock is released.
+  void publish_state();
+  void tick();
+
+  // Returns whether the newest version of any page, committed or undecided, may have changed.
+  [[nodiscard]] bool has_changed_since(const OpenSnapshot& snapshot) const;
+
+  // See PageCache.
+  [[nodiscard]] const CommittedPage* find_newest(PageId page) const {
+    return get_cache().find_newest(page);
+  }
+  [[nodiscard]] const CommittedPage* find_at(PageId page, const Snapshot& snapshot) const {
+    return get_cache().find_at(page, snapshot);
+  }
+  [[nodiscard]] const CommittedPage* find_version(PageId page) const {
+    return get_cache().find_version(page);
+  }
+  [[nodiscard]] std::size_t get_cache_bytes() const { return get_cache().get_bytes(); }
+  [[nodiscard]] bool is_pinned(PageId page) const { return get_cache().is_pinned(page); }
+  [[nodiscard]] PagePins create_pins() const { return {cache_, get_cache().get_generation()}; }
+
+  // Returns the slot that wrote the newest version of page, if it is known.
+  [[nodiscard]] std::optional<Slot> find_last_writer(PageId page) const;
+
+  // Reads page into the cache, or joins the load in progress. Returns nullptr just after a skip.
+  std::shared_ptr<PageFetch> try_load_page(PageId page);
+
+  // Reads page as of snapshot, for the caller alone.
+  std::shared_ptr<PageFetch> fetch_page(PageId page, const Snapshot& snapshot);
+
+ private:
+  [[nodiscard]] PageCache& get_cache() const {
+    monitor_.check_held();
+    return cache_;
+  }
+
+  const EventLoop& loop_;
+  Monitor& monitor_;
+  Slot slot_;
+  SnapshotRegistry& snapshots_;
+  PageCache& cache_;
+  const CommitPipeline& pipeline_;
+  PageFetcher& fetcher_;
+  const Host& host_;
+
+  std::atomic<LogIndex> published_log_index_ = 0;
+  // Changing this requires the writer's lock and the mutex. Reading it requires either.
+  std::shared_ptr<RegisteredState> published_state_ = std::make_shared<RegisteredState>();
+  // Every execution locks it, so it has a cache line of its own.
+  alignas(64) mutable Mutex publication_mutex_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <memory>
+#include <ranges>
+#include <span>
+
+#include "writer/attempt.h"
+#include "writer/eviction_policy.h"
+#include "writer/latched_page_map.h"
+#include "writer/old_versions.h"
+
+namespace quorate {
+
+// What an undecided attempt does to one page.
+struct UndecidedAccess {
+  AttemptRef attempt;
+  const PageAccess* page = nullptr;
+  // The result of UndecidedPages::get_change_count after the attempt was added.
+  std::uint64_t change_count = 0;
+  // Copied from page and attempt, which another core has probably written.
+  bool is_write = false;
+  bool is_hidden = false;
+};
+
+using UndecidedAccesses = absl::InlinedVector<UndecidedAccess, 1>;
+
+// All that the writer knows of one page. With its key it fills one cache line, so that reading,
+// validating or applying a page takes one cache miss and one latch.
+struct PageEntry {
+  // Belongs to UndecidedPages. Oldest first, and null instead of empty.
+  std::unique_ptr<UndecidedAccesses> undecided_accesses;
+
+  // The others belong to PageCache.
+  CommittedPage newest;
+  // Needs the latch even for reading.
+  std::uint32_t pin_count = 0;
+  // The memory that is counted for the image.
+  std::uint16_t bytes = 0;
+  // Whether `newest` is kept up to date. It has no image if the page is only pinned.
+  bool has_version = false;
+  EvictionPolicy::Usage usage;
+
+  // The writes among them form a chain of versions.
+  [[nodiscard]] std::span<const UndecidedAccess> get_undecided_accesses() const {
+    if (!undecided_accesses) return {};
+    return {undecided_accesses->data(), undecided_accesses->size()};
+  }
+
+  // Returns the last write of the chain, or nullptr.
+  [[nodiscard]] const UndecidedAccess* find_newest_write() const {
+    return find_last_write(/*includes_hidden=*/true);
+  }
+
+  // Like find_newest_write, but ignores a hidden attempt.
+  [[nodiscard]] const UndecidedAccess* find_readable_write() const {
+    return find_last_write(/*includes_hidden=*/false);
+  }
+
+ private:
+  [[nodiscard]] const UndecidedAccess* find_last_write(bool includes_hidden) const {
+    for (const UndecidedAccess& access : std::views::reverse(get_undecided_accesses())) {
+      if (access.is_write && (includes_hidden || !access.is_hidden)) return &access;
+    }
+    return nullptr;
+  }
+};
+
+static_assert(sizeof(PageId) + sizeof(PageEntry) == kCacheLineBytes);
+
+// Has an entry for each page with a version or an undecided access.
+using PageTable = LatchedPageMap<PageEntry>;
+
+}  // namespace quorate

@@ -1,0 +1,57 @@
+#include "writer/snapshot_registry.h"
+
+#include <algorithm>
+
+namespace quorate {
+namespace {
+
+bool is_unused(const std::shared_ptr<RegisteredState>& state) {
+  return state.use_count() == 1;
+}
+
+}  // namespace
+
+const std::shared_ptr<RegisteredState>& SnapshotRegistry::register_state(const ReadState& state) {
+  if (std::exchange(can_share_newest_, true) && state == *states_.back()) return states_.back();
+  while (!states_.empty() && is_unused(states_.back())) {
+    states_.pop_back();
+  }
+  while (!states_.empty() && is_unused(states_.front())) {
+    states_.pop_front();
+  }
+  return states_.emplace_back(std::make_shared<RegisteredState>(state, loop_.get_time()));
+}
+
+void SnapshotRegistry::tick() {
+  can_share_newest_ = false;
+  std::erase_if(states_, is_unused);
+}
+
+const Snapshot* SnapshotRegistry::find_newest() const {
+  const auto state = std::find_if_not(states_.rbegin(), states_.rend(), is_unused);
+  return state == states_.rend() ? nullptr : &(*state)->snapshot;
+}
+
+const Snapshot* SnapshotRegistry::find_oldest(MonotonicTime not_before) const {
+  for (const auto& state : states_) {
+    if (state->registration_time >= not_before && !is_unused(state)) return &state->snapshot;
+  }
+  return nullptr;
+}
+
+std::vector<Snapshot> SnapshotRegistry::list_snapshots(MonotonicTime not_before,
+                                                       MonotonicTime cutoff, std::size_t max_count,
+                                                       const Snapshot& next) const {
+  std::vector<Snapshot> snapshots;
+  for (const auto& state : states_) {
+    if (state->registration_time < not_before || is_unused(state)) continue;
+    if (snapshots.empty() || snapshots.back() != state->snapshot) {
+      snapshots.push_back(state->snapshot);
+    }
+    if (state->registration_time >= cutoff || snapshots.size() == max_count) return snapshots;
+  }
+  snapshots.push_back(next);
+  return snapshots;
+}
+
+}  // namespace quorate
