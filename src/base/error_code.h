@@ -17,6 +17,7 @@ constexpr std::uint64_t pack_sqlstate(std::string_view sqlstate) {
 // Every error has a PostgreSQL SQLSTATE. Sorted by SQLSTATE.
 enum class ErrorCode : std::uint64_t {
   kSuccessfulCompletion = pack_sqlstate("00000"),
+  kWarning = pack_sqlstate("01000"),
   kConnectionFailure = pack_sqlstate("08006"),
   kOutcomeUnknown = pack_sqlstate("08007"),
   kProtocolViolation = pack_sqlstate("08P01"),
@@ -91,6 +92,7 @@ enum class ErrorCode : std::uint64_t {
   kUndefinedParameter = pack_sqlstate("42P02"),
   kDuplicateCursor = pack_sqlstate("42P03"),
   kDuplicatePreparedStatement = pack_sqlstate("42P05"),
+  kDuplicateSchema = pack_sqlstate("42P06"),
   kDuplicateTable = pack_sqlstate("42P07"),
   kAmbiguousParameter = pack_sqlstate("42P08"),
   kAmbiguousAlias = pack_sqlstate("42P09"),
@@ -111,6 +113,7 @@ enum class ErrorCode : std::uint64_t {
   kObjectNotInPrerequisiteState = pack_sqlstate("55000"),
   kObjectInUse = pack_sqlstate("55006"),
   kCannotChangeSetting = pack_sqlstate("55P02"),
+  kLockNotAvailable = pack_sqlstate("55P03"),
   kQueryCanceled = pack_sqlstate("57014"),
   kAdminShutdown = pack_sqlstate("57P01"),
   kUnavailable = pack_sqlstate("57P03"),

@@ -14,5 +14,8 @@ inline constexpr TreeId kDroppedTreeProgressTree{(std::uint64_t{1} << 32U) + 2};
 inline constexpr TreeId kSpilledPageTree{(std::uint64_t{1} << 32U) + 3};
 // One encoded membership, in numbered chunks.
 inline constexpr TreeId kMembershipTree{(std::uint64_t{1} << 32U) + 4};
+// See lock_table.h. The lock trees have consecutive ids.
+inline constexpr TreeId kFirstLockTree{(std::uint64_t{1} << 32U) + 1024};
+inline constexpr std::uint64_t kLockTreeCount = 64;
 
 }  // namespace quorate

@@ -22,7 +22,7 @@ struct KeyRead {
   };
 
   // What follows if a concurrent transaction has written another row of its leaf.
-  enum class LeafConflict : std::uint8_t { kIgnore, kFail, kMoveToNewLeaf };
+  enum class LeafConflict : std::uint8_t { kIgnore, kFail, kMoveToNewLeaf, kIsolate };
 
   TreeId tree = PageId::kNone;
   Kind kind = Kind::kValue;

@@ -22,6 +22,18 @@ bool writes_leaf(const KeyRead& read, const RowBuffer& writes) {
   return write.value || write.previous == nullptr;
 }
 
+// Separates a row from those that concurrent transactions have written, so that they share no page.
+Result<void> isolate_row(const KeyRead& read, PageTransaction& target) {
+  if (read.has_same_leaves(target.get_view())) return {};
+  return target.restructure(read.tree, [&](PageSource& source) -> Result<void> {
+    const std::string& key = read.range.begin;
+    TRY(split_at_key(source, read.tree, key));
+    const EntryPosition position = TRY(find_position(source, read.tree, get_next_key(key)));
+    if (position.index == position.page.image->get_entry_count()) return {};
+    return split_at_key(source, read.tree, get_next_key(key));
+  });
+}
+
 }  // namespace
 
 Result<void> RowPlacer::load_leaves() {
@@ -58,6 +70,7 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
   for (const KeyRead& read : reads) {
     if (!is_replayed && read.on_leaf_conflict == kMoveToNewLeaf)
       TRY(move_generated_key(read, target));
+    if (!is_replayed && read.on_leaf_conflict == kIsolate) TRY(isolate_row(read, target));
   }
   for (const RowBuffer::Write* const write : writes_) {
     TRY(check_schema(write->tree));

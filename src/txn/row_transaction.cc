@@ -101,6 +101,12 @@ Result<void> RowTransaction::finish_execution() {
       read.mode = std::max(read.mode, ReadMode::kValidated);
     }
   }
+  for (KeyRead& read : isolated_keys_.empty() ? std::span<KeyRead>() : reads_.get_reads_from(0)) {
+    if (read.on_leaf_conflict == kFail && read.kind != KeyRead::Kind::kRange &&
+        isolated_keys_.contains({read.tree, read.range.begin})) {
+      read.on_leaf_conflict = kIsolate;
+    }
+  }
   if (!has_tried_to_write_ && !has_buffered_work() && !pages_->has_pages()) return {};
   const FreshnessCheck& freshness = pages_->get_freshness();
   const bool can_vote = has_buffered_work() && freshness.has_all_reads();

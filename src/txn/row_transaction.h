@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <memory>
 
 #include "txn/read_log.h"
@@ -35,6 +37,12 @@ class RowTransaction final : public Transaction {
   Result<bool> insert_derived(TreeId tree, std::string_view key, std::string_view value) override;
   Result<void> write_derived(TreeId tree, std::string_view key,
                              std::optional<std::string_view> value) override;
+  void isolate_key(TreeId tree, std::string_view key) override {
+    isolated_keys_.emplace(tree, key);
+  }
+  [[nodiscard]] bool may_have_written(TreeId tree, std::string_view key) const override {
+    return is_buffering_ ? writes_.find_write(tree, key) != nullptr : pages_->has_pages();
+  }
   Result<TreeId> create_tree() override;
   Result<void> drop_tree(TreeId tree) override;
   SavepointId create_savepoint() override;
@@ -118,6 +126,7 @@ class RowTransaction final : public Transaction {
   MonotonicTime last_confirmation_time_;
   bool has_tried_to_write_ = false;
   bool is_stale_ = false;
+  absl::btree_set<std::pair<TreeId, std::string>> isolated_keys_;
 };
 
 }  // namespace quorate

@@ -108,6 +108,14 @@ class Transaction {
   virtual Result<void> write_derived(TreeId tree, std::string_view key,
                                      std::optional<std::string_view> value) = 0;
 
+  // Declares that the client holds a named lock on the row at key. If a concurrent transaction
+  // writes another row of its leaf, the row gets a leaf of its own before it is written.
+  virtual void isolate_key(TreeId /*tree*/, std::string_view /*key*/) {}
+  // Returns false only if a read of key gives the value of the snapshot.
+  [[nodiscard]] virtual bool may_have_written(TreeId /*tree*/, std::string_view /*key*/) const {
+    return true;
+  }
+
   virtual Result<TreeId> create_tree() = 0;
 
   // Declares that nothing refers to tree once this transaction commits. Its pages are then freed in

@@ -14,6 +14,7 @@
 #include "base/probe.h"
 #include "tests/simulation/random_run.h"
 #include "tests/simulation/simulation.h"
+#include "tests/simulation/sql/lock_programs.h"
 #include "tests/simulation/sql/sql_run.h"
 
 namespace quorate::simulation {
@@ -29,9 +30,11 @@ struct Arguments {
   std::size_t max_failure_count = 20;
   bool prints_trace = false;
   bool runs_sql = false;
+  bool runs_locks = false;
 
   [[nodiscard]] Result<RunSummary> run_workload(std::uint64_t seed) const {
-    return runs_sql ? run_sql_seed(seed, prints_trace) : run_seed(seed, prints_trace);
+    if (!runs_sql && !runs_locks) return run_seed(seed, prints_trace);
+    return run_sql_seed(seed, prints_trace, runs_locks ? get_lock_workload() : get_sql_workload());
   }
 };
 
@@ -174,6 +177,7 @@ int main(int argc, char** argv) {
                  "Start no seed after this many have failed")
       ->check(CLI::PositiveNumber);
   app.add_flag("--sql", arguments.runs_sql, "Run the SQL workload instead of the key-value one");
+  app.add_flag("--locks", arguments.runs_locks, "Run the SQL workload of named locks");
   app.add_flag("--trace", arguments.prints_trace,
                "Print every fault, message and transaction of one seed")
       ->excludes(seeds);

@@ -13,15 +13,16 @@
 namespace quorate::binder {
 namespace {
 
-std::optional<ReadMode> find_lock_mode(const LockRequest& request, std::string_view table_name) {
-  std::optional<ReadMode> mode = request.inherited_mode;
+std::optional<RowLock> find_row_lock(const LockRequest& request, std::string_view table_name) {
+  std::optional<RowLock> lock = request.inherited_lock;
   for (const ast::LockingClause& clause : request.clauses) {
     if (clause.tables.empty() ||
         std::ranges::count(clause.tables, table_name, &ast::QualifiedName::name) != 0) {
-      mode = std::max(mode, {clause.is_exclusive ? ReadMode::kExclusive : ReadMode::kValidated});
+      const RowLock other = lock.value_or(clause.lock);
+      lock = {std::max(other.mode, clause.lock.mode), std::max(other.policy, clause.lock.policy)};
     }
   }
-  return mode;
+  return lock;
 }
 
 Result<void> check_locked_names(const LockRequest& request, std::span<const ScopeTable> tables) {
@@ -175,10 +176,10 @@ class FromBinder {
 
   Result<BoundFrom> bind_derived_table(const ast::Query& query, const Scope& scope,
                                        const std::string& name) {
-    const std::optional<ReadMode> lock_mode = find_lock_mode(lock_request_, name);
+    const std::optional<RowLock> lock = find_row_lock(lock_request_, name);
     BoundFrom result = TRY(make_derived_table(
-        state_, TRY(bind_query(state_, scope, query, {.inherited_lock = lock_mode})), name));
-    result.is_locked = lock_mode.has_value();
+        state_, TRY(bind_query(state_, scope, query, {.inherited_lock = lock})), name));
+    result.is_locked = lock.has_value();
     return result;
   }
 
@@ -222,7 +223,7 @@ class FromBinder {
   }
 
   Result<BoundFrom> bind_sequence(const SequenceSchema& sequence, const std::string& name) {
-    if (find_lock_mode(lock_request_, name)) {
+    if (find_row_lock(lock_request_, name)) {
       return make_error(ErrorCode::kWrongObjectType, "cannot lock rows in sequence \"{}\"",
                         sequence.name);
     }
@@ -240,10 +241,11 @@ class FromBinder {
     BoundFrom result = TRY(make_table_scan(state_, table, name));
     if (state_.trace != nullptr) state_.trace->tables.push_back({table.id, result.first_slot});
     hide_new_columns(table.id, table.columns, result.tables[0].columns);
-    if (const std::optional<ReadMode> mode = find_lock_mode(lock_request_, name)) {
+    if (const std::optional<RowLock> lock = find_row_lock(lock_request_, name)) {
       state_.record_access(table.id, QueryCommand::kUpdate);
-      const Slot key_slot = result.root.get_if<plan::TableScan>()->get_key_slot();
-      result.locked_tables.push_back({&table, key_slot, *mode});
+      auto& scan = *result.root.get_if<plan::TableScan>();
+      scan.skips_locked_rows = lock->policy == RowLockPolicy::kSkipLocked;
+      result.locked_tables.push_back({&table, scan.get_key_slot(), *lock});
       result.is_locked = true;
     }
     return result;
@@ -251,7 +253,7 @@ class FromBinder {
 
   Result<BoundFrom> bind_view(const ViewSchema& view, const std::string& name) {
     state_.record_access(view.id, QueryCommand::kSelect);
-    if (find_lock_mode(lock_request_, name)) state_.record_access(view.id, QueryCommand::kUpdate);
+    if (find_row_lock(lock_request_, name)) state_.record_access(view.id, QueryCommand::kUpdate);
     const ast::QueryPointer query = TRY(parse_query(view.sql));
     const ViewSchema* outer_view = std::exchange(state_.current_view, &view);
     Result<BoundFrom> result = bind_derived_table(*query, Scope(), name);

@@ -11,7 +11,7 @@ namespace quorate::binder {
 struct LockRequest {
   std::span<const ast::LockingClause> clauses;
   // See QueryOptions::inherited_lock.
-  std::optional<ReadMode> inherited_mode;
+  std::optional<RowLock> inherited_lock;
 };
 
 // A FROM clause or a part of one.

@@ -51,7 +51,6 @@ Result<BoundQuery> bind_row_source(StatementState& state, const Scope& scope,
 Result<BoundQuery> bind_body(StatementState& state, const Scope& scope, const ast::Query& query,
                              const QueryOptions& options) {
   if (const auto* select = std::get_if<ast::Select>(&query.body)) {
-    state.plan.tests_locks |= std::ranges::any_of(query.locking, &ast::LockingClause::tests_locks);
     const LockRequest lock_request{query.locking, options.inherited_lock};
     return bind_select(state, scope, query, *select,
                        TRY(bind_from_clause(state, scope, select->from, lock_request)));

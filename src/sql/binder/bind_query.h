@@ -28,7 +28,7 @@ struct BoundQuery {
 
 struct QueryOptions {
   // FOR UPDATE or FOR SHARE of the query that has this one in its FROM clause.
-  std::optional<ReadMode> inherited_lock;
+  std::optional<RowLock> inherited_lock;
   // Only the statement itself can have INSERT, UPDATE or DELETE in its WITH clause.
   bool is_statement = false;
 };

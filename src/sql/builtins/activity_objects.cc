@@ -12,8 +12,6 @@ namespace {
 using enum TypeId;
 using Arguments = std::span<const Value>;
 
-constexpr ErrorCode kWarningCode{pack_sqlstate("01000")};
-
 bool may_access(const StatementContext& context, const SessionActivity& session) {
   return session.role_id == context.role_id || is_superuser(*context.catalog, context.role_id);
 }
@@ -65,7 +63,7 @@ Result<bool> signal_session(SessionContext& context, std::int32_t process_id,
   const SessionRegistry& registry = context.shared.writer.sessions;
   const std::optional<SessionActivity> session = registry.find_session(process_id);
   if (!session) {
-    context.add_warning(kWarningCode,
+    context.add_warning(ErrorCode::kWarning,
                         fmt::format("PID {} is not a session of this writer", process_id));
     return false;
   }
@@ -101,8 +99,9 @@ Result<Value> terminate_backend(StatementContext& statement_context, Arguments a
     TRY(context.transaction->check_for_interrupt());
     if (!context.shared.writer.sessions.find_session(process_id)) return make_value(true);
   }
-  context.add_warning(kWarningCode, fmt::format("the session with PID {} did not end within {} ms",
-                                                process_id, timeout.count()));
+  context.add_warning(
+      ErrorCode::kWarning,
+      fmt::format("the session with PID {} did not end within {} ms", process_id, timeout.count()));
   return make_value(false);
 }
 

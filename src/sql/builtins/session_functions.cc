@@ -225,8 +225,6 @@ void add_session_objects(SystemObjects& objects) {
            make_function("pg_backend_pid", {}, kInt4, get_process_id),
            // Every node that accepts connections is a writer.
            make_function("pg_is_in_recovery", {}, kBool, make_constant(Value::from_bool(false))),
-           // No function takes an advisory lock, so there is none to release.
-           make_function("pg_advisory_unlock_all", {}, kVoid, make_constant(make_text(""))),
            make_function("pg_sleep", {kFloat8}, kVoid, sleep_for_seconds, kVolatile),
            make_function("current_setting", {kText}, kText, get_setting),
            make_function("current_setting", {kText, kBool}, kText, get_setting),

@@ -16,8 +16,8 @@ namespace {
 bool is_postgres_system_view(std::string_view namespace_name, std::string_view name) {
   if (namespace_name == "information_schema") return true;
   return namespace_name != kUserNamespace &&
-         (name.starts_with("pg_stat") || name.starts_with("pg_timezone_") || name == "pg_locks" ||
-          name == "pg_proc" || name == "pg_sequences" || name == "pg_user");
+         (name.starts_with("pg_stat") || name.starts_with("pg_timezone_") || name == "pg_proc" ||
+          name == "pg_sequences" || name == "pg_user");
 }
 
 template <typename Key, typename Mapped>

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/row_lock.h"
 #include "sql/catalog/written_rows.h"
 #include "sql/spill/memory_account.h"
 #include "txn/transaction.h"
@@ -69,6 +70,14 @@ class StatementContext {
   // Gives back the values of sequence that this session has reserved but not used, if it can.
   // Returns the last value that any session has reserved, or else the first that one will.
   virtual Result<std::int64_t> prepare_sequence_change(const SequenceSchema& sequence) = 0;
+
+  // For SKIP LOCKED and NOWAIT: locks a row that the transaction has read, until it ends.
+  virtual Result<RowLockOutcome> try_lock_row(const TableSchema& /*table*/,
+                                              std::string_view /*row_key*/, ReadMode /*mode*/) {
+    return RowLockOutcome::kAcquired;
+  }
+  // Returns the mode in which to search a table for rows to lock with SKIP LOCKED.
+  [[nodiscard]] virtual ReadMode get_skipping_read_mode() const { return ReadMode::kSnapshot; }
 
   // pg_dump empties search_path. A client must then qualify the names of user relations, and the
   // definitions that it reads have qualified names.

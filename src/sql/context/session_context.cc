@@ -9,6 +9,7 @@ namespace quorate {
 namespace {
 
 constexpr std::uint64_t kIdBlockSize = std::uint64_t{1} << 24U;
+constexpr std::int64_t kMaxUntrackedPollMicroseconds = 500'000;
 
 }  // namespace
 
@@ -18,7 +19,8 @@ SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sin
       sink(result_sink),
       process_id(options.process_id),
       runner(shared.transaction_manager.create_runner()),
-      independent_runner(shared.transaction_manager.create_runner()) {
+      independent_runner(shared.transaction_manager.create_runner()),
+      close_connection(options.close_connection) {
   user_name = options.user_name;
   role_id = options.role_id;
   superuser_name = options.superuser_name;
@@ -58,6 +60,27 @@ MemoryLimits SessionContext::get_memory_limits(MemoryUse use) const {
           .temporary_storage = shared.temporary_storage,
           .max_file_bytes = values.max_temporary_file_bytes,
           .pool = &shared.writer.memory_pool};
+}
+
+Result<RowLockOutcome> SessionContext::try_lock_row(const TableSchema& table,
+                                                    std::string_view row_key, ReadMode mode) {
+  return get_locks().try_lock_row(
+      table, row_key, mode == ReadMode::kExclusive ? LockMode::kExclusive : LockMode::kShared);
+}
+
+// The holders of the skipped rows are about to change them, which must not fail this transaction.
+// But one that keeps polling for a row must learn that its snapshot is outdated.
+ReadMode SessionContext::get_skipping_read_mode() const {
+  const bool is_polling = (!locks_ || locks_->get_transaction_lock_count() == 0) &&
+                          evaluation.statement_timestamp - evaluation.transaction_timestamp >
+                              kMaxUntrackedPollMicroseconds;
+  return is_one_shot() || is_polling || settings.is_serializable() ? ReadMode::kSnapshot
+                                                                   : ReadMode::kUntracked;
+}
+
+SessionLocks& SessionContext::get_locks() {
+  if (!locks_) locks_ = std::make_unique<SessionLocks>(*this);
+  return *locks_;
 }
 
 void SessionContext::set_catalog(std::shared_ptr<const Catalog> new_catalog) {

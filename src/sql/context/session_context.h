@@ -12,6 +12,7 @@
 #include "sql/context/name_resolver.h"
 #include "sql/context/result_sink.h"
 #include "sql/context/sequence_cache.h"
+#include "sql/context/session_locks.h"
 #include "sql/context/sql_metrics.h"
 #include "sql/context/transaction_state.h"
 #include "sql/context/writer_state.h"
@@ -57,6 +58,18 @@ class SessionContext final : public StatementContext {
   Result<std::int64_t> prepare_sequence_change(const SequenceSchema& sequence) override {
     return sequences.prepare_change(sequence);
   }
+  Result<RowLockOutcome> try_lock_row(const TableSchema& table, std::string_view row_key,
+                                      ReadMode mode) override;
+  [[nodiscard]] ReadMode get_skipping_read_mode() const override;
+
+  // Returns nullptr unless get_locks has been called.
+  [[nodiscard]] SessionLocks* find_locks() const { return locks_.get(); }
+  SessionLocks& get_locks();
+
+  // Returns whether the current execution can be discarded and repeated.
+  [[nodiscard]] bool is_one_shot() const {
+    return transaction_state.execution.kind != ExecutionKind::kInteractive;
+  }
 
   // Returns the owner of catalog.
   [[nodiscard]] const std::shared_ptr<const Catalog>& get_catalog() const { return catalog_; }
@@ -80,14 +93,17 @@ class SessionContext final : public StatementContext {
   const std::int32_t process_id;
   // Runs the session's transactions.
   const std::unique_ptr<TransactionRunner> runner;
-  // Runs the transactions that nextval and pg_xact_status need in the middle of those.
+  // Runs the transactions that nextval, pg_xact_status and locks need in the middle of those.
   const std::unique_ptr<TransactionRunner> independent_runner;
   Settings settings{evaluation};
   SequenceCache sequences{*this};
   TransactionState transaction_state;
+  // See SessionOptions.
+  const std::function<void(const Error&)> close_connection;
 
  private:
   std::shared_ptr<const Catalog> catalog_;
+  std::unique_ptr<SessionLocks> locks_;
   CatalogNameResolver name_resolver_{*this};
   std::uint64_t next_id_number_ = 0;
 };

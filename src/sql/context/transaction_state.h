@@ -29,6 +29,7 @@ struct Savepoint {
   std::size_t deferred_check_count = 0;
   std::size_t write_count = 0;
   std::uint64_t portal_creation_count = 0;
+  std::size_t lock_count = 0;
 };
 
 // A committed catalog, with the Transaction::get_schema_version at which it was read.
@@ -36,6 +37,8 @@ struct VersionedCatalog {
   std::shared_ptr<const Catalog> catalog;
   std::uint64_t schema_version = 0;
 };
+
+enum class ExecutionKind : std::uint8_t { kInteractive, kOneShot, kReplay };
 
 // Starts empty in each execution: the first, a re-execution or a replay.
 struct ExecutionState {
@@ -49,7 +52,14 @@ struct ExecutionState {
   std::vector<PostCommitTask> post_commit_tasks;
   // See DdlResult. Those of statements that were rolled back are harmless.
   std::vector<ObjectId> unlocked_table_ids;
+  ExecutionKind kind = ExecutionKind::kInteractive;
+  bool has_read_tables = false;
   bool has_writing_statement = false;
+  // The current statement has acquired an advisory lock, so the snapshot can lack the commits of
+  // its previous holder.
+  bool has_new_lock = false;
+  // The current statement has found a row locked, on current data.
+  bool has_lock_refusal = false;
   bool has_requested_id = false;
   // A sequence of the snapshot was needed after another transaction had dropped it.
   bool has_used_dropped_sequence = false;
@@ -61,6 +71,8 @@ struct TransactionState {
   bool has_timestamp = false;
   // All its statements have arrived, and none of them modifies rows.
   bool has_only_queries = false;
+  // How often it has started over as a one-shot transaction, for a snapshot that follows a lock.
+  std::uint8_t lock_restart_count = 0;
   // A transaction that changes these after taking its snapshot is never executed again.
   ConstraintModes constraint_modes;
   // Set once any execution has asked for it.

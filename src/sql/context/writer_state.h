@@ -6,6 +6,7 @@
 #include "sql/context/outcome_log.h"
 #include "sql/context/session_registry.h"
 #include "sql/spill/memory_pool.h"
+#include "txn/lock_manager.h"
 
 namespace quorate {
 
@@ -14,10 +15,11 @@ namespace quorate {
 struct WriterState {
   // Background work runs on loop.
   WriterState(EventLoop& loop, TransactionManager& transaction_manager)
-      : outcomes(loop, transaction_manager) {}
+      : outcomes(loop, transaction_manager), locks(loop, transaction_manager) {}
 
   MemoryPool memory_pool;
   OutcomeLog outcomes;
+  LockManager locks;
   SessionRegistry sessions;
   // The number of blocks of unique ids that sessions have taken.
   std::atomic<std::uint64_t> id_block_count = 0;

@@ -5,6 +5,7 @@
 #include "sql/evaluator/evaluator.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/write_queue.h"
+#include "txn/conflict_error.h"
 
 namespace quorate::executor {
 namespace {
@@ -138,11 +139,11 @@ class LockOperator final : public Operator {
     };
     do {
       if (!TRY(get_input().advance())) return false;
-    } while (std::ranges::any_of(lock_.tables, is_changed));
+    } while (std::ranges::any_of(lock_.tables, is_changed) || !TRY(try_lock_rows()));
     for (const plan::LockedTable& locked : lock_.tables) {
       const Value& key = get_frame().slots[locked.key_slot];
       TRY(get_frame().context->transaction->get(locked.table->get_clustered_index().tree,
-                                                key.get_string(), locked.mode));
+                                                key.get_string(), locked.lock.mode));
       if (std::vector<LockedRow>* rows = get_frame().context->locked_rows) {
         rows->push_back({locked.table->get_clustered_index().tree, std::string(key.get_string())});
       }
@@ -151,10 +152,30 @@ class LockOperator final : public Operator {
   }
 
   void limit_rows(std::size_t row_count) override {
-    if (!get_frame().plan.is_modifying) get_input().limit_rows(row_count);
+    const auto skips_rows = [](const plan::LockedTable& locked) {
+      return locked.lock.policy == RowLockPolicy::kSkipLocked;
+    };
+    if (!get_frame().plan.is_modifying && std::ranges::none_of(lock_.tables, skips_rows)) {
+      get_input().limit_rows(row_count);
+    }
   }
 
  private:
+  // Returns false if the row is to be skipped.
+  Result<bool> try_lock_rows() {
+    for (const auto& [table, key_slot, lock] : lock_.tables) {
+      if (lock.policy == RowLockPolicy::kOptimistic) continue;
+      const RowLockOutcome outcome = TRY(get_frame().context->try_lock_row(
+          *table, get_frame().slots[key_slot].get_string(), lock.mode));
+      if (outcome == RowLockOutcome::kAcquired) continue;
+      if (lock.policy == RowLockPolicy::kSkipLocked) return false;
+      if (outcome == RowLockOutcome::kRowChanged) return make_conflict_error("a concurrent update");
+      return make_error(ErrorCode::kLockNotAvailable,
+                        R"(could not obtain lock on row in relation "{}")", table->name);
+    }
+    return true;
+  }
+
   const plan::Lock& lock_;
 };
 

@@ -163,7 +163,10 @@ class TableScanOperator final : public Operator {
   }
 
   void open_reader() {
-    reader_.open(*get_frame().context, range_, scan_.direction, ReadMode::kSnapshot);
+    StatementContext& context = *get_frame().context;
+    const bool skips_rows = scan_.skips_locked_rows && !scan_.is_point_lookup();
+    reader_.open(context, range_, scan_.direction,
+                 skips_rows ? context.get_skipping_read_mode() : ReadMode::kSnapshot);
   }
 
   // Moves to the next combination of list elements. Returns false after the last.

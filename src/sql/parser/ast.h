@@ -10,6 +10,8 @@
 #include <variant>
 #include <vector>
 
+#include "sql/catalog/row_lock.h"
+
 namespace quorate::ast {
 
 struct Expression;
@@ -229,10 +231,7 @@ struct SelectItem {
 };
 
 struct LockingClause {
-  // FOR [NO KEY] UPDATE rather than FOR [KEY] SHARE.
-  bool is_exclusive = false;
-  // SKIP LOCKED or NOWAIT.
-  bool tests_locks = false;
+  RowLock lock;
   // Empty to lock every table of the FROM clause.
   std::vector<QualifiedName> tables;
 };

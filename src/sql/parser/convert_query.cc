@@ -108,8 +108,10 @@ Result<void> convert_with_clause(const WithClause* clause, ast::Query& query, in
 }
 
 Result<ast::LockingClause> convert_locking_clause(const LockingClause& clause) {
-  ast::LockingClause result{.is_exclusive = clause.strength >= LCS_FORNOKEYUPDATE,
-                            .tests_locks = clause.waitPolicy != LockWaitBlock};
+  ast::LockingClause result;
+  if (clause.strength < LCS_FORNOKEYUPDATE) result.lock.mode = ReadMode::kValidated;
+  if (clause.waitPolicy == LockWaitSkip) result.lock.policy = RowLockPolicy::kSkipLocked;
+  if (clause.waitPolicy == LockWaitError) result.lock.policy = RowLockPolicy::kNoWait;
   for (const RangeVar* relation : get_elements<RangeVar>(clause.lockedRels)) {
     result.tables.push_back(TRY(convert_table_name(*relation)));
   }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "btree/key_range.h"
+#include "sql/catalog/row_lock.h"
 #include "sql/catalog/schema.h"
 #include "sql/plan/expression.h"
 #include "txn/transaction.h"
@@ -64,6 +65,7 @@ struct TableScan {
   Slot first_slot = 0;
   // One for each readable index that has expressions.
   std::vector<BoundIndex> bound_indexes;
+  bool skips_locked_rows = false;
 
   // Planned.
   const IndexSchema* index = nullptr;
@@ -288,7 +290,7 @@ struct With {
 struct LockedTable {
   const TableSchema* table = nullptr;
   Slot key_slot = 0;
-  ReadMode mode = ReadMode::kExclusive;
+  RowLock lock;
 };
 
 // FOR UPDATE and FOR SHARE.

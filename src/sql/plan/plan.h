@@ -64,8 +64,6 @@ struct Plan {
   bool is_modifying = false;
   // Modifies, locks rows or calls a SystemFunction that writes.
   bool is_writing = false;
-  // Has SKIP LOCKED or NOWAIT.
-  bool tests_locks = false;
   // Planning can take too long for the event loop.
   bool is_large = false;
   std::vector<RelationAccess> accesses;

@@ -99,6 +99,9 @@ Result<void> Batch::execute_steps(std::size_t begin, std::size_t end) {
   for (std::size_t step_index = begin; step_index < end; ++step_index) {
     if ((step_index + 1) % kStepsPerTimeSlice == 0) yield_fiber();
     TRY(execute_step(step_index));
+    if (session_.context.transaction_state.execution.has_new_lock) [[unlikely]] {
+      TRY(session_.transactions.handle_new_lock());
+    }
   }
   return {};
 }
@@ -109,6 +112,7 @@ Result<void> Batch::execute_one_shot(std::size_t begin, std::size_t end) {
   const auto discard_execution = [&] {
     sink.discard_withheld_output();
     session_.statements = initial_statements;
+    if (SessionLocks* locks = session_.context.find_locks()) locks->discard_execution();
     session_.portals.end_transaction(/*is_committed=*/false);
   };
   std::optional<ErrorCode> step_failure;

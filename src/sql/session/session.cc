@@ -25,13 +25,12 @@ Result<void> execute_interruptibly(SessionState& state, absl::FunctionRef<Result
 
 }  // namespace
 
-void SessionState::handle_signal(const std::function<void(const Error&)>& close_connection,
-                                 SessionSignal signal) {
+void SessionState::handle_signal(SessionSignal signal) {
   if (signal == SessionSignal::kCancel) {
     interrupt(
         make_error(ErrorCode::kQueryCanceled, "canceling statement due to user request").value());
-  } else if (close_connection) {
-    close_connection(
+  } else if (context.close_connection) {
+    context.close_connection(
         make_error(ErrorCode::kAdminShutdown, "terminating connection due to administrator command")
             .value());
   }

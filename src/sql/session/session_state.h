@@ -16,8 +16,7 @@ struct SessionState {
                                      "canceling statement due to statement timeout")
                               .value());
               }),
-        activity(context, options,
-                 std::bind_front(&SessionState::handle_signal, this, options.close_connection)) {}
+        activity(context, options, std::bind_front(&SessionState::handle_signal, this)) {}
 
   // Makes the current batch, if there is one, fail with error.
   void interrupt(const Error& error) {
@@ -26,8 +25,7 @@ struct SessionState {
     context.set_interrupt(error);
   }
 
-  void handle_signal(const std::function<void(const Error&)>& close_connection,
-                     SessionSignal signal);
+  void handle_signal(SessionSignal signal);
 
   SessionContext context;
   PreparedStatementSet statements{context.shared};

@@ -141,11 +141,13 @@ Result<CommandTag> StatementExecutor::start_query(
   if (context_.catalog != catalog) cached_plan = TRY(statement->get_current_plan(context_));
   const Plan& plan = *cached_plan->plan;
   TRY(check_plan_privileges(context_, plan));
+  ExecutionState& execution = context_.transaction_state.execution;
+  execution.has_read_tables |= !plan.accesses.empty();
+  execution.has_lock_refusal = false;
   if (plan.is_writing && plan.explain_mode != ExplainMode::kPlan) {
     if (context_.settings.is_read_only()) TRY(context_.check_writable(get_command_name(plan)));
-    if (plan.tests_locks) TRY(check_rows_are_withheld());
     if (plan.is_modifying) TRY(portals_.buffer_running_portals());
-    context_.transaction_state.execution.has_writing_statement = true;
+    execution.has_writing_statement = true;
   }
   portal.columns = get_result_columns(cached_plan->plan);
   TRY(portal.rows.open(
@@ -177,7 +179,7 @@ Result<CommandTag> StatementExecutor::execute_copy(const ast::CopyStatement& sta
     TRY(prepare_write("COPY", classify_plan(*plan.query)));
     plan = TRY(plan_copy(statement, context_));
   }
-  if (plan.query->tests_locks) TRY(check_rows_are_withheld());
+  context_.transaction_state.execution.has_read_tables = true;
   tag.fixed_count = TRY(execute_copy_to(plan, context_, context_.sink.get_copy_channel()));
   TRY(enforce_foreign_keys(context_));
   return tag;
@@ -211,19 +213,6 @@ Result<std::uint64_t> StatementExecutor::execute_copy_in(const ast::CopyStatemen
                            (!portal.commits_at_sync || TRY(channel.is_followed_by_sync()));
   TRY(is_one_shot ? transactions_.run_one_shot(insert_rows) : insert_rows());
   return row_count;
-}
-
-// No row is ever locked, so SKIP LOCKED and NOWAIT keep two clients from getting the same row only
-// if they get it after their commit.
-Result<void> StatementExecutor::check_rows_are_withheld() const {
-  if (!transactions_.is_interactive()) return {};
-  Failure failure =
-      make_error(ErrorCode::kFeatureNotSupported,
-                 "SKIP LOCKED and NOWAIT are not supported in an interactive transaction");
-  failure.value()->hint =
-      "Claim rows in one autocommit statement: UPDATE ... WHERE id IN (SELECT ... FOR UPDATE SKIP "
-      "LOCKED) RETURNING ...";
-  return failure;
 }
 
 // For the writes that are not queries.

@@ -44,7 +44,6 @@ class StatementExecutor {
                                  std::span<const Value> parameters, Portal& portal);
   Result<CommandTag> execute_copy(const ast::CopyStatement& statement, const Portal& portal);
   Result<std::uint64_t> execute_copy_in(const ast::CopyStatement& statement, const Portal& portal);
-  [[nodiscard]] Result<void> check_rows_are_withheld() const;
   Result<void> prepare_write(std::string_view command, StatementKind kind = StatementKind::kWrite);
 
   Result<CommandTag> execute_utility(const ast::DdlStatement& statement, Portal& portal);

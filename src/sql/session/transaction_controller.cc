@@ -10,9 +10,14 @@
 #include "sql/ddl/schema_proposal.h"
 #include "sql/foreign_key/referential_actions.h"
 #include "sql/session/replay.h"
+#include "txn/conflict_error.h"
 
 namespace quorate {
 namespace {
+
+// Beyond this, a one-shot transaction validates its reads instead, so that many locks do not take
+// quadratic time.
+constexpr std::uint8_t kMaxLockRestartCount = 4;
 
 TransactionOutcome get_outcome(const Result<void>& commit_result) {
   if (commit_result) return TransactionOutcome::kCommitted;
@@ -64,8 +69,12 @@ Result<void> TransactionController::acquire_snapshot() {
 
 Result<void> TransactionController::begin_statement(StatementKind kind) {
   TRY(acquire_snapshot());
+  TRY(renews_snapshot() ? renew_snapshot(kind) : context_.transaction->begin_statement(kind));
+  return validate_locks();
+}
+
+Result<void> TransactionController::renew_snapshot(StatementKind kind) {
   Transaction& transaction = *context_.transaction;
-  if (!renews_snapshot()) return transaction.begin_statement(kind);
   TRY(portals_.buffer_running_portals());
   const std::uint64_t schema_version = transaction.get_schema_version();
   TRY(transaction.begin_statement(kind));
@@ -79,6 +88,45 @@ Result<void> TransactionController::begin_statement(StatementKind kind) {
   for (Savepoint& savepoint : state_.execution.savepoints) {
     savepoint.catalog = context_.get_catalog();
   }
+  return {};
+}
+
+Result<void> TransactionController::validate_locks() const {
+  SessionLocks* const locks = context_.find_locks();
+  return locks == nullptr ? Result<void>() : locks->validate_locks();
+}
+
+Result<void> TransactionController::handle_new_lock() {
+  ExecutionState& execution = state_.execution;
+  if (execution.kind == ExecutionKind::kOneShot && has_snapshot() &&
+      state_.lock_restart_count < kMaxLockRestartCount) {
+    ++state_.lock_restart_count;
+    return make_conflict_error("the commits of the previous holder of a lock");
+  }
+  execution.has_new_lock = false;
+  if (!has_snapshot()) return {};
+  if (is_interactive() && !execution.has_read_tables && !execution.has_writing_statement) {
+    return replace_snapshot();
+  }
+  if (renews_snapshot() && !state_.has_only_queries) return {};
+  return context_.transaction->begin_statement(StatementKind::kLocking);
+}
+
+// Requires an interactive transaction that has neither read nor written a table.
+Result<void> TransactionController::replace_snapshot() {
+  TRY(portals_.buffer_running_portals());
+  std::vector<Savepoint> savepoints = std::exchange(state_.execution.savepoints, {});
+  const std::shared_ptr<const Catalog> old_catalog = context_.get_catalog();
+  const bool was_recording = state_.replay_log.is_recording();
+  detach_transaction();
+  interactive_transaction_.reset();
+  TRY(acquire_snapshot());
+  if (!was_recording || context_.get_catalog() != old_catalog) state_.replay_log.stop_recording();
+  for (Savepoint& savepoint : savepoints) {
+    savepoint.id = context_.transaction->create_savepoint();
+    savepoint.catalog = context_.get_catalog();
+  }
+  state_.execution.savepoints = std::move(savepoints);
   return {};
 }
 
@@ -106,7 +154,8 @@ Result<void> TransactionController::refresh_catalog() {
   return {};
 }
 
-Result<void> TransactionController::run_one_shot(absl::FunctionRef<Result<void>()> body) {
+Result<void> TransactionController::run_one_shot(absl::FunctionRef<Result<void>()> body,
+                                                 ExecutionKind kind) {
   const Settings::Snapshot settings = context_.settings.get_snapshot();
   const TransactionStatus status = state_.status;
   const auto execute_body = [&](Transaction& transaction) -> Result<void> {
@@ -114,7 +163,8 @@ Result<void> TransactionController::run_one_shot(absl::FunctionRef<Result<void>(
     context_.sequences.rewind_transaction();
     context_.evaluation.random.counter = 0;
     state_.status = status;
-    state_.execution = {};
+    state_.execution = {.kind = kind};
+    if (SessionLocks* locks = context_.find_locks()) locks->discard_execution();
     if (state_.id && !context_.shared.outcomes.is_current(*state_.id)) state_.id.reset();
     const absl::Cleanup detach = [&] { detach_transaction(); };
     TRY(attach_transaction(transaction));
@@ -123,13 +173,22 @@ Result<void> TransactionController::run_one_shot(absl::FunctionRef<Result<void>(
   };
   state_.release_count_at_start = context_.shared.outcomes.get_release_count();
   const TransactionOptions options = get_options();
-  Result<void> result = context_.runner->run_one_shot(options, execute_body);
+  const auto run_body = [&] {
+    Result<void> result;
+    std::uint8_t restart_count = 0;
+    do {
+      restart_count = state_.lock_restart_count;
+      result = context_.runner->run_one_shot(options, execute_body);
+    } while (!result && state_.lock_restart_count > restart_count && state_.execution.has_new_lock);
+    return result;
+  };
+  Result<void> result = run_body();
   // The runner does not know of the conflict with a transaction that has dropped a sequence.
   for (std::uint32_t retry_count = 0;
        !result && std::exchange(state_.execution.has_used_dropped_sequence, false) &&
        retry_count < options.max_retries;
        ++retry_count) {
-    result = context_.runner->run_one_shot(options, execute_body);
+    result = run_body();
   }
   return finish_commit(std::move(result));
 }
@@ -184,19 +243,22 @@ Result<void> TransactionController::execute_savepoint_command(
   using Kind = ast::SavepointCommand::Kind;
   if (state_.status == TransactionStatus::kIdle) return make_no_block_error("a savepoint");
   std::vector<Savepoint>& savepoints = state_.execution.savepoints;
+  SessionLocks* const locks = context_.find_locks();
   if (statement.kind == Kind::kCreate) {
     TRY(acquire_snapshot());
     // A rollback invalidates tree cursors that running portals could open from now on.
     TRY(portals_.buffer_running_portals());
-    savepoints.push_back({.name = statement.name,
-                          .id = context_.transaction->create_savepoint(),
-                          .settings = context_.settings.get_snapshot(),
-                          .catalog = context_.get_catalog(),
-                          .task_count = state_.execution.post_commit_tasks.size(),
-                          .constraint_modes = state_.constraint_modes,
-                          .deferred_check_count = state_.execution.deferred_checks.size(),
-                          .write_count = context_.written_rows.get_write_count(),
-                          .portal_creation_count = portals_.get_creation_count()});
+    savepoints.push_back(
+        {.name = statement.name,
+         .id = context_.transaction->create_savepoint(),
+         .settings = context_.settings.get_snapshot(),
+         .catalog = context_.get_catalog(),
+         .task_count = state_.execution.post_commit_tasks.size(),
+         .constraint_modes = state_.constraint_modes,
+         .deferred_check_count = state_.execution.deferred_checks.size(),
+         .write_count = context_.written_rows.get_write_count(),
+         .portal_creation_count = portals_.get_creation_count(),
+         .lock_count = locks == nullptr ? 0 : locks->get_transaction_lock_count()});
     return {};
   }
   const auto savepoint =
@@ -221,6 +283,7 @@ Result<void> TransactionController::execute_savepoint_command(
   state_.constraint_modes = savepoint->constraint_modes;
   state_.execution.deferred_checks.resize(savepoint->deferred_check_count);
   state_.execution.post_commit_tasks.resize(savepoint->task_count);
+  if (locks != nullptr) locks->roll_back_to(savepoint->lock_count);
   savepoints.erase(savepoint.base(), savepoints.end());
   state_.status = TransactionStatus::kInBlock;
   return {};
@@ -247,7 +310,9 @@ void TransactionController::fail() {
   }
   state_.status = TransactionStatus::kFailed;
   // Without a savepoint to return to, nothing needs the snapshot any more.
-  if (state_.execution.savepoints.empty()) discard_transaction();
+  if (!state_.execution.savepoints.empty()) return;
+  discard_transaction();
+  if (SessionLocks* locks = context_.find_locks()) locks->end_transaction();
 }
 
 TransactionOptions TransactionController::get_options() const {
@@ -298,6 +363,7 @@ Result<void> TransactionController::prepare_commit() {
       state_.execution.has_writing_statement) {
     context_.transaction->mark_schema_change(kBarrierTree);
   }
+  TRY(validate_locks());
   if (!state_.id) return {};
   return context_.shared.outcomes.record_commit(*context_.transaction, *state_.id);
 }
@@ -338,27 +404,29 @@ Result<void> TransactionController::replay_transaction(Error conflict) {
   const bool has_id = state_.id.has_value();
   // A refusal must end the one-shot transaction, which kSerializationFailure would not.
   constexpr ErrorCode kRefused = ErrorCode::kTransactionRollback;
-  Result<void> result = run_one_shot([&]() -> Result<void> {
-    // The statements have already succeeded with the old names, columns and privileges.
-    if (!state_.replay_log.is_applicable(context_, *catalog)) {
-      return make_error(
-          kRefused,
-          "The transaction was not replayed, because the schema or a privilege has changed.");
-    }
-    if (has_id && !state_.id) {
-      return make_error(kRefused,
-                        "The transaction was not replayed, because its id has been aborted.");
-    }
-    // Planning again could give a literal such as 'today' another value.
-    context_.set_catalog(catalog);
-    Result<bool> is_unchanged = replay_queries(context_);
-    if (!is_unchanged && !is_data_error(is_unchanged.error()->code)) {
-      return Failure(std::move(is_unchanged.error()));
-    }
-    if (is_unchanged.value_or(false)) return {};
-    return make_error(kRefused,
-                      "The transaction was replayed, but a result already sent has changed.");
-  });
+  Result<void> result = run_one_shot(
+      [&]() -> Result<void> {
+        // The statements have already succeeded with the old names, columns and privileges.
+        if (!state_.replay_log.is_applicable(context_, *catalog)) {
+          return make_error(
+              kRefused,
+              "The transaction was not replayed, because the schema or a privilege has changed.");
+        }
+        if (has_id && !state_.id) {
+          return make_error(kRefused,
+                            "The transaction was not replayed, because its id has been aborted.");
+        }
+        // Planning again could give a literal such as 'today' another value.
+        context_.set_catalog(catalog);
+        Result<bool> is_unchanged = replay_queries(context_);
+        if (!is_unchanged && !is_data_error(is_unchanged.error()->code)) {
+          return Failure(std::move(is_unchanged.error()));
+        }
+        if (is_unchanged.value_or(false)) return {};
+        return make_error(kRefused,
+                          "The transaction was replayed, but a result already sent has changed.");
+      },
+      ExecutionKind::kReplay);
   if (result || result.error()->code != kRefused) return result;
   conflict->detail = result.error()->message;
   return Failure(std::move(conflict));
@@ -372,6 +440,7 @@ void TransactionController::discard_transaction() {
 
 void TransactionController::end_transaction(bool is_committed) {
   discard_transaction();
+  if (SessionLocks* locks = context_.find_locks()) locks->end_transaction();
   portals_.end_transaction(is_committed);
   if (is_committed) {
     context_.settings.commit();

@@ -33,6 +33,10 @@ class TransactionController {
   // Acquires a snapshot for one statement. Under READ COMMITTED, that may replace the catalog.
   Result<void> begin_statement(StatementKind kind);
 
+  // Call between statements if ExecutionState::has_new_lock is set. The later ones then see the
+  // commits of the previous holder, or else the transaction fails with kSerializationFailure.
+  Result<void> handle_new_lock();
+
   // Returns failure, or the conflict that replaces it if the current statement read stale data.
   Failure confirm_failure(Error failure);
 
@@ -42,7 +46,8 @@ class TransactionController {
   // Executes body with a snapshot, as often as conflicts require, and commits its writes. Requires
   // no snapshot. Each execution starts from the same settings, sequence values and random state.
   // The next call must be commit, end_block or fail.
-  Result<void> run_one_shot(absl::FunctionRef<Result<void>()> body);
+  Result<void> run_one_shot(absl::FunctionRef<Result<void>()> body,
+                            ExecutionKind kind = ExecutionKind::kOneShot);
 
   void apply_schema_change(DdlResult result);
 
@@ -62,6 +67,9 @@ class TransactionController {
  private:
   [[nodiscard]] TransactionOptions get_options() const;
   [[nodiscard]] bool renews_snapshot() const;
+  Result<void> renew_snapshot(StatementKind kind);
+  Result<void> replace_snapshot();
+  [[nodiscard]] Result<void> validate_locks() const;
   Result<void> attach_transaction(Transaction& transaction);
   void detach_transaction();
   // Returns to the catalog of an earlier point of the transaction.

@@ -173,6 +173,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Discard& statem
   context_.sequences.discard_values();
   context_.settings.reset_all();
   statements_.remove_named_statements();
+  if (SessionLocks* locks = context_.find_locks()) locks->release_session_locks();
   portals_.close_named_portals();
   return CommandTag{"DISCARD ALL"};
 }

@@ -262,10 +262,6 @@ Result<std::string> accept_boolean(std::string_view text, SettingValues& /*value
   return TRY(parse_boolean(text)) ? "on" : "off";
 }
 
-Result<std::string> accept_timeout(std::string_view text, SettingValues& /*values*/) {
-  return format_amount(TRY(parse_milliseconds(text)), kTimeUnits);
-}
-
 Result<std::string> accept_on(std::string_view text, SettingValues& /*values*/) {
   if (TRY(parse_boolean(text))) return "on";
   return make_unsupported_value_error("on");
@@ -304,6 +300,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"client_encoding", "UTF8", accept_encoding, kReported},
     {"client_min_messages", "notice", store_message_level},
     {"DateStyle", "ISO, MDY", store_date_style, kReported},
+    {"deadlock_timeout", "1s", store_timeout<&Values::deadlock_timeout>},
     {"default_table_access_method", kHeap, accept_only<kHeap>},
     {"default_tablespace", kEmpty, accept_only<kEmpty>},
     {"default_transaction_deferrable", "off", store_boolean<&Values::is_deferrable_by_default>},
@@ -323,7 +320,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"jit", "off", accept_boolean},
     {"lc_collate", "C"},
     {"lc_ctype", "C"},
-    {"lock_timeout", "0", accept_timeout},
+    {"lock_timeout", "0", store_timeout<&Values::lock_timeout>},
     {"log_min_duration_statement", "-1", store_min_logged_duration, kPrivileged},
     {"maintenance_work_mem", "256MB", store_memory_size<&Values::maintenance_memory_bytes>},
     {"max_identifier_length", "63"},

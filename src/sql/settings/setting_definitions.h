@@ -32,8 +32,10 @@ struct SettingValues {
   bool shows_warnings = false;
   // Zero disables a timeout.
   Duration statement_timeout{};
+  Duration lock_timeout{};
   Duration idle_in_transaction_timeout{};
   Duration idle_session_timeout{};
+  Duration deadlock_timeout{};
   Duration min_logged_duration = Duration::max();
   std::size_t work_memory_bytes = 0;
   std::size_t maintenance_memory_bytes = 0;

@@ -81,7 +81,7 @@ struct VirtualColumn {
 };
 
 template <typename Item>
-using ItemLister = std::function<std::vector<Item>(const StatementContext&)>;
+using ItemLister = std::function<Result<std::vector<Item>>(const StatementContext&)>;
 
 struct VirtualTableName {
   // The OID of the same table in PostgreSQL, where it is fixed.
@@ -100,10 +100,10 @@ void add_virtual_table(SystemObjects& objects, VirtualTableName name, ItemLister
     table.columns.push_back(column.schema);
     table.columns.back().id = static_cast<std::uint16_t>(table.columns.size() - 1);
   }
-  table.generate_rows = [list_items = std::move(list_items),
-                         columns = std::move(columns)](StatementContext& context) {
+  table.generate_rows = [list_items = std::move(list_items), columns = std::move(columns)](
+                            StatementContext& context) -> Result<std::vector<std::vector<Value>>> {
     std::vector<std::vector<Value>> rows;
-    for (const Item& item : list_items(context)) {
+    for (const Item& item : TRY(list_items(context))) {
       yield_if_slice_expired();
       std::vector<Value>& row = rows.emplace_back();
       row.reserve(columns.size());

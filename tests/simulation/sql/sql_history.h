@@ -39,6 +39,8 @@ struct SqlHistory {
   // The receipts that any query has returned.
   std::set<std::size_t> observed_ids;
   std::set<std::int64_t> sequence_values;
+  // The exclusive grants of each lock.
+  std::map<std::string, std::uint64_t> grant_counts;
   // Programs by name and result.
   std::map<std::string, std::uint64_t> counters;
 };

@@ -15,12 +15,6 @@ constexpr std::string_view kSelectQuantities = R"(
   UNION ALL SELECT child_path || '/' || id, 1 FROM notes
   UNION ALL SELECT 'item ' || id, version FROM items)";
 
-Result<void> expect_no_rows(SqlClient& client, const std::string& sql) {
-  const Transcript rows = TRY(client.query(sql));
-  CHECK(rows.empty(), "client {}: {} returns {}", client.state.index, sql, fmt::join(rows, ", "));
-  return {};
-}
-
 Result<void> run_write(SqlClient& client, const std::string& sql) {
   return client.run_transaction([&]() -> Result<void> {
     TRY(client.write(sql));
@@ -260,24 +254,6 @@ Result<void> update_receipt(SqlClient& client, const SqlDataset& /*dataset*/) {
                                client.history.transactions[*id].client_index, *id));
 }
 
-}  // namespace
-
-std::span<const SqlProgram> get_sql_programs() {
-  static constexpr std::array kPrograms = {
-      SqlProgram{"transfer_amount", transfer_amount, 3, "23514"},
-      SqlProgram{"change_parent", change_parent, 3, "23505"},
-      SqlProgram{"change_child", change_child, 4},
-      SqlProgram{"change_items", change_items, 5, "23503 23505 23514"},
-      SqlProgram{"add_violation", add_violation, 1, "23502 23503 23505 23514"},
-      SqlProgram{"add_constraint", add_constraint, 1, "23503 23505 23514"},
-      SqlProgram{"alter_columns", alter_columns, 0.2, "23502 23505 23514"},
-      SqlProgram{"take_numbers", take_numbers, 1},
-      SqlProgram{"read_receipts", read_receipts, 1},
-      SqlProgram{"update_receipt", update_receipt, 1},
-      SqlProgram{"verify_tables", verify_tables, 0.3}};
-  return kPrograms;
-}
-
 Result<void> create_sql_dataset(SqlClient& client, const SqlDataset& dataset) {
   const std::string padding =
       fmt::format("padding text DEFAULT repeat('x', {})", dataset.padding_bytes);
@@ -301,21 +277,54 @@ Result<void> create_sql_dataset(SqlClient& client, const SqlDataset& dataset) {
     TRY(client.query(fmt::format(fmt::runtime(statement), padding, dataset.account_count,
                                  dataset.code_count, dataset.item_count)));
   }
-  for (std::size_t index = 0; index < dataset.client_count; ++index) {
-    TRY(client.query(
-        fmt::format("CREATE TABLE receipts_{} (id int PRIMARY KEY, is_read bool)", index)));
-  }
+  TRY(create_receipt_tables(client, dataset));
   return run_write(client,
                    fmt::format("INSERT INTO parents (code) SELECT generate_series(0, {}, 2) "
                                "RETURNING 'parent ' || id, 1",
                                dataset.code_count));
 }
 
-Result<SqlFinalState> read_sql_state(SqlClient& client, const SqlDataset& dataset) {
-  TRY(verify_tables(client, dataset));
+}  // namespace
+
+SqlWorkload get_sql_workload() {
+  static constexpr std::array kPrograms = {
+      SqlProgram{"transfer_amount", transfer_amount, 3, "23514"},
+      SqlProgram{"change_parent", change_parent, 3, "23505"},
+      SqlProgram{"change_child", change_child, 4},
+      SqlProgram{"change_items", change_items, 5, "23503 23505 23514"},
+      SqlProgram{"add_violation", add_violation, 1, "23502 23503 23505 23514"},
+      SqlProgram{"add_constraint", add_constraint, 1, "23503 23505 23514"},
+      SqlProgram{"alter_columns", alter_columns, 0.2, "23502 23505 23514"},
+      SqlProgram{"take_numbers", take_numbers, 1},
+      SqlProgram{"read_receipts", read_receipts, 1},
+      SqlProgram{"update_receipt", update_receipt, 1},
+      SqlProgram{"verify_tables", verify_tables, 0.3}};
+  return {.programs = kPrograms,
+          .create_tables = create_sql_dataset,
+          .verify_tables = verify_tables,
+          .quantity_query = kSelectQuantities};
+}
+
+Result<void> create_receipt_tables(SqlClient& client, const SqlDataset& dataset) {
+  for (std::size_t index = 0; index < dataset.client_count; ++index) {
+    TRY(client.query(
+        fmt::format("CREATE TABLE receipts_{} (id int PRIMARY KEY, is_read bool)", index)));
+  }
+  return {};
+}
+
+Result<void> expect_no_rows(SqlClient& client, const std::string& sql) {
+  const Transcript rows = TRY(client.query(sql));
+  CHECK(rows.empty(), "client {}: {} returns {}", client.state.index, sql, fmt::join(rows, ", "));
+  return {};
+}
+
+Result<SqlFinalState> read_sql_state(SqlClient& client, const SqlDataset& dataset,
+                                     const SqlWorkload& workload) {
+  TRY(workload.verify_tables(client, dataset));
   SqlFinalState state;
   TRY(client.query("BEGIN READ ONLY"));
-  for (const std::string& row : TRY(client.query(std::string(kSelectQuantities)))) {
+  for (const std::string& row : TRY(client.query(std::string(workload.quantity_query)))) {
     add_quantity(state.quantities, row);
   }
   for (std::size_t index = 0; index < dataset.client_count; ++index) {

@@ -26,12 +26,30 @@ struct SqlProgram {
   std::string_view expected_errors{};
 };
 
-std::span<const SqlProgram> get_sql_programs();
+struct SqlWorkload {
+  using Step = Result<void> (*)(SqlClient& client, const SqlDataset& dataset);
 
-// Creates the tables and loads their rows.
-Result<void> create_sql_dataset(SqlClient& client, const SqlDataset& dataset);
+  std::span<const SqlProgram> programs;
+  // Also loads their rows.
+  Step create_tables = nullptr;
+  // Checks the invariants of the final state.
+  Step verify_tables = nullptr;
+  // Returns the rows of Quantities.
+  std::string_view quantity_query;
+  bool disconnects_after_error = false;
+};
 
-// Checks that indexes, constraints and tables agree, and reads every table.
-Result<SqlFinalState> read_sql_state(SqlClient& client, const SqlDataset& dataset);
+// Transactions, constraints, sequences and online schema changes.
+SqlWorkload get_sql_workload();
+
+// Creates the tables that SqlClient::run_transaction needs.
+Result<void> create_receipt_tables(SqlClient& client, const SqlDataset& dataset);
+
+// Fails a CHECK if sql returns a row.
+Result<void> expect_no_rows(SqlClient& client, const std::string& sql);
+
+// Verifies the tables of workload, and reads them.
+Result<SqlFinalState> read_sql_state(SqlClient& client, const SqlDataset& dataset,
+                                     const SqlWorkload& workload);
 
 }  // namespace quorate::simulation

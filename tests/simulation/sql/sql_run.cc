@@ -31,8 +31,10 @@ struct SqlWriter {
 
 class SqlRun {
  public:
-  SqlRun(const ClusterOptions& options, FaultProfile profile, Random random)
-      : profile_(profile),
+  SqlRun(const ClusterOptions& options, FaultProfile profile, Random random,
+         const SqlWorkload& workload)
+      : workload_(workload),
+        profile_(profile),
         random_(random),
         dataset_{.client_count = random_.draw_size(2, 10),
                  .account_count = random_.draw_size(2, 100),
@@ -40,12 +42,12 @@ class SqlRun {
                  .item_count = random_.draw_size(20, 400),
                  .padding_bytes = random_.draw_size(10, 4000)},
         rows_per_scan_step_(random_.draw_size(2, dataset_.item_count / 4)),
-        program_weights_(random_.draw_swarm_weights(get_sql_programs())),
+        program_weights_(random_.draw_swarm_weights(workload_.programs)),
         mean_pause_(random_.draw_duration(10ms, 100ms)),
         cluster_(options) {
     // A schema change is of interest only beside writes, so no program is disabled altogether.
     for (std::size_t index = 0; index < program_weights_.size(); ++index) {
-      program_weights_[index] += get_sql_programs()[index].weight / 10;
+      program_weights_[index] += workload_.programs[index].weight / 10;
     }
     for (std::size_t index = 0; index < dataset_.client_count; ++index) {
       clients_.push_back({.state = {.index = index, .random = random_.fork()}});
@@ -55,7 +57,7 @@ class SqlRun {
   Result<RunSummary> run() {
     TRY(wait_until_healthy());
     TRY(run_session(cluster_.get_writers().front(),
-                    [&](SqlClient& client) { return create_sql_dataset(client, dataset_); }));
+                    [&](SqlClient& client) { return workload_.create_tables(client, dataset_); }));
     draw_latencies(cluster_, random_);
     const Duration duration = random_.draw_duration(1s, 6s);
     end_time_ = scheduler_.get_time() + duration;
@@ -122,7 +124,7 @@ class SqlRun {
     }
     for (std::size_t count = random.draw_size(1, 200);
          count > 0 && scheduler_.get_time() < end_time_; --count) {
-      const SqlProgram& program = get_sql_programs()[random.draw_weighted_index(program_weights_)];
+      const SqlProgram& program = workload_.programs[random.draw_weighted_index(program_weights_)];
       const Result<void> result = program.run(client, dataset_);
       const std::string sqlstate = result ? "00000" : get_sqlstate(result.error()->code);
       CHECK(result || absl::StrContains(general_errors, sqlstate) ||
@@ -130,6 +132,7 @@ class SqlRun {
             "client {}: {} failed with {}: {}", client.state.index, program.name, sqlstate,
             result.error()->message);
       ++history_.counters[fmt::format("{} ended with {}", program.name, sqlstate)];
+      if (!result && workload_.disconnects_after_error) break;
       if (random.draw_bool()) sleep_fiber(random.draw_jitter(4 * mean_pause_));
     }
     return {};
@@ -157,13 +160,14 @@ class SqlRun {
     scheduler_.run_for(kSettlingDuration);
     for (const NodeId writer : cluster_.get_writers()) {
       TRY(run_session(writer, [&](SqlClient& client) -> Result<void> {
-        return check_sql_history(history_, TRY(read_sql_state(client, dataset_)));
+        return check_sql_history(history_, TRY(read_sql_state(client, dataset_, workload_)));
       }));
     }
     cluster_.get_observer().check_served_pages();
     return {};
   }
 
+  SqlWorkload workload_;
   FaultProfile profile_;
   Random random_;
   SqlDataset dataset_;
@@ -180,13 +184,14 @@ class SqlRun {
 
 }  // namespace
 
-Result<RunSummary> run_sql_seed(std::uint64_t seed, bool prints_trace) {
+Result<RunSummary> run_sql_seed(std::uint64_t seed, bool prints_trace,
+                                const SqlWorkload& workload) {
   Random random(seed);
   const FaultProfile profile = draw_fault_profile(random);
   ClusterOptions options = draw_cluster_options(profile, random);
   options.engine.cache_bytes = std::max(options.engine.cache_bytes, kMinCacheBytes);
   options.prints_trace = prints_trace;
-  return SqlRun(options, profile, random.fork()).run();
+  return SqlRun(options, profile, random.fork(), workload).run();
 }
 
 }  // namespace quorate::simulation

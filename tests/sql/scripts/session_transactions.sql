@@ -242,14 +242,10 @@ COMMIT AND CHAIN;
 SHOW transaction_read_only;
 ROLLBACK;
 
--- SKIP LOCKED needs a one-shot transaction.
 CREATE TABLE jobs AS SELECT generate_series(1, 3) AS id;
 DELETE FROM jobs WHERE id IN (SELECT id FROM jobs ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED) RETURNING id;
 BEGIN;
-
--- unsupported
 SELECT id FROM jobs FOR UPDATE SKIP LOCKED;
-
 ROLLBACK;
 SELECT pg_typeof('a'), pg_typeof(NULL);
 

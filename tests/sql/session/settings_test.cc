@@ -94,16 +94,6 @@ TEST_F(SettingsTest, RefusesDeferrableOnlyWhereItWouldPreventAFailure) {
   EXPECT_EQ(session_.execute_query("BEGIN READ WRITE; SELECT 1").back(), "SELECT 1");
 }
 
-TEST_F(SettingsTest, RefusesNowaitOnlyInAnInteractiveTransaction) {
-  session_.run_statements("CREATE TABLE jobs AS SELECT 1 AS id");
-  EXPECT_THAT(session_.select_rows("SELECT id FROM jobs FOR UPDATE NOWAIT"), has_responses("1"));
-  for (const char* sql : {"SELECT id FROM jobs FOR UPDATE NOWAIT",
-                          "DELETE FROM jobs WHERE id IN (SELECT id FROM jobs FOR SHARE NOWAIT)"}) {
-    session_.run_statements("ROLLBACK; BEGIN");
-    EXPECT_THAT(session_.execute_query(sql), has_responses("ERROR 0A000")) << sql;
-  }
-}
-
 TEST_F(SettingsTest, RemoteApplyMakesACommitVisibleOnEveryWriter) {
   session_.run_statements("CREATE TABLE parcels (id int)");
   peer_.run_statements("TABLE parcels");

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+
+#include "txn/transaction.h"
+
+namespace quorate {
+
+// What a locking clause does about a row that another transaction has locked. Of several clauses,
+// the greatest applies.
+enum class RowLockPolicy : std::uint8_t {
+  // Neither takes nor tests a named lock. A conflict fails the commit.
+  kOptimistic,
+  kSkipLocked,
+  kNoWait,
+};
+
+struct RowLock {
+  ReadMode mode = ReadMode::kExclusive;
+  RowLockPolicy policy = RowLockPolicy::kOptimistic;
+};
+
+enum class RowLockOutcome : std::uint8_t {
+  kAcquired,
+  kLockedByOther,
+  // A commit after the snapshot has updated or deleted the row.
+  kRowChanged,
+};
+
+}  // namespace quorate

@@ -1,0 +1,230 @@
+#include "sql/context/session_locks.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "sql/context/session_context.h"
+#include "txn/conflict_error.h"
+
+namespace quorate {
+namespace {
+
+constexpr Duration kValidationInterval = std::chrono::milliseconds(250);
+// A writer that is cut off cannot learn that its epoch has ended.
+constexpr Duration kUnavailabilityTimeout = std::chrono::seconds(2);
+
+// Returns whether transaction, which is newer than that of context, has row_value at row_key.
+Result<bool> is_row_unchanged(const SessionContext& context, Transaction& transaction,
+                              const TableSchema& table, std::string_view row_key,
+                              const std::optional<std::string>& row_value) {
+  const TreeId tree = table.get_clustered_index().tree;
+  if (transaction.get_schema_version() != context.transaction->get_schema_version()) {
+    const auto catalog = TRY(context.shared.catalogs.get_catalog(transaction));
+    const auto* newest_table = catalog->find_object<TableSchema>(table.id);
+    if (newest_table == nullptr || newest_table->get_clustered_index().tree != tree) {
+      return make_conflict_error("a concurrent schema change");
+    }
+  }
+  // Only a match needs the validation, because a change that is visible here is a fact.
+  return TRY(transaction.get(tree, row_key, ReadMode::kSnapshot)) == row_value &&
+         TRY(transaction.contains(tree, row_key, ReadMode::kValidated));
+}
+
+}  // namespace
+
+SessionLocks::SessionLocks(SessionContext& context)
+    : context_(context),
+      manager_(context.shared.writer.locks),
+      owner_(manager_.create_owner(context.process_id)) {}
+
+SessionLocks::~SessionLocks() {
+  std::vector<LockRequest> requests;
+  requests.reserve(locks_.size());
+  for (const auto& [key, lock] : locks_) {
+    requests.push_back(lock.request);
+  }
+  if (!requests.empty()) manager_.release_in_background(std::move(requests));
+}
+
+Result<bool> SessionLocks::acquire_advisory_lock(const LockName& name, LockMode mode,
+                                                 LockScope scope, bool is_conditional) {
+  const LockKey key(name, mode);
+  const bool is_new = !locks_.contains(key);
+  HeldLock* const lock = TRY(acquire_lock(key, {.is_conditional = is_conditional}));
+  // A replay would repeat the acquisition, or make one that was refused.
+  if (scope == LockScope::kSession && !context_.is_one_shot()) {
+    context_.transaction_state.replay_log.stop_recording();
+  }
+  if (lock == nullptr) return false;
+  context_.transaction_state.execution.has_new_lock |= is_new;
+  if (scope == LockScope::kSession) {
+    set_session_count(key, *lock, lock->session_count + 1);
+  } else {
+    add_transaction_lock(key, *lock);
+  }
+  return true;
+}
+
+bool SessionLocks::release_session_lock(const LockName& name, LockMode mode) {
+  const auto entry = locks_.find({name, mode});
+  if (entry == locks_.end() || entry->second.session_count == 0) return false;
+  set_session_count(entry->first, entry->second, entry->second.session_count - 1);
+  finish_session_release();
+  return true;
+}
+
+void SessionLocks::release_session_locks() {
+  for (auto& [key, lock] : locks_) {
+    set_session_count(key, lock, 0);
+  }
+  finish_session_release();
+}
+
+void SessionLocks::finish_session_release() {
+  if (context_.is_one_shot()) return;
+  context_.transaction_state.replay_log.stop_recording();
+  release_unused_locks();
+}
+
+Result<RowLockOutcome> SessionLocks::try_lock_row(const TableSchema& table,
+                                                  std::string_view row_key, LockMode mode) {
+  using enum RowLockOutcome;
+  const LockKey key({.relation_id = table.id, .key = XXH3_64bits(row_key.data(), row_key.size())},
+                    mode);
+  ExecutionState& execution = context_.transaction_state.execution;
+  Transaction& transaction = *context_.transaction;
+  // A replay must find the rows that the client has received.
+  if (execution.kind == ExecutionKind::kReplay) {
+    return locks_.contains(key) ? kAcquired : kLockedByOther;
+  }
+  // The client of a one-shot transaction gets the row after the commit, so it needs no lock.
+  if (execution.kind == ExecutionKind::kOneShot) {
+    return TRY(manager_.is_locked(transaction, {key.first, mode, owner_})) ? kLockedByOther
+                                                                           : kAcquired;
+  }
+  const TreeId tree = table.get_clustered_index().tree;
+  const std::optional<std::string> row_value(
+      TRY(transaction.get(tree, row_key, ReadMode::kUntracked)));
+  const bool is_own_version = transaction.may_have_written(tree, row_key);
+  bool is_unchanged = true;
+  const auto compare_row = [&](Transaction& newer) -> Result<bool> {
+    is_unchanged =
+        is_own_version || TRY(is_row_unchanged(context_, newer, table, row_key, row_value));
+    return is_unchanged;
+  };
+  HeldLock* const lock = TRY(acquire_lock(key, {.is_conditional = true,
+                                                .confirms_refusal = !execution.has_lock_refusal,
+                                                .precondition = compare_row}));
+  if (lock == nullptr) {
+    execution.has_lock_refusal = true;
+    return is_unchanged ? kLockedByOther : kRowChanged;
+  }
+  add_transaction_lock(key, *lock);
+  if (mode == LockMode::kExclusive) transaction.isolate_key(tree, row_key);
+  return kAcquired;
+}
+
+Result<SessionLocks::HeldLock*> SessionLocks::acquire_lock(const LockKey& key,
+                                                           LockOptions options) {
+  TRY(validate_locks());
+  if (const auto entry = locks_.find(key); entry != locks_.end()) return &entry->second;
+  if (locks_.size() == kMaxLockCount) {
+    return make_error(ErrorCode::kProgramLimitExceeded, "a session can hold at most {} locks",
+                      kMaxLockCount);
+  }
+  options.has_other_requests = !locks_.empty();
+  options.lock_timeout = context_.settings.get_values().lock_timeout;
+  options.deadlock_timeout = context_.settings.get_values().deadlock_timeout;
+  LockRequest request{key.first, key.second, owner_};
+  Result<bool> is_granted = manager_.acquire_lock(*context_.independent_runner, request, options);
+  if (!is_granted) TRY(validate_locks());
+  if (!TRY(std::move(is_granted))) return nullptr;
+  owner_ = request.owner;
+  last_available_time_ = context_.shared.loop.get_time();
+  if (!validation_target_) schedule_validation();
+  return &locks_.emplace(key, request).first->second;
+}
+
+void SessionLocks::add_transaction_lock(const LockKey& key, HeldLock& lock) {
+  if (!std::exchange(lock.is_held_by_transaction, true)) transaction_locks_.push_back(key);
+}
+
+void SessionLocks::set_session_count(const LockKey& key, HeldLock& lock, std::uint64_t count) {
+  if (context_.is_one_shot()) initial_counts_.emplace(key, lock.session_count);
+  lock.session_count = count;
+  if (count == 0) unused_keys_.push_back(key);
+}
+
+void SessionLocks::roll_back_to(std::size_t lock_count) {
+  for (; transaction_locks_.size() > lock_count; transaction_locks_.pop_back()) {
+    locks_.at(transaction_locks_.back()).is_held_by_transaction = false;
+    unused_keys_.push_back(transaction_locks_.back());
+  }
+  release_unused_locks();
+}
+
+void SessionLocks::discard_execution() {
+  for (const auto& [key, count] : std::exchange(initial_counts_, {})) {
+    locks_.at(key).session_count = count;
+    unused_keys_.push_back(key);
+  }
+}
+
+void SessionLocks::end_transaction() {
+  initial_counts_.clear();
+  roll_back_to(0);
+}
+
+void SessionLocks::release_unused_locks() {
+  std::vector<LockRequest> requests;
+  for (const LockKey& key : std::exchange(unused_keys_, {})) {
+    const auto entry = locks_.find(key);
+    if (entry == locks_.end() || entry->second.session_count > 0 ||
+        entry->second.is_held_by_transaction) {
+      continue;
+    }
+    requests.push_back(entry->second.request);
+    locks_.erase(entry);
+  }
+  if (!requests.empty()) manager_.release_locks(std::move(requests));
+}
+
+Result<void> SessionLocks::validate_locks() {
+  if (!loss_ && !locks_.empty()) {
+    if (const Result<void> result = manager_.check_epoch(owner_.writer_epoch); !result) {
+      record_loss(result.error());
+    }
+  }
+  if (loss_) return Failure(*loss_);
+  return {};
+}
+
+void SessionLocks::record_loss(const Error& error) {
+  loss_ = error;
+  if (context_.close_connection) context_.close_connection(error);
+}
+
+// The holder may be idle, as the leader of an election is.
+void SessionLocks::schedule_validation() {
+  validation_target_ = std::make_shared<SessionLocks*>(this);
+  context_.shared.loop.schedule(kValidationInterval, [target = std::weak_ptr(validation_target_)] {
+    if (const std::shared_ptr<SessionLocks*> locks = target.lock()) (*locks)->run_validation();
+  });
+}
+
+void SessionLocks::run_validation() {
+  validation_target_.reset();
+  if (locks_.empty() || !validate_locks()) return;
+  const MonotonicTime now = context_.shared.loop.get_time();
+  if (context_.shared.transaction_manager.is_available()) last_available_time_ = now;
+  if (now - last_available_time_ < kUnavailabilityTimeout) {
+    schedule_validation();
+    return;
+  }
+  record_loss(make_error(ErrorCode::kAdminShutdown,
+                         "terminating connection because it holds locks, and this writer cannot "
+                         "reach a quorum of storage nodes")
+                  .value());
+}
+
+}  // namespace quorate

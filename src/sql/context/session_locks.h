@@ -1,0 +1,91 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "sql/catalog/row_lock.h"
+#include "sql/catalog/schema.h"
+#include "txn/lock_manager.h"
+
+namespace quorate {
+
+class SessionContext;
+
+enum class LockScope : std::uint8_t { kSession, kTransaction };
+
+// The named locks of one session. Each stored request stands for any number of acquisitions.
+//
+// A one-shot transaction keeps the requests of all its executions until it has ended, so a
+// re-execution only has to restore the counts.
+class SessionLocks {
+ public:
+  static constexpr std::size_t kMaxLockCount = 65'536;
+
+  explicit SessionLocks(SessionContext& context);
+  SessionLocks(const SessionLocks&) = delete;
+  SessionLocks& operator=(const SessionLocks&) = delete;
+  // Releases all locks without suspending.
+  ~SessionLocks();
+
+  // Returns false only if is_conditional is set and the lock is not available at once.
+  Result<bool> acquire_advisory_lock(const LockName& name, LockMode mode, LockScope scope,
+                                     bool is_conditional);
+  // Undoes one acquisition in LockScope::kSession. Returns false if there is none.
+  bool release_session_lock(const LockName& name, LockMode mode);
+  void release_session_locks();
+
+  // See StatementContext::try_lock_row.
+  Result<RowLockOutcome> try_lock_row(const TableSchema& table, std::string_view row_key,
+                                      LockMode mode);
+
+  [[nodiscard]] std::size_t get_transaction_lock_count() const { return transaction_locks_.size(); }
+  // Releases all locks of the transaction but the first lock_count.
+  void roll_back_to(std::size_t lock_count);
+  // Undoes what the last execution of a one-shot transaction did in LockScope::kSession.
+  void discard_execution();
+  void end_transaction();
+
+  // Fails with kAdminShutdown, and closes the connection, if another session may have been granted
+  // a lock that this one holds. Otherwise the current transaction can commit only before that.
+  Result<void> validate_locks();
+
+ private:
+  using LockKey = std::pair<LockName, LockMode>;
+
+  struct HeldLock {
+    LockRequest request;
+    std::uint64_t session_count = 0;
+    bool is_held_by_transaction = false;
+  };
+
+  // Returns nullptr if the request is refused.
+  Result<HeldLock*> acquire_lock(const LockKey& key, LockOptions options);
+  void add_transaction_lock(const LockKey& key, HeldLock& lock);
+  void set_session_count(const LockKey& key, HeldLock& lock, std::uint64_t count);
+  void finish_session_release();
+  // Erases the requests in unused_keys_ that no scope holds.
+  void release_unused_locks();
+  void record_loss(const Error& error);
+  void schedule_validation();
+  void run_validation();
+
+  SessionContext& context_;
+  LockManager& manager_;
+  LockOwner owner_;
+  std::map<LockKey, HeldLock> locks_;
+  // In the order of acquisition.
+  std::vector<LockKey> transaction_locks_;
+  // The previous values of session_count that the current one-shot execution has replaced.
+  std::map<LockKey, std::uint64_t> initial_counts_;
+  std::vector<LockKey> unused_keys_;
+  // Set once the locks are lost.
+  std::optional<Error> loss_;
+  MonotonicTime last_available_time_;
+  // Set while a validation is scheduled, which holds a weak reference.
+  std::shared_ptr<SessionLocks*> validation_target_;
+};
+
+}  // namespace quorate

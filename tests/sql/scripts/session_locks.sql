@@ -1,0 +1,12 @@
+SELECT pg_advisory_lock(1), pg_advisory_lock(1), pg_advisory_lock_shared(1), pg_try_advisory_lock(-5, -6);
+SELECT pg_try_advisory_lock_shared(-9223372036854775808), pg_advisory_xact_lock(2);
+BEGIN;
+SELECT pg_advisory_xact_lock(3, 4), pg_advisory_xact_lock_shared(3), pg_try_advisory_xact_lock(4);
+SELECT pg_try_advisory_xact_lock_shared(4, 5), pg_advisory_lock(NULL), pg_advisory_unlock(4);
+CREATE VIEW held AS SELECT classid, objid, objsubid, mode, granted FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid();
+SELECT * FROM held ORDER BY 1, 2, 3, 4;
+COMMIT;
+SELECT pg_advisory_unlock(1), pg_advisory_unlock_shared(1), pg_advisory_unlock_shared(1), pg_advisory_unlock(-5, -6);
+SELECT * FROM held ORDER BY 1, 2, 3, 4;
+SELECT pg_advisory_unlock_all();
+SELECT * FROM held;
