@@ -55,7 +55,7 @@ class LiteralScanner {
       case '-':
         return get_character(++offset_) != '-';
       case '/':
-        return get_character(++offset_) != '*';
+        return get_character(++offset_) != '*' || skip_block_comment();
       case '"':
         return skip_quoted_text();
       case '\'':
@@ -66,6 +66,17 @@ class LiteralScanner {
         skip_while(absl::ascii_isdigit);
         return true;
     }
+  }
+
+  // Its content is not part of the shape, because frameworks write a request id there.
+  bool skip_block_comment() {
+    const std::size_t start = offset_ + 1;
+    const std::size_t end = text_.find("*/", start);
+    if (end == std::string_view::npos || text_.find("/*", start) < end) return false;
+    result_.shape += text_.substr(copied_size_, start - copied_size_);
+    copied_size_ = end;
+    offset_ = end + 2;
+    return true;
   }
 
   bool skip_quoted_text() {

@@ -28,8 +28,8 @@ struct ScannedText {
   std::vector<LiteralToken> literals;
 };
 
-// Overwrites result. Returns false if text has a comment, a dollar sign, or a literal other than a
-// plain string or decimal number, because only the parser knows where those end.
+// Overwrites result. Returns false if text has a line comment, a nested comment, a dollar sign, or
+// a literal other than a plain string or decimal number, which are left to the parser.
 [[nodiscard]] bool scan_literals(std::string_view text, ScannedText& result);
 
 // Returns the first of integer, bigint and numeric that can hold the number text.

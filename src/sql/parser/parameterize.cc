@@ -1,5 +1,5 @@
 // Only conditions, assigned values and limits get parameters. Elsewhere the binder compares
-// expressions with each other, as for GROUP BY and subqueries, or reads a number as a column.
+// expressions with each other, as for GROUP BY and DISTINCT, or reads a number as a column.
 
 #include "sql/parser/parameterize.h"
 
@@ -19,10 +19,15 @@ bool accepts_parameters(const ast::Expression& expression) {
     // The planner derives an index range from a constant pattern of LIKE.
     return call->name != "~~";
   }
-  if (expression.is(kIn)) return expression.operands.size() <= 1 + kMaxListSize;
-  return std::holds_alternative<ast::Cast>(expression.node) || expression.is(kAnd) ||
-         expression.is(kOr) || expression.is(kNot) || expression.is(kBetween) ||
-         expression.is(kCoalesce) || expression.is(kRow);
+  if (const auto* call = std::get_if<ast::FunctionCall>(&expression.node)) {
+    // It reports the type of a string literal as unknown, which a parameter cannot have.
+    return call->name.name != "pg_typeof";
+  }
+  if (std::holds_alternative<ast::ArrayComparison>(expression.node)) {
+    return expression.operands[1].is(kArray);
+  }
+  const bool is_list = expression.is(kIn) || expression.is(kArray);
+  return !is_list || expression.operands.size() <= 1 + kMaxListSize;
 }
 
 class Parameterizer {
@@ -86,6 +91,9 @@ class Parameterizer {
       replace_literal(expression);
     } else if (accepts_parameters(expression)) {
       replace_literals(expression.operands);
+      if (auto* subquery = std::get_if<ast::Subquery>(&expression.node)) {
+        replace_literals(subquery->query);
+      }
     }
   }
 

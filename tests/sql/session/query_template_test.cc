@@ -25,6 +25,17 @@ TEST(QueryTemplateCacheTest, SharesTemplatesBetweenValues) {
                       "BEGIN; INSERT INTO t VALUES (2, 'b'::date); UPDATE t SET a = a + 3; END"));
 }
 
+TEST(QueryTemplateCacheTest, SharesTemplatesBetweenArgumentsSubqueriesAndComments) {
+  EXPECT_TRUE(
+      shares_template("SELECT WHERE lower(a) = lower('x')", "SELECT WHERE lower(a) = lower('y')"));
+  EXPECT_TRUE(shares_template("SELECT WHERE a IN (SELECT b WHERE c = 1)",
+                              "SELECT WHERE a IN (SELECT b WHERE c = 2)"));
+  EXPECT_TRUE(shares_template("UPDATE t SET a = CASE b WHEN 1 THEN ARRAY[2] END",
+                              "UPDATE t SET a = CASE b WHEN 3 THEN ARRAY[4] END"));
+  EXPECT_TRUE(shares_template("TABLE t /*trace='1'*/", "TABLE t /* it's $2 */"));
+  EXPECT_FALSE(shares_template("TABLE t /**/ LIMIT 1 /**/", "TABLE t /*/*/ LIMIT 1 /**/"));
+}
+
 TEST(QueryTemplateCacheTest, KeepsLiteralsThatInfluenceThePlan) {
   EXPECT_FALSE(shares_template("TABLE t1", "TABLE t2"));
   EXPECT_FALSE(shares_template("TABLE t ORDER BY 1", "TABLE t ORDER BY 2"));
@@ -58,7 +69,7 @@ class QueryTemplateTest : public SessionFixture {
     return transcript;
   }
 
-  // A comment excludes a text from templates.
+  // A line comment excludes a text from templates.
   void expect_same_without_template(const std::string& sql) {
     EXPECT_EQ(observe_query(sql), observe_query(sql + " --")) << sql;
   }
@@ -131,6 +142,22 @@ TEST_F(QueryTemplateTest, GivesTheResultsAndErrorsOfTheOwnText) {
         "VALUES (?::int[])",
         "VALUES (? BETWEEN 1 AND 1.5, ? IN (1, 2), coalesce(?, ?))",
         "VALUES (? = ?, NOT ?)",
+        "VALUES (abs(?), -/* ? */?)",
+        "VALUES (? /**/ ?)",
+        "VALUES (lower(?), concat(?, 1), format('%s', ?))",
+        "VALUES (pg_typeof(?), json_build_object('a', ?))",
+        "VALUES (to_json(?))",
+        "VALUES (date(?))",
+        "VALUES (text(?))",
+        "VALUES (ARRAY[?], (ARRAY[1, 2])[?])",
+        "VALUES (ARRAY[?, '2']::numeric(2, 1)[])",
+        "VALUES (? IS NULL, ? IS DISTINCT FROM NULL, nullif(?, 1), greatest(?, 1))",
+        "VALUES (? COLLATE \"C\")",
+        "VALUES (? IS TRUE)",
+        "VALUES (CASE ? WHEN '1' THEN ? END, CASE WHEN false THEN ?::int2 END)",
+        "SELECT id FROM t WHERE id = ANY (ARRAY[?, 2])",
+        "SELECT id FROM t a WHERE EXISTS (SELECT FROM t WHERE id = a.id AND small = ?)",
+        "SELECT id FROM t WHERE id = (SELECT max(id) FROM t WHERE s >= ?)",
         "SELECT ? FROM t WHERE id = ?",
         "SELECT id FROM t WHERE n = ? OR f = ?",
         "SELECT id FROM t WHERE ? IN (s, c)",
