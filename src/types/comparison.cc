@@ -9,6 +9,7 @@
 
 #include "types/array.h"
 #include "types/datetime/calendar.h"
+#include "types/json/json_view.h"
 #include "types/key_encoding.h"
 #include "types/numeric/numeric.h"
 #include "types/representation.h"
@@ -46,6 +47,15 @@ std::weak_ordering compare_arrays(TypeId element_type, std::span<const Value> le
       });
 }
 
+std::weak_ordering compare_jsonb(const Value& left, const Value& right) {
+  const JsonView left_json(left.get_string());
+  const JsonView right_json(right.get_string());
+  if (left_json.get_kind() == JsonKind::kString && right_json.get_kind() == JsonKind::kString) {
+    return left_json.decode_text() <=> right_json.decode_text();
+  }
+  return encode_key(TypeId::kJsonb, left) <=> encode_key(TypeId::kJsonb, right);
+}
+
 }  // namespace
 
 bool is_comparable(TypeId type) {
@@ -54,7 +64,7 @@ bool is_comparable(TypeId type) {
   return type != TypeId::kJson && info.category != TypeCategory::kPseudo;
 }
 
-std::weak_ordering compare_values(TypeId type, const Value& left, const Value& right) {
+std::weak_ordering compare_any_values(TypeId type, const Value& left, const Value& right) {
   if (left.is_null() || right.is_null()) return compare_flags(left.is_null(), right.is_null());
   switch (get_representation(type)) {
     case Representation::kInteger:
@@ -71,6 +81,8 @@ std::weak_ordering compare_values(TypeId type, const Value& left, const Value& r
       return get_interval_span(left.get_interval()) <=> get_interval_span(right.get_interval());
     case Representation::kArray:
       return compare_arrays(get_element_type(type), left.get_array(), right.get_array());
+    case Representation::kJsonb:
+      return compare_jsonb(left, right);
     default:
       return encode_key(type, left) <=> encode_key(type, right);
   }

@@ -78,6 +78,18 @@ Result<std::int64_t> round_numeric_to_integer(const Value& number, const Call& c
   return narrow_integer(*integer, call);
 }
 
+Result<Value> convert_numeric_to_float(const Value& number, const Call& call) {
+  if (number.is_small_decimal() && get_target(call) == kFloat8) {
+    const auto [coefficient, scale] = number.get_small_decimal();
+    // Both operands are exact doubles, so the division rounds as parsing the digits would.
+    if (std::abs(coefficient) <= std::int64_t{1} << 53 && scale <= kMaxSmallDecimalDigits) {
+      return Value::from_float(static_cast<double>(coefficient) /
+                               static_cast<double>(get_power_of_ten(scale)));
+    }
+  }
+  return convert_through_text(number, call);
+}
+
 FunctionPointer find_number_converter(TypeId source, TypeId target, bool is_widening) {
   if (is_integer_type(source)) {
     if (is_integer_type(target)) return is_widening ? nullptr : adapt<narrow_integer>();
@@ -88,7 +100,8 @@ FunctionPointer find_number_converter(TypeId source, TypeId target, bool is_wide
     if (is_float_type(target)) return is_widening ? nullptr : adapt<narrow_float>();
     return target == kNumeric ? adapt<convert_float_to_numeric>() : adapt<round_float_to_integer>();
   }
-  return is_float_type(target) ? adapt<convert_through_text>() : adapt<round_numeric_to_integer>();
+  return is_float_type(target) ? adapt<convert_numeric_to_float>()
+                               : adapt<round_numeric_to_integer>();
 }
 
 std::optional<Conversion> find_number_conversion(TypeId source, TypeId target) {

@@ -74,6 +74,7 @@ class Value {
   void assign_string(std::string_view bytes);
 
   [[nodiscard]] bool is_null() const { return get_kind() == Kind::kNull; }
+  [[nodiscard]] bool is_integer() const { return get_kind() == Kind::kInteger; }
   [[nodiscard]] bool is_small_decimal() const { return get_kind() == Kind::kSmallDecimal; }
 
   [[nodiscard]] bool get_bool() const { return get_integer() != 0; }
@@ -99,6 +100,8 @@ class Value {
   [[nodiscard]] std::size_t get_string_heap_size() const {
     return get_kind() == Kind::kSharedString ? sizeof(Block) + load<SharedRange<char>>().size : 0;
   }
+  // Returns whether the value has an allocation, which its copies share.
+  [[nodiscard]] bool is_shared() const { return get_kind() >= Kind::kSharedString; }
   // Returns whether another Value shares this one's allocation.
   [[nodiscard]] bool has_copies() const { return is_shared() && get_block()->reference_count > 1; }
 
@@ -174,7 +177,6 @@ class Value {
     return kind == Kind::kInteger || kind == Kind::kFloat ? sizeof(std::uint64_t) : sizeof(Head);
   }
   [[nodiscard]] Kind get_kind() const { return static_cast<Kind>(storage_.tail >> kKindShift); }
-  [[nodiscard]] bool is_shared() const { return get_kind() >= Kind::kSharedString; }
   [[nodiscard]] Block* get_block() const { return load<SharedRange<char>>().block; }
   void release_block() noexcept;
   [[nodiscard]] std::size_t get_array_heap_size() const;

@@ -137,8 +137,10 @@ Result<const ScopeColumn*> resolve_column(const Scope& scope,
     }
   }
   if (match != nullptr) return match;
-  if (reference.column.empty() ||
-      (reference.table.empty() && find_table(scope, reference.column) != nullptr)) {
+  const ScopeTable* table = reference.table.empty() ? find_whole_row(scope, reference) : nullptr;
+  // The alias of a function without a record type also names its value.
+  if (table != nullptr && table->is_scalar) return table->columns.data();
+  if (reference.column.empty() || table != nullptr) {
     return make_error(ErrorCode::kFeatureNotSupported, "a whole-row reference is not supported");
   }
   return make_undefined_column_error(reference);

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "types/comparison.h"
-#include "types/representation.h"
 
 namespace quorate::executor {
 namespace {
@@ -23,9 +22,7 @@ Truth get_truth(const Value& value) {
 
 Truth apply_comparison(plan::Comparison comparison, const Value& left, const Value& right) {
   if (left.is_null() || right.is_null()) return Truth::kNull;
-  const std::weak_ordering order = get_representation(comparison.type) == Representation::kInteger
-                                       ? left.get_integer() <=> right.get_integer()
-                                       : compare_values(comparison.type, left, right);
+  const std::weak_ordering order = compare_values(comparison.type, left, right);
   const unsigned ordering_bit = 1U << (1 + int{std::is_gt(order)} - int{std::is_lt(order)});
   return make_truth((static_cast<unsigned>(comparison.comparison) & ordering_bit) != 0);
 }
@@ -41,6 +38,7 @@ Result<Truth> combine_operands(ExpressionFrame& frame, const Expression& express
   }
   std::array<Value, 2> values;
   TRY(evaluate_into(frame, expression.operands[0], values[0]));
+  if (right != nullptr) return combine(values[0], *right);
   TRY(evaluate_into(frame, expression.operands[1], values[1]));
   return combine(values[0], values[1]);
 }
@@ -125,6 +123,17 @@ Result<Value> evaluate_let(ExpressionFrame& frame, std::span<const Expression> o
   return result;
 }
 
+[[gnu::always_inline]] inline Result<void> call_function(ExpressionFrame& frame,
+                                                         const Function& function, Row arguments,
+                                                         Value& target) {
+  Result<Value> result = function.evaluate(arguments, frame.context->evaluation);
+  if (!result) [[unlikely]] {
+    return Failure(std::move(result.error()));
+  }
+  target = std::move(*result);
+  return frame.count_new_value(target);
+}
+
 // Evaluates each kind of node. Those that are always boolean are left to evaluate_condition.
 struct ValueEvaluator {
   ExpressionFrame& frame;
@@ -138,11 +147,9 @@ struct ValueEvaluator {
     return frame.parameters[parameter.index];
   }
 
-  Result<Value> operator()(const plan::FunctionCall& call) const {
-    Arguments arguments;
-    TRY(evaluate_row(frame, expression.operands, arguments));
-    Result<Value> result = call.function->evaluate(arguments, frame.context->evaluation);
-    if (result) TRY(frame.count_new_value(*result));
+  Result<Value> operator()(const plan::FunctionCall& /*call*/) const {
+    Value result;
+    TRY(compute_into(frame, expression, result));
     return result;
   }
 
@@ -222,6 +229,26 @@ Result<Truth> evaluate_construct(ExpressionFrame& frame, const Expression& condi
 
 }  // namespace
 
+Result<void> compute_into(ExpressionFrame& frame, const Expression& expression, Value& target) {
+  const auto* call = expression.get_if<plan::FunctionCall>();
+  if (call == nullptr) {
+    target = TRY(evaluate_expression(frame, expression));
+    return {};
+  }
+  const std::span<const Expression> operands = expression.operands;
+  // Operators and casts are most of the calls.
+  std::array<Value, 2> pair;
+  if (operands.empty() || operands.size() > pair.size()) {
+    Arguments arguments;
+    TRY(evaluate_row(frame, operands, arguments));
+    return call_function(frame, *call->function, arguments, target);
+  }
+  TRY(evaluate_into(frame, operands[0], pair[0]));
+  if (operands.size() == 2) TRY(evaluate_into(frame, operands[1], pair[1]));
+  TRY(frame.count_row_bytes(pair[0].get_string_heap_size() + pair[1].get_string_heap_size()));
+  return call_function(frame, *call->function, Row(pair).first(operands.size()), target);
+}
+
 Result<Value> evaluate_expression(ExpressionFrame& frame, const Expression& expression) {
   return std::visit(ValueEvaluator{frame, expression}, expression.node);
 }
@@ -251,14 +278,6 @@ Result<void> evaluate_assignments(ExpressionFrame& frame,
     byte_count += frame.slots[assignment.slot].get_string_heap_size();
   }
   return frame.count_row_bytes(byte_count);
-}
-
-Result<bool> evaluate_conjuncts(ExpressionFrame& frame, std::span<const Expression> conjuncts) {
-  TRY(frame.count_elements(conjuncts.size()));
-  for (const Expression& conjunct : conjuncts) {
-    if (TRY(evaluate_condition(frame, conjunct)) != Truth::kTrue) return false;
-  }
-  return true;
 }
 
 Result<Truth> evaluate_predicate(ExpressionFrame& frame, const plan::Predicate& predicate,

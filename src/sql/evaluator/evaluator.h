@@ -39,24 +39,32 @@ class TruthFold {
 Result<Value> evaluate_expression(ExpressionFrame& frame, const Expression& expression);
 Result<Truth> evaluate_condition(ExpressionFrame& frame, const Expression& condition);
 
-// Returns the value of a slot, constant or parameter, or nullptr for any other expression.
+// Returns the value of a slot, constant, parameter or filled cache, or else nullptr.
 [[nodiscard]] inline const Value* find_stored_value(const ExpressionFrame& frame,
                                                     const Expression& expression) {
   if (const auto* reference = expression.get_if<plan::SlotReference>()) {
     return &frame.slots[reference->slot];
   }
   if (const auto* constant = expression.get_if<plan::Constant>()) return &constant->value;
-  const auto* parameter = expression.get_if<plan::ParameterReference>();
-  return parameter != nullptr ? &frame.parameters[parameter->index] : nullptr;
+  if (const auto* parameter = expression.get_if<plan::ParameterReference>()) {
+    return &frame.parameters[parameter->index];
+  }
+  const auto* cache = expression.get_if<plan::CachedValue>();
+  if (cache == nullptr) return nullptr;
+  const std::optional<Value>& value = frame.cached_values[cache->index];
+  return value ? &*value : nullptr;
 }
 
-inline Result<void> evaluate_into(ExpressionFrame& frame, const Expression& expression,
-                                  Value& target) {
-  if (const Value* value = find_stored_value(frame, expression)) {
-    target = *value;
-  } else {
-    target = TRY(evaluate_expression(frame, expression));
-  }
+// Evaluates an expression for which find_stored_value has returned nullptr.
+Result<void> compute_into(ExpressionFrame& frame, const Expression& expression, Value& target);
+
+// target is written last, so it can be a slot that expression reads.
+[[gnu::always_inline]] inline Result<void> evaluate_into(ExpressionFrame& frame,
+                                                         const Expression& expression,
+                                                         Value& target) {
+  const Value* value = find_stored_value(frame, expression);
+  if (value == nullptr) return compute_into(frame, expression, target);
+  target = *value;
   return {};
 }
 
@@ -78,7 +86,14 @@ Result<void> evaluate_assignments(ExpressionFrame& frame,
                                   std::span<const plan::Assignment> assignments);
 
 // Returns whether all of conjuncts are true.
-Result<bool> evaluate_conjuncts(ExpressionFrame& frame, std::span<const Expression> conjuncts);
+inline Result<bool> evaluate_conjuncts(ExpressionFrame& frame,
+                                       std::span<const Expression> conjuncts) {
+  for (const Expression& conjunct : conjuncts) {
+    TRY(frame.count_elements(1));
+    if (TRY(evaluate_condition(frame, conjunct)) != Truth::kTrue) return false;
+  }
+  return true;
+}
 
 Result<Truth> evaluate_predicate(ExpressionFrame& frame, const plan::Predicate& predicate,
                                  const Value& left, const Value& right);

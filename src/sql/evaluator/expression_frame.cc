@@ -10,6 +10,11 @@ Result<Value> ExpressionFrame::evaluate_subquery(const plan::SubqueryReference& 
   return make_error(ErrorCode::kFeatureNotSupported, "cannot use a subquery outside a query");
 }
 
+Result<void> ExpressionFrame::count_allocated_value(const Value& value) {
+  TRY(large_values_.track_value(value));
+  return count_row_bytes(value.get_string_heap_size());
+}
+
 Result<void> ExpressionFrame::end_time_slice(std::size_t row_bytes) {
   TRY(check_row_size(row_bytes));
   processed_bytes_ = 0;

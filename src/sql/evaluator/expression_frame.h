@@ -49,8 +49,7 @@ class ExpressionFrame {
 
   // Takes a value that was just computed or read.
   Result<void> count_new_value(const Value& value) {
-    TRY(large_values_.track_value(value));
-    return count_row_bytes(value.get_string_heap_size());
+    return value.is_shared() ? count_allocated_value(value) : Result<void>();
   }
 
   StatementContext* context = nullptr;
@@ -68,6 +67,7 @@ class ExpressionFrame {
   static constexpr std::size_t kBytesPerTimeSlice = std::size_t{1} << 20U;
   static constexpr std::size_t kBytesPerElement = 16;
 
+  Result<void> count_allocated_value(const Value& value);
   Result<void> end_time_slice(std::size_t row_bytes);
 
   std::size_t processed_bytes_ = 0;

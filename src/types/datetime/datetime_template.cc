@@ -1,6 +1,7 @@
 #include "types/datetime/datetime_template.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/ascii.h>
 
 #include <algorithm>
 #include <array>
@@ -40,7 +41,13 @@ std::string capitalize_word(std::string_view word) {
 
 // A pattern is written in lower case or upper case, and a name also with a capital.
 std::string_view find_pattern(std::string_view format) {
-  const auto* pattern = std::ranges::find_if(kPatterns, [format](std::string_view name) {
+  if (format.empty() || !is_letter(format.front())) return "";
+  const char first_letter = absl::ascii_tolower(format.front());
+  const auto* pattern = std::ranges::find_if(kPatterns, [&](std::string_view name) {
+    if (name.front() != first_letter || name.size() > format.size() ||
+        name.back() != absl::ascii_tolower(format[name.size() - 1])) {
+      return false;
+    }
     const bool is_name = name == "day" || name == "dy" || name.starts_with("mon");
     return format.starts_with(name) || format.starts_with(convert_to_upper(name)) ||
            (is_name && format.starts_with(capitalize_word(name)));
@@ -60,6 +67,7 @@ Result<std::vector<Token>> split_template(std::string_view format) {
                       kMaxTemplateBytes);
   }
   std::vector<Token> tokens;
+  tokens.reserve(format.size());
   bool is_quoted = false;
   for (TextScanner scanner(format); !scanner.is_at_end();) {
     Token token;

@@ -22,19 +22,24 @@ std::optional<JsonView> find_element(JsonView json, std::int64_t index) {
   return resolved ? std::optional(elements[*resolved]) : std::nullopt;
 }
 
-// Of duplicate keys, the last one that has the rest of path counts. Requires no NULL in path.
-std::optional<JsonView> find_at_path(JsonView json, std::span<const Value> path) {
+// Of duplicate keys, which jsonb does not have, the last one that has the rest of path counts.
+// Requires no NULL in path.
+std::optional<JsonView> find_at_path(JsonView json, TypeId type, std::span<const Value> path) {
   if (path.empty()) return json;
   const std::string_view step = path.front().get_string();
   if (json.get_kind() == JsonKind::kArray) {
     const std::optional<std::int64_t> index = parse_json_index(step);
     const std::optional<JsonView> element = index ? find_element(json, *index) : std::nullopt;
-    return element ? find_at_path(*element, path.subspan(1)) : std::nullopt;
+    return element ? find_at_path(*element, type, path.subspan(1)) : std::nullopt;
   }
+  if (json.is_scalar()) return std::nullopt;
   std::optional<JsonView> match;
-  for (const JsonMember& member : json.get_members()) {
-    if (member.key != step) continue;
-    if (const auto part = find_at_path(member.value, path.subspan(1))) match = part;
+  for (JsonChildReader reader(json); !reader.is_at_end();) {
+    const bool has_key = reader.read_child().is_string(step);
+    const JsonView value = reader.read_child();
+    if (!has_key) continue;
+    if (const auto part = find_at_path(value, type, path.subspan(1))) match = part;
+    if (type == kJsonb) break;
   }
   return match;
 }
@@ -45,7 +50,8 @@ Value convert_result(std::optional<JsonView> part, const Call& call) {
 
 Value get_member(std::string_view json, const Value& key, const Call& call) {
   if (JsonView(json).get_kind() != JsonKind::kObject) return {};
-  return convert_result(find_at_path(JsonView(json), std::span(&key, 1)), call);
+  return convert_result(
+      find_at_path(JsonView(json), call.signature.argument_types[0], std::span(&key, 1)), call);
 }
 
 Value get_element(std::string_view text, std::int64_t index, const Call& call) {
@@ -58,7 +64,7 @@ Value get_element(std::string_view text, std::int64_t index, const Call& call) {
 
 Value get_at_path(std::string_view json, std::span<const Value> path, const Call& call) {
   if (std::ranges::any_of(path, &Value::is_null)) return {};
-  return convert_result(find_at_path(JsonView(json), path), call);
+  return convert_result(find_at_path(JsonView(json), call.signature.argument_types[0], path), call);
 }
 
 Value get_at_variadic_path(std::string_view json, const Call& call) {

@@ -90,17 +90,26 @@ class ContainmentTest {
                         kMaxContainmentBytes);
     }
     if (outer.get_kind() != inner.get_kind()) return false;
-    if (outer.is_scalar()) return get_scalar_key(outer) == get_scalar_key(inner);
+    if (outer.get_text() == inner.get_text()) return true;
+    // Only numbers can be equal with different canonical texts.
+    if (outer.is_scalar()) {
+      return outer.get_kind() == JsonKind::kNumber &&
+             get_scalar_key(outer) == get_scalar_key(inner);
+    }
     if (outer.get_kind() == JsonKind::kArray) {
       return test_elements(outer.get_elements(), inner.get_elements());
     }
     // Canonical objects list their keys in the same order.
-    const std::vector<JsonMember> members = outer.get_members();
-    auto match = members.begin();
-    for (const JsonMember& member : inner.get_members()) {
-      yield_if_slice_expired();
-      match = std::ranges::find(match, members.end(), member.key, &JsonMember::key);
-      if (match == members.end() || !TRY(test_values(match->value, member.value))) return false;
+    JsonChildReader outer_reader(outer);
+    for (JsonChildReader inner_reader(inner); !inner_reader.is_at_end();) {
+      const std::string_view key = inner_reader.read_child().get_text();
+      while (!outer_reader.is_at_end() && outer_reader.read_child().get_text() != key) {
+        outer_reader.read_child();
+      }
+      if (outer_reader.is_at_end() ||
+          !TRY(test_values(outer_reader.read_child(), inner_reader.read_child()))) {
+        return false;
+      }
     }
     return true;
   }
@@ -152,6 +161,16 @@ absl::flat_hash_set<std::string> collect_strings(Strings values) {
 Strings get_name_arguments(const Call& call) {
   return call.signature.argument_types[1] == kText ? call.arguments.subspan(1)
                                                    : call.arguments[1].get_array();
+}
+
+bool has_name(string_view text, string_view name) {
+  const JsonView json(text);
+  if (json.is_scalar()) return json.is_string(name);
+  for (JsonChildReader reader(json); !reader.is_at_end();) {
+    if (reader.read_child().is_string(name)) return true;
+    if (json.get_kind() == JsonKind::kObject) reader.read_child();
+  }
+  return false;
 }
 
 template <bool kRequiresAll>
@@ -311,7 +330,7 @@ void register_jsonb_functions(Registry& registry) {
                         adapt([](string_view inner, string_view outer) {
                           return ContainmentTest::test_documents(outer, inner);
                         }));
-  registry.add_operator("?", {kJsonb, kText}, kBool, adapt<has_names<false>>());
+  registry.add_operator("?", {kJsonb, kText}, kBool, adapt<has_name>());
   registry.add_function("jsonb_exists", {kJsonb, kText}, kBool, adapt<has_names<false>>());
   registry.add_operator("?|", {kJsonb, kTextArray}, kBool, adapt<has_names<false>>());
   registry.add_operator("?&", {kJsonb, kTextArray}, kBool, adapt<has_names<true>>());

@@ -15,12 +15,16 @@ using enum TypeId;
 constexpr std::size_t kBaseStepLimit = std::size_t{1} << 24U;
 constexpr std::size_t kStepLimitPerByte = 8;
 
-// Skips the positions of text at which a pattern that starts with first_byte cannot match. In
+// Skips the positions of text at which the literal that pattern starts with does not occur. In
 // UTF-8, the first byte of a character occurs only at the start of one.
-void skip_to_literal(TextScanner& text, char first_byte) {
-  if (first_byte != '_' && first_byte != '\\') {
-    text.take_bytes(text.get_remainder().find(first_byte));
-  }
+void skip_to_literal(TextScanner& text, std::string_view pattern) {
+  // A short literal keeps the search linear in the size of text.
+  constexpr std::size_t kMaxLiteralBytes = 8;
+  const std::string_view literal =
+      TextScanner(pattern.substr(0, kMaxLiteralBytes)).take_while([](char character) {
+        return character != '%' && character != '_' && character != '\\';
+      });
+  text.take_bytes(text.get_remainder().find(literal));
 }
 
 Failure make_final_escape_error() {
@@ -55,7 +59,7 @@ Result<bool> match_like(std::string_view text, std::string_view pattern) {
       yield_if_slice_expired();
       if (!after_wildcard) return false;
       skip_character(after_wildcard->text);
-      skip_to_literal(after_wildcard->text, after_wildcard->pattern.peek_character());
+      skip_to_literal(after_wildcard->text, after_wildcard->pattern.get_remainder());
       current = *after_wildcard;
     }
   }

@@ -42,46 +42,56 @@ std::string JsonView::decode_text() const {
   return decoded.is_string() ? decoded.get<std::string>() : std::string();
 }
 
+bool JsonView::is_string(std::string_view expected) const {
+  if (!text_.starts_with('"') || text_.size() < expected.size() + 2) return false;
+  const std::string_view content = text_.substr(1, text_.size() - 2);
+  return std::ranges::count(content, '\\') == 0 ? content == expected : decode_text() == expected;
+}
+
 std::vector<JsonView> JsonView::get_elements() const {
-  return get_kind() == JsonKind::kArray ? split_children() : std::vector<JsonView>();
+  std::vector<JsonView> elements;
+  if (get_kind() != JsonKind::kArray) return elements;
+  for (JsonChildReader reader(*this); !reader.is_at_end();) {
+    elements.push_back(reader.read_child());
+  }
+  return elements;
 }
 
 std::vector<JsonMember> JsonView::get_members() const {
   std::vector<JsonMember> members;
   if (get_kind() != JsonKind::kObject) return members;
-  const std::vector<JsonView> children = split_children();
-  for (std::size_t index = 0; index + 1 < children.size(); index += 2) {
-    yield_if_slice_expired();
-    members.push_back({.key = children[index].decode_text(), .value = children[index + 1]});
+  for (JsonChildReader reader(*this); !reader.is_at_end();) {
+    members.push_back({.key = reader.read_child().decode_text(), .value = reader.read_child()});
   }
   return members;
 }
 
-std::vector<JsonView> JsonView::split_children() const {
-  const std::string_view content = trim_whitespace(text_.substr(1, text_.size() - 2));
-  std::vector<JsonView> children;
-  std::size_t start = 0;
-  int depth = 0;
-  bool is_in_string = false;
-  for (std::size_t index = 0; index < content.size(); ++index) {
-    const char character = content[index];
-    if (is_in_string) {
-      if (character == '\\') ++index;
-      is_in_string = character != '"';
-    } else if (character == '"') {
-      is_in_string = true;
+JsonChildReader::JsonChildReader(JsonView container)
+    : remainder_(trim_whitespace(container.get_text().substr(1, container.get_text().size() - 2))) {
+}
+
+JsonView JsonChildReader::read_child() {
+  yield_if_slice_expired();
+  const std::string_view text = remainder_;
+  std::size_t size = 0;
+  for (int depth = 0; size < text.size(); ++size) {
+    const char character = text[size];
+    if (character == '"') {
+      while (++size < text.size() && text[size] != '"') {
+        if (text[size] == '\\') [[unlikely]] {
+          ++size;
+        }
+      }
     } else if (character == '[' || character == '{') {
       ++depth;
     } else if (character == ']' || character == '}') {
       --depth;
     } else if (depth == 0 && (character == ',' || character == ':')) {
-      yield_if_slice_expired();
-      children.emplace_back(content.substr(start, index - start));
-      start = index + 1;
+      break;
     }
   }
-  if (!content.empty()) children.emplace_back(content.substr(start));
-  return children;
+  remainder_.remove_prefix(std::min(size + 1, text.size()));
+  return JsonView(text.substr(0, size));
 }
 
 }  // namespace quorate

@@ -32,11 +32,24 @@ class JsonView {
   [[nodiscard]] std::vector<JsonView> get_elements() const;
   [[nodiscard]] std::vector<JsonMember> get_members() const;
 
- private:
-  // Returns the elements of an array, or the alternating keys and values of an object.
-  [[nodiscard]] std::vector<JsonView> split_children() const;
+  // Returns whether this is a string whose content is expected.
+  [[nodiscard]] bool is_string(std::string_view expected) const;
 
+ private:
   std::string_view text_;
+};
+
+// Reads the elements of an array, or the alternating keys and values of an object.
+class JsonChildReader {
+ public:
+  // Requires that container is not a scalar.
+  explicit JsonChildReader(JsonView container);
+
+  [[nodiscard]] bool is_at_end() const { return remainder_.empty(); }
+  JsonView read_child();
+
+ private:
+  std::string_view remainder_;
 };
 
 struct JsonMember {

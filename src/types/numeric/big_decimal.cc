@@ -30,6 +30,40 @@ int estimate_digit_count(const mpz_class& number) {
   return static_cast<int>(mpz_sizeinbase(number.get_mpz_t(), 10));
 }
 
+using Magnitude = unsigned __int128;
+
+Magnitude get_magnitude(__int128 number) {
+  return number < 0 ? -static_cast<Magnitude>(number) : number;
+}
+
+std::string make_header(bool is_negative, int scale) {
+  return {static_cast<char>(NumericClass::kFinite), static_cast<char>(is_negative),
+          static_cast<char>(scale / 256), static_cast<char>(scale % 256)};
+}
+
+struct PackedDecimal {
+  bool is_negative;
+  int scale;
+  // Big-endian.
+  std::string_view magnitude;
+};
+
+PackedDecimal split_packed_decimal(const Value& value) {
+  ByteReader reader(value.get_string().substr(1));
+  return {reader.read_big_endian<std::uint8_t>() != 0, reader.read_big_endian<std::uint16_t>(),
+          reader.get_remainder()};
+}
+
+template <typename Decimal>
+int select_scale_of_quotient(const Decimal& dividend, const Decimal& divisor) {
+  const LeadingGroup left = get_leading_group(dividend);
+  const LeadingGroup right = get_leading_group(divisor);
+  const int quotient_weight = left.weight - right.weight - (left.digit <= right.digit ? 1 : 0);
+  return std::min(
+      std::max({kMinSignificantDigits - (4 * quotient_weight), dividend.scale, divisor.scale}),
+      kMaxResultScale);
+}
+
 }  // namespace
 
 BigDecimal unpack_decimal(const Value& value) {
@@ -37,10 +71,8 @@ BigDecimal unpack_decimal(const Value& value) {
     const auto [coefficient, scale] = value.get_small_decimal();
     return {.coefficient = coefficient, .scale = scale};
   }
-  ByteReader reader(value.get_string().substr(1));
-  const bool is_negative = reader.read_big_endian<std::uint8_t>() != 0;
-  BigDecimal decimal{.scale = reader.read_big_endian<std::uint16_t>()};
-  const std::string_view magnitude = reader.get_remainder();
+  const auto [is_negative, scale, magnitude] = split_packed_decimal(value);
+  BigDecimal decimal{.scale = scale};
   mpz_import(decimal.coefficient.get_mpz_t(), magnitude.size(), 1, 1, 1, 0, magnitude.data());
   if (is_negative) decimal.coefficient = -decimal.coefficient;
   return decimal;
@@ -63,12 +95,35 @@ Value pack_valid_decimal(const BigDecimal& decimal) {
   if (bit_count < 64) {
     return Value::from_small_decimal({decimal.coefficient.get_si(), decimal.scale});
   }
-  std::string bytes = {static_cast<char>(NumericClass::kFinite),
-                       static_cast<char>(decimal.coefficient < 0)};
-  append_big_endian(static_cast<std::uint16_t>(decimal.scale), bytes);
+  std::string bytes = make_header(decimal.coefficient < 0, decimal.scale);
   bytes.resize(kHeaderBytes + ((bit_count + CHAR_BIT - 1) / CHAR_BIT));
   mpz_export(&bytes[kHeaderBytes], nullptr, 1, 1, 1, 0, decimal.coefficient.get_mpz_t());
   return Value::from_string(bytes);
+}
+
+Value pack_wide_decimal(WideDecimal decimal) {
+  std::array<char, kHeaderBytes + sizeof(__int128)> bytes{};
+  auto* start = bytes.end();
+  for (Magnitude rest = get_magnitude(decimal.coefficient); rest != 0; rest >>= CHAR_BIT) {
+    *--start = static_cast<char>(rest);
+  }
+  start -= kHeaderBytes;
+  std::ranges::copy(make_header(decimal.coefficient < 0, decimal.scale), start);
+  return Value::from_string({start, bytes.end()});
+}
+
+std::optional<WideDecimal> unpack_wide_decimal(const Value& value) {
+  if (value.is_small_decimal()) {
+    return WideDecimal{value.get_small_decimal().coefficient, value.get_small_decimal().scale};
+  }
+  if (!is_finite_numeric(value)) return std::nullopt;
+  const auto [is_negative, scale, magnitude] = split_packed_decimal(value);
+  if (magnitude.size() >= sizeof(__int128)) return std::nullopt;
+  __int128 coefficient = 0;
+  for (const char byte : magnitude) {
+    coefficient = (coefficient * 256) + static_cast<std::uint8_t>(byte);
+  }
+  return WideDecimal{is_negative ? -coefficient : coefficient, scale};
 }
 
 bool is_valid_packed_decimal(std::string_view bytes) {
@@ -136,13 +191,26 @@ LeadingGroup get_leading_group(const BigDecimal& decimal) {
   return {.weight = weight, .digit = std::abs(static_cast<int>(group.coefficient.get_si()))};
 }
 
+LeadingGroup get_leading_group(SmallDecimal decimal) {
+  if (decimal.coefficient == 0) return {};
+  const std::int64_t magnitude = std::abs(decimal.coefficient);
+  int exponent = 0;
+  while (exponent < kMaxSmallDecimalDigits && magnitude >= get_power_of_ten(exponent + 1)) {
+    ++exponent;
+  }
+  const int weight = (exponent - decimal.scale) >> 2;
+  const int shift = decimal.scale + (4 * weight);
+  return {.weight = weight,
+          .digit = static_cast<int>(shift >= 0 ? magnitude / get_power_of_ten(shift)
+                                               : magnitude * get_power_of_ten(-shift))};
+}
+
 int select_division_scale(const BigDecimal& dividend, const BigDecimal& divisor) {
-  const LeadingGroup left = get_leading_group(dividend);
-  const LeadingGroup right = get_leading_group(divisor);
-  const int quotient_weight = left.weight - right.weight - (left.digit <= right.digit ? 1 : 0);
-  return std::min(
-      std::max({kMinSignificantDigits - (4 * quotient_weight), dividend.scale, divisor.scale}),
-      kMaxResultScale);
+  return select_scale_of_quotient(dividend, divisor);
+}
+
+int select_division_scale(SmallDecimal dividend, SmallDecimal divisor) {
+  return select_scale_of_quotient(dividend, divisor);
 }
 
 Failure make_numeric_overflow_error() {

@@ -28,6 +28,17 @@ Result<Value> pack_decimal(BigDecimal decimal);
 // Requires a decimal within the limits of numeric, with a non-negative scale.
 [[nodiscard]] Value pack_valid_decimal(const BigDecimal& decimal);
 
+// Holds most quotients, and needs no allocation.
+struct WideDecimal {
+  __int128 coefficient = 0;
+  int scale = 0;
+};
+
+// Requires that decimal is not a SmallDecimal, and has a valid scale.
+[[nodiscard]] Value pack_wide_decimal(WideDecimal decimal);
+// Returns nullopt unless value is finite and has at most 120 bits.
+[[nodiscard]] std::optional<WideDecimal> unpack_wide_decimal(const Value& value);
+
 [[nodiscard]] bool is_valid_packed_decimal(std::string_view bytes);
 
 [[nodiscard]] mpz_class compute_power_of_ten(int exponent);
@@ -59,6 +70,7 @@ struct LeadingGroup {
 };
 
 [[nodiscard]] LeadingGroup get_leading_group(const BigDecimal& decimal);
+[[nodiscard]] LeadingGroup get_leading_group(SmallDecimal decimal);
 
 // Division and transcendental functions return at least this many significant digits, in at most
 // kMaxResultScale fraction digits.
@@ -66,6 +78,7 @@ inline constexpr int kMinSignificantDigits = 16;
 inline constexpr int kMaxResultScale = 1000;
 
 [[nodiscard]] int select_division_scale(const BigDecimal& dividend, const BigDecimal& divisor);
+[[nodiscard]] int select_division_scale(SmallDecimal dividend, SmallDecimal divisor);
 
 [[nodiscard]] Failure make_numeric_overflow_error();
 

@@ -1,6 +1,7 @@
 #include "types/numeric/numeric.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <limits>
 #include <utility>
@@ -21,7 +22,8 @@ struct AlignedPair {
 };
 
 // The coefficients have magnitudes below 2^123, so their sum cannot overflow.
-std::optional<AlignedPair<__int128>> align_small(const Value& left, const Value& right) {
+[[gnu::always_inline]] inline std::optional<AlignedPair<__int128>> align_small(const Value& left,
+                                                                               const Value& right) {
   if (!left.is_small_decimal() || !right.is_small_decimal()) return std::nullopt;
   const SmallDecimal first = left.get_small_decimal();
   const SmallDecimal second = right.get_small_decimal();
@@ -67,15 +69,43 @@ Result<void> check_divisor(const Value& dividend, const Value& divisor) {
   return {};
 }
 
-std::optional<Value> round_small(SmallDecimal decimal, int scale) {
-  const int shift = scale - decimal.scale;
-  if (scale < 0 || std::abs(shift) > kMaxSmallDecimalDigits) return std::nullopt;
-  if (shift >= 0) {
-    return make_numeric(__int128{decimal.coefficient} * get_power_of_ten(shift), scale);
+// Rounds halves away from zero.
+__int128 divide_and_round(__int128 dividend, std::int64_t divisor) {
+  const std::int64_t half = std::abs(divisor) / 2;
+  return (dividend + (dividend < 0 ? -half : half)) / divisor;
+}
+
+// Returns nullopt unless the result has at most 126 bits. Requires exponent >= 0.
+std::optional<__int128> multiply_by_power_of_ten(__int128 number, int exponent) {
+  constexpr __int128 kLimit = __int128{1} << 126;
+  for (; exponent > 0; exponent -= kMaxSmallDecimalDigits) {
+    const std::int64_t factor = get_power_of_ten(std::min(exponent, kMaxSmallDecimalDigits));
+    const __int128 bound = kLimit >> std::bit_width(static_cast<std::uint64_t>(factor));
+    if (number >= bound || number <= -bound) return std::nullopt;
+    number *= factor;
   }
-  const std::int64_t unit = get_power_of_ten(-shift);
-  return make_numeric((decimal.coefficient / unit) + (decimal.coefficient % unit * 2 / unit),
-                      scale);
+  return number;
+}
+
+std::optional<Value> round_wide(WideDecimal decimal, int scale) {
+  const int shift = scale - decimal.scale;
+  if (scale < 0 || shift < -kMaxSmallDecimalDigits) return std::nullopt;
+  const std::optional<__int128> coefficient =
+      shift >= 0 ? multiply_by_power_of_ten(decimal.coefficient, shift)
+                 : divide_and_round(decimal.coefficient, get_power_of_ten(-shift));
+  return coefficient ? std::optional(make_numeric(*coefficient, scale)) : std::nullopt;
+}
+
+std::optional<Value> divide_small(const Value& left, const Value& right) {
+  if (!left.is_small_decimal() || !right.is_small_decimal()) return std::nullopt;
+  const SmallDecimal dividend = left.get_small_decimal();
+  const SmallDecimal divisor = right.get_small_decimal();
+  const int scale = select_division_scale(dividend, divisor);
+  const int shift = scale - dividend.scale + divisor.scale;
+  if (divisor.coefficient == 0 || shift < 0) return std::nullopt;
+  const std::optional<__int128> scaled = multiply_by_power_of_ten(dividend.coefficient, shift);
+  if (!scaled) return std::nullopt;
+  return make_numeric(divide_and_round(*scaled, divisor.coefficient), scale);
 }
 
 bool has_precision(const Value& rounded, int precision, int scale) {
@@ -94,8 +124,7 @@ Value make_numeric(__int128 coefficient, int scale) {
   if (coefficient >= -kMaxCoefficient && coefficient <= kMaxCoefficient) [[likely]] {
     return Value::from_small_decimal({static_cast<std::int64_t>(coefficient), scale});
   }
-  const mpz_class high = static_cast<std::int64_t>(coefficient >> 64);
-  return pack_valid_decimal({(high << 64U) + static_cast<std::uint64_t>(coefficient), scale});
+  return pack_wide_decimal({coefficient, scale});
 }
 
 Value make_special_numeric(NumericClass numeric_class) {
@@ -156,6 +185,9 @@ Result<Value> add_numerics(const Value& left, const Value& right) {
 }
 
 Result<Value> subtract_numerics(const Value& left, const Value& right) {
+  if (const auto pair = align_small(left, right)) {
+    return make_numeric(pair->left - pair->right, pair->scale);
+  }
   return add_numerics(left, negate_numeric(right));
 }
 
@@ -175,6 +207,7 @@ Result<Value> multiply_numerics(const Value& left, const Value& right) {
 }
 
 Result<Value> divide_numerics(const Value& left, const Value& right) {
+  if (std::optional<Value> quotient = divide_small(left, right)) return *std::move(quotient);
   TRY(check_divisor(left, right));
   if (!are_finite(left, right)) {
     return expand_special_result(reduce_to_sign(left) / reduce_to_sign(right));
@@ -203,9 +236,11 @@ Result<Value> compute_numeric_remainder(const Value& left, const Value& right) {
 }
 
 Result<Value> round_numeric(const Value& value, int scale, RoundingMode mode) {
+  if (value.is_small_decimal() && value.get_small_decimal().scale == scale) return value;
   scale = std::clamp(scale, -kMaxNumericIntegerDigits - 1, kMaxNumericScale);
-  if (value.is_small_decimal() && mode == RoundingMode::kHalfAwayFromZero) {
-    if (auto rounded = round_small(value.get_small_decimal(), scale)) return *std::move(rounded);
+  if (const auto wide = unpack_wide_decimal(value);
+      wide && mode == RoundingMode::kHalfAwayFromZero) {
+    if (auto rounded = round_wide(*wide, scale)) return *std::move(rounded);
   }
   if (!is_finite_numeric(value)) return value;
   return pack_decimal(rescale_decimal(unpack_decimal(value), scale, mode));

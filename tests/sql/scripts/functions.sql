@@ -37,7 +37,21 @@ SELECT to_json(amount) FROM line amount;
 
 -- unsupported
 SELECT to_json(q) FROM invoice LEFT JOIN (SELECT 1 AS one) q ON false;
-SELECT to_json(g) FROM generate_series(1, 2) g (n);
 SELECT jsonb_agg(DISTINCT i) FROM invoice i;
 CREATE VIEW documents AS SELECT to_json(i) FROM invoice i;
 ALTER TABLE invoice ADD CHECK (to_json(invoice) IS NOT NULL);
+
+-- The alias of a function names its only column, also if that has a name of its own.
+SELECT tag, value FROM jsonb_array_elements_text('["a", "b"]') tag;
+SELECT item ->> 'n' FROM jsonb_array_elements('[{"n": 1}]') item;
+SELECT g, to_json(g) FROM generate_series(1, 2) g (n);
+CREATE VIEW tag_list AS SELECT tag FROM jsonb_array_elements_text('["a"]') tag;
+TABLE tag_list;
+
+-- Operands on both sides of each limit of 64-bit and 128-bit arithmetic.
+WITH numbers (n) AS (
+  SELECT (coefficient || 'e-' || scale)::numeric
+  FROM unnest('{0, 1, -3, 8, 9999, -10000, 123456785, 9007199254740993, -999999999999999999,
+                9223372036854775807}'::int8[]) coefficient, unnest('{0, 1, 2, 7, 18, 23}'::int[]) scale)
+SELECT a.n / b.n, round(a.n / b.n, 3), round(a.n * b.n, 20), a.n - b.n, a.n::float8
+FROM numbers a, numbers b WHERE b.n <> 0;
