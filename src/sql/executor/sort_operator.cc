@@ -7,6 +7,12 @@
 namespace quorate::executor {
 namespace {
 
+bool is_sorted_after(const plan::SortKey& key, const Value& value, const Value& other) {
+  if (value.is_null() != other.is_null()) return value.is_null() != key.order.nulls_first;
+  const std::weak_ordering order = compare_values(key.column.type, value, other);
+  return key.order.is_descending ? std::is_lt(order) : std::is_gt(order);
+}
+
 class SortOperator final : public Operator {
  public:
   SortOperator(OperatorParts parts, const plan::Sort& sort)
@@ -42,12 +48,16 @@ class SortOperator final : public Operator {
     const Value& first_key = frame.slots[first_column.slot];
     // The first key of the last row within row_limit_.
     std::optional<Value> last_key;
+    // The first key of a row that is beyond row_limit_. Comparing with it saves encoding a key.
+    std::optional<Value> rejected_key;
     for (std::size_t row_count = 1; TRY(get_input().advance()); ++row_count) {
       if (last_key && std::is_neq(compare_values(first_column.type, first_key, *last_key))) break;
       if (row_count == row_limit_ && sort_.is_first_key_ordered) last_key = first_key;
+      if (rejected_key && is_sorted_after(sort_.keys[0], first_key, *rejected_key)) continue;
       for (const plan::SortKey& key : sort_.keys) {
         sorter_.add_key(key.column.type, frame.slots[key.column.slot], key.order);
       }
+      if (!sorter_.needs_row()) rejected_key = first_key;
       sorter_.add_slots(sort_.buffered_slots);
       TRY(sorter_.finish_row());
     }

@@ -21,14 +21,14 @@ void Sorter::add_values(Row values) {
 }
 
 void Sorter::add_slots(std::span<const Slot> slots) {
-  if (!records_.needs_key(key_)) return;
+  if (!needs_row()) return;
   for (const Slot slot : slots) {
     frame_.slots[slot].serialize(payload_);
   }
 }
 
 Result<void> Sorter::finish_row() {
-  if (records_.needs_key(key_)) {
+  if (needs_row()) {
     TRY(records_.add_record(*frame_.context->transaction, {key_, payload_}));
   }
   key_.clear();

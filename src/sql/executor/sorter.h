@@ -26,6 +26,8 @@ class Sorter {
   }
   void add_keys(std::span<const TypeId> types, Row values);
   void add_keys(const ColumnList& columns);
+  // Returns false if the keys that were just added put their row beyond the row limit.
+  [[nodiscard]] bool needs_row() const { return records_.needs_key(key_); }
   void add_values(Row values);
   void add_slots(std::span<const Slot> slots);
   Result<void> finish_row();
