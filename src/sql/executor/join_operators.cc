@@ -1,8 +1,9 @@
-#include <limits>
-
 #include "sql/evaluator/evaluator.h"
-#include "sql/executor/merge_join.h"
+#include "sql/executor/join_matcher.h"
+#include "sql/executor/join_table.h"
 #include "sql/executor/operator.h"
+#include "sql/executor/partitioner.h"
+#include "sql/executor/sorter.h"
 
 namespace quorate::executor {
 namespace {
@@ -35,179 +36,239 @@ class NestedLoopJoin final : public Operator {
   JoinMatcher matcher_;
 };
 
-// Delegates to a MergeJoin if the right input does not fit in memory. A join without keys
-// reads the right rows in sequence, and so continues with rows that have spilled.
+std::vector<TypeId> list_key_types(const plan::Join& join) {
+  std::vector<TypeId> types(join.keys.size());
+  std::ranges::transform(join.keys, types.begin(), &plan::JoinKey::type);
+  return types;
+}
+
+// Joins in batches, of which the first is the two inputs. If the right rows of a batch do not fit
+// in memory, both of its sides are partitioned into further batches. Rows that all have one key, or
+// none, are not partitioned: they are read in sequence, and so can spill within the table.
 class HashJoin final : public Operator {
  public:
   HashJoin(OperatorParts parts, const plan::Join& join)
       : Operator(std::move(parts)),
         join_(join),
-        memory_(get_frame().memory.create_child()),
-        keys_(memory_, list_key_types(join)),
-        rows_(memory_, join.right_slots.size()),
+        key_types_(list_key_types(join)),
+        table_(get_frame().memory, key_types_, join.right_slots.size()),
         key_(join.keys.size()) {}
 
   Result<void> open() override {
-    if (!join_.is_right_invariant || join_.kind == JoinKind::kFull || merge_join_) {
-      release_resources();
-    }
-    is_left_exhausted_ = false;
-    matcher_.restart();
+    if (!join_.is_right_invariant || join_.kind == JoinKind::kFull || batch_) release_resources();
+    restart_batch();
+    left_position_ = 0;
     return get_input().open();
   }
 
   Result<bool> advance() override {
-    if (!is_left_exhausted_) {
-      if (TRY(matcher_.advance(get_frame(), join_, *this))) return true;
-      is_left_exhausted_ = true;
-      next_row_ = 0;
-      if (join_.kind == JoinKind::kFull) TRY(build_table());
-      if (merge_join_) TRY(merge_join_->sort_inputs());
+    if (!batch_) {
+      if (TRY(advance_in_batch())) return true;
+      if (!batch_) return false;
+      if (join_.is_ordered) TRY(sort_results());
     }
-    if (merge_join_) return merge_join_->advance();
-    return join_.kind == JoinKind::kFull ? load_unmatched_row() : false;
+    if (!sorted_results_) return advance_in_partitions();
+    if (!TRY(sorted_results_->advance())) return false;
+    sorted_results_->store_slots(join_.left_slots);
+    sorted_results_->store_slots(join_.right_slots);
+    return true;
   }
 
-  // Passes all rows to merge_join_, if there is one.
   Result<bool> advance_left() {
-    while (TRY(get_input().advance())) {
-      TRY(build_table());
-      TRY(evaluate_key(&plan::JoinKey::left));
-      if (merge_join_) {
-        TRY(merge_join_->add_left_row(key_));
-        continue;
-      }
-      const std::optional<std::size_t> key_index = keys_.find_key(key_);
-      next_row_ = key_index ? chains_[*key_index].first_row : kNoRow;
-      return true;
+    if (!TRY(read_left_row())) return false;
+    // The table is built only when a row needs it, so that an empty left input costs nothing.
+    if (!is_built_) TRY(build_table());
+    if (!right_partitions_.empty()) {
+      TRY(split_batch(/*has_left_row=*/true));
+      return false;
     }
-    return false;
+    next_row_ = table_.find_first_row(key_);
+    return true;
   }
 
   Result<bool> load_candidate() {
     if (next_row_ == kNoRow) return false;
-    current_row_ = std::exchange(next_row_, links_[next_row_].next_row);
+    current_row_ = std::exchange(next_row_, table_.get_next_row(next_row_));
     if (next_row_ != kNoRow) TRY(get_frame().check_for_interrupt());
-    get_frame().store_slots(join_.right_slots, TRY(rows_.read_row(current_row_)));
+    get_frame().store_slots(join_.right_slots, TRY(table_.read_row(current_row_)));
     return true;
   }
 
-  void mark_match() { links_[current_row_].is_matched = true; }
+  void mark_match() { table_.mark_match(current_row_); }
 
  private:
-  static constexpr std::uint32_t kNoRow = std::numeric_limits<std::uint32_t>::max();
+  static constexpr std::uint32_t kNoRow = JoinTable::kNoRow;
 
-  // The rows that have one key, in input order.
-  struct Chain {
-    std::uint32_t first_row;
-    std::uint32_t last_row;
-  };
-
-  struct Link {
-    std::uint32_t next_row = kNoRow;
-    bool is_matched = false;
+  struct Batch {
+    // Each row ends with its position in the left input.
+    Partition left;
+    Partition right;
+    // Of the Partitioner that would split it.
+    unsigned level = 0;
   };
 
   void release_resources() override {
-    is_built_ = false;
-    merge_join_.reset();
     clear_table();
+    batch_.reset();
+    pending_batches_.clear();
+    right_partitions_.clear();
+    sorted_results_.reset();
   }
 
   void clear_table() {
-    keys_.clear();
-    rows_.clear();
-    clear_and_trim(chains_);
-    clear_and_trim(links_);
-    memory_.release_all();
+    is_built_ = false;
+    table_.clear();
   }
 
-  Result<void> evaluate_key(Expression plan::JoinKey::* side) {
-    for (std::size_t index = 0; index < key_.size(); ++index) {
-      TRY(evaluate_into(get_frame(), join_.keys[index].*side, key_[index]));
+  void restart_batch() {
+    is_left_exhausted_ = false;
+    matcher_.restart();
+  }
+
+  Result<bool> advance_in_batch() {
+    if (!is_left_exhausted_) {
+      if (TRY(matcher_.advance(get_frame(), join_, *this))) return true;
+      is_left_exhausted_ = true;
+      next_row_ = 0;
+      if (join_.kind == JoinKind::kFull && !is_built_) TRY(build_table());
+      if (!right_partitions_.empty()) TRY(split_batch(/*has_left_row=*/false));
+    }
+    return join_.kind == JoinKind::kFull ? load_unmatched_row() : false;
+  }
+
+  Result<bool> advance_in_partitions() {
+    while (!TRY(advance_in_batch())) {
+      clear_table();
+      if (pending_batches_.empty()) return false;
+      *batch_ = std::move(pending_batches_.back());
+      pending_batches_.pop_back();
+      restart_batch();
+    }
+    return true;
+  }
+
+  Result<void> sort_results() {
+    sorted_results_ = std::make_unique<Sorter>(get_frame());
+    while (TRY(advance_in_partitions())) {
+      sorted_results_->add_key(TypeId::kInt8, Value::from_integer(left_position_));
+      sorted_results_->add_slots(join_.left_slots);
+      sorted_results_->add_slots(join_.right_slots);
+      TRY(sorted_results_->finish_row());
+    }
+    return sorted_results_->sort_rows();
+  }
+
+  Result<void> evaluate_key(Expression plan::JoinKey::* side, std::span<Value> key) const {
+    for (std::size_t index = 0; index < key.size(); ++index) {
+      TRY(evaluate_into(get_frame(), join_.keys[index].*side, key[index]));
     }
     return {};
   }
 
-  // Called only when a row is needed, so that an empty left input costs nothing.
+  // Writes the slots, key_ and left_position_.
+  Result<bool> read_left_row() {
+    if (!batch_) {
+      if (!TRY(get_input().advance())) return false;
+      ++left_position_;
+      TRY(evaluate_key(&plan::JoinKey::left, key_));
+      return true;
+    }
+    TRY(get_frame().check_for_interrupt());
+    row_.resize(join_.left_slots.size() + 1);
+    if (!TRY(batch_->left.read_row(key_, row_))) return false;
+    get_frame().store_slots(join_.left_slots, row_);
+    left_position_ = row_.back().get_integer();
+    return true;
+  }
+
+  // Writes key and row_.
+  Result<bool> read_right_row(std::span<Value> key) {
+    if (batch_) {
+      TRY(get_frame().check_for_interrupt());
+      row_.resize(join_.right_slots.size());
+      return batch_->right.read_row(key, row_);
+    }
+    if (!TRY(get_input(1).advance())) return false;
+    TRY(evaluate_key(&plan::JoinKey::right, key));
+    get_frame().load_slots(join_.right_slots, row_);
+    return true;
+  }
+
+  [[nodiscard]] std::unique_ptr<Partitioner> create_partitioner() const {
+    return std::make_unique<Partitioner>(get_frame().memory, key_types_,
+                                         batch_ ? batch_->level : 0);
+  }
+
+  // Fills either table_ or right_partitions_.
   Result<void> build_table() {
-    if (std::exchange(is_built_, true)) return {};
-    TRY(get_input(1).open());
-    std::vector<Value> row;
-    while (TRY(get_input(1).advance())) {
-      TRY(evaluate_key(&plan::JoinKey::right));
-      if (has_null(key_) && join_.kind != JoinKind::kFull) continue;
-      get_frame().load_slots(join_.right_slots, row);
-      if (!merge_join_) {
-        TRY(add_row(row));
-        if (memory_.is_full() && !key_.empty()) TRY(start_merge_join());
-      } else {
-        TRY(has_null(key_) ? merge_join_->add_unmatchable_right_row(row)
-                           : merge_join_->add_right_row(key_, row));
+    is_built_ = true;
+    if (!batch_) TRY(get_input(1).open());
+    const bool is_divisible = batch_ ? batch_->right.is_divisible() : !key_.empty();
+    std::unique_ptr<Partitioner> partitioner;
+    const auto add_row = [&](Row key, Row row) {
+      return partitioner ? partitioner->add_row(key, row) : table_.add_row(key, row);
+    };
+    for (std::vector<Value> key(key_.size()); TRY(read_right_row(key));) {
+      if (has_null(key) && join_.kind != JoinKind::kFull) continue;
+      TRY(add_row(key, row_));
+      if (!partitioner && is_divisible && table_.is_full()) {
+        partitioner = create_partitioner();
+        TRY(table_.drain_rows(add_row));
       }
     }
+    if (partitioner) right_partitions_ = TRY(partitioner->finish_partitions());
     return {};
   }
 
-  Result<void> start_merge_join() {
-    merge_join_ = std::make_unique<MergeJoin>(get_frame(), join_);
-    for (std::size_t key_index = 0; key_index < chains_.size(); ++key_index) {
-      for (std::uint32_t row_index = chains_[key_index].first_row; row_index != kNoRow;
-           row_index = links_[row_index].next_row) {
-        TRY(merge_join_->add_right_row(keys_.get_key(key_index), TRY(rows_.read_row(row_index))));
-        links_[row_index].is_matched = true;
-      }
+  // Partitions the left rows, from the current one on, and pairs them with right_partitions_.
+  Result<void> split_batch(bool has_left_row) {
+    const std::unique_ptr<Partitioner> partitioner = create_partitioner();
+    while (has_left_row) {
+      get_frame().load_slots(join_.left_slots, row_);
+      row_.push_back(Value::from_integer(left_position_));
+      TRY(partitioner->add_row(key_, row_));
+      has_left_row = TRY(read_left_row());
     }
-    for (std::size_t row_index = 0; row_index < links_.size(); ++row_index) {
-      if (links_[row_index].is_matched) continue;
-      TRY(merge_join_->add_unmatchable_right_row(TRY(rows_.read_row(row_index))));
+    std::vector<Partition> left_partitions = TRY(partitioner->finish_partitions());
+    if (!batch_) batch_ = std::make_unique<Batch>();
+    for (std::size_t index = 0; index < left_partitions.size(); ++index) {
+      pending_batches_.push_back({std::move(left_partitions[index]),
+                                  std::move(right_partitions_[index]), batch_->level + 1});
     }
-    clear_table();
+    right_partitions_.clear();
     return {};
-  }
-
-  // A key with a NULL is in no chain, and so matches nothing.
-  Result<void> add_row(Row row) {
-    const auto row_index = static_cast<std::uint32_t>(links_.size());
-    if (!has_null(key_)) {
-      const KeyTable::Insertion key = TRY(keys_.insert_key(key_));
-      if (key.is_new) {
-        chains_.push_back({row_index, row_index});
-      } else {
-        links_[std::exchange(chains_[key.index].last_row, row_index)].next_row = row_index;
-      }
-    }
-    links_.emplace_back();
-    TRY(memory_.add_bytes(sizeof(Chain) + sizeof(Link)));
-    return rows_.append_row(row);
   }
 
   Result<bool> load_unmatched_row() {
-    while (next_row_ < links_.size() && links_[next_row_].is_matched) {
-      ++next_row_;
-    }
-    if (next_row_ == links_.size()) return false;
+    next_row_ = table_.find_unmatched_row(next_row_);
+    if (next_row_ == kNoRow) return false;
     TRY(get_frame().check_for_interrupt());
     get_frame().set_null(join_.left_slots);
-    get_frame().store_slots(join_.right_slots, TRY(rows_.read_row(next_row_++)));
+    get_frame().store_slots(join_.right_slots, TRY(table_.read_row(next_row_++)));
     return true;
   }
 
   const plan::Join& join_;
+  std::vector<TypeId> key_types_;
   JoinMatcher matcher_;
-  MemoryAccount memory_;
-  KeyTable keys_;
-  RowStore rows_;
-  // One for each of keys_, and one for each of rows_.
-  std::vector<Chain> chains_;
-  std::vector<Link> links_;
-  std::unique_ptr<MergeJoin> merge_join_;
+  JoinTable table_;
   bool is_built_ = false;
 
+  // Of the current left row.
   std::vector<Value> key_;
+  std::int64_t left_position_ = 0;
   std::uint32_t current_row_ = kNoRow;
   std::uint32_t next_row_ = kNoRow;
   bool is_left_exhausted_ = false;
+
+  // Null until the inputs have been partitioned.
+  std::unique_ptr<Batch> batch_;
+  std::vector<Batch> pending_batches_;
+  // Of the current batch, until its left rows have been partitioned too.
+  std::vector<Partition> right_partitions_;
+  // For Join::is_ordered, the result of all partitions by left_position_.
+  std::unique_ptr<Sorter> sorted_results_;
+  std::vector<Value> row_;
 };
 
 }  // namespace

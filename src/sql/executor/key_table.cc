@@ -15,10 +15,7 @@ bool KeyTable::Equal::operator()(Entry entry, const Probe& probe) const {
 }
 
 KeyTable::Probe KeyTable::make_probe(Row key) const {
-  std::uint64_t hash = 0;
-  for (std::size_t index = 0; index < key.size(); ++index) {
-    hash = hash_value(types_[index], key[index], hash);
-  }
+  const std::uint64_t hash = hash_row(types_, key);
   return {static_cast<std::uint32_t>(hash ^ hash >> 32U), key, this};
 }
 
@@ -55,6 +52,14 @@ std::vector<TypeId> get_key_types(const TableSchema& table, const IndexSchema& i
     types.push_back(table.get_key_column(column).type.id);
   }
   return types;
+}
+
+std::uint64_t hash_row(std::span<const TypeId> types, Row row) {
+  std::uint64_t hash = 0;
+  for (std::size_t index = 0; index < row.size(); ++index) {
+    hash = hash_value(types[index], row[index], hash);
+  }
+  return hash;
 }
 
 bool are_rows_equal(std::span<const TypeId> types, Row left, Row right) {

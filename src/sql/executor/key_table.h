@@ -73,6 +73,7 @@ class KeyTable {
 
 [[nodiscard]] std::vector<TypeId> get_key_types(const TableSchema& table, const IndexSchema& index);
 
+[[nodiscard]] std::uint64_t hash_row(std::span<const TypeId> types, Row row);
 [[nodiscard]] bool are_rows_equal(std::span<const TypeId> types, Row left, Row right);
 
 }  // namespace quorate::executor
