@@ -8,6 +8,8 @@
 
 #include <algorithm>
 #include <ctime>
+#include <iterator>
+#include <numeric>
 #include <sstream>
 
 #include "base/check.h"
@@ -18,6 +20,7 @@ namespace {
 
 // /proc/stat counts in units of 10 ms.
 constexpr Duration kCoreMeterInterval = std::chrono::milliseconds(200);
+constexpr int kMinCoreCountToReserveOne = 16;
 
 cpu_set_t get_affinity() {
   cpu_set_t affinity{};
@@ -63,6 +66,25 @@ std::size_t get_core_count() {
   std::size_t period = 0;
   if (!(container_limit >> quota >> period)) return core_count;
   return std::clamp<std::size_t>(quota / period, 1, core_count);
+}
+
+std::optional<std::size_t> find_disk_interrupt_core(std::string_view statistics) {
+  std::istringstream words{std::string(statistics)};
+  for (std::string word; words >> word && word != "BLOCK:";) {
+  }
+  const std::vector<std::uint64_t> counts(std::istream_iterator<std::uint64_t>(words), {});
+  const auto highest = std::ranges::max_element(counts);
+  if (counts.empty() || *highest <= std::reduce(counts.begin(), counts.end()) / 2) {
+    return std::nullopt;
+  }
+  return highest - counts.begin();
+}
+
+cpu_set_t choose_node_affinity() {
+  cpu_set_t affinity = get_affinity();
+  const auto core = find_disk_interrupt_core(read_whole_file("/proc/softirqs").value_or(""));
+  if (core && CPU_COUNT(&affinity) >= kMinCoreCountToReserveOne) CPU_CLR(*core, &affinity);
+  return affinity;
 }
 
 std::chrono::nanoseconds read_cpu_time(pthread_t thread) {

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <pthread.h>
+#include <sched.h>
 
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <string_view>
 
 #include "runtime/event_loop.h"
 
@@ -16,6 +18,14 @@ namespace quorate {
 
 // Also respects the CPU affinity. At least 1.
 [[nodiscard]] std::size_t get_core_count();
+
+// Returns the core that completes most disk requests, if one does, from the text of /proc/softirqs.
+[[nodiscard]] std::optional<std::size_t> find_disk_interrupt_core(std::string_view statistics);
+
+// Returns the CPU affinity, without that core if there are many others. Interrupts can take half of
+// it unnoticed by the scheduler, and an event loop that saturates there is never moved
+// (journal/disk-interrupts.md).
+[[nodiscard]] cpu_set_t choose_node_affinity();
 
 [[nodiscard]] std::chrono::nanoseconds read_cpu_time(pthread_t thread);
 

@@ -19,5 +19,14 @@ TEST(AvailableCoreMeterTest, CountsThisProcessAsAvailable) {
   EXPECT_GT(meter.measure(start + std::chrono::seconds(1)), 0.05);
 }
 
+TEST(DiskInterruptCoreTest, IsTheOneWithAMajorityOfTheCompletions) {
+  EXPECT_EQ(
+      find_disk_interrupt_core("  CPU0 CPU1 CPU2\n NET_RX: 99 0 0\n  BLOCK: 1 2 4\n RCU: 0 99 0"),
+      2);
+  EXPECT_EQ(find_disk_interrupt_core("BLOCK: 2 2 4\n"), std::nullopt);
+  EXPECT_EQ(find_disk_interrupt_core("BLOCK: 0 0 0\n"), std::nullopt);
+  EXPECT_EQ(find_disk_interrupt_core(""), std::nullopt);
+}
+
 }  // namespace
 }  // namespace quorate

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "runtime/file.h"
+#include "runtime/machine.h"
 
 namespace quorate {
 namespace {
@@ -50,11 +51,13 @@ Result<void> start_daemon(const std::vector<std::string>& arguments,
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return make_file_error("start", arguments[0]);
   const FileDescriptor read_end(pipe_ends[0]);
   FileDescriptor write_end(pipe_ends[1]);
+  const cpu_set_t affinity = choose_node_affinity();
   const pid_t child = fork();
   if (child < 0) return make_file_error("start", arguments[0]);
   if (child == 0) {
     // After a second fork, the daemon is not the caller's child and leaves it no zombie.
     if (setsid() < 0 || fork() != 0) _exit(EXIT_SUCCESS);
+    sched_setaffinity(0, sizeof affinity, &affinity);
     execute_daemon(pointers.data(), lock.get_number(), input.get_number(), log.get_number());
   }
   write_end = FileDescriptor();

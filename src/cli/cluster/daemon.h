@@ -14,8 +14,9 @@
 
 namespace quorate {
 
-// Starts arguments[0] in a new session, with its output appended to log_path. On return, the
-// process holds the lock, or it has exited because of a failure or because another one holds it.
+// Starts arguments[0] in a new session, on the cores of choose_node_affinity, with its output
+// appended to log_path. On return, the process holds the lock, or it has exited because of a
+// failure or because another one holds it.
 Result<void> start_daemon(const std::vector<std::string>& arguments,
                           const std::filesystem::path& lock_path,
                           const std::filesystem::path& log_path);
