@@ -110,14 +110,12 @@ void PageCopier::handle(NodeId sender, const CopyPagesRequest& request) {
                            held = database_.get_checkpoint().get_held(segment)](PageScan scan) {
     return make_copy_reply(std::move(scan), request, held);
   };
-  const auto send_reply = [this, sender, version = context_.get_placement().get_version()](
-                              Result<CopyPagesReply> reply) {
-    // Under a later membership, the segment may have been erased during the scan.
-    if (!reply || version != context_.get_placement().get_version()) return;
-    context_.send(sender, std::move(*reply));
+  const auto send_reply = [this, sender](Result<CopyPagesReply> reply) {
+    if (reply) context_.send(sender, std::move(*reply));
   };
-  database_.scan_pages<CopyPagesReply>(request.pages, kTransferFactor * options_.transfer_bytes,
-                                       make_reply, send_reply);
+  database_.scan_pages<CopyPagesReply>(
+      request.pages, kTransferFactor * options_.transfer_bytes, make_reply,
+      require_same_membership<CopyPagesReply>(context_, send_reply));
 }
 
 }  // namespace quorate

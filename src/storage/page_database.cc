@@ -55,15 +55,8 @@ void write_redo(KeyValueStore::Batch& batch, const RedoBuffer& redo, VersionRuns
 // Like KeyValueStore::read, for a query that returns a Result<T>.
 template <typename T, typename Query>
 void query_store(KeyValueStore& store, Query query, Completion<T> completion) {
-  auto value = std::make_shared<T>();
-  store.read(
-      [value, query = std::move(query)](KeyValueStore::Reader& reader) mutable -> Result<void> {
-        *value = TRY(query(reader));
-        return {};
-      },
-      [value, completion = std::move(completion)](const Result<void>& result) mutable {
-        completion(result.map([&] { return std::move(*value); }));
-      });
+  auto [read, finish] = connect_result(std::move(query), std::move(completion));
+  store.read(std::move(read), std::move(finish));
 }
 
 }  // namespace
@@ -273,7 +266,7 @@ void PageDatabase::read_page(PageId page, const Snapshot& snapshot, std::string 
 }
 
 void PageDatabase::start_scan(PageRange range, std::size_t byte_limit,
-                              absl::AnyInvocable<void(PageScan)> consume,
+                              absl::AnyInvocable<Result<void>(PageScan)> consume,
                               Completion<void> completion) {
   struct Findings {
     std::vector<PageRange> damaged_ranges;
@@ -290,7 +283,7 @@ void PageDatabase::start_scan(PageRange range, std::size_t byte_limit,
       scan.damaged_ranges.push_back({pages.first, std::min(pages.last, scan.range.last)});
     }
     std::ranges::sort(scan.damaged_ranges);
-    consume(std::move(scan));
+    std::ignore = consume(std::move(scan));
     return findings;
   };
   const auto record = [this](const Findings& findings) {

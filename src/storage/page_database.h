@@ -7,6 +7,7 @@
 
 #include "runtime/event_loop.h"
 #include "storage/checkpoint.h"
+#include "storage/completions.h"
 #include "storage/damaged_pages.h"
 #include "storage/page_reader.h"
 #include "storage/redo_buffer.h"
@@ -63,15 +64,8 @@ class PageDatabase {
   template <typename T>
   void scan_pages(PageRange range, std::size_t byte_limit,
                   absl::AnyInvocable<Result<T>(PageScan)> summarize, Completion<T> completion) {
-    auto summary = std::make_shared<Result<T>>();
-    start_scan(
-        range, byte_limit,
-        [summary, summarize = std::move(summarize)](PageScan scan) mutable {
-          *summary = summarize(std::move(scan));
-        },
-        [summary, completion = std::move(completion)](const Result<void>& result) mutable {
-          completion(result.and_then([&] { return std::move(*summary); }));
-        });
+    auto [consume, finish] = connect_result(std::move(summarize), std::move(completion));
+    start_scan(range, byte_limit, std::move(consume), std::move(finish));
   }
 
   [[nodiscard]] const DamagedPages& get_damage() const { return damage_; }
@@ -96,8 +90,9 @@ class PageDatabase {
   void read_checkpoint(std::vector<KeyInterval> lost_keys);
   void retry_open(const Error& error);
   void add_damage(PageRange pages, std::string_view cause);
+  // An error of consume is not one of the store, so it is ignored here.
   void start_scan(PageRange range, std::size_t byte_limit,
-                  absl::AnyInvocable<void(PageScan)> consume, Completion<void> completion);
+                  absl::AnyInvocable<Result<void>(PageScan)> consume, Completion<void> completion);
 
   // Starts an operation, which fails if the store meets damage before it completes.
   template <typename T, typename Operation>

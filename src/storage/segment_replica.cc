@@ -286,23 +286,20 @@ void SegmentReplica::serve_read(NodeId requester, const PageRequest& request) {
     return;
   }
   ++running_read_count_;
-  auto send_reply =
-      [this, requester, nonce = request.nonce,
-       version = context_.get_placement().get_version()](const Result<MaterializedPage>& page) {
-        --running_read_count_;
-        PageReply reply{.nonce = nonce};
-        if (page) {
-          reply = {nonce, PageReplyStatus::kFound, page->version, page->origin, page->image};
-        } else if (page.error()->code == ErrorCode::kSnapshotTooOld) {
-          reply.status = PageReplyStatus::kSnapshotTooOld;
-        } else if (page.error()->code == ErrorCode::kDataCorrupted) {
-          reply.status = PageReplyStatus::kDamaged;
-        }
-        // Under a later membership, the segment may have been erased during the read.
-        if (version != context_.get_placement().get_version()) reply = {.nonce = nonce};
-        context_.send(requester, reply);
-      };
-  pages_.read_page(request.page, request.snapshot, send_reply);
+  auto send_reply = [this, requester, nonce = request.nonce](const Result<MaterializedPage>& page) {
+    --running_read_count_;
+    PageReply reply{.nonce = nonce};
+    if (page) {
+      reply = {nonce, PageReplyStatus::kFound, page->version, page->origin, page->image};
+    } else if (page.error()->code == ErrorCode::kSnapshotTooOld) {
+      reply.status = PageReplyStatus::kSnapshotTooOld;
+    } else if (page.error()->code == ErrorCode::kDataCorrupted) {
+      reply.status = PageReplyStatus::kDamaged;
+    }
+    context_.send(requester, reply);
+  };
+  pages_.read_page(request.page, request.snapshot,
+                   require_same_membership<MaterializedPage>(context_, send_reply));
 }
 
 }  // namespace quorate
