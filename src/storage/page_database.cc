@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/prefetch.h"
 #include "base/probe.h"
 #include "protocol/placement.h"
 #include "storage/page_keys.h"
@@ -12,6 +13,8 @@ namespace {
 constexpr Duration kOpenRetryDelay = std::chrono::seconds(1);
 // Further runs are left to the next scan.
 constexpr std::size_t kMaxUnlistedRunCount = std::size_t{1} << 20U;
+constexpr std::ptrdiff_t kPrefetchDistance = 16;
+constexpr std::size_t kPrefetchedRevisionBytes = 2 * kCacheLineBytes;
 
 Failure make_closed_error() {
   return make_error(ErrorCode::kUnavailable, "the page store is not open");
@@ -33,18 +36,23 @@ void write_directory(KeyValueStore::Batch& batch, VersionRuns runs) {
 }
 
 void write_redo(KeyValueStore::Batch& batch, const RedoBuffer& redo, VersionRuns runs) {
-  const std::vector<PageId> pages = redo.get_sorted_pages();
-  std::string history;
-  for (const PageId page : pages) {
-    history.clear();
-    redo.append_history(page, history);
-    append_history_runs(page, history, runs);
+  const std::vector<RedoBuffer::Link> links = redo.get_sorted_links();
+  for (const RedoBuffer::Link& link : links) {
+    append_run(runs, {link.page, link.version, link.version});
   }
   write_directory(batch, std::move(runs));
-  for (const PageId page : pages) {
-    history.clear();
-    redo.append_history(page, history);
-    if (needs_new_image(history)) {
+  std::string history;
+  for (auto link = links.begin(); link != links.end(); history.clear()) {
+    const PageId page = link->page;
+    bool is_image_due = false;
+    for (; link != links.end() && link->page == page; ++link) {
+      if (links.end() - link > kPrefetchDistance) {
+        prefetch_memory(link[kPrefetchDistance].data, kPrefetchedRevisionBytes);
+      }
+      history.append(link->data, link->size);
+      is_image_due |= needs_new_image(link->version);
+    }
+    if (is_image_due) {
       batch.merge_eagerly(make_store_key(KeyKind::kPage, page), history);
     } else {
       batch.merge(make_store_key(KeyKind::kPage, page), history);

@@ -175,12 +175,8 @@ std::string compact_histories(std::span<const std::string_view> histories,
   return concatenation;
 }
 
-bool needs_new_image(std::string_view revisions) {
-  bool is_due = false;
-  for_each_revision(revisions, [&](const PageRevision& revision) {
-    is_due = is_due || revision.version % kVersionsPerImage == 0;
-  });
-  return is_due;
+bool needs_new_image(PageVersion version) {
+  return version % kVersionsPerImage == 0;
 }
 
 bool has_changed_since(std::string_view history, const Snapshot& snapshot) {

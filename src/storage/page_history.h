@@ -53,10 +53,10 @@ Result<MaterializedPage> materialize_page(std::string_view history, const Snapsh
 std::string compact_histories(std::span<const std::string_view> histories,
                               const RetainedSnapshots& retained);
 
-// Returns whether revisions, which are new, should be merged with the page's stored history at
+// Returns whether a new revision should be merged with the page's stored history at
 // once. Compaction reaches a page's image less often as the data grows, so without this the history
 // of a busy page would grow with the size of the database.
-bool needs_new_image(std::string_view revisions);
+bool needs_new_image(PageVersion version);
 
 // Returns whether history has a revision outside the closed snapshot, or is damaged.
 bool has_changed_since(std::string_view history, const Snapshot& snapshot);

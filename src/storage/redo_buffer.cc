@@ -1,8 +1,10 @@
 #include "storage/redo_buffer.h"
 
 #include <absl/container/inlined_vector.h>
+#include <absl/numeric/int128.h>
 
 #include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "base/codec.h"
 
@@ -25,7 +27,9 @@ void RedoBuffer::add(PageId page, const PageRevision& revision) {
   encode_to(chunk, revision);
 
   PageState& state = pages_[page];
-  links_.push_back({.data = chunk.data() + offset,
+  links_.push_back({.page = page,
+                    .version = revision.version,
+                    .data = chunk.data() + offset,
                     .size = static_cast<std::uint32_t>(chunk.size() - offset),
                     .previous = state.last_link});
   state.last_link = links_.size() - 1;
@@ -58,12 +62,15 @@ void RedoBuffer::append_history(PageId page, std::string& history) const {
                 [&](std::string_view revision) { history += revision; });
 }
 
-std::vector<PageId> RedoBuffer::get_sorted_pages() const {
-  std::vector<PageId> pages;
-  pages.reserve(pages_.size());
-  pages_.for_each([&](PageId page, const PageState& /*state*/) { pages.push_back(page); });
-  std::ranges::sort(pages);
-  return pages;
+std::vector<RedoBuffer::Link> RedoBuffer::get_sorted_links() const {
+  const auto get_order = [](const Link& link) {
+    return absl::MakeUint128(static_cast<std::uint64_t>(link.page), link.version);
+  };
+  std::vector<Link> links(links_.begin(), links_.end());
+  boost::sort::pdqsort_branchless(
+      links.begin(), links.end(),
+      [&](const Link& left, const Link& right) { return get_order(left) < get_order(right); });
+  return links;
 }
 
 }  // namespace quorate

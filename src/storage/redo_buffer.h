@@ -19,6 +19,16 @@ struct KnownVersion {
 // The page revisions committed during one checkpoint interval, in memory.
 class RedoBuffer {
  public:
+  // An encoded revision, which is not an image.
+  struct Link {
+    PageId page = PageId::kNone;
+    PageVersion version = 0;
+    const char* data = nullptr;
+    std::uint32_t size = 0;
+    // The index of the page's previous link.
+    std::uint32_t previous = 0;
+  };
+
   explicit RedoBuffer(std::size_t expected_page_count) : pages_(expected_page_count) {}
 
   void add(PageId page, const PageRevision& revision);
@@ -31,19 +41,15 @@ class RedoBuffer {
   // Appends the revisions of page to history.
   void append_history(PageId page, std::string& history) const;
 
-  [[nodiscard]] std::vector<PageId> get_sorted_pages() const;
+  // Sorts by page and version. Following each page's links instead would miss the processor's cache
+  // at every step.
+  [[nodiscard]] std::vector<Link> get_sorted_links() const;
+
   [[nodiscard]] std::size_t get_page_count() const { return pages_.size(); }
   [[nodiscard]] std::size_t get_bytes() const { return bytes_; }
 
  private:
   static constexpr std::uint32_t kNoLink = std::numeric_limits<std::uint32_t>::max();
-
-  // An encoded revision in chunks_, and the index of the page's previous link.
-  struct Link {
-    const char* data = nullptr;
-    std::uint32_t size = 0;
-    std::uint32_t previous = kNoLink;
-  };
 
   // The newest version, flattened so that two pages fit in a cache line.
   struct PageState {

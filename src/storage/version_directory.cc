@@ -37,10 +37,13 @@ void normalize_runs(VersionRuns& runs) {
   runs.resize(run_count);
 }
 
+void append_run(VersionRuns& runs, const VersionRun& run) {
+  if (runs.empty() || !try_join(runs.back(), run)) runs.push_back(run);
+}
+
 bool append_history_runs(PageId page, std::string_view history, VersionRuns& runs) {
   return for_each_revision(history, [&](const PageRevision& revision) {
-    const VersionRun run{page, revision.is_image ? 1 : revision.version, revision.version};
-    if (runs.empty() || !try_join(runs.back(), run)) runs.push_back(run);
+    append_run(runs, {page, revision.is_image ? 1 : revision.version, revision.version});
   });
 }
 

@@ -27,6 +27,9 @@ using VersionRuns = std::vector<VersionRun>;
 
 void normalize_runs(VersionRuns& runs);
 
+// Extends the last of runs instead, if it touches run.
+void append_run(VersionRuns& runs, const VersionRun& run);
+
 // Adds the versions that history holds to runs. An image stands for every version up to its own.
 // Returns false if history does not decode.
 bool append_history_runs(PageId page, std::string_view history, VersionRuns& runs);

@@ -87,8 +87,9 @@ TEST(PageHistoryTest, LongSnapshotsKeepOnlyTheVersionsNearThem) {
 }
 
 TEST(PageHistoryTest, OneVersionIn256NeedsANewImage) {
-  EXPECT_FALSE(needs_new_image(make_revision(254) + make_revision(255)));
-  EXPECT_TRUE(needs_new_image(make_revision(257) + make_revision(256) + make_revision(255)));
+  EXPECT_FALSE(needs_new_image(255));
+  EXPECT_TRUE(needs_new_image(256));
+  EXPECT_FALSE(needs_new_image(257));
 }
 
 TEST(PageHistoryTest, DamageIsReportedAndNotCompactedAway) {
