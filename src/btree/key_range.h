@@ -24,6 +24,12 @@ struct KeyRange {
   }
 };
 
+// Returns end, or without it a string above every key.
+inline std::string_view get_end_key(const std::optional<std::string>& end) {
+  static const std::string kAboveEveryKey(kMaxKeyBytes + 1, '\xFF');
+  return end ? *end : kAboveEveryKey;
+}
+
 // Returns the lowest key above key.
 inline std::string get_next_key(std::string_view key) {
   return std::string(key) + '\0';

@@ -1,5 +1,6 @@
 #include "txn/page_transaction.h"
 
+#include "btree/range_estimate.h"
 #include "btree/search.h"
 #include "btree/tree_cursor.h"
 #include "btree/update.h"
@@ -131,6 +132,11 @@ std::unique_ptr<Cursor> PageTransaction::scan(TreeId tree, KeyRange range, ScanD
 Result<void> PageTransaction::prefetch_keys(TreeId tree, std::span<const std::string_view> keys) {
   TRY(begin_operation(tree));
   return prefetch_leaves(*this, tree, keys);
+}
+
+Result<double> PageTransaction::estimate_leaf_count(TreeId tree, const KeyRange& range) {
+  TRY(begin_operation(tree));
+  return quorate::estimate_leaf_count(*this, tree, range);
 }
 
 Result<bool> PageTransaction::insert(TreeId tree, std::string_view key, std::string_view value) {

@@ -58,6 +58,7 @@ class PageTransaction final : public Transaction, private PageSource {
   std::unique_ptr<Cursor> scan(TreeId tree, KeyRange range, ScanDirection direction,
                                ReadMode mode) override;
   Result<void> prefetch_keys(TreeId tree, std::span<const std::string_view> keys) override;
+  Result<double> estimate_leaf_count(TreeId tree, const KeyRange& range) override;
   Result<bool> insert(TreeId tree, std::string_view key, std::string_view value) override;
   Result<void> put(TreeId tree, std::string_view key, std::string_view value) override;
   Result<bool> erase(TreeId tree, std::string_view key) override;

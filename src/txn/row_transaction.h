@@ -30,6 +30,9 @@ class RowTransaction final : public Transaction {
   Result<void> prefetch_keys(TreeId tree, std::span<const std::string_view> keys) override {
     return pages_->prefetch_keys(tree, keys);
   }
+  Result<double> estimate_leaf_count(TreeId tree, const KeyRange& range) override {
+    return pages_->estimate_leaf_count(tree, range);
+  }
   Result<bool> insert(TreeId tree, std::string_view key, std::string_view value) override;
   Result<void> put(TreeId tree, std::string_view key, std::string_view value) override;
   Result<bool> erase(TreeId tree, std::string_view key) override;

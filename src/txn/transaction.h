@@ -83,6 +83,9 @@ class Transaction {
   // A hint that the sorted keys will be accessed soon, so that the waits for their pages overlap.
   virtual Result<void> prefetch_keys(TreeId tree, std::span<const std::string_view> keys) = 0;
 
+  // Returns about how many leaves start within range. The commit does not depend on the result.
+  virtual Result<double> estimate_leaf_count(TreeId tree, const KeyRange& range) = 0;
+
   // Writes fail with kProgramLimitExceeded above kMaxKeyBytes, kMaxEntryBytes or the transaction
   // size limit. Replacing a value by one of equal size logs only the bytes that differ.
 

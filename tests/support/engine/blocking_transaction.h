@@ -56,6 +56,10 @@ class BlockingTransaction final : public Transaction {
     return caller_.run_call([&] { return target_.prefetch_keys(tree, keys); });
   }
 
+  Result<double> estimate_leaf_count(TreeId tree, const KeyRange& range) override {
+    return caller_.run_call([&] { return target_.estimate_leaf_count(tree, range); });
+  }
+
   Result<bool> insert(TreeId tree, std::string_view key, std::string_view value) override {
     return run_write(tree, key, [&] { return target_.insert(tree, key, value); });
   }
