@@ -22,41 +22,41 @@ bool is_copy_message(FrontendType type) {
 
 }  // namespace
 
-Result<void> CommandLoop::run() {
-  TRY(send_ready_for_query());
+Result<ConnectionState> CommandLoop::run() {
   while (true) {
     const Message message = TRY(wait_for_message());
-    if (message.type == FrontendType::kSync) is_skipping_to_sync_ = false;
-    if (belongs_to_batch(message.type) && !is_skipping_to_sync_) {
-      TRY(serve_batch());
-      continue;
-    }
-    reader_.consume(message.get_wire_size());
-    if (message.type == FrontendType::kTerminate) return {};
-    if (is_skipping_to_sync_ || is_copy_message(message.type)) continue;
-    if (message.type == FrontendType::kQuery) {
-      TRY(serve_query(message.body));
-    } else if (message.type == FrontendType::kFunctionCall) {
-      TRY(report_outcome(reject_message(
-          make_error(ErrorCode::kFeatureNotSupported, "the FunctionCall message is not supported")
-              .value())));
-      TRY(send_ready_for_query());
-    } else {
-      return make_error(ErrorCode::kProtocolViolation, "unexpected message type '{}'",
-                        static_cast<char>(message.type));
-    }
+    if (message.type == FrontendType::kTerminate) return ConnectionState::kEnded;
+    TRY(serve_message(message));
+    reader_.release_memory();
+    // Only a read can time out.
+    if (!reader_.has_pending_input() && !session_.get_idle_timeout()) return ConnectionState::kIdle;
   }
 }
 
 Result<Message> CommandLoop::wait_for_message() {
-  reader_.release_memory();
+  session_.prefetch_state();
   if (std::optional<IdleTimeout> timeout = session_.get_idle_timeout()) {
     reader_.set_deadline(timeout->duration, std::move(timeout->error));
   }
   Result<Message> message = reader_.peek_message(0);
-  session_.prefetch_state();
   reader_.clear_deadline();
   return message;
+}
+
+Result<void> CommandLoop::serve_message(Message message) {
+  if (message.type == FrontendType::kSync) is_skipping_to_sync_ = false;
+  if (belongs_to_batch(message.type) && !is_skipping_to_sync_) return serve_batch();
+  reader_.consume(message.get_wire_size());
+  if (is_skipping_to_sync_ || is_copy_message(message.type)) return {};
+  if (message.type == FrontendType::kQuery) return serve_query(message.body);
+  if (message.type != FrontendType::kFunctionCall) {
+    return make_error(ErrorCode::kProtocolViolation, "unexpected message type '{}'",
+                      static_cast<char>(message.type));
+  }
+  TRY(report_outcome(reject_message(
+      make_error(ErrorCode::kFeatureNotSupported, "the FunctionCall message is not supported")
+          .value())));
+  return send_ready_for_query();
 }
 
 Result<void> CommandLoop::serve_query(std::string_view body) {

@@ -10,6 +10,8 @@
 
 namespace quorate::pgwire {
 
+enum class ConnectionState : std::uint8_t { kIdle, kEnded };
+
 // The simple and extended query protocols of one authenticated connection.
 //
 // PostgreSQL executes each extended query message on arrival. This class collects them up to the
@@ -20,9 +22,12 @@ class CommandLoop {
               Session& session)
       : reader_(reader), writer_(writer), copy_transfer_(copy_transfer), session_(session) {}
 
-  // Sends the first ReadyForQuery and serves the client until its Terminate. A failure is fatal
-  // to the connection.
-  Result<void> run();
+  // Also completes the startup.
+  Result<void> send_ready_for_query();
+
+  // Serves at least one message, and then all that have arrived. A failure is fatal to the
+  // connection.
+  Result<ConnectionState> run();
 
  private:
   struct Batch {
@@ -32,6 +37,7 @@ class CommandLoop {
   };
 
   Result<Message> wait_for_message();
+  Result<void> serve_message(Message message);
   Result<void> serve_query(std::string_view body);
   Result<void> serve_batch();
   Result<Batch> read_batch();
@@ -41,7 +47,6 @@ class CommandLoop {
   Failure reject_message(Error error);
   // Sends the failure, if any, of a command. Fails if the connection cannot continue.
   Result<void> report_outcome(const Result<void>& outcome);
-  Result<void> send_ready_for_query();
 
   MessageReader& reader_;
   MessageWriter& writer_;

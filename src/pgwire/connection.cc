@@ -8,7 +8,6 @@
 #include <utility>
 #include <variant>
 
-#include "pgwire/command_loop.h"
 #include "pgwire/error_response.h"
 #include "pgwire/startup.h"
 
@@ -35,18 +34,21 @@ Connection::Connection(ConnectionEnvironment& environment, std::unique_ptr<Strea
 }
 
 Connection::~Connection() {
+  end_session();
   environment_.registry.remove_connection(cancel_key_);
 }
 
-void Connection::run() {
-  const Result<void> outcome = serve_client();
+ConnectionState Connection::run() {
+  const Result<ConnectionState> outcome = commands_ ? commands_->run() : serve_startup();
+  if (outcome == ConnectionState::kIdle) return ConnectionState::kIdle;
   // The transaction ends now, because the last write can wait for a client that never reads.
-  session_.reset();
+  end_session();
   if (!outcome && outcome.error()->code != ErrorCode::kConnectionFailure) {
     add_report(writer_, Severity::kFatal, outcome.error());
     std::ignore = writer_.flush();
   }
   stream_->close();
+  return ConnectionState::kEnded;
 }
 
 void Connection::cancel_statement() {
@@ -61,7 +63,7 @@ void Connection::terminate(const Error& error) {
   if (session_) session_->interrupt(error);
 }
 
-Result<void> Connection::serve_client() {
+Result<ConnectionState> Connection::serve_startup() {
   reader_.set_deadline(
       environment_.startup_timeout,
       make_error(ErrorCode::kQueryCanceled, "canceling authentication due to timeout").value());
@@ -69,7 +71,7 @@ Result<void> Connection::serve_client() {
       TRY(read_startup_request(*stream_, environment_.requires_tls, reader_, writer_));
   if (const auto* key = std::get_if<CancelKey>(&request)) {
     environment_.registry.cancel_statement(*key);
-    return {};
+    return ConnectionState::kEnded;
   }
   auto& options = std::get<SessionOptions>(request);
   const Result<void> login = environment_.authenticator.authenticate(options, reader_, writer_);
@@ -82,10 +84,10 @@ Result<void> Connection::serve_client() {
   TRY(login);
   reader_.clear_deadline();
   reader_.allow_large_messages();
-  return serve_session(std::move(options));
+  return start_session(std::move(options));
 }
 
-Result<void> Connection::serve_session(SessionOptions options) {
+Result<ConnectionState> Connection::start_session(SessionOptions options) {
   if (options.database_name != environment_.database_name) {
     Failure failure = make_error(ErrorCode::kInvalidCatalogName, "database \"{}\" does not exist",
                                  options.database_name);
@@ -93,18 +95,28 @@ Result<void> Connection::serve_session(SessionOptions options) {
     return failure;
   }
   TRY(environment_.registry.reserve_session(cancel_key_, options));
-  const absl::Cleanup release_session = [this] { environment_.registry.release_session(); };
+  absl::Cleanup release_session = [this] { environment_.registry.release_session(); };
 
   options.process_id = cancel_key_.process_id;
   options.client_address = stream_->get_peer_host();
   options.close_connection = std::bind_front(&Connection::terminate, this);
   session_ = TRY(Session::create(*environment_.database, result_encoder_, options));
+  std::move(release_session).Cancel();
   result_encoder_.set_context(session_->get_evaluation_context());
   writer_.add_message(BackendType::kBackendKeyData, [this](std::string& output) {
     append_big_endian(cancel_key_.process_id, output);
     output.append(cancel_key_.secret);
   });
-  return CommandLoop(reader_, writer_, copy_transfer_, *session_).run();
+  CommandLoop& commands = commands_.emplace(reader_, writer_, copy_transfer_, *session_);
+  TRY(commands.send_ready_for_query());
+  return commands.run();
+}
+
+void Connection::end_session() {
+  if (!session_) return;
+  commands_.reset();
+  session_.reset();
+  environment_.registry.release_session();
 }
 
 }  // namespace quorate::pgwire

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "pgwire/authenticator.h"
+#include "pgwire/command_loop.h"
 #include "pgwire/connection_registry.h"
 #include "pgwire/copy_transfer.h"
 #include "pgwire/message_reader.h"
@@ -32,8 +33,11 @@ class Connection {
   Connection& operator=(const Connection&) = delete;
   ~Connection();
 
-  // Serves the client on the calling fiber until the connection ends.
-  void run();
+  // Serves the client on the calling fiber until it is idle or the connection ends.
+  ConnectionState run();
+
+  // Runs task when an idle connection needs another call of run.
+  void call_when_runnable(Task task) { stream_->call_when_readable(std::move(task)); }
 
   [[nodiscard]] EventLoop& get_loop() const { return *environment_.loop; }
 
@@ -42,8 +46,9 @@ class Connection {
   void terminate(const Error& error);
 
  private:
-  Result<void> serve_client();
-  Result<void> serve_session(SessionOptions options);
+  Result<ConnectionState> serve_startup();
+  Result<ConnectionState> start_session(SessionOptions options);
+  void end_session();
 
   ConnectionEnvironment& environment_;
   std::unique_ptr<Stream> stream_;
@@ -55,6 +60,7 @@ class Connection {
   StatementTimer hang_up_timer_;
   // Null until the client has authenticated.
   std::unique_ptr<Session> session_;
+  std::optional<CommandLoop> commands_;
 };
 
 }  // namespace quorate::pgwire

@@ -1,10 +1,10 @@
 #include "pgwire/server.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <atomic>
 #include <deque>
+#include <list>
 #include <numeric>
 #include <utility>
 
@@ -46,9 +46,26 @@ struct ConnectionThread {
         [this, body = std::move(body)]() mutable { fibers.spawn(std::move(body)); });
   }
 
+  // An idle connection has no fiber. Its next request gets the most recently used stack, which is
+  // still in the processor's cache.
+  void serve_connection(std::list<Connection>::iterator connection) {
+    if (connection->run() == ConnectionState::kEnded) {
+      remove_connection(connection);
+      return;
+    }
+    connection->call_when_runnable(
+        [this, connection] { fibers.spawn([this, connection] { serve_connection(connection); }); });
+  }
+
+  void remove_connection(std::list<Connection>::iterator connection) {
+    connections.erase(connection);
+    --connection_count;
+  }
+
   std::atomic<std::size_t> connection_count = 0;
   ConnectionEnvironment environment;
-  // Declared last, so that the connections are destroyed before their environment.
+  std::list<Connection> connections;
+  // Declared last, because the fibers use the connections.
   FiberGroup fibers;
 };
 
@@ -149,11 +166,14 @@ class Server::State {
     ConnectionThread& thread = choose_thread();
     ++thread.connection_count;
     thread.spawn_fiber([this, &thread, create_stream = std::move(create_stream)]() mutable {
-      const absl::Cleanup end_connection = [&] { --thread.connection_count; };
-      const auto connection =
-          std::make_unique<Connection>(thread.environment, create_stream(*thread.environment.loop));
+      const auto connection = thread.connections.emplace(
+          thread.connections.end(), thread.environment, create_stream(*thread.environment.loop));
       // A shutdown that began before the connection was registered has not terminated it.
-      if (!is_shutting_down_) connection->run();
+      if (is_shutting_down_) {
+        thread.remove_connection(connection);
+      } else {
+        thread.serve_connection(connection);
+      }
     });
   }
 

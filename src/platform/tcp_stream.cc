@@ -11,10 +11,16 @@
 namespace quorate {
 namespace {
 
-// The state of a fiber that waits for input. Shared with the tasks that wake it, which can outlive
-// the stream.
+// The fiber or task that waits for input. Shared with the tasks that wake it, which can outlive the
+// stream.
 struct ReadWaiter {
+  void wake_reader() {
+    waiter.notify();
+    if (task) std::exchange(task, nullptr)();
+  }
+
   Waiter waiter;
+  Task task;
   // A client's read has passed the loop's request queue.
   bool is_admitted = false;
   // The earliest pending timer. Tasks cannot be cancelled, so a timer serves all later deadlines.
@@ -47,13 +53,25 @@ class TcpStream final : public Stream, private SocketObserver {
     assignment_.socket->set_observer(this);
   }
 
-  ~TcpStream() override { close(); }
+  ~TcpStream() override {
+    read_waiter_->task = nullptr;
+    close();
+  }
 
   Result<std::size_t> read(std::span<char> buffer, std::optional<Duration> timeout) override {
     TRY(fill_input(timeout ? std::optional(loop_.get_time() + *timeout) : std::nullopt));
     const std::size_t byte_count = unread_input_.copy(buffer.data(), buffer.size());
     unread_input_.remove_prefix(byte_count);
     return byte_count;
+  }
+
+  void call_when_readable(Task&& task) override {
+    if (!unread_input_.empty() || input_end_ || is_closed()) {
+      task();
+      return;
+    }
+    read_waiter_->task = std::move(task);
+    request_admission();
   }
 
   Result<void> write(std::string_view data) override {
@@ -69,7 +87,7 @@ class TcpStream final : public Stream, private SocketObserver {
   void close() override {
     if (is_closed()) return;
     scheduler_.close_socket(std::exchange(assignment_, {}));
-    read_waiter_->waiter.notify();
+    read_waiter_->wake_reader();
     write_waiter_.notify();
   }
 
@@ -144,11 +162,15 @@ class TcpStream final : public Stream, private SocketObserver {
     if (hang_up_handler_) hang_up_handler_();
   }
 
+  void request_admission() {
+    if (!std::exchange(is_reading_, true) && has_input_) admit_reader();
+  }
+
   // Input from clients waits behind all other work.
   void admit_reader() {
     Task admit = [reader = read_waiter_] {
       reader->is_admitted = true;
-      reader->waiter.notify();
+      reader->wake_reader();
     };
     if (is_client_) {
       loop_.post_request(std::move(admit));
@@ -178,8 +200,7 @@ class TcpStream final : public Stream, private SocketObserver {
 
   // Input that has arrived by deadline does not time out in the request queue.
   bool wait_for_admission(std::optional<MonotonicTime> deadline) {
-    is_reading_ = true;
-    if (has_input_) admit_reader();
+    request_admission();
     while (!read_waiter_->is_admitted && !is_closed()) {
       if (deadline && !has_input_) {
         if (loop_.get_time() >= *deadline) break;

@@ -13,7 +13,7 @@ namespace quorate {
 namespace {
 
 // Bounds the memory that idle stacks keep committed.
-constexpr std::size_t kMaxIdleContexts = 64;
+constexpr std::size_t kMaxIdleContexts = 1024;
 
 // Lets the threads that are blocked on a monitor wake up and take it.
 constexpr Duration kMonitorHandoverTime = std::chrono::microseconds(200);

@@ -30,6 +30,10 @@ class Stream {
   // end of the stream. Returns 0 if timeout elapses first.
   virtual Result<std::size_t> read(std::span<char> buffer, std::optional<Duration> timeout) = 0;
 
+  // Runs task, possibly at once, when the next read should start. Unlike a read, this waits without
+  // a fiber. task must neither suspend nor destroy the stream.
+  virtual void call_when_readable(Task&& task) { task(); }
+
   // Writes all of data.
   virtual Result<void> write(std::string_view data) = 0;
 
