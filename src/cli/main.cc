@@ -7,13 +7,14 @@
 #include "cli/repository_commands.h"
 
 // Read by jemalloc. Page caches and hash tables are accessed at random, so huge pages save many TLB
-// misses. See journal/commit-path.md.
+// misses. Returning a free fragment to the kernel splits its huge page, so that waits two minutes.
 // A batch of commits allocates and frees hundreds of pages at once, and the default thread cache
 // holds 20. See journal/session-cache-misses.md.
 // NOLINTNEXTLINE(*-non-const-global-variables)
 extern "C" const char* malloc_conf;
 const char* malloc_conf =
-    "tcache_nslots_small_min:1024,tcache_nslots_small_max:1024,thp:always,metadata_thp:always";
+    "thp:always,metadata_thp:always,dirty_decay_ms:120000,"
+    "tcache_nslots_small_min:1024,tcache_nslots_small_max:1024";
 
 int main(int argument_count, char** arguments) {
   CLI::App application("Quorate, a multi-writer SQL database that speaks the PostgreSQL protocol",
