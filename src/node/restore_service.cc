@@ -108,7 +108,7 @@ class RestoreService final : public NodeService, private MessageReceiver {
     call_in_background([&] { decompressed = decompress_pages(step.blocks); });
     std::vector<CopiedPage> pages = TRY(std::move(decompressed));
     return wait_for_completion<void>(
-        [&](auto completion) { database_.import_pages(std::move(pages), std::move(completion)); });
+        [&](auto completion) { database_.load_pages(std::move(pages), std::move(completion)); });
   }
 
   Result<void> execute_step(const CloseLogs& step) {

@@ -44,6 +44,8 @@ Result<void> write_at_offset(const FileDescriptor& file, const std::filesystem::
 Result<std::string> read_whole_file(const std::filesystem::path& path) {
   const FileDescriptor file = TRY(open_file(path, O_RDONLY));
   std::string contents;
+  if (struct stat status{}; fstat(file.get_number(), &status) == 0)
+    contents.reserve(status.st_size);
   std::array<char, 64 * 1024> buffer{};
   while (true) {
     const ssize_t byte_count =

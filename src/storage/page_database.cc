@@ -35,6 +35,15 @@ void write_directory(KeyValueStore::Batch& batch, VersionRuns runs) {
   }
 }
 
+void write_history(KeyValueStore::Batch& batch, PageId page, std::string_view history,
+                   bool is_image_due) {
+  if (is_image_due) {
+    batch.merge_eagerly(make_store_key(KeyKind::kPage, page), history);
+  } else {
+    batch.merge(make_store_key(KeyKind::kPage, page), history);
+  }
+}
+
 void write_redo(KeyValueStore::Batch& batch, const RedoBuffer& redo, VersionRuns runs) {
   const std::vector<RedoBuffer::Link> links = redo.get_sorted_links();
   for (const RedoBuffer::Link& link : links) {
@@ -52,11 +61,7 @@ void write_redo(KeyValueStore::Batch& batch, const RedoBuffer& redo, VersionRuns
       history.append(link->data, link->size);
       is_image_due |= needs_new_image(link->version);
     }
-    if (is_image_due) {
-      batch.merge_eagerly(make_store_key(KeyKind::kPage, page), history);
-    } else {
-      batch.merge(make_store_key(KeyKind::kPage, page), history);
-    }
+    write_history(batch, page, history, is_image_due);
   }
 }
 
@@ -210,6 +215,34 @@ void PageDatabase::import_pages(std::vector<CopiedPage> pages, Completion<void> 
       batch.merge(make_store_key(KeyKind::kPage, page), history);
     }
   };
+  run_write(std::move(fill), std::move(completion));
+}
+
+void PageDatabase::load_pages(std::vector<CopiedPage> pages, Completion<void> completion) {
+  const auto runs = std::make_shared<VersionRuns>();
+  auto fill = [runs, pages = std::move(pages)](KeyValueStore::Batch& batch) {
+    for (const auto& [page, history] : pages) {
+      append_history_runs(page, history, *runs);
+      bool is_image_due = false;
+      for_each_revision(history, [&](const PageRevision& revision) {
+        is_image_due |= needs_new_image(revision.version);
+      });
+      write_history(batch, page, history, is_image_due);
+    }
+  };
+  run_write(std::move(fill), [this, runs,
+                              completion = std::move(completion)](Result<void> result) mutable {
+    if (!result) {
+      completion(std::move(result));
+      return;
+    }
+    run_write([runs](KeyValueStore::Batch& batch) { write_directory(batch, std::move(*runs)); },
+              std::move(completion));
+  });
+}
+
+void PageDatabase::run_write(absl::AnyInvocable<void(KeyValueStore::Batch&)> fill,
+                             Completion<void> completion) {
   run_operation(std::move(completion),
                 [&](Completion<void> finish) { store_.write(std::move(fill), std::move(finish)); });
 }

@@ -44,6 +44,9 @@ class PageDatabase {
 
   // Requires ascending page ids.
   void import_pages(std::vector<CopiedPage> pages, Completion<void> completion);
+  // Like import_pages, for filling a new store. It writes the pages and the directory separately:
+  // a batch with both would span the keys of every earlier one, which compaction then rewrites.
+  void load_pages(std::vector<CopiedPage> pages, Completion<void> completion);
 
   // The directory of the segment stays, so that an outdated checkpoint that reappears
   // after damage cannot present the segment as empty.
@@ -97,6 +100,7 @@ class PageDatabase {
   // Starts an operation, which fails if the store meets damage before it completes.
   template <typename T, typename Operation>
   void run_operation(Completion<T> completion, Operation operation);
+  void run_write(absl::AnyInvocable<void(KeyValueStore::Batch&)> fill, Completion<void> completion);
   template <typename T, typename Query>
   void run_query(Query query, Completion<T> completion);
 

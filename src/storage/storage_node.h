@@ -3,7 +3,6 @@
 #include <optional>
 
 #include "storage/log_store.h"
-#include "storage/page_digest.h"
 #include "storage/segment_replica.h"
 
 namespace quorate {
@@ -66,10 +65,6 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   [[nodiscard]] std::optional<DiskSummary> get_disk_summary() const;
   // R5: restarts the logs without the nodes that the last element of list excludes.
   Result<void> force_restart(const ForcedRestartList& list);
-
-  void compute_digest(const DigestRequest& request, Completion<DigestReply> completion) {
-    compute_page_digest(database_, request, std::move(completion));
-  }
 
  private:
   void handle_message(NodeId sender, std::string_view encoded) override;
