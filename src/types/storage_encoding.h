@@ -47,7 +47,7 @@ class StoredValueDecoder {
   enum class Format : std::uint8_t { kInt32, kInt64, kCoefficient, kString, kOther };
 
   // Returns false for the other formats, for rare values, and for malformed bytes.
-  bool decode_common_value(std::string_view encoding, Value& value) const {
+  [[gnu::always_inline]] bool decode_common_value(std::string_view encoding, Value& value) const {
     ByteReader reader(encoding);
     if (format_ == Format::kInt32) {
       value = Value::from_integer(reader.read_big_endian<std::int32_t>());

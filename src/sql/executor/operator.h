@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstddef>
+#include <functional>
 #include <memory>
 
 #include "sql/executor/frame.h"
@@ -15,6 +16,14 @@ class Operator;
 struct OperatorParts {
   Frame& frame;
   absl::InlinedVector<std::unique_ptr<Operator>, 2> inputs;
+};
+
+struct ScanEstimate {
+  double row_count = 0;
+  // 1 is the cost of a row that is read in index order.
+  double row_cost = 1;
+
+  [[nodiscard]] double get_cost() const { return row_count * row_cost; }
 };
 
 // The iterator of one plan node. A row is the current values of the slots that the node and its
@@ -35,6 +44,24 @@ class Operator {
 
   // Promises, between open and advance, that at most row_count rows will be read.
   virtual void limit_rows(std::size_t /*row_count*/) {}
+
+  // Skips up to row_count rows if that is faster than reading them, and returns how many. Must come
+  // between open and advance.
+  virtual Result<std::size_t> skip_rows(std::size_t /*row_count*/) { return 0; }
+
+  // Permits omitting the rows for which is_unneeded, which reads only slot, returns true. Must come
+  // before the first open.
+  virtual void add_early_filter(Slot /*slot*/, const std::function<bool()>& /*is_unneeded*/) {}
+
+  // The next two require that the chain of first inputs ends at a table scan.
+
+  // Estimates what that scan would read if it were opened now. open must precede the next advance.
+  virtual Result<ScanEstimate> estimate_first_scan() { return get_input().estimate_first_scan(); }
+
+  // Until the next open, that scan ends after row_count rows, whether or not they pass its filter.
+  virtual void truncate_first_scan(std::size_t row_count) {
+    get_input().truncate_first_scan(row_count);
+  }
 
   // Ends a run: frees cursors and buffered rows in the whole tree.
   void close() {
@@ -65,8 +92,8 @@ inline OperatorParts make_parts(Frame& frame, std::unique_ptr<Operator> input) {
 // frame and root must outlive the result.
 std::unique_ptr<Operator> build_operator_tree(Frame& frame, const plan::Node& root);
 
-// If root is a Filter on a scan of a clustered index, returns one operator for both, which decodes
-// a column only for the rows that reach its first use. Otherwise returns nullptr.
+// If root is a scan of a clustered index, or a Filter on one, returns one operator that decodes a
+// column only for the rows that reach its first use. Otherwise returns nullptr.
 std::unique_ptr<Operator> make_filtering_scan(Frame& frame, const plan::Node& root);
 
 // One for each operation.
@@ -84,6 +111,7 @@ std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Window&
 std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Sort& sort);
 std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Limit& limit);
 std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Append& append);
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Choice& choice);
 std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::SetOperation& operation);
 std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::RecursiveUnion& operation);
 std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::With& with);

@@ -68,6 +68,7 @@ class LimitOperator final : public Operator {
     TRY(get_input().open());
     get_input().limit_rows(skip_count_ + remaining_count_);
     if (limit_.keeps_offset_rows) remaining_count_ += std::exchange(skip_count_, 0);
+    if (skip_count_ > 0) skip_count_ -= TRY(get_input().skip_rows(skip_count_));
     return {};
   }
 

@@ -16,7 +16,9 @@ bool is_sorted_after(const plan::SortKey& key, const Value& value, const Value& 
 class SortOperator final : public Operator {
  public:
   SortOperator(OperatorParts parts, const plan::Sort& sort)
-      : Operator(std::move(parts)), sort_(sort), sorter_(get_frame()) {}
+      : Operator(std::move(parts)), sort_(sort), sorter_(get_frame()) {
+    get_input().add_early_filter(sort.keys[0].column.slot, [this] { return is_beyond_limit(); });
+  }
 
   Result<void> open() override {
     release_resources();
@@ -39,7 +41,14 @@ class SortOperator final : public Operator {
   void release_resources() override {
     sorter_.clear();
     is_sorted_ = false;
+    rejected_key_.reset();
     row_limit_ = std::numeric_limits<std::size_t>::max();
+  }
+
+  [[nodiscard]] bool is_beyond_limit() const {
+    const plan::SortKey& key = sort_.keys[0];
+    return rejected_key_ &&
+           is_sorted_after(key, get_frame().slots[key.column.slot], *rejected_key_);
   }
 
   Result<void> read_input() {
@@ -48,16 +57,15 @@ class SortOperator final : public Operator {
     const Value& first_key = frame.slots[first_column.slot];
     // The first key of the last row within row_limit_.
     std::optional<Value> last_key;
-    // The first key of a row that is beyond row_limit_. Comparing with it saves encoding a key.
-    std::optional<Value> rejected_key;
     for (std::size_t row_count = 1; TRY(get_input().advance()); ++row_count) {
       if (last_key && std::is_neq(compare_values(first_column.type, first_key, *last_key))) break;
       if (row_count == row_limit_ && sort_.is_first_key_ordered) last_key = first_key;
-      if (rejected_key && is_sorted_after(sort_.keys[0], first_key, *rejected_key)) continue;
+      if (is_beyond_limit()) continue;
       for (const plan::SortKey& key : sort_.keys) {
         sorter_.add_key(key.column.type, frame.slots[key.column.slot], key.order);
       }
-      if (!sorter_.needs_row()) rejected_key = first_key;
+      // An input in the order of the first key must still return the row that ends this loop.
+      if (!sorter_.needs_row() && !sort_.is_first_key_ordered) rejected_key_ = first_key;
       sorter_.add_slots(sort_.buffered_slots);
       TRY(sorter_.finish_row());
     }
@@ -68,6 +76,8 @@ class SortOperator final : public Operator {
   Sorter sorter_;
   bool is_sorted_ = false;
   std::size_t row_limit_ = 0;
+  // The first key of a row that is beyond row_limit_. Testing it saves decoding and encoding rows.
+  std::optional<Value> rejected_key_;
 };
 
 }  // namespace

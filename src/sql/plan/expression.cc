@@ -115,6 +115,12 @@ bool is_volatile_node(const Expression& expression) {
   return subquery != nullptr && subquery->has_volatile_call && !subquery->outer_slots.empty();
 }
 
+bool has_subquery(const Expression& expression) {
+  return contains_expression(expression, [](const Expression& part) {
+    return part.get_if<SubqueryReference>() != nullptr;
+  });
+}
+
 bool is_volatile(const Expression& expression) {
   return contains_expression(expression, is_volatile_node);
 }

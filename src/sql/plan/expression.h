@@ -183,6 +183,8 @@ inline Expression make_negation(Expression operand) {
 [[nodiscard]] bool contains_expression(const Expression& expression,
                                        absl::FunctionRef<bool(const Expression&)> predicate);
 
+[[nodiscard]] bool has_subquery(const Expression& expression);
+
 // Returns whether two evaluations on the same slots can differ, or have a side effect.
 [[nodiscard]] bool is_volatile(const Expression& expression);
 // The same, without regard to the operands.

@@ -264,6 +264,13 @@ struct Limit {
 // Concatenates inputs that all write the same slots.
 struct Append {};
 
+// Runs one of several inputs that give the same rows in the same slots: the one whose first scan
+// has the least to read for the current search keys. The first input is the planner's guess.
+struct Choice {
+  // The inputs that are a Filter on a TableScan in the order which a consumer with a limit needs.
+  std::vector<std::size_t> ordered_input_indexes;
+};
+
 // INTERSECT or EXCEPT of two inputs that write the same slots.
 struct SetOperation {
   bool is_intersect = false;
@@ -342,7 +349,7 @@ struct Modify {
 
 using Operation = std::variant<ValuesScan, TableScan, VirtualScan, FunctionScan, CommonTableScan,
                                Filter, Project, Join, Aggregation, Distinct, Window, Sort, Limit,
-                               Append, SetOperation, RecursiveUnion, With, Lock, Modify>;
+                               Append, Choice, SetOperation, RecursiveUnion, With, Lock, Modify>;
 
 // A tree with value semantics. The operation is on the heap, because recursive passes hold many
 // nodes in each stack frame.

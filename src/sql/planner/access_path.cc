@@ -275,12 +275,6 @@ class OrderMatcher {
   std::optional<bool> is_backward_;
 };
 
-bool is_enforced(const AccessPath& path, const Expression& conjunct) {
-  return std::ranges::count(path.prefix, &conjunct, &IndexCondition::conjunct) != 0 ||
-         (path.lower && path.lower->condition.conjunct == &conjunct) ||
-         (path.upper && path.upper->condition.conjunct == &conjunct);
-}
-
 plan::SearchKey make_search_key(const IndexCondition& condition) {
   if (condition.kind == Kind::kIsNull) return {.kind = plan::SearchKey::Kind::kNull};
   plan::SearchKey key{
@@ -314,6 +308,12 @@ std::optional<plan::SearchBound> make_bound(const TableScan& scan,
 
 }  // namespace
 
+bool is_enforced(const AccessPath& path, const Expression& conjunct) {
+  return std::ranges::count(path.prefix, &conjunct, &IndexCondition::conjunct) != 0 ||
+         (path.lower && path.lower->condition.conjunct == &conjunct) ||
+         (path.upper && path.upper->condition.conjunct == &conjunct);
+}
+
 bool is_implied(const Expression& required, const ConjunctList& conjuncts) {
   const bool is_null_test =
       required.is(plan::Construct::kNot) && required.operands[0].is(plan::Construct::kIsNull);
@@ -332,7 +332,7 @@ double apply_selectivity(double row_count, std::size_t conjunct_count) {
                   std::min(row_count, 2.0));
 }
 
-AccessPath choose_access_path(const TableScan& scan, const ConjunctList& conjuncts,
+AccessPaths list_access_paths(const TableScan& scan, const ConjunctList& conjuncts,
                               const OrderRequest& order, double max_row_count) {
   const ConditionList conditions = find_conditions(scan, conjuncts);
   std::vector<Alternatives> disjunctions;
@@ -341,7 +341,7 @@ AccessPath choose_access_path(const TableScan& scan, const ConjunctList& conjunc
       disjunctions.push_back(find_alternatives(scan, *conjunct));
     }
   }
-  absl::InlinedVector<AccessPath, 2> paths;
+  AccessPaths paths;
   // The result is the same on every path, and the most selective one gives the best estimate.
   double row_count = max_row_count;
   for (const IndexSchema& index : scan.table->indexes) {
@@ -367,7 +367,10 @@ AccessPath choose_access_path(const TableScan& scan, const ConjunctList& conjunc
     path.direction = direction.value_or(ScanDirection::kForward);
     path.estimate = {row_count, kSearchCost + scanned_row_count * row_cost, is_ordered};
   }
-  AccessPath best = std::move(*std::ranges::min_element(paths, {}, get_total_cost));
+  std::ranges::sort(paths, {}, [&](const AccessPath& path) {
+    return std::pair(get_total_cost(path), path.index);
+  });
+  AccessPath& best = paths.front();
   // Only now, because it would make every ordered scan look too long to be worth its limit.
   const auto is_equality_filter = [&](const IndexCondition& condition) {
     return condition.kind == Kind::kComparison && condition.fixes_value() &&
@@ -376,7 +379,12 @@ AccessPath choose_access_path(const TableScan& scan, const ConjunctList& conjunc
   if (std::ranges::any_of(conditions, is_equality_filter)) {
     best.estimate.row_count = std::min(row_count, kTableRowCount * kEqualityFilterSelectivity);
   }
-  return best;
+  return paths;
+}
+
+AccessPath choose_access_path(const TableScan& scan, const ConjunctList& conjuncts,
+                              const OrderRequest& order, double max_row_count) {
+  return std::move(list_access_paths(scan, conjuncts, order, max_row_count).front());
 }
 
 void apply_access_path(const AccessPath& path, TableScan& scan,

@@ -30,6 +30,11 @@ struct OrderRequest {
   bool ignores_nulls = false;
   // The keys that a projection above computes, and that an index on an expression can give.
   std::vector<const plan::Assignment*> computed_keys;
+
+  // A scan can be sorted only by the columns of its table, and is not sorted for a grouping.
+  [[nodiscard]] bool is_sortable() const {
+    return !keys.empty() && !is_grouping && computed_keys.empty();
+  }
 };
 
 struct Estimate {
@@ -62,8 +67,20 @@ struct AccessPath {
 // Returns the estimated rows that remain of row_count after conjunct_count conditions.
 [[nodiscard]] double apply_selectivity(double row_count, std::size_t conjunct_count);
 
+// Returns whether the search of path makes conjunct redundant.
+[[nodiscard]] bool is_enforced(const AccessPath& path, const Expression& conjunct);
+
+using AccessPaths = absl::InlinedVector<AccessPath, 2>;
+
+// Returns a path for each usable index, the cheapest first.
 // The conjuncts must not be volatile. Any slot in them that is not the table's is a known value.
 // max_row_count is an estimate of the matching rows from another source.
+[[nodiscard]] AccessPaths list_access_paths(const plan::TableScan& scan,
+                                            const ConjunctList& conjuncts,
+                                            const OrderRequest& order,
+                                            double max_row_count = 2 * kTableRowCount);
+
+// Returns the first of those.
 [[nodiscard]] AccessPath choose_access_path(const plan::TableScan& scan,
                                             const ConjunctList& conjuncts,
                                             const OrderRequest& order,

@@ -256,6 +256,7 @@ class OperationFormatter {
   }
 
   std::string operator()(const plan::Append& /*append*/) const { return "Append"; }
+  std::string operator()(const plan::Choice& /*choice*/) const { return "Cheapest Of"; }
   std::string operator()(const plan::RecursiveUnion& /*node*/) const { return "Recursive Union"; }
   std::string operator()(const plan::With& /*with*/) const { return "With"; }
   std::string operator()(const plan::Lock& /*lock*/) const { return "Lock Rows"; }

@@ -22,6 +22,10 @@ class ColumnPruner {
   void prune_tree(Node& node) {
     std::visit([&](auto& operation) { prune_operation(operation, node); }, node.get_operation());
     add_read_slots(node, needed_);
+    if (node.get_if<plan::Choice>() != nullptr) {
+      prune_alternatives(node.inputs);
+      return;
+    }
     for (Node& input : std::views::reverse(node.inputs)) {
       prune_tree(input);
     }
@@ -32,6 +36,16 @@ class ColumnPruner {
   }
 
  private:
+  // A column that only one alternative tests must not keep another from using a covering index.
+  void prune_alternatives(std::span<Node> alternatives) {
+    const SlotSet needed_by_consumers = needed_;
+    for (Node& alternative : alternatives) {
+      ColumnPruner pruner(needed_by_consumers);
+      pruner.prune_tree(alternative);
+      plan::add_slots(pruner.needed_, needed_);
+    }
+  }
+
   [[nodiscard]] std::vector<Slot> list_needed_slots(const Node& input) const {
     std::vector<Slot> slots;
     std::ranges::set_intersection(get_written_slots(input), needed_, std::back_inserter(slots));

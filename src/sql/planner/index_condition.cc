@@ -10,10 +10,6 @@ using plan::Construct;
 using plan::TableScan;
 using Kind = IndexCondition::Kind;
 
-bool reads_table(const TableScan& scan, const SlotSet& slots) {
-  return plan::has_slot_in_range(slots, scan.first_slot, scan.table->columns.size());
-}
-
 // Returns a condition with only its column set, if operand is a column or an indexed expression
 // whose keys are encoded as values of compared_type are.
 std::optional<IndexCondition> match_key(const TableScan& scan, const Expression& operand,
@@ -114,6 +110,10 @@ std::optional<IndexCondition> match_list(const TableScan& scan, const Expression
 }
 
 }  // namespace
+
+bool reads_table(const TableScan& scan, const SlotSet& slots) {
+  return plan::has_slot_in_range(slots, scan.first_slot, scan.table->columns.size());
+}
 
 ConjunctList list_conjuncts(std::span<const Expression> conjuncts) {
   ConjunctList list;

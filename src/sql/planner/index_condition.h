@@ -49,6 +49,8 @@ struct IndexCondition {
 
 using ConditionList = absl::InlinedVector<IndexCondition, 8>;
 
+[[nodiscard]] bool reads_table(const plan::TableScan& scan, const SlotSet& slots);
+
 [[nodiscard]] ConjunctList list_conjuncts(std::span<const Expression> conjuncts);
 
 // Any slot in conjuncts that is not the table's is a known value.

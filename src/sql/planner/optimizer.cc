@@ -6,6 +6,7 @@
 #include "sql/plan/vector_operations.h"
 #include "sql/planner/estimate.h"
 #include "sql/planner/implied_conditions.h"
+#include "sql/planner/index_choice.h"
 #include "sql/planner/index_union.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/leakproof.h"
@@ -18,12 +19,6 @@ namespace {
 using plan::append_elements;
 using plan::Construct;
 using plan::take_elements;
-
-bool has_subquery(const Expression& expression) {
-  return plan::contains_expression(expression, [](const Expression& part) {
-    return part.get_if<plan::SubqueryReference>() != nullptr;
-  });
-}
 
 template <typename Keys>
 SlotSet get_key_slots(const Keys& keys) {
@@ -131,10 +126,15 @@ class NodeOptimizer {
       }
     }
     const ConjunctList conjuncts = list_conjuncts(conjuncts_);
-    const AccessPath path = choose_access_path(scan, conjuncts, order_);
+    const AccessPaths paths = list_access_paths(scan, conjuncts, order_);
+    const AccessPath& path = paths.front();
     if (std::optional<IndexUnion> searches = plan_index_union(scan, conjuncts, order_, path)) {
       conjuncts_.erase(conjuncts_.begin() + (searches->disjunction - conjuncts_.data()));
       return {std::move(searches->node), searches->estimate.row_count, false};
+    }
+    if (std::optional<PlannedNode> choice = plan_index_choice(scan, conjuncts_, order_, paths)) {
+      conjuncts_.clear();
+      return std::move(*choice);
     }
     apply_access_path(path, scan, conjuncts_);
     PlannedNode result = add_planned_filter({.node = std::move(node_)}, take_conjuncts());
@@ -380,7 +380,7 @@ PlannedNode add_planned_filter(PlannedNode input, std::vector<Expression> conjun
     return !plan::has_intersection(get_read_slots(conjunct), input_slots) && !is_volatile(conjunct);
   });
   // The cheap conditions come first.
-  std::vector<Expression> subquery_conjuncts = take_elements(conjuncts, has_subquery);
+  std::vector<Expression> subquery_conjuncts = take_elements(conjuncts, plan::has_subquery);
   filter.conjuncts = std::move(conjuncts);
   append_elements(std::move(subquery_conjuncts), filter.conjuncts);
   input.node = make_node(std::move(filter), std::move(input.node));

@@ -51,8 +51,7 @@ PlannedNode plan_cases(const Plan& plan, const Expression& guard, ScanCase if_tr
     return estimate_tree(scan_case.scan, list_conjuncts(scan_case.conjuncts), {}).row_count;
   };
   const double row_count = std::max(estimate_rows(if_true), estimate_rows(if_false));
-  // A case can sort only by the columns of the table, and need not sort for a grouping.
-  const bool is_ordered = !order.keys.empty() && !order.is_grouping && order.computed_keys.empty();
+  const bool is_ordered = order.is_sortable();
   const OrderRequest case_order = is_ordered ? order : OrderRequest();
   Node cases =
       make_node(plan::Append{},

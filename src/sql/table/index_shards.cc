@@ -15,6 +15,12 @@ std::string make_shard_key(Slot slot, std::string_view key) {
   return std::string(1, static_cast<char>(slot)).append(key);
 }
 
+KeyRange make_shard_range(Slot slot, const KeyRange& range) {
+  return {.begin = make_shard_key(slot, range.begin),
+          .end = range.end ? make_shard_key(slot, *range.end)
+                           : get_prefix_end(make_shard_key(slot, ""))};
+}
+
 // Calls try_key with key in each shard until it returns true. The writer's own shard is first,
 // because a row is usually changed where it was inserted.
 template <typename Function>
@@ -60,11 +66,8 @@ class MergingCursor final : public Cursor {
  private:
   Result<void> open_shards() {
     for (Slot slot = 0; slot < kSlotCount; ++slot) {
-      KeyRange range{.begin = make_shard_key(slot, range_.begin),
-                     .end = range_.end ? make_shard_key(slot, *range_.end)
-                                       : get_prefix_end(make_shard_key(slot, ""))};
       std::unique_ptr<Cursor> cursor =
-          transaction_.scan(tree_, std::move(range), direction_, mode_);
+          transaction_.scan(tree_, make_shard_range(slot, range_), direction_, mode_);
       if (TRY(cursor->advance())) cursors_.push_back(std::move(cursor));
     }
     return {};
@@ -87,6 +90,16 @@ std::unique_ptr<Cursor> scan_index(Transaction& transaction, const IndexSchema& 
   if (!index.is_sharded) return transaction.scan(index.tree, std::move(range), direction, mode);
   return std::make_unique<MergingCursor>(transaction, index.tree, std::move(range), direction,
                                          mode);
+}
+
+Result<double> estimate_index_leaves(Transaction& transaction, const IndexSchema& index,
+                                     const KeyRange& range) {
+  if (!index.is_sharded) return transaction.estimate_leaf_count(index.tree, range);
+  double leaf_count = 0;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    leaf_count += TRY(transaction.estimate_leaf_count(index.tree, make_shard_range(slot, range)));
+  }
+  return leaf_count;
 }
 
 Result<std::optional<std::string_view>> find_index_entry(StatementContext& context,

@@ -16,6 +16,10 @@ namespace quorate {
 std::unique_ptr<Cursor> scan_index(Transaction& transaction, const IndexSchema& index,
                                    KeyRange range, ScanDirection direction, ReadMode mode);
 
+// Like Transaction::estimate_leaf_count.
+Result<double> estimate_index_leaves(Transaction& transaction, const IndexSchema& index,
+                                     const KeyRange& range);
+
 // The result is valid until the next call on the transaction.
 Result<std::optional<std::string_view>> find_index_entry(StatementContext& context,
                                                          const IndexSchema& index,

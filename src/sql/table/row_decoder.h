@@ -35,7 +35,10 @@ class RowDecoder {
   // Sets the selected elements of row, which has one for each column, and leaves the others.
   // Reads the transaction for overflow values, so stored_row must not be the result of a get.
   Result<void> decode_row(StatementContext& context, const StoredRow& stored_row,
-                          std::span<Value> row) const;
+                          std::span<Value> row) const {
+    if (!key_selection_.empty()) TRY(decode_key(stored_row.key, row));
+    return value_columns_.empty() ? Result<void>() : decode_fields(context, stored_row.value, row);
+  }
 
  private:
   struct ValueColumn {
@@ -44,6 +47,10 @@ class RowDecoder {
     std::size_t field_index;
     StoredValueDecoder decoder;
   };
+
+  Result<void> decode_key(std::string_view key, std::span<Value> row) const;
+  Result<void> decode_fields(StatementContext& context, std::string_view fields,
+                             std::span<Value> row) const;
 
   const TableSchema* table_;
   // Which columns of the clustered index are read from the key, up to the last of them.

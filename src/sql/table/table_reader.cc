@@ -14,6 +14,10 @@
 namespace quorate {
 namespace {
 
+constexpr double kRowsPerLeaf = 60;
+constexpr double kIndexEntriesPerLeaf = 300;
+constexpr double kFetchedRowCost = 4;
+
 // Returns the needed columns that cannot be decoded from the columns of index.
 ColumnMask remove_indexed_columns(const TableSchema& table, const IndexSchema& index,
                                   ColumnMask needed_columns) {
@@ -39,6 +43,19 @@ bool compares_with_null(const IndexRange& range) {
              std::popcount(range.null_positions) ||
          (range.lower && range.lower->values[0].is_null()) ||
          (range.upper && range.upper->values[0].is_null());
+}
+
+bool is_unique_key(const IndexSchema& index, const IndexRange& range) {
+  return index.is_unique() && range.prefix.size() == index.columns.size() &&
+         range.null_positions == 0;
+}
+
+void encode_prefix(const TableSchema& table, const IndexSchema& index, const IndexRange& range,
+                   std::string& key) {
+  key.clear();
+  for (std::size_t position = 0; position < range.prefix.size(); ++position) {
+    append_key_column(table, index.columns[position], range.prefix[position], key);
+  }
 }
 
 // prefix is the encoding of range.prefix.
@@ -89,12 +106,8 @@ void TableReader::open(StatementContext& context, const IndexRange& range, ScanD
   // Locking a row means reading its own leaf, even if the index has every needed column.
   is_index_only_ = covering_index_ && mode_ == ReadMode::kSnapshot;
   if (compares_with_null(range)) return;
-  lookup_key_.clear();
-  for (std::size_t position = 0; position < range.prefix.size(); ++position) {
-    append_key_column(*table_, index_->columns[position], range.prefix[position], lookup_key_);
-  }
-  if (index_->is_unique() && range.prefix.size() == index_->columns.size() &&
-      range.null_positions == 0) {
+  encode_prefix(*table_, *index_, range, lookup_key_);
+  if (is_unique_key(*index_, range)) {
     is_lookup_pending_ = true;
     return;
   }
@@ -103,18 +116,43 @@ void TableReader::open(StatementContext& context, const IndexRange& range, ScanD
   cursor_ =
       scan_index(*context.transaction, *index_, std::move(key_range), direction, get_index_mode());
   if (!index_->is_clustered() && !is_index_only_) {
-    cursor_ = create_row_fetcher(*context.transaction, *table_, *index_, std::move(cursor_), mode_);
+    index_cursor_ = std::move(cursor_);
   }
 }
 
-Result<bool> TableReader::read_row(std::span<Value> row) {
-  if (!TRY(cursor_ ? advance_cursor() : look_up_row())) return false;
-  TRY(is_index_only_ ? decode_index_entry(row) : decoder_.decode_row(*context_, stored_row_, row));
-  return true;
+Result<bool> TableReader::start_reading() {
+  if (!index_cursor_) return look_up_row();
+  cursor_ =
+      create_row_fetcher(*context_->transaction, *table_, *index_, std::move(index_cursor_), mode_);
+  return advance_cursor();
+}
+
+Result<std::size_t> TableReader::skip_rows(std::size_t row_count) {
+  if (!index_cursor_ || mode_ != ReadMode::kSnapshot) return 0;
+  std::size_t skipped_count = 0;
+  while (skipped_count < row_count && TRY(index_cursor_->advance())) {
+    ++skipped_count;
+  }
+  return skipped_count;
+}
+
+Result<double> TableReader::estimate_row_count(Transaction& transaction,
+                                               const IndexRange& range) const {
+  if (compares_with_null(range) || is_unique_key(*index_, range)) return 1;
+  std::string prefix;
+  encode_prefix(*table_, *index_, range, prefix);
+  const double leaf_count = TRY(
+      estimate_index_leaves(transaction, *index_, make_key_range(*table_, *index_, range, prefix)));
+  return 1 + (leaf_count * (index_->is_clustered() ? kRowsPerLeaf : kIndexEntriesPerLeaf));
+}
+
+double TableReader::get_row_cost() const {
+  return index_->is_clustered() || covering_index_ ? 1 : kFetchedRowCost;
 }
 
 void TableReader::close() {
   is_lookup_pending_ = false;
+  index_cursor_.reset();
   cursor_.reset();
 }
 
@@ -135,15 +173,6 @@ Result<bool> TableReader::look_up_row() {
   if (!value) return false;
   lookup_value_.assign(*value);
   stored_row_ = {.key = lookup_key_, .value = lookup_value_};
-  return true;
-}
-
-Result<bool> TableReader::advance_cursor() {
-  if (!TRY(cursor_->advance())) {
-    cursor_.reset();
-    return false;
-  }
-  stored_row_ = {.key = cursor_->get_key(), .value = cursor_->get_value()};
   return true;
 }
 

@@ -50,7 +50,22 @@ class TableReader {
             ReadMode mode);
 
   // Sets the needed elements of row, which has one for each column. Returns false at the end.
-  Result<bool> read_row(std::span<Value> row);
+  Result<bool> read_row(std::span<Value> row) {
+    if (!TRY(cursor_ ? advance_cursor() : start_reading())) return false;
+    TRY(is_index_only_ ? decode_index_entry(row)
+                       : decoder_.decode_row(*context_, stored_row_, row));
+    return true;
+  }
+
+  // Before the first read_row, skips up to row_count entries of a secondary index without fetching
+  // their rows. Returns how many, which is 0 for any other reader.
+  Result<std::size_t> skip_rows(std::size_t row_count);
+
+  // Accurate to about one leaf and a factor of three, and at least 1.
+  Result<double> estimate_row_count(Transaction& transaction, const IndexRange& range) const;
+
+  // Relative to a row that is read in index order.
+  [[nodiscard]] double get_row_cost() const;
 
   // Returns the row last read. Valid until the next call on this reader, even across writes.
   [[nodiscard]] const StoredRow& get_stored_row() const { return stored_row_; }
@@ -67,9 +82,17 @@ class TableReader {
   };
 
   [[nodiscard]] ReadMode get_index_mode() const;
-  // These two set stored_row_, and return false if there is no row.
+  // These three set stored_row_, and return false if there is no row.
+  Result<bool> start_reading();
   Result<bool> look_up_row();
-  Result<bool> advance_cursor();
+  Result<bool> advance_cursor() {
+    if (!TRY(cursor_->advance())) {
+      cursor_.reset();
+      return false;
+    }
+    stored_row_ = {.key = cursor_->get_key(), .value = cursor_->get_value()};
+    return true;
+  }
   // Takes the columns from stored_row_, which is an entry of a covering index.
   Result<void> decode_index_entry(std::span<Value> row);
 
@@ -83,6 +106,8 @@ class TableReader {
   ReadMode mode_ = ReadMode::kSnapshot;
   bool is_index_only_ = false;
   bool is_lookup_pending_ = false;
+  // Of a secondary index whose rows are to be fetched, until the first read_row.
+  std::unique_ptr<Cursor> index_cursor_;
   std::unique_ptr<Cursor> cursor_;
   std::string lookup_key_;
   std::string lookup_value_;

@@ -37,11 +37,32 @@ TEST_F(PlanShapeTest, EqualitiesAndRangesChooseTheIndex) {
             "Scan on parcel using parcel_pkey: region = 1 AND id = 5");
   EXPECT_EQ(
       explain("SELECT * FROM parcel WHERE region = 1 AND account_id = 2 AND id > 3"),
-      "Filter: parcel.id > 3 >Scan on parcel using by_account: region = 1 AND account_id = 2");
+      "Cheapest Of >Filter: parcel.id > 3 "
+      ">>Scan on parcel using by_account: region = 1 AND account_id = 2 "
+      ">Filter: parcel.account_id = 2 >>Scan on parcel using parcel_pkey: region = 1 AND id > 3");
   EXPECT_EQ(explain("SELECT * FROM parcel WHERE region = 1 AND id BETWEEN 2 AND 1 + 2"),
             "Scan on parcel using parcel_pkey: region = 1 AND id >= 2 AND id <= 3");
   EXPECT_EQ(explain("SELECT * FROM account WHERE name = 'a'"),
             "Scan on account using account_name_key: name = 'a'");
+}
+
+TEST_F(PlanShapeTest, RangeSizesChooseAmongIndexes) {
+  database_.query_column(R"(
+      INSERT INTO parcel SELECT 1, n, n / 19990, n, 0 FROM generate_series(1, 20000) n)");
+  const auto count_scanned_rows = [&](const std::string& clauses) {
+    int row_count = 0;
+    for (const std::string& line :
+         database_.query_column("EXPLAIN ANALYZE SELECT * FROM parcel a " + clauses)) {
+      if (line.find("Scan on") != std::string::npos)
+        row_count += std::stoi(line.substr(line.rfind("rows=") + 5));
+    }
+    return row_count;
+  };
+  EXPECT_EQ(count_scanned_rows("WHERE region = 1 AND account_id = 0 AND weight < 8"), 7);
+  EXPECT_EQ(count_scanned_rows("WHERE region = 1 AND account_id = 1 AND weight > 8"), 11);
+  // The trial of the ordered scan reads them too.
+  EXPECT_EQ(count_scanned_rows("WHERE region = 1 AND account_id = 0 ORDER BY weight LIMIT 5"), 10);
+  EXPECT_EQ(count_scanned_rows("WHERE region = 1 AND account_id = 1 ORDER BY weight LIMIT 5"), 11);
 }
 
 TEST_F(PlanShapeTest, PartialIndexNeedsItsPredicateAndExpression) {
@@ -93,7 +114,7 @@ TEST_F(PlanShapeTest, NullsAreSearchedForOrSkipped) {
   EXPECT_EQ(explain("SELECT * FROM parcel WHERE weight IS NULL"),
             "Scan on parcel using by_weight: weight IS NULL");
   EXPECT_THAT(explain("SELECT * FROM parcel WHERE weight IS NULL AND region = 1"),
-              testing::EndsWith("using parcel_pkey: region = 1"));
+              testing::ContainsRegex("parcel_pkey: region = 1 .* by_weight: weight IS NULL"));
   EXPECT_THAT(explain("SELECT max(weight) FROM parcel"),
               testing::EndsWith("Backward Scan on parcel using by_weight: weight IS NOT NULL"));
 }

@@ -1,0 +1,262 @@
+#include <algorithm>
+#include <limits>
+
+#include "sql/evaluator/evaluator.h"
+#include "sql/executor/lookup_cache.h"
+#include "sql/executor/operator.h"
+#include "sql/table/table_reader.h"
+#include "types/comparison.h"
+
+namespace quorate::executor {
+namespace {
+
+// The values that a scan searches for in one index column.
+class SearchList {
+ public:
+  SearchList(const plan::TableScan& scan, std::size_t position)
+      : position_(position),
+        type_(scan.table->get_key_column(scan.index->columns[position]).type.id),
+        is_descending_(scan.index->columns[position].is_descending !=
+                       (scan.direction == ScanDirection::kBackward)) {}
+
+  // Replaces the array in prefix by its first element, or by NULL, which matches no row. Searching
+  // for the distinct elements in index order keeps the rows in that order.
+  void load_array(std::span<Value> prefix) {
+    const Value array = std::move(prefix[position_]);
+    const Row elements = array.is_null() ? Row() : array.get_array();
+    elements_.assign(elements.begin(), elements.end());
+    const auto order = is_descending_ ? std::weak_ordering::greater : std::weak_ordering::less;
+    std::ranges::sort(elements_, [&](const Value& left, const Value& right) {
+      return compare_values(type_, left, right) == order;
+    });
+    const auto duplicates =
+        std::ranges::unique(elements_, [&](const Value& left, const Value& right) {
+          return std::is_eq(compare_values(type_, left, right));
+        });
+    elements_.erase(duplicates.begin(), duplicates.end());
+    if (elements_.empty()) elements_.emplace_back();
+    index_ = 0;
+    prefix[position_] = elements_[0];
+  }
+
+  // Stores the next element in prefix. Returns false if it has wrapped around to the first.
+  bool store_next_element(std::span<Value> prefix) {
+    index_ = (index_ + 1) % elements_.size();
+    prefix[position_] = elements_[index_];
+    return index_ != 0;
+  }
+
+  [[nodiscard]] std::size_t get_size() const { return elements_.size(); }
+  void clear() { clear_and_trim(elements_); }
+
+ private:
+  std::size_t position_;
+  TypeId type_;
+  bool is_descending_;
+  std::vector<Value> elements_;
+  std::size_t index_ = 0;
+};
+
+// Decodes more columns of a row, then applies either of its tests, if it has one.
+struct FilterStage {
+  FilterStage(const TableSchema& table, ColumnMask decoded_columns)
+      : columns(std::move(decoded_columns)), decoder(table, columns) {}
+
+  ColumnMask columns;
+  RowDecoder decoder;
+  std::span<const Expression> conjuncts;
+  std::function<bool()> is_unneeded;
+};
+
+// Moves the columns of scan that are in slots from remaining_columns to the result.
+ColumnMask take_columns(const plan::TableScan& scan, const plan::SlotSet& slots,
+                        ColumnMask& remaining_columns) {
+  ColumnMask columns(remaining_columns.size());
+  for (const Slot slot : slots) {
+    if (slot < scan.first_slot || slot >= scan.get_key_slot()) continue;
+    ColumnMask::swap(columns[slot - scan.first_slot], remaining_columns[slot - scan.first_slot]);
+  }
+  return columns;
+}
+
+// Assigns each needed column of scan to the first of conjuncts that reads it, or to a last stage.
+std::vector<FilterStage> plan_filter_stages(const plan::TableScan& scan,
+                                            std::span<const Expression> conjuncts) {
+  std::vector<FilterStage> stages;
+  ColumnMask remaining_columns = scan.needed_columns;
+  for (const Expression& conjunct : conjuncts) {
+    stages.emplace_back(*scan.table,
+                        take_columns(scan, get_read_slots(conjunct), remaining_columns));
+    stages.back().conjuncts = {&conjunct, 1};
+  }
+  stages.emplace_back(*scan.table, std::move(remaining_columns));
+  return stages;
+}
+
+class TableScanOperator final : public Operator {
+ public:
+  TableScanOperator(OperatorParts parts, const plan::TableScan& scan,
+                    std::vector<FilterStage> stages = {})
+      : Operator(std::move(parts)),
+        scan_(scan),
+        stages_(std::move(stages)),
+        reader_(*scan.table, *scan.index,
+                stages_.empty() ? scan.needed_columns : ColumnMask(scan.needed_columns.size()),
+                scan.needs_key || scan.needs_value || !stages_.empty()),
+        row_(std::span(get_frame().slots).subspan(scan.first_slot, scan.table->columns.size())),
+        prefix_(scan.prefix.size()) {
+    for (std::size_t position = prefix_.size(); position-- > 0;) {
+      const plan::SearchKey::Kind kind = scan.prefix[position].kind;
+      if (kind == plan::SearchKey::Kind::kList) lists_.emplace_back(scan, position);
+      if (kind == plan::SearchKey::Kind::kNull) range_.null_positions |= 1U << position;
+    }
+    range_.excludes_null = scan.excludes_null;
+    for (std::size_t index = 0; index < row_.size(); ++index) {
+      if (scan.needed_columns[index] &&
+          get_type_info(scan.table->columns[index].type.id).length < 0) {
+        large_columns_.push_back(index);
+      }
+    }
+  }
+
+  Result<void> open() override {
+    TRY(evaluate_range());
+    remaining_row_count_ = std::numeric_limits<std::size_t>::max();
+    open_reader();
+    return {};
+  }
+
+  Result<bool> advance() override {
+    do {
+      if (remaining_row_count_-- == 0) return false;
+      while (!TRY(reader_.read_row(row_))) {
+        if (!store_next_prefix()) return false;
+        TRY(get_frame().check_for_interrupt());
+        open_reader();
+      }
+    } while (!TRY(run_filter_stages()));
+    for (const std::size_t index : large_columns_) {
+      TRY(get_frame().count_new_value(row_[index]));
+    }
+    if (scan_.needs_key) {
+      get_frame().slots[scan_.get_key_slot()] = Value::from_string(reader_.get_stored_row().key);
+    }
+    if (scan_.needs_value) {
+      get_frame().slots[scan_.get_value_slot()] =
+          Value::from_string(reader_.get_stored_row().value);
+    }
+    return true;
+  }
+
+  Result<std::size_t> skip_rows(std::size_t row_count) override {
+    return stages_.empty() && lists_.empty() ? reader_.skip_rows(row_count) : 0;
+  }
+
+  void add_early_filter(Slot slot, const std::function<bool()>& is_unneeded) override {
+    if (stages_.empty() || slot < scan_.first_slot || slot >= scan_.get_key_slot()) return;
+    ColumnMask remaining_columns = std::move(stages_.back().columns);
+    stages_.back() = {*scan_.table, take_columns(scan_, {slot}, remaining_columns)};
+    stages_.back().is_unneeded = is_unneeded;
+    stages_.emplace_back(*scan_.table, std::move(remaining_columns));
+  }
+
+  Result<ScanEstimate> estimate_first_scan() override {
+    constexpr int kMaxSampledSearchCount = 16;
+    TRY(evaluate_range());
+    ScanEstimate estimate{.row_cost = reader_.get_row_cost()};
+    int sample_count = 0;
+    do {
+      estimate.row_count +=
+          TRY(reader_.estimate_row_count(*get_frame().context->transaction, range_));
+    } while (++sample_count < kMaxSampledSearchCount && store_next_prefix());
+    estimate.row_count /= sample_count;
+    for (const SearchList& list : lists_) {
+      estimate.row_count *= static_cast<double>(list.get_size());
+    }
+    return estimate;
+  }
+
+  void truncate_first_scan(std::size_t row_count) override { remaining_row_count_ = row_count; }
+
+ private:
+  void release_resources() override {
+    reader_.close();
+    std::ranges::for_each(lists_, &SearchList::clear);
+  }
+
+  Result<bool> run_filter_stages() {
+    for (const FilterStage& stage : stages_) {
+      TRY(stage.decoder.decode_row(*get_frame().context, reader_.get_stored_row(), row_));
+      if (!TRY(evaluate_conjuncts(get_frame(), stage.conjuncts))) return false;
+      if (stage.is_unneeded && stage.is_unneeded()) return false;
+    }
+    return true;
+  }
+
+  Result<void> evaluate_range() {
+    for (std::size_t position = 0; position < prefix_.size(); ++position) {
+      TRY(evaluate_into(get_frame(), scan_.prefix[position].value, prefix_[position]));
+    }
+    range_.prefix = prefix_;
+    TRY(evaluate_bound(scan_.lower, range_.lower));
+    TRY(evaluate_bound(scan_.upper, range_.upper));
+    for (SearchList& list : lists_) {
+      list.load_array(prefix_);
+    }
+    return {};
+  }
+
+  Result<void> evaluate_bound(const std::optional<plan::SearchBound>& bound,
+                              std::optional<IndexBound>& result) const {
+    if (!bound) return {};
+    result.emplace().is_inclusive = bound->is_inclusive;
+    return evaluate_row(get_frame(), bound->values, result->values);
+  }
+
+  void open_reader() {
+    StatementContext& context = *get_frame().context;
+    const bool skips_rows = scan_.skips_locked_rows && !scan_.is_point_lookup();
+    reader_.open(context, range_, scan_.direction,
+                 skips_rows ? context.get_skipping_read_mode() : ReadMode::kSnapshot);
+  }
+
+  // Moves to the next combination of list elements. Returns false after the last.
+  bool store_next_prefix() {
+    for (SearchList& list : lists_) {
+      if (list.store_next_element(prefix_)) return true;
+    }
+    return false;
+  }
+
+  const plan::TableScan& scan_;
+  std::vector<FilterStage> stages_;
+  TableReader reader_;
+  std::span<Value> row_;
+  // The needed columns whose values can be large.
+  absl::InlinedVector<std::uint16_t, 8> large_columns_;
+  absl::InlinedVector<Value, 3> prefix_;
+  IndexRange range_;
+  std::size_t remaining_row_count_ = 0;
+  // The list of the last index column, which varies fastest, comes first.
+  std::vector<SearchList> lists_;
+};
+
+}  // namespace
+
+std::unique_ptr<Operator> make_filtering_scan(Frame& frame, const plan::Node& root) {
+  const auto* filter = root.get_if<plan::Filter>();
+  if (filter != nullptr && !filter->preconditions.empty()) return nullptr;
+  const auto* scan = (filter != nullptr ? root.inputs[0] : root).get_if<plan::TableScan>();
+  if (scan == nullptr || !scan->index->is_clustered() || scan->is_point_lookup()) return nullptr;
+  const auto conjuncts =
+      filter != nullptr ? std::span(filter->conjuncts) : std::span<const Expression>();
+  return std::make_unique<TableScanOperator>(OperatorParts{.frame = frame}, *scan,
+                                             plan_filter_stages(*scan, conjuncts));
+}
+
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::TableScan& scan) {
+  Frame& frame = parts.frame;
+  return add_lookup_cache(frame, scan, std::make_unique<TableScanOperator>(std::move(parts), scan));
+}
+
+}  // namespace quorate::executor
