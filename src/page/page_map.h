@@ -10,6 +10,13 @@
 
 namespace quorate {
 
+// Fibonacci hashing, which mixes the high bits best. The fold lets the segment and the slot reach
+// all of those.
+inline std::uint64_t hash_page(PageId page) {
+  const auto id = static_cast<std::uint64_t>(page);
+  return (id ^ (id >> 32U)) * 0x9E3779B97F4A7C15ULL;
+}
+
 // A hash table for the lookups of the commit path, which nearly always miss the processor's cache.
 // With linear probing and no separate metadata, a lookup is one miss, and prefetch hides all of it.
 // Library tables take two dependent ones (journal/commit-path.md).
@@ -99,11 +106,7 @@ class PageMap {
     Value value{};
   };
 
-  // Fibonacci hashing. The fold lets the segment and the slot reach every bit of the index.
-  [[nodiscard]] std::size_t get_home_index(PageId page) const {
-    const auto id = static_cast<std::uint64_t>(page);
-    return ((id ^ (id >> 32U)) * 0x9E3779B97F4A7C15ULL) >> shift_;
-  }
+  [[nodiscard]] std::size_t get_home_index(PageId page) const { return hash_page(page) >> shift_; }
 
   // Returns the bucket of page, or the empty one in which it would be inserted.
   [[nodiscard]] std::size_t find_index(PageId page) const {

@@ -11,6 +11,8 @@ namespace {
 
 // An idle loop completes this many iterations in microseconds, and a busy one in a millisecond.
 constexpr int kMaxPollCount = 8;
+// The transactions that wait can overtake each other.
+constexpr std::size_t kMaxWaiterCount = 4;
 
 // The fibers of one thread that have found a monitor locked. Each fiber that gets it wakes the next
 // one, and so does each iteration of the loop.
@@ -18,7 +20,7 @@ class EntryQueue {
  public:
   void enter(Monitor& monitor) {
     for (bool is_retry = false; !monitor.try_hold(); is_retry = true) {
-      if (poll_count_ >= kMaxPollCount) {
+      if (poll_count_ >= kMaxPollCount || waiters_.size() >= kMaxWaiterCount) {
         Monitor::exchange_held(&monitor);
         break;
       }

@@ -119,7 +119,8 @@ Result<void> PageSpiller::submit_pages(std::span<PageAccess> pages) {
   if (writer_.get_pipeline().get_recovery_count() != recovery_count_)
     return view_.request_restart();
   write_set.start = writer_.get_pipeline().get_execution_start();
-  pending_spill_ = writer_.get_pipeline().try_submit(std::move(write_set));
+  pending_spill_ =
+      writer_.get_pipeline().try_submit(std::make_shared<Attempt>(std::move(write_set)));
   return {};
 }
 

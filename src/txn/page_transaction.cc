@@ -65,12 +65,6 @@ PageTransaction::PageTransaction(TransactionServices& services, ClientFiber& fib
   fiber.start_time_slice();
 }
 
-PageTransaction::~PageTransaction() {
-  if (!pins_.has_pages()) return;
-  const MonitorScope lock = writer_.acquire_lock();
-  pins_.release_pages();
-}
-
 // --- Transaction ---
 
 Result<void> PageTransaction::check_for_interrupt() {
@@ -299,11 +293,14 @@ void PageTransaction::report_underfull_leaf(TreeId tree, PageId leaf, std::strin
 
 Result<PreparedAttempt> PageTransaction::prepare_attempt() {
   // A stall of this process must not cost a transaction that has already done its work.
-  if (has_pages() && !writer_.is_available()) TRY(fiber_.wait_until_available());
+  if (has_pages() && writer_.get_monitor().is_held() && !writer_.is_available())
+    TRY(fiber_.wait_until_available());
   // A failure shows in has_lost_pages.
   static_cast<void>(spiller_.wait_for_spill());
-  PreparedAttempt prepared{.pins = std::move(pins_), .splits = buffer_.get_splits()};
-  WriteSet& write_set = prepared.write_set;
+  PreparedAttempt prepared{.attempt = std::make_shared<Attempt>(),
+                           .pins = std::move(pins_),
+                           .splits = buffer_.get_splits()};
+  WriteSet& write_set = *prepared.attempt;
   for (const LeafRead& read : freshness_.get_unconfirmed_reads()) {
     if (has_pages() && buffer_.validate_page(read)) prepared.confirming_pages.push_back(read.page);
   }
@@ -324,6 +321,7 @@ Result<PreparedAttempt> PageTransaction::prepare_attempt() {
   write_set.start = start_;
   write_set.is_hidden = is_hidden_ || !write_set.altered_trees.empty();
   write_set.predecessors = view_.get_predecessors();
+  write_set.is_awaitable = PendingCommits::is_awaitable(write_set);
   return prepared;
 }
 

@@ -12,8 +12,8 @@ namespace quorate {
 
 // What an execution leaves to be committed.
 struct PreparedAttempt {
-  WriteSet write_set;
-  // Needed until write_set has been validated.
+  MutableAttemptRef attempt;
+  // Needed until attempt has been validated.
   PagePins pins;
   // Set if it must not be submitted.
   std::optional<AbortCause> abort_cause;
@@ -45,7 +45,6 @@ class PageTransaction final : public Transaction, private PageSource {
                   const TransactionOptions& options, Visibility visibility, OpenSnapshot start);
   PageTransaction(const PageTransaction&) = delete;
   PageTransaction& operator=(const PageTransaction&) = delete;
-  ~PageTransaction() override;
 
   Result<void> begin_statement(StatementKind kind) override;
   // The runner of a one-shot transaction confirms its results before they are sent.
@@ -124,8 +123,12 @@ class PageTransaction final : public Transaction, private PageSource {
   // Returns whether the execution outlasted a time slice or spilled pages.
   [[nodiscard]] bool is_long() const { return has_yielded_ || spiller_.has_spilled(); }
 
-  // Ends the execution. The result is valid until the fiber is suspended. Fails with
-  // kProgramLimitExceeded or kUnavailable.
+  [[nodiscard]] bool can_prepare_without_lock() const {
+    return !is_long() && !view_.is_speculative();
+  }
+
+  // Ends the execution. Unless can_prepare_without_lock, the writer's lock must be held from this
+  // call until the result is submitted. Fails with kProgramLimitExceeded or kUnavailable.
   Result<PreparedAttempt> prepare_attempt();
 
  private:

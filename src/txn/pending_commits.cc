@@ -14,8 +14,7 @@ constexpr std::size_t kMaxPageCount = 32;
 constexpr std::uint64_t kWaitTicks = 5;
 
 std::uint64_t get_filter_bits(PageId page) {
-  const auto id = static_cast<std::uint64_t>(page);
-  const std::uint64_t hash = (id ^ (id >> 32U)) * 0x9E3779B97F4A7C15ULL;
+  const std::uint64_t hash = hash_page(page);
   return 1ULL << (hash >> 58U) | 1ULL << (hash >> 52U & 63U);
 }
 
@@ -51,11 +50,14 @@ bool PendingCommits::is_awaitable(const WriteSet& write_set) {
          std::ranges::all_of(write_set.predecessors, can_be_included);
 }
 
-void PendingCommits::add(const AttemptRef& attempt) {
+void PendingCommits::remove_decided() {
   while (!attempts_.empty() && !attempts_.front().attempt->is_undecided()) {
     attempts_.pop_front();
   }
-  if (!attempt->is_awaitable) return;
+}
+
+void PendingCommits::add(const AttemptRef& attempt) {
+  if (!attempt->is_awaitable || !attempt->is_undecided()) return;
   std::uint64_t page_filter = 0;
   for (const PageAccess& access : attempt->pages) {
     if (access.kind == RecordKind::kWrite) page_filter |= get_filter_bits(access.page);

@@ -26,6 +26,7 @@ class PendingCommits {
 
   // Requires that attempt has just been submitted.
   void add(const AttemptRef& attempt);
+  void remove_decided();
 
   // Returns the oldest attempts, in submission order.
   [[nodiscard]] std::vector<PendingCommit> list_attempts() const;

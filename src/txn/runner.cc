@@ -183,7 +183,7 @@ Result<Runner::Outcome> Runner::commit_pages(PreparedAttempt prepared, RetryStat
     request_turn(retry_state, kOneShotWaitTimeout);
     TRY(wait_for_turn(retry_state));
     TRY(fiber_.wait_until_available());
-    outcome = TRY(try_commit({.write_set = *outcome.write_set,
+    outcome = TRY(try_commit({.attempt = std::make_shared<Attempt>(*outcome.write_set),
                               .pins = writer_.get_reader().create_pins(),
                               .splits = splits},
                              retry_state));
@@ -288,7 +288,10 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
       std::move(snapshot));
   Result<void> result = execute_body(body, *transaction, retry_state);
   if (result && transaction->is_plain_read() && !retry_state.ticket) return Outcome();
-  enter_monitor(writer_.get_monitor());
+  if (!result || !transaction->has_pages() || !transaction->can_prepare_without_lock() ||
+      transaction->get_view().needs_restart()) {
+    enter_monitor(writer_.get_monitor());
+  }
   if (transaction->is_long()) retry_state.kind = TurnKind::kExclusive;
   retry_state.is_bufferable = is_bufferable(*transaction, /*write_count=*/0);
   if (transaction->get_view().needs_restart()) return Outcome{.kind = Outcome::Kind::kRestarted};
@@ -318,13 +321,16 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
 
   retry_state.duration = writer_.get_context().get_time() - transaction->get_start_time();
   PreparedAttempt prepared = TRY(transaction->prepare_attempt());
-  if (retry_state.may_run_unlocked && !retry_state.has_restarted && !transaction->is_long() &&
+  const bool is_long = transaction->is_long();
+  // Its snapshot is not retained during the commit.
+  transaction.reset();
+  writer_.get_monitor().allow_preemption();
+  enter_monitor(writer_.get_monitor());
+  if (retry_state.may_run_unlocked && !retry_state.has_restarted && !is_long &&
       is_overtaken(prepared)) {
     PROBE("txn.overtaken_by_thread");
     return Outcome{.kind = Outcome::Kind::kRestarted};
   }
-  // Its snapshot is not retained during the commit.
-  transaction.reset();
   return try_commit(std::move(prepared), retry_state);
 }
 
@@ -385,7 +391,7 @@ Result<void> Runner::execute_body(PageBody body, PageTransaction& transaction,
 }
 
 bool Runner::is_overtaken(const PreparedAttempt& prepared) const {
-  return prepared.abort_cause || writer_.get_pipeline().validate_write_set(prepared.write_set);
+  return prepared.abort_cause || writer_.get_pipeline().validate_write_set(*prepared.attempt);
 }
 
 // --- Committing ---
@@ -395,8 +401,7 @@ Result<Runner::Outcome> Runner::try_commit(PreparedAttempt&& prepared, RetryStat
   if (std::ranges::any_of(prepared.confirming_pages,
                           [&](PageId page) { return policy.is_contended(page); })) {
     retry_state.ticket.reset();
-    return Outcome{.kind = Outcome::Kind::kUnconfirmed,
-                   .write_set = std::make_shared<WriteSet>(std::move(prepared.write_set))};
+    return Outcome{.kind = Outcome::Kind::kUnconfirmed, .write_set = prepared.attempt};
   }
   Outcome outcome = TRY(submit(prepared, retry_state));
   if (outcome.kind == Outcome::Kind::kCommitted) {
@@ -418,8 +423,7 @@ Result<Runner::Outcome> Runner::try_commit(PreparedAttempt&& prepared, RetryStat
 
 Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, RetryState& retry_state) {
   using enum Outcome::Kind;
-  WriteSet& write_set = prepared.write_set;
-  const auto take_write_set = [&] { return std::make_shared<WriteSet>(std::move(write_set)); };
+  WriteSet& write_set = *prepared.attempt;
   auto ticket = std::move(retry_state.ticket);
   const auto predecessors = write_set.predecessors;
   if (write_set.is_empty()) {
@@ -429,7 +433,7 @@ Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, RetryState& re
   }
   if (prepared.abort_cause) {
     return Outcome{.kind = kAborted,
-                   .write_set = take_write_set(),
+                   .write_set = prepared.attempt,
                    .reason = {.cause = *prepared.abort_cause}};
   }
   write_set.priority = retry_state.priority;
@@ -437,13 +441,12 @@ Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, RetryState& re
     std::vector<PageId> pages = services_.scheduler.find_blocked_pages(write_set);
     if (!pages.empty()) {
       return Outcome{
-          .kind = kBlocked, .write_set = take_write_set(), .blocked_pages = std::move(pages)};
+          .kind = kBlocked, .write_set = prepared.attempt, .blocked_pages = std::move(pages)};
     }
   }
 
   write_set.is_urgent = ticket && ticket->is_contended();
-  write_set.is_awaitable = PendingCommits::is_awaitable(write_set);
-  const AttemptRef attempt = writer_.get_pipeline().try_submit(std::move(write_set));
+  const AttemptRef attempt = writer_.get_pipeline().try_submit(std::move(prepared.attempt));
   prepared.pins.release_pages();
   services_.pending_commits.add(attempt);
   ticket.reset();
@@ -452,9 +455,8 @@ Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, RetryState& re
   };
   // After a plain commit, the reply does not have to wait for the writer's lock.
   const auto is_finished = [&] {
-    // Both have left the processor's cache during the wait, and are about to be destroyed.
-    prefetch_memory(attempt.get(), sizeof(Attempt));
-    prefetch_memory(&prepared, sizeof(prepared));
+    // It is about to be destroyed.
+    attempt->prefetch();
     return is_visible(attempt) && std::ranges::all_of(predecessors, is_visible) &&
            attempt->altered_trees.empty() && prepared.splits.empty();
   };

@@ -40,11 +40,12 @@ struct AbortReason {
   std::optional<Slot> conflicting_slot;
 };
 
-// One try at committing a write set. Only CommitPipeline and its parts can change one.
+// One try at committing a write set. Once it is submitted, only CommitPipeline and its parts change
+// it.
 class Attempt : public WriteSet {
  public:
-  Attempt(WriteSet&& write_set, AttemptSequence sequence)
-      : WriteSet(std::move(write_set)), sequence_(sequence) {}
+  Attempt() = default;
+  explicit Attempt(WriteSet write_set) : WriteSet(std::move(write_set)) {}
 
   [[nodiscard]] AttemptSequence get_sequence() const { return sequence_; }
   [[nodiscard]] bool is_voting() const { return state_ == AttemptState::kVoting; }
@@ -64,6 +65,17 @@ class Attempt : public WriteSet {
     CHECK(is_aborted());
     return abort_reason_;
   }
+
+  // Starts loading the attempt, and then what encoding its records reads besides.
+  void prefetch() const { prefetch_memory(this, sizeof(*this)); }
+  void prefetch_redo() const {
+    for (const PageAccess& access : pages) {
+      prefetch_memory(access.redo.data(),
+                      std::min(access.redo.size() + kCacheLineBytes / 2, kPrefetchedRedoBytes));
+    }
+  }
+
+  void set_sequence(AttemptSequence sequence) { sequence_ = sequence; }
 
   void set_appended(LogIndex log_index) {
     CHECK(is_voting());
@@ -98,6 +110,8 @@ class Attempt : public WriteSet {
   }
 
  private:
+  static constexpr std::size_t kPrefetchedRedoBytes = 512;
+
   void check_predecessors_have_won() const {
     for (const AttemptRef& predecessor : predecessors) {
       CHECK(!predecessor->is_voting() && !predecessor->is_aborted(),
@@ -120,6 +134,9 @@ class Attempt : public WriteSet {
   LogIndex log_index_ = 0;
   mutable WaitList waiters_;
 };
+
+// The attempts of a batch are prefetched in groups that fit the first-level cache.
+inline constexpr std::size_t kPrefetchedAttemptCount = 8;
 
 using MutableAttemptRef = std::shared_ptr<Attempt>;
 

@@ -30,8 +30,11 @@ CommitPipeline::CommitPipeline(NodeContext& context, BatchTimer& batch_timer, Sl
 
 // --- Submitting and aborting ---
 
-AttemptRef CommitPipeline::try_submit(WriteSet&& write_set) {
-  const auto attempt = std::make_shared<Attempt>(std::move(write_set), votes_.get_next_sequence());
+AttemptRef CommitPipeline::try_submit(MutableAttemptRef attempt) {
+  for (const PageAccess& access : attempt->pages) {
+    cache_.prefetch(access.page);
+  }
+  attempt->set_sequence(votes_.get_next_sequence());
   if (const std::optional<AbortReason> reason = validate_write_set(*attempt)) {
     attempt->set_aborted(*reason);
   } else {
@@ -184,20 +187,23 @@ bool CommitPipeline::apply_entry(Slot slot, LogEntry& entry) {
 }
 
 // Each loop depends on the loads of the one before, and its own cache misses overlap.
-void CommitPipeline::prefetch_own_attempts(const std::vector<MutableAttemptRef>& attempts) const {
+void CommitPipeline::prefetch_own_attempts(std::span<const MutableAttemptRef> attempts) const {
+  for (const MutableAttemptRef& attempt : attempts) {
+    attempt->prefetch();
+  }
   for (const MutableAttemptRef& attempt : attempts) {
     attempt->get_waiters().prefetch();
     for (const PageAccess& access : attempt->pages) {
       recent_writes_.prefetch(access.page);
       cache_.prefetch(access.page);
-      // Freeing a page reads two cache lines of it.
-      if (access.base_image) prefetch_memory(access.base_image.get(), 2 * kCacheLineBytes);
-      __builtin_prefetch(access.image.get());
+      prefetch_for_writing(access.base_image.get());
+      prefetch_for_writing(access.image.get());
     }
   }
   for (const MutableAttemptRef& attempt : attempts) {
     for (const PageAccess& access : attempt->pages) {
       if (access.image) access.image->prefetch_heap_header();
+      undecided_.prefetch_accesses(access.page);
     }
   }
 }
@@ -210,8 +216,12 @@ void CommitPipeline::apply_record(const Record& record, EntryId origin, PageRef 
 
 void CommitPipeline::apply_own_attempts(EntryId origin,
                                         const std::vector<MutableAttemptRef>& attempts) {
-  prefetch_own_attempts(attempts);
-  for (const MutableAttemptRef& attempt : attempts) {
+  for (std::size_t index = 0; index < attempts.size(); ++index) {
+    if (index % kPrefetchedAttemptCount == 0) {
+      prefetch_own_attempts(std::span(attempts).subspan(
+          index, std::min(kPrefetchedAttemptCount, attempts.size() - index)));
+    }
+    const MutableAttemptRef& attempt = attempts[index];
     PROBE("commit.committed_attempt");
     for (PageAccess& access : attempt->pages) {
       if (access.kind != RecordKind::kWrite) continue;

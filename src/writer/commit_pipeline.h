@@ -42,9 +42,9 @@ class CommitPipeline final : private VoteRound::Observer {
 
   PageId allocate_page() { return allocator_.allocate_page(); }
 
-  // Starts the vote round. The result is already aborted unless write_set is based on the newest
+  // Starts the vote round. The result is already aborted unless attempt is based on the newest
   // versions of its pages, undecided ones included (W1).
-  AttemptRef try_submit(WriteSet&& write_set);
+  AttemptRef try_submit(MutableAttemptRef attempt);
   [[nodiscard]] std::optional<AbortReason> validate_write_set(const WriteSet& write_set) const;
 
   // Requires that attempt is voting.
@@ -98,7 +98,7 @@ class CommitPipeline final : private VoteRound::Observer {
   void request_entry();
   void append_entries();
 
-  void prefetch_own_attempts(const std::vector<MutableAttemptRef>& attempts) const;
+  void prefetch_own_attempts(std::span<const MutableAttemptRef> attempts) const;
   void apply_record(const Record& record, EntryId origin, PageRef image);
   void apply_own_attempts(EntryId origin, const std::vector<MutableAttemptRef>& attempts);
   [[nodiscard]] bool apply_foreign_attempts(EntryId origin, std::string_view encoded_attempts);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/mutex.h"
+#include "base/prefetch.h"
 #include "page/page_map.h"
 #include "page/page_threading.h"
 
@@ -16,7 +17,8 @@ template <typename Value>
 class alignas(64) LatchedPageMap {
   struct alignas(64) Shard {
     Mutex mutex;
-    PageMap<Value> pages;
+    // Rarely written, unlike the cache line of the mutex.
+    alignas(64) PageMap<Value> pages;
   };
 
  public:
@@ -49,7 +51,7 @@ class alignas(64) LatchedPageMap {
 
   void prefetch(PageId page) const {
     const Shard& shard = get_shard(page);
-    __builtin_prefetch(&shard, /*for writing*/ 1);
+    prefetch_for_writing(&shard.mutex);
     shard.pages.prefetch(page);
   }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
 #include "page/page.h"
 #include "page/page_map.h"
@@ -15,18 +16,22 @@ struct CommittedPage {
   EntryId origin;
 };
 
+// Destroys images, overlapping their cache misses.
+void release_images(std::vector<PageRef> images);
+
 // Superseded page versions, kept in the order in which they were replaced.
 class OldVersions {
  public:
   // successor is the entry that replaced version.
   void add(PageId page, CommittedPage version, EntryId successor);
+  void prefetch(PageId page) const { __builtin_prefetch(&buckets_[get_bucket_index(page)]); }
 
   // Returns the version of page that snapshot sees, or nullptr.
   [[nodiscard]] const CommittedPage* find_at(PageId page, const Snapshot& snapshot) const;
 
-  // Drops what no snapshot from oldest_snapshot on sees, which is everything if that is null, and
+  // Removes what no snapshot from oldest_snapshot on sees, which is everything if that is null, and
   // then the oldest versions beyond max_count.
-  void drop_unneeded(const Snapshot* oldest_snapshot, std::size_t max_count);
+  std::vector<PageRef> take_unneeded(const Snapshot* oldest_snapshot, std::size_t max_count);
 
   [[nodiscard]] std::size_t get_count() const { return queue_.size(); }
 
@@ -38,13 +43,21 @@ class OldVersions {
     PageId page = PageId::kNone;
     CommittedPage version;
     EntryId successor;
-    // The page's previous version, which may have been dropped.
+    // The previous version in its bucket, which may have been removed.
     Sequence previous = 0;
   };
 
+  static constexpr std::size_t kMinBucketCount = 2048;
+
+  [[nodiscard]] std::size_t get_bucket_index(PageId page) const {
+    return hash_page(page) >> std::countl_zero(buckets_.size() - 1);
+  }
+  void rehash(std::size_t bucket_count);
+
   std::deque<OldVersion> queue_;
   Sequence first_sequence_ = 1;
-  PageMap<Sequence> last_sequences_;
+  // The last version of the pages with each hash. Removing a version need not update this.
+  std::vector<Sequence> buckets_ = std::vector<Sequence>(kMinBucketCount);
 };
 
 }  // namespace quorate

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "page/redo.h"
+#include "runtime/monitor.h"
 
 namespace quorate {
 namespace {
@@ -72,6 +73,7 @@ void PageCache::prefetch(std::span<const Record> records) const {
     const CommittedPage* const cached = find_version(record.page);
     if (cached == nullptr || !cached->image) continue;
     cached->image->prefetch_header();
+    old_versions_.prefetch(record.page);
     changes.emplace_back(cached->image.get(), record.redo);
   }
   for (const auto& [page, redo] : changes) {
@@ -198,7 +200,8 @@ void PageCache::clear() {
 }
 
 void PageCache::evict() {
-  old_versions_.drop_unneeded(snapshots_.find_oldest(), capacity_pages_ / kOldVersionShare);
+  std::vector<PageRef> old_images =
+      old_versions_.take_unneeded(snapshots_.find_oldest(), capacity_pages_ / kOldVersionShare);
   const auto get_usage = [this](PageId page) -> EvictionPolicy::Usage& {
     return entries_.find(page)->usage;
   };
@@ -208,6 +211,8 @@ void PageCache::evict() {
     PROBE("cache.evicted_page");
     drop_image(page, *entries_.latch_shard(page));
   }
+  const MonitorScope unlock(nullptr);
+  release_images(std::move(old_images));
 }
 
 void PageCache::drop_image(PageId page, PageMap<PageEntry>& shard) {

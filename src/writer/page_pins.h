@@ -2,32 +2,37 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "runtime/monitor.h"
 #include "writer/page_cache.h"
 
 namespace quorate {
 
-// Keeps the newest versions of some pages known, even if their images are evicted.
+// Keeps the newest versions of some pages known, even if their images are evicted. Takes the
+// writer's lock, monitor, only to release them.
 class PagePins {
  public:
-  PagePins(PageCache& cache, std::uint64_t generation) : cache_(cache), generation_(generation) {}
+  PagePins(Monitor& monitor, PageCache& cache, std::uint64_t generation)
+      : monitor_(monitor), cache_(cache), generation_(generation) {}
   PagePins(PagePins&& other) noexcept
-      : cache_(other.cache_),
+      : monitor_(other.monitor_),
+        cache_(other.cache_),
         generation_(other.generation_),
         pages_(std::exchange(other.pages_, {})) {}
   PagePins& operator=(PagePins&&) = delete;
   ~PagePins() { release_pages(); }
 
-  // Unlike release_pages, this does not need the writer's lock.
   void pin_page(PageId page) {
     if (cache_.pin(page, generation_)) pages_.push_back(page);
   }
 
-  // Pins end when the cache is cleared. Needs no lock.
+  // Pins end when the cache is cleared.
   [[nodiscard]] bool has_pages() const {
     return !pages_.empty() && cache_.get_generation() == generation_;
   }
 
   void release_pages() {
+    if (pages_.empty()) return;
+    const MonitorScope lock(&monitor_);
     for (const PageId page : pages_) {
       if (cache_.get_generation() == generation_) cache_.unpin(page);
     }
@@ -35,6 +40,7 @@ class PagePins {
   }
 
  private:
+  Monitor& monitor_;
   PageCache& cache_;
   std::uint64_t generation_;
   absl::InlinedVector<PageId, 4> pages_;

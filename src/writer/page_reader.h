@@ -77,7 +77,7 @@ class PageReader {
   [[nodiscard]] std::uint64_t get_recovery_count() const { return pipeline_.get_recovery_count(); }
 
   [[nodiscard]] PagePins create_pins(const ReadState& state) const {
-    return {cache_, state.cache_generation};
+    return {monitor_, cache_, state.cache_generation};
   }
 
   // --- Require the writer's lock ---
@@ -103,7 +103,9 @@ class PageReader {
   }
   [[nodiscard]] std::size_t get_cache_bytes() const { return get_cache().get_bytes(); }
   [[nodiscard]] bool is_pinned(PageId page) const { return get_cache().is_pinned(page); }
-  [[nodiscard]] PagePins create_pins() const { return {cache_, get_cache().get_generation()}; }
+  [[nodiscard]] PagePins create_pins() const {
+    return {monitor_, cache_, get_cache().get_generation()};
+  }
 
   // Returns the slot that wrote the newest version of page, if it is known.
   [[nodiscard]] std::optional<Slot> find_last_writer(PageId page) const;

@@ -33,7 +33,7 @@ void Speculations::start(const TurnNotice& notice) {
   WriteSet write_set;
   write_set.pages.push_back(
       {.page = notice.page, .base_version = notice.version - 1, .image = std::move(image)});
-  const auto attempt = std::make_shared<Attempt>(std::move(write_set), /*sequence=*/0);
+  const auto attempt = std::make_shared<Attempt>(std::move(write_set));
   undecided_.add(attempt);
   pages_[notice.page] = {.attempt = attempt,
                          .author = notice.author,

@@ -20,6 +20,12 @@ class UndecidedPages {
   [[nodiscard]] const Access* find_newest_write(PageId page) const;
   [[nodiscard]] const Access* find_readable_write(PageId page) const;
 
+  // Waits for the entry of page.
+  void prefetch_accesses(PageId page) const {
+    const PageEntry* const entry = pages_.find(page);
+    if (entry != nullptr) prefetch_for_writing(entry->undecided_accesses.get());
+  }
+
   void add(const AttemptRef& attempt);
   // Has no effect on an attempt that is absent.
   void remove(const Attempt& attempt);

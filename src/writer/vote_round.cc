@@ -62,6 +62,7 @@ void VoteRound::submit(const MutableAttemptRef& attempt) {
   CHECK(attempt->get_sequence() == get_next_sequence());
   VoteTracker& tracker = trackers_.emplace_back();
   tracker.attempt = attempt;
+  tracker.is_urgent = attempt->is_urgent;
   tracker.submit_time = context_.get_time();
   tracker.timeout_tick =
       context_.get_tick_count() + kTimeoutTicks + 4 * attempt->get_redo_bytes() / kBytesPerTick;
@@ -118,9 +119,20 @@ void VoteRound::send_outbox(std::size_t class_index) {
 }
 
 void VoteRound::flush() {
-  for (; first_unsent_sequence_ < get_next_sequence(); ++first_unsent_sequence_) {
-    if (VoteTracker* const tracker = find_tracker(first_unsent_sequence_))
+  while (first_unsent_sequence_ < get_next_sequence()) {
+    absl::InlinedVector<VoteTracker*, kPrefetchedAttemptCount> group;
+    while (first_unsent_sequence_ < get_next_sequence() && group.size() < kPrefetchedAttemptCount) {
+      if (VoteTracker* const tracker = find_tracker(first_unsent_sequence_++)) {
+        group.push_back(tracker);
+        tracker->attempt->prefetch();
+      }
+    }
+    for (const VoteTracker* const tracker : group) {
+      tracker->attempt->prefetch_redo();
+    }
+    for (VoteTracker* const tracker : group) {
       enqueue_records(*tracker);
+    }
   }
   for (std::size_t index = 0; index < outboxes_.size(); ++index) {
     send_outbox(index);
@@ -155,10 +167,12 @@ void VoteRound::record_acceptance(VoteTracker& tracker, NodeId sender) {
     return (tracker.acceptances & *replicas).count() >= kQuorum;
   });
   if (!tracker.has_quorum) return;
+  // It is about to be appended.
+  tracker.attempt->prefetch();
   round_trip_ +=
       std::min(context_.get_time() - tracker.submit_time - round_trip_, kTickInterval) / 16;
   batch_timer_.set_round_trip(round_trip_);
-  observer_.handle_vote_change(tracker.attempt->is_urgent);
+  observer_.handle_vote_change(tracker.is_urgent);
 }
 
 void VoteRound::record_rejection(VoteTracker& tracker, NodeId sender, const Rejection& rejection) {
@@ -270,6 +284,7 @@ std::vector<MutableAttemptRef> VoteRound::take_accepted_attempts(LogIndex log_in
       continue;
     }
     tracker.attempt->set_appended(log_index);
+    tracker.attempt->prefetch_redo();
     bytes += tracker.attempt->get_redo_bytes();
     accepted.push_back(std::move(tracker.attempt));
   }

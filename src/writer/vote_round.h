@@ -75,6 +75,7 @@ class VoteRound {
     NodeSet acceptances;
     NodeSet rejections;
     bool has_quorum = false;
+    bool is_urgent = false;
     std::optional<AbortReason> first_rejection;
     MonotonicTime submit_time;
     std::uint64_t resend_tick = 0;
