@@ -27,6 +27,11 @@ struct Target {
   }
 };
 
+// Like Target::is_right_of, but testing the lower bound first saves a cache miss on the high key.
+bool is_beyond(const Page& page, std::size_t lower_bound, Target target) {
+  return lower_bound == page.get_entry_count() && target.is_right_of(page);
+}
+
 // The next page of a descent, and the start of its key range.
 struct Link {
   std::string_view low_key;
@@ -65,8 +70,7 @@ Result<EntryPosition> descend(TreeReader& source, TreeId tree, Target target, st
     }
     const std::size_t index = image.find_lower_bound(target.key);
     Link link;
-    // Testing the index first saves a cache miss on the high key.
-    if (index == image.get_entry_count() && target.is_right_of(image)) {
+    if (is_beyond(image, index, target)) {
       link = choose_right_link(source, tree, page, target);
     } else if (image.get_level() > level) {
       const std::size_t child_index = choose_child(image, index, target);
@@ -120,22 +124,39 @@ Result<EntryPosition> find_position(TreeReader& source, TreeId tree, std::string
                     : descend(source, tree, {.key = key}, level, nullptr);
 }
 
+Result<void> visit_leaves(TreeReader& source, TreeId tree, std::span<const std::string_view> keys,
+                          absl::FunctionRef<void(PageId leaf, std::size_t end_index)> visit) {
+  for (std::size_t index = 0; index < keys.size();) {
+    const EntryPosition parent = TRY(find_position(source, tree, keys[index], 1));
+    const Page& image = *parent.page.image;
+    std::size_t lower_bound = parent.index;
+    if (image.is_leaf()) {
+      visit(tree, keys.size());
+      break;
+    }
+    do {
+      const std::size_t child_index = choose_child(image, lower_bound, {keys[index]});
+      // A search compares key heads, whereas the next separator would be a cache miss.
+      const auto is_in_child = [&](Target target) {
+        lower_bound = image.find_lower_bound(target.key);
+        return !is_beyond(image, lower_bound, target) &&
+               choose_child(image, lower_bound, target) == child_index;
+      };
+      while (++index < keys.size() && is_in_child({keys[index]})) {
+      }
+      visit(TRY(get_child(image, child_index)), index);
+    } while (index < keys.size() && !is_beyond(image, lower_bound, {keys[index]}));
+  }
+  return {};
+}
+
 Result<std::vector<PageId>> list_leaves(TreeReader& source, TreeId tree,
                                         std::span<const std::string_view> keys) {
   std::vector<PageId> leaves;
   leaves.reserve(keys.size());
-  for (auto key = keys.begin(); key != keys.end();) {
-    const auto [parent, index] = TRY(find_position(source, tree, *key, 1));
-    const Page& image = *parent.image;
-    if (image.is_leaf()) break;
-    const std::size_t child_index = choose_child(image, index, {*key});
-    leaves.push_back(TRY(get_child(image, child_index)));
-    const auto is_in_other_leaf = [&](std::string_view next_key) {
-      return child_index + 1 < image.get_entry_count() ? next_key >= image.get_key(child_index + 1)
-                                                       : Target{next_key}.is_right_of(image);
-    };
-    key = std::find_if(key + 1, keys.end(), is_in_other_leaf);
-  }
+  TRY(visit_leaves(source, tree, keys, [&](PageId leaf, std::size_t /*end_index*/) {
+    if (leaf != tree) leaves.push_back(leaf);
+  }));
   return leaves;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <string>
 #include <string_view>
@@ -38,8 +40,12 @@ Result<PageHandle> read_linked_page(TreeReader& source, const PageHandle& referr
 Result<EntryPosition> find_position(TreeReader& source, TreeId tree, std::string_view key,
                                     std::uint8_t level = 0);
 
-// Returns the leaves that searches for keys, which are in ascending order, will reach from their
-// parents. Reads none of them.
+// Visits the leaves that searches for keys, which are in ascending order, will reach from their
+// parents, and reads none of them. The keys from end_index on belong to later leaves.
+Result<void> visit_leaves(TreeReader& source, TreeId tree, std::span<const std::string_view> keys,
+                          absl::FunctionRef<void(PageId leaf, std::size_t end_index)> visit);
+
+// Returns those leaves, except for a root.
 Result<std::vector<PageId>> list_leaves(TreeReader& source, TreeId tree,
                                         std::span<const std::string_view> keys);
 

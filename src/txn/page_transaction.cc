@@ -2,6 +2,7 @@
 
 #include "btree/range_estimate.h"
 #include "btree/search.h"
+#include "btree/sorted_update.h"
 #include "btree/tree_cursor.h"
 #include "btree/update.h"
 #include "txn/dropped_trees.h"
@@ -15,6 +16,8 @@ constexpr std::size_t kMaxPageCount = 262'144;
 constexpr std::size_t kMaxRedoBytes = std::size_t{96} << 20U;
 // Beyond these, reads that precede a transaction's first lock remain snapshot reads.
 constexpr std::size_t kMaxLaterReadCount = 4096;
+// The leaves of one step stay in the processor's cache between their prefetch and their use.
+constexpr std::size_t kSortedWritesPerStep = 64;
 
 }  // namespace
 
@@ -78,6 +81,10 @@ Result<void> PageTransaction::check_for_interrupt() {
 }
 
 Result<void> PageTransaction::begin_operation(TreeId tree) {
+  if (deferred_.has_writes(tree)) [[unlikely]] {
+    deferred_.exclude_tree(tree);
+    TRY(apply_deferred_writes());
+  }
   tree_ = tree;
   ++operation_count_;
   if (buffer_.get_page_count() > kMaxPageCount) {
@@ -158,8 +165,46 @@ Result<bool> PageTransaction::erase(TreeId tree, std::string_view key) {
 
 Result<void> PageTransaction::write_derived(TreeId tree, std::string_view key,
                                             std::optional<std::string_view> value) {
+  if (value) TRY(check_entry_size(key, *value));
+  if (!deferred_.try_defer(tree, key, value)) return write_entry(tree, key, value);
+  return deferred_.is_full() ? apply_deferred_writes() : check_for_interrupt();
+}
+
+Result<void> PageTransaction::write_entry(TreeId tree, std::string_view key,
+                                          std::optional<std::string_view> value) {
   if (value) return put(tree, key, *value);
   TRY(erase(tree, key));
+  return {};
+}
+
+Result<void> PageTransaction::apply_deferred_writes() {
+  if (deferred_.is_empty()) return {};
+  PROBE("txn.applied_deferred_writes");
+  const std::shared_ptr<const RowBuffer> writes = deferred_.take_writes();
+  return apply_sorted_writes(writes->list_last_writes());
+}
+
+Result<void> PageTransaction::apply_sorted_writes(std::span<const RowBuffer::Write* const> writes) {
+  absl::InlinedVector<std::string_view, kSortedWritesPerStep> keys;
+  absl::InlinedVector<std::string_view, kSortedWritesPerStep> values;
+  for (std::size_t index = 0; index < writes.size(); ++index) {
+    const RowBuffer::Write& write = *writes[index];
+    const bool is_last_of_tree =
+        index + 1 == writes.size() || writes[index + 1]->tree != write.tree;
+    if (!write.value || (is_last_of_tree && keys.empty())) {
+      TRY(write_entry(write.tree, write.key, write.value));
+    } else {
+      keys.push_back(write.key);
+      values.push_back(*write.value);
+    }
+    if (keys.empty() || (!is_last_of_tree && keys.size() < kSortedWritesPerStep)) continue;
+    TRY(restructure(write.tree, [&](PageSource& source) {
+      return store_sorted_entries(source, write.tree, keys, values);
+    }));
+    operation_count_ += keys.size() - 1;
+    keys.clear();
+    values.clear();
+  }
   return {};
 }
 
@@ -176,9 +221,20 @@ Result<void> PageTransaction::drop_tree(TreeId tree) {
   return record_dropped_tree(*this, tree);
 }
 
+SavepointId PageTransaction::create_savepoint() {
+  deferred_.create_savepoint();
+  return buffer_.create_savepoint();
+}
+
 void PageTransaction::roll_back_to(SavepointId savepoint) {
+  deferred_.roll_back_to(savepoint);
   buffer_.roll_back_to(savepoint);
   clear_leaf_hints();
+}
+
+void PageTransaction::release_savepoint(SavepointId savepoint) {
+  deferred_.release_savepoint(savepoint);
+  buffer_.release_savepoint(savepoint);
 }
 
 Result<void> PageTransaction::restructure(TreeId tree,
@@ -292,6 +348,7 @@ void PageTransaction::report_underfull_leaf(TreeId tree, PageId leaf, std::strin
 // --- Preparing the attempt ---
 
 Result<PreparedAttempt> PageTransaction::prepare_attempt() {
+  CHECK(deferred_.is_empty());
   // A stall of this process must not cost a transaction that has already done its work.
   if (has_pages() && writer_.get_monitor().is_held() && !writer_.is_available())
     TRY(fiber_.wait_until_available());

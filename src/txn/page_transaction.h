@@ -1,5 +1,6 @@
 #pragma once
 
+#include "txn/deferred_writes.h"
 #include "txn/freshness_check.h"
 #include "txn/page_spiller.h"
 #include "txn/read_view.h"
@@ -72,12 +73,18 @@ class PageTransaction final : public Transaction, private PageSource {
                              std::optional<std::string_view> value) override;
   Result<TreeId> create_tree() override;
   Result<void> drop_tree(TreeId tree) override;
-  SavepointId create_savepoint() override { return buffer_.create_savepoint(); }
+  SavepointId create_savepoint() override;
   void roll_back_to(SavepointId savepoint) override;
-  void release_savepoint(SavepointId savepoint) override { buffer_.release_savepoint(savepoint); }
+  void release_savepoint(SavepointId savepoint) override;
   void mark_schema_change(TreeId tree) override { buffer_.mark_schema_change(tree); }
   [[nodiscard]] std::uint64_t get_schema_version() const override { return start_.schema_version; }
   Result<void> check_for_interrupt() override;
+
+  // Like write_derived for each of writes, which are ordered by tree and key, but defers none.
+  Result<void> apply_sorted_writes(std::span<const RowBuffer::Write* const> writes);
+
+  // Call at the end of an execution, before prepare_attempt.
+  Result<void> apply_deferred_writes();
 
   // Runs a B-link tree algorithm on tree.
   Result<void> restructure(TreeId tree, absl::FunctionRef<Result<void>(PageSource&)> change);
@@ -108,7 +115,7 @@ class PageTransaction final : public Transaction, private PageSource {
   [[nodiscard]] FreshnessCheck& get_freshness() { return freshness_; }
   [[nodiscard]] MonotonicTime get_start_time() const { return view_.get_start_time(); }
 
-  [[nodiscard]] bool has_pages() const { return !buffer_.is_empty(); }
+  [[nodiscard]] bool has_pages() const { return !buffer_.is_empty() || !deferred_.is_empty(); }
 
   // Returns whether its results are final without a vote, a confirmation or a predecessor.
   [[nodiscard]] bool is_plain_read() const {
@@ -149,6 +156,8 @@ class PageTransaction final : public Transaction, private PageSource {
   }
 
   Result<void> begin_operation(TreeId tree);
+  Result<void> write_entry(TreeId tree, std::string_view key,
+                           std::optional<std::string_view> value);
   Result<void> confirm_leaves();
   Result<void> finish_write();
   void observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode mode);
@@ -165,6 +174,7 @@ class PageTransaction final : public Transaction, private PageSource {
   PagePins pins_;
   ReadView view_;
   WriteBuffer buffer_;
+  DeferredWrites deferred_;
   PageSpiller spiller_;
   FreshnessCheck freshness_;
   LeafObserver* observer_ = nullptr;

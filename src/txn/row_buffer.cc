@@ -1,11 +1,34 @@
 #include "txn/row_buffer.h"
 
+#include <algorithm>
+#include <array>
+#include <boost/endian/conversion.hpp>
+
 namespace quorate {
 namespace {
 
-std::size_t count_bytes(const RowBuffer::Write& write) {
-  return sizeof(write) + write.key.size() + (write.value ? write.value->size() : 0);
-}
+constexpr std::size_t kInitialCapacity = 16;
+
+// Orders writes by tree and key, and the last write of a key first. Most comparisons end at the
+// head, without a load of the write.
+struct SortEntry {
+  explicit SortEntry(const RowBuffer::Write* source) : tree(source->tree), write(source) {
+    std::array<unsigned char, sizeof(head)> bytes{};
+    std::ranges::copy(write->key.substr(0, bytes.size()), bytes.begin());
+    head = boost::endian::load_big_u64(bytes.data());
+  }
+
+  bool operator<(const SortEntry& other) const {
+    if (tree != other.tree) return tree < other.tree;
+    if (head != other.head) return head < other.head;
+    const int order = write->key.compare(other.write->key);
+    return order != 0 ? order < 0 : write->index > other.write->index;
+  }
+
+  TreeId tree;
+  std::uint64_t head = 0;
+  const RowBuffer::Write* write;
+};
 
 }  // namespace
 
@@ -70,36 +93,83 @@ class RowBuffer::OverlayCursor final : public Cursor {
   bool is_stored_entry_used_ = true;
 };
 
+bool RowBuffer::is_indexed(TreeId tree) const {
+  return std::ranges::binary_search(indexed_trees_, tree);
+}
+
+void RowBuffer::index_tree(TreeId tree) const {
+  if (is_indexed(tree)) return;
+  indexed_trees_.insert(std::ranges::lower_bound(indexed_trees_, tree), tree);
+  for (Write* const write : unindexed_writes_) {
+    if (write->tree == tree) index_write(*write);
+  }
+  std::erase_if(unindexed_writes_, [&](const Write* write) { return write->tree == tree; });
+}
+
+void RowBuffer::index_write(Write& write) const {
+  write.previous = std::exchange(last_writes_[{write.tree, write.key}], &write);
+}
+
 const RowBuffer::Write* RowBuffer::find_write(TreeId tree, std::string_view key) const {
+  index_tree(tree);
   const auto entry = last_writes_.find({tree, key});
   return entry == last_writes_.end() ? nullptr : entry->second;
 }
 
 std::vector<const RowBuffer::Write*> RowBuffer::list_last_writes() const {
+  absl::InlinedVector<SortEntry, kInitialCapacity> entries(unindexed_writes_.begin(),
+                                                           unindexed_writes_.end());
+  std::ranges::sort(entries, std::less());
   std::vector<const Write*> writes;
-  writes.reserve(last_writes_.size());
-  for (const auto& [key, write] : last_writes_) {
-    writes.push_back(write);
+  writes.reserve(last_writes_.size() + entries.size());
+  auto indexed = last_writes_.begin();
+  const auto add_indexed_writes = [&](auto is_before) {
+    for (; indexed != last_writes_.end() && is_before(indexed->first.first); ++indexed) {
+      writes.push_back(indexed->second);
+    }
+  };
+  const SortEntry* previous = nullptr;
+  for (const SortEntry& entry : entries) {
+    add_indexed_writes([&](TreeId tree) { return tree < entry.tree; });
+    if (previous == nullptr || previous->tree != entry.tree || previous->head != entry.head ||
+        previous->write->key != entry.write->key) {
+      writes.push_back(entry.write);
+    }
+    previous = &entry;
   }
+  add_indexed_writes([](TreeId) { return true; });
   return writes;
 }
 
 void RowBuffer::add_write(TreeId tree, std::string_view key,
                           std::optional<std::string_view> value) {
-  auto write = std::make_unique<Write>(Write{.tree = tree,
-                                             .key = std::string(key),
-                                             .value = std::optional<std::string>(value),
-                                             .index = writes_.size()});
-  write->previous = std::exchange(last_writes_[{tree, write->key}], write.get());
-  bytes_ += count_bytes(*write);
-  writes_.push_back(std::move(write));
+  std::pmr::polymorphic_allocator<char> allocator(&memory_);
+  const auto copy_bytes = [&](std::string_view bytes) {
+    char* const copy = allocator.allocate(bytes.size());
+    std::ranges::copy(bytes, copy);
+    bytes_ += bytes.size();
+    return std::string_view(copy, bytes.size());
+  };
+  Write& write = *allocator.new_object<Write>(Write{.tree = tree, .index = writes_.size()});
+  bytes_ += sizeof(Write);
+  write.key = copy_bytes(key);
+  if (value) write.value = copy_bytes(*value);
+  writes_.reserve(kInitialCapacity);
+  writes_.push_back(&write);
+  if (is_indexed(tree)) {
+    index_write(write);
+  } else {
+    unindexed_writes_.reserve(kInitialCapacity);
+    unindexed_writes_.push_back(&write);
+  }
 }
 
 void RowBuffer::roll_back_to(std::size_t write_count) {
   for (; writes_.size() > write_count; writes_.pop_back()) {
     const Write& write = *writes_.back();
-    bytes_ -= count_bytes(write);
-    if (write.previous == nullptr) {
+    if (!is_indexed(write.tree)) {
+      unindexed_writes_.pop_back();
+    } else if (write.previous == nullptr) {
       last_writes_.erase({write.tree, write.key});
     } else {
       last_writes_.at({write.tree, write.key}) = write.previous;
@@ -110,6 +180,7 @@ void RowBuffer::roll_back_to(std::size_t write_count) {
 const RowBuffer::Write* RowBuffer::find_first_write(TreeId tree, const KeyRange& range,
                                                     ScanDirection direction,
                                                     std::size_t write_count) const {
+  index_tree(tree);
   const auto find_between = [&](auto entry, const auto& end) -> const Write* {
     for (; entry != end && entry->first.first == tree && range.contains(entry->first.second);
          ++entry) {

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <memory>
+#include <memory_resource>
 #include <optional>
 #include <string>
 #include <vector>
@@ -11,16 +13,19 @@
 
 namespace quorate {
 
-// The writes of a transaction, by key.
+// The writes of a transaction, by key. A transaction rarely searches the secondary indexes that it
+// writes, so the writes of a tree are indexed only from its first search on, and otherwise sorted
+// once, at the end.
 class RowBuffer {
  public:
   struct Write {
     TreeId tree = PageId::kNone;
-    std::string key;
+    std::string_view key;
     // Absent for an erase.
-    std::optional<std::string> value;
-    // The position in write order, and the previous write of the same key.
+    std::optional<std::string_view> value;
+    // The position in write order.
     std::size_t index = 0;
+    // The previous write of the same key. Set only in a tree that has been searched.
     const Write* previous = nullptr;
 
     Result<void> apply_to(Transaction& target) const {
@@ -30,6 +35,7 @@ class RowBuffer {
 
   [[nodiscard]] std::size_t get_write_count() const { return writes_.size(); }
   [[nodiscard]] const Write& get_write(std::size_t index) const { return *writes_[index]; }
+  // Includes the writes that were rolled back.
   [[nodiscard]] std::size_t get_bytes() const { return bytes_; }
 
   // Returns the last write of key, or nullptr. It stays valid until it is rolled back.
@@ -56,9 +62,18 @@ class RowBuffer {
                                               ScanDirection direction,
                                               std::size_t write_count) const;
 
-  std::vector<std::unique_ptr<const Write>> writes_;
-  // Each key points into its first write.
-  absl::btree_map<std::pair<TreeId, std::string_view>, const Write*> last_writes_;
+  // Call before each search of last_writes_.
+  void index_tree(TreeId tree) const;
+  void index_write(Write& write) const;
+  [[nodiscard]] bool is_indexed(TreeId tree) const;
+
+  std::pmr::monotonic_buffer_resource memory_;
+  std::vector<Write*> writes_;
+  // Sorted.
+  mutable absl::InlinedVector<TreeId, 8> indexed_trees_;
+  mutable absl::btree_map<std::pair<TreeId, std::string_view>, const Write*> last_writes_;
+  // The writes of the other trees, in write order.
+  mutable std::vector<Write*> unindexed_writes_;
   std::size_t bytes_ = 0;
 };
 

@@ -72,11 +72,12 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
       TRY(move_generated_key(read, target));
     if (!is_replayed && read.on_leaf_conflict == kIsolate) TRY(isolate_row(read, target));
   }
-  for (const RowBuffer::Write* const write : writes_) {
-    TRY(check_schema(write->tree));
-    TRY(write->apply_to(target));
+  for (auto write = writes_.begin(); write != writes_.end();) {
+    const TreeId tree = (*write)->tree;
+    TRY(check_schema(tree));
+    write = std::ranges::upper_bound(write, writes_.end(), tree, {}, &RowBuffer::Write::tree);
   }
-  return {};
+  return target.apply_sorted_writes(writes_);
 }
 
 bool RowPlacer::has_changed_leaf(ReadView& new_view) const {

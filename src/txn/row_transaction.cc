@@ -96,6 +96,8 @@ bool RowTransaction::has_buffered_work() {
 
 Result<void> RowTransaction::finish_execution() {
   TRY(enforce_limits());
+  reads_.end_read();
+  TRY(pages_->apply_deferred_writes());
   if (pages_->validates_all_reads()) {
     for (KeyRead& read : reads_.get_reads_from(first_read_of_second_statement_)) {
       read.mode = std::max(read.mode, ReadMode::kValidated);
@@ -243,8 +245,12 @@ Result<bool> RowTransaction::insert_derived(TreeId tree, std::string_view key,
 
 Result<bool> RowTransaction::insert_key(TreeId tree, std::string_view key, std::string_view value,
                                         KeyRead::LeafConflict on_leaf_conflict) {
-  // This saves a bulk load the second search for each key.
-  if (status_ && !is_logging(ReadMode::kSnapshot)) return pages_->insert(tree, key, value);
+  // This saves a bulk load the second search for each key. No other transaction can change a tree
+  // that this one has created.
+  if (status_ && (!is_logging(ReadMode::kSnapshot) || pages_->has_allocated(tree))) {
+    reads_.end_read();
+    return pages_->insert(tree, key, value);
+  }
   return write_if(
       {.tree = tree, .kind = KeyRead::Kind::kPresence, .on_leaf_conflict = on_leaf_conflict}, key,
       /*expects_key=*/false, value);

@@ -380,12 +380,16 @@ void Runner::record_conflict(const Outcome& outcome) {
 // it joins the chain, but keeps every other thread from committing, so it must be short.
 Result<void> Runner::execute_body(PageBody body, PageTransaction& transaction,
                                   const RetryState& retry_state) {
-  if (!retry_state.may_run_unlocked) return body(transaction);
+  const auto run_body = [&]() -> Result<void> {
+    TRY(body(transaction));
+    return transaction.apply_deferred_writes();
+  };
+  if (!retry_state.may_run_unlocked) return run_body();
   const bool keeps_lock = (retry_state.has_restarted || retry_state.ticket) &&
                           retry_state.duration <= kMaxLockedDuration;
   const MonitorScope scope(keeps_lock ? Monitor::find_held() : nullptr);
   transaction.unlock_at_yield();
-  Result<void> result = body(transaction);
+  Result<void> result = run_body();
   writer_.get_monitor().allow_preemption();
   return result;
 }

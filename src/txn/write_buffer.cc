@@ -99,28 +99,37 @@ void WriteBuffer::release_savepoint(SavepointId savepoint) {
   if (savepoints_.empty()) undo_log_.clear();
 }
 
-PageAccess WriteBuffer::finish_page(BufferedPage page) {
+PageAccess WriteBuffer::finish_page(BufferedPage& page) {
   if (page.needs_image) page.access.redo = encode_page_image(*page.access.image);
   return std::move(page.access);
 }
 
+absl::InlinedVector<std::pair<PageId, WriteBuffer::BufferedPage*>, 16> WriteBuffer::list_pages(
+    absl::FunctionRef<bool(const PageAccess&)> is_selected) {
+  absl::InlinedVector<std::pair<PageId, BufferedPage*>, 16> pages;
+  for (auto& [id, page] : pages_) {
+    if (is_selected(page.access)) pages.emplace_back(id, &page);
+  }
+  std::ranges::sort(pages);
+  return pages;
+}
+
 std::vector<PageAccess> WriteBuffer::take_pages(absl::FunctionRef<bool(PageId)> is_selected) {
+  const auto is_taken = [&](const PageAccess& access) {
+    return access.kind == RecordKind::kWrite && is_selected(access.page);
+  };
   std::vector<PageAccess> accesses;
-  for (auto page = pages_.begin(); page != pages_.end();) {
-    if (page->second.access.kind == RecordKind::kWrite && is_selected(page->first)) {
-      accesses.push_back(finish_page(std::move(page->second)));
-      page = pages_.erase(page);
-    } else {
-      ++page;
-    }
+  for (const auto& [id, page] : list_pages(is_taken)) {
+    accesses.push_back(finish_page(*page));
+    pages_.erase(id);
   }
   return accesses;
 }
 
 void WriteBuffer::move_into(WriteSet& write_set) {
   write_set.pages.reserve(pages_.size());
-  for (auto& [id, page] : pages_) {
-    write_set.pages.push_back(finish_page(std::move(page)));
+  for (const auto& [id, page] : list_pages([](const PageAccess&) { return true; })) {
+    write_set.pages.push_back(finish_page(*page));
   }
   pages_.clear();
   write_set.altered_trees = std::move(altered_trees_);

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <vector>
@@ -81,10 +81,13 @@ class WriteBuffer {
     std::size_t altered_tree_count = 0;
   };
 
-  static PageAccess finish_page(BufferedPage page);
+  static PageAccess finish_page(BufferedPage& page);
 
-  // Ordered, so that attempts are reproducible.
-  absl::btree_map<PageId, BufferedPage> pages_;
+  // Returns the pages for which is_selected holds, in page order.
+  absl::InlinedVector<std::pair<PageId, BufferedPage*>, 16> list_pages(
+      absl::FunctionRef<bool(const PageAccess&)> is_selected);
+
+  absl::flat_hash_map<PageId, BufferedPage> pages_;
   std::vector<Separator> splits_;
   absl::btree_set<Separator> shortcuts_;
   std::vector<TreeId> altered_trees_;

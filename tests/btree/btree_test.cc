@@ -8,6 +8,7 @@
 #include "btree/contention_split.h"
 #include "btree/merge.h"
 #include "btree/search.h"
+#include "btree/sorted_update.h"
 #include "btree/split.h"
 #include "btree/tree_cursor.h"
 #include "btree/update.h"
@@ -101,6 +102,19 @@ TEST_P(BtreeRandomTest, BehavesLikeAnOrderedMap) {
       const std::string value(random() % (max_size + 1), static_cast<char>(random()));
       ASSERT_EQ(store_entry(source, kTree, key, value, OnExistingKey::kReplace).value(),
                 expected.insert_or_assign(key, value).second);
+    }
+    if (step % 211 == 1) {
+      std::map<std::string, std::string> batch;
+      for (std::size_t count = random() % 300; count > 0; --count) {
+        batch[make_key()] = std::string(random() % 40, 'v');
+      }
+      std::vector<std::string_view> keys;
+      std::vector<std::string_view> values;
+      for (const auto& [batch_key, value] : batch) {
+        keys.push_back(batch_key);
+        values.push_back(expected[batch_key] = value);
+      }
+      ASSERT_TRUE(store_sorted_entries(source, kTree, keys, values));
     }
     if (step % 500 == 0) source.post_splits();
     if (step % 700 == 0) source.merge_underfull_leaves();

@@ -1,0 +1,102 @@
+#include "btree/sorted_update.h"
+
+#include "btree/search.h"
+#include "btree/update.h"
+
+namespace quorate {
+namespace {
+
+// About as many cache misses as a processor can have in progress.
+constexpr std::size_t kLeavesPerGroup = 16;
+
+// The keys from begin_index up to end_index belong to leaf.
+struct LeafRun {
+  PageId leaf = PageId::kNone;
+  std::size_t begin_index = 0;
+  std::size_t end_index = 0;
+};
+
+Result<void> prefetch_insertions(PageSource& source, std::span<const LeafRun> runs,
+                                 std::span<const std::string_view> keys) {
+  absl::InlinedVector<PageRef, kLeavesPerGroup> images;
+  absl::InlinedVector<std::pair<const Page*, std::string_view>, kLeavesPerGroup> targets;
+  for (const LeafRun& run : runs) {
+    images.push_back(TRY(source.read_page(run.leaf)).image);
+    targets.emplace_back(images.back().get(), keys[run.begin_index]);
+  }
+  Page::prefetch_insertions(targets);
+  return {};
+}
+
+// Returns the insertion of an entry, unless it needs another page or replaces one. Requires a key
+// that is not below the range of leaf.
+std::optional<InsertEntry> plan_insertion(const Page& leaf, std::string_view key,
+                                          std::string_view value) {
+  // A missing page looks like an empty leaf, and only a search from the root reports it (D5).
+  if (!leaf.is_leaf() || leaf.get_entry_count() == 0 ||
+      Page::kEntryOverhead + key.size() + value.size() > leaf.get_free_bytes()) {
+    return std::nullopt;
+  }
+  const std::size_t index = leaf.find_lower_bound(key);
+  const bool is_new_key =
+      index < leaf.get_entry_count()
+          ? leaf.get_key(index) != key
+          : leaf.get_right_sibling() == PageId::kNone || key < leaf.get_high_key();
+  if (!is_new_key) return std::nullopt;
+  return InsertEntry{.index = static_cast<std::uint16_t>(index), .key = key, .value = value};
+}
+
+// Inserts as many of the first entries into one leaf as it can take, and returns their number.
+Result<std::size_t> insert_into_leaf(PageSource& source, PageId id,
+                                     std::span<const std::string_view> keys,
+                                     std::span<const std::string_view> values) {
+  PageHandle leaf = TRY(source.read_page(id));
+  std::optional<InsertEntry> insertion = plan_insertion(*leaf.image, keys[0], values[0]);
+  if (!insertion) return 0;
+  PageEditor editor = source.edit_page(std::move(leaf));
+  std::size_t entry_count = 0;
+  while (insertion) {
+    editor.apply(*insertion);
+    if (++entry_count == keys.size()) break;
+    insertion = plan_insertion(editor.get_page(), keys[entry_count], values[entry_count]);
+  }
+  return entry_count;
+}
+
+Result<void> store_run(PageSource& source, TreeId tree, LeafRun run,
+                       std::span<const std::string_view> keys,
+                       std::span<const std::string_view> values) {
+  for (std::size_t index = run.begin_index; index < run.end_index; ++index) {
+    index += TRY(insert_into_leaf(source, run.leaf, keys.first(run.end_index).subspan(index),
+                                  values.subspan(index)));
+    if (index == run.end_index) break;
+    TRY(store_entry(source, tree, keys[index], values[index], OnExistingKey::kReplace));
+    run.leaf = source.get_leaf_hint(tree);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> store_sorted_entries(PageSource& source, TreeId tree,
+                                  std::span<const std::string_view> keys,
+                                  std::span<const std::string_view> values) {
+  absl::InlinedVector<PageId, 64> leaves;
+  absl::InlinedVector<LeafRun, 64> runs;
+  TRY(visit_leaves(source, tree, keys, [&](PageId leaf, std::size_t end_index) {
+    leaves.push_back(leaf);
+    runs.push_back({leaf, runs.empty() ? 0 : runs.back().end_index, end_index});
+  }));
+  source.prefetch_pages(leaves);
+  for (std::span<const LeafRun> rest = runs; !rest.empty();) {
+    const std::span group = rest.first(std::min(rest.size(), kLeavesPerGroup));
+    rest = rest.subspan(group.size());
+    if (group.size() > 1) TRY(prefetch_insertions(source, group, keys));
+    for (const LeafRun& run : group) {
+      TRY(store_run(source, tree, run, keys, values));
+    }
+  }
+  return {};
+}
+
+}  // namespace quorate

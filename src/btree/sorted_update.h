@@ -1,0 +1,17 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "btree/page_source.h"
+
+namespace quorate {
+
+// Inserts or replaces the entries (keys[i], values[i]), with one search from the root for each
+// parent and one edit for each leaf. Requires ascending keys, and entries that pass
+// check_entry_size.
+Result<void> store_sorted_entries(PageSource& source, TreeId tree,
+                                  std::span<const std::string_view> keys,
+                                  std::span<const std::string_view> values);
+
+}  // namespace quorate
