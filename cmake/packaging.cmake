@@ -3,6 +3,7 @@ install(DIRECTORY docs/ DESTINATION share/doc/quorate COMPONENT runtime)
 
 # These hold absolute paths, so they belong to the Debian package only.
 install(FILES packaging/quorate-storage@.service packaging/quorate-writer@.service
+              packaging/quorate-archive.service
         DESTINATION /lib/systemd/system COMPONENT service EXCLUDE_FROM_ALL)
 
 set(CPACK_GENERATOR DEB)

@@ -1,6 +1,6 @@
 #pragma once
 
-// The backup file. docs/backup.md describes its bytes.
+// The backup file. docs/logical-backup.md describes its bytes.
 
 #include <cstdint>
 #include <filesystem>
