@@ -34,8 +34,8 @@ TEST_F(RepositoryFormatTest, Files) {
   const BackupStart start{16, state, Snapshot{{17}}};
   const PageRange range{PageId{18}, PageId{19}};
   const auto repeat_zero = [](std::size_t byte_count) { return std::string(2 * byte_count, '0'); };
-  const std::string state_hex = "090269640a0b0c1a0102020304" + repeat_zero(14) + "0506070108" +
-                                repeat_zero(345) + "010e1e";
+  const std::string state_hex =
+      "090269640a0b0c1a0102020304" + repeat_zero(14) + "0506070108" + repeat_zero(345) + "010e1e";
   const std::string start_hex = "10" + state_hex + "0111" + repeat_zero(15);
 
   EXPECT_EQ(format_file(state), "00" + state_hex + "aab307b4");
@@ -54,7 +54,8 @@ TEST_F(RepositoryFormatTest, CompressedValues) {
   EXPECT_EQ(pages[0].page, PageId{9});
   EXPECT_EQ(pages[0].history, encode(PageRevision{2, {3, 4}, true, "r"}));
 
-  const Compressed<EntriesBySlot> entries{absl::HexStringToBytes("28b52ffd202dc500008001010202030400050607010804090a0002000039073002")};
+  const Compressed<EntriesBySlot> entries{
+      absl::HexStringToBytes("28b52ffd202dc500008001010202030400050607010804090a0002000039073002")};
   EntriesBySlot expected;
   expected[0].push_back({header_, encode(AttemptRecords{.sequence = 9, .priority = 10})});
   EXPECT_EQ(encode(entries.decompress_value().value()), encode(expected));
