@@ -36,7 +36,7 @@ class StoredValueDecoder {
   explicit StoredValueDecoder(Type type);
 
   // encoding is exactly one value. Reuses the allocation of value.
-  Result<void> decode_value(std::string_view encoding, Value& value) const {
+  [[gnu::always_inline]] Result<void> decode_value(std::string_view encoding, Value& value) const {
     if (decode_common_value(encoding, value)) [[likely]] {
       return {};
     }

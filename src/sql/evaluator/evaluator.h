@@ -86,8 +86,8 @@ Result<void> evaluate_assignments(ExpressionFrame& frame,
                                   std::span<const plan::Assignment> assignments);
 
 // Returns whether all of conjuncts are true.
-inline Result<bool> evaluate_conjuncts(ExpressionFrame& frame,
-                                       std::span<const Expression> conjuncts) {
+[[gnu::always_inline]] inline Result<bool> evaluate_conjuncts(
+    ExpressionFrame& frame, std::span<const Expression> conjuncts) {
   for (const Expression& conjunct : conjuncts) {
     TRY(frame.count_elements(1));
     if (TRY(evaluate_condition(frame, conjunct)) != Truth::kTrue) return false;

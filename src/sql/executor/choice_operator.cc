@@ -47,6 +47,12 @@ class ChoiceOperator final : public Operator {
       if (!result && is_row_error(result.error())) continue;
       const ScanEstimate estimate = estimates_[index].emplace(TRY(std::move(result)));
       if (best && best->get_cost() <= estimate.get_cost()) continue;
+      // A few rows of a small table can join most rows of a large one.
+      if (best && choice_.has_different_first_tables &&
+          TRY(estimate_selectivity(input_index_, *best)) <=
+              TRY(estimate_selectivity(index, estimate))) {
+        continue;
+      }
       best = estimate;
       input_index_ = index;
       if (estimate.get_cost() <= kNegligibleCost) break;
@@ -56,6 +62,10 @@ class ChoiceOperator final : public Operator {
 
  private:
   void release_resources() override { input_index_ = 0; }
+
+  Result<double> estimate_selectivity(std::size_t index, ScanEstimate estimate) {
+    return estimate.row_count / TRY(get_input(index).estimate_first_table());
+  }
 
   Result<void> choose_input() {
     const ScanEstimate cheapest = TRY(estimate_first_scan());

@@ -41,6 +41,7 @@ void Frame::reset() {
     if (table) table->close();
   }
   clear_values();
+  scan_cost = 0;
   if (statistics) statistics->clear();
   clear_and_trim(write_runs);
   if (written_keys) written_keys->clear();

@@ -57,6 +57,8 @@ class Frame final : public ExpressionFrame {
 
   const Plan& plan;
   MemoryAccount memory{memory_limits};
+  // Of all rows that table scans have read, in the unit of ScanEstimate.
+  double scan_cost = 0;
   // Set for EXPLAIN ANALYZE.
   std::unique_ptr<PlanStatistics> statistics;
 

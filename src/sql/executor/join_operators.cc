@@ -76,6 +76,12 @@ class HashJoin final : public Operator {
 
   Result<bool> advance_left() {
     if (!TRY(read_left_row())) return false;
+    is_searching_ = !is_built_ && !batch_ && TRY(is_search_cheaper());
+    if (is_searching_) {
+      search_cost_ += kCostPerSearch;
+      TRY(get_input(2).open());
+      return true;
+    }
     // The table is built only when a row needs it, so that an empty left input costs nothing.
     if (!is_built_) TRY(build_table());
     if (!right_partitions_.empty()) {
@@ -87,6 +93,7 @@ class HashJoin final : public Operator {
   }
 
   Result<bool> load_candidate() {
+    if (is_searching_) return advance_search();
     if (next_row_ == kNoRow) return false;
     current_row_ = std::exchange(next_row_, table_.get_next_row(next_row_));
     if (next_row_ != kNoRow) TRY(get_frame().check_for_interrupt());
@@ -94,10 +101,17 @@ class HashJoin final : public Operator {
     return true;
   }
 
-  void mark_match() { table_.mark_match(current_row_); }
+  void mark_match() {
+    if (join_.kind == JoinKind::kFull) table_.mark_match(current_row_);
+  }
 
  private:
   static constexpr std::uint32_t kNoRow = JoinTable::kNoRow;
+  // In the unit of ScanEstimate.
+  static constexpr double kCostPerSearch = 4;
+  static constexpr double kBuildCostPerRow = 2;
+  // A short statement would not recover the cost of an estimate.
+  static constexpr double kMinBuildCost = 2000;
 
   struct Batch {
     // Each row ends with its position in the left input.
@@ -113,6 +127,8 @@ class HashJoin final : public Operator {
     pending_batches_.clear();
     right_partitions_.clear();
     sorted_results_.reset();
+    search_cost_ = 0;
+    build_cost_.reset();
   }
 
   void clear_table() {
@@ -123,6 +139,23 @@ class HashJoin final : public Operator {
   void restart_batch() {
     is_left_exhausted_ = false;
     matcher_.restart();
+  }
+
+  Result<bool> is_search_cheaper() {
+    if (get_input_count() < 3) return false;
+    if (search_cost_ < kMinBuildCost) return true;
+    if (!build_cost_) {
+      const ScanEstimate scan = TRY(get_input(1).estimate_first_scan());
+      build_cost_ = scan.get_cost() + (kBuildCostPerRow * scan.row_count);
+    }
+    return search_cost_ < *build_cost_;
+  }
+
+  Result<bool> advance_search() {
+    const double initial_cost = get_frame().scan_cost;
+    Result<bool> has_row = get_input(2).advance();
+    search_cost_ += get_frame().scan_cost - initial_cost;
+    return has_row;
   }
 
   Result<bool> advance_in_batch() {
@@ -253,8 +286,11 @@ class HashJoin final : public Operator {
   JoinMatcher matcher_;
   JoinTable table_;
   bool is_built_ = false;
+  double search_cost_ = 0;
+  std::optional<double> build_cost_;
 
   // Of the current left row.
+  bool is_searching_ = false;
   std::vector<Value> key_;
   std::int64_t left_position_ = 0;
   std::uint32_t current_row_ = kNoRow;

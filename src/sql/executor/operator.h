@@ -53,10 +53,13 @@ class Operator {
   // before the first open.
   virtual void add_early_filter(Slot /*slot*/, const std::function<bool()>& /*is_unneeded*/) {}
 
-  // The next two require that the chain of first inputs ends at a table scan.
+  // The next three require that the chain of first inputs ends at a table scan.
 
   // Estimates what that scan would read if it were opened now. open must precede the next advance.
   virtual Result<ScanEstimate> estimate_first_scan() { return get_input().estimate_first_scan(); }
+
+  // Like estimate_first_scan, for the rows of its whole index.
+  virtual Result<double> estimate_first_table() { return get_input().estimate_first_table(); }
 
   // Until the next open, that scan ends after row_count rows, whether or not they pass its filter.
   virtual void truncate_first_scan(std::size_t row_count) {

@@ -129,6 +129,7 @@ class TableScanOperator final : public Operator {
   Result<bool> advance() override {
     do {
       if (remaining_row_count_-- == 0) return false;
+      get_frame().scan_cost += row_cost_;
       while (!TRY(reader_.read_row(row_))) {
         if (!store_next_prefix()) return false;
         TRY(get_frame().check_for_interrupt());
@@ -163,7 +164,7 @@ class TableScanOperator final : public Operator {
   Result<ScanEstimate> estimate_first_scan() override {
     constexpr int kMaxSampledSearchCount = 16;
     TRY(evaluate_range());
-    ScanEstimate estimate{.row_cost = reader_.get_row_cost()};
+    ScanEstimate estimate{.row_cost = row_cost_};
     int sample_count = 0;
     do {
       estimate.row_count +=
@@ -174,6 +175,10 @@ class TableScanOperator final : public Operator {
       estimate.row_count *= static_cast<double>(list.get_size());
     }
     return estimate;
+  }
+
+  Result<double> estimate_first_table() override {
+    return reader_.estimate_row_count(*get_frame().context->transaction, {});
   }
 
   void truncate_first_scan(std::size_t row_count) override { remaining_row_count_ = row_count; }
@@ -231,6 +236,7 @@ class TableScanOperator final : public Operator {
   const plan::TableScan& scan_;
   std::vector<FilterStage> stages_;
   TableReader reader_;
+  double row_cost_ = reader_.get_row_cost();
   std::span<Value> row_;
   // The needed columns whose values can be large.
   absl::InlinedVector<std::uint16_t, 8> large_columns_;

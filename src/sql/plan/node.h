@@ -144,7 +144,9 @@ struct JoinKey {
   TypeId type = TypeId::kUnknown;
 };
 
-// The right input can read the slots of the left, unless is_hashed.
+// The right input can read the slots of the left, unless is_hashed. A hashed join can have a third
+// input, which searches for the right rows with the keys of one left row. It then hashes only once
+// those searches have cost as much as that will.
 struct Join {
   JoinKind kind = JoinKind::kInner;
   std::vector<Expression> conjuncts;
@@ -269,6 +271,8 @@ struct Append {};
 struct Choice {
   // The inputs that are a Filter on a TableScan in the order which a consumer with a limit needs.
   std::vector<std::size_t> ordered_input_indexes;
+  // The inputs are orders of a join.
+  bool has_different_first_tables = false;
 };
 
 // INTERSECT or EXCEPT of two inputs that write the same slots.

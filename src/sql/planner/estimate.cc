@@ -13,6 +13,8 @@ namespace {
 constexpr double kGeneratedRowCount = 100;
 // Above the cost of an index search, because a hash table of unknown size may have to spill.
 constexpr double kBuildCostPerRow = 5;
+// More left rows than any search for whole index keys is expected to give.
+constexpr double kManySearchCount = 1000;
 
 void remove_conjuncts_reading(const SlotSet& slots, ConjunctList& conjuncts) {
   const auto removed = std::ranges::remove_if(conjuncts, [&](const Expression* conjunct) {
@@ -167,7 +169,11 @@ JoinEstimate estimate_join(double left_row_count, const SlotSet& left_slots, con
   // A search for a whole index key is never much slower than hashing, whatever the table sizes.
   const bool uses_index = search.cost < build.cost && !right.is_volatile;
   const bool is_selective = search.cost <= kRowsPerKey * kBuildCostPerRow;
-  return uses_index && (is_selective || nested.cost < hashed.cost) ? nested : hashed;
+  JoinEstimate best = uses_index && (is_selective || nested.cost < hashed.cost) ? nested : hashed;
+  // Searches for a unique key have a cache instead.
+  best.is_uncertain = uses_index && has_key && search.row_count > 1 &&
+                      (!is_selective || left_row_count > kManySearchCount);
+  return best;
 }
 
 }  // namespace quorate::planner

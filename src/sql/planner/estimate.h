@@ -20,6 +20,8 @@ struct JoinInput {
 
 struct JoinEstimate {
   bool is_hashed = false;
+  // Both methods are possible, and the sizes of the inputs decide.
+  bool is_uncertain = false;
   double row_count = 0;
   // Excludes the left input.
   double cost = 0;

@@ -5,8 +5,6 @@
 namespace quorate::planner {
 namespace {
 
-constexpr std::size_t kMaxAlternativeCount = 4;
-
 std::vector<const IndexCondition*> list_conditions(const AccessPath& path) {
   std::vector<const IndexCondition*> conditions;
   for (const IndexCondition& condition : path.prefix) {

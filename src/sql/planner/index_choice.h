@@ -7,6 +7,9 @@
 
 namespace quorate::planner {
 
+// The inputs of one plan::Choice.
+inline constexpr std::size_t kMaxAlternativeCount = 4;
+
 // Returns a Choice if one of the later paths could be much cheaper than the first. paths are the
 // result of list_access_paths for the other arguments.
 std::optional<PlannedNode> plan_index_choice(const plan::TableScan& scan,

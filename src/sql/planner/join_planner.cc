@@ -7,6 +7,8 @@
 #include "sql/plan/traversal.h"
 #include "sql/plan/vector_operations.h"
 #include "sql/planner/estimate.h"
+#include "sql/planner/index_choice.h"
+#include "sql/planner/leakproof.h"
 
 namespace quorate::planner {
 namespace {
@@ -35,13 +37,28 @@ void extract_keys(plan::Join& join, const SlotSet& left_slots, const SlotSet& ri
   });
 }
 
+// Returns whether root reads one table, and neither it nor conjuncts have an excluded condition.
+bool is_plain_scan(const Node& root, std::span<const Expression> conjuncts,
+                   bool (*is_excluded)(const Expression&)) {
+  if (std::ranges::any_of(conjuncts, is_excluded)) return false;
+  const auto* filter = root.get_if<plan::Filter>();
+  return filter != nullptr ? is_plain_scan(root.inputs[0], filter->conjuncts, is_excluded)
+                           : root.get_if<plan::TableScan>() != nullptr;
+}
+
 // Joins a planned left input to right by any join but a full one.
 PlannedNode add_join(const Plan& plan, plan::Join join, PlannedNode left, const SlotSet& left_slots,
                      JoinInput right) {
   std::vector<Expression> pushed = take_conjuncts_not_reading({}, join.conjuncts);
   const JoinEstimate estimate =
       estimate_join(left.row_count, left_slots, right, list_conjuncts(pushed));
-  if (estimate.is_hashed && !join.is_order_fixed) {
+  std::optional<Node> search;
+  // Hashing tests rows that a search does not. A query must not start to fail as its tables grow.
+  if (estimate.is_uncertain && !join.is_order_fixed &&
+      is_plain_scan(right.node, pushed, estimate.is_hashed ? plan::has_subquery : can_fail)) {
+    search = optimize_tree(plan, right.node, pushed).node;
+  }
+  if ((estimate.is_hashed || search) && !join.is_order_fixed) {
     append_elements(std::move(pushed), join.conjuncts);
     pushed = take_conjuncts_not_reading(left_slots, join.conjuncts);
     extract_keys(join, left_slots, right.written_slots);
@@ -53,6 +70,7 @@ PlannedNode add_join(const Plan& plan, plan::Join join, PlannedNode left, const 
         left.row_count * planned_right.row_count == 1 ? 1 : std::max(estimate.row_count, 2.0);
   }
   left.node = make_node(std::move(join), std::move(left.node), std::move(planned_right.node));
+  if (search) left.node.inputs.push_back(std::move(*search));
   return left;
 }
 
@@ -85,7 +103,7 @@ class InnerJoinPlanner {
     for (const Expression& conjunct : conjuncts_) {
       conjunct_slots_.push_back(restrict_to_inputs(get_read_slots(conjunct)));
     }
-    return add_planned_filter(build_tree(choose_sequence()), std::move(volatile_conjuncts));
+    return add_planned_filter(build_best_trees(), std::move(volatile_conjuncts));
   }
 
  private:
@@ -95,6 +113,9 @@ class InnerJoinPlanner {
     SlotSet slots;
     double row_count = 0;
     double cost = 0;
+    Estimate first_input;
+    // Some later input is always read whole.
+    bool has_hashed_input = false;
   };
 
   void add_tree(Node node) {
@@ -150,10 +171,12 @@ class InnerJoinPlanner {
       sequence.row_count =
           stops_early ? std::min(first.row_count, kLimitedRowCount) : first.row_count;
       sequence.cost = first.cost + (needs_sort ? kSortCostPerRow * first.row_count : 0);
+      sequence.first_input = first;
     } else {
       const JoinEstimate join = estimate_join(sequence.row_count, sequence.slots, input, conjuncts);
       sequence.row_count = join.row_count;
       sequence.cost += join.cost + join.row_count;
+      sequence.has_hashed_input |= join.is_hashed && !join.is_uncertain;
     }
     sequence.input_indexes.push_back(input_index);
     plan::add_slots(input.written_slots, sequence.slots);
@@ -175,21 +198,53 @@ class InnerJoinPlanner {
     return sequence;
   }
 
-  [[nodiscard]] std::vector<std::size_t> choose_sequence() const {
-    std::optional<Sequence> best;
-    for (std::size_t index = 0; index < inputs_.size() && inputs_.size() <= kMaxReorderedInputCount;
-         ++index) {
-      std::optional<Sequence> start = extend_sequence({}, index);
-      if (!start) continue;
-      Sequence candidate = complete_sequence(std::move(*start));
-      if (!best || candidate.cost < best->cost) best = std::move(candidate);
+  // Returns a complete sequence for each possible first input, the cheapest first.
+  [[nodiscard]] std::vector<Sequence> list_sequences() const {
+    std::vector<Sequence> sequences;
+    if (inputs_.size() > kMaxReorderedInputCount) {
+      std::vector<std::size_t>& written_order = sequences.emplace_back().input_indexes;
+      written_order.resize(inputs_.size());
+      std::iota(written_order.begin(), written_order.end(), 0);
+      return sequences;
     }
-    if (best) return std::move(best->input_indexes);
-    std::vector<std::size_t> written_order(inputs_.size());
-    std::iota(written_order.begin(), written_order.end(), 0);
-    return written_order;
+    for (std::size_t index = 0; index < inputs_.size(); ++index) {
+      std::optional<Sequence> start = extend_sequence({}, index);
+      if (start) sequences.push_back(complete_sequence(std::move(*start)));
+    }
+    std::ranges::sort(sequences, {}, [](const Sequence& sequence) {
+      return std::pair(sequence.cost, sequence.input_indexes[0]);
+    });
+    return sequences;
   }
 
+  // If indexes narrow several inputs, the execution chooses which one to start from.
+  PlannedNode build_best_trees() {
+    const std::vector<Sequence> sequences = list_sequences();
+    const auto starts_with_range = [](const Sequence& sequence) {
+      const Estimate& first = sequence.first_input;
+      return first.row_count > 1 && first.cost < kTableRowCount && !first.is_ordered;
+    };
+    const auto is_plain = [&](const JoinInput& input) {
+      return is_plain_scan(input.node, conjuncts_, can_fail);
+    };
+    std::vector<Node> alternatives;
+    if (starts_with_range(sequences[0]) && std::ranges::all_of(inputs_, is_plain)) {
+      for (const Sequence& sequence : std::span(sequences).subspan(1)) {
+        if (starts_with_range(sequence) && !sequence.has_hashed_input &&
+            alternatives.size() + 1 < kMaxAlternativeCount) {
+          alternatives.push_back(InnerJoinPlanner(*this).build_tree(sequence.input_indexes).node);
+        }
+      }
+    }
+    PlannedNode result = build_tree(sequences[0].input_indexes);
+    if (alternatives.empty() || result.is_ordered) return result;
+    result.node =
+        make_node(plan::Choice{.has_different_first_tables = true}, std::move(result.node));
+    append_elements(std::move(alternatives), result.node.inputs);
+    return result;
+  }
+
+  // Consumes inputs_.
   PlannedNode build_tree(const std::vector<std::size_t>& input_indexes) {
     Sequence sequence;
     PlannedNode result;

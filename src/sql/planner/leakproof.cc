@@ -66,9 +66,13 @@ Expression make_guard(Expression value) {
 
 }  // namespace
 
+bool can_fail(const Expression& expression) {
+  return contains_expression(expression, can_node_fail);
+}
+
 bool is_leakproof(const Expression& condition, const plan::SlotSet& view_slots) {
   if (!reads_slots(condition, view_slots)) return false;
-  if (!contains_expression(condition, can_node_fail)) return true;
+  if (!can_fail(condition)) return true;
   return always_evaluates_operands(condition) &&
          (!can_node_fail(condition) || is_fixed_membership_test(condition)) &&
          std::ranges::all_of(condition.operands, [&](const Expression& operand) {
@@ -78,7 +82,7 @@ bool is_leakproof(const Expression& condition, const plan::SlotSet& view_slots) 
 
 void append_guards(const Expression& condition, const plan::SlotSet& view_slots,
                    std::vector<Expression>& guards) {
-  if (!contains_expression(condition, can_node_fail)) return;
+  if (!can_fail(condition)) return;
   if (!reads_slots(condition, view_slots)) {
     guards.push_back(make_guard(condition));
     return;

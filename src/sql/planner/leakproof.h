@@ -9,6 +9,9 @@
 
 namespace quorate::planner {
 
+// Returns false only if expression raises no error for any row.
+[[nodiscard]] bool can_fail(const plan::Expression& expression);
+
 // Returns whether condition reads view_slots, and cannot fail once its guards have succeeded.
 [[nodiscard]] bool is_leakproof(const plan::Expression& condition, const plan::SlotSet& view_slots);
 

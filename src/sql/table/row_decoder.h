@@ -34,8 +34,9 @@ class RowDecoder {
 
   // Sets the selected elements of row, which has one for each column, and leaves the others.
   // Reads the transaction for overflow values, so stored_row must not be the result of a get.
-  Result<void> decode_row(StatementContext& context, const StoredRow& stored_row,
-                          std::span<Value> row) const {
+  [[gnu::always_inline]] Result<void> decode_row(StatementContext& context,
+                                                 const StoredRow& stored_row,
+                                                 std::span<Value> row) const {
     if (!key_selection_.empty()) TRY(decode_key(stored_row.key, row));
     return value_columns_.empty() ? Result<void>() : decode_fields(context, stored_row.value, row);
   }

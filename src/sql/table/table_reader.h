@@ -50,7 +50,7 @@ class TableReader {
             ReadMode mode);
 
   // Sets the needed elements of row, which has one for each column. Returns false at the end.
-  Result<bool> read_row(std::span<Value> row) {
+  [[gnu::always_inline]] Result<bool> read_row(std::span<Value> row) {
     if (!TRY(cursor_ ? advance_cursor() : start_reading())) return false;
     TRY(is_index_only_ ? decode_index_entry(row)
                        : decoder_.decode_row(*context_, stored_row_, row));
@@ -85,7 +85,7 @@ class TableReader {
   // These three set stored_row_, and return false if there is no row.
   Result<bool> start_reading();
   Result<bool> look_up_row();
-  Result<bool> advance_cursor() {
+  [[gnu::always_inline]] Result<bool> advance_cursor() {
     if (!TRY(cursor_->advance())) {
       cursor_.reset();
       return false;

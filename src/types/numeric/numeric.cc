@@ -158,6 +158,10 @@ int get_numeric_scale(const Value& value) {
 }
 
 std::weak_ordering compare_numerics(const Value& left, const Value& right) {
+  if (left.is_small_decimal() && right.is_small_decimal() &&
+      left.get_small_decimal().scale == right.get_small_decimal().scale) {
+    return left.get_small_decimal().coefficient <=> right.get_small_decimal().coefficient;
+  }
   if (const auto pair = align_small(left, right)) return pair->left <=> pair->right;
   if (!are_finite(left, right)) return get_numeric_class(left) <=> get_numeric_class(right);
   const auto pair = align_big(left, right);

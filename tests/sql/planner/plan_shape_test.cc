@@ -29,6 +29,16 @@ class PlanShapeTest : public testing::Test {
     return absl::StrJoin(lines, " ");
   }
 
+  int count_scanned_rows(const std::string& clauses) {
+    int row_count = 0;
+    for (const std::string& line :
+         database_.query_column("EXPLAIN ANALYZE SELECT * FROM parcel a " + clauses)) {
+      if (line.find("Scan on") != std::string::npos)
+        row_count += std::stoi(line.substr(line.rfind("rows=") + 5));
+    }
+    return row_count;
+  }
+
   LocalDatabase database_;
 };
 
@@ -49,20 +59,27 @@ TEST_F(PlanShapeTest, EqualitiesAndRangesChooseTheIndex) {
 TEST_F(PlanShapeTest, RangeSizesChooseAmongIndexes) {
   database_.query_column(R"(
       INSERT INTO parcel SELECT 1, n, n / 19990, n, 0 FROM generate_series(1, 20000) n)");
-  const auto count_scanned_rows = [&](const std::string& clauses) {
-    int row_count = 0;
-    for (const std::string& line :
-         database_.query_column("EXPLAIN ANALYZE SELECT * FROM parcel a " + clauses)) {
-      if (line.find("Scan on") != std::string::npos)
-        row_count += std::stoi(line.substr(line.rfind("rows=") + 5));
-    }
-    return row_count;
-  };
   EXPECT_EQ(count_scanned_rows("WHERE region = 1 AND account_id = 0 AND weight < 8"), 7);
   EXPECT_EQ(count_scanned_rows("WHERE region = 1 AND account_id = 1 AND weight > 8"), 11);
   // The trial of the ordered scan reads them too.
   EXPECT_EQ(count_scanned_rows("WHERE region = 1 AND account_id = 0 ORDER BY weight LIMIT 5"), 10);
   EXPECT_EQ(count_scanned_rows("WHERE region = 1 AND account_id = 1 ORDER BY weight LIMIT 5"), 11);
+  const std::string join =
+      "JOIN parcel b USING (region, id) WHERE a.region = 1 AND a.account_id = ";
+  EXPECT_EQ(count_scanned_rows(join + "0 AND b.weight < 8"), 14);
+  EXPECT_EQ(count_scanned_rows(join + "1 AND b.weight > 8"), 22);
+}
+
+TEST_F(PlanShapeTest, JoinHashesOnlyAfterExpensiveSearches) {
+  database_.query_column(R"(
+      INSERT INTO parcel SELECT least(n, 100), n, n, n, 0 FROM generate_series(1, 5000) n)");
+  const std::string join = "LEFT JOIN parcel b ON b.region = a.region AND b.status = a.weight ";
+  EXPECT_EQ(count_scanned_rows(join + "WHERE a.weight < 8"), 14);
+  // Searching for every row would read 24 million.
+  EXPECT_LT(count_scanned_rows(join), 40'000);
+  // Only a row that no search finds would divide by zero.
+  EXPECT_EQ(count_scanned_rows("LEFT JOIN parcel b ON b.weight = a.id + 1 AND 1 / (b.id - 1) = 0"),
+            9999);
 }
 
 TEST_F(PlanShapeTest, PartialIndexNeedsItsPredicateAndExpression) {

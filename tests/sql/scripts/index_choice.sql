@@ -25,6 +25,16 @@ LEFT JOIN task ON state = s AND owner = o GROUP BY 1, 2;
 SELECT id FROM task WHERE state = 'done' AND owner IN (SELECT max(owner) FROM task UNION SELECT 3);
 SELECT count(*) FROM task a JOIN task b ON b.id = a.id WHERE a.state = 'done' AND b.owner = 7;
 SELECT id FROM task WHERE state = 'done' AND owner = 7 AND note::int = 1;
+
+-- Joins that search an index at first, and then hash the table.
+SELECT count(*), sum(b.due) FROM task a JOIN task b ON b.owner = a.owner AND b.id > a.id + 9000
+WHERE a.owner <> 0 AND b.note <> 'y';
+SELECT a.id, b.id FROM task a LEFT JOIN task b ON b.due = a.id ORDER BY a.id;
+SELECT count(*) FROM task a WHERE NOT EXISTS (SELECT FROM task b WHERE b.due = a.id * 3);
+SET work_mem = '64kB';
+SELECT a.id, b.id FROM task a LEFT JOIN task b ON b.due = a.id ORDER BY a.id;
+RESET work_mem;
+
 UPDATE task SET owner = owner + 2 WHERE state = 'done' AND owner BETWEEN 7 AND 11 RETURNING *;
 
 -- Rows that a limit discards are skipped early.
