@@ -24,13 +24,14 @@ Failure make_damage_error(PageId page) {
   return make_error(ErrorCode::kDataCorrupted, "page {:x} is damaged", fmt::underlying(page));
 }
 
-void write_directory(KeyValueStore::Batch& batch, VersionRuns runs) {
+void write_directory(KeyValueStore::Batch& batch, DirectoryCache& cache, VersionRuns runs) {
   normalize_runs(runs);
   for (auto begin = runs.begin(); begin != runs.end();) {
     const PageRange bucket = get_bucket(begin->page);
     const auto end = std::find_if(begin, runs.end(),
                                   [&](const VersionRun& run) { return run.page > bucket.last; });
     batch.merge(make_store_key(KeyKind::kBucket, bucket.first), encode_bucket({begin, end}));
+    cache.record_runs(bucket, {begin, end});
     begin = end;
   }
 }
@@ -44,12 +45,12 @@ void write_history(KeyValueStore::Batch& batch, PageId page, std::string_view hi
   }
 }
 
-void write_redo(KeyValueStore::Batch& batch, const RedoBuffer& redo, VersionRuns runs) {
+void write_redo(KeyValueStore::Batch& batch, DirectoryCache& cache, const RedoBuffer& redo, VersionRuns runs) {
   const std::vector<RedoBuffer::Link> links = redo.get_sorted_links();
   for (const RedoBuffer::Link& link : links) {
     append_run(runs, {link.page, link.version, link.version});
   }
-  write_directory(batch, std::move(runs));
+  write_directory(batch, cache, std::move(runs));
   std::string history;
   for (auto link = links.begin(); link != links.end(); history.clear()) {
     const PageId page = link->page;
@@ -179,6 +180,20 @@ void PageDatabase::run_query(Query query, Completion<T> completion) {
   });
 }
 
+void PageDatabase::run_write(BatchFiller fill, Completion<void> completion) {
+  run_operation(std::move(completion), [&](Completion<void> finish) {
+    directory_cache_->start_write();
+    store_.write(
+        [fill = std::move(fill), cache = directory_cache_](KeyValueStore::Batch& batch) mutable {
+          fill(batch, *cache);
+        },
+        [this, finish = std::move(finish)](Result<void> result) mutable {
+          directory_cache_->finish_write();
+          finish(std::move(result));
+        });
+  });
+}
+
 void PageDatabase::clear_quarantine() {
   if (damage_.get_range_count() > 0 || !std::exchange(may_have_quarantine_, false)) return;
   run_operation<void>(
@@ -192,25 +207,23 @@ void PageDatabase::clear_quarantine() {
 void PageDatabase::write_checkpoint(std::shared_ptr<const RedoBuffer> redo,
                                     const Checkpoint& checkpoint, Completion<void> completion) {
   auto fill = [redo = std::move(redo), checkpoint,
-               runs = std::exchange(unlisted_runs_, {})](KeyValueStore::Batch& batch) mutable {
+               runs = std::exchange(unlisted_runs_, {})](KeyValueStore::Batch& batch, DirectoryCache& cache) mutable {
     batch.put(kCheckpointKey, encode_checkpoint(checkpoint));
-    write_redo(batch, *redo, std::move(runs));
+    write_redo(batch, cache, *redo, std::move(runs));
   };
-  run_operation<void>(
-      [this, checkpoint, completion = std::move(completion)](Result<void> result) mutable {
+  run_write(std::move(fill), [this, checkpoint, completion = std::move(completion)](Result<void> result) mutable {
         if (result) checkpoint_ = checkpoint;
         completion(std::move(result));
-      },
-      [&](Completion<void> finish) { store_.write(std::move(fill), std::move(finish)); });
+});
 }
 
 void PageDatabase::import_pages(std::vector<CopiedPage> pages, Completion<void> completion) {
-  auto fill = [pages = std::move(pages)](KeyValueStore::Batch& batch) {
+  auto fill = [pages = std::move(pages)](KeyValueStore::Batch& batch, DirectoryCache& cache) {
     VersionRuns runs;
     for (const auto& [page, history] : pages) {
       append_history_runs(page, history, runs);
     }
-    write_directory(batch, std::move(runs));
+    write_directory(batch, cache, std::move(runs));
     for (const auto& [page, history] : pages) {
       batch.merge(make_store_key(KeyKind::kPage, page), history);
     }
@@ -220,7 +233,7 @@ void PageDatabase::import_pages(std::vector<CopiedPage> pages, Completion<void> 
 
 void PageDatabase::load_pages(std::vector<CopiedPage> pages, Completion<void> completion) {
   const auto runs = std::make_shared<VersionRuns>();
-  auto fill = [runs, pages = std::move(pages)](KeyValueStore::Batch& batch) {
+  auto fill = [runs, pages = std::move(pages)](KeyValueStore::Batch& batch, DirectoryCache& /*cache*/) {
     for (const auto& [page, history] : pages) {
       append_history_runs(page, history, *runs);
       bool is_image_due = false;
@@ -236,15 +249,9 @@ void PageDatabase::load_pages(std::vector<CopiedPage> pages, Completion<void> co
       completion(std::move(result));
       return;
     }
-    run_write([runs](KeyValueStore::Batch& batch) { write_directory(batch, std::move(*runs)); },
+    run_write([runs](KeyValueStore::Batch& batch, DirectoryCache& cache) { write_directory(batch, cache, std::move(*runs)); },
               std::move(completion));
   });
-}
-
-void PageDatabase::run_write(absl::AnyInvocable<void(KeyValueStore::Batch&)> fill,
-                             Completion<void> completion) {
-  run_operation(std::move(completion),
-                [&](Completion<void> finish) { store_.write(std::move(fill), std::move(finish)); });
 }
 
 void PageDatabase::erase_segment(SegmentId segment, Completion<void> completion) {
@@ -283,9 +290,9 @@ void PageDatabase::read_page(PageId page, const Snapshot& snapshot, std::string 
   }
   // Absent if the history is damaged.
   using Outcome = std::optional<Result<MaterializedPage>>;
-  auto read = [=,
+  auto read = [=, cache = directory_cache_,
                buffered = std::move(buffered)](KeyValueStore::Reader& reader) -> Result<Outcome> {
-    const auto history = TRY(read_checked_history(reader, page, buffered, snapshot));
+    const auto history = TRY(read_checked_history(reader, *cache, page, buffered, snapshot));
     return history ? Outcome(materialize_page(*history, snapshot)) : Outcome();
   };
   auto finish = [this, page](Outcome outcome) -> Result<MaterializedPage> {

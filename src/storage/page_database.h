@@ -83,6 +83,8 @@ class PageDatabase {
   void clear_quarantine();
 
  private:
+  using BatchFiller = absl::AnyInvocable<void(KeyValueStore::Batch&, DirectoryCache&)>;
+
   // Read by compaction threads.
   struct SharedRetention {
     std::mutex mutex;
@@ -100,7 +102,7 @@ class PageDatabase {
   // Starts an operation, which fails if the store meets damage before it completes.
   template <typename T, typename Operation>
   void run_operation(Completion<T> completion, Operation operation);
-  void run_write(absl::AnyInvocable<void(KeyValueStore::Batch&)> fill, Completion<void> completion);
+  void run_write(BatchFiller fill, Completion<void> completion);
   template <typename T, typename Query>
   void run_query(Query query, Completion<T> completion);
 
@@ -109,6 +111,8 @@ class PageDatabase {
   Task on_open_;
   absl::AnyInvocable<Snapshot()> get_applied_;
   std::shared_ptr<SharedRetention> retention_ = std::make_shared<SharedRetention>();
+  // Shared with the store's threads.
+  std::shared_ptr<DirectoryCache> directory_cache_ = std::make_shared<DirectoryCache>();
   Checkpoint checkpoint_;
   bool is_open_ = false;
   std::string open_error_;

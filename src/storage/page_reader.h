@@ -5,7 +5,7 @@
 
 #include "protocol/messages.h"
 #include "runtime/key_value_store.h"
-#include "storage/version_directory.h"
+#include "storage/directory_cache.h"
 
 namespace quorate {
 
@@ -38,7 +38,7 @@ Result<OriginScan> scan_page_origins(KeyValueStore::Reader& reader, PageId first
 
 // Returns the stored history of page followed by `buffered`, or nothing if that is damaged. It
 // should hold every record of the closed snapshot `held`.
-Result<std::optional<std::string>> read_checked_history(KeyValueStore::Reader& reader, PageId page,
+Result<std::optional<std::string>> read_checked_history(KeyValueStore::Reader& reader, DirectoryCache& cache, PageId page,
                                                         std::string_view buffered,
                                                         const Snapshot& held);
 
