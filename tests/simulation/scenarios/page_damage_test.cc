@@ -154,6 +154,21 @@ TEST_F(PageDamageTest, OmittedPageOrNewestVersionIsFoundByTheRead) {
   EXPECT_EQ(read_from_replica(kVictim, kX), 2);
 }
 
+TEST_F(PageDamageTest, OmittedVersionIsFoundThoughItIsNewerThanTheCachedDirectory) {
+  drop<PageComparison>(kAnyNode, kAnyNode);
+  ASSERT_EQ(read_from_replica(kVictim, kX), 1);
+  auto& entries = get_image(kVictim).store_entries;
+  const DeviceImage::StoreEntry old_entry = entries.at(counter_key_);
+  increment_and_checkpoint();
+  restart({kWriterC});
+  wait_until_ready({kWriterC});
+
+  // The read follows at once, before the scrubber can find the loss.
+  entries[counter_key_] = old_entry;
+  drop<PageRequest>({kWriterC}, get_other_storage({kVictim}));
+  EXPECT_EQ(read_number(kWriterC, kX), 2);
+}
+
 TEST_F(PageDamageTest, GapInAHistoryIsFoundWithoutTheDirectory) {
   drop<PageComparison>(kAnyNode, kAnyNode);
   erase_directory(kVictim);
