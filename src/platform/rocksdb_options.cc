@@ -75,6 +75,9 @@ rocksdb::BlockBasedTableOptions create_table_options(std::size_t cache_bytes) {
   options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   options.partition_filters = true;
   options.cache_index_and_filter_blocks = true;
+  // Every read consults every file of level 0.
+  options.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kFlushedAndSimilar;
+  options.metadata_cache_options.unpartitioned_pinning = rocksdb::PinningTier::kFlushedAndSimilar;
   return options;
 }
 
@@ -97,6 +100,8 @@ rocksdb::Options create_rocksdb_options(KeyValueStore::MergeFunction merge,
   options.table_factory.reset(
       rocksdb::NewBlockBasedTableFactory(create_table_options(cache_bytes)));
   options.compression = rocksdb::kLZ4Compression;
+  // Nearly every key that is read exists, so the last level needs no filters.
+  options.optimize_filters_for_hits = true;
 
   // Universal compaction can hide ingested keys before RocksDB 9.0, and needs room for a second
   // copy of the data.
@@ -116,12 +121,21 @@ rocksdb::Options create_rocksdb_options(KeyValueStore::MergeFunction merge,
   // A terabyte is 16,000 files, and a read of one that is not open costs several more.
   options.max_open_files = static_cast<int>(sysconf(_SC_OPEN_MAX) / 2);
   options.allow_fallocate = false;
-  // The memtable is unused, but its size is the free space that RocksDB awaits after a full disk.
-  options.write_buffer_size = kMebibyte;
+  // The memtable is unused. Its size is the free space that RocksDB awaits after a full disk, and
+  // two thirds of the largest file that counts as kFlushedAndSimilar.
+  options.write_buffer_size = 32 * kMebibyte;
   options.max_manifest_file_size = 16 * kMebibyte;
   options.info_log = std::make_shared<LogAdapter>();
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
+  return options;
+}
+
+// A batch is small enough for one filter, which saves each read the search for a partition.
+rocksdb::Options create_batch_options(rocksdb::Options options) {
+  auto table_options = *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
+  table_options.partition_filters = false;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
   return options;
 }
 

@@ -11,6 +11,9 @@ namespace quorate {
 rocksdb::Options create_rocksdb_options(KeyValueStore::MergeFunction merge,
                                         std::size_t cache_bytes);
 
+// Returns the options for writing a file that a database with `options` will ingest.
+rocksdb::Options create_batch_options(rocksdb::Options options);
+
 rocksdb::ReadOptions create_read_options(bool fills_cache);
 
 // Damaged, missing and unreadable data is kDataCorrupted.

@@ -241,7 +241,7 @@ class RocksDbStore final : public KeyValueStore {
       const std::string stored = TRY(TRY(create_reader()).read(std::string(key)));
       return merge_(key, std::array<std::string_view, 2>{stored, value});
     };
-    TableFileBatch batch(options_, batch_path_, read_merged);
+    TableFileBatch batch(create_batch_options(options_), batch_path_, read_merged);
     fill(batch);
     if (batch.is_empty()) return {};
     TRY(batch.finish());

@@ -31,7 +31,8 @@ class DirectoryCache {
   void finish_write();
 
  private:
-  void raise_versions(PageRange bucket, std::span<const VersionRun> runs) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void raise_versions(PageRange bucket, std::span<const VersionRun> runs)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const std::size_t max_page_count_;
   mutable Mutex mutex_;

@@ -45,7 +45,8 @@ void write_history(KeyValueStore::Batch& batch, PageId page, std::string_view hi
   }
 }
 
-void write_redo(KeyValueStore::Batch& batch, DirectoryCache& cache, const RedoBuffer& redo, VersionRuns runs) {
+void write_redo(KeyValueStore::Batch& batch, DirectoryCache& cache, const RedoBuffer& redo,
+                VersionRuns runs) {
   const std::vector<RedoBuffer::Link> links = redo.get_sorted_links();
   for (const RedoBuffer::Link& link : links) {
     append_run(runs, {link.page, link.version, link.version});
@@ -183,14 +184,12 @@ void PageDatabase::run_query(Query query, Completion<T> completion) {
 void PageDatabase::run_write(BatchFiller fill, Completion<void> completion) {
   run_operation(std::move(completion), [&](Completion<void> finish) {
     directory_cache_->start_write();
-    store_.write(
-        [fill = std::move(fill), cache = directory_cache_](KeyValueStore::Batch& batch) mutable {
-          fill(batch, *cache);
-        },
-        [this, finish = std::move(finish)](Result<void> result) mutable {
-          directory_cache_->finish_write();
-          finish(std::move(result));
-        });
+    store_.write([fill = std::move(fill), cache = directory_cache_](
+                     KeyValueStore::Batch& batch) mutable { fill(batch, *cache); },
+                 [this, finish = std::move(finish)](Result<void> result) mutable {
+                   directory_cache_->finish_write();
+                   finish(std::move(result));
+                 });
   });
 }
 
@@ -206,15 +205,16 @@ void PageDatabase::clear_quarantine() {
 
 void PageDatabase::write_checkpoint(std::shared_ptr<const RedoBuffer> redo,
                                     const Checkpoint& checkpoint, Completion<void> completion) {
-  auto fill = [redo = std::move(redo), checkpoint,
-               runs = std::exchange(unlisted_runs_, {})](KeyValueStore::Batch& batch, DirectoryCache& cache) mutable {
+  auto fill = [redo = std::move(redo), checkpoint, runs = std::exchange(unlisted_runs_, {})](
+                  KeyValueStore::Batch& batch, DirectoryCache& cache) mutable {
     batch.put(kCheckpointKey, encode_checkpoint(checkpoint));
     write_redo(batch, cache, *redo, std::move(runs));
   };
-  run_write(std::move(fill), [this, checkpoint, completion = std::move(completion)](Result<void> result) mutable {
-        if (result) checkpoint_ = checkpoint;
-        completion(std::move(result));
-});
+  run_write(std::move(fill),
+            [this, checkpoint, completion = std::move(completion)](Result<void> result) mutable {
+              if (result) checkpoint_ = checkpoint;
+              completion(std::move(result));
+            });
 }
 
 void PageDatabase::import_pages(std::vector<CopiedPage> pages, Completion<void> completion) {
@@ -233,7 +233,8 @@ void PageDatabase::import_pages(std::vector<CopiedPage> pages, Completion<void> 
 
 void PageDatabase::load_pages(std::vector<CopiedPage> pages, Completion<void> completion) {
   const auto runs = std::make_shared<VersionRuns>();
-  auto fill = [runs, pages = std::move(pages)](KeyValueStore::Batch& batch, DirectoryCache& /*cache*/) {
+  auto fill = [runs, pages = std::move(pages)](KeyValueStore::Batch& batch,
+                                               DirectoryCache& /*cache*/) {
     for (const auto& [page, history] : pages) {
       append_history_runs(page, history, *runs);
       bool is_image_due = false;
@@ -249,7 +250,8 @@ void PageDatabase::load_pages(std::vector<CopiedPage> pages, Completion<void> co
       completion(std::move(result));
       return;
     }
-    run_write([runs](KeyValueStore::Batch& batch, DirectoryCache& cache) { write_directory(batch, cache, std::move(*runs)); },
+    run_write([runs](KeyValueStore::Batch& batch,
+                     DirectoryCache& cache) { write_directory(batch, cache, std::move(*runs)); },
               std::move(completion));
   });
 }

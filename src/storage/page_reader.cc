@@ -59,11 +59,13 @@ bool is_intact(std::string_view history, const std::optional<VersionRuns>& store
          !has_gap(history, *stored_runs, held);
 }
 
-Result<VersionRuns> read_listed_runs(KeyValueStore::Reader& reader, DirectoryCache& cache, PageId page) {
+Result<VersionRuns> read_listed_runs(KeyValueStore::Reader& reader, DirectoryCache& cache,
+                                     PageId page) {
   const PageRange bucket = get_bucket(page);
   const std::uint64_t finished_write_count = cache.get_finished_write_count();
   VersionRuns runs;
-  decode_bucket(bucket.first, TRY(reader.read(make_store_key(KeyKind::kBucket, bucket.first))), runs);
+  decode_bucket(bucket.first, TRY(reader.read(make_store_key(KeyKind::kBucket, bucket.first))),
+                runs);
   cache.add_bucket(bucket, runs, finished_write_count);
   std::erase_if(runs, [&](const VersionRun& run) { return run.page != page; });
   return runs;
@@ -124,13 +126,16 @@ Result<OriginScan> scan_page_origins(KeyValueStore::Reader& reader, PageId first
   return scan;
 }
 
-Result<std::optional<std::string>> read_checked_history(KeyValueStore::Reader& reader, DirectoryCache& cache, PageId page,
+Result<std::optional<std::string>> read_checked_history(KeyValueStore::Reader& reader,
+                                                        DirectoryCache& cache, PageId page,
                                                         std::string_view buffered,
                                                         const Snapshot& held) {
-  const auto read_history = [&](std::span<const VersionRun> listed_runs) -> Result<std::optional<std::string>> {
+  const auto read_history =
+      [&](std::span<const VersionRun> listed_runs) -> Result<std::optional<std::string>> {
     std::string history = TRY(reader.read(make_store_key(KeyKind::kPage, page)));
     history += buffered;
-    if (!is_intact(history, find_stored_runs(page, history), listed_runs, held)) return std::nullopt;
+    if (!is_intact(history, find_stored_runs(page, history), listed_runs, held))
+      return std::nullopt;
     return history;
   };
   // A history with every version up to the highest has the listed ones. Another one can be intact

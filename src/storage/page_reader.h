@@ -38,7 +38,8 @@ Result<OriginScan> scan_page_origins(KeyValueStore::Reader& reader, PageId first
 
 // Returns the stored history of page followed by `buffered`, or nothing if that is damaged. It
 // should hold every record of the closed snapshot `held`.
-Result<std::optional<std::string>> read_checked_history(KeyValueStore::Reader& reader, DirectoryCache& cache, PageId page,
+Result<std::optional<std::string>> read_checked_history(KeyValueStore::Reader& reader,
+                                                        DirectoryCache& cache, PageId page,
                                                         std::string_view buffered,
                                                         const Snapshot& held);
 
