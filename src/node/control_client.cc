@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t kFiberStackBytes = std::size_t{1} << 20U;
 // A connection survives a reply that is late by up to this.
 constexpr Duration kReplyGracePeriod = std::chrono::seconds(5);
+constexpr ErrorCode kRefusalCode = ErrorCode::kInsufficientPrivilege;
 
 }  // namespace
 
@@ -53,7 +54,7 @@ Result<NodeReport> ControlClient::call_node(const NodeConfig& node, std::string_
   ControlReply reply =
       TRY(decode<ControlReply>(TRY(send_control_request(*stream, request, timeout))));
   peers_[node.id].idle_stream = std::move(stream);
-  if (reply.error) return make_error(ErrorCode::kInsufficientPrivilege, "{}", *reply.error);
+  if (reply.error) return make_error(kRefusalCode, "{}", *reply.error);
   return std::move(reply.report);
 }
 
@@ -65,6 +66,10 @@ void ControlClient::run_loop(Duration timeout, absl::FunctionRef<bool()> is_fini
   const auto is_timed_out = std::make_shared<bool>();
   loop_.schedule(is_finished() ? Duration() : timeout, [is_timed_out] { *is_timed_out = true; });
   loop_.run_until([&] { return *is_timed_out || is_finished(); });
+}
+
+bool is_refusal(const Error& error) {
+  return error->code == kRefusalCode;
 }
 
 Result<Credentials> load_control_credentials(const ClusterConfig& config) {

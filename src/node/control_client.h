@@ -14,8 +14,8 @@ class ControlClient {
 
   void set_credentials(Credentials credentials) { credentials_ = std::move(credentials); }
 
-  // Makes the calls concurrently, and returns their results in order. Blocks for at most timeout. A
-  // node's refusal has the code kInsufficientPrivilege. While a call that has timed out is still
+  // Makes the calls concurrently, and returns their results in order. Blocks for at most timeout.
+  // While a call that has timed out is still
   // pending, further calls to its node fail at once.
   std::vector<Result<NodeReport>> call_nodes(const std::vector<ControlCall>& calls,
                                              Duration timeout);
@@ -37,6 +37,9 @@ class ControlClient {
   std::map<NodeId, Peer> peers_;
   FiberGroup fibers_;
 };
+
+// Returns whether error is a node's answer, and not a failure to obtain one.
+[[nodiscard]] bool is_refusal(const Error& error);
 
 Result<Credentials> load_control_credentials(const ClusterConfig& config);
 

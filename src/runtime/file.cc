@@ -56,6 +56,12 @@ Result<std::string> read_whole_file(const std::filesystem::path& path) {
   }
 }
 
+void evict_cached_file(const std::filesystem::path& path) {
+  if (const Result<FileDescriptor> file = open_file(path, O_RDONLY)) {
+    posix_fadvise(file->get_number(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+}
+
 Result<void> replace_file(const std::filesystem::path& path, std::string_view contents) {
   const std::filesystem::path temporary_path = path.native() + ".tmp";
   // An existing file would keep its mode.

@@ -42,6 +42,9 @@ Result<void> write_at_offset(const FileDescriptor& file, const std::filesystem::
 
 Result<std::string> read_whole_file(const std::filesystem::path& path);
 
+// Asks the kernel to drop the file's synced data from its cache. Ignores errors.
+void evict_cached_file(const std::filesystem::path& path);
+
 // Creates or replaces the file atomically and durably.
 Result<void> replace_file(const std::filesystem::path& path, std::string_view contents);
 

@@ -34,7 +34,7 @@ Result<std::vector<std::uint64_t>> list_numbers(const std::filesystem::path& dir
 }  // namespace
 
 std::uint64_t generate_id() {
-  return load_big_endian<std::uint64_t>(generate_secret_bytes(sizeof(std::uint64_t)).data()) | 1U;
+  return load_big_endian<std::uint64_t>(generate_secret_bytes(sizeof(std::uint64_t))) | 1U;
 }
 
 Failure make_damaged_file_error(const std::filesystem::path& path, std::string_view cause) {
@@ -130,7 +130,10 @@ Result<LogFile> Repository::read_log_file(const VolumeIdentity& volume,
 Result<PageFile> Repository::read_page_file(BackupNumber backup, const BackupStart& start,
                                             PageId first_page) const {
   const std::filesystem::path path = get_page_file_path(backup, first_page);
+  // A verification must read the disk, and a large backup must not displace other cached files.
+  evict_cached_file(path);
   PageFile file = TRY(read_record<PageFile>(path));
+  evict_cached_file(path);
   if (file.backup_id == start.backup_id && file.range.first == first_page) return file;
   return make_damaged_file_error(path, "it belongs to another backup, or was renamed");
 }

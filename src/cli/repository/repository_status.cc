@@ -51,11 +51,12 @@ Result<std::string> format_backup_table(const Repository& repository) {
   add_row("BACKUP", "KIND", "MB", "RESTORES TO");
   for (const BackupNumber number : TRY(repository.list_backups())) {
     const std::filesystem::path path = repository.get_manifest_path(number);
-    if (!is_existing_path(path)) {
-      add_row(number, "unfinished", "-", "-");
+    const Result<BackupManifest> manifest = read_record<BackupManifest>(path);
+    if (!manifest) {
+      add_row(number, is_existing_path(path) ? "unreadable" : "unfinished", "-", "-");
       continue;
     }
-    const auto backup = TRY(read_record<BackupManifest>(path));
+    const BackupManifest& backup = *manifest;
     const UnixTime end_time = find_contiguous_end(backup.start.archive, state).complete_time;
     add_row(number, backup.start.since ? "incremental" : "full",
             count_file_bytes(backup) / 1'000'000,

@@ -57,8 +57,7 @@ class VolumeBackup {
   Result<BackupStart> start_or_resume(BackupNumber number) {
     BackupStart start{.backup_id = generate_id(),
                       .archive = TRY(wait_for_archive(get_unix_time(), {}))};
-    const Result<BackupStart> interrupted =
-        read_record<BackupStart>(repository_.get_start_path(number));
+    Result<BackupStart> interrupted = read_record<BackupStart>(repository_.get_start_path(number));
     const bool is_full = options_.is_full || number == 1 || (interrupted && !interrupted->since);
     if (!is_full) {
       Result<BackupChain> chain = load_backup_chain(repository_, start.archive.volume, number - 1);

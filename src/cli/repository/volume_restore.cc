@@ -17,6 +17,10 @@ constexpr Duration kStepTimeout = std::chrono::minutes(5);
 constexpr Duration kReconnectTimeout = std::chrono::seconds(30);
 constexpr Duration kReconnectDelay = std::chrono::milliseconds(50);
 constexpr std::size_t kRedoBatchBytes = std::size_t{32} << 20U;
+// Each thread holds several copies of a file for each of its replicas.
+constexpr std::size_t kMaxThreadCount = 16;
+// A single timeout must not end a long restore at its last step.
+constexpr int kMaxDigestTryCount = 5;
 
 class VolumeRestore {
  public:
@@ -47,7 +51,8 @@ class VolumeRestore {
     const auto describe = [&](std::uint32_t count) {
       return fmt::format("{} {} of {} segments", action, count, config_.segment_count);
     };
-    TRY(process_segments(config_.segment_count, nodes_.size(), task, [&](std::uint32_t count) {
+    const std::size_t thread_count = std::min(nodes_.size(), kMaxThreadCount);
+    TRY(process_segments(config_.segment_count, thread_count, task, [&](std::uint32_t count) {
       progress_.print_line_if_due(describe(count));
       return Result<void>();
     }));
@@ -111,7 +116,12 @@ class VolumeRestore {
   // Each replica checks that its pages have every version (D1), and applies their redo.
   [[nodiscard]] Result<void> compare_replicas(SegmentId segment) const {
     const Snapshot snapshot = get_indexes(source_.point.last_headers);
-    if (TRY(digest_replicas(config_, placement_, snapshot, segment)).size() == 1) return {};
+    Result<NamesByDigest> digests;
+    for (int try_count = 0; try_count < kMaxDigestTryCount; ++try_count) {
+      digests = digest_replicas(config_, placement_, snapshot, segment);
+      if (digests || is_refusal(digests.error())) break;
+    }
+    if (TRY(digests).size() == 1) return {};
     return make_error(ErrorCode::kDataCorrupted, "the restored replicas of segment {} differ",
                       segment);
   }
@@ -149,7 +159,7 @@ class VolumeRestore {
       for (std::size_t index = 0; index < calls.size(); ++index) {
         if (reports[index]) continue;
         const Error& error = reports[index].error();
-        if (error->code == ErrorCode::kInsufficientPrivilege || Clock::now() > deadline) {
+        if (is_refusal(error) || Clock::now() > deadline) {
           return make_error(error->code, "{}: {}", calls[index].node.name, error->message);
         }
         failed_calls.push_back(std::move(calls[index]));
