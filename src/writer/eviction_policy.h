@@ -26,6 +26,8 @@ class EvictionPolicy {
     std::uint8_t access_count = 0;
     // Whether the page has been accessed at all.
     bool was_accessed = false;
+    // How many superseded versions the cache has kept since the last access.
+    std::uint8_t kept_version_count = 0;
   };
 
   explicit EvictionPolicy(std::size_t capacity_pages) : capacity_pages_(capacity_pages) {}
@@ -35,6 +37,9 @@ class EvictionPolicy {
   // Thread-safe. Of concurrent accesses, some may not count.
   void record_access(Usage& usage) const {
     if (const std::atomic_ref was_accessed(usage.was_accessed); !was_accessed) was_accessed = true;
+    if (const std::atomic_ref kept_count(usage.kept_version_count); kept_count > 0) {
+      kept_count.store(0, std::memory_order_relaxed);
+    }
     const std::atomic_ref access_count(usage.access_count);
     if (const std::uint8_t count = access_count;
         count < kMaxAccessCount &&

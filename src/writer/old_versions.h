@@ -24,7 +24,6 @@ class OldVersions {
  public:
   // successor is the entry that replaced version.
   void add(PageId page, CommittedPage version, EntryId successor);
-  void prefetch(PageId page) const { __builtin_prefetch(&buckets_[get_bucket_index(page)]); }
 
   // Returns the version of page that snapshot sees, or nullptr.
   [[nodiscard]] const CommittedPage* find_at(PageId page, const Snapshot& snapshot) const;

@@ -11,6 +11,10 @@ namespace {
 
 // At most one part in this many holds superseded versions. Others are read from storage.
 constexpr std::size_t kOldVersionShare = 4;
+// Keeping a version means copying the page. After this many without a read, a page is mostly used
+// by other writers, and short transactions fetch its old versions instead
+// (journal/page-versions.md).
+constexpr std::uint8_t kMaxUnreadVersionCount = 8;
 
 // Returns whether nothing else is left in entry.
 bool drop_version(PageEntry& entry) {
@@ -73,7 +77,6 @@ void PageCache::prefetch(std::span<const Record> records) const {
     const CommittedPage* const cached = find_version(record.page);
     if (cached == nullptr || !cached->image) continue;
     cached->image->prefetch_header();
-    old_versions_.prefetch(record.page);
     changes.emplace_back(cached->image.get(), record.redo);
   }
   for (const auto& [page, redo] : changes) {
@@ -102,14 +105,21 @@ void PageCache::apply(const Record& record, EntryId origin, PageRef image) {
   drop_image(record.page, *shard);
 }
 
+bool PageCache::should_keep_version(const PageEntry& entry, EntryId successor) const {
+  const Snapshot* const reader = entry.usage.kept_version_count < kMaxUnreadVersionCount
+                                     ? snapshots_.find_newest()
+                                     : snapshots_.find_newest_long_lived();
+  return entry.newest.image && reader != nullptr && reader->includes(entry.newest.origin) &&
+         !reader->includes(successor);
+}
+
 bool PageCache::advance(PageId page, PageEntry& entry, const Record& record, EntryId origin,
                         PageRef image) {
   CommittedPage& newest = entry.newest;
   CHECK(newest.version == record.base_version, "page {:x}: cached version {}, base_version {}",
         static_cast<std::uint64_t>(page), newest.version, record.base_version);
-  const Snapshot* const reader = snapshots_.find_newest();
-  if (newest.image && reader != nullptr && reader->includes(newest.origin) &&
-      !reader->includes(origin)) {
+  if (should_keep_version(entry, origin)) {
+    if (entry.usage.kept_version_count < kMaxUnreadVersionCount) ++entry.usage.kept_version_count;
     old_versions_.add(page, newest, origin);
   }
   if (old_versions_.get_count() > 0) evict_.request();

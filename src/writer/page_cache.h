@@ -86,6 +86,7 @@ class PageCache {
   void set_image(PageId page, PageEntry& entry, PageRef image);
   // Requires the latch, and a page that has left policy_. The version stays if it is pinned.
   void drop_image(PageId page, PageMap<PageEntry>& shard);
+  [[nodiscard]] bool should_keep_version(const PageEntry& entry, EntryId successor) const;
   // Returns false if the redo does not apply.
   bool advance(PageId page, PageEntry& entry, const Record& record, EntryId origin, PageRef image);
   [[nodiscard]] bool is_overfull() const { return get_bytes() > capacity_pages_ * kPageBytes; }

@@ -5,6 +5,8 @@
 namespace quorate {
 namespace {
 
+constexpr Duration kShortTransactionDuration = std::chrono::milliseconds(200);
+
 bool is_unused(const std::shared_ptr<RegisteredState>& state) {
   return state.use_count() == 1;
 }
@@ -25,6 +27,11 @@ const std::shared_ptr<RegisteredState>& SnapshotRegistry::register_state(const R
 void SnapshotRegistry::tick() {
   can_share_newest_ = false;
   std::erase_if(states_, is_unused);
+  newest_long_lived_.reset();
+  const MonotonicTime cutoff = loop_.get_time() - kShortTransactionDuration;
+  for (const auto& state : states_) {
+    if (state->registration_time < cutoff) newest_long_lived_ = state->snapshot;
+  }
 }
 
 const Snapshot* SnapshotRegistry::find_newest() const {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "protocol/snapshot.h"
@@ -48,8 +49,12 @@ class SnapshotRegistry {
   // Ends the sharing of the newest registration, so that its time stays close to that of its use.
   void tick();
 
-  // Both return nullptr if no such snapshot is in use.
+  // These return nullptr if no such snapshot is in use.
   [[nodiscard]] const Snapshot* find_newest() const;
+  // Considers those that had outlasted a short transaction at the last tick.
+  [[nodiscard]] const Snapshot* find_newest_long_lived() const {
+    return newest_long_lived_ ? &*newest_long_lived_ : nullptr;
+  }
   [[nodiscard]] const Snapshot* find_oldest(MonotonicTime not_before = MonotonicTime::min()) const;
 
   // Returns at most max_count distinct snapshots, oldest first, of those taken from not_before on.
@@ -62,6 +67,7 @@ class SnapshotRegistry {
  private:
   const EventLoop& loop_;
   std::deque<std::shared_ptr<RegisteredState>> states_;
+  std::optional<Snapshot> newest_long_lived_;
   bool can_share_newest_ = false;
 };
 

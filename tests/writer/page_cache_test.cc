@@ -100,6 +100,29 @@ TEST_F(PageCacheTest, EachSnapshotFindsItsOwnSupersededVersion) {
   EXPECT_EQ(cache_.find_at(kPage, {.indexes = {3}})->version, 3);
 }
 
+TEST_F(PageCacheTest, VersionsOfAnUnreadPageAreKeptOnlyForLongTransactions) {
+  load(kPage);
+  PageVersion version = 0;
+  // Commits a version while a snapshot of the given age is open.
+  const auto commit_during_snapshot = [&](Duration age) {
+    const auto state = snapshots_.register_state({.snapshot = {.indexes = {version}}});
+    loop_.advance(age);
+    snapshots_.tick();
+    commit(++version);
+    loop_.run_until_idle();
+    return cache_.get_bytes() >= 2 * kPageBytes ? "kept" : "overwritten";
+  };
+  EXPECT_STREQ(commit_during_snapshot({}), "kept");
+  while (version < 20) {
+    commit_during_snapshot({});
+  }
+  EXPECT_STREQ(commit_during_snapshot({}), "overwritten");
+  EXPECT_STREQ(commit_during_snapshot(std::chrono::seconds(1)), "kept");
+  EXPECT_STREQ(commit_during_snapshot({}), "overwritten");
+  ASSERT_NE(cache_.find_newest(kPage), nullptr);
+  EXPECT_STREQ(commit_during_snapshot({}), "kept");
+}
+
 TEST_F(PageCacheTest, EvictionBoundsMemoryAndKeepsTrackingPinnedVersions) {
   load(kPage);
   ASSERT_TRUE(cache_.pin(kPage, cache_.get_generation()));
