@@ -60,6 +60,7 @@ bool Engine::has_ended(WriterEpoch writer_epoch) const {
 
 void Engine::tick() {
   services_.scheduler.tick();
+  services_.open_writes.tick();
   services_.conflicts.tick();
   services_.sync_policy.tick();
 }

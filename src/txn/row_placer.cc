@@ -121,12 +121,21 @@ Result<void> RowPlacer::move_generated_key(const KeyRead& read, PageTransaction&
   });
 }
 
-Result<void> RowPlacer::check_keys(const KeyRead& read, PageTransaction& target) {
-  ReadView& new_view = target.get_view();
+Result<void> RowPlacer::check_row_lock(const KeyRead& read, ReadView& new_view) {
+  return transaction_.get_options().is_replayed ? compare_keys(read, new_view)
+                                                : check_leaves(read, new_view);
+}
+
+Result<void> RowPlacer::compare_keys(const KeyRead& read, ReadView& new_view) {
   if (const std::optional<std::string> key = TRY(find_changed_key(read, new_view))) {
     PROBE("txn.validated_key_changed");
     return record_conflict(read.tree, TRY(find_position(new_view, read.tree, *key)).page.id);
   }
+  return {};
+}
+
+Result<void> RowPlacer::check_keys(const KeyRead& read, PageTransaction& target) {
+  TRY(compare_keys(read, target.get_view()));
   if (read.mode == ReadMode::kSnapshot || writes_leaf(read, transaction_.get_writes())) return {};
   return read.repeat_in(target);
 }
@@ -191,6 +200,8 @@ void RowPlacer::report_lost_leaves() {
     }
   }
   for (const auto& [leaf, keys] : keys_by_leaf) {
+    services_.open_writes.record_conflict(leaf.first);
+    if (transaction_.get_options().is_replayed) continue;
     services_.conflicts.record_interactive_loss(leaf.first, leaf.second, keys);
   }
 }

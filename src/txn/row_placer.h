@@ -33,14 +33,17 @@ class RowPlacer {
   // The body of a one-shot transaction. Fails with kSerializationFailure after a conflict.
   Result<void> place_rows(PageTransaction& target);
 
-  // Returns what made the last place_rows fail, if that was a conflict.
+  // Fails like place_rows, if new_view shows that another transaction has won the row of read.
+  Result<void> check_row_lock(const KeyRead& read, ReadView& new_view);
+
+  // Returns what made the last of these two fail, if that was a conflict.
   [[nodiscard]] const std::optional<Conflict>& get_conflict() const { return conflict_; }
 
   // Returns the leaves on which the transaction can lose, without their contents. Requires a
   // conflict.
   [[nodiscard]] WriteSet list_checked_leaves() const;
 
-  // Tells the ConflictTracker of each leaf that a concurrent transaction has written too.
+  // Records each leaf that a concurrent transaction has written too.
   void report_lost_leaves();
 
  private:
@@ -48,6 +51,7 @@ class RowPlacer {
   Result<void> check_schema(TreeId tree);
   Result<void> check_leaves(const KeyRead& read, ReadView& new_view);
   Result<void> move_generated_key(const KeyRead& read, PageTransaction& target);
+  Result<void> compare_keys(const KeyRead& read, ReadView& new_view);
   Result<void> check_keys(const KeyRead& read, PageTransaction& target);
   Result<void> confirm_plain_reads(PageTransaction& target);
   Result<std::optional<std::string>> find_changed_key(const KeyRead& read, ReadView& new_view);

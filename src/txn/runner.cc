@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/probe.h"
 #include "txn/conflict_error.h"
-#include "txn/row_placer.h"
 
 namespace quorate {
 namespace {
@@ -19,6 +19,8 @@ constexpr std::uint32_t kMaxLocalLossCount = 3;
 // A transaction with more pages than this claims them all after its first loss.
 constexpr std::size_t kLargePageCount = 16;
 constexpr std::size_t kMaxClaimedPageCount = 32'768;
+// A statement waits only for the rivals on its last reads.
+constexpr std::size_t kMaxAwaitedReadCount = 32;
 
 // Older than any waiting transaction.
 constexpr Priority kPrecedence = Duration(std::chrono::hours(24)).count() * kSlotCount;
@@ -61,6 +63,7 @@ bool depends_on_data(const Result<void>& result) {
 
 Runner::~Runner() {
   const MonitorScope lock = writer_.acquire_lock();
+  services_.open_writes.remove_writes(open_writes_);
   retry_state_ = {};
 }
 
@@ -87,6 +90,11 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
       options.requires_current_data && services_.sync_policy.should_synchronize();
   if (effective_options.is_strong) TRY(fiber_.synchronize());
   RetryState retry_state = take_retry_state(TurnKind::kExclusive);
+  awaited_read_count_ = 0;
+  if (retry_state.lost_leaf) {
+    TRY(services_.open_writes.add_write(open_writes_, fiber_, *retry_state.lost_leaf,
+                                        OpenWrites::OnRival::kWait));
+  }
   if (!retry_state.pages.empty()) request_turn(retry_state, kInteractiveWaitTimeout);
   TRY(wait_for_turn(retry_state));
   TRY(fiber_.wait_until_available());
@@ -101,7 +109,59 @@ Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
   TRY(rows.finish_execution());
   const Outcome outcome = TRY(commit_rows(rows, retry_state));
   if (outcome.kind == Outcome::Kind::kCommitted) return {};
+  return record_interactive_loss(rows, std::move(retry_state), outcome);
+}
 
+Result<void> Runner::wait_for_rivals(Transaction& transaction) {
+  auto& rows = dynamic_cast<RowTransaction&>(transaction);
+  open_writes_.record_activity();
+  if (!rows.has_buffered_work()) return {};
+  const std::span<const KeyRead> reads = rows.get_reads();
+  const std::size_t new_count = reads.size() - std::exchange(awaited_read_count_, reads.size());
+  for (const KeyRead& read : reads.last(std::min(new_count, kMaxAwaitedReadCount))) {
+    if (!read.is_row_lock() || !services_.open_writes.is_contended(read.tree)) continue;
+    const auto lock = fiber_.wait_for_lock();
+    const std::uint64_t id = rows.get_options().is_replayed
+                                 ? compute_checksum(read.range.begin)
+                                 : static_cast<std::uint64_t>(read.leaves.back().page);
+    // The commit of a rival would wait for the end of this transaction's turn.
+    TRY(services_.open_writes.add_write(
+        open_writes_, fiber_, {read.tree, id},
+        retry_state_.ticket ? OpenWrites::OnRival::kReplace : OpenWrites::OnRival::kWait));
+    if (read.has_same_leaves(rows.get_pages().get_view())) continue;
+
+    TRY(fiber_.wait_until_available());
+    ReadView newest_view(writer_, fiber_, Visibility::kCommitted);
+    newest_view.include_commits(services_.pending_commits);
+    RowPlacer placer(services_, rows);
+    Result<void> result = placer.check_row_lock(read, newest_view);
+    if (result) continue;
+    if (!placer.get_conflict()) return result;
+    PROBE("txn.early_loss");
+    placer.report_lost_leaves();
+    retry_state_.ticket.reset();
+    Outcome outcome = make_conflict_outcome(placer);
+    outcome.is_early = true;
+    return record_interactive_loss(rows, std::exchange(retry_state_, {}), outcome);
+  }
+  return {};
+}
+
+void Runner::release_rivals() {
+  if (open_writes_.is_empty() && !retry_state_.ticket) return;
+  const MonitorScope lock = writer_.acquire_lock();
+  services_.open_writes.remove_writes(open_writes_);
+  retry_state_.ticket.reset();
+}
+
+Runner::Outcome Runner::make_conflict_outcome(const RowPlacer& placer) {
+  return {.kind = Outcome::Kind::kAborted,
+          .write_set = std::make_shared<WriteSet>(placer.list_checked_leaves()),
+          .reason = placer.get_conflict()->reason};
+}
+
+Failure Runner::record_interactive_loss(RowTransaction& rows, RetryState retry_state,
+                                        const Outcome& outcome) {
   PROBE("txn.interactive_loss");
   if (!rows.has_buffered_work() && !retry_state.is_long()) record_conflict(outcome);
   // The client may retry late, on another connection or never, so no page is reserved until its
@@ -111,7 +171,14 @@ Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
   if (!rows.get_options().is_replayed &&
       (std::exchange(retry_state.is_retry, true) || lost_pages == last_lost_pages_ ||
        retry_state.is_long())) {
-    add_lost_pages(retry_state, outcome);
+    // Among this writer's interactive transactions, no claim is needed to go first.
+    if (outcome.is_early && outcome.reason.conflicting_slot == writer_.get_slot() &&
+        !retry_state.lost_leaf) {
+      retry_state.lost_leaf = {outcome.find_lost_access()->tree,
+                               static_cast<std::uint64_t>(outcome.reason.page)};
+    } else {
+      add_lost_pages(retry_state, outcome);
+    }
   }
   last_lost_pages_ = std::move(lost_pages);
   retry_state_ = std::move(retry_state);
@@ -158,10 +225,8 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
     return Failure(std::move(result.error()));
   }
   retry_state.ticket = std::move(placement.ticket);
-  if (!transaction.get_options().is_replayed && !retry_state.is_long()) placer.report_lost_leaves();
-  return Outcome{.kind = Outcome::Kind::kAborted,
-                 .write_set = std::make_shared<WriteSet>(placer.list_checked_leaves()),
-                 .reason = placer.get_conflict()->reason};
+  if (!retry_state.is_long()) placer.report_lost_leaves();
+  return make_conflict_outcome(placer);
 }
 
 // A vote can be lost to an attempt that only validates the page, or that loses too. As long as its

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "txn/bulk_turns.h"
-#include "txn/row_transaction.h"
+#include "txn/row_placer.h"
 #include "txn/transaction_manager.h"
 #include "txn/transaction_services.h"
 
@@ -20,6 +20,8 @@ class Runner final : public TransactionRunner {
 
   Result<std::unique_ptr<Transaction>> begin(const TransactionOptions& options) override;
   Result<void> commit(std::unique_ptr<Transaction> transaction) override;
+  Result<void> wait_for_rivals(Transaction& transaction) override;
+  void release_rivals() override;
   Result<void> run_one_shot(const TransactionOptions& options, Body body) override;
   Result<void> synchronize() override { return fiber_.synchronize(); }
   void set_interrupt(std::optional<Error> error) override {
@@ -58,6 +60,8 @@ class Runner final : public TransactionRunner {
     std::vector<PageId> validated_pages;
     // Of a bulk placement, which queues for them too.
     std::vector<PageId> turn_pages;
+    // An interactive retry takes its snapshot after the open transactions that have written this.
+    std::optional<OpenWrites::Target> lost_leaf;
     std::unique_ptr<ContentionScheduler::Ticket> ticket;
     // How long its last execution took.
     Duration duration{};
@@ -83,6 +87,8 @@ class Runner final : public TransactionRunner {
     std::shared_ptr<const WriteSet> write_set;
     AbortReason reason;
     std::vector<PageId> blocked_pages;
+    // Found by wait_for_rivals.
+    bool is_early = false;
 
     // Returns blocked_pages, or the page of a conflict. Empty after any other abort.
     [[nodiscard]] std::vector<PageId> get_lost_pages() const;
@@ -105,6 +111,11 @@ class Runner final : public TransactionRunner {
   Result<Outcome> commit_pages(PreparedAttempt prepared, RetryState& retry_state,
                                std::uint32_t max_retries);
   Result<Outcome> commit_rows(RowTransaction& transaction, RetryState& retry_state);
+
+  static Outcome make_conflict_outcome(const RowPlacer& placer);
+  // Prepares for the client's retry, and returns its error.
+  Failure record_interactive_loss(RowTransaction& rows, RetryState retry_state,
+                                  const Outcome& outcome);
 
   RetryState take_retry_state(TurnKind kind);
 
@@ -136,6 +147,9 @@ class Runner final : public TransactionRunner {
   MonotonicTime retry_deadline_ = MonotonicTime::min();
   // Set while the client's one-shot transactions are long, once one of them has had a conflict.
   bool buffers_long_transactions_ = false;
+  OpenWrites::Holder open_writes_;
+  // The reads of the open transaction that wait_for_rivals has seen.
+  std::size_t awaited_read_count_ = 0;
   BulkTurnPolicy bulk_turn_policy_;
   // Of the client's last interactive loser.
   std::vector<PageId> last_lost_pages_;

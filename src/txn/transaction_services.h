@@ -2,6 +2,7 @@
 
 #include "txn/conflict_tracker.h"
 #include "txn/contention_scheduler.h"
+#include "txn/open_writes.h"
 #include "txn/pending_commits.h"
 #include "txn/spill_registry.h"
 #include "txn/sync_points.h"
@@ -17,6 +18,7 @@ struct TransactionServices {
         sync_points(page_writer),
         sync_policy(page_writer.get_context()),
         scheduler(page_writer),
+        open_writes(page_writer.get_context()),
         conflicts(page_writer, maintenance) {}
 
   Writer& writer;
@@ -25,6 +27,7 @@ struct TransactionServices {
   SyncPoints sync_points;
   SyncPolicy sync_policy;
   ContentionScheduler scheduler;
+  OpenWrites open_writes;
   MaintenanceQueue maintenance;
   ConflictTracker conflicts;
 };

@@ -6,10 +6,12 @@
 #include "sql/session/row_stream.h"
 
 namespace quorate {
+namespace {
 
-Result<bool> replay_queries(SessionContext& context) {
-  const absl::Cleanup restore_settings = [&, settings = context.settings.get_snapshot()] {
+Result<bool> execute_and_compare(SessionContext& context) {
+  const absl::Cleanup restore_state = [&, settings = context.settings.get_snapshot(), timestamp = context.evaluation.statement_timestamp] {
     context.settings.restore_snapshot(settings);
+    context.evaluation.statement_timestamp = timestamp;
   };
   for (const ReplayLog::Entry& entry : context.transaction_state.replay_log.get_entries()) {
     context.settings.restore_snapshot(entry.settings);
@@ -28,6 +30,20 @@ Result<bool> replay_queries(SessionContext& context) {
     if (*digest != expected) return false;
   }
   return true;
+}
+
+}  // namespace
+
+bool is_data_error(ErrorCode code) {
+  return code != ErrorCode::kSerializationFailure && code != ErrorCode::kUnavailable &&
+         code != ErrorCode::kSnapshotTooOld && code != ErrorCode::kQueryCanceled &&
+         code != ErrorCode::kAdminShutdown;
+}
+
+Result<bool> replay_queries(SessionContext& context) {
+  Result<bool> is_unchanged = execute_and_compare(context);
+  if (!is_unchanged && is_data_error(is_unchanged.error()->code)) return false;
+  return is_unchanged;
 }
 
 }  // namespace quorate

@@ -25,13 +25,6 @@ TransactionOutcome get_outcome(const Result<void>& commit_result) {
                                                                    : TransactionOutcome::kAborted;
 }
 
-// Returns whether a replayed query failed because of the data that it found.
-bool is_data_error(ErrorCode code) {
-  return code != ErrorCode::kSerializationFailure && code != ErrorCode::kUnavailable &&
-         code != ErrorCode::kSnapshotTooOld && code != ErrorCode::kQueryCanceled &&
-         code != ErrorCode::kAdminShutdown;
-}
-
 Failure make_no_block_error(std::string_view command) {
   return make_error(ErrorCode::kNoActiveSqlTransaction, "{} can only be used in transaction blocks",
                     command);
@@ -112,7 +105,6 @@ Result<void> TransactionController::handle_new_lock() {
   return context_.transaction->begin_statement(StatementKind::kLocking);
 }
 
-// Requires an interactive transaction that has neither read nor written a table.
 Result<void> TransactionController::replace_snapshot() {
   TRY(portals_.buffer_running_portals());
   std::vector<Savepoint> savepoints = std::exchange(state_.execution.savepoints, {});
@@ -418,13 +410,8 @@ Result<void> TransactionController::replay_transaction(Error conflict) {
         }
         // Planning again could give a literal such as 'today' another value.
         context_.set_catalog(catalog);
-        Result<bool> is_unchanged = replay_queries(context_);
-        if (!is_unchanged && !is_data_error(is_unchanged.error()->code)) {
-          return Failure(std::move(is_unchanged.error()));
-        }
-        if (is_unchanged.value_or(false)) return {};
-        return make_error(kRefused,
-                          "The transaction was replayed, but a result already sent has changed.");
+        if (TRY(replay_queries(context_))) return {};
+ return make_error(kRefused, "{}", kChangedResultDetail);
       },
       ExecutionKind::kReplay);
   if (result || result.error()->code != kRefused) return result;
@@ -435,6 +422,7 @@ Result<void> TransactionController::replay_transaction(Error conflict) {
 void TransactionController::discard_transaction() {
   detach_transaction();
   interactive_transaction_.reset();
+  context_.runner->release_rivals();
   release_transaction_id(TransactionOutcome::kAborted);
 }
 

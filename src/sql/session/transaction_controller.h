@@ -33,6 +33,12 @@ class TransactionController {
   // Acquires a snapshot for one statement. Under READ COMMITTED, that may replace the catalog.
   Result<void> begin_statement(StatementKind kind);
 
+  // Returns whether the next statement gets a snapshot of its own.
+  [[nodiscard]] bool renews_snapshot() const;
+
+  // Discards the reads and writes of an interactive transaction, and takes a new snapshot.
+  Result<void> replace_snapshot();
+
   // Call between statements if ExecutionState::has_new_lock is set. The later ones then see the
   // commits of the previous holder, or else the transaction fails with kSerializationFailure.
   Result<void> handle_new_lock();
@@ -66,9 +72,7 @@ class TransactionController {
 
  private:
   [[nodiscard]] TransactionOptions get_options() const;
-  [[nodiscard]] bool renews_snapshot() const;
   Result<void> renew_snapshot(StatementKind kind);
-  Result<void> replace_snapshot();
   [[nodiscard]] Result<void> validate_locks() const;
   Result<void> attach_transaction(Transaction& transaction);
   void detach_transaction();

@@ -125,6 +125,7 @@ class BlockingTransaction final : public Transaction {
 
   [[nodiscard]] std::vector<Change> take_changes() { return std::move(changes_); }
   [[nodiscard]] std::unique_ptr<Transaction> release_target() { return std::move(owned_target_); }
+  [[nodiscard]] Transaction& get_target() { return target_; }
 
  private:
   class BlockingCursor final : public Cursor {
