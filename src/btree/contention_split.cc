@@ -44,11 +44,7 @@ std::optional<Change> find_single_change(const Page& base, const Page& changed) 
     return std::nullopt;
   }
   const std::vector<Change> changes = find_changes(base, changed);
-  // The consumers of a queue all erase its first entry, and then the next. No split separates them.
-  const auto erases_first_entry = [](const Change& change) {
-    return change.kind == Change::Kind::kErase && change.position == 1;
-  };
-  if (changes.empty() || std::ranges::any_of(changes, erases_first_entry)) return std::nullopt;
+  if (changes.empty() || erases_first_entry(base, changed)) return std::nullopt;
   if (changes.front().position == changes.back().position) return changes.front();
   const auto [first, second] = std::ranges::minmax(changes, {}, &Change::kind);
   if (changes.size() == 2 && first.kind == Change::Kind::kInsert &&
@@ -71,6 +67,12 @@ std::vector<std::string> find_keys_around(const Page& base, const std::optional<
 }
 
 }  // namespace
+
+bool erases_first_entry(const Page& base, const Page& changed) {
+  if (!base.is_leaf() || !changed.is_leaf() || base.get_entry_count() == 0) return false;
+  const std::size_t index = changed.find_lower_bound(base.get_key(0));
+  return index == changed.get_entry_count() || changed.get_key(index) != base.get_key(0);
+}
 
 std::vector<std::string> find_isolating_keys(const Page& base, const Page& changed) {
   return find_keys_around(base, find_single_change(base, changed));

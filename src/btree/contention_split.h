@@ -8,6 +8,9 @@
 
 namespace quorate {
 
+// The consumers of a queue all erase its first entry, and then the next. No split separates them.
+bool erases_first_entry(const Page& base, const Page& changed);
+
 // Returns the split keys that give the row in which the leaf `changed` differs from `base` a leaf
 // of its own. One erased and one inserted entry count as one row, because that is how an update
 // moves an index entry.

@@ -29,12 +29,11 @@ constexpr std::uint64_t kCommitsPerSplit = 256;
 }  // namespace
 
 void ConflictTracker::record_conflict(const PageAccess& loser,
-                                      std::optional<Slot> conflicting_writer) {
+                                      std::optional<Slot> conflicting_writer, bool may_split) {
   record(loser.tree, loser.page, Cost::kReExecution, conflicting_writer, [&](const Page& image) {
     // A loss to a split is no reason for another one.
-    const bool may_split = loser.kind == RecordKind::kWrite &&
-                           conflicting_writer != writer_.get_slot() &&
-                           image.get_right_sibling() == loser.base_image->get_right_sibling();
+    may_split = may_split && loser.base_image && conflicting_writer != writer_.get_slot() &&
+                image.get_right_sibling() == loser.base_image->get_right_sibling();
     return may_split ? find_isolating_keys(*loser.base_image, *loser.image)
                      : std::vector<std::string>();
   });

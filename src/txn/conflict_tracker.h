@@ -21,7 +21,8 @@ class ConflictTracker {
   void record_commit() { ++commit_count_; }
 
   // Records that a one-shot transaction lost on a page, or has to wait for it.
-  void record_conflict(const PageAccess& loser, std::optional<Slot> conflicting_writer);
+  void record_conflict(const PageAccess& loser, std::optional<Slot> conflicting_writer,
+                       bool may_split);
 
   // Records that an interactive transaction wrote keys of a leaf, and failed because another one
   // wrote that leaf too.

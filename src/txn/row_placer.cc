@@ -183,7 +183,7 @@ WriteSet RowPlacer::list_checked_leaves() const {
   }
   WriteSet leaves;
   for (const auto& [page, tree] : trees) {
-    leaves.pages.push_back({.page = page, .tree = tree, .kind = RecordKind::kRead});
+    leaves.pages.push_back({.page = page, .tree = tree});
   }
   return leaves;
 }

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/probe.h"
+#include "btree/contention_split.h"
 #include "txn/conflict_error.h"
 
 namespace quorate {
@@ -18,12 +19,17 @@ constexpr std::uint32_t kMaxRestartCount = 16;
 constexpr std::uint32_t kMaxLocalLossCount = 3;
 // A transaction with more pages than this claims them all after its first loss.
 constexpr std::size_t kLargePageCount = 16;
+// After more losses, a small one also claims the pages that it only validates.
+constexpr std::uint32_t kMaxPartialLossCount = 4;
 constexpr std::size_t kMaxClaimedPageCount = 32'768;
 // A statement waits only for the rivals on its last reads.
 constexpr std::size_t kMaxAwaitedReadCount = 32;
 
 // Older than any waiting transaction.
 constexpr Priority kPrecedence = Duration(std::chrono::hours(24)).count() * kSlotCount;
+// After a cascading abort, an attempt counts as this much older. It then keeps the pages that it
+// had won, although their losers have claimed them meanwhile, and does not start another cascade.
+constexpr Priority kCascadeSeniority = Duration(250ms).count() * kSlotCount;
 
 constexpr Duration kOneShotWaitTimeout = 10'000ms;
 constexpr Duration kInteractiveWaitTimeout = 1000ms;
@@ -57,6 +63,16 @@ bool is_bufferable(const PageTransaction& pages, std::size_t write_count) {
 bool depends_on_data(const Result<void>& result) {
   return result || (result.error()->code != ErrorCode::kSerializationFailure &&
                     result.error()->code != ErrorCode::kUnavailable);
+}
+
+// Its rivals then take the same row, and write all the same pages. An entry that has a leaf to
+// itself is more likely that of a hot row.
+bool consumes_queue(const WriteSet& write_set) {
+  return write_set.pages.size() <= kLargePageCount &&
+         std::ranges::any_of(write_set.pages, [](const PageAccess& access) {
+           return access.base_image && access.base_image->get_entry_count() > 1 &&
+                  erases_first_entry(*access.base_image, *access.image);
+         });
 }
 
 }  // namespace
@@ -269,9 +285,9 @@ Result<void> Runner::run_one_shot(const TransactionOptions& options, Body body) 
                                                                : std::nullopt);
 }
 
-Result<void> Runner::run_with_precedence(PageBody body) {
+Result<void> Runner::run_with_precedence(TurnKind kind, PageBody body) {
   const MonitorScope lock = writer_.acquire_lock();
-  RetryState retry_state = take_retry_state(TurnKind::kShared);
+  RetryState retry_state = take_retry_state(kind);
   retry_state.priority -= kPrecedence;
   return run_without_spilling({}, std::move(retry_state), body);
 }
@@ -313,6 +329,7 @@ Result<void> Runner::run_with_retries(TransactionOptions options, RetryState& re
         TRY(is_buffered ? execute_buffered(options, retry_state, *row_body)
                         : execute_on_pages(options, retry_state, body, std::move(*snapshot)));
     if (outcome.kind == kCommitted) return {};
+    retry_state.follows_cascade = outcome.reason.cause == AbortCause::kPredecessorAborted;
     retry_state.has_restarted |= outcome.kind == kRestarted;
     if (outcome.kind == kRestarted && ++restart_count >= kMaxRestartCount) {
       retry_state.kind = TurnKind::kExclusive;
@@ -437,7 +454,8 @@ void Runner::record_conflict(const Outcome& outcome) {
   const PageAccess* const access = outcome.find_lost_access();
   if (access == nullptr) return;
   const std::optional<Slot> slot = outcome.reason.conflicting_slot;
-  services_.conflicts.record_conflict(*access, slot);
+  services_.conflicts.record_conflict(*access, slot,
+                                      /*may_split=*/!consumes_queue(*outcome.write_set));
   if (slot && slot != writer_.get_slot()) services_.scheduler.record_lost_vote(access->page);
 }
 
@@ -514,6 +532,7 @@ Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, RetryState& re
     }
   }
 
+  if (retry_state.follows_cascade) write_set.priority -= kCascadeSeniority;
   write_set.is_urgent = ticket && ticket->is_contended();
   const AttemptRef attempt = writer_.get_pipeline().try_submit(std::move(prepared.attempt));
   prepared.pins.release_pages();
@@ -611,8 +630,13 @@ bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) {
   // A transaction that keeps losing may do so on a different page each time.
   const bool is_large = outcome.write_set->pages.size() > kLargePageCount;
   const std::uint32_t tolerated_loss_count = !retry_state.turn_pages.empty() ? 2 : !is_large;
-  if (retry_state.is_long() || retry_state.loss_count > tolerated_loss_count) {
+  if (retry_state.is_long() || retry_state.loss_count > tolerated_loss_count ||
+      consumes_queue(*outcome.write_set)) {
+    // A page that every writer validates, such as the parent of a foreign key, may never change.
+    const bool claims_validated_pages =
+        is_large || retry_state.is_long() || retry_state.loss_count > kMaxPartialLossCount;
     for (const PageAccess& access : outcome.write_set->pages) {
+      if (access.kind == RecordKind::kRead && !claims_validated_pages) continue;
       if (!access.is_private && pages.size() < kMaxClaimedPageCount) pages.push_back(access.page);
     }
   }

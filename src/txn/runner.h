@@ -39,7 +39,7 @@ class Runner final : public TransactionRunner {
 
   // Like run_one_shot, but never spills, and goes ahead of every waiting transaction. For short
   // work that removes the cause of their conflicts.
-  Result<void> run_with_precedence(PageBody body);
+  Result<void> run_with_precedence(TurnKind kind, PageBody body);
 
  private:
   // What one transaction carries from each execution to the next.
@@ -49,6 +49,8 @@ class Runner final : public TransactionRunner {
     // It is a client's one-shot transaction, whose body does not need the writer's lock.
     bool may_run_unlocked = false;
     bool has_restarted = false;
+    // Its last attempt was aborted with a predecessor.
+    bool follows_cascade = false;
     // An interactive transaction has failed, and this is probably its retry.
     bool is_retry = false;
     // Its last execution could have run as a RowTransaction.

@@ -98,8 +98,10 @@ void TreeMaintainer::post_separators() {
   Runner runner(services_);
   while (true) {
     services_.maintenance.get_separators().process_batch([&](std::span<const Separator> batch) {
-      count_failure(runner.run_maintenance(
-          {}, [&](PageTransaction& transaction) { return post_batch(transaction, batch); }));
+      // A new root may still have the queue of the leaf that it was.
+      count_failure(runner.run_with_precedence(
+          TurnKind::kExclusive,
+          [&](PageTransaction& transaction) { return post_batch(transaction, batch); }));
     });
   }
 }
@@ -109,6 +111,7 @@ void TreeMaintainer::split_contended_leaves() {
   while (true) {
     services_.maintenance.get_contention_splits().process_batch([&](std::span<const TreeKey> keys) {
       count_failure(runner.run_with_precedence(
+          TurnKind::kShared,
           [&](PageTransaction& transaction) { return split_leaf(transaction, keys); }));
     });
   }

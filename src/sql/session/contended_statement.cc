@@ -51,9 +51,8 @@ bool ContendedStatement::can_restart() const {
   if (state_.id) return false;
   if (is_first_ || !state_.replay_log.is_recording()) return is_first_;
   const auto entries = state_.replay_log.get_entries();
-  return std::ranges::all_of(entries.first(entries.size() - 1), [](const auto& entry) {
-           return entry.digest->has_reached_end;
-         });
+  return std::ranges::all_of(entries.first(entries.size() - 1),
+                             [](const auto& entry) { return entry.digest->has_reached_end; });
 }
 
 Result<void> ContendedStatement::restart_transaction(StatementKind kind, Error conflict) {

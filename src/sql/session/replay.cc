@@ -9,7 +9,8 @@ namespace quorate {
 namespace {
 
 Result<bool> execute_and_compare(SessionContext& context) {
-  const absl::Cleanup restore_state = [&, settings = context.settings.get_snapshot(), timestamp = context.evaluation.statement_timestamp] {
+  const absl::Cleanup restore_state = [&, settings = context.settings.get_snapshot(),
+                                       timestamp = context.evaluation.statement_timestamp] {
     context.settings.restore_snapshot(settings);
     context.evaluation.statement_timestamp = timestamp;
   };

@@ -411,7 +411,7 @@ Result<void> TransactionController::replay_transaction(Error conflict) {
         // Planning again could give a literal such as 'today' another value.
         context_.set_catalog(catalog);
         if (TRY(replay_queries(context_))) return {};
- return make_error(kRefused, "{}", kChangedResultDetail);
+        return make_error(kRefused, "{}", kChangedResultDetail);
       },
       ExecutionKind::kReplay);
   if (result || result.error()->code != kRefused) return result;

@@ -104,12 +104,13 @@ TEST_F(ContentionSplitScenario, RowsWrittenTogetherStayOnOneLeaf) {
   insert_client_rows();
   std::size_t round = 0;
   const ClientWrite transfer = [&](Transaction& transaction, std::size_t client) -> Result<void> {
-    const std::string value = std::to_string(round + 1);
+    // With the value of its neighbour, a client would change only one row.
+    const std::string value = fmt::format("{}-{:02}", round, client);
     TRY(transaction.put(get_tree(), fmt::format("{:02}", client), value));
     return transaction.put(get_tree(), fmt::format("{:02}", (client + 1) % kClientCount), value);
   };
   for (; round < 6; ++round) {
-    EXPECT_GE(run_round(transfer), kClientCount - 2);
+    EXPECT_EQ(run_round(transfer), kClientCount - 1);
   }
 }
 

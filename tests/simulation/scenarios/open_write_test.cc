@@ -16,8 +16,8 @@ class OpenWriteScenario : public KeyValueScenario {
   // Makes the trees 0 and 1 contended.
   void cause_conflicts() {
     for (int count = 0; count < 40; ++count) {
-      wait_for_clients({start_client({0, 1}, 1ms, /*waits=*/false),
-                        start_client({0, 1}, 2ms, /*waits=*/false)});
+      wait_for_clients(
+          {start_client({0, 1}, 1ms, /*waits=*/false), start_client({0, 1}, 2ms, /*waits=*/false)});
     }
   }
 

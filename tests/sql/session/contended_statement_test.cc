@@ -38,10 +38,11 @@ TEST_F(ContendedStatementTest, FailsAtOnceAfterAnEarlierQuery) {
 
 TEST_F(ContendedStatementTest, FirstQueryOfATableRunsAgainFromTheSameState) {
   session_.run_statements("SET app.path = 'a'; BEGIN; SELECT 1");
-  EXPECT_THAT(run_after_rival(
-                  "UPDATE counters SET total = total + 10 RETURNING total, nextval('notes_id_seq'), "
-                  "set_config('app.path', current_setting('app.path') || 'b', false)"),
-              has_responses("11|1|ab", "UPDATE 1"));
+  EXPECT_THAT(
+      run_after_rival(
+          "UPDATE counters SET total = total + 10 RETURNING total, nextval('notes_id_seq'), "
+          "set_config('app.path', current_setting('app.path') || 'b', false)"),
+      has_responses("11|1|ab", "UPDATE 1"));
   session_.run_statements("COMMIT");
   EXPECT_THAT(peer_.select_rows("SELECT total FROM counters"), has_responses("11"));
 }
