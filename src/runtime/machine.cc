@@ -80,7 +80,7 @@ std::optional<std::size_t> find_disk_interrupt_core(std::string_view statistics)
   return highest - counts.begin();
 }
 
-cpu_set_t choose_node_affinity() {
+cpu_set_t choose_event_loop_affinity() {
   cpu_set_t affinity = get_affinity();
   const auto core = find_disk_interrupt_core(read_whole_file("/proc/softirqs").value_or(""));
   if (core && CPU_COUNT(&affinity) >= kMinCoreCountToReserveOne) CPU_CLR(*core, &affinity);

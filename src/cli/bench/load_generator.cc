@@ -195,6 +195,8 @@ void raise_descriptor_limit() {
 Result<RunStatistics> run_workload(const RunPlan& plan, Ledger& ledger,
                                    ProgressHandler handle_progress) {
   raise_descriptor_limit();
+  const cpu_set_t affinity = choose_event_loop_affinity();
+  sched_setaffinity(0, sizeof affinity, &affinity);
   Result<RunStatistics> statistics = LoadGenerator(plan).run_clients(handle_progress);
   ++ledger.started_run_count;
   ++ledger.finished_run_count;

@@ -51,7 +51,7 @@ Result<void> start_daemon(const std::vector<std::string>& arguments,
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return make_file_error("start", arguments[0]);
   const FileDescriptor read_end(pipe_ends[0]);
   FileDescriptor write_end(pipe_ends[1]);
-  const cpu_set_t affinity = choose_node_affinity();
+  const cpu_set_t affinity = choose_event_loop_affinity();
   const pid_t child = fork();
   if (child < 0) return make_file_error("start", arguments[0]);
   if (child == 0) {

@@ -14,7 +14,7 @@
 
 namespace quorate {
 
-// Starts arguments[0] in a new session, on the cores of choose_node_affinity, with its output
+// Starts arguments[0] in a new session, on the cores of choose_event_loop_affinity, with its output
 // appended to log_path. On return, the process holds the lock, or it has exited because of a
 // failure or because another one holds it.
 Result<void> start_daemon(const std::vector<std::string>& arguments,
