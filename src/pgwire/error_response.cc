@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "sql/catalog/schema.h"
+#include "sql/catalog/object_names.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -32,8 +32,11 @@ void add_report(MessageWriter& writer, Severity severity, const ErrorFields& rep
     append_field('H', report.hint, output);
     if (report.position > 0) append_field('P', std::to_string(report.position), output);
     append_field('W', report.context, output);
-    if (!report.table_name.empty()) append_field('s', kUserNamespace, output);
-    append_field('t', report.table_name, output);
+    // table_name is qualified, and quoted as in SQL.
+    if (const auto names = split_identifiers(report.table_name, '.'); names && names->size() == 2) {
+      append_field('s', names->front(), output);
+      append_field('t', names->back(), output);
+    }
     append_field('c', report.column_name, output);
     append_field('n', report.constraint_name, output);
     output.push_back('\0');

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "btree/tree_size.h"
 #include "txn/deferred_writes.h"
 #include "txn/freshness_check.h"
 #include "txn/page_spiller.h"
@@ -59,6 +60,10 @@ class PageTransaction final : public Transaction, private PageSource {
                                ReadMode mode) override;
   Result<void> prefetch_keys(TreeId tree, std::span<const std::string_view> keys) override;
   Result<double> estimate_leaf_count(TreeId tree, const KeyRange& range) override;
+  Result<TreeSize> estimate_size(TreeId tree) override {
+    TRY(begin_operation(tree));
+    return estimate_tree_size(*this, tree);
+  }
   Result<bool> insert(TreeId tree, std::string_view key, std::string_view value) override;
   Result<void> put(TreeId tree, std::string_view key, std::string_view value) override;
   Result<bool> erase(TreeId tree, std::string_view key) override;

@@ -33,6 +33,7 @@ class RowTransaction final : public Transaction {
   Result<double> estimate_leaf_count(TreeId tree, const KeyRange& range) override {
     return pages_->estimate_leaf_count(tree, range);
   }
+  Result<TreeSize> estimate_size(TreeId tree) override { return pages_->estimate_size(tree); }
   Result<bool> insert(TreeId tree, std::string_view key, std::string_view value) override;
   Result<void> put(TreeId tree, std::string_view key, std::string_view value) override;
   Result<bool> erase(TreeId tree, std::string_view key) override;

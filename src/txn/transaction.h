@@ -12,6 +12,8 @@
 
 namespace quorate {
 
+struct TreeSize;
+
 // Iterates over a key range. Must not outlive its transaction. A key that is present throughout
 // the scan is returned exactly once; the transaction's writes after the scan was opened may or
 // may not be seen.
@@ -85,6 +87,8 @@ class Transaction {
 
   // Returns about how many leaves start within range. The commit does not depend on the result.
   virtual Result<double> estimate_leaf_count(TreeId tree, const KeyRange& range) = 0;
+  // See btree/tree_size.h. The commit does not depend on the result.
+  virtual Result<TreeSize> estimate_size(TreeId tree) = 0;
 
   // Writes fail with kProgramLimitExceeded above kMaxKeyBytes, kMaxEntryBytes or the transaction
   // size limit. Replacing a value by one of equal size logs only the bytes that differ.

@@ -90,16 +90,42 @@ def parameters(dsn):
     return conninfo_to_dict(dsn)
 
 
-@pytest.fixture(scope="session")
-def node_modules():
-    """The directory that holds node-postgres, which npm installs on first use."""
-    directory = BUILD_DIRECTORY / "javascript"
+@pytest.fixture
+def empty_database(dsn):
+    """Like dsn, but the database has only an empty schema public, also after the test."""
+
+    def drop_schemas():
+        with psycopg.connect(dsn) as connection:
+            for name, in connection.execute(
+                    "SELECT quote_ident(nspname) FROM pg_namespace "
+                    "WHERE nspname NOT IN ('pg_catalog', 'information_schema')").fetchall():
+                connection.execute(f"DROP SCHEMA {name} CASCADE")
+            connection.execute("CREATE SCHEMA public")
+
+    drop_schemas()
+    yield dsn
+    drop_schemas()
+
+
+def make_url(dsn):
+    return "postgresql://{user}:{password}@{host}:{port}/{dbname}".format(**conninfo_to_dict(dsn))
+
+
+def install_node_modules(package_directory):
+    """Installs the dependencies of a package.json on first use, and returns their directory."""
+    directory = BUILD_DIRECTORY / "npm" / package_directory.name
     if not (directory / "node_modules/pg").exists():
-        directory.mkdir(exist_ok=True)
-        shutil.copy(SOURCE_DIRECTORY / "examples/javascript/package.json", directory)
+        directory.mkdir(parents=True, exist_ok=True)
+        shutil.copy(package_directory / "package.json", directory)
         subprocess.run(
             ["npm", "install", "--omit=dev", "--ignore-scripts"], cwd=directory, check=True)
     return directory / "node_modules"
+
+
+@pytest.fixture(scope="session")
+def node_modules():
+    """The directory that holds node-postgres."""
+    return install_node_modules(SOURCE_DIRECTORY / "examples/javascript")
 
 
 @pytest.fixture

@@ -67,3 +67,22 @@ INSERT INTO order_lines
 INSERT INTO audit_log VALUES
     ('2026-05-01 12:00:00.123', repeat('long ', 5000), 0.1), ('infinity', NULL, 'NaN');
 ALTER TABLE order_lines ADD CONSTRAINT price_is_small CHECK (price < 50) NOT VALID;
+
+-- Another schema, with names that public also has.
+CREATE SCHEMA archive;
+COMMENT ON SCHEMA archive IS 'closed years';
+GRANT USAGE ON SCHEMA archive TO shop;
+SET search_path = archive, public;
+CREATE TYPE order_status AS ENUM ('open', 'closed');
+CREATE TABLE orders (
+    id serial PRIMARY KEY,
+    number bigint GENERATED ALWAYS AS IDENTITY,
+    customer_id bigint REFERENCES customers,
+    status order_status DEFAULT 'open'
+);
+CREATE INDEX ON orders (customer_id) WHERE status = 'open';
+CREATE VIEW open_orders AS SELECT orders.id, orders.number FROM orders
+    WHERE orders.status = 'open'::order_status;
+GRANT SELECT ON ALL TABLES IN SCHEMA archive TO shop;
+INSERT INTO orders (customer_id) SELECT min(id) FROM customers;
+RESET search_path;

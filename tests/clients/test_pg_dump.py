@@ -12,8 +12,9 @@ from servers import PostgresqlOptions, start_postgresql  # noqa: E402
 
 # Above the ports of the cluster, and within the range of base_port.
 POSTGRESQL_PORT_OFFSET = 90
-RELATION_NAMES = ["customers", "orders", "order_lines", "audit_log", "revenue", "best_customers"]
-SEQUENCE_NAMES = ["customers_id_seq", "orders_id_seq", "invoice_numbers"]
+RELATION_NAMES = ["customers", "orders", "order_lines", "audit_log", "revenue", "best_customers",
+                  "archive.orders", "archive.open_orders"]
+SEQUENCE_NAMES = ["customers_id_seq", "orders_id_seq", "invoice_numbers", "archive.orders_id_seq"]
 STATE_QUERIES = [
     *(f"TABLE {name} ORDER BY 1, 2" for name in RELATION_NAMES),
     *(f"SELECT last_value, is_called FROM {name}" for name in SEQUENCE_NAMES)]
@@ -71,18 +72,11 @@ def create_database(postgresql):
 
 
 @pytest.fixture
-def quorate(dsn):
+def quorate(empty_database):
     """The DSN of a writer whose database has no relation or type, and has the role shop."""
-    drop_objects = r"""
-        SELECT format('DROP %s IF EXISTS %I CASCADE',
-                      CASE relkind WHEN 'r' THEN 'TABLE' WHEN 'v' THEN 'VIEW' ELSE 'SEQUENCE' END,
-                      relname)
-        FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind <> 'i' \gexec
-        SELECT format('DROP TYPE %I', typname) FROM pg_type WHERE typtype = 'e' \gexec
-        """
-    run_script(dsn, f"{drop_objects} CREATE ROLE shop")
-    yield dsn
-    run_script(dsn, f"{drop_objects} DROP ROLE shop")
+    run_script(empty_database, "CREATE ROLE shop")
+    yield empty_database
+    run_script(empty_database, "DROP ROLE shop")
 
 
 @pytest.mark.parametrize("dump_format", ["plain", "custom"])

@@ -38,7 +38,7 @@ def psql(run_client):
     (r"\d depots_id_seq", ["Owned by: public.depots.id"]),
     (r"\d+ depots", ["name | character varying(20) | | not null | | extended | | |"]),
     (r"\d+ heavy_parcels", ["View definition:"]),
-    (r"\dt+", ["List of relations"]),
+    (r"\dt+", ["public | depots | table | quorate | permanent | heap | 16 kB |"]),
     (r"\dn", ["List of schemas"]),
     (r"\l", ["quorate | quorate | UTF8 | C | C.utf8 | | libc |"]),
 ])

@@ -102,3 +102,16 @@ CREATE TABLE stages (
     stage "Stage" PRIMARY KEY DEFAULT 'new', history "Stage"[],
     is_open boolean GENERATED ALWAYS AS (stage < 'done') STORED);
 INSERT INTO stages SELECT stage, ARRAY[stage] FROM unnest(enum_range(NULL::"Stage")) stage;
+
+CREATE SCHEMA "Old Depot";
+COMMENT ON SCHEMA "Old Depot" IS 'closed';
+SET search_path = "Old Depot", public;
+CREATE TYPE state AS ENUM ('stored');
+CREATE TABLE parcels (id serial PRIMARY KEY, state state DEFAULT 'stored', parent int REFERENCES parcels);
+CREATE VIEW old_parcels AS TABLE parcels;
+ALTER TABLE parcels ADD number int GENERATED ALWAYS AS IDENTITY;
+INSERT INTO parcels DEFAULT VALUES;
+RESET search_path;
+GRANT USAGE ON SCHEMA "Old Depot" TO clerk;
+GRANT SELECT ON "Old Depot".old_parcels TO clerk;
+ALTER ROLE clerk SET search_path = public, "Old Depot";

@@ -75,6 +75,8 @@ TEST_F(BackupTest, EveryKindOfObjectSurvives) {
       " col_description(attrelid, attnum),"
       " attidentity, pg_get_expr(adbin, adrelid) FROM pg_attribute LEFT JOIN pg_attrdef"
       " ON adrelid = attrelid AND adnum = attnum WHERE NOT attisdropped ORDER BY 1, attnum, 2");
+  expect_same_result(R"(TABLE "Old Depot".old_parcels)");
+  expect_same_result("SELECT nspname, nspacl, obj_description(oid) FROM pg_namespace ORDER BY 1");
   expect_same_result("SELECT indexdef FROM pg_indexes ORDER BY 1");
   expect_same_result(
       "SELECT conname, convalidated, pg_get_constraintdef(oid) FROM pg_constraint ORDER BY 1");
@@ -98,6 +100,7 @@ TEST_F(BackupTest, EveryKindOfObjectSurvives) {
             "parcels_by_time_unsharded|WITH (shard_by_writer='off')");
   SqlClient clerk(restored_.get_dsn(0) + " user=clerk password='clerk secret'");
   EXPECT_EQ(clerk.execute("SELECT count(*) FROM heavy"), "2");
+  EXPECT_EQ(clerk.execute("SELECT state FROM old_parcels"), "stored");
   EXPECT_EQ(clerk.execute("TABLE parcels"), "ERROR 42501");
   EXPECT_EQ(clerk.execute("TABLE quorate_restore_script"), "ERROR 42501");
 }

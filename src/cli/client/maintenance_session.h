@@ -20,6 +20,7 @@ inline Result<client::Connection> open_maintenance_session(const std::string& ds
       "SET quorate.read_consistency = strong; SET TimeZone = 'UTC'; SET extra_float_digits = 1;"
       "SET default_transaction_isolation = 'repeatable read'; SET statement_timeout = 0;"
       "SET default_transaction_read_only = off; SET IntervalStyle = postgres;"
+      "SET search_path = public;"
       "SET idle_in_transaction_session_timeout = 0; SET idle_session_timeout = 0"));
   return connection;
 }

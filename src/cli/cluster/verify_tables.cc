@@ -10,9 +10,7 @@ Result<void> verify_tables(const std::string& dsn) {
   constexpr auto kTableTimeout = std::chrono::hours(24);
   client::Connection connection = TRY(open_maintenance_session(dsn));
   connection.set_timeout(kTableTimeout);
-  constexpr std::string_view kTables =
-      "pg_class c JOIN pg_namespace n ON n.oid = relnamespace "
-      "WHERE nspname = 'public' AND relkind = 'r'";
+  constexpr std::string_view kTables = "pg_class c WHERE relkind = 'r'";
   const client::Rows tables =
       TRY(connection.execute(fmt::format("SELECT c.oid, relname FROM {} ORDER BY 2", kTables)));
   std::size_t damaged_count = 0;

@@ -184,7 +184,7 @@ Result<Row> bind_row(const Clause& clause, const ast::Expression& operand) {
     if (!clause.allows_subqueries_and_parameters) {
       return make_unsupported_error(fmt::format("a whole-row reference in {}", clause.name));
     }
-    for (const ScopeColumn& column : TRY(expand_star(clause.scope, reference->table))) {
+    for (const ScopeColumn& column : TRY(expand_star(clause.scope, *reference))) {
       if (!column.fields.empty()) return make_unsupported_error("a value of type record");
       clause.state.record_column_use(column.slot);
       row.push_back(TRY(clause.state.copy_expression(column.make_reference())));

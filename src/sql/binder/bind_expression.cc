@@ -6,8 +6,10 @@
 #include "sql/binder/bind_comparison.h"
 #include "sql/binder/bind_function.h"
 #include "sql/binder/bind_subquery.h"
+#include "sql/binder/binder.h"
 #include "sql/binder/coercion.h"
 #include "sql/parser/literal_scanner.h"
+#include "types/enum_type.h"
 #include "types/wire_format.h"
 
 namespace quorate::binder {
@@ -87,14 +89,15 @@ class ExpressionBinder {
   }
 
   Result<Expression> operator()(const ast::Cast& cast) const {
-    const Type type = TRY(locate_error(
-        cast.type.position, state_.context.catalog->resolve_type(
-                                cast.type.name, cast.type.modifiers, cast.type.is_array)));
-    if (const EnumSchema* schema = state_.context.catalog->find_enum(cast.type.name);
-        schema != nullptr && state_.trace != nullptr) {
-      state_.trace->named_objects.push_back(schema->id);
-      if (state_.current_view == nullptr)
-        state_.trace->enum_positions.push_back(cast.type.position);
+    const Type type =
+        TRY(locate_error(cast.type.position, resolve_type_name(state_.context, cast.type)));
+    if (state_.trace != nullptr && is_enum_or_enum_array(type.id)) {
+      const ObjectId id = state_.context.catalog->find_enum(get_scalar_type(type.id))->id;
+      state_.trace->named_objects.push_back(id);
+      if (state_.current_view == nullptr) {
+        state_.trace->namespace_names[cast.type.position] =
+            state_.context.catalog->get_namespace_of(id);
+      }
     }
     const std::optional<TypeId> element_type = get_type_info(type.id).element_type;
     Expression operand = element_type && operands_[0].is(ast::Construct::kArray)

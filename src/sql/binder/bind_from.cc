@@ -184,14 +184,12 @@ class FromBinder {
   }
 
   Result<BoundFrom> bind_relation(const ast::QualifiedName& name, const std::string& alias) {
-    // A stored query, which DDL also binds to trace it, does not depend on search_path.
-    const StatementContext& context = state_.context;
-    const Relation relation = TRY(state_.current_view != nullptr || state_.trace != nullptr
-                                      ? context.catalog->resolve_relation(name.schema, name.name)
-                                      : context.resolve_visible_relation(name.schema, name.name));
+    const Relation relation = TRY(state_.context.resolve_visible_relation(name.schema, name.name));
     if (state_.trace != nullptr && state_.current_view == nullptr) {
       state_.trace->relation_names.push_back(
           {get_relation_id(relation), name.position, !name.schema.empty()});
+      state_.trace->namespace_names[name.position] =
+          state_.context.catalog->get_namespace_of(relation);
     }
     if (const auto* table = std::get_if<const TableSchema*>(&relation)) {
       return bind_table(**table, alias);
@@ -217,6 +215,16 @@ class FromBinder {
     assignments.push_back(
         {oid_slot,
          plan::make_expression(plan::Constant{Value::from_integer(table.id)}, {TypeId::kOid})});
+    for (const auto& [column_name, function_name] : table.functions_by_column) {
+      ScopeColumn& column =
+          *std::ranges::find(scope_table.columns, column_name, &ScopeColumn::name);
+      const SystemObjects& objects = state_.context.catalog->get_system_objects();
+      Expression call = plan::make_expression(
+          plan::SystemCall{objects.find_functions(function_name).data()}, column.type);
+      call.operands.push_back(scope_table.columns.front().make_reference());
+      column.slot = state_.allocate_slots();
+      assignments.push_back({column.slot, std::move(call)});
+    }
     return make_single_table(
         add_projection(make_node(plan::VirtualScan{&table, first_slot}), std::move(assignments)),
         std::move(scope_table), first_slot);
@@ -255,6 +263,7 @@ class FromBinder {
     state_.record_access(view.id, QueryCommand::kSelect);
     if (find_row_lock(lock_request_, name)) state_.record_access(view.id, QueryCommand::kUpdate);
     const ast::QueryPointer query = TRY(parse_query(view.sql));
+    const StoredSqlScope stored_sql(state_.context);
     const ViewSchema* outer_view = std::exchange(state_.current_view, &view);
     Result<BoundFrom> result = bind_derived_table(*query, Scope(), name);
     state_.current_view = outer_view;
@@ -263,6 +272,8 @@ class FromBinder {
       result.error()->position = 0;
       return result;
     }
+    if (name == view.name)
+      result->tables[0].namespace_name = state_.context.catalog->get_namespace_of(view.id);
     std::vector<ScopeColumn>& columns = result->tables[0].columns;
     if (!std::ranges::equal(columns, view.columns, {}, &ScopeColumn::type, &ColumnSchema::type)) {
       return make_error(ErrorCode::kObjectNotInPrerequisiteState,

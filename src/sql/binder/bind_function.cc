@@ -13,14 +13,12 @@ namespace {
 
 using plan::make_expression;
 
-Result<void> check_schema(const ast::QualifiedName& name) {
+Result<void> check_schema(const Catalog& catalog, const ast::QualifiedName& name) {
   if (name.schema.empty() || name.schema == kSystemNamespace ||
       name.schema == "information_schema") {
     return {};
   }
-  if (name.schema != kUserNamespace) {
-    return make_error(ErrorCode::kInvalidSchemaName, "schema \"{}\" does not exist", name.schema);
-  }
+  TRY(catalog.resolve_namespace(name.schema));
   return make_error(ErrorCode::kUndefinedFunction, "function {}.{} does not exist", name.schema,
                     name.name);
 }
@@ -285,7 +283,7 @@ Result<plan::AggregateCall> bind_aggregate_call(const Clause& clause, const ast:
 
 Result<plan::SetFunctionCall> bind_set_function(const Clause& clause, const ast::FunctionCall& call,
                                                 std::span<const ast::Expression> arguments) {
-  TRY(check_schema(call.name));
+  TRY(check_schema(*clause.state.context.catalog, call.name));
   TRY(check_plain_call(call));
   plan::SetFunctionCall result{.name = call.name.name,
                                .arguments = TRY(bind_expressions(clause, arguments))};
@@ -333,7 +331,7 @@ Result<std::vector<ScopeColumn>> extract_set_function(const Clause& clause,
 
 Result<Expression> bind_function_call(const Clause& clause, const ast::FunctionCall& call,
                                       std::span<const ast::Expression> arguments) {
-  TRY(check_schema(call.name));
+  TRY(check_schema(*clause.state.context.catalog, call.name));
   const std::string& name = call.name.name;
   if (call.window) return extract_window_call(clause, call, arguments);
   if (call.is_within_group || is_aggregate_name(name)) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "sql/binder/binder.h"
-#include "sql/parser/parser.h"
 
 namespace quorate::binder {
 namespace {
@@ -53,8 +52,7 @@ bool matches_target(const plan::BoundIndex& index, const plan::BoundIndex& targe
 Result<plan::BoundIndex> bind_index(StatementContext& context, const TableSchema& table,
                                     const IndexSchema& index, Slot first_slot) {
   const auto bind_sql = [&](std::string_view sql, Type type) -> Result<Expression> {
-    Expression expression =
-        TRY(bind_row_expression(TRY(parse_expression(sql)), context, &table, type, "an index"));
+    Expression expression = TRY(bind_stored_expression(sql, context, &table, type, "an index"));
     shift_slots(expression, first_slot);
     return expression;
   };

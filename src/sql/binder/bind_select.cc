@@ -31,7 +31,7 @@ Result<void> append_select_item(const Clause& clause, const ast::SelectItem& ite
   const ast::Expression& expression = item.expression;
   const auto* reference = std::get_if<ast::ColumnReference>(&expression.node);
   if (reference != nullptr && reference->column.empty()) {
-    for (ScopeColumn& column : TRY(expand_star(clause.scope, reference->table))) {
+    for (ScopeColumn& column : TRY(expand_star(clause.scope, *reference))) {
       clause.state.record_column_use(column.slot);
       outputs.push_back(make_output_column(std::move(column), expression.position));
     }

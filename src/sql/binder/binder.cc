@@ -3,6 +3,8 @@
 #include "sql/binder/bind_expression.h"
 #include "sql/binder/bind_query.h"
 #include "sql/binder/coercion.h"
+#include "sql/catalog/object_names.h"
+#include "sql/parser/parser.h"
 
 namespace quorate {
 namespace {
@@ -45,6 +47,16 @@ Result<Plan> bind_statement(const ast::Query& query, StatementContext& context,
   return plan;
 }
 
+Result<Type> resolve_type_name(const StatementContext& context, const ast::TypeName& name) {
+  // An enumerated type keeps its name if a later release adds a built-in type with the same one.
+  if (is_built_in_type_name(name.name) && context.catalog->find_enum("", name.name) == nullptr)
+    return resolve_type(name.name, name.modifiers, name.is_array);
+  const TypeId type = TRY(resolve_user_type(*context.catalog, name.schema, name.name,
+                                            context.get_search_path(), name.is_array));
+  if (name.modifiers.empty()) return Type{type};
+  return make_error(ErrorCode::kSyntaxError, R"(type "{}" takes no modifier)", name.name);
+}
+
 Result<plan::Expression> bind_row_expression(const ast::Expression& expression,
                                              StatementContext& context, const TableSchema* table,
                                              Type type, std::string_view clause_name,
@@ -67,6 +79,13 @@ Result<plan::Expression> bind_row_expression(const ast::Expression& expression,
   }
   TRY(resolve_unknown_type(state, result));
   return result;
+}
+
+Result<plan::Expression> bind_stored_expression(std::string_view sql, StatementContext& context,
+                                                const TableSchema* table, Type type,
+                                                std::string_view clause_name) {
+  const StoredSqlScope scope(context);
+  return bind_row_expression(TRY(parse_expression(sql)), context, table, type, clause_name);
 }
 
 }  // namespace quorate

@@ -26,10 +26,18 @@ Result<Plan> bind_statement(const ast::Query& query, StatementContext& context,
                             std::span<const Type> parameter_types, BindingTrace* trace = nullptr,
                             const ViewSchema* new_view = nullptr);
 
+// Resolves a built-in or enumerated type.
+Result<Type> resolve_type_name(const StatementContext& context, const ast::TypeName& name);
+
 // See RowExpression::create. Column i of table is slot i.
 Result<plan::Expression> bind_row_expression(const ast::Expression& expression,
                                              StatementContext& context, const TableSchema* table,
                                              Type type, std::string_view clause_name,
                                              BindingTrace* trace = nullptr);
+
+// Like bind_row_expression, for SQL that the catalog stores.
+Result<plan::Expression> bind_stored_expression(std::string_view sql, StatementContext& context,
+                                                const TableSchema* table, Type type,
+                                                std::string_view clause_name);
 
 }  // namespace quorate

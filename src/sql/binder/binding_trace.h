@@ -35,8 +35,8 @@ struct BindingTrace {
   };
 
   std::vector<RelationName> relation_names;
-  // The positions of the names of enumerated types, also outside such views.
-  std::vector<int> enum_positions;
+  // By position, the namespaces of those relations, and of enumerated types outside such views.
+  std::map<int, std::string> namespace_names;
   // The uses of stored tables.
   std::vector<Table> tables;
   // The column that each name, wildcard and positional alias stands for, in binding order.

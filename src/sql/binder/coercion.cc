@@ -80,7 +80,11 @@ void trace_literal(StatementState& state, int position, Type type, const Value& 
   if (state.current_view != nullptr || position == 0) return;
   BindingTrace::Literal& literal = state.trace->literals[position] = {.type = type};
   if (type.id == TypeId::kRegclass) literal.relation_id = value.get_integer();
-  if (depends_on_session) {
+  const bool depends_on_search_path =
+      (type.id == TypeId::kRegclass || type.id == TypeId::kRegtype) &&
+      !std::ranges::equal(state.context.get_search_path(), kStoredSearchPath);
+  if (depends_on_session || depends_on_search_path) {
+    const StoredSqlScope scope(state.context);
     literal.absolute_text = format_value(type.id, value, state.context.evaluation);
   }
 }

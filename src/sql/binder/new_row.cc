@@ -37,6 +37,7 @@ Result<Expression> NewRowBuilder::bind_stored_expression(const Scope& scope, std
                       .scope = scope,
                       .name = "a table definition",
                       .allows_subqueries_and_parameters = false};
+  const StoredSqlScope stored_sql(state_.context);
   Result<Expression> result =
       bind_expression(clause, TRY(parse_expression(sql))).and_then([&](Expression value) {
         return coerce_assignment(state_, std::move(value), type, "the stored expression");

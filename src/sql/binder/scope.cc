@@ -1,23 +1,41 @@
 #include "sql/binder/scope.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "sql/catalog/column_collation.h"
 
 namespace quorate::binder {
 namespace {
 
-const ScopeTable* find_table(const Scope& scope, std::string_view name) {
-  for (const Scope* level = &scope; level != nullptr; level = level->parent) {
-    const auto table = std::ranges::find(level->tables, name, &ScopeTable::name);
-    if (table != level->tables.end()) return &*table;
+// Returns nullptr if no table matches. An empty namespace_name matches any.
+Result<const ScopeTable*> find_table(const Scope& scope, std::string_view name,
+                                     std::string_view namespace_name = {}) {
+  const ScopeTable* match = nullptr;
+  for (const Scope* level = &scope; level != nullptr && match == nullptr; level = level->parent) {
+    for (const ScopeTable& table : level->tables) {
+      if (table.name != name || (!namespace_name.empty() && table.namespace_name != namespace_name))
+        continue;
+      if (std::exchange(match, &table) == nullptr) continue;
+      return make_error(ErrorCode::kAmbiguousAlias, R"(table reference "{}" is ambiguous)", name);
+    }
   }
-  return nullptr;
+  return match;
 }
 
-Result<const ScopeTable*> resolve_table(const Scope& scope, std::string_view name) {
-  if (const ScopeTable* table = find_table(scope, name)) return table;
-  return make_error(ErrorCode::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", name);
+Result<const ScopeTable*> resolve_table(const Scope& scope, const ast::ColumnReference& reference) {
+  if (const ScopeTable* table = TRY(find_table(scope, reference.table, reference.schema)))
+    return table;
+  // A system table has no namespace_name, and a stored view can have a qualifier before an alias.
+  const ScopeTable* table = TRY(find_table(scope, reference.table));
+  if (table != nullptr && table->namespace_name.empty()) return table;
+  return make_error(ErrorCode::kUndefinedTable, "missing FROM-clause entry for table \"{}\"",
+                    reference.table);
+}
+
+bool have_same_name(const ScopeTable& left, const ScopeTable& right) {
+  return left.name == right.name && (left.namespace_name.empty() || right.namespace_name.empty() ||
+                                     left.namespace_name == right.namespace_name);
 }
 
 // Sets match to the column called name, unless that makes a second match.
@@ -76,6 +94,7 @@ ScopeTable make_scope_table(std::string name, std::span<const ColumnSchema> colu
 ScopeTable make_scope_table(std::string name, const Catalog& catalog, const TableSchema& table,
                             plan::Slot first_slot) {
   ScopeTable result = make_scope_table(std::move(name), table.columns, first_slot);
+  if (result.name == table.name) result.namespace_name = catalog.get_namespace_of(table.id);
   for (std::size_t index = 0; index < table.columns.size(); ++index) {
     if (has_c_collation(catalog, table.id, table.columns[index])) {
       result.columns[index].collation = plan::Collation::kC;
@@ -91,7 +110,8 @@ const ScopeColumn* find_column(const ScopeTable& table, plan::Slot slot) {
 
 Result<void> add_tables(std::vector<ScopeTable> additions, std::vector<ScopeTable>& tables) {
   for (ScopeTable& table : additions) {
-    if (!table.name.empty() && std::ranges::count(tables, table.name, &ScopeTable::name) != 0) {
+    if (!table.name.empty() &&
+        std::ranges::any_of(tables, std::bind_front(have_same_name, std::cref(table)))) {
       return make_error(ErrorCode::kDuplicateAlias, "table name \"{}\" specified more than once",
                         table.name);
     }
@@ -109,8 +129,9 @@ std::vector<ScopeColumn> list_visible_columns(std::span<const ScopeTable> tables
   return columns;
 }
 
-Result<std::vector<ScopeColumn>> expand_star(const Scope& scope, std::string_view table_name) {
-  if (!table_name.empty()) return TRY(resolve_table(scope, table_name))->columns;
+Result<std::vector<ScopeColumn>> expand_star(const Scope& scope,
+                                             const ast::ColumnReference& reference) {
+  if (!reference.table.empty()) return TRY(resolve_table(scope, reference))->columns;
   if (scope.tables.empty()) {
     return make_error(ErrorCode::kSyntaxError, "SELECT * requires a FROM clause");
   }
@@ -128,7 +149,7 @@ Result<const ScopeColumn*> resolve_column(const Scope& scope,
                                           const ast::ColumnReference& reference) {
   const ScopeColumn* match = nullptr;
   if (!reference.table.empty()) {
-    TRY(match_column(*TRY(resolve_table(scope, reference.table)), reference.column, match));
+    TRY(match_column(*TRY(resolve_table(scope, reference)), reference.column, match));
   } else {
     for (const Scope* level = &scope; level != nullptr && match == nullptr; level = level->parent) {
       for (const ScopeTable& table : level->tables) {
@@ -148,11 +169,11 @@ Result<const ScopeColumn*> resolve_column(const Scope& scope,
 
 const ScopeTable* find_whole_row(const Scope& scope, const ast::ColumnReference& reference) {
   if (reference.column.empty() == reference.table.empty()) return nullptr;
-  if (reference.column.empty()) return find_table(scope, reference.table);
+  if (reference.column.empty()) return resolve_table(scope, reference).value_or(nullptr);
   for (const Scope* level = &scope; level != nullptr; level = level->parent) {
     if (has_local_column(*level, reference.column)) return nullptr;
   }
-  return find_table(scope, reference.column);
+  return find_table(scope, reference.column).value_or(nullptr);
 }
 
 CommonTableEntry* find_common_table(const Scope& scope, std::string_view name) {

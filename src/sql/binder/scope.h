@@ -35,6 +35,8 @@ struct ScopeTable {
   std::vector<ScopeColumn> columns;
   // Those that `*` omits.
   std::vector<ScopeColumn> system_columns{};
+  // Set for a table or view without an alias.
+  std::string_view namespace_name{};
   // Set for a stored table.
   const TableSchema* schema = nullptr;
   // Set for a table or view, whose rows keep these field names under column aliases.
@@ -99,7 +101,8 @@ Result<void> add_tables(std::vector<ScopeTable> additions, std::vector<ScopeTabl
 std::vector<ScopeColumn> list_visible_columns(std::span<const ScopeTable> tables);
 
 // Returns the columns of `table_name.*`, or of `*` for an empty name.
-Result<std::vector<ScopeColumn>> expand_star(const Scope& scope, std::string_view table_name);
+Result<std::vector<ScopeColumn>> expand_star(const Scope& scope,
+                                             const ast::ColumnReference& reference);
 
 // Returns whether scope itself, not its parent, has a column that needs no qualifier.
 bool has_local_column(const Scope& scope, std::string_view name);

@@ -1,5 +1,7 @@
 #include "sql/builtins/activity_objects.h"
 
+#include <cmath>
+
 #include "runtime/fiber.h"
 #include "sql/context/session_context.h"
 #include "sql/plan/privileges.h"
@@ -12,8 +14,9 @@ namespace {
 using enum TypeId;
 using Arguments = std::span<const Value>;
 
-bool may_access(const StatementContext& context, const SessionActivity& session) {
-  return session.role_id == context.role_id || is_superuser(*context.catalog, context.role_id);
+// item has the role_id of its owner.
+bool may_access(const StatementContext& context, const auto& item) {
+  return item.role_id == context.role_id || is_superuser(*context.catalog, context.role_id);
 }
 
 // Returns a column source that is NULL for the sessions that the current role may not access.
@@ -23,13 +26,15 @@ auto restrict_column(auto source) {
   };
 }
 
+template <typename Item>
+std::string_view get_query(const Item& item, const StatementContext& context) {
+  return may_access(context, item) ? std::string_view(item.query) : "<insufficient privilege>";
+}
+
 void add_activity_table(SystemObjects& objects) {
   using Item = SessionActivity;
   const auto list_sessions = [](const StatementContext& context) {
     return static_cast<const SessionContext&>(context).shared.writer.sessions.list_sessions();
-  };
-  const auto get_query = [](const Item& item, const StatementContext& context) {
-    return may_access(context, item) ? std::string_view(item.query) : "<insufficient privilege>";
   };
   const auto get_backend_type = [](const Item&) { return std::string_view("client backend"); };
   add_virtual_table<Item>(objects, {12203, "pg_stat_activity"}, list_sessions,
@@ -53,8 +58,67 @@ void add_activity_table(SystemObjects& objects) {
                            {"backend_xid", kXid8, std::nullopt},
                            {"backend_xmin", kXid8, std::nullopt},
                            {"query_id", kInt8, std::nullopt},
-                           {"query", kText, get_query},
+                           {"query", kText, get_query<Item>},
                            {"backend_type", kText, restrict_column(get_backend_type)}});
+}
+
+struct StatementItem : StatementCounters {
+  ObjectId role_id = 0;
+  std::string query;
+
+  [[nodiscard]] double get_mean_time() const {
+    return static_cast<double>(total_time) / static_cast<double>(call_count);
+  }
+  [[nodiscard]] double get_time_deviation() const {
+    const double mean_square = total_squared_time / static_cast<double>(call_count);
+    return std::sqrt(std::max(0.0, mean_square - std::pow(get_mean_time(), 2)));
+  }
+};
+
+StatementStatistics& get_statistics(const StatementContext& context) {
+  return static_cast<const SessionContext&>(context).shared.writer.statement_statistics;
+}
+
+void add_statement_table(SystemObjects& objects) {
+  using Item = StatementItem;
+  const auto list_statements = [](const StatementContext& context) {
+    std::vector<Item> items;
+    for (const auto& [key, counters] : get_statistics(context).get_totals()) {
+      items.push_back({counters, key.first, key.second});
+    }
+    return items;
+  };
+  const auto get_query_id = [](const Item& item, const StatementContext& context) {
+    return make_optional_if(may_access(context, item), std::hash<std::string>()(item.query));
+  };
+  const auto convert_to_milliseconds = [](auto source) {
+    return [source](const Item& item) {
+      return static_cast<double>(std::invoke(source, item)) / 1000;
+    };
+  };
+  add_virtual_table<Item>(
+      objects, {12206, "pg_stat_statements"}, list_statements,
+      {{"userid", kOid, &Item::role_id},
+       {"dbid", kOid, kDatabaseId},
+       {"toplevel", kBool, true},
+       {"queryid", kInt8, get_query_id},
+       {"query", kText, get_query<Item>},
+       {"calls", kInt8, &Item::call_count},
+       {"total_exec_time", kFloat8, convert_to_milliseconds(&Item::total_time)},
+       {"min_exec_time", kFloat8, convert_to_milliseconds(&Item::min_time)},
+       {"max_exec_time", kFloat8, convert_to_milliseconds(&Item::max_time)},
+       {"mean_exec_time", kFloat8, convert_to_milliseconds(&Item::get_mean_time)},
+       {"stddev_exec_time", kFloat8, convert_to_milliseconds(&Item::get_time_deviation)},
+       {"rows", kInt8, &Item::row_count}});
+}
+
+Result<Value> reset_statement_counters(StatementContext& context, Arguments /*arguments*/) {
+  if (!is_superuser(*context.catalog, context.role_id)) {
+    return make_error(ErrorCode::kInsufficientPrivilege,
+                      "permission denied: pg_stat_statements_reset requires a superuser");
+  }
+  get_statistics(context).reset_counters();
+  return make_value("");
 }
 
 // Returns whether this writer has a session with process_id.
@@ -109,6 +173,11 @@ Result<Value> terminate_backend(StatementContext& statement_context, Arguments a
 
 void add_activity_objects(SystemObjects& objects) {
   add_activity_table(objects);
+  add_statement_table(objects);
+  objects.add_function({.name = "pg_stat_statements_reset",
+                        .result_type = {kVoid},
+                        .is_volatile = true,
+                        .evaluate = reset_statement_counters});
   const auto add_function = [&](const std::string& name, const std::vector<Type>& argument_types,
                                 auto evaluate) {
     objects.add_function({.name = name,

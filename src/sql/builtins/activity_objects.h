@@ -4,7 +4,7 @@
 
 namespace quorate {
 
-// Adds pg_stat_activity, pg_cancel_backend and pg_terminate_backend. They require that the
+// Adds pg_stat_activity, pg_stat_statements and their functions. They require that the
 // StatementContext is a SessionContext.
 void add_activity_objects(SystemObjects& objects);
 

@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "sql/catalog/column_collation.h"
 #include "sql/catalog/database_locale.h"
+#include "sql/catalog/object_names.h"
 #include "sql/context/session_context.h"
 #include "sql/ddl/relation_references.h"
 #include "sql/ddl/views.h"
@@ -23,11 +24,6 @@ namespace quorate {
 namespace {
 
 using Rows = std::vector<std::vector<Value>>;
-
-// The qualifier keeps a system table of a later version from hiding the relation.
-std::string format_relation_name(std::string_view name) {
-  return fmt::format("{}.{}", kUserNamespace, quote_identifier(name));
-}
 
 std::string format_sequence_options(const Catalog& catalog, const SequenceSchema& sequence) {
   const std::optional<std::int64_t> cache_size = catalog.find_cache_size(sequence);
@@ -44,9 +40,13 @@ std::string format_setting_name(const std::string& name) {
   return fmt::to_string(fmt::join(parts, "."));
 }
 
-std::string format_constraint(const ConstraintEntry& constraint) {
-  return fmt::format("CONSTRAINT {} {}", quote_identifier(constraint.name),
-                     format_constraint_definition(constraint));
+// SET takes each element of search_path as a literal of its own.
+std::string format_setting_value(const ObjectOption& option) {
+  std::vector<std::string> elements = {option.value};
+  if (option.name == "search_path")
+    elements = split_identifiers(option.value, ',').value_or(elements);
+  std::ranges::transform(elements, elements.begin(), quote_literal);
+  return fmt::to_string(fmt::join(elements, ", "));
 }
 
 std::string format_role(const RoleSchema& role) {
@@ -76,6 +76,7 @@ class ScriptBuilder {
     stage_ = "locale";
     add_locale();
     stage_ = "tables";
+    add_namespaces();
     add_enums();
     TRY(add_tables_and_sequences());
     stage_ = "rows";
@@ -105,12 +106,33 @@ class ScriptBuilder {
  private:
   void add_step(const std::optional<std::string>& statement, const TableSchema* table = nullptr) {
     rows_.push_back({make_value(stage_),
-                     make_value(table == nullptr ? "" : format_relation_name(table->name)),
+                     make_value(table == nullptr ? "" : format_object_name(table->id)),
                      make_value(statement)});
   }
 
-  static std::string format_alteration(const TableSchema& table, std::string_view action) {
-    return fmt::format("ALTER TABLE {} {}", format_relation_name(table.name), action);
+  // The qualifier also keeps a system table of a later version from hiding a relation.
+  [[nodiscard]] std::string format_object_name(ObjectId id) const {
+    return format_qualified_name(catalog_.get_namespace_of(id), get_object_name(id));
+  }
+
+  [[nodiscard]] std::string format_constraint(const ConstraintEntry& constraint) const {
+    const ForeignKey* const key = constraint.foreign_key;
+    return fmt::format(
+        "CONSTRAINT {} {}", quote_identifier(constraint.name),
+        format_constraint_definition(
+            constraint, key == nullptr ? "" : format_object_name(key->parent_table_id)));
+  }
+
+  [[nodiscard]] std::string format_grant_target(ObjectId id) const {
+    if (const auto* schema = catalog_.find_object<NamespaceSchema>(id))
+      return "SCHEMA " + quote_identifier(schema->name);
+    return (catalog_.find_object<SequenceSchema>(id) != nullptr ? "SEQUENCE " : "TABLE ") +
+           format_object_name(id);
+  }
+
+  [[nodiscard]] std::string format_alteration(const TableSchema& table,
+                                              std::string_view action) const {
+    return fmt::format("ALTER TABLE {} {}", format_object_name(table.id), action);
   }
 
   [[nodiscard]] std::string get_object_name(ObjectId id) const {
@@ -132,7 +154,17 @@ class ScriptBuilder {
       for (const ObjectOption* option : catalog_.list_options({role_id, scope})) {
         add_step(fmt::format("ALTER ROLE {}{} SET {} = {}", role,
                              scope == Scope::kSettings ? "" : " IN DATABASE current_database",
-                             format_setting_name(option->name), quote_literal(option->value)));
+                             format_setting_name(option->name), format_setting_value(*option)));
+      }
+    }
+  }
+
+  void add_namespaces() {
+    if (!catalog_.find_namespace(kPublicNamespace)) add_step("DROP SCHEMA public");
+    for (const auto [id, name] : list_namespaces(context_)) {
+      if (id >= kFirstUserObjectId) add_step("CREATE SCHEMA " + quote_identifier(name));
+      if (const ObjectOption* comment = catalog_.find_option({id}, kCommentOptionName)) {
+        add_comment("SCHEMA", quote_identifier(name), comment->value);
       }
     }
   }
@@ -143,7 +175,7 @@ class ScriptBuilder {
       for (const std::string& value : schema->values) {
         labels.push_back(quote_literal(get_enum_label(value)));
       }
-      add_step(fmt::format("CREATE TYPE {} AS ENUM ({})", quote_identifier(schema->name),
+      add_step(fmt::format("CREATE TYPE {} AS ENUM ({})", format_object_name(schema->id),
                            fmt::join(labels, ", ")));
     }
   }
@@ -153,7 +185,7 @@ class ScriptBuilder {
       TRY(add_table(*table));
     }
     for (const SequenceSchema* sequence : list_schemas<SequenceSchema>(context_)) {
-      const std::string name = format_relation_name(sequence->name);
+      const std::string name = format_object_name(sequence->id);
       if (!identity_sequence_ids_.contains(sequence->id)) {
         add_step(fmt::format("CREATE SEQUENCE {} {}", name,
                              format_sequence_options(catalog_, *sequence)));
@@ -164,8 +196,8 @@ class ScriptBuilder {
     }
     for (const auto [sequence, column] : list_owned_sequences(context_)) {
       if (identity_sequence_ids_.contains(sequence->id)) continue;
-      add_step(fmt::format("ALTER SEQUENCE {} OWNED BY {}.{}", format_relation_name(sequence->name),
-                           format_relation_name(get_object_name(sequence->owner_table_id)),
+      add_step(fmt::format("ALTER SEQUENCE {} OWNED BY {}.{}", format_object_name(sequence->id),
+                           format_object_name(sequence->owner_table_id),
                            quote_identifier(column->name)));
     }
     return {};
@@ -175,7 +207,8 @@ class ScriptBuilder {
     std::vector<std::string> elements;
     for (const ColumnSchema& column : table.columns) {
       std::string& element = elements.emplace_back(
-          fmt::format("{} {}", quote_identifier(column.name), format_type(catalog_, column.type)));
+          fmt::format("{} {}", quote_identifier(column.name),
+                      format_type(catalog_, column.type, /*is_qualified=*/true)));
       if (has_c_collation(catalog_, table.id, column)) element += R"( COLLATE "C")";
       if (column.is_generated()) {
         element += fmt::format(" GENERATED ALWAYS AS ({}) STORED", column.generation_sql);
@@ -186,7 +219,7 @@ class ScriptBuilder {
     if (const IndexSchema& index = table.get_clustered_index(); index.is_constraint()) {
       elements.push_back(format_constraint(constraints_.at(index.id)));
     }
-    add_step(fmt::format("CREATE TABLE {} ({})", format_relation_name(table.name),
+    add_step(fmt::format("CREATE TABLE {} ({})", format_object_name(table.id),
                          fmt::join(elements, ", ")));
     return {};
   }
@@ -217,7 +250,7 @@ class ScriptBuilder {
       add_step(
           index->is_constraint()
               ? format_alteration(*table, "ADD " + format_constraint(constraints_.at(index->id)))
-              : format_index_definition({table, index}, /*is_qualified=*/true),
+              : format_index_definition({table, index}, format_object_name(table->id)),
           table);
     }
   }
@@ -251,10 +284,12 @@ class ScriptBuilder {
       const auto first_hidden =
           std::ranges::lower_bound(columns, view.column_id_limits[index], {}, &ColumnSchema::id);
       if (first_hidden == columns.end()) continue;
+      const std::string value =
+          fmt::format("{}.{}", catalog_.get_namespace_of(id), first_hidden - columns.begin());
       options.insert(fmt::format("visible_columns.{} = {}", quote_identifier(get_object_name(id)),
-                                 first_hidden - columns.begin()));
+                                 quote_literal(value)));
     }
-    std::string sql = "CREATE VIEW " + format_relation_name(view.name);
+    std::string sql = "CREATE VIEW " + format_object_name(view.id);
     if (!names.empty()) sql += fmt::format(" ({})", fmt::join(names, ", "));
     if (!options.empty()) sql += fmt::format(" WITH ({})", fmt::join(options, ", "));
     return fmt::format("{} AS {}", sql, view.sql);
@@ -298,7 +333,7 @@ class ScriptBuilder {
   template <typename Schema>
   void add_relation_comments(std::string_view kind) {
     for (const Schema* schema : list_schemas<Schema>(context_)) {
-      const std::string name = format_relation_name(schema->name);
+      const std::string name = format_object_name(schema->id);
       add_comment(kind, name, schema->comment);
       for (const ColumnSchema& column : get_stored_columns(catalog_, schema->id)) {
         add_comment("COLUMN", fmt::format("{}.{}", name, quote_identifier(column.name)),
@@ -313,7 +348,8 @@ class ScriptBuilder {
     add_relation_comments<SequenceSchema>("SEQUENCE");
     for (const auto [table, index] : list_indexes(context_)) {
       if (index->is_readable) {
-        add_comment("INDEX", format_relation_name(index->name), index->comment);
+        add_comment("INDEX", format_qualified_name(catalog_, IndexReference{table, index}),
+                    index->comment);
       }
     }
   }
@@ -329,10 +365,8 @@ class ScriptBuilder {
       for (const auto& [id, privileges] : privileges_by_relation) {
         // Every role can read the system tables, and a dropped relation leaves its grants behind.
         if (catalog_.find_any_object(id) == nullptr) continue;
-        add_step(fmt::format("GRANT {} ON {} {} TO {}", fmt::join(privileges, ", "),
-                             catalog_.find_object<SequenceSchema>(id) ? "SEQUENCE" : "TABLE",
-                             format_relation_name(get_object_name(id)),
-                             quote_identifier(role->name)));
+        add_step(fmt::format("GRANT {} ON {} TO {}", fmt::join(privileges, ", "),
+                             format_grant_target(id), quote_identifier(role->name)));
       }
     }
   }

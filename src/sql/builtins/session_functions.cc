@@ -9,7 +9,6 @@
 #include "sql/catalog/object_names.h"
 #include "sql/context/session_context.h"
 #include "sql/plan/privileges.h"
-#include "sql/system/qualified_names.h"
 
 namespace quorate {
 namespace {
@@ -33,17 +32,19 @@ Result<Value> get_process_id(SessionContext& context, Arguments /*arguments*/) {
 }
 
 Result<Value> get_current_schema(SessionContext& context, Arguments /*arguments*/) {
-  if (context.has_empty_search_path()) return Value();
-  return make_text(context.settings.get_values().search_path.front());
+  const SearchPath path = context.get_search_path();
+  return path.empty() ? Value() : make_text(context.catalog->get_namespace_name(path.front()));
 }
 
 Result<Value> get_search_path(SessionContext& context, Arguments arguments) {
-  const std::vector<std::string_view>& path = context.settings.get_values().search_path;
+  const SearchPath path = context.get_search_path();
   std::vector<Value> names;
-  if (arguments[0].get_bool() && std::ranges::count(path, kSystemNamespace) == 0) {
+  if (arguments[0].get_bool() && std::ranges::count(path, kSystemNamespaceId) == 0) {
     names.push_back(make_text(kSystemNamespace));
   }
-  std::ranges::transform(path, std::back_inserter(names), make_text);
+  for (const ObjectId id : path) {
+    names.push_back(make_text(context.catalog->get_namespace_name(id)));
+  }
   return Value::from_array(std::move(names));
 }
 
@@ -82,12 +83,10 @@ Result<Value> sleep_for_seconds(SessionContext& context, Arguments arguments) {
 
 Result<Value> find_relation_id(SessionContext& context, Arguments arguments) {
   Result<Relation> relation =
-      resolve_relation_text(*context.catalog, arguments[0].get_string(), context.database_name);
+      resolve_relation_text(*context.catalog, arguments[0].get_string(), context.get_search_path(),
+                            context.database_name);
   if (!relation && relation.error()->code != ErrorCode::kInvalidName) return Value();
-  const ObjectId id = get_relation_id(TRY(std::move(relation)));
-  if (id >= kFirstUserObjectId && lacks_qualifier(context, arguments[0].get_string()))
-    return Value();
-  return Value::from_integer(id);
+  return Value::from_integer(get_relation_id(TRY(std::move(relation))));
 }
 
 Result<const SequenceSchema*> resolve_sequence(const SessionContext& context, const Value& oid) {

@@ -15,7 +15,7 @@ namespace {
 // Recognizes only the system views that applications commonly read.
 bool is_postgres_system_view(std::string_view namespace_name, std::string_view name) {
   if (namespace_name == "information_schema") return true;
-  return namespace_name != kUserNamespace &&
+  return (namespace_name.empty() || namespace_name == kSystemNamespace) &&
          (name.starts_with("pg_stat") || name.starts_with("pg_timezone_") || name == "pg_proc" ||
           name == "pg_sequences" || name == "pg_user");
 }
@@ -69,6 +69,13 @@ ObjectId get_relation_id(const Relation& relation) {
       relation);
 }
 
+std::string_view get_relation_name(const Relation& relation) {
+  return std::visit(
+      Overloaded{[](IndexReference reference) { return std::string_view(reference.index->name); },
+                 [](const auto* schema) { return std::string_view(schema->name); }},
+      relation);
+}
+
 Catalog::Catalog(const SystemObjects& system_objects, const ObjectMap& objects)
     : system_objects_(&system_objects) {
   apply_changes(objects);
@@ -76,17 +83,30 @@ Catalog::Catalog(const SystemObjects& system_objects, const ObjectMap& objects)
 
 void Catalog::apply_changes(const ObjectMap& changes) {
   mark_committed(0, {});
-  // All old objects go first, because a name can pass from one object to another.
-  for (const auto& [id, object] : changes) {
-    if (const CatalogObject* old_object = find_any_object(id)) {
-      update_lookup_maps(*old_object, /*is_insertion=*/false);
+  // All old objects go first, because a name can pass from one object to another. An object is
+  // entered and removed while the option with its namespace is present.
+  for (const bool is_option : {false, true}) {
+    for (const auto& [id, object] : changes) {
+      const CatalogObject* old_object = find_any_object(id);
+      if (old_object != nullptr && std::holds_alternative<ObjectOption>(*old_object) == is_option) {
+        update_lookup_maps(*old_object, /*is_insertion=*/false);
+      }
     }
   }
   for (const auto& [id, object] : changes) {
     yield_if_slice_expired();
     update_map(objects_, id, object, object != nullptr);
-    if (object) update_lookup_maps(*object, /*is_insertion=*/true);
   }
+  for (const bool is_option : {true, false}) {
+    for (const auto& [id, object] : changes) {
+      yield_if_slice_expired();
+      if (object && std::holds_alternative<ObjectOption>(*object) == is_option) {
+        update_lookup_maps(*object, /*is_insertion=*/true);
+      }
+    }
+  }
+  has_only_public_namespace_ =
+      namespace_ids_by_name_.is_same_version({}) && find_namespace(kPublicNamespace);
 }
 
 void Catalog::mark_committed(std::uint64_t change_count, std::vector<SchemaProposal> proposals) {
@@ -100,14 +120,20 @@ void Catalog::update_lookup_maps(const CatalogObject& object, bool is_insertion)
                           update_map(roles_by_name_, role.name, &role, is_insertion);
                         },
                         [&](const EnumSchema& schema) {
-                          update_map(enums_by_name_, schema.name, &schema, is_insertion);
+                          update_map(enums_by_name_, {get_namespace_id_of(schema.id), schema.name},
+                                     &schema, is_insertion);
                           update_map(enums_by_type_, schema.type, &schema, is_insertion);
+                        },
+                        [&](const NamespaceSchema& schema) {
+                          update_map(namespace_ids_by_name_, schema.name, schema.id, is_insertion);
                         },
                         [&](const ObjectOption& option) {
                           update_list(options_by_owner_, option.owner, &option, is_insertion);
                         },
                         [&](const auto& schema) {
-                          update_map(relations_by_name_, schema.name, &schema, is_insertion);
+                          update_map(relations_by_name_,
+                                     {get_namespace_id_of(schema.id), schema.name}, &schema,
+                                     is_insertion);
                         }},
              object);
   if (const auto* table = std::get_if<TableSchema>(&object))
@@ -121,7 +147,8 @@ void Catalog::update_lookup_maps(const CatalogObject& object, bool is_insertion)
 void Catalog::update_table_parts(const TableSchema& table, bool is_insertion) {
   for (const IndexSchema& index : table.indexes) {
     if (index.kind == IndexKind::kRowId) continue;
-    update_map(relations_by_name_, index.name, IndexReference{&table, &index}, is_insertion);
+    update_map(relations_by_name_, {get_namespace_id_of(table.id), index.name},
+               IndexReference{&table, &index}, is_insertion);
     update_map(tables_by_part_id_, index.id, &table, is_insertion);
   }
   for (const CheckConstraint& check : table.checks) {
@@ -174,23 +201,71 @@ std::span<const SequenceSchema* const> Catalog::list_owned_sequences(ObjectId ta
   return get_list(sequences_by_table_id_, table_id);
 }
 
-std::optional<Relation> Catalog::find_relation(std::string_view namespace_name,
-                                               std::string_view name) const {
-  if (const VirtualTable* table = system_objects_->find_table(
-          namespace_name.empty() ? kSystemNamespace : namespace_name, name)) {
-    return table;
+std::optional<ObjectId> Catalog::find_namespace(std::string_view name) const {
+  if (const ObjectId* id = namespace_ids_by_name_.find_value(name)) return *id;
+  const auto* entry = std::ranges::find(kBuiltInNamespaces, name, &NamedObject::name);
+  if (entry == kBuiltInNamespaces.end() ||
+      (entry->id == kPublicNamespaceId && find_option({}, kDroppedPublicOptionName) != nullptr)) {
+    return std::nullopt;
   }
-  if (!namespace_name.empty() && namespace_name != kUserNamespace) return std::nullopt;
-  const Relation* relation = relations_by_name_.find_value(name);
-  if (relation == nullptr || std::holds_alternative<IndexReference>(*relation)) record_listing();
-  if (relation == nullptr) return std::nullopt;
-  if (dependencies_ != nullptr) dependencies_->object_ids.insert(get_relation_id(*relation));
-  return *relation;
+  return entry->id;
 }
 
-Result<Relation> Catalog::resolve_relation(std::string_view namespace_name,
-                                           std::string_view name) const {
-  if (const std::optional<Relation> relation = find_relation(namespace_name, name)) {
+Result<ObjectId> Catalog::resolve_namespace(std::string_view name) const {
+  if (const std::optional<ObjectId> id = find_namespace(name)) return *id;
+  return make_error(ErrorCode::kInvalidSchemaName, R"(schema "{}" does not exist)", name);
+}
+
+std::string_view Catalog::get_namespace_name(ObjectId namespace_id) const {
+  const auto* entry = std::ranges::find(kBuiltInNamespaces, namespace_id, &NamedObject::id);
+  if (entry != kBuiltInNamespaces.end()) return entry->name;
+  const auto* schema = find_object<NamespaceSchema>(namespace_id);
+  return schema == nullptr ? std::string_view() : schema->name;
+}
+
+ObjectId Catalog::get_namespace_id_of(ObjectId object_id) const {
+  const ObjectOption* option = find_option({object_id}, kNamespaceOptionName);
+  ObjectId id = 0;
+  return option != nullptr && absl::SimpleAtoi(option->value, &id) ? id : kPublicNamespaceId;
+}
+
+std::string_view Catalog::get_namespace_of(const Relation& relation) const {
+  if (const auto* table = get_relation_as<VirtualTable>(relation)) return table->namespace_name;
+  const auto* index = std::get_if<IndexReference>(&relation);
+  return get_namespace_of(index != nullptr ? index->table->id : get_relation_id(relation));
+}
+
+SearchPath Catalog::list_searched_namespaces(std::string_view namespace_name,
+                                             std::span<const ObjectId> search_path) const {
+  if (namespace_name.empty()) return {search_path.begin(), search_path.end()};
+  const std::optional<ObjectId> id = find_namespace(namespace_name);
+  return id ? SearchPath{*id} : SearchPath();
+}
+
+std::optional<Relation> Catalog::find_relation(std::string_view namespace_name,
+                                               std::string_view name,
+                                               std::span<const ObjectId> search_path) const {
+  SearchPath namespace_ids = list_searched_namespaces(namespace_name, search_path);
+  if (namespace_name.empty()) namespace_ids.insert(namespace_ids.begin(), kSystemNamespaceId);
+  for (const ObjectId namespace_id : namespace_ids) {
+    if (is_system_namespace(namespace_id)) {
+      if (const auto* table = system_objects_->find_table(get_namespace_name(namespace_id), name)) {
+        return table;
+      }
+      continue;
+    }
+    const Relation* relation = relations_by_name_.find_value({namespace_id, name});
+    if (relation == nullptr || std::holds_alternative<IndexReference>(*relation)) record_listing();
+    if (relation == nullptr) continue;
+    if (dependencies_ != nullptr) dependencies_->object_ids.insert(get_relation_id(*relation));
+    return *relation;
+  }
+  return std::nullopt;
+}
+
+Result<Relation> Catalog::resolve_relation(std::string_view namespace_name, std::string_view name,
+                                           std::span<const ObjectId> search_path) const {
+  if (const std::optional<Relation> relation = find_relation(namespace_name, name, search_path)) {
     return *relation;
   }
   if (is_postgres_system_view(namespace_name, name)) {
@@ -205,26 +280,16 @@ const RoleSchema* Catalog::find_role(std::string_view name) const {
   return roles_by_name_.get_value_or_default(name);
 }
 
-const EnumSchema* Catalog::find_enum(std::string_view name) const {
-  return enums_by_name_.get_value_or_default(name);
+const EnumSchema* Catalog::find_enum(std::string_view namespace_name, std::string_view name,
+                                     std::span<const ObjectId> search_path) const {
+  for (const ObjectId namespace_id : list_searched_namespaces(namespace_name, search_path)) {
+    if (const auto* schema = enums_by_name_.find_value({namespace_id, name})) return *schema;
+  }
+  return nullptr;
 }
 
 const EnumSchema* Catalog::find_enum(TypeId type) const {
   return enums_by_type_.get_value_or_default(type);
-}
-
-Result<Type> Catalog::resolve_type(std::string_view name, std::span<const std::int32_t> modifiers,
-                                   bool is_array) const {
-  const EnumSchema* schema = find_enum(name);
-  if (schema == nullptr && !is_built_in_type_name(name) && find_relation(kUserNamespace, name)) {
-    return make_error(ErrorCode::kFeatureNotSupported, R"(the row type of "{}" is not supported)",
-                      name);
-  }
-  if (schema == nullptr) return quorate::resolve_type(name, modifiers, is_array);
-  if (!modifiers.empty()) {
-    return make_error(ErrorCode::kSyntaxError, R"(type "{}" takes no modifier)", name);
-  }
-  return Type{is_array ? TRY(find_array_type(schema->type)) : schema->type};
 }
 
 std::optional<TypeId> Catalog::find_type_by_oid(std::uint32_t oid) const {

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <array>
 #include <memory>
 #include <span>
@@ -13,6 +14,7 @@
 #include "base/persistent_map.h"
 #include "base/result.h"
 #include "sql/catalog/catalog_dependencies.h"
+#include "sql/catalog/namespace.h"
 #include "sql/catalog/object_option.h"
 #include "sql/catalog/role.h"
 #include "sql/catalog/schema.h"
@@ -20,8 +22,8 @@
 
 namespace quorate {
 
-using CatalogObject =
-    std::variant<TableSchema, ViewSchema, SequenceSchema, RoleSchema, EnumSchema, ObjectOption>;
+using CatalogObject = std::variant<TableSchema, ViewSchema, SequenceSchema, RoleSchema, EnumSchema,
+                                   ObjectOption, NamespaceSchema>;
 
 [[nodiscard]] ObjectId get_object_id(const CatalogObject& object);
 
@@ -40,6 +42,7 @@ using Relation = std::variant<const TableSchema*, const ViewSchema*, const Seque
                               IndexReference, const VirtualTable*>;
 
 [[nodiscard]] ObjectId get_relation_id(const Relation& relation);
+[[nodiscard]] std::string_view get_relation_name(const Relation& relation);
 
 // Returns the Schema that relation is, or nullptr.
 template <typename Schema>
@@ -81,25 +84,57 @@ class Catalog {
   [[nodiscard]] bool shares_dependencies(const Catalog& other,
                                          const CatalogDependencies& dependencies) const;
 
-  // An empty namespace_name searches pg_catalog, then public.
-  [[nodiscard]] std::optional<Relation> find_relation(std::string_view namespace_name,
-                                                      std::string_view name) const;
+  // Returns whether public is the only namespace for user objects.
+  [[nodiscard]] bool has_only_public_namespace() const { return has_only_public_namespace_; }
+
+  [[nodiscard]] std::optional<ObjectId> find_namespace(std::string_view name) const;
+  // Like find_namespace, but fails with kInvalidSchemaName.
+  [[nodiscard]] Result<ObjectId> resolve_namespace(std::string_view name) const;
+  // Returns the empty string if there is no such namespace.
+  [[nodiscard]] std::string_view get_namespace_name(ObjectId namespace_id) const;
+
+  // Both take a table, view, sequence or enumerated type.
+  [[nodiscard]] ObjectId get_namespace_id_of(ObjectId object_id) const;
+  [[nodiscard]] std::string_view get_namespace_of(ObjectId object_id) const {
+    return get_namespace_name(get_namespace_id_of(object_id));
+  }
+  [[nodiscard]] std::string_view get_namespace_of(const Relation& relation) const;
+
+  // Returns the ids of the objects of the given kinds in a namespace.
+  template <typename... Schemas>
+  [[nodiscard]] std::vector<ObjectId> list_member_ids(ObjectId namespace_id) const {
+    std::vector<ObjectId> ids;
+    const auto add_member = [&](const auto* schema) {
+      if (get_namespace_id_of(schema->id) == namespace_id) ids.push_back(schema->id);
+    };
+    (std::ranges::for_each(list_objects<Schemas>(), add_member), ...);
+    return ids;
+  }
+
+  // Returns the namespaces in which a name with this qualifier is searched.
+  [[nodiscard]] SearchPath list_searched_namespaces(std::string_view namespace_name,
+                                                    std::span<const ObjectId> search_path) const;
+
+  // Here and below, an empty namespace_name searches pg_catalog, then search_path.
+  [[nodiscard]] std::optional<Relation> find_relation(
+      std::string_view namespace_name, std::string_view name,
+      std::span<const ObjectId> search_path = kStoredSearchPath) const;
 
   // Like find_relation, but fails with kUndefinedTable or kFeatureNotSupported.
   [[nodiscard]] Result<Relation> resolve_relation(std::string_view namespace_name,
-                                                  std::string_view name) const;
+                                                  std::string_view name,
+                                                  std::span<const ObjectId> search_path) const;
 
   // Returns nullptr if there is no such role.
   [[nodiscard]] const RoleSchema* find_role(std::string_view name) const;
 
   // Return nullptr if there is no such type.
-  [[nodiscard]] const EnumSchema* find_enum(std::string_view name) const;
+  [[nodiscard]] const EnumSchema* find_enum(
+      std::string_view namespace_name, std::string_view name,
+      std::span<const ObjectId> search_path = kStoredSearchPath) const;
   [[nodiscard]] const EnumSchema* find_enum(TypeId type) const;
 
-  // Like the functions of types/type.h, but including enumerated types.
-  [[nodiscard]] Result<Type> resolve_type(std::string_view name,
-                                          std::span<const std::int32_t> modifiers,
-                                          bool is_array) const;
+  // Like the function of types/type.h, but including enumerated types.
   [[nodiscard]] std::optional<TypeId> find_type_by_oid(std::uint32_t oid) const;
 
   // Returns nullptr if there is no such object.
@@ -148,6 +183,9 @@ class Catalog {
   [[nodiscard]] const SystemObjects& get_system_objects() const { return *system_objects_; }
 
  private:
+  // A namespace id and a name.
+  using ScopedName = std::pair<ObjectId, std::string_view>;
+
   // Both update every map but objects_.
   void update_lookup_maps(const CatalogObject& object, bool is_insertion);
   void update_table_parts(const TableSchema& table, bool is_insertion);
@@ -159,13 +197,15 @@ class Catalog {
   const SystemObjects* system_objects_;
   CatalogDependencies* dependencies_ = nullptr;
   std::uint64_t change_count_ = 0;
+  bool has_only_public_namespace_ = true;
   std::vector<SchemaProposal> proposals_;
   PersistentMap<ObjectId, std::shared_ptr<const CatalogObject>> objects_;
   std::array<PersistentMap<ObjectId, const CatalogObject*>, std::variant_size_v<CatalogObject>>
       objects_by_kind_;
-  PersistentMap<std::string_view, Relation> relations_by_name_;
+  PersistentMap<ScopedName, Relation> relations_by_name_;
   PersistentMap<std::string_view, const RoleSchema*> roles_by_name_;
-  PersistentMap<std::string_view, const EnumSchema*> enums_by_name_;
+  PersistentMap<std::string_view, ObjectId> namespace_ids_by_name_;
+  PersistentMap<ScopedName, const EnumSchema*> enums_by_name_;
   PersistentMap<TypeId, const EnumSchema*> enums_by_type_;
   PersistentMap<ObjectId, const TableSchema*> tables_by_part_id_;
   PersistentMap<ObjectId, std::vector<const SequenceSchema*>> sequences_by_table_id_;

@@ -5,13 +5,30 @@
 #include <algorithm>
 #include <vector>
 
+#include "types/functions/string_formatting.h"
 #include "types/utf8.h"
 
 namespace quorate {
 namespace {
 
-// Splits text into at most max_count identifiers at each dot outside quotes.
-Result<std::vector<std::string>> split_identifiers(std::string_view text, std::size_t max_count) {
+Failure make_name_syntax_error(std::string_view text) {
+  return make_error(ErrorCode::kInvalidName, R"(invalid name syntax: "{}")", text);
+}
+
+// Returns part_count parts, of which the first are empty if text has fewer.
+Result<std::vector<std::string>> split_qualified_name(std::string_view text,
+                                                      std::size_t part_count) {
+  std::vector<std::string> parts = TRY(split_identifiers(text, '.'));
+  if (parts.size() > part_count || std::ranges::any_of(parts, &std::string::empty)) {
+    return make_name_syntax_error(text);
+  }
+  parts.insert(parts.begin(), part_count - parts.size(), "");
+  return parts;
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> split_identifiers(std::string_view text, char separator) {
   std::vector<std::string> parts(1);
   bool is_quoted = false;
   for (std::size_t index = 0; index < text.size(); ++index) {
@@ -21,42 +38,70 @@ Result<std::vector<std::string>> split_identifiers(std::string_view text, std::s
       if (is_quoted && index > 0 && text[index - 1] == '"') parts.back().push_back('"');
     } else if (is_quoted) {
       parts.back().push_back(character);
-    } else if (character == '.') {
+    } else if (character == separator) {
       parts.emplace_back();
     } else if (!absl::ascii_isspace(character)) {
       parts.back().push_back(absl::ascii_tolower(character));
     }
   }
-  if (is_quoted || parts.size() > max_count || std::ranges::any_of(parts, &std::string::empty)) {
-    return make_error(ErrorCode::kInvalidName, R"(invalid name syntax: "{}")", text);
+  if (is_quoted) return make_name_syntax_error(text);
+  for (std::string& part : parts) {
+    part.resize(truncate_to_bytes(part, kMaxNameBytes).size());
   }
-  parts.back().resize(truncate_to_bytes(parts.back(), kMaxNameBytes).size());
   return parts;
 }
 
-}  // namespace
-
 Result<Relation> resolve_relation_text(const Catalog& catalog, std::string_view text,
+                                       std::span<const ObjectId> search_path,
                                        std::string_view database_name) {
-  std::vector<std::string> parts = TRY(split_identifiers(text, /*max_count=*/3));
-  if (parts.size() == 3) {
-    if (!database_name.empty() && parts.front() != database_name) {
-      return make_error(ErrorCode::kFeatureNotSupported,
-                        R"(cross-database references are not supported: "{}")", text);
-    }
-    parts.erase(parts.begin());
+  const std::vector<std::string> parts = TRY(split_qualified_name(text, /*part_count=*/3));
+  if (!parts[0].empty() && !database_name.empty() && parts[0] != database_name) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      R"(cross-database references are not supported: "{}")", text);
   }
-  return catalog.resolve_relation(parts.size() == 2 ? parts.front() : "", parts.back());
+  if (!parts[1].empty()) TRY(catalog.resolve_namespace(parts[1]));
+  return catalog.resolve_relation(parts[1], parts[2], search_path);
 }
 
-Result<TypeId> resolve_enum_text(const Catalog& catalog, std::string_view text) {
+Result<const EnumSchema*> resolve_enum(const Catalog& catalog, std::string_view namespace_name,
+                                       std::string_view name,
+                                       std::span<const ObjectId> search_path) {
+  if (const EnumSchema* schema = catalog.find_enum(namespace_name, name, search_path))
+    return schema;
+  if (!namespace_name.empty()) TRY(catalog.resolve_namespace(namespace_name));
+  return make_error(ErrorCode::kUndefinedObject, R"(type "{}" does not exist)", name);
+}
+
+Result<TypeId> resolve_enum_text(const Catalog& catalog, std::string_view text,
+                                 std::span<const ObjectId> search_path) {
   const bool is_array = text.ends_with("[]");
   const std::vector<std::string> parts =
-      TRY(split_identifiers(text.substr(0, text.size() - (is_array ? 2 : 0)), /*max_count=*/2));
-  if (parts.size() == 2 && parts.front() != kUserNamespace) {
-    return make_error(ErrorCode::kUndefinedObject, R"(type "{}" does not exist)", text);
+      TRY(split_qualified_name(text.substr(0, text.size() - (is_array ? 2 : 0)), /*part_count=*/2));
+  if (parts[0] == kSystemNamespace) return TRY(resolve_type(parts[1], {}, is_array)).id;
+  return resolve_user_type(catalog, parts[0], parts[1], search_path, is_array);
+}
+
+Result<TypeId> resolve_user_type(const Catalog& catalog, std::string_view namespace_name,
+                                 std::string_view name, std::span<const ObjectId> search_path,
+                                 bool is_array) {
+  Result<const EnumSchema*> schema = resolve_enum(catalog, namespace_name, name, search_path);
+  if (!schema && catalog.find_relation(namespace_name, name, search_path)) {
+    return make_error(ErrorCode::kFeatureNotSupported, R"(the row type of "{}" is not supported)",
+                      name);
   }
-  return TRY(catalog.resolve_type(parts.back(), {}, is_array)).id;
+  // This tells the types that PostgreSQL has from those that do not exist.
+  if (!schema && namespace_name.empty()) return TRY(resolve_type(name, {}, is_array)).id;
+  const TypeId type = TRY(std::move(schema))->type;
+  return is_array ? find_array_type(type) : type;
+}
+
+std::string format_qualified_name(std::string_view namespace_name, std::string_view name) {
+  if (namespace_name.empty()) return quote_identifier(name);
+  return fmt::format("{}.{}", quote_identifier(namespace_name), quote_identifier(name));
+}
+
+std::string format_qualified_name(const Catalog& catalog, const Relation& relation) {
+  return format_qualified_name(catalog.get_namespace_of(relation), get_relation_name(relation));
 }
 
 }  // namespace quorate

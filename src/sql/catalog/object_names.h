@@ -1,17 +1,47 @@
 #pragma once
 
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "sql/catalog/catalog.h"
 
 namespace quorate {
 
-// Resolves text as a relation name in SQL: possibly qualified, and case-folded unless quoted.
-// A name with three parts must start with database_name, unless that is empty.
+// Splits text at each separator outside quotes. An identifier is case-folded unless it is quoted,
+// and can be empty. Fails with kInvalidName.
+Result<std::vector<std::string>> split_identifiers(std::string_view text, char separator);
+
+// Resolves text as a relation name in SQL, which can be qualified. A name with three parts must
+// start with database_name, unless that is empty.
 Result<Relation> resolve_relation_text(const Catalog& catalog, std::string_view text,
+                                       std::span<const ObjectId> search_path = kStoredSearchPath,
                                        std::string_view database_name = {});
 
-// Resolves the text form of a regtype that is not built in.
-Result<TypeId> resolve_enum_text(const Catalog& catalog, std::string_view text);
+// Like Catalog::find_enum, but fails if the type does not exist.
+Result<const EnumSchema*> resolve_enum(const Catalog& catalog, std::string_view namespace_name,
+                                       std::string_view name,
+                                       std::span<const ObjectId> search_path);
+
+// Resolves a type that is not built in, or its array type.
+Result<TypeId> resolve_user_type(const Catalog& catalog, std::string_view namespace_name,
+                                 std::string_view name, std::span<const ObjectId> search_path,
+                                 bool is_array);
+
+// Resolves the text form of a regtype that is quoted or not built in.
+Result<TypeId> resolve_enum_text(const Catalog& catalog, std::string_view text,
+                                 std::span<const ObjectId> search_path);
+
+// Returns the name as SQL. An empty namespace_name is omitted.
+[[nodiscard]] std::string format_qualified_name(std::string_view namespace_name,
+                                                std::string_view name);
+[[nodiscard]] std::string format_qualified_name(const Catalog& catalog, const Relation& relation);
+
+// Returns the qualifier that stored SQL has for an object in namespace_name.
+[[nodiscard]] inline std::string get_stored_qualifier(std::string_view namespace_name) {
+  return std::string(namespace_name == kPublicNamespace || namespace_name == kSystemNamespace
+                         ? ""
+                         : namespace_name);
+}
 
 }  // namespace quorate

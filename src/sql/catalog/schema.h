@@ -19,7 +19,7 @@ namespace quorate {
 using ObjectId = std::uint32_t;
 
 inline constexpr ObjectId kFirstUserObjectId = 16384;
-inline constexpr std::string_view kUserNamespace = "public";
+inline constexpr std::string_view kPublicNamespace = "public";
 inline constexpr std::string_view kSystemNamespace = "pg_catalog";
 
 enum class IdentityKind : std::uint8_t { kNone, kByDefault, kAlways };

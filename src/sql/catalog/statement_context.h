@@ -79,16 +79,17 @@ class StatementContext {
   // Returns the mode in which to search a table for rows to lock with SKIP LOCKED.
   [[nodiscard]] virtual ReadMode get_skipping_read_mode() const { return ReadMode::kSnapshot; }
 
-  // pg_dump empties search_path. A client must then qualify the names of user relations, and the
-  // definitions that it reads have qualified names.
-  [[nodiscard]] virtual bool has_empty_search_path() const { return false; }
+  // Returns the namespaces of the setting search_path that exist and that the role may use.
+  [[nodiscard]] virtual SearchPath get_session_search_path() const { return {kPublicNamespaceId}; }
 
-  // Like Catalog::resolve_relation, for a name that the client has written.
+  // Returns the path that applies to the SQL being bound.
+  [[nodiscard]] SearchPath get_search_path() const {
+    return is_binding_stored_sql ? SearchPath{kPublicNamespaceId} : get_session_search_path();
+  }
+
   [[nodiscard]] Result<Relation> resolve_visible_relation(std::string_view namespace_name,
                                                           std::string_view name) const {
-    return catalog->resolve_relation(
-        namespace_name.empty() && has_empty_search_path() ? kSystemNamespace : namespace_name,
-        name);
+    return catalog->resolve_relation(namespace_name, name, get_search_path());
   }
 
   [[nodiscard]] bool has_used_tree(TreeId tree) const {
@@ -120,9 +121,25 @@ class StatementContext {
   std::vector<LockedRow>* locked_rows = nullptr;
   // Set while the session drains them.
   bool is_enforcing_foreign_keys = false;
+  // See StoredSqlScope.
+  bool is_binding_stored_sql = false;
   WrittenRows written_rows;
   // The clustered trees that the transaction has written, and the secondary ones that it has read.
   absl::InlinedVector<TreeId, 8> used_trees;
+};
+
+// Makes context resolve names by kStoredSearchPath for as long as it lives.
+class StoredSqlScope {
+ public:
+  explicit StoredSqlScope(StatementContext& context)
+      : context_(context), old_value_(std::exchange(context.is_binding_stored_sql, true)) {}
+  StoredSqlScope(const StoredSqlScope&) = delete;
+  StoredSqlScope& operator=(const StoredSqlScope&) = delete;
+  ~StoredSqlScope() { context_.is_binding_stored_sql = old_value_; }
+
+ private:
+  StatementContext& context_;
+  bool old_value_;
 };
 
 // Gives context another transaction and catalog for as long as it lives.

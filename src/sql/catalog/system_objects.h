@@ -24,6 +24,9 @@ struct VirtualTable {
   // Only name and type are used.
   std::vector<ColumnSchema> columns;
   std::function<Result<std::vector<std::vector<Value>>>(StatementContext&)> generate_rows;
+  // The columns that are too expensive to generate for every scan. Each is the result of the named
+  // SystemFunction for the first column.
+  std::map<std::string, std::string> functions_by_column{};
 };
 
 // A function that needs the session, the catalog or the transaction. It is never evaluated at

@@ -16,7 +16,7 @@ namespace quorate {
 class ConstraintModes {
  public:
   [[nodiscard]] bool is_deferred(const ForeignKey& foreign_key) const;
-  Result<void> set_modes(const Catalog& catalog, const ast::SetConstraints& statement);
+  Result<void> set_modes(const StatementContext& context, const ast::SetConstraints& statement);
 
  private:
   std::optional<bool> are_all_deferred_;

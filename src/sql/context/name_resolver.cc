@@ -8,15 +8,14 @@
 namespace quorate {
 
 Result<std::uint32_t> CatalogNameResolver::resolve_oid(TypeId type, std::string_view name) {
-  if (type == TypeId::kRegtype) return get_oid(TRY(resolve_enum_text(*context_.catalog, name)));
+  const Catalog& catalog = *context_.catalog;
+  const SearchPath search_path = context_.get_search_path();
+  if (type == TypeId::kRegtype) return get_oid(TRY(resolve_enum_text(catalog, name, search_path)));
   if (type == TypeId::kRegclass) {
     return get_relation_id(
-        TRY(resolve_relation_text(*context_.catalog, name, context_.database_name)));
+        TRY(resolve_relation_text(catalog, name, search_path, context_.database_name)));
   }
-  for (const NamespaceEntry& entry : list_namespaces(context_)) {
-    if (entry.name == name) return entry.id;
-  }
-  return make_error(ErrorCode::kInvalidSchemaName, R"(schema "{}" does not exist)", name);
+  return catalog.resolve_namespace(TRY(split_identifiers(name, '\0')).front());
 }
 
 std::optional<std::string> CatalogNameResolver::find_name(TypeId type, std::uint32_t oid) {
@@ -27,14 +26,13 @@ std::optional<std::string> CatalogNameResolver::find_name(TypeId type, std::uint
   }
   if (type != TypeId::kRegclass) {
     for (const NamespaceEntry& entry : list_namespaces(context_)) {
-      if (entry.id == oid) return std::string(entry.name);
+      if (entry.id == oid) return quote_identifier(entry.name);
     }
     return std::nullopt;
   }
   const std::optional<RelationEntry> entry = find_relation_entry(*context_.catalog, oid);
   if (!entry) return std::nullopt;
-  if (is_namespace_visible(context_, entry->namespace_name)) return quote_identifier(entry->name);
-  return fmt::format("{}.{}", entry->namespace_name, quote_identifier(entry->name));
+  return format_visible_relation(context_, *entry);
 }
 
 std::span<const std::string> CatalogNameResolver::list_enum_values(TypeId type) {

@@ -27,7 +27,8 @@ PreparedStatement::PreparedStatement(std::shared_ptr<ParsedStatement> statement,
       parameter_types_(plan_ ? plan_->plan->parameter_types : parsed_->get_declared_types()) {}
 
 Result<std::shared_ptr<CachedPlan>> PreparedStatement::get_current_plan(SessionContext& context) {
-  if (plan_->catalog.get() == context.catalog && !context.has_empty_search_path()) [[likely]] {
+  if (plan_->catalog.get() == context.catalog &&
+      plan_->search_path == context.get_session_search_path()) [[likely]] {
     return plan_;
   }
   const Plan& old_plan = *plan_->plan;

@@ -21,6 +21,7 @@ class PreparedStatement {
   PreparedStatement(std::shared_ptr<ParsedStatement> statement, std::shared_ptr<CachedPlan> plan);
 
   [[nodiscard]] const ParsedStatement& get_parsed() const { return *parsed_; }
+  [[nodiscard]] const std::shared_ptr<ParsedStatement>& share_parsed() const { return parsed_; }
   [[nodiscard]] std::span<const Type> get_parameter_types() const { return parameter_types_; }
 
   // Requires has_plan. Every later plan has the same parameter types and result columns.

@@ -4,6 +4,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "sql/catalog/database_locale.h"
+#include "sql/plan/privileges.h"
 
 namespace quorate {
 namespace {
@@ -60,6 +61,17 @@ MemoryLimits SessionContext::get_memory_limits(MemoryUse use) const {
           .temporary_storage = shared.temporary_storage,
           .max_file_bytes = values.max_temporary_file_bytes,
           .pool = &shared.writer.memory_pool};
+}
+
+SearchPath SessionContext::resolve_search_path() const {
+  SearchPath path;
+  for (const std::string& name : settings.get_values().search_path) {
+    const std::optional<ObjectId> id = catalog->find_namespace(name == "$user" ? user_name : name);
+    if (id && std::ranges::count(path, *id) == 0 && may_use_namespace(*catalog, role_id, *id)) {
+      path.push_back(*id);
+    }
+  }
+  return path;
 }
 
 Result<RowLockOutcome> SessionContext::try_lock_row(const TableSchema& table,

@@ -36,6 +36,7 @@ struct SharedState {
   QueryTemplateCache query_templates{};
   SqlMetricsRecorder metrics{};
   OutcomeLog& outcomes = writer.outcomes;
+  StatementRecorder& statement_recorder = writer.statement_statistics.add_recorder();
   // Of the last session. The connections of a pool then keep one copy in the processor's cache.
   std::shared_ptr<const SettingValues> initial_settings{};
   // For each size, the named statements of the last session that reached it.
@@ -52,8 +53,12 @@ class SessionContext final : public StatementContext {
 
   UniqueId generate_unique_id() override;
   [[nodiscard]] MemoryLimits get_memory_limits(MemoryUse use) const override;
-  [[nodiscard]] bool has_empty_search_path() const override {
-    return settings.get_values().search_path.empty();
+  [[nodiscard]] SearchPath get_session_search_path() const override {
+    if (settings.get_values().has_default_search_path && catalog->has_only_public_namespace())
+        [[likely]] {
+      return {kPublicNamespaceId};
+    }
+    return resolve_search_path();
   }
   Result<std::int64_t> prepare_sequence_change(const SequenceSchema& sequence) override {
     return sequences.prepare_change(sequence);
@@ -102,6 +107,8 @@ class SessionContext final : public StatementContext {
   const std::function<void(const Error&)> close_connection;
 
  private:
+  [[nodiscard]] SearchPath resolve_search_path() const;
+
   std::shared_ptr<const Catalog> catalog_;
   std::unique_ptr<SessionLocks> locks_;
   CatalogNameResolver name_resolver_{*this};

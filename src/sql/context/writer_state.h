@@ -5,6 +5,7 @@
 
 #include "sql/context/outcome_log.h"
 #include "sql/context/session_registry.h"
+#include "sql/plan_cache/statement_statistics.h"
 #include "sql/spill/memory_pool.h"
 #include "txn/lock_manager.h"
 
@@ -21,6 +22,7 @@ struct WriterState {
   OutcomeLog outcomes;
   LockManager locks;
   SessionRegistry sessions;
+  StatementStatistics statement_statistics;
   // The number of blocks of unique ids that sessions have taken.
   std::atomic<std::uint64_t> id_block_count = 0;
 };

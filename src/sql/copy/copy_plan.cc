@@ -14,9 +14,9 @@ namespace quorate {
 namespace {
 
 Result<const std::vector<ColumnSchema>*> resolve_table_columns(const ast::CopyStatement& statement,
-                                                               const Catalog& catalog) {
+                                                               const StatementContext& context) {
   const ast::QualifiedName& name = statement.table;
-  const Relation relation = TRY(catalog.resolve_relation(name.schema, name.name));
+  const Relation relation = TRY(context.resolve_visible_relation(name.schema, name.name));
   if (const auto* table = std::get_if<const TableSchema*>(&relation)) return &(*table)->columns;
   Failure failure =
       make_error(ErrorCode::kWrongObjectType, "cannot copy {} non-table relation \"{}\"",
@@ -25,8 +25,9 @@ Result<const std::vector<ColumnSchema>*> resolve_table_columns(const ast::CopySt
   return failure;
 }
 
-Result<CopyLayout> resolve_layout(const ast::CopyStatement& statement, const Catalog& catalog) {
-  const std::vector<ColumnSchema>& columns = *TRY(resolve_table_columns(statement, catalog));
+Result<CopyLayout> resolve_layout(const ast::CopyStatement& statement,
+                                  const StatementContext& context) {
+  const std::vector<ColumnSchema>& columns = *TRY(resolve_table_columns(statement, context));
   CopyLayout layout{.table_name = statement.table.name};
   if (statement.columns.empty()) {
     for (const ColumnSchema& column : columns) {
@@ -94,7 +95,7 @@ Result<void> plan_rows(const ast::CopyStatement& statement, StatementContext& co
     }
     return {};
   }
-  plan.layout = TRY(resolve_layout(statement, *context.catalog));
+  plan.layout = TRY(resolve_layout(statement, context));
   if (statement.is_from) {
     plan.query =
         TRY(plan_query(*build_insert(statement, plan.layout), context, plan.layout.column_types));

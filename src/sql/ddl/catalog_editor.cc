@@ -50,21 +50,46 @@ Result<std::optional<Relation>> CatalogEditor::resolve_relation(const ast::Quali
   return relation;
 }
 
-Result<bool> CatalogEditor::check_new_name(const ast::QualifiedName& name, bool if_not_exists) {
-  if (!name.schema.empty() && name.schema != kUserNamespace) {
-    return make_error(ErrorCode::kInvalidSchemaName,
-                      R"(cannot create "{}" in schema "{}": all user objects are in "{}")",
-                      name.name, name.schema, kUserNamespace);
+Result<ObjectId> CatalogEditor::resolve_user_namespace(std::string_view name) const {
+  const SearchPath ids = name.empty() ? context_->get_search_path()
+                                      : SearchPath{TRY(get_catalog().resolve_namespace(name))};
+  if (ids.empty()) {
+    return make_error(ErrorCode::kInvalidSchemaName, "search_path has no schema to create in");
   }
-  if (name.schema.empty() && context_->has_empty_search_path()) {
-    return make_error(ErrorCode::kInvalidSchemaName,
-                      R"(cannot create "{}" without a schema: search_path is empty)", name.name);
-  }
-  return check_unused_name(name.name, if_not_exists);
+  if (!is_system_namespace(ids.front())) return ids.front();
+  return make_error(ErrorCode::kInsufficientPrivilege,
+                    R"(permission denied: "{}" is a system schema)",
+                    get_catalog().get_namespace_name(ids.front()));
 }
 
-Result<bool> CatalogEditor::check_unused_name(std::string_view name, bool if_not_exists) {
-  if (!get_catalog().find_relation("", name)) return true;
+Result<std::optional<ObjectId>> CatalogEditor::allocate_relation_id(const ast::QualifiedName& name,
+                                                                    bool if_not_exists) {
+  const ObjectId namespace_id = TRY(resolve_user_namespace(name.schema));
+  if (!TRY(check_name_in(namespace_id, name.name, if_not_exists))) return std::nullopt;
+  return allocate_member_id(namespace_id);
+}
+
+Result<ObjectId> CatalogEditor::allocate_member_id(ObjectId namespace_id) {
+  const ObjectId id = allocate_id();
+  if (namespace_id != kPublicNamespaceId) {
+    TRY(set_option({id}, kNamespaceOptionName, std::to_string(namespace_id)));
+  }
+  return id;
+}
+
+Result<bool> CatalogEditor::check_unused_name(ObjectId sibling_id, std::string_view name,
+                                              bool if_not_exists) {
+  return check_name_in(get_catalog().get_namespace_id_of(sibling_id), name, if_not_exists);
+}
+
+// The name of a system table counts, because it would hide the relation.
+bool CatalogEditor::is_name_used(ObjectId namespace_id, std::string_view name) const {
+  return get_catalog().find_relation("", name, {&namespace_id, 1}).has_value();
+}
+
+Result<bool> CatalogEditor::check_name_in(ObjectId namespace_id, std::string_view name,
+                                          bool if_not_exists) {
+  if (!is_name_used(namespace_id, name)) return true;
   if (!if_not_exists) {
     return make_error(ErrorCode::kDuplicateTable, R"(relation "{}" already exists)", name);
   }
@@ -85,7 +110,9 @@ std::string CatalogEditor::generate_name(const TableSchema& table, std::string_v
     }
     std::string name = fmt::format("{}{}{}{}", truncate_to_bytes(table.name, table_bytes),
                                    separator, truncate_to_bytes(detail, detail_bytes), suffix);
-    if (!get_catalog().find_relation("", name) && !find_constraint(table, name)) return name;
+    if (!is_name_used(get_catalog().get_namespace_id_of(table.id), name) &&
+        !find_constraint(table, name))
+      return name;
   }
 }
 
@@ -96,12 +123,13 @@ Result<void> CatalogEditor::put_object(CatalogObject object) {
 
 Result<void> CatalogEditor::erase_object(ObjectId id) {
   using enum OptionOwner::Scope;
+  TRY(write_object(id, nullptr));
   for (const OptionOwner::Scope scope : {kDefinition, kSettings, kDatabaseSettings}) {
     for (const ObjectOption* option : get_catalog().list_options({id, scope})) {
       TRY(write_object(option->id, nullptr));
     }
   }
-  return write_object(id, nullptr);
+  return {};
 }
 
 Result<void> CatalogEditor::set_option(OptionOwner owner, std::string_view name,

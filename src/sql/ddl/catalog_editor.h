@@ -38,11 +38,20 @@ class CatalogEditor {
   // Returns nullopt, after a notice, if the relation is missing and if_exists is set.
   Result<std::optional<Relation>> resolve_relation(const ast::QualifiedName& name, bool if_exists);
 
-  // Returns whether a relation called name is to be created: false, after a notice, if one exists
-  // and if_not_exists is set.
-  Result<bool> check_new_name(const ast::QualifiedName& name, bool if_not_exists = false);
-  // The same for a name that takes its schema from another object.
-  Result<bool> check_unused_name(std::string_view name, bool if_not_exists = false);
+  // An empty name stands for the first of the search path. Fails for a system namespace.
+  [[nodiscard]] Result<ObjectId> resolve_user_namespace(std::string_view name) const;
+
+  // Returns the id for a new relation called name: nullopt, after a notice, if one exists and
+  // if_not_exists is set.
+  Result<std::optional<ObjectId>> allocate_relation_id(const ast::QualifiedName& name,
+                                                       bool if_not_exists = false);
+  // Returns the id for a new relation or type.
+  Result<ObjectId> allocate_member_id(ObjectId namespace_id);
+
+  // Returns whether the namespace of the object sibling_id has no relation called name. If it has,
+  // fails, or with if_not_exists adds a notice.
+  Result<bool> check_unused_name(ObjectId sibling_id, std::string_view name,
+                                 bool if_not_exists = false);
 
   // Returns table_detail_label, shortened and numbered as needed to be an unused name.
   [[nodiscard]] std::string generate_name(const TableSchema& table, std::string_view detail,
@@ -72,6 +81,8 @@ class CatalogEditor {
   CatalogEditor(StatementContext& context, std::shared_ptr<const Catalog> catalog,
                 CatalogHeader header);
 
+  [[nodiscard]] bool is_name_used(ObjectId namespace_id, std::string_view name) const;
+  Result<bool> check_name_in(ObjectId namespace_id, std::string_view name, bool if_not_exists);
   Result<void> write_object(ObjectId id, std::shared_ptr<const CatalogObject> object);
 
   StatementContext* context_;

@@ -112,7 +112,7 @@ Result<void> change_column_type(CatalogEditor& editor, const TableSchema& old_ta
   TRY(check_convertible(editor, old_table, column_index));
   TableSchema table = old_table;
   ColumnSchema& column = table.columns[column_index];
-  column.type = TRY(resolve_column_type(editor.get_catalog(), action.type));
+  column.type = TRY(resolve_column_type(editor.get_context(), action.type));
   if (!column.default_sql.empty()) TRY(bind_default(context, column));
   for (std::string* sql : list_row_expressions(table)) {
     *sql = TRY(freeze_column_casts(context, old_table, *sql, column_index, column.type.id));

@@ -88,7 +88,8 @@ Result<ObjectId> resolve_constraint_index(const Catalog& catalog, const TableSch
   const auto refuse_index = [&](ErrorCode code, std::string_view problem) {
     return make_error(code, R"(index "{}" {})", name, problem);
   };
-  const std::optional<Relation> relation = catalog.find_relation(kUserNamespace, name);
+  const std::optional<Relation> relation =
+      catalog.find_relation(catalog.get_namespace_of(table.id), name);
   if (!relation) return refuse_index(ErrorCode::kUndefinedObject, "does not exist");
   TRY(check_kind(*relation, name, ast::ObjectKind::kIndex));
   const IndexSchema* index = table.find_index(get_relation_id(*relation));
@@ -286,7 +287,7 @@ Result<IndexSchema> define_index(CatalogEditor& editor, TableSchema& table,
   if (is_primary_key) TRY(check_no_primary_key(table));
   index.is_sharded = TRY(choose_sharding(table, index, definition.is_sharded));
   if (!index.name.empty()) {
-    TRY(editor.check_unused_name(index.name));
+    TRY(editor.check_unused_name(table.id, index.name));
     if (index.is_constraint()) TRY(check_constraint_name(table, index.name));
   } else if (is_primary_key) {
     index.name = editor.generate_name(table, "", "pkey");
@@ -360,7 +361,8 @@ Result<void> create_index(CatalogEditor& editor, const ast::CreateIndex& stateme
   if (existing != table.indexes.end() && !existing->is_readable) {
     TRY(drop_constraint(editor, {table.id, existing->id}, /*cascades=*/false));
   }
-  if (statement.if_not_exists && !TRY(editor.check_unused_name(name, /*if_not_exists=*/true))) {
+  if (statement.if_not_exists &&
+      !TRY(editor.check_unused_name(table.id, name, /*if_not_exists=*/true))) {
     return {};
   }
   return add_constraint(editor, table.id, statement.index,

@@ -7,6 +7,7 @@
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/enums.h"
+#include "sql/ddl/namespaces.h"
 #include "sql/ddl/reindex.h"
 #include "sql/ddl/role_commands.h"
 #include "sql/ddl/sequences.h"
@@ -40,6 +41,9 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, StatementConte
           [&](const ast::AddEnumValue& body) { return add_enum_value(editor, body); },
           [&](const ast::RenameEnum& body) { return rename_enum(editor, body); },
           [&](const ast::DropEnums& body) { return drop_enums(editor, body); },
+          [&](const ast::CreateNamespace& body) { return create_namespace(editor, body); },
+          [&](const ast::DropNamespaces& body) { return drop_namespaces(editor, body); },
+          [&](const ast::SetNamespaceComment& body) { return set_namespace_comment(editor, body); },
           [&](const ast::DefineRole& body) { return define_role(editor, body); },
           [&](const ast::DropRoles& body) { return drop_roles(editor, body); },
           [&](const ast::ChangePrivileges& body) { return change_privileges(editor, body); },

@@ -266,6 +266,14 @@ Result<void> drop_objects(CatalogEditor& editor, const ast::DropObjects& stateme
   return {};
 }
 
+Result<void> drop_relations_with_dependents(CatalogEditor& editor, std::span<const ObjectId> ids) {
+  ObjectDropper dropper(editor, /*cascades=*/true, {ids.begin(), ids.end()});
+  for (const ObjectId id : ids) {
+    TRY(dropper.drop_relation(id));
+  }
+  return {};
+}
+
 Result<void> drop_dependent_views(CatalogEditor& editor, ObjectId id, std::string_view description,
                                   bool cascades) {
   return ObjectDropper(editor, cascades)

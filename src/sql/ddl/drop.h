@@ -9,6 +9,9 @@ namespace quorate {
 
 Result<void> drop_objects(CatalogEditor& editor, const ast::DropObjects& statement);
 
+// Takes the ids of tables, views and sequences.
+Result<void> drop_relations_with_dependents(CatalogEditor& editor, std::span<const ObjectId> ids);
+
 // Removes the views that depend on the object id, which description names.
 Result<void> drop_dependent_views(CatalogEditor& editor, ObjectId id, std::string_view description,
                                   bool cascades);

@@ -4,6 +4,7 @@
 #include <limits>
 #include <set>
 
+#include "sql/catalog/object_names.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/views.h"
@@ -16,13 +17,16 @@ namespace {
 constexpr EnumRank kRankStep = 1U << 16U;
 constexpr EnumRank kFirstRank = 1U << 31U;
 
-Result<const EnumSchema*> resolve_enum(const Catalog& catalog, std::string_view name) {
-  if (const EnumSchema* schema = catalog.find_enum(name)) return schema;
-  return make_error(ErrorCode::kUndefinedObject, R"(type "{}" does not exist)", name);
+Result<const EnumSchema*> resolve_visible_enum(const CatalogEditor& editor,
+                                               const ast::QualifiedName& name) {
+  return resolve_enum(editor.get_catalog(), name.schema, name.name,
+                      editor.get_context().get_search_path());
 }
 
-Result<void> check_new_type_name(const Catalog& catalog, std::string_view name) {
-  if (catalog.find_enum(name) != nullptr || catalog.find_relation(kUserNamespace, name)) {
+Result<void> check_new_type_name(const Catalog& catalog, std::string_view namespace_name,
+                                 std::string_view name) {
+  if (catalog.find_enum(namespace_name, name) != nullptr ||
+      catalog.find_relation(namespace_name, name)) {
     return make_error(ErrorCode::kDuplicateObject, R"(type "{}" already exists)", name);
   }
   if (!is_built_in_type_name(name)) return {};
@@ -68,8 +72,10 @@ Result<void> insert_value(EnumSchema& schema, std::size_t index, std::string_vie
 }
 
 // Returns whether a cast in table has been changed.
-Result<bool> rename_casts(TableSchema& table, std::string_view old_name,
+Result<bool> rename_casts(const Catalog& catalog, TableSchema& table, const EnumSchema& schema,
                           std::string_view new_name) {
+  const ast::QualifiedName old_name{get_stored_qualifier(catalog.get_namespace_of(schema.id)),
+                                    schema.name};
   bool is_changed = false;
   for (std::string* sql : list_stored_expressions(table)) {
     std::string renamed = TRY(rename_type_references(*sql, old_name, new_name));
@@ -100,23 +106,26 @@ Result<void> drop_columns(CatalogEditor& editor, ObjectId table_id, const EnumSc
   return {};
 }
 
+}  // namespace
+
 Result<void> drop_enum(CatalogEditor& editor, const EnumSchema& schema, bool cascades) {
   TRY(drop_dependent_views(editor, schema.id, "type " + schema.name, cascades));
   for (const TableSchema* old_table : editor.get_catalog().list_objects<TableSchema>()) {
     TRY(drop_columns(editor, old_table->id, schema, cascades));
     TableSchema table = editor.get_table(old_table->id);
-    if (TRY(rename_casts(table, schema.name, "text"))) {
+    if (TRY(rename_casts(editor.get_catalog(), table, schema, "text"))) {
       return make_dependency_error(schema, "an expression of table " + table.name);
     }
   }
   return editor.erase_object(schema.id);
 }
 
-}  // namespace
-
 Result<void> create_enum(CatalogEditor& editor, const ast::CreateEnum& statement) {
-  TRY(check_new_type_name(editor.get_catalog(), statement.name));
-  EnumSchema schema{.id = editor.allocate_id(), .name = statement.name};
+  const Catalog& catalog = editor.get_catalog();
+  const ObjectId namespace_id = TRY(editor.resolve_user_namespace(statement.name.schema));
+  TRY(check_new_type_name(catalog, catalog.get_namespace_name(namespace_id), statement.name.name));
+  EnumSchema schema{.id = TRY(editor.allocate_member_id(namespace_id)),
+                    .name = statement.name.name};
   schema.type = TRY(allocate_type_id(editor.get_catalog(), schema.id));
   std::set<std::string_view> labels;
   for (const std::string& label : statement.labels) {
@@ -129,7 +138,7 @@ Result<void> create_enum(CatalogEditor& editor, const ast::CreateEnum& statement
 }
 
 Result<void> add_enum_value(CatalogEditor& editor, const ast::AddEnumValue& statement) {
-  EnumSchema schema = *TRY(resolve_enum(editor.get_catalog(), statement.type_name));
+  EnumSchema schema = *TRY(resolve_visible_enum(editor, statement.type_name));
   const auto find_label = [&](std::string_view label) -> std::size_t {
     return std::ranges::find(schema.values, label, get_enum_label) - schema.values.begin();
   };
@@ -157,13 +166,14 @@ Result<void> add_enum_value(CatalogEditor& editor, const ast::AddEnumValue& stat
 
 Result<void> rename_enum(CatalogEditor& editor, const ast::RenameEnum& statement) {
   const Catalog& catalog = editor.get_catalog();
-  EnumSchema schema = *TRY(resolve_enum(catalog, statement.name));
-  TRY(check_new_type_name(catalog, statement.new_name));
+  const EnumSchema& old_schema = *TRY(resolve_visible_enum(editor, statement.name));
+  EnumSchema schema = old_schema;
+  TRY(check_new_type_name(catalog, catalog.get_namespace_of(schema.id), statement.new_name));
   schema.name = statement.new_name;
   TRY(put_renamed_object(editor, schema.id, schema));
   for (const TableSchema* old_table : catalog.list_objects<TableSchema>()) {
     TableSchema table = *old_table;
-    if (TRY(rename_casts(table, statement.name, schema.name))) {
+    if (TRY(rename_casts(catalog, table, old_schema, schema.name))) {
       TRY(editor.put_object(std::move(table)));
     }
   }
@@ -172,11 +182,7 @@ Result<void> rename_enum(CatalogEditor& editor, const ast::RenameEnum& statement
 
 Result<void> drop_enums(CatalogEditor& editor, const ast::DropEnums& statement) {
   for (const ast::QualifiedName& name : statement.names) {
-    Result<const EnumSchema*> schema = resolve_enum(editor.get_catalog(), name.name);
-    if (name.schema.empty() && editor.get_context().has_empty_search_path()) {
-      schema =
-          make_error(ErrorCode::kUndefinedObject, R"(type "{}" is not in search_path)", name.name);
-    }
+    Result<const EnumSchema*> schema = resolve_visible_enum(editor, name);
     if (!schema && statement.if_exists) {
       editor.add_notice(ErrorCode::kSuccessfulCompletion, "{}, skipping", schema.error()->message);
       continue;

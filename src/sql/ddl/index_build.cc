@@ -1,5 +1,6 @@
 #include "sql/ddl/index_build.h"
 
+#include "sql/catalog/object_names.h"
 #include "sql/ddl/table_scan.h"
 #include "sql/spill/record_sorter.h"
 #include "sql/table/incomplete_index.h"
@@ -137,7 +138,7 @@ Result<void> report_duplicate(StatementContext& context, const TableSchema& tabl
   return Failure(Error({.code = ErrorCode::kUniqueViolation,
                         .message = fmt::format(R"(could not create unique index "{}")", index.name),
                         .detail = fmt::format("Key {} is duplicated.", key),
-                        .table_name = table.name,
+                        .table_name = format_qualified_name(*context.catalog, &table),
                         .constraint_name = index.name}));
 }
 

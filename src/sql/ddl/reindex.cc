@@ -51,7 +51,7 @@ Result<void> reindex_relation(CatalogEditor& editor, const ast::Reindex& stateme
 Result<ObjectId> add_index_copy(CatalogEditor& editor, TableSchema table, ObjectId index_id) {
   IndexSchema copy = *table.find_index(index_id);
   const ObjectId copy_id = copy.id = editor.allocate_id();
-  copy.name = editor.generate_name({.name = copy.name}, "", "ccnew");
+  copy.name = editor.generate_name({.id = table.id, .name = copy.name}, "", "ccnew");
   if (copy.is_constraint()) copy.kind = IndexKind::kUnique;
   copy.tree = TRY(editor.get_transaction().create_tree());
   copy.is_maintained = copy.is_readable = false;

@@ -46,7 +46,7 @@ std::vector<std::string*> find_references(const Catalog& catalog, ast::Expressio
 }
 
 Result<void> rename_in_tables(CatalogEditor& editor, ObjectId relation_id,
-                              std::string_view new_name) {
+                              std::string_view new_literal) {
   const Catalog& catalog = editor.get_catalog();
   for (const TableSchema* old_table : catalog.list_objects<TableSchema>()) {
     TableSchema table = *old_table;
@@ -56,7 +56,7 @@ Result<void> rename_in_tables(CatalogEditor& editor, ObjectId relation_id,
       const std::vector<std::string*> names = find_references(catalog, root, relation_id);
       if (names.empty()) continue;
       for (std::string* name : names) {
-        *name = quote_identifier(new_name);
+        *name = new_literal;
       }
       *sql = TRY(format_expression(root));
       is_changed = true;
@@ -68,9 +68,11 @@ Result<void> rename_in_tables(CatalogEditor& editor, ObjectId relation_id,
 
 }  // namespace
 
-Result<std::string> format_nextval_call(std::string_view sequence_name) {
+Result<std::string> format_nextval_call(std::string_view namespace_name,
+                                        std::string_view sequence_name) {
   ast::Expression call = TRY(parse_expression("nextval(''::regclass)"));
-  *find_relation_names(call).front() = quote_identifier(sequence_name);
+  *find_relation_names(call).front() =
+      format_qualified_name(get_stored_qualifier(namespace_name), sequence_name);
   return format_expression(call);
 }
 
@@ -90,18 +92,21 @@ Result<bool> names_relation(const Catalog& catalog, std::string_view sql, Object
 
 Result<void> rename_relation(CatalogEditor& editor, const Relation& relation,
                              const std::string& new_name) {
-  TRY(editor.check_unused_name(new_name));
   const ObjectId id = get_relation_id(relation);
-  TRY(rename_in_tables(editor, id, new_name));
-  if (const auto* index = std::get_if<IndexReference>(&relation)) {
+  const auto* index = std::get_if<IndexReference>(&relation);
+  TRY(editor.check_unused_name(index != nullptr ? index->table->id : id, new_name));
+  const std::string new_literal = format_qualified_name(
+      get_stored_qualifier(editor.get_catalog().get_namespace_of(relation)), new_name);
+  TRY(rename_in_tables(editor, id, new_literal));
+  if (index != nullptr) {
     TableSchema table = editor.get_table(index->table->id);
     if (index->index->is_constraint()) TRY(check_constraint_name(table, new_name));
     std::ranges::find(table.indexes, id, &IndexSchema::id)->name = new_name;
-    return put_renamed_object(editor, id, std::move(table), new_name);
+    return put_renamed_object(editor, id, std::move(table), new_literal);
   }
   CatalogObject object = *editor.get_catalog().find_any_object(id);
   std::visit([&](auto& schema) { schema.name = new_name; }, object);
-  return put_renamed_object(editor, id, std::move(object), new_name);
+  return put_renamed_object(editor, id, std::move(object), new_literal);
 }
 
 }  // namespace quorate

@@ -10,7 +10,8 @@
 
 namespace quorate {
 
-Result<std::string> format_nextval_call(std::string_view sequence_name);
+Result<std::string> format_nextval_call(std::string_view namespace_name,
+                                        std::string_view sequence_name);
 
 // Returns the sequence that the default of column names first, or nullptr. Requires a default.
 Result<const SequenceSchema*> find_default_sequence(const Catalog& catalog,

@@ -5,10 +5,13 @@
 #include <utility>
 
 #include "runtime/crypto.h"
+#include "sql/catalog/object_names.h"
 #include "sql/plan/privileges.h"
 
 namespace quorate {
 namespace {
+
+using Target = ast::ChangePrivileges::Target;
 
 constexpr std::size_t kMd5PasswordBytes = 35;
 constexpr std::size_t kMaxPasswordBytes = 1024;
@@ -54,25 +57,20 @@ Result<std::optional<ScramVerifier>> create_verifier(const std::string& password
   return derive_scram_verifier(password, generate_secret_bytes(kScramSaltBytes));
 }
 
-template <typename Schema>
-void append_object_ids(const Catalog& catalog, std::vector<ObjectId>& ids) {
-  for (const Schema* schema : catalog.list_objects<Schema>()) {
-    ids.push_back(schema->id);
-  }
-}
-
 Result<std::vector<ObjectId>> resolve_targets(CatalogEditor& editor,
                                               const ast::ChangePrivileges& statement) {
   std::vector<ObjectId> ids;
-  if (statement.relations.empty() && statement.targets_sequences) {
-    append_object_ids<SequenceSchema>(editor.get_catalog(), ids);
-  } else if (statement.relations.empty()) {
-    append_object_ids<TableSchema>(editor.get_catalog(), ids);
-    append_object_ids<ViewSchema>(editor.get_catalog(), ids);
+  const Catalog& catalog = editor.get_catalog();
+  const bool targets_sequences = statement.target == Target::kSequences;
+  for (const std::string& name : statement.namespace_names) {
+    const ObjectId id = TRY(editor.resolve_user_namespace(name));
+    std::ranges::copy(targets_sequences ? catalog.list_member_ids<SequenceSchema>(id)
+                                        : catalog.list_member_ids<TableSchema, ViewSchema>(id),
+                      std::back_inserter(ids));
   }
   for (const ast::QualifiedName& name : statement.relations) {
     const Relation relation = TRY(editor.resolve_relation(name, false)).value();
-    if (statement.targets_sequences) {
+    if (targets_sequences) {
       TRY(check_kind(relation, name.name, ast::ObjectKind::kSequence));
     } else if (std::holds_alternative<IndexReference>(relation)) {
       return make_error(ErrorCode::kWrongObjectType, R"("{}" is an index)", name.name);
@@ -82,9 +80,37 @@ Result<std::vector<ObjectId>> resolve_targets(CatalogEditor& editor,
   return ids;
 }
 
+// Only superusers create objects, so no other role has the privilege CREATE. All may use public.
+Result<std::vector<Grant>> list_namespace_grants(const CatalogEditor& editor,
+                                                 const ast::ChangePrivileges& statement) {
+  bool changes_usage = statement.privilege_names.empty();
+  for (const std::string& name : statement.privilege_names) {
+    if (name == "create" && !statement.is_grant) continue;
+    if (TRY(resolve_privilege(name)) != Privilege::kUsage) {
+      return make_error(ErrorCode::kInvalidGrantOperation, "invalid privilege type {} for a schema",
+                        name);
+    }
+    changes_usage = true;
+  }
+  std::vector<Grant> grants;
+  for (const std::string& name : statement.namespace_names) {
+    const ObjectId id = TRY(editor.resolve_user_namespace(name));
+    if (!changes_usage) continue;
+    if (id != kPublicNamespaceId) {
+      grants.push_back({id, Privilege::kUsage});
+    } else if (!statement.is_grant &&
+               std::ranges::count(statement.role_names, kPublicRoleName) > 0) {
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        "revoking USAGE on schema public from PUBLIC is not supported");
+    }
+  }
+  return grants;
+}
+
 Result<std::vector<Grant>> list_grants(CatalogEditor& editor,
                                        const ast::ChangePrivileges& statement) {
   using enum Privilege;
+  if (statement.target == Target::kNamespaces) return list_namespace_grants(editor, statement);
   std::vector<Grant> grants;
   for (const ObjectId id : TRY(resolve_targets(editor, statement))) {
     const bool is_sequence = editor.get_catalog().find_object<SequenceSchema>(id) != nullptr;
@@ -171,16 +197,16 @@ Result<void> check_owner_change(CatalogEditor& editor, const ast::ChangeOwner& s
       !TRY(editor.resolve_relation(name, statement.if_exists))) {
     return {};
   }
-  if (statement.kind == Kind::kSchema && name.name != kUserNamespace) {
-    return make_error(ErrorCode::kInvalidSchemaName, R"(schema "{}" has no user objects)",
-                      name.name);
+  if (statement.kind == Kind::kSchema) TRY(editor.resolve_user_namespace(name.name));
+  if (statement.kind == Kind::kType) {
+    TRY(resolve_enum(editor.get_catalog(), name.schema, name.name,
+                     editor.get_context().get_search_path()));
   }
-  if (statement.kind == Kind::kType && ((!name.schema.empty() && name.schema != kUserNamespace) ||
-                                        editor.get_catalog().find_enum(name.name) == nullptr)) {
-    return make_error(ErrorCode::kUndefinedObject, R"(type "{}" does not exist)", name.name);
-  }
+  return check_owner(editor, statement.role_name);
+}
+
+Result<void> check_owner(const CatalogEditor& editor, const std::string& owner) {
   // Only a superuser can execute the statement, so CURRENT_USER is one.
-  const std::string& owner = statement.role_name;
   if (owner.empty() || owner == editor.get_context().superuser_name ||
       TRY(resolve_role(editor, owner))->is_superuser) {
     return {};

@@ -13,4 +13,7 @@ Result<void> change_privileges(CatalogEditor& editor, const ast::ChangePrivilege
 // All superusers own every object, so this accepts a superuser and changes nothing.
 Result<void> check_owner_change(CatalogEditor& editor, const ast::ChangeOwner& statement);
 
+// Fails unless owner is a superuser. An empty name stands for the current role.
+Result<void> check_owner(const CatalogEditor& editor, const std::string& owner);
+
 }  // namespace quorate

@@ -98,6 +98,9 @@ class Proposer {
     for (const EnumSchema* schema : catalog_->list_objects<EnumSchema>()) {
       objects.emplace_back(*schema);
     }
+    for (const NamespaceSchema* schema : catalog_->list_objects<NamespaceSchema>()) {
+      objects.emplace_back(*schema);
+    }
     for (const ObjectOption* option : catalog_->list_objects<ObjectOption>()) {
       objects.emplace_back(*option);
     }

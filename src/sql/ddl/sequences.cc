@@ -70,12 +70,21 @@ Result<bool> is_identity_sequence(const Catalog& catalog, const SequenceSchema& 
   return false;
 }
 
+Result<void> check_same_namespace(const Catalog& catalog, std::string_view sequence_namespace,
+                                  const TableSchema& table) {
+  if (sequence_namespace == catalog.get_namespace_of(table.id)) return {};
+  return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                    R"(a sequence that table "{}" owns must be in the same schema)", table.name);
+}
+
 Result<void> set_owner(CatalogEditor& editor, const ast::SequenceOptions::Owner& owner,
                        SequenceSchema& sequence) {
   const SequenceSchema old_sequence = sequence;
   sequence.owner_table_id = 0;
   if (!owner.column.empty()) {
     const TableSchema& table = *TRY(editor.resolve_table(owner.table));
+    TRY(check_same_namespace(editor.get_catalog(),
+                             editor.get_catalog().get_namespace_of(sequence.id), table));
     sequence.owner_table_id = table.id;
     sequence.owner_column_id = table.columns[TRY(resolve_column(table, owner.column))].id;
   }
@@ -103,10 +112,11 @@ Result<void> set_cache_size(CatalogEditor& editor, const SequenceSchema& sequenc
 }  // namespace
 
 Result<void> create_sequence(CatalogEditor& editor, const ast::CreateSequence& statement) {
-  if (!TRY(editor.check_new_name(statement.name, statement.if_not_exists))) return {};
-  return update_sequence(
-      editor, {.id = editor.allocate_id(), .name = statement.name.name, .type = {TypeId::kInt8}},
-      statement.options);
+  const std::optional<ObjectId> id =
+      TRY(editor.allocate_relation_id(statement.name, statement.if_not_exists));
+  if (!id) return {};
+  return update_sequence(editor, {.id = *id, .name = statement.name.name, .type = {TypeId::kInt8}},
+                         statement.options);
 }
 
 Result<void> alter_sequence(CatalogEditor& editor, const ast::AlterSequence& statement) {
@@ -119,24 +129,26 @@ Result<void> alter_sequence(CatalogEditor& editor, const ast::AlterSequence& sta
 
 Result<void> create_column_sequence(CatalogEditor& editor, const TableSchema& table,
                                     ColumnSchema& column, ast::SequenceOptions options) {
-  const std::string name = std::exchange(options.name, {});
+  const auto [namespace_name, name, position] = std::exchange(options.name, {});
+  const Catalog& catalog = editor.get_catalog();
+  if (!namespace_name.empty()) TRY(check_same_namespace(catalog, namespace_name, table));
   if (name == table.name) {
     return make_error(ErrorCode::kDuplicateTable, R"(relation "{}" already exists)", name);
   }
-  if (!name.empty()) TRY(editor.check_unused_name(name));
+  if (!name.empty()) TRY(editor.check_unused_name(table.id, name));
   SequenceSchema sequence{
-      .id = editor.allocate_id(),
+      .id = TRY(editor.allocate_member_id(catalog.get_namespace_id_of(table.id))),
       .name = name.empty() ? editor.generate_name(table, column.name, "seq") : name,
       .type = column.type,
       .owner_table_id = table.id,
       .owner_column_id = column.id};
-  column.default_sql = TRY(format_nextval_call(sequence.name));
+  column.default_sql = TRY(format_nextval_call(catalog.get_namespace_of(table.id), sequence.name));
   return update_sequence(editor, std::move(sequence), options);
 }
 
 Result<void> update_sequence(CatalogEditor& editor, SequenceSchema sequence,
                              const ast::SequenceOptions& options) {
-  if (!options.name.empty()) {
+  if (!options.name.name.empty()) {
     return make_error(ErrorCode::kSyntaxError, "invalid sequence option SEQUENCE NAME");
   }
   const bool is_new = sequence.counter_key.empty();

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "sql/binder/binder.h"
+#include "sql/catalog/object_names.h"
 #include "sql/parser/format.h"
 #include "sql/parser/parser.h"
 #include "types/array.h"
@@ -23,7 +24,10 @@ ast::TypeName make_type_name(const Catalog& catalog, TypeId type) {
   const bool is_array = is_array_type(type) && !is_vector_type(type);
   const TypeInfo& info = get_type_info(is_array ? get_element_type(type) : type);
   const EnumSchema* schema = catalog.find_enum(info.id);
-  return {.name = schema != nullptr ? schema->name : std::string(info.name), .is_array = is_array};
+  if (schema == nullptr) return {.name = std::string(info.name), .is_array = is_array};
+  return {.schema = get_stored_qualifier(catalog.get_namespace_of(schema->id)),
+          .name = schema->name,
+          .is_array = is_array};
 }
 
 void wrap_in_cast(const Catalog& catalog, TypeId type, ast::Expression& expression) {
@@ -58,6 +62,12 @@ Result<std::string> format_stored_expression(ast::Expression expression, Stateme
                                              std::string_view clause) {
   BindingTrace trace;
   TRY(bind_row_expression(expression, context, table, type, clause, &trace));
+  visit_expressions(expression, [&](ast::Expression& node) {
+    auto* cast = std::get_if<ast::Cast>(&node.node);
+    if (cast != nullptr && !is_built_in_type_name(cast->type.name)) {
+      cast->type.schema = get_stored_qualifier(trace.namespace_names[cast->type.position]);
+    }
+  });
   freeze_literals(*context.catalog, expression, trace);
   std::string sql = TRY(format_expression(expression));
   // The added casts count against the nesting limit at each later use.
@@ -136,20 +146,19 @@ void visit_expressions(ast::Expression& expression,
 
 Result<RowExpression> bind_check(StatementContext& context, const TableSchema& table,
                                  std::string_view sql) {
-  return RowExpression::create(TRY(parse_expression(sql)), context, &table, {TypeId::kBool},
-                               kCheckClause);
+  return RowExpression::create_from_stored_sql(sql, context, &table, {TypeId::kBool}, kCheckClause);
 }
 
 Result<bool> is_check_immutable(StatementContext& context, const TableSchema& table,
                                 std::string_view sql) {
-  return !contains_expression(TRY(bind_row_expression(TRY(parse_expression(sql)), context, &table,
-                                                      {TypeId::kBool}, kCheckClause)),
-                              is_mutable_node);
+  return !contains_expression(
+      TRY(bind_stored_expression(sql, context, &table, {TypeId::kBool}, kCheckClause)),
+      is_mutable_node);
 }
 
 Result<RowExpression> bind_default(StatementContext& context, const ColumnSchema& column) {
-  return RowExpression::create(TRY(parse_expression(column.default_sql)), context, nullptr,
-                               column.type, kDefaultClause);
+  return RowExpression::create_from_stored_sql(column.default_sql, context, nullptr, column.type,
+                                               kDefaultClause);
 }
 
 Result<std::string> format_check(StatementContext& context, const TableSchema& table,
@@ -183,7 +192,7 @@ Result<void> analyze_index_expressions(StatementContext& context, const TableSch
   plan::SlotSet inputs;
   const auto analyze_sql = [&](std::string_view sql, Type type) -> Result<Type> {
     const plan::Expression expression =
-        TRY(bind_row_expression(TRY(parse_expression(sql)), context, &table, type, kIndexClause));
+        TRY(bind_stored_expression(sql, context, &table, type, kIndexClause));
     if (contains_expression(expression, is_mutable_node)) {
       return make_error(ErrorCode::kInvalidObjectDefinition,
                         "index expression {} calls a function that is not immutable", sql);
@@ -225,8 +234,8 @@ Result<void> define_generation(StatementContext& context, TableSchema& table,
 
 Result<RowExpression> bind_generation(StatementContext& context, const TableSchema& table,
                                       const ColumnSchema& column) {
-  return RowExpression::create(TRY(parse_expression(column.generation_sql)), context, &table,
-                               column.type, kGenerationClause);
+  return RowExpression::create_from_stored_sql(column.generation_sql, context, &table, column.type,
+                                               kGenerationClause);
 }
 
 Result<const ColumnSchema*> find_generated_reader(StatementContext& context,
@@ -272,7 +281,7 @@ Result<std::string> freeze_column_casts(StatementContext& context, const TableSc
   if (new_type == old_type) return std::string(sql);
   ast::Expression root = TRY(parse_expression(sql));
   std::map<int, TypeId> types;
-  collect_used_types(TRY(bind_row_expression(root, context, &table, {}, kCheckClause)),
+  collect_used_types(TRY(bind_stored_expression(sql, context, &table, {}, kCheckClause)),
                      column_index, types);
   std::erase_if(types, [&](const auto& entry) {
     return entry.second == new_type || have_common_operators(old_type, entry.second);
@@ -284,13 +293,14 @@ Result<std::string> freeze_column_casts(StatementContext& context, const TableSc
   return new_sql;
 }
 
-Result<std::string> rename_type_references(std::string_view sql, std::string_view old_name,
+Result<std::string> rename_type_references(std::string_view sql, const ast::QualifiedName& old_name,
                                            std::string_view new_name) {
   ast::Expression root = TRY(parse_expression(sql));
   bool is_changed = false;
   visit_expressions(root, [&](ast::Expression& expression) {
     auto* cast = std::get_if<ast::Cast>(&expression.node);
-    if (cast == nullptr || cast->type.name != old_name) return;
+    if (cast == nullptr || cast->type.schema != old_name.schema || cast->type.name != old_name.name)
+      return;
     cast->type.name = new_name;
     is_changed = true;
   });

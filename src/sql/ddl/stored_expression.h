@@ -57,7 +57,7 @@ Result<const ColumnSchema*> find_generated_reader(StatementContext& context,
 // Returns those and the defaults.
 [[nodiscard]] std::vector<std::string*> list_stored_expressions(TableSchema& table);
 
-Result<std::string> rename_type_references(std::string_view sql, std::string_view old_name,
+Result<std::string> rename_type_references(std::string_view sql, const ast::QualifiedName& old_name,
                                            std::string_view new_name);
 
 Result<std::string> rename_column_references(std::string_view sql, std::string_view old_name,

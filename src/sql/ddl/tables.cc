@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/binder/binder.h"
 #include "sql/binder/collation.h"
 #include "sql/catalog/column_collation.h"
 #include "sql/ddl/constraints.h"
@@ -22,8 +23,8 @@ namespace {
 constexpr std::uint16_t kMaxColumns = 1600;
 
 // Returns a table without columns or trees.
-TableSchema make_table(CatalogEditor& editor, const std::string& name) {
-  return {.id = editor.allocate_id(), .name = name, .indexes = {{.id = editor.allocate_id()}}};
+TableSchema make_table(CatalogEditor& editor, ObjectId id, const std::string& name) {
+  return {.id = id, .name = name, .indexes = {{.id = editor.allocate_id()}}};
 }
 
 Result<void> check_storable(Type type) {
@@ -84,8 +85,10 @@ Result<std::uint64_t> insert_query_result(StatementContext& context, const Table
 }  // namespace
 
 Result<void> create_table(CatalogEditor& editor, const ast::CreateTable& statement) {
-  if (!TRY(editor.check_new_name(statement.name, statement.if_not_exists))) return {};
-  TableSchema table = make_table(editor, statement.name.name);
+  const std::optional<ObjectId> id =
+      TRY(editor.allocate_relation_id(statement.name, statement.if_not_exists));
+  if (!id) return {};
+  TableSchema table = make_table(editor, *id, statement.name.name);
   for (ast::ColumnDefinition column : statement.elements.columns) {
     column.default_value.reset();
     TRY(append_column(editor, table, column));
@@ -121,8 +124,10 @@ Result<void> create_table_as(CatalogEditor& editor, const ast::CreateTableAs& st
     return make_error(ErrorCode::kFeatureNotSupported,
                       "a data-modifying statement in CREATE TABLE AS is not supported");
   }
-  if (!TRY(editor.check_new_name(statement.name, statement.if_not_exists))) return {};
-  TableSchema table = make_table(editor, statement.name.name);
+  const std::optional<ObjectId> id =
+      TRY(editor.allocate_relation_id(statement.name, statement.if_not_exists));
+  if (!id) return {};
+  TableSchema table = make_table(editor, *id, statement.name.name);
   for (ColumnSchema& column : TRY(make_result_columns(*plan, statement.column_names))) {
     const plan::Collation collation =
         binder::derive_column_collation(plan->query.outputs[table.columns.size()]);
@@ -140,7 +145,7 @@ Result<void> append_column(CatalogEditor& editor, TableSchema& table,
                            const ast::ColumnDefinition& definition) {
   TRY(add_bare_column(table,
                       {.name = definition.name,
-                       .type = TRY(resolve_column_type(editor.get_catalog(), definition.type)),
+                       .type = TRY(resolve_column_type(editor.get_context(), definition.type)),
                        .is_not_null = definition.is_not_null,
                        .identity = definition.identity}));
   ColumnSchema& column = table.columns.back();
@@ -169,8 +174,8 @@ Result<void> check_column_name(const TableSchema& table, std::string_view name) 
                     name, table.name);
 }
 
-Result<Type> resolve_column_type(const Catalog& catalog, const ast::TypeName& name) {
-  Result<Type> type = catalog.resolve_type(name.name, name.modifiers, name.is_array);
+Result<Type> resolve_column_type(const StatementContext& context, const ast::TypeName& name) {
+  Result<Type> type = resolve_type_name(context, name);
   if (type) {
     TRY(check_storable(*type));
   } else {

@@ -14,7 +14,7 @@ Result<void> append_column(CatalogEditor& editor, TableSchema& table,
 // Fails with kDuplicateColumn if table has a column called name.
 Result<void> check_column_name(const TableSchema& table, std::string_view name);
 
-Result<Type> resolve_column_type(const Catalog& catalog, const ast::TypeName& name);
+Result<Type> resolve_column_type(const StatementContext& context, const ast::TypeName& name);
 
 // Stores whether column has the collation "C".
 Result<void> set_collation(CatalogEditor& editor, const TableSchema& table,

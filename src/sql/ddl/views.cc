@@ -5,7 +5,7 @@
 #include <set>
 
 #include "sql/binder/binder.h"
-#include "sql/parser/format.h"
+#include "sql/catalog/object_names.h"
 #include "sql/parser/keywords.h"
 #include "sql/parser/parser.h"
 
@@ -34,11 +34,12 @@ std::uint16_t get_column_id_limit(const Catalog& catalog, ObjectId relation_id) 
 Result<ViewSchema> resolve_column_limits(const Catalog& catalog, const ast::CreateView& statement) {
   ViewSchema view;
   for (const auto& [name, count] : statement.visible_column_counts) {
-    const ObjectId id = get_relation_id(TRY(catalog.resolve_relation(kUserNamespace, name)));
+    const ObjectId id =
+        get_relation_id(TRY(catalog.resolve_relation(name.schema, name.name, kStoredSearchPath)));
     const std::span<const ColumnSchema> columns = get_stored_columns(catalog, id);
     if (count > columns.size() || std::ranges::count(view.dependencies, id) > 0) {
       return make_error(ErrorCode::kInvalidParameterValue,
-                        "visible_columns.{} must be given once and be at most {}", name,
+                        "visible_columns.{} must be given once and be at most {}", name.name,
                         columns.size());
     }
     view.dependencies.push_back(id);
@@ -70,10 +71,17 @@ Result<BindingTrace> trace_query(StatementContext& context, std::string_view sql
 }
 
 Result<BindingTrace> trace_view(CatalogEditor& editor, const ViewSchema& view) {
-  Result<BindingTrace> trace =
-      trace_query(editor.get_context(), "TABLE " + quote_identifier(view.name));
+  Result<BindingTrace> trace = trace_query(
+      editor.get_context(), "TABLE " + format_qualified_name(editor.get_catalog(), &view));
   if (!trace) trace.error()->detail = fmt::format(R"(The error is in view "{}".)", view.name);
   return trace;
+}
+
+// Makes names mean the same under kStoredSearchPath.
+std::string freeze_names(std::string_view sql, BindingTrace trace) {
+  std::erase_if(trace.namespace_names,
+                [](const auto& entry) { return get_stored_qualifier(entry.second).empty(); });
+  return qualify_names(sql, trace.namespace_names);
 }
 
 // Makes literals such as 'today' mean the same to every later session.
@@ -86,11 +94,12 @@ std::string freeze_literals(std::string_view sql, const BindingTrace& trace) {
 }
 
 Result<ViewSchema> rename_in_literals(StatementContext& context, ViewSchema view,
-                                      ObjectId relation_id, std::string_view new_name) {
+                                      ObjectId relation_id, std::string_view new_literal) {
+  const StoredSqlScope scope(context);
   const BindingTrace trace = TRY(trace_query(context, view.sql, &view));
   std::map<int, std::string> values;
   for (const auto& [position, literal] : trace.literals) {
-    if (literal.relation_id == relation_id) values.emplace(position, quote_identifier(new_name));
+    if (literal.relation_id == relation_id) values.emplace(position, new_literal);
   }
   view.sql = replace_string_literals(view.sql, values);
   return view;
@@ -122,8 +131,10 @@ Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement
   }
   ViewSchema view{.name = statement.name.name,
                   .columns = TRY(make_result_columns(plan, statement.column_names))};
-  const BindingTrace trace = TRY(trace_query(editor.get_context(), statement.query_sql, &limits));
-  view.sql = freeze_literals(statement.query_sql, trace);
+  view.sql = freeze_names(statement.query_sql,
+                          TRY(trace_query(editor.get_context(), statement.query_sql, &limits)));
+  const BindingTrace trace = TRY(trace_query(editor.get_context(), view.sql, &limits));
+  view.sql = freeze_literals(view.sql, trace);
   view.dependencies = trace.named_objects;
   for (const RelationAccess& access : plan.accesses) {
     view.dependencies.push_back(access.id);
@@ -135,12 +146,11 @@ Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement
             ? get_column_id_limit(editor.get_catalog(), id)
             : limits.column_id_limits[limit - limits.dependencies.begin()]);
   }
+  const ObjectId namespace_id = TRY(editor.resolve_user_namespace(statement.name.schema));
   const std::optional<Relation> existing =
-      editor.get_catalog().find_relation(statement.name.schema, view.name);
-  if (!existing || !statement.replaces ||
-      !editor.get_context().resolve_visible_relation(statement.name.schema, view.name)) {
-    TRY(editor.check_new_name(statement.name));
-    view.id = editor.allocate_id();
+      editor.get_catalog().find_relation("", view.name, {&namespace_id, 1});
+  if (!existing || !statement.replaces) {
+    view.id = TRY(editor.allocate_relation_id(statement.name)).value();
   } else if (const auto* old_view = get_relation_as<ViewSchema>(*existing)) {
     TRY(check_replacement(editor.get_catalog(), *old_view, view));
     view.id = old_view->id;
@@ -225,15 +235,15 @@ Result<std::vector<const ViewSchema*>> list_primary_key_views(CatalogEditor& edi
 }
 
 Result<void> put_renamed_object(CatalogEditor& editor, ObjectId id, CatalogObject object,
-                                std::string_view new_name) {
+                                std::string_view new_literal) {
   std::vector<std::pair<const ViewSchema*, BindingTrace>> old_traces;
   for (const ViewSchema* view : list_dependent_views(editor.get_catalog(), id)) {
     old_traces.emplace_back(view, TRY(trace_view(editor, *view)));
   }
   std::vector<ViewSchema> changed_views;
   for (const auto& [view, old_trace] : old_traces) {
-    if (new_name.empty() || std::ranges::count(old_trace.named_objects, id) == 0) continue;
-    changed_views.push_back(TRY(rename_in_literals(editor.get_context(), *view, id, new_name)));
+    if (new_literal.empty() || std::ranges::count(old_trace.named_objects, id) == 0) continue;
+    changed_views.push_back(TRY(rename_in_literals(editor.get_context(), *view, id, new_literal)));
   }
   for (ViewSchema& view : changed_views) {
     TRY(editor.put_object(std::move(view)));

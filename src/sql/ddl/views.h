@@ -33,9 +33,9 @@ Result<std::vector<const ViewSchema*>> list_primary_key_views(CatalogEditor& edi
 
 // Stores a relation in which something was renamed. Views are stored as SQL, so this fails with
 // kFeatureNotSupported if a name in one of them would be unresolved or resolve differently. If the
-// relation id itself was renamed, new_name replaces the regclass literals that name it.
+// relation id itself was renamed, new_literal replaces the regclass literals that name it.
 Result<void> put_renamed_object(CatalogEditor& editor, ObjectId id, CatalogObject object,
-                                std::string_view new_name = {});
+                                std::string_view new_literal = {});
 
 // Returns the kFeatureNotSupported error for a change that view cannot follow.
 Failure make_broken_view_error(const ViewSchema& view);

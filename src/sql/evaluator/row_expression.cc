@@ -11,6 +11,13 @@ Result<RowExpression> RowExpression::create(const ast::Expression& expression,
   return RowExpression(TRY(bind_row_expression(expression, context, table, type, clause)));
 }
 
+Result<RowExpression> RowExpression::create_from_stored_sql(std::string_view sql,
+                                                            StatementContext& context,
+                                                            const TableSchema* table, Type type,
+                                                            std::string_view clause) {
+  return RowExpression(TRY(bind_stored_expression(sql, context, table, type, clause)));
+}
+
 Result<Value> RowExpression::evaluate(StatementContext& context, std::span<const Value> row) const {
   executor::ExpressionFrame frame;
   frame.context = &context;

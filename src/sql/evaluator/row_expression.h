@@ -20,6 +20,10 @@ class RowExpression {
   // type as by an assignment, unless type is unknown. clause ("check constraints") is for errors.
   static Result<RowExpression> create(const ast::Expression& expression, StatementContext& context,
                                       const TableSchema* table, Type type, std::string_view clause);
+  static Result<RowExpression> create_from_stored_sql(std::string_view sql,
+                                                      StatementContext& context,
+                                                      const TableSchema* table, Type type,
+                                                      std::string_view clause);
 
   // row has one element for each column of the table.
   Result<Value> evaluate(StatementContext& context, std::span<const Value> row = {}) const;

@@ -91,12 +91,8 @@ class Execution::State {
     }
     const std::chrono::duration<double, std::milli> elapsed =
         std::chrono::steady_clock::now() - start_time;
-    std::vector<std::string> lines =
-        format_plan(*plan_, frame_.statistics.get(), frame_.context->evaluation);
-    if (frame_.statistics) {
-      lines.push_back(fmt::format("Execution Time: {:.3f} ms", elapsed.count()));
-    }
-    for (const std::string& line : lines) {
+    for (const std::string& line : format_plan(*plan_, frame_.statistics.get(), elapsed.count(),
+                                               frame_.context->evaluation)) {
       TRY(buffered_rows_.append_row(std::array{Value::from_string(line)}));
     }
     return {};

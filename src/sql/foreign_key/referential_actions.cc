@@ -7,6 +7,7 @@
 #include <deque>
 #include <utility>
 
+#include "sql/catalog/object_names.h"
 #include "sql/parser/format.h"
 #include "sql/table/constraint_violation.h"
 #include "sql/table/foreign_key.h"
@@ -53,13 +54,11 @@ Result<bool> run_on_children(SessionContext& context, const ForeignKeyEvent& eve
   return execution->advance();
 }
 
-std::string format_child_name(const ForeignKeyEvent& event) {
-  return fmt::format("{}.{}", kUserNamespace, quote_identifier(event.constraint.table->name));
-}
-
 Result<bool> has_children(SessionContext& context, const ForeignKeyEvent& event) {
   if (event.child_row_key.empty()) {
-    return run_on_children(context, event, "SELECT FROM " + format_child_name(event));
+    return run_on_children(
+        context, event,
+        "SELECT FROM " + format_qualified_name(*context.catalog, event.constraint.table));
   }
   return has_child_row(context, event.constraint, event.child_row_key, event.key);
 }
@@ -79,14 +78,14 @@ Result<void> check_no_children(SessionContext& context, const ForeignKeyEvent& e
        .detail = fmt::format(R"({} is still referenced from table "{}".)",
                              describe_key(context, *parent, index->get_column_indexes(), event.key),
                              child->name),
-       .table_name = child->name,
+       .table_name = format_qualified_name(*context.catalog, child),
        .constraint_name = foreign_key->name}));
 }
 
 Result<void> update_children(SessionContext& context, const ForeignKeyEvent& event,
                              std::string_view constant, std::span<const Value> new_key = {}) {
   const std::string command = fmt::format(
-      "UPDATE {} SET {}", format_child_name(event),
+      "UPDATE {} SET {}", format_qualified_name(*context.catalog, event.constraint.table),
       fmt::join(format_equalities(event.constraint, event.key.size() + 1, constant), ", "));
   TRY(run_on_children(context, event, command, new_key));
   return {};
@@ -114,7 +113,9 @@ Result<bool> perform_action(SessionContext& context, const ForeignKeyEvent& even
       break;
     case ReferentialAction::kCascade:
       if (is_delete) {
-        TRY(run_on_children(context, event, "DELETE FROM " + format_child_name(event)));
+        TRY(run_on_children(
+            context, event,
+            "DELETE FROM " + format_qualified_name(*context.catalog, event.constraint.table)));
       } else {
         TRY(update_children(context, event, "", event.new_key));
       }

@@ -28,6 +28,8 @@ struct QualifiedName {
 };
 
 struct TypeName {
+  // Empty for a built-in type, and for a name that is unqualified.
+  std::string schema{};
   // PostgreSQL's internal name, such as "int4" for INTEGER.
   std::string name;
   std::vector<std::int32_t> modifiers;
@@ -53,7 +55,8 @@ struct Literal {
 };
 
 struct ColumnReference {
-  // The table qualifier, or empty.
+  // The qualifiers, or empty.
+  std::string schema{};
   std::string table;
   // Empty for `*`.
   std::string column;
@@ -348,6 +351,7 @@ struct Query {
 struct Explain {
   QueryPointer query;
   bool is_analyze = false;
+  bool is_json = false;
 };
 
 }  // namespace quorate::ast

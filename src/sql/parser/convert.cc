@@ -66,14 +66,14 @@ Result<ast::TypeName> convert_type_name(const TypeName& type_name) {
   if (type_name.setof) return make_unsupported_error("SETOF", location);
   if (type_name.pct_type) return make_unsupported_error("%TYPE", location);
   ast::QualifiedName name = TRY(convert_qualified_name(type_name.names, location));
-  const std::string_view expected_schema =
-      is_built_in_type_name(name.name) ? "pg_catalog" : "public";
-  if (!name.schema.empty() && name.schema != expected_schema) {
+  const bool is_built_in = is_built_in_type_name(name.name);
+  if (is_built_in && !name.schema.empty() && name.schema != "pg_catalog") {
     return locate_error(make_error(ErrorCode::kUndefinedObject, "type \"{}.{}\" does not exist",
                                    name.schema, name.name),
                         location);
   }
-  ast::TypeName result{.name = std::move(name.name),
+  ast::TypeName result{.schema = is_built_in ? "" : std::move(name.schema),
+                       .name = std::move(name.name),
                        .is_array = type_name.arrayBounds != nullptr,
                        .position = name.position};
   for (const Node* modifier : get_elements(type_name.typmods)) {

@@ -114,22 +114,26 @@ Result<ast::DdlStatement> convert_create_index(const IndexStmt& statement) {
   return ast::DdlStatement{std::move(result), "CREATE INDEX"};
 }
 
-Result<std::vector<std::pair<std::string, std::uint16_t>>> convert_view_options(
+Result<std::vector<std::pair<ast::QualifiedName, std::uint16_t>>> convert_view_options(
     const List* options) {
-  std::vector<std::pair<std::string, std::uint16_t>> column_counts;
+  std::vector<std::pair<ast::QualifiedName, std::uint16_t>> column_counts;
   for (const DefElem* option : get_elements<DefElem>(options)) {
     if (copy_string(option->defnamespace) != "visible_columns") {
       TRY(check_security_option(*option));
       continue;
     }
     std::uint32_t count = 0;
-    if (option->arg == nullptr || get_tag(option->arg) != T_Integer ||
-        !absl::SimpleAtoi(convert_value_to_text(option->arg), &count) ||
+    const bool has_text = option->arg != nullptr &&
+                          (get_tag(option->arg) == T_Integer || get_tag(option->arg) == T_String);
+    const std::string text = has_text ? convert_value_to_text(option->arg) : "";
+    const std::size_t count_offset = text.rfind('.') + 1;
+    if (!absl::SimpleAtoi(text.substr(count_offset), &count) ||
         !std::in_range<std::uint16_t>(count)) {
       return make_error(ErrorCode::kInvalidParameterValue,
                         "visible_columns.{} requires a column count", option->defname);
     }
-    column_counts.emplace_back(option->defname, count);
+    const std::string namespace_name = count_offset == 0 ? "" : text.substr(0, count_offset - 1);
+    column_counts.emplace_back(ast::QualifiedName{namespace_name, option->defname}, count);
   }
   return column_counts;
 }
@@ -164,6 +168,21 @@ Result<ast::DdlStatement> convert_alter_sequence(const AlterSeqStmt& statement) 
       "ALTER SEQUENCE"};
 }
 
+Result<ast::DdlStatement> convert_create_namespace(const CreateSchemaStmt& statement) {
+  TRY(reject_unsupported({{statement.schemaElts != nullptr, "a statement inside CREATE SCHEMA"}}));
+  ast::CreateNamespace result{.name = copy_string(statement.schemaname),
+                              .if_not_exists = statement.if_not_exists};
+  if (statement.authrole != nullptr) result.owner_name = convert_role_name(*statement.authrole);
+  return ast::DdlStatement{std::move(result), "CREATE SCHEMA"};
+}
+
+ast::DdlStatement convert_drop_namespaces(const DropStmt& statement) {
+  return {ast::DropNamespaces{.names = convert_strings(statement.objects),
+                              .if_exists = statement.missing_ok,
+                              .cascades = statement.behavior == DROP_CASCADE},
+          "DROP SCHEMA"};
+}
+
 Result<ast::DdlStatement> convert_drop(const DropStmt& statement, const ObjectKindName& kind) {
   ast::DropObjects result{.kind = kind.kind,
                           .if_exists = statement.missing_ok,
@@ -182,9 +201,14 @@ Result<ast::DdlStatement> convert_truncate(const TruncateStmt& statement) {
 }
 
 Result<ast::DdlStatement> convert_comment(const CommentStmt& statement) {
+  if (statement.objtype == OBJECT_SCHEMA) {
+    return ast::DdlStatement{ast::SetNamespaceComment{std::string(get_string(statement.object)),
+                                                      copy_string(statement.comment)},
+                             "COMMENT"};
+  }
   const ObjectKindName* kind = find_object_kind(statement.objtype);
   TRY(reject_unsupported({{kind == nullptr && statement.objtype != OBJECT_COLUMN,
-                           "a comment on an object other than a relation or a column"}}));
+                           "a comment on an object other than a schema, relation or column"}}));
   ast::SetComment result{.text = copy_string(statement.comment)};
   std::vector<std::string> parts = convert_strings(&cast_node<List>(statement.object));
   if (kind != nullptr) {
@@ -362,7 +386,14 @@ Result<std::optional<ast::DdlStatement>> convert_ddl_statement(const Node* node,
       return convert_create_sequence(cast_node<CreateSeqStmt>(node));
     case T_AlterSeqStmt:
       return convert_alter_sequence(cast_node<AlterSeqStmt>(node));
+    case T_CreateSchemaStmt:
+      return convert_create_namespace(cast_node<CreateSchemaStmt>(node));
+    case T_AlterObjectSchemaStmt:
+      return make_unsupported_error("SET SCHEMA");
     case T_DropStmt: {
+      if (cast_node<DropStmt>(node).removeType == OBJECT_SCHEMA) {
+        return convert_drop_namespaces(cast_node<DropStmt>(node));
+      }
       const ObjectKindName* kind = find_object_kind(cast_node<DropStmt>(node).removeType);
       if (kind == nullptr) return std::nullopt;
       return convert_drop(cast_node<DropStmt>(node), *kind);

@@ -3,16 +3,9 @@
 namespace quorate {
 namespace {
 
-Result<std::string> convert_enum_name(const List* names) {
-  ast::QualifiedName name = TRY(convert_qualified_name(names));
-  if (name.schema.empty() || name.schema == kUserNamespace) return std::move(name.name);
-  return make_error(ErrorCode::kInvalidSchemaName, R"(type "{}.{}" is not in schema "{}")",
-                    name.schema, name.name, kUserNamespace);
-}
-
 Result<ast::DdlStatement> convert_alter_enum(const AlterEnumStmt& statement) {
   TRY(reject_unsupported({{statement.oldVal != nullptr, "RENAME VALUE"}}));
-  ast::AddEnumValue result{.type_name = TRY(convert_enum_name(statement.typeName)),
+  ast::AddEnumValue result{.type_name = TRY(convert_qualified_name(statement.typeName)),
                            .label = statement.newVal,
                            .is_after = statement.newValIsAfter,
                            .if_not_exists = statement.skipIfNewValExists};
@@ -25,7 +18,6 @@ Result<ast::DdlStatement> convert_drop_types(const DropStmt& statement) {
                         .cascades = statement.behavior == DROP_CASCADE};
   for (const TypeName* type : get_elements<TypeName>(statement.objects)) {
     TRY(reject_unsupported({{type->arrayBounds != nullptr, "dropping an array type"}}));
-    TRY(convert_enum_name(type->names));
     result.names.push_back(TRY(convert_qualified_name(type->names)));
   }
   return ast::DdlStatement{std::move(result), "DROP TYPE"};
@@ -37,7 +29,7 @@ Result<std::optional<ast::DdlStatement>> convert_enum_statement(const Node* node
   const NodeTag tag = get_tag(node);
   if (tag == T_CreateEnumStmt) {
     const auto& statement = cast_node<CreateEnumStmt>(node);
-    return ast::DdlStatement{ast::CreateEnum{TRY(convert_enum_name(statement.typeName)),
+    return ast::DdlStatement{ast::CreateEnum{TRY(convert_qualified_name(statement.typeName)),
                                              convert_strings(statement.vals)},
                              "CREATE TYPE"};
   }
@@ -48,7 +40,7 @@ Result<std::optional<ast::DdlStatement>> convert_enum_statement(const Node* node
   if (tag == T_RenameStmt && cast_node<RenameStmt>(node).renameType == OBJECT_TYPE) {
     const auto& statement = cast_node<RenameStmt>(node);
     return ast::DdlStatement{
-        ast::RenameEnum{TRY(convert_enum_name(&cast_node<List>(statement.object))),
+        ast::RenameEnum{TRY(convert_qualified_name(&cast_node<List>(statement.object))),
                         statement.newname},
         "ALTER TYPE"};
   }

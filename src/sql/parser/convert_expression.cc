@@ -80,8 +80,8 @@ Result<Expression> convert_column_reference(const ColumnRef& reference) {
   if (fields.size() > 3) {
     return make_unsupported_error("a database-qualified name", reference.location);
   }
-  // A schema qualifier selects nothing: the names in one FROM clause are distinct without it.
   ast::ColumnReference column;
+  if (fields.size() == 3) column.schema = get_string(fields[0]);
   if (fields.size() >= 2) column.table = get_string(fields[fields.size() - 2]);
   if (get_tag(fields.back()) == T_String) column.column = get_string(fields.back());
   return make_expression(std::move(column), reference.location);

@@ -40,26 +40,25 @@ Result<ast::DdlStatement> convert_role_definition(ast::DefineRole role, const Li
   return ast::DdlStatement{.body = std::move(role), .tag = tag};
 }
 
-Result<std::vector<ast::QualifiedName>> convert_grant_targets(const GrantStmt& statement) {
-  if (statement.objtype != OBJECT_TABLE && statement.objtype != OBJECT_SEQUENCE) {
-    return make_unsupported_error("a privilege on anything but tables, views and sequences");
-  }
-  if (statement.targtype == ACL_TARGET_OBJECT) return convert_table_names(statement.objects);
-  for (const std::string& name : convert_strings(statement.objects)) {
-    if (name != kUserNamespace) {
-      return make_error(ErrorCode::kInvalidSchemaName, R"(schema "{}" has no user objects)", name);
-    }
-  }
-  return std::vector<ast::QualifiedName>();
+Result<ast::ChangePrivileges::Target> convert_grant_target(ObjectType type) {
+  using enum ast::ChangePrivileges::Target;
+  if (type == OBJECT_TABLE) return kTables;
+  if (type == OBJECT_SEQUENCE) return kSequences;
+  if (type == OBJECT_SCHEMA) return kNamespaces;
+  return make_unsupported_error("a privilege on anything but schemas, tables, views and sequences");
 }
 
 Result<ast::DdlStatement> convert_grant(const GrantStmt& statement) {
   if (statement.grant_option) return make_unsupported_error("GRANT OPTION");
   if (statement.grantor != nullptr) return make_unsupported_error("GRANTED BY");
   ast::ChangePrivileges change{.is_grant = statement.is_grant,
-                               .targets_sequences = statement.objtype == OBJECT_SEQUENCE,
-                               .relations = TRY(convert_grant_targets(statement)),
+                               .target = TRY(convert_grant_target(statement.objtype)),
                                .role_names = convert_role_names(statement.grantees)};
+  if (statement.objtype == OBJECT_SCHEMA || statement.targtype != ACL_TARGET_OBJECT) {
+    change.namespace_names = convert_strings(statement.objects);
+  } else {
+    change.relations = TRY(convert_table_names(statement.objects));
+  }
   for (const AccessPriv* privilege : get_elements<AccessPriv>(statement.privileges)) {
     if (privilege->cols != nullptr) return make_unsupported_error("a privilege on columns");
     change.privilege_names.emplace_back(privilege->priv_name);

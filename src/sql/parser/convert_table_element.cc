@@ -46,10 +46,7 @@ Result<void> convert_sequence_option(const DefElem& option, ast::SequenceOptions
   } else if (name == "owned_by") {
     options.owner = TRY(convert_sequence_owner(option));
   } else if (name == "sequence_name") {
-    const std::vector<std::string> parts = convert_strings(&cast_node<List>(option.arg));
-    TRY(reject_unsupported({{parts.size() > 2 || (parts.size() == 2 && parts[0] != kUserNamespace),
-                             "a sequence outside the schema public"}}));
-    options.name = parts.back();
+    options.name = TRY(convert_qualified_name(&cast_node<List>(option.arg)));
   } else if (name == "cache") {
     options.cache_size = TRY(convert_integer_option(option));
   } else {

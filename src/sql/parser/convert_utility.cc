@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "sql/parser/convert_ddl.h"
+#include "sql/parser/format.h"
 #include "sql/parser/keywords.h"
 #include "types/wire_format.h"
 
@@ -79,6 +80,7 @@ Result<ast::SettingAssignment> convert_assignment(const VariableSetStmt& stateme
     std::vector<std::string> values;
     for (const Node* argument : get_elements(statement.args)) {
       values.push_back(TRY(convert_setting_argument(argument)));
+      if (assignment.name == "search_path") values.back() = quote_identifier(values.back());
     }
     assignment.value = fmt::format("{}", fmt::join(values, ", "));
   }
@@ -163,12 +165,10 @@ Result<ast::NoOperation> convert_vacuum(const VacuumStmt& statement) {
   return result;
 }
 
-// Migration tools start with CREATE SCHEMA IF NOT EXISTS public.
-Result<ast::NoOperation> convert_create_schema(const CreateSchemaStmt& statement) {
-  TRY(reject_unsupported(
-      {{!statement.if_not_exists || copy_string(statement.schemaname) != kUserNamespace,
-        "CREATE SCHEMA"}}));
-  return ast::NoOperation{.tag = "CREATE SCHEMA"};
+// pg_stat_statements is built in, and a dump of PostgreSQL creates it and sets its comment.
+Result<ast::NoOperation> convert_extension_command(std::string_view name, const char* tag) {
+  if (name == "pg_stat_statements") return ast::NoOperation{.tag = tag};
+  return make_unsupported_error(fmt::format("CREATE EXTENSION {}", name));
 }
 
 Result<ast::NoOperation> convert_alter_view(const AlterTableStmt& statement) {
@@ -200,6 +200,10 @@ Result<ast::UtilityStatement> convert_utility_statement(const Node* node,
   }
   if (get_tag(node) == T_AlterTableStmt && cast_node<AlterTableStmt>(node).objtype == OBJECT_VIEW) {
     return wrap_statement(convert_alter_view(cast_node<AlterTableStmt>(node)));
+  }
+  if (get_tag(node) == T_CommentStmt && cast_node<CommentStmt>(node).objtype == OBJECT_EXTENSION) {
+    return wrap_statement(
+        convert_extension_command(get_string(cast_node<CommentStmt>(node).object), "COMMENT"));
   }
   switch (get_tag(node)) {
     case T_TransactionStmt:
@@ -244,8 +248,9 @@ Result<ast::UtilityStatement> convert_utility_statement(const Node* node,
       return wrap_statement(convert_vacuum(cast_node<VacuumStmt>(node)));
     case T_LockStmt:
       return wrap_statement(convert_lock(cast_node<LockStmt>(node)));
-    case T_CreateSchemaStmt:
-      return wrap_statement(convert_create_schema(cast_node<CreateSchemaStmt>(node)));
+    case T_CreateExtensionStmt:
+      return wrap_statement(convert_extension_command(cast_node<CreateExtensionStmt>(node).extname,
+                                                      "CREATE EXTENSION"));
     case T_CheckPointStmt:
       return Statement{ast::NoOperation{.tag = "CHECKPOINT"}};
     case T_UnlistenStmt:

@@ -20,7 +20,7 @@ enum class ObjectKind : std::uint8_t { kTable, kIndex, kView, kSequence };
 // and RESTART without a value.
 struct SequenceOptions {
   // SEQUENCE NAME, which only an identity column accepts. Empty for a generated name.
-  std::string name;
+  QualifiedName name;
   std::optional<TypeName> type;
   std::optional<std::int64_t> increment;
   std::optional<std::int64_t> start;
@@ -128,7 +128,8 @@ struct CreateView {
   QueryPointer query;
   std::string query_sql;
   // The options visible_columns.<relation>: query sees only that many of the relation's columns.
-  std::vector<std::pair<std::string, std::uint16_t>> visible_column_counts;
+  // Outside public, the value is '<schema>.<count>'.
+  std::vector<std::pair<QualifiedName, std::uint16_t>> visible_column_counts;
 };
 
 struct CreateSequence {
@@ -255,12 +256,12 @@ struct SetComment {
 };
 
 struct CreateEnum {
-  std::string name;
+  QualifiedName name;
   std::vector<std::string> labels;
 };
 
 struct AddEnumValue {
-  std::string type_name;
+  QualifiedName type_name;
   std::string label;
   // The label of BEFORE or AFTER.
   std::optional<std::string> neighbor;
@@ -269,7 +270,7 @@ struct AddEnumValue {
 };
 
 struct RenameEnum {
-  std::string name;
+  QualifiedName name;
   std::string new_name;
 };
 
@@ -279,11 +280,30 @@ struct DropEnums {
   bool cascades = false;
 };
 
+struct CreateNamespace {
+  // Empty for the name of the owner.
+  std::string name;
+  // Empty for the current role.
+  std::string owner_name;
+  bool if_not_exists = false;
+};
+
+struct DropNamespaces {
+  std::vector<std::string> names;
+  bool if_exists = false;
+  bool cascades = false;
+};
+
+struct SetNamespaceComment {
+  std::string name;
+  std::string text;
+};
+
 struct DdlStatement {
   std::variant<CreateTable, CreateTableAs, CreateIndex, Reindex, CreateView, CreateSequence,
                AlterSequence, DropObjects, Truncate, AlterTable, RenameObject, SetComment,
                CreateEnum, AddEnumValue, RenameEnum, DropEnums, DefineRole, DropRoles,
-               ChangePrivileges, ChangeOwner>
+               ChangePrivileges, ChangeOwner, CreateNamespace, DropNamespaces, SetNamespaceComment>
       body;
   // The command tag, such as "DROP INDEX".
   std::string tag;

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <span>
 
+#include "sql/catalog/object_names.h"
 #include "types/type.h"
 
 namespace quorate {
@@ -68,7 +69,8 @@ class NodeFormatter {
 
   Result<std::string> operator()(const ast::Cast& cast) const {
     if (!is_built_in_type_name(cast.type.name)) {
-      return fmt::format("{}::{}{}", operands_[0], quote_identifier(cast.type.name),
+      return fmt::format("{}::{}{}", operands_[0],
+                         format_qualified_name(cast.type.schema, cast.type.name),
                          cast.type.is_array ? "[]" : "");
     }
     const Type type = TRY(resolve_type(cast.type.name, cast.type.modifiers, cast.type.is_array));

@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "runtime/background.h"
 #include "sql/parser/preprocessor.h"
+#include "types/functions/string_formatting.h"
 
 namespace quorate {
 namespace {
@@ -74,8 +75,8 @@ std::string replace_string_literals(std::string_view statement,
   return result.append(statement.substr(copied_size));
 }
 
-std::string qualify_names(std::string_view statement, const std::set<int>& positions,
-                          std::string_view schema) {
+std::string qualify_names(std::string_view statement,
+                          const std::map<int, std::string>& namespace_names) {
   std::vector<Token> tokens;
   call_in_background_if(statement.size() > kMaxForegroundTextBytes,
                         [&] { tokens = scan_tokens(statement); });
@@ -84,8 +85,12 @@ std::string qualify_names(std::string_view statement, const std::set<int>& posit
   for (std::size_t index = 0; index < tokens.size(); ++index) {
     const auto offset = static_cast<int>(tokens[index].text.data() - statement.data());
     const bool is_qualifier = index + 1 < tokens.size() && tokens[index + 1].text == ".";
-    if (is_qualifier || !positions.contains(offset + 1)) continue;
-    result.append(statement.substr(copied_size, offset - copied_size)).append(schema).append(".");
+    const auto entry = namespace_names.find(offset + 1);
+    if (is_qualifier || entry == namespace_names.end()) continue;
+    result.append(statement.substr(copied_size, offset - copied_size));
+    // A quoted name can follow a keyword without a space.
+    if (!result.empty() && absl::ascii_isalpha(result.back())) result += ' ';
+    result.append(quote_identifier(entry->second)).append(".");
     copied_size = offset;
   }
   return result.append(statement.substr(copied_size));

@@ -3,7 +3,6 @@
 // Lexical questions about statements that have already been parsed without error.
 
 #include <map>
-#include <set>
 #include <string>
 #include <string_view>
 
@@ -24,10 +23,10 @@ struct SplitText {
 [[nodiscard]] std::string replace_string_literals(std::string_view statement,
                                                   const std::map<int, std::string>& values);
 
-// Returns statement with the qualifier schema before each name that starts at one of positions and
-// has no qualifier yet.
-[[nodiscard]] std::string qualify_names(std::string_view statement, const std::set<int>& positions,
-                                        std::string_view schema);
+// Returns statement with a qualifier before each name that has none yet, and whose position is a
+// key of namespace_names.
+[[nodiscard]] std::string qualify_names(std::string_view statement,
+                                        const std::map<int, std::string>& namespace_names);
 
 // Returns the first keywords of statement in upper case, such as "CREATE TRIGGER".
 [[nodiscard]] std::string get_command_name(std::string_view statement);

@@ -26,16 +26,13 @@ Result<ast::Explain> convert_explain(const ExplainStmt& statement) {
   ast::Explain explain;
   for (const DefElem* option : get_elements<DefElem>(statement.options)) {
     const std::string_view name = option->defname;
+    const bool has_word = option->arg != nullptr && get_tag(option->arg) == T_String;
+    const std::string_view word = has_word ? get_string(option->arg) : "";
     if (name == "analyze") {
       explain.is_analyze = TRY(convert_boolean_option(*option));
-      continue;
-    }
-    // Plans are always printed as text, with none of the optional details.
-    const bool is_default = name == "format"
-                                ? option->arg != nullptr && get_tag(option->arg) == T_String &&
-                                      get_string(option->arg) == "text"
-                                : !TRY(convert_boolean_option(*option));
-    if (!is_default) {
+    } else if (name == "format" && (word == "text" || word == "json")) {
+      explain.is_json = word == "json";
+    } else if (name == "format" || TRY(convert_boolean_option(*option))) {
       return make_unsupported_error(fmt::format("EXPLAIN option \"{}\"", name), option->location);
     }
   }

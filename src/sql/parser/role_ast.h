@@ -27,12 +27,14 @@ struct DropRoles {
 
 // GRANT or REVOKE.
 struct ChangePrivileges {
+  enum class Target : std::uint8_t { kTables, kSequences, kNamespaces };
   bool is_grant = true;
   // In lower case. Empty for ALL PRIVILEGES.
   std::vector<std::string> privilege_names;
-  bool targets_sequences = false;
-  // Empty for ALL TABLES or ALL SEQUENCES IN SCHEMA public.
+  Target target = Target::kTables;
   std::vector<QualifiedName> relations;
+  // Those of ON SCHEMA, ALL TABLES IN SCHEMA or ALL SEQUENCES IN SCHEMA.
+  std::vector<std::string> namespace_names;
   std::vector<std::string> role_names;
 };
 

@@ -30,10 +30,21 @@ Privilege get_required_privilege(QueryCommand command) {
 Result<void> check_truncate_privileges(const StatementContext& context,
                                        const ast::Truncate& truncate) {
   for (const ast::QualifiedName& name : truncate.tables) {
-    const Relation relation = TRY(context.catalog->resolve_relation(name.schema, name.name));
+    const Relation relation = TRY(context.resolve_visible_relation(name.schema, name.name));
     TRY(check_privilege(context, {get_relation_id(relation), Privilege::kTruncate}));
   }
   return {};
+}
+
+Result<void> check_namespace_usage(const StatementContext& context, ObjectId relation_id) {
+  const Catalog& catalog = *context.catalog;
+  if (catalog.has_only_public_namespace() ||
+      may_use_namespace(catalog, context.role_id, catalog.get_namespace_id_of(relation_id))) {
+    return {};
+  }
+  return make_error(ErrorCode::kInsufficientPrivilege,
+                    R"(permission denied for schema {}: role "{}" lacks the usage privilege)",
+                    catalog.get_namespace_of(relation_id), context.user_name);
 }
 
 bool changes_only_own_password(const StatementContext& context, const ast::DefineRole& definition) {
@@ -62,7 +73,13 @@ bool has_privilege(const Catalog& catalog, ObjectId role_id, Grant grant) {
   return role != nullptr && (has_grant(role, grant) || is_granted_to_public(catalog, grant));
 }
 
+bool may_use_namespace(const Catalog& catalog, ObjectId role_id, ObjectId namespace_id) {
+  return namespace_id < kFirstUserObjectId ||
+         has_privilege(catalog, role_id, {namespace_id, Privilege::kUsage});
+}
+
 Result<void> check_privilege(const StatementContext& context, Grant grant) {
+  TRY(check_namespace_usage(context, grant.relation_id));
   if (has_privilege(*context.catalog, context.role_id, grant)) return {};
   const CatalogObject* object = context.catalog->find_any_object(grant.relation_id);
   const std::string name =
@@ -98,7 +115,9 @@ Result<void> check_sequence_usage(const StatementContext& context, const Sequenc
   // Whoever may insert rows may also generate their serial and identity values.
   for (const Grant grant : {Grant{sequence.owner_table_id, Privilege::kInsert},
                             Grant{sequence.id, Privilege::kUpdate}}) {
-    if (has_privilege(*context.catalog, context.role_id, grant)) return {};
+    if (has_privilege(*context.catalog, context.role_id, grant)) {
+      return check_namespace_usage(context, sequence.id);
+    }
   }
   return check_privilege(context, {sequence.id, Privilege::kUsage});
 }
@@ -112,7 +131,7 @@ Result<Privilege> resolve_privilege(std::string_view name) {
   if (entry != kPrivilegeNames.end()) {
     return static_cast<Privilege>(entry - kPrivilegeNames.begin());
   }
-  if (name == "references" || name == "trigger") {
+  if (name == "create" || name == "references" || name == "trigger") {
     return make_error(ErrorCode::kFeatureNotSupported,
                       "the {} privilege is not supported: only superusers change the schema", name);
   }

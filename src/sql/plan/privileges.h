@@ -19,6 +19,10 @@ namespace quorate {
 
 [[nodiscard]] bool has_privilege(const Catalog& catalog, ObjectId role_id, Grant grant);
 
+[[nodiscard]] bool may_use_namespace(const Catalog& catalog, ObjectId role_id,
+                                     ObjectId namespace_id);
+
+// Also requires USAGE on the namespace of the relation.
 Result<void> check_privilege(const StatementContext& context, Grant grant);
 
 Result<void> check_plan_privileges(const StatementContext& context, const Plan& plan);

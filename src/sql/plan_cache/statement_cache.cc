@@ -16,6 +16,7 @@ namespace {
 constexpr std::size_t kMaxCachedStatements = 4096;
 constexpr std::size_t kMaxCachedBytes = std::size_t{4} << 20U;
 constexpr std::size_t kMaxIdleExecutions = 32;
+constexpr std::size_t kMaxSearchPathCount = 64;
 
 // Misses a locking clause in a subquery. Such a query runs interactively, which is as correct.
 bool is_writing(const ast::Query& query) {
@@ -151,12 +152,18 @@ bool ParsedStatement::has_plan() const {
 
 Result<std::shared_ptr<CachedPlan>> ParsedStatement::get_plan(
     StatementContext& context, const std::shared_ptr<const Catalog>& catalog) {
-  // The cached plan may have resolved names that this session cannot see.
-  if (context.has_empty_search_path()) return create_plan(context, catalog, declared_types_);
+  if (const SearchPath search_path = context.get_session_search_path();
+      !plan_ || plan_->search_path != search_path) [[unlikely]] {
+    if (other_plans_.size() == kMaxSearchPathCount) other_plans_.clear();
+    if (plan_) other_plans_[plan_->search_path] = plan_;
+    const auto entry = other_plans_.extract(search_path);
+    plan_ = entry ? entry.mapped() : nullptr;
+  }
   if (plan_ && plan_->catalog == catalog) return plan_;
   if (plan_ && catalog->shares_dependencies(*plan_->catalog, *plan_->dependencies)) {
     // The executions are not kept, because they also depend on the foreign keys of other tables.
-    plan_ = std::make_shared<CachedPlan>(catalog, plan_->plan, plan_->dependencies, plan_->kind);
+    plan_ = std::make_shared<CachedPlan>(catalog, plan_->plan, plan_->search_path,
+                                         plan_->dependencies, plan_->kind);
     return plan_;
   }
   std::shared_ptr<CachedPlan> plan = TRY(create_plan(context, catalog, declared_types_));
@@ -169,7 +176,9 @@ Result<std::shared_ptr<CachedPlan>> ParsedStatement::create_plan(
     std::span<const Type> parameter_types) const {
   const auto dependencies = std::make_shared<CatalogDependencies>();
   auto cached =
-      std::make_shared<CachedPlan>(CachedPlan{.catalog = catalog, .dependencies = dependencies});
+      std::make_shared<CachedPlan>(CachedPlan{.catalog = catalog,
+                                              .search_path = context.get_session_search_path(),
+                                              .dependencies = dependencies});
   const Catalog traced_catalog = catalog->trace_lookups(*dependencies);
   const absl::Cleanup restore_catalog =
       [&context, original = std::exchange(context.catalog, &traced_catalog)] {

@@ -35,6 +35,7 @@ enum class StatementEffect : std::uint8_t {
 struct CachedPlan {
   std::shared_ptr<const Catalog> catalog;
   std::shared_ptr<const Plan> plan;
+  SearchPath search_path;
   // What planning has read of catalog.
   std::shared_ptr<const CatalogDependencies> dependencies;
   StatementKind kind = StatementKind::kRead;
@@ -62,6 +63,7 @@ class ExecutionLease {
 };
 
 class PreparedStatement;
+struct StatementEntry;
 
 // One statement and its most recent plan. Sessions share it.
 class ParsedStatement {
@@ -98,6 +100,8 @@ class ParsedStatement {
 
   // For PreparedStatement::create.
   std::weak_ptr<PreparedStatement> latest_preparation;
+  // For StatementRecorder::record_execution.
+  std::shared_ptr<StatementEntry> statistics;
 
  private:
   std::shared_ptr<const std::string> source_;
@@ -105,6 +109,8 @@ class ParsedStatement {
   std::vector<Type> declared_types_;
   StatementEffect effect_;
   std::shared_ptr<CachedPlan> plan_;
+  // The most recent plans for other search paths than that of plan_.
+  absl::flat_hash_map<SearchPath, std::shared_ptr<CachedPlan>> other_plans_;
 };
 
 // The statements that the sessions of one writer have prepared, by text and parameter types.

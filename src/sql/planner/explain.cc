@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "sql/plan/traversal.h"
+#include "sql/planner/explain_json.h"
 #include "types/wire_format.h"
 
 namespace quorate {
@@ -300,12 +301,12 @@ class PlanFormatter {
                 const EvaluationContext& context)
       : plan_(plan), statistics_(statistics), format_(context) {}
 
-  Strings format_statement() {
+  std::vector<PlanLine> format_statement() {
     add_query(plan_.query, 0);
     // Formatting a subquery can append more.
     for (std::size_t position = 0; position < format_.subquery_indexes.size();) {
       const std::uint32_t index = format_.subquery_indexes[position++];
-      lines_.push_back(fmt::format("Subquery {}", index + 1));
+      lines_.push_back({0, fmt::format("Subquery {}", index + 1)});
       add_query(plan_.subqueries[index], 1);
     }
     return std::move(lines_);
@@ -324,38 +325,49 @@ class PlanFormatter {
     for (const Node& input : node.inputs) {
       add_tree(input, depth + 1);
     }
-    lines_[line_index] = fmt::format(
-        "{:{}}{}{}", "", 2 * depth,
-        std::visit(OperationFormatter(plan_, format_), node.get_operation()), format_counts(node));
+    lines_[line_index] = {depth,
+                          std::visit(OperationFormatter(plan_, format_), node.get_operation()),
+                          &node, find_statistics(node)};
     // Finds the subqueries in the expressions that the line omits.
     visit_expressions(node, [&](const Expression& expression) { format_(expression); });
     const auto* with = node.get_if<plan::With>();
     if (with == nullptr) return;
     for (const std::uint32_t index : with->common_table_indexes) {
       const plan::CommonTable& table = plan_.common_tables[index];
-      lines_.push_back(fmt::format("{:{}}Common Table {}", "", 2 * (depth + 1), table.name));
+      lines_.push_back({depth + 1, "Common Table " + table.name});
       add_query(table.query, depth + 2);
     }
   }
 
-  [[nodiscard]] std::string format_counts(const Node& node) const {
-    if (statistics_ == nullptr) return "";
+  [[nodiscard]] std::optional<NodeStatistics> find_statistics(const Node& node) const {
+    if (statistics_ == nullptr) return std::nullopt;
     const auto entry = statistics_->find(&node);
-    const NodeStatistics counts = entry == statistics_->end() ? NodeStatistics() : entry->second;
-    return fmt::format(" (rows={} loops={})", counts.row_count, counts.start_count);
+    return entry == statistics_->end() ? NodeStatistics() : entry->second;
   }
 
   const Plan& plan_;
   const PlanStatistics* statistics_;
   ExpressionFormatter format_;
-  Strings lines_;
+  std::vector<PlanLine> lines_;
 };
 
 }  // namespace
 
 std::vector<std::string> format_plan(const Plan& plan, const PlanStatistics* statistics,
+                                     double execution_milliseconds,
                                      const EvaluationContext& context) {
-  return PlanFormatter(plan, statistics, context).format_statement();
+  const std::vector<PlanLine> lines = PlanFormatter(plan, statistics, context).format_statement();
+  if (plan.columns.front().type.id == TypeId::kJson)
+    return {format_json_plan(lines, execution_milliseconds)};
+  Strings rows;
+  for (const auto& [depth, text, node, counts] : lines) {
+    rows.push_back(fmt::format("{:{}}{}", "", 2 * depth, text));
+    if (counts)
+      rows.back() += fmt::format(" (rows={} loops={})", counts->row_count, counts->start_count);
+  }
+  if (statistics != nullptr)
+    rows.push_back(fmt::format("Execution Time: {:.3f} ms", execution_milliseconds));
+  return rows;
 }
 
 }  // namespace quorate

@@ -19,8 +19,10 @@ struct NodeStatistics {
 
 using PlanStatistics = absl::node_hash_map<const plan::Node*, NodeStatistics>;
 
-// Returns the lines of EXPLAIN. statistics is null unless the plan has run.
+// Returns the rows of EXPLAIN, in the format that the type of its column implies. statistics is
+// null unless the plan has run, which took execution_milliseconds.
 std::vector<std::string> format_plan(const Plan& plan, const PlanStatistics* statistics,
+                                     double execution_milliseconds,
                                      const EvaluationContext& context);
 
 }  // namespace quorate

@@ -120,24 +120,30 @@ class StatementPlanner {
   std::vector<bool> is_common_table_queued_;
 };
 
-void make_explain_plan(ExplainMode mode, Plan& plan) {
-  plan.explain_mode = mode;
-  plan.returns_rows = true;
-  plan.columns = {{"QUERY PLAN", {TypeId::kText}}};
-  if (mode == ExplainMode::kAnalyze) return;
-  plan.is_modifying = false;
-  plan.is_writing = false;
+Result<std::shared_ptr<Plan>> create_plan(const ast::Query& query, StatementContext& context,
+                                          std::span<const Type> parameter_types) {
+  auto plan = std::make_shared<Plan>(TRY(bind_statement(query, context, parameter_types)));
+  // Nothing else shares the values of plan yet, so another thread may use them.
+  call_in_background_if(plan->is_large, [&] { StatementPlanner(*plan).plan_statement(); });
+  return plan;
 }
 
 }  // namespace
 
 Result<std::shared_ptr<const Plan>> plan_query(const ast::Query& query, StatementContext& context,
-                                               std::span<const Type> parameter_types,
-                                               ExplainMode explain_mode) {
-  auto plan = std::make_shared<Plan>(TRY(bind_statement(query, context, parameter_types)));
-  // Nothing else shares the values of plan yet, so another thread may use them.
-  call_in_background_if(plan->is_large, [&] { StatementPlanner(*plan).plan_statement(); });
-  if (explain_mode != ExplainMode::kNone) make_explain_plan(explain_mode, *plan);
+                                               std::span<const Type> parameter_types) {
+  return create_plan(query, context, parameter_types);
+}
+
+Result<std::shared_ptr<const Plan>> plan_explain(const ast::Explain& explain,
+                                                 StatementContext& context,
+                                                 std::span<const Type> parameter_types) {
+  const std::shared_ptr<Plan> plan = TRY(create_plan(*explain.query, context, parameter_types));
+  plan->explain_mode = explain.is_analyze ? ExplainMode::kAnalyze : ExplainMode::kPlan;
+  plan->returns_rows = true;
+  plan->columns = {{"QUERY PLAN", {explain.is_json ? TypeId::kJson : TypeId::kText}}};
+  plan->is_modifying &= explain.is_analyze;
+  plan->is_writing &= explain.is_analyze;
   return plan;
 }
 

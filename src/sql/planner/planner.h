@@ -14,15 +14,11 @@ namespace quorate {
 // query. A parameter that is beyond parameter_types, or has the unknown type there, gets the
 // type that its first use implies.
 Result<std::shared_ptr<const Plan>> plan_query(const ast::Query& query, StatementContext& context,
-                                               std::span<const Type> parameter_types = {},
-                                               ExplainMode explain_mode = ExplainMode::kNone);
+                                               std::span<const Type> parameter_types = {});
 
-// The result of the plan is one text column.
-inline Result<std::shared_ptr<const Plan>> plan_explain(
-    const ast::Explain& explain, StatementContext& context,
-    std::span<const Type> parameter_types = {}) {
-  return plan_query(*explain.query, context, parameter_types,
-                    explain.is_analyze ? ExplainMode::kAnalyze : ExplainMode::kPlan);
-}
+// The result of the plan is one text or json column.
+Result<std::shared_ptr<const Plan>> plan_explain(const ast::Explain& explain,
+                                                 StatementContext& context,
+                                                 std::span<const Type> parameter_types = {});
 
 }  // namespace quorate

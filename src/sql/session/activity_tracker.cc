@@ -43,7 +43,7 @@ void ActivityTracker::record_execution(std::string_view sql, const SharedText& s
   const std::string_view query = truncate_to_bytes(sql, kMaxQueryBytes);
   if (std::exchange(is_preparing_, false) && entry_.has_query(query)) return;
   const std::int64_t now = context_.read_clock();
-  log_statement_if_slow(now);
+  end_statement(now);
   statement_start_ = now;
   entry_.update_activity([&](SessionActivity& activity) {
     activity.state = "active";
@@ -57,7 +57,7 @@ void ActivityTracker::record_execution(std::string_view sql, const SharedText& s
 
 void ActivityTracker::record_idle() {
   const std::int64_t now = context_.read_clock();
-  log_statement_if_slow(now);
+  end_statement(now);
   statement_start_.reset();
   is_preparing_ = false;
   entry_.update_activity([&](SessionActivity& activity) {
@@ -76,9 +76,15 @@ std::optional<std::int64_t> ActivityTracker::get_transaction_start() const {
   return context_.evaluation.transaction_timestamp;
 }
 
-void ActivityTracker::log_statement_if_slow(std::int64_t now) {
+void ActivityTracker::end_statement(std::int64_t now) {
   if (!statement_start_) return;
-  const std::chrono::microseconds duration(now - *statement_start_);
+  // The clock can step backwards.
+  const std::chrono::microseconds duration(std::max<std::int64_t>(now - *statement_start_, 0));
+  if (const std::shared_ptr<ParsedStatement> statement = std::move(successful_statement_)) {
+    context_.shared.statement_recorder.record_execution(statement->statistics, context_.role_id,
+                                                        *statement->get_source(), duration.count(),
+                                                        std::exchange(row_count_, 0));
+  }
   if (duration < context_.settings.get_values().min_logged_duration) [[likely]] {
     return;
   }

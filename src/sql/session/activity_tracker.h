@@ -12,7 +12,8 @@
 
 namespace quorate {
 
-// Publishes what a session is doing to the SessionRegistry, and logs its slow statements.
+// Publishes what a session is doing to the SessionRegistry, counts its statements and logs the
+// slow ones.
 class ActivityTracker {
  public:
   using SharedText = std::shared_ptr<const std::string>;
@@ -25,6 +26,12 @@ class ActivityTracker {
   void record_preparation(std::string_view sql, const SharedText& source = nullptr);
   void record_execution(std::string_view sql, const SharedText& source = nullptr);
 
+  // Makes the current statement count in pg_stat_statements, under the source of statement.
+  void record_success(const std::shared_ptr<ParsedStatement>& statement, std::uint64_t row_count) {
+    successful_statement_ = statement;
+    row_count_ += row_count;
+  }
+
   // Ends the current statement, because the session is going to wait for its client.
   void record_idle();
 
@@ -34,10 +41,12 @@ class ActivityTracker {
 
  private:
   [[nodiscard]] std::optional<std::int64_t> get_transaction_start() const;
-  void log_statement_if_slow(std::int64_t now);
+  void end_statement(std::int64_t now);
 
   const SessionContext& context_;
   std::optional<std::int64_t> statement_start_;
+  std::shared_ptr<ParsedStatement> successful_statement_;
+  std::uint64_t row_count_ = 0;
   bool is_preparing_ = false;
   SessionRegistry::Entry entry_;
 };

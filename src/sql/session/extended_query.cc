@@ -191,6 +191,10 @@ class ExtendedQuery final : public Batch {
       sink_.add_acknowledgement(Acknowledgement::kPortalSuspended);
     } else {
       session_.executor.send_completion(*portal->tag, row_count);
+      if (!is_reexecuting()) {
+        session_.activity.record_success(portal->statement->share_parsed(),
+                                         portal->tag->get_count(row_count));
+      }
     }
     return {};
   }

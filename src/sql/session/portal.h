@@ -21,6 +21,10 @@ struct CommandTag {
   std::string_view name;
   Count count = Count::kNone;
   std::uint64_t fixed_count = 0;
+
+  [[nodiscard]] std::uint64_t get_count(std::uint64_t sent_row_count) const {
+    return count == Count::kFixed ? fixed_count : sent_row_count;
+  }
 };
 
 // A statement with its parameters, and its result once it has started. An SQL cursor is a portal.

@@ -51,6 +51,9 @@ class SimpleQuery final : public Batch {
       TRY(commit_implicit_transaction());
     }
     session_.executor.send_completion(*portal->tag, row_count);
+    if (!is_reexecuting()) {
+      session_.activity.record_success(statements_.front(), portal->tag->get_count(row_count));
+    }
     return {};
   }
 

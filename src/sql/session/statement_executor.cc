@@ -126,8 +126,7 @@ void StatementExecutor::send_completion(const CommandTag& tag, std::uint64_t sen
   } else if (tag.count == CommandTag::Count::kNone) {
     sink.add_command_complete(tag.name, std::nullopt);
   } else {
-    sink.add_command_complete(
-        tag.name, tag.count == CommandTag::Count::kFixed ? tag.fixed_count : sent_row_count);
+    sink.add_command_complete(tag.name, tag.get_count(sent_row_count));
   }
 }
 

@@ -3,6 +3,7 @@
 #include <array>
 #include <limits>
 
+#include "sql/binder/binder.h"
 #include "sql/evaluator/row_expression.h"
 #include "sql/foreign_key/referential_actions.h"
 #include "sql/session/initial_settings.h"
@@ -80,7 +81,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::SetConstraints&
                          "SET CONSTRAINTS can only be used in transaction blocks");
   }
   TRY(transactions_.refresh_catalog());
-  TRY(context_.transaction_state.constraint_modes.set_modes(*context_.catalog, statement));
+  TRY(context_.transaction_state.constraint_modes.set_modes(context_, statement));
   TRY(run_deferred_checks(context_, /*is_commit=*/false));
   return CommandTag{"SET CONSTRAINTS"};
 }
@@ -106,8 +107,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Prepare& statem
   types.reserve(statement.parameter_types.size());
   TRY(transactions_.refresh_catalog());
   for (const ast::TypeName& name : statement.parameter_types) {
-    types.push_back(
-        {TRY(context_.catalog->resolve_type(name.name, name.modifiers, name.is_array)).id});
+    types.push_back({TRY(resolve_type_name(context_, name)).id});
   }
   auto parsed =
       std::make_shared<ParsedStatement>(portal.statement->get_parsed().get_source(),

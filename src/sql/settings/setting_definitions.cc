@@ -14,13 +14,14 @@
 #include <limits>
 #include <vector>
 
-#include "sql/catalog/schema.h"
+#include "sql/catalog/object_names.h"
 #include "types/utf8.h"
 #include "types/wire_format.h"
 
 namespace quorate {
 namespace {
 
+constexpr std::string_view kDefaultSearchPath = R"("$user", public)";
 constexpr int kMaxInteger = std::numeric_limits<int>::max();
 
 template <typename... Arguments>
@@ -233,22 +234,11 @@ Result<std::string> store_commit_level(std::string_view text, SettingValues& val
   return level;
 }
 
-// No user object can have the name of a system object, so the order does not affect lookups.
 Result<std::string> store_search_path(std::string_view text, SettingValues& values) {
-  const std::vector<std::string> names = split_list(text);
-  if ((!names.empty() && std::ranges::count(names, kUserNamespace) == 0) ||
-      std::ranges::count(names, "information_schema") > 0) {
-    return make_unsupported_value_error(
-        "an empty path or one with public and without information_schema");
-  }
-  values.search_path.clear();
-  for (const std::string& name : names) {
-    for (const std::string_view schema : {kUserNamespace, kSystemNamespace}) {
-      if (name == schema && std::ranges::count(values.search_path, schema) == 0) {
-        values.search_path.push_back(schema);
-      }
-    }
-  }
+  Result<std::vector<std::string>> names = split_identifiers(text, ',');
+  if (!names) return make_value_error("expected a list of schema names");
+  values.search_path = std::move(*names);
+  values.has_default_search_path = text == kDefaultSearchPath;
   return std::string(text);
 }
 
@@ -331,7 +321,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"quorate.read_consistency", "session", store_read_consistency},
     {"role", kNoRole, accept_only<kNoRole>},
     {"row_security", "on", accept_boolean},
-    {"search_path", R"("$user", public)", store_search_path},
+    {"search_path", kDefaultSearchPath, store_search_path},
     {"server_encoding", "UTF8", nullptr, kReported},
     {"server_version", kServerVersion, nullptr, kReported},
     {"server_version_num", "150000"},

@@ -22,8 +22,8 @@ struct SettingValues {
   // By canonical name.
   std::map<std::string, std::string, std::less<>> texts;
 
-  // The schemas of the path that exist. If there are any, one is kUserNamespace.
-  std::vector<std::string_view> search_path;
+  // The names need not exist.
+  std::vector<std::string> search_path;
   TimeZone time_zone;
   DateOrder date_order = DateOrder::kDefault;
   IntervalStyle interval_style = IntervalStyle::kPostgres;
@@ -40,6 +40,7 @@ struct SettingValues {
   std::size_t work_memory_bytes = 0;
   std::size_t maintenance_memory_bytes = 0;
   std::uint64_t max_temporary_file_bytes = 0;
+  bool has_default_search_path = false;
   bool is_strong = false;
   bool replays_on_conflict = false;
   bool waits_for_remote_apply = false;

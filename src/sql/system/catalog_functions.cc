@@ -6,7 +6,7 @@
 #include <initializer_list>
 #include <utility>
 
-#include "sql/parser/format.h"
+#include "sql/catalog/object_names.h"
 #include "sql/plan/privileges.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/definitions.h"
@@ -30,6 +30,12 @@ std::optional<RelationEntry> find_relation(const StatementContext& context, cons
   return find_relation_entry(*context.catalog, get_object_id(id));
 }
 
+// Returns the empty string for a null table.
+std::string format_visible_table(const StatementContext& context, const TableSchema* table) {
+  const auto entry = find_relation_entry(*context.catalog, table == nullptr ? 0 : table->id);
+  return entry ? format_visible_relation(context, *entry) : "";
+}
+
 Result<Value> evaluate_format_type(StatementContext& context, Arguments arguments) {
   if (arguments[0].is_null()) return Value();
   const ObjectId oid = get_object_id(arguments[0]);
@@ -44,7 +50,7 @@ Result<Value> evaluate_format_type(StatementContext& context, Arguments argument
 
 Result<Value> evaluate_table_is_visible(StatementContext& context, Arguments arguments) {
   const std::optional<RelationEntry> relation = find_relation(context, arguments[0]);
-  return relation ? make_value(is_namespace_visible(context, relation->namespace_name)) : Value();
+  return relation ? make_value(is_relation_visible(context, *relation)) : Value();
 }
 
 Result<Value> evaluate_collation_is_visible(StatementContext& context, Arguments arguments) {
@@ -58,15 +64,14 @@ Result<Value> evaluate_relation_is_publishable(StatementContext& context, Argume
 
 Result<Value> evaluate_type_is_visible(StatementContext& context, Arguments arguments) {
   const std::optional<TypeId> type = context.catalog->find_type_by_oid(get_object_id(arguments[0]));
-  return type ? make_value(is_namespace_visible(context, get_type_namespace(*type))) : Value();
+  return type ? make_value(is_type_visible(context, *type)) : Value();
 }
 
 Result<Value> evaluate_to_regtype(StatementContext& context, Arguments arguments) {
   Result<Value> type = parse_text({kRegtype}, arguments[0].get_string(), context.evaluation);
-  if (!type && type.error()->code == ErrorCode::kUndefinedObject) return Value();
-  if (type && lacks_qualifier(context, arguments[0].get_string())) {
-    const Value is_visible = TRY(evaluate_type_is_visible(context, {&*type, 1}));
-    if (is_visible.is_null() || !is_visible.get_bool()) return Value();
+  if (!type && (type.error()->code == ErrorCode::kUndefinedObject ||
+                type.error()->code == ErrorCode::kInvalidSchemaName)) {
+    return Value();
   }
   return type;
 }
@@ -83,9 +88,14 @@ Result<Value> evaluate_get_indexdef(StatementContext& context, Arguments argumen
     column.expression->sql = TRY(format_visible_expression(context, column.expression->sql));
   }
   const IndexReference index{relation->table, &schema};
-  if (arguments.size() == 1) return make_value(format_index_definition(index, true));
-  const auto number = static_cast<std::size_t>(arguments[1].get_integer());
-  if (number == 0) return make_value(format_index_definition(index, !arguments[2].get_bool()));
+  const auto number =
+      static_cast<std::size_t>(arguments.size() == 1 ? 0 : arguments[1].get_integer());
+  if (number == 0) {
+    const bool is_qualified = arguments.size() == 1 || !arguments[2].get_bool();
+    return make_value(format_index_definition(
+        index, is_qualified ? format_qualified_name(*context.catalog, index.table)
+                            : format_visible_table(context, index.table)));
+  }
   const std::vector<IndexColumn>& columns = index.index->columns;
   return make_value(number > columns.size() ? ""
                                             : format_index_key(*index.table, columns[number - 1]));
@@ -99,14 +109,15 @@ Result<Value> evaluate_get_constraintdef(StatementContext& context, Arguments ar
     check = *std::exchange(constraint->check, &check);
     check.sql = TRY(format_visible_expression(context, check.sql));
   }
-  return make_value(format_constraint_definition(*constraint, context.has_empty_search_path()) +
+  return make_value(format_constraint_definition(
+                        *constraint, format_visible_table(context, constraint->index.table)) +
                     (constraint->is_validated() ? "" : " NOT VALID"));
 }
 
 Result<Value> evaluate_get_viewdef(StatementContext& context, Arguments arguments) {
   const auto* view = context.catalog->find_object<ViewSchema>(get_object_id(arguments[0]));
   if (view == nullptr) return Value();
-  if (!context.has_empty_search_path()) return make_value(view->sql + ";");
+  if (can_read_stored_sql(context)) return make_value(view->sql + ";");
   return make_value(TRY(format_view_query(context, *view)) + ";");
 }
 
@@ -129,7 +140,13 @@ Value find_comment(const StatementContext& context, const Value& relation_id,
 
 // The optional argument is the catalog table that lists the object.
 Result<Value> evaluate_obj_description(StatementContext& context, Arguments arguments) {
-  if (arguments.size() == 2 && arguments[1].get_string() != "pg_class") return Value();
+  const std::string_view text =
+      get_namespace_comment(*context.catalog, get_object_id(arguments[0]));
+  if (arguments.size() == 2 &&
+      arguments[1].get_string() != (text.empty() ? "pg_class" : "pg_namespace")) {
+    return Value();
+  }
+  if (!text.empty()) return make_value(text);
   return find_comment(context, arguments[0], 0);
 }
 
@@ -150,7 +167,7 @@ Result<Value> evaluate_get_serial_sequence(StatementContext& context, Arguments 
   }
   for (const SequenceSchema* sequence : context.catalog->list_owned_sequences(table_id)) {
     if (sequence->owner_column_id == column->id) {
-      return make_value(fmt::format("{}.{}", kUserNamespace, quote_identifier(sequence->name)));
+      return make_value(format_qualified_name(*context.catalog, sequence));
     }
   }
   return Value();
@@ -181,16 +198,17 @@ Result<std::optional<ObjectId>> resolve_role_id(const StatementContext& context,
   return make_error(ErrorCode::kUndefinedObject, R"(role "{}" does not exist)", name);
 }
 
+Failure make_unknown_privilege_error(std::string_view name) {
+  return make_error(ErrorCode::kInvalidParameterValue, R"(unrecognized privilege type "{}")", name);
+}
+
 // Returns nullopt for a privilege that cannot be granted, and that only superusers have.
 Result<std::optional<Privilege>> resolve_table_privilege(absl::string_view text) {
   const bool has_grant_option = absl::ConsumeSuffix(&text, " with grant option");
   if (text == "references" || text == "trigger") return std::nullopt;
   const std::string name(text);
   const Result<Privilege> privilege = resolve_privilege(name);
-  if (!privilege || *privilege == Privilege::kUsage) {
-    return make_error(ErrorCode::kInvalidParameterValue, R"(unrecognized privilege type "{}")",
-                      name);
-  }
+  if (!privilege || *privilege == Privilege::kUsage) return make_unknown_privilege_error(name);
   return has_grant_option ? std::nullopt : std::optional(*privilege);
 }
 
@@ -210,6 +228,23 @@ Result<Value> evaluate_has_table_privilege(StatementContext& context, Arguments 
         role_id ? has_privilege(catalog, *role_id, grant) : is_granted_to_public(catalog, grant);
   }
   return find_relation(context, relation_id) ? make_value(has_any) : Value();
+}
+
+// The arguments are as for has_table_privilege, with the name of a namespace.
+Result<Value> evaluate_has_schema_privilege(StatementContext& context, Arguments arguments) {
+  std::optional<ObjectId> role_id = context.role_id;
+  if (arguments.size() == 3) role_id = TRY(resolve_role_id(context, arguments[0].get_string()));
+  const Catalog& catalog = *context.catalog;
+  const ObjectId id = TRY(catalog.resolve_namespace(arguments.last(2)[0].get_string()));
+  const bool has_usage =
+      role_id ? may_use_namespace(catalog, *role_id, id)
+              : id < kFirstUserObjectId || is_granted_to_public(catalog, {id, Privilege::kUsage});
+  bool has_any = role_id && is_superuser(catalog, *role_id);
+  for (const std::string& name : TRY(split_identifiers(arguments.back().get_string(), ','))) {
+    if (name != "usage" && name != "create") return make_unknown_privilege_error(name);
+    has_any |= name == "usage" && has_usage;
+  }
+  return make_value(has_any);
 }
 
 Result<Value> evaluate_acldefault(StatementContext& context, Arguments arguments) {
@@ -263,6 +298,8 @@ void add_catalog_functions(SystemObjects& objects) {
   add_overloads(objects, "pg_get_userbyid", {{kOid}}, kName, evaluate_get_userbyid);
   add_overloads(objects, "has_table_privilege", {{kRegclass, kText}, {kName, kRegclass, kText}},
                 kBool, evaluate_has_table_privilege);
+  add_overloads(objects, "has_schema_privilege", {{kText, kText}, {kName, kText, kText}}, kBool,
+                evaluate_has_schema_privilege);
   add_overloads(objects, "acldefault", {{kChar, kOid}}, kTextArray, evaluate_acldefault);
   add_overloads(objects, "pg_get_expr", {{kText, kOid}, {kText, kOid, kBool}}, kText,
                 evaluate_get_expr);
@@ -270,14 +307,14 @@ void add_catalog_functions(SystemObjects& objects) {
   add_overloads(objects, "obj_description", {{kOid}, {kOid, kName}}, kText,
                 evaluate_obj_description);
   add_overloads(objects, "col_description", {{kOid, kInt4}}, kText, evaluate_col_description);
-  // There are no comments on shared objects, triggers, statistics objects or publications.
+  // There are no comments on shared objects, functions, triggers, statistics objects or
+  // publications.
   add_overloads(objects, "shobj_description", {{kOid, kName}}, kText, return_null);
+  add_overloads(objects, "pg_get_functiondef", {{kOid}}, kText, return_null);
   add_overloads(objects, "pg_get_triggerdef", {{kOid}, {kOid, kBool}}, kText, return_null);
   add_overloads(objects, "pg_get_statisticsobjdef_columns", {{kOid}}, kText, return_null);
   add_overloads(objects, "pg_relation_is_publishable", {{kRegclass}}, kBool,
                 evaluate_relation_is_publishable);
-  // Sizes are not tracked. NULL leaves that column of psql's \dt+ blank.
-  add_overloads(objects, "pg_table_size", {{kRegclass}}, kInt8, return_null);
 }
 
 }  // namespace quorate

@@ -1,7 +1,6 @@
 #include "sql/system/catalog_listing.h"
 
 #include <algorithm>
-#include <array>
 
 #include "runtime/time_slice.h"
 #include "sql/parser/parser.h"
@@ -10,14 +9,12 @@
 namespace quorate {
 namespace {
 
-constexpr std::array<NamespaceEntry, 3> kNamespaces = {
-    {{11, kSystemNamespace}, {2200, kUserNamespace}, {13000, kInformationSchema}}};
-
 void add_table_relations(const Catalog& catalog, const TableSchema& table,
                          std::vector<RelationEntry>& relations) {
   relations.push_back(
       {.id = table.id,
        .name = table.name,
+       .namespace_name = catalog.get_namespace_of(table.id),
        .columns = table.columns,
        .table = &table,
        .has_foreign_key_relationship =
@@ -27,6 +24,7 @@ void add_table_relations(const Catalog& catalog, const TableSchema& table,
     if (index.kind == IndexKind::kRowId) continue;
     relations.push_back({.id = index.id,
                          .name = index.name,
+                         .namespace_name = catalog.get_namespace_of(table.id),
                          .kind = RelationKind::kIndex,
                          .table = &table,
                          .index = &index,
@@ -94,17 +92,19 @@ void add_table_constraints(const Catalog& catalog, const TableSchema& table,
   }
 }
 
-RelationEntry describe_relation(const ViewSchema& view) {
+RelationEntry describe_relation(const Catalog& catalog, const ViewSchema& view) {
   return {.id = view.id,
           .name = view.name,
+          .namespace_name = catalog.get_namespace_of(view.id),
           .kind = RelationKind::kView,
           .columns = view.columns,
           .comment = view.comment};
 }
 
-RelationEntry describe_relation(const SequenceSchema& sequence) {
+RelationEntry describe_relation(const Catalog& catalog, const SequenceSchema& sequence) {
   return {.id = sequence.id,
           .name = sequence.name,
+          .namespace_name = catalog.get_namespace_of(sequence.id),
           .kind = RelationKind::kSequence,
           .comment = sequence.comment};
 }
@@ -123,21 +123,29 @@ std::vector<NamedObject> list_collations(const StatementContext& /*context*/) {
   return {{kDefaultCollationId, "default"}, {kCCollationId, "C"}, {951, "POSIX"}};
 }
 
-std::vector<NamespaceEntry> list_namespaces(const StatementContext& /*context*/) {
-  return {kNamespaces.begin(), kNamespaces.end()};
+std::vector<NamespaceEntry> list_namespaces(const StatementContext& context) {
+  std::vector<NamespaceEntry> entries;
+  for (const NamespaceEntry& entry : kBuiltInNamespaces) {
+    if (context.catalog->find_namespace(entry.name)) entries.push_back(entry);
+  }
+  for (const NamespaceSchema* schema : list_schemas<NamespaceSchema>(context)) {
+    entries.push_back({schema->id, schema->name});
+  }
+  return entries;
 }
 
 std::vector<RelationEntry> list_relations(const StatementContext& context) {
+  const Catalog& catalog = *context.catalog;
   std::vector<RelationEntry> relations;
   for (const TableSchema* table : list_schemas<TableSchema>(context)) {
     yield_if_slice_expired();
-    add_table_relations(*context.catalog, *table, relations);
+    add_table_relations(catalog, *table, relations);
   }
   for (const ViewSchema* view : list_schemas<ViewSchema>(context)) {
-    relations.push_back(describe_relation(*view));
+    relations.push_back(describe_relation(catalog, *view));
   }
   for (const SequenceSchema* sequence : list_schemas<SequenceSchema>(context)) {
-    relations.push_back(describe_relation(*sequence));
+    relations.push_back(describe_relation(catalog, *sequence));
   }
   for (const auto& [name, table] : context.catalog->get_system_objects().get_tables()) {
     relations.push_back(describe_relation(table));
@@ -146,9 +154,10 @@ std::vector<RelationEntry> list_relations(const StatementContext& context) {
 }
 
 std::optional<RelationEntry> find_relation_entry(const Catalog& catalog, ObjectId id) {
-  if (const auto* view = catalog.find_object<ViewSchema>(id)) return describe_relation(*view);
+  if (const auto* view = catalog.find_object<ViewSchema>(id))
+    return describe_relation(catalog, *view);
   if (const auto* sequence = catalog.find_object<SequenceSchema>(id)) {
-    return describe_relation(*sequence);
+    return describe_relation(catalog, *sequence);
   }
   const auto* table = catalog.find_object<TableSchema>(id);
   if (table == nullptr) table = catalog.find_owning_table(id);
@@ -196,6 +205,10 @@ std::vector<CommentEntry> list_comments(const StatementContext& context) {
       if (column.comment.empty()) continue;
       entries.push_back({relation.id, get_attribute_number(column), column.comment});
     }
+  }
+  for (const NamespaceEntry& entry : list_namespaces(context)) {
+    const std::string_view text = get_namespace_comment(*context.catalog, entry.id);
+    if (!text.empty()) entries.push_back({entry.id, 0, text, kPgNamespaceId});
   }
   return entries;
 }
@@ -255,8 +268,9 @@ std::string get_type_name(const StatementContext& context, TypeId type) {
   return (is_array_type(type) ? "_" : "") + schema->name;
 }
 
-std::string_view get_type_namespace(TypeId type) {
-  return is_enum_or_enum_array(type) ? kUserNamespace : kSystemNamespace;
+ObjectId get_type_namespace_id(const Catalog& catalog, TypeId type) {
+  const EnumSchema* schema = catalog.find_enum(get_scalar_type(type));
+  return schema == nullptr ? kSystemNamespaceId : catalog.get_namespace_id_of(schema->id);
 }
 
 char get_storage_code(TypeId type) {
@@ -274,9 +288,12 @@ bool has_default(const ColumnEntry& entry) {
          entry.column->identity == IdentityKind::kNone;
 }
 
-ObjectId get_namespace_id(std::string_view namespace_name) {
-  const auto* entry = std::ranges::find(kNamespaces, namespace_name, &NamespaceEntry::name);
-  return entry == kNamespaces.end() ? 0 : entry->id;
+// pg_dump takes a missing comment on public for one that the user has removed.
+std::string_view get_namespace_comment(const Catalog& catalog, ObjectId namespace_id) {
+  if (const ObjectOption* option = catalog.find_option({namespace_id}, kCommentOptionName)) {
+    return option->value;
+  }
+  return namespace_id == kPublicNamespaceId ? "standard public schema" : "";
 }
 
 ColumnList get_index_columns(IndexReference index) {

@@ -16,8 +16,6 @@ namespace quorate {
 // The OID of the only database.
 inline constexpr ObjectId kDatabaseId = 1;
 
-inline constexpr std::string_view kInformationSchema = "information_schema";
-
 // OIDs that are fixed in PostgreSQL.
 inline constexpr ObjectId kPgClassId = 1259;
 inline constexpr ObjectId kPgAttrdefId = 2604;
@@ -29,10 +27,6 @@ inline constexpr ObjectId kDefaultCollationId = 100;
 inline constexpr ObjectId kCCollationId = 950;
 inline constexpr std::int32_t kUtf8EncodingId = 6;
 
-struct NamedObject {
-  ObjectId id;
-  std::string_view name;
-};
 using NamespaceEntry = NamedObject;
 
 // Each value is the pg_class.relkind code.
@@ -41,7 +35,7 @@ enum class RelationKind : char { kTable = 'r', kIndex = 'i', kSequence = 'S', kV
 struct RelationEntry {
   ObjectId id = 0;
   std::string_view name;
-  std::string_view namespace_name = kUserNamespace;
+  std::string_view namespace_name;
   RelationKind kind = RelationKind::kTable;
   // Empty for an index or a sequence.
   std::span<const ColumnSchema> columns;
@@ -97,10 +91,12 @@ struct ConstraintEntry {
 };
 
 struct CommentEntry {
-  ObjectId relation_id = 0;
+  ObjectId object_id = 0;
   // 0 for the relation itself.
   std::int16_t attribute_number = 0;
   std::string_view text;
+  // The catalog table that lists the object.
+  ObjectId class_id = kPgClassId;
 };
 
 struct OwnedSequenceEntry {
@@ -136,12 +132,21 @@ std::vector<const Schema*> list_schemas(const StatementContext& context) {
   return context.catalog->list_objects<Schema>();
 }
 
-[[nodiscard]] ObjectId get_namespace_id(std::string_view namespace_name);
+// A column source for items that are tables, views or sequences.
+inline constexpr auto kNamespaceOfItem = [](const auto* schema, const StatementContext& context) {
+  return context.catalog->get_namespace_of(schema->id);
+};
+// A column source for items that point to a table.
+inline constexpr auto kNamespaceOfTable = [](const auto& item, const StatementContext& context) {
+  return context.catalog->get_namespace_of(item.table->id);
+};
+
+[[nodiscard]] std::string_view get_namespace_comment(const Catalog& catalog, ObjectId namespace_id);
 [[nodiscard]] ColumnList get_index_columns(IndexReference index);
 
 // Returns pg_type.typname.
 [[nodiscard]] std::string get_type_name(const StatementContext& context, TypeId type);
-[[nodiscard]] std::string_view get_type_namespace(TypeId type);
+[[nodiscard]] ObjectId get_type_namespace_id(const Catalog& catalog, TypeId type);
 
 // Returns pg_type.typstorage.
 [[nodiscard]] char get_storage_code(TypeId type);

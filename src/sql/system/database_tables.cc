@@ -47,7 +47,9 @@ void add_pg_type(SystemObjects& objects) {
           return get_type_name(context, item.id);
         }},
        {"typnamespace", kOid,
-        [](const Item& item) { return get_namespace_id(get_type_namespace(item.id)); }},
+        [](const Item& item, const StatementContext& context) {
+          return get_type_namespace_id(*context.catalog, item.id);
+        }},
        {"typowner", kOid, kSuperuserId},
        {"typlen", kInt2, &Item::length},
        {"typtype", kChar, get_type_kind},
@@ -101,7 +103,7 @@ void add_pg_enum(SystemObjects& objects) {
 // Every role can use the schema public, and only superusers create objects in it.
 std::optional<std::vector<std::string>> format_namespace_access(NamespaceEntry entry,
                                                                 const StatementContext& context) {
-  if (entry.name != kUserNamespace) return kNull;
+  if (entry.name != kPublicNamespace) return format_access_list(context, entry.id, "n");
   const std::string& owner = context.superuser_name;
   return std::vector{format_access_item(owner, "UC", owner), format_access_item("", "U", owner)};
 }
@@ -159,7 +161,7 @@ void add_pg_collation(SystemObjects& objects) {
   add_virtual_table<NamedObject>(objects, {3456, "pg_collation"}, list_collations,
                                  {{"oid", kOid, &NamedObject::id},
                                   {"collname", kName, &NamedObject::name},
-                                  {"collnamespace", kOid, get_namespace_id(kSystemNamespace)},
+                                  {"collnamespace", kOid, kSystemNamespaceId},
                                   {"collowner", kOid, kSuperuserId},
                                   {"collencoding", kInt4, -1}});
 }

@@ -7,14 +7,11 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/catalog/object_names.h"
 #include "sql/parser/format.h"
 
 namespace quorate {
 namespace {
-
-std::string format_table_name(const TableSchema& table, bool is_qualified) {
-  return (is_qualified ? fmt::format("{}.", kUserNamespace) : "") + quote_identifier(table.name);
-}
 
 std::string format_column_list(const ColumnList& columns) {
   std::vector<std::string> names;
@@ -46,10 +43,12 @@ std::string quote_access_name(std::string_view name) {
 
 }  // namespace
 
-std::string format_type(const Catalog& catalog, Type type) {
+std::string format_type(const Catalog& catalog, Type type, bool is_qualified) {
   const EnumSchema* schema = catalog.find_enum(get_scalar_type(type.id));
   if (schema == nullptr) return format_declared_type(type);
-  return quote_identifier(schema->name) + (is_array_type(type.id) ? "[]" : "");
+  return format_qualified_name(is_qualified ? catalog.get_namespace_of(schema->id) : "",
+                               schema->name) +
+         (is_array_type(type.id) ? "[]" : "");
 }
 
 std::string format_index_key(const TableSchema& table, const IndexColumn& column) {
@@ -60,7 +59,7 @@ std::string format_index_key(const TableSchema& table, const IndexColumn& column
   return is_call ? sql : fmt::format("({})", sql);
 }
 
-std::string format_index_definition(IndexReference index, bool is_qualified) {
+std::string format_index_definition(IndexReference index, std::string_view table_name) {
   std::vector<std::string> columns;
   columns.reserve(index.index->columns.size());
   for (const IndexColumn& column : index.index->columns) {
@@ -73,11 +72,11 @@ std::string format_index_definition(IndexReference index, bool is_qualified) {
   if (!index.index->predicate_sql.empty()) clauses += " WHERE " + index.index->predicate_sql;
   return fmt::format("CREATE {}INDEX {} ON {} USING btree ({}){}",
                      index.index->is_unique() ? "UNIQUE " : "", quote_identifier(index.index->name),
-                     format_table_name(*index.table, is_qualified), fmt::join(columns, ", "),
-                     clauses);
+                     table_name, fmt::join(columns, ", "), clauses);
 }
 
-std::string format_constraint_definition(const ConstraintEntry& constraint, bool is_qualified) {
+std::string format_constraint_definition(const ConstraintEntry& constraint,
+                                         std::string_view parent_name) {
   switch (constraint.kind) {
     case ConstraintKind::kCheck:
       return fmt::format("CHECK ({})", constraint.check->sql);
@@ -87,8 +86,7 @@ std::string format_constraint_definition(const ConstraintEntry& constraint, bool
       return "UNIQUE " + format_column_list(constraint.columns);
     case ConstraintKind::kForeignKey:
       return fmt::format("FOREIGN KEY {} REFERENCES {}{}{}{}{}{}",
-                         format_column_list(constraint.columns),
-                         format_table_name(*constraint.index.table, is_qualified),
+                         format_column_list(constraint.columns), parent_name,
                          format_column_list(get_index_columns(constraint.index)),
                          format_action("UPDATE", constraint.foreign_key->on_update),
                          format_action("DELETE", constraint.foreign_key->on_delete),
@@ -124,6 +122,26 @@ Result<std::vector<std::string>> format_default_access_list(std::string_view obj
     items.push_back(format_access_item("", access->public_letters, owner));
   items.push_back(format_access_item(owner, access->owner_letters, owner));
   return items;
+}
+
+std::optional<std::vector<std::string>> format_access_list(const StatementContext& context,
+                                                           ObjectId id,
+                                                           std::string_view object_code) {
+  constexpr std::string_view kPrivilegeLetters = "arwdDU";  // In the order of Privilege.
+  std::vector<std::string> entries;
+  for (const RoleSchema* role : list_schemas<RoleSchema>(context)) {
+    std::string letters;
+    for (const Grant grant : std::ranges::equal_range(role->grants, id, {}, &Grant::relation_id)) {
+      letters += kPrivilegeLetters[static_cast<std::size_t>(grant.privilege)];
+    }
+    if (letters.empty()) continue;
+    entries.push_back(format_access_item(role->name == kPublicRoleName ? "" : role->name, letters,
+                                         context.superuser_name));
+  }
+  if (entries.empty()) return std::nullopt;
+  entries.insert(entries.begin(),
+                 format_default_access_list(object_code, context.superuser_name)->front());
+  return entries;
 }
 
 ReferentialActionName get_action_name(ReferentialAction action) {

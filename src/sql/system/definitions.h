@@ -12,13 +12,14 @@ namespace quorate {
 // Returns the column name or expression, without its order.
 [[nodiscard]] std::string format_index_key(const TableSchema& table, const IndexColumn& column);
 
-// Returns a CREATE INDEX statement. is_qualified adds the namespace to the table name.
-[[nodiscard]] std::string format_index_definition(IndexReference index, bool is_qualified);
+// Returns a CREATE INDEX statement. table_name is SQL.
+[[nodiscard]] std::string format_index_definition(IndexReference index,
+                                                  std::string_view table_name);
 
-// Returns what follows CONSTRAINT <name> in a table definition. is_qualified adds the namespace to
-// the name of a referenced table.
+// Returns what follows CONSTRAINT <name> in a table definition. parent_name is the SQL name of the
+// table that a foreign key refers to.
 [[nodiscard]] std::string format_constraint_definition(const ConstraintEntry& constraint,
-                                                       bool is_qualified = false);
+                                                       std::string_view parent_name);
 
 struct ReferentialActionName {
   char catalog_code;
@@ -35,7 +36,12 @@ struct ReferentialActionName {
 Result<std::vector<std::string>> format_default_access_list(std::string_view object_code,
                                                             std::string_view owner);
 
+// Returns an item for the owner and each role with a grant on the object, if there is such a role.
+std::optional<std::vector<std::string>> format_access_list(const StatementContext& context,
+                                                           ObjectId id,
+                                                           std::string_view object_code);
+
 // Like format_declared_type, but with the name of an enumerated type.
-[[nodiscard]] std::string format_type(const Catalog& catalog, Type type);
+[[nodiscard]] std::string format_type(const Catalog& catalog, Type type, bool is_qualified);
 
 }  // namespace quorate

@@ -56,7 +56,7 @@ constexpr auto kEmptyTables = std::to_array<EmptyTable>({
      "polwithcheck:text"},
     {1255, "pg_proc",
      "oid proname:name pronamespace proowner prolang prokind:char pronargs:int2 prorettype "
-     "proargtypes:oidvector proacl:text[]"},
+     "proargtypes:oidvector prosrc:text proacl:text[]"},
     {6104, "pg_publication",
      "oid pubname:name pubowner puballtables:bool pubinsert:bool pubupdate:bool pubdelete:bool "
      "pubtruncate:bool pubviaroot:bool"},

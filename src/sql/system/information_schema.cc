@@ -45,9 +45,26 @@ void add_relation_views(SystemObjects& objects) {
                               return relation.table ? "BASE TABLE" : "VIEW";
                             }}});
   add_view<const ViewSchema*>(objects, 13003, "views", "table_catalog", list_schemas<ViewSchema>,
-                              {{"table_schema", kName, kUserNamespace},
+                              {{"table_schema", kName, kNamespaceOfItem},
                                {"table_name", kName, &ViewSchema::name},
                                {"view_definition", kVarchar, &ViewSchema::sql}});
+}
+
+void add_sequences_view(SystemObjects& objects) {
+  using Item = const SequenceSchema*;
+  const auto format_number = [](std::int64_t SequenceSchema::* member) {
+    return [member](Item item) { return std::to_string(item->*member); };
+  };
+  add_view<Item>(
+      objects, 13009, "sequences", "sequence_catalog", list_schemas<SequenceSchema>,
+      {{"sequence_schema", kName, kNamespaceOfItem},
+       {"sequence_name", kName, &SequenceSchema::name},
+       {"data_type", kVarchar, [](Item item) { return format_type(item->type); }},
+       {"start_value", kVarchar, format_number(&SequenceSchema::start)},
+       {"minimum_value", kVarchar, format_number(&SequenceSchema::minimum)},
+       {"maximum_value", kVarchar, format_number(&SequenceSchema::maximum)},
+       {"increment", kVarchar, format_number(&SequenceSchema::increment)},
+       {"cycle_option", kVarchar, [](Item item) { return format_flag(item->is_cyclic); }}});
 }
 
 std::vector<ColumnEntry> list_table_columns(const StatementContext& context) {
@@ -114,12 +131,20 @@ void add_columns_view(SystemObjects& objects) {
         }},
        {"character_maximum_length", kInt4, get_maximum_length},
        {"numeric_precision", kInt4, get_numeric_precision},
+       {"numeric_precision_radix", kInt4,
+        [](const Item& item) {
+          return make_optional_if(get_numeric_precision(item).has_value(),
+                                  item.column->type.id == kNumeric ? 10 : 2);
+        }},
        {"numeric_scale", kInt4, get_numeric_scale},
        {"datetime_precision", kInt4, get_datetime_precision},
        {"collation_name", kName, std::nullopt},
        {"domain_name", kName, std::nullopt},
        {"udt_schema", kName,
-        [](const Item& item) { return get_type_namespace(item.column->type.id); }},
+        [](const Item& item, const StatementContext& context) {
+          return context.catalog->get_namespace_name(
+              get_type_namespace_id(*context.catalog, item.column->type.id));
+        }},
        {"udt_name", kName,
         [](const Item& item, const StatementContext& context) {
           return get_type_name(context, item.column->type.id);
@@ -151,14 +176,14 @@ std::vector<ConstraintEntry> list_foreign_keys(const StatementContext& context) 
 
 void add_constraint_views(SystemObjects& objects) {
   using Item = ConstraintEntry;
-  const VirtualColumn<Item> schema_column("constraint_schema", kName, kUserNamespace);
+  const VirtualColumn<Item> schema_column("constraint_schema", kName, kNamespaceOfTable);
   const VirtualColumn<Item> name_column("constraint_name", kName, &Item::name);
   add_view<Item>(
       objects, 13005, "table_constraints", "constraint_catalog", list_constraints,
       {schema_column,
        name_column,
        {"table_catalog", kName, &StatementContext::database_name},
-       {"table_schema", kName, kUserNamespace},
+       {"table_schema", kName, kNamespaceOfTable},
        {"table_name", kName, [](const Item& item) { return item.table->name; }},
        {"constraint_type", kVarchar, get_constraint_type},
        {"is_deferrable", kVarchar,
@@ -171,7 +196,10 @@ void add_constraint_views(SystemObjects& objects) {
       {schema_column,
        name_column,
        {"unique_constraint_catalog", kName, &StatementContext::database_name},
-       {"unique_constraint_schema", kName, kUserNamespace},
+       {"unique_constraint_schema", kName,
+        [](const Item& item, const StatementContext& context) {
+          return kNamespaceOfTable(item.index, context);
+        }},
        {"unique_constraint_name", kName, [](const Item& item) { return item.index.index->name; }},
        {"match_option", kVarchar, "NONE"},
        {"update_rule", kVarchar,
@@ -183,7 +211,8 @@ void add_constraint_views(SystemObjects& objects) {
 struct ConstraintColumnEntry {
   std::string_view constraint_name;
   bool is_foreign_key;
-  std::string_view table_name;
+  ObjectId constrained_table_id;
+  const TableSchema* table;
   std::string_view column_name;
   int position;
 };
@@ -195,7 +224,8 @@ void append_constraint_columns(const ConstraintEntry& constraint, const TableSch
   for (const ColumnSchema* column : columns) {
     entries.push_back({.constraint_name = constraint.name,
                        .is_foreign_key = constraint.foreign_key != nullptr,
-                       .table_name = table.name,
+                       .constrained_table_id = constraint.table->id,
+                       .table = &table,
                        .column_name = column->name,
                        .position = ++position});
   }
@@ -227,22 +257,25 @@ std::vector<ConstraintColumnEntry> list_used_columns(const StatementContext& con
 void add_key_column_views(SystemObjects& objects) {
   using Item = ConstraintColumnEntry;
   add_view<Item>(objects, 13007, "key_column_usage", "constraint_catalog", list_key_columns,
-                 {{"constraint_schema", kName, kUserNamespace},
+                 {{"constraint_schema", kName, kNamespaceOfTable},
                   {"constraint_name", kName, &Item::constraint_name},
                   {"table_catalog", kName, &StatementContext::database_name},
-                  {"table_schema", kName, kUserNamespace},
-                  {"table_name", kName, &Item::table_name},
+                  {"table_schema", kName, kNamespaceOfTable},
+                  {"table_name", kName, [](const Item& item) { return item.table->name; }},
                   {"column_name", kName, &Item::column_name},
                   {"ordinal_position", kInt4, &Item::position},
                   {"position_in_unique_constraint", kInt4, [](const Item& item) {
                      return make_optional_if(item.is_foreign_key, item.position);
                    }}});
   add_view<Item>(objects, 13008, "constraint_column_usage", "table_catalog", list_used_columns,
-                 {{"table_schema", kName, kUserNamespace},
-                  {"table_name", kName, &Item::table_name},
+                 {{"table_schema", kName, kNamespaceOfTable},
+                  {"table_name", kName, [](const Item& item) { return item.table->name; }},
                   {"column_name", kName, &Item::column_name},
                   {"constraint_catalog", kName, &StatementContext::database_name},
-                  {"constraint_schema", kName, kUserNamespace},
+                  {"constraint_schema", kName,
+                   [](const Item& item, const StatementContext& context) {
+                     return context.catalog->get_namespace_of(item.constrained_table_id);
+                   }},
                   {"constraint_name", kName, &Item::constraint_name}});
 }
 
@@ -251,6 +284,7 @@ void add_key_column_views(SystemObjects& objects) {
 void add_information_schema(SystemObjects& objects) {
   add_relation_views(objects);
   add_columns_view(objects);
+  add_sequences_view(objects);
   add_constraint_views(objects);
   add_key_column_views(objects);
 }

@@ -108,7 +108,7 @@ void add_table_io_statistics(SystemObjects& objects) {
   add_virtual_table<const TableSchema*>(objects, {12205, "pg_statio_all_tables"},
                                         list_schemas<TableSchema>,
                                         {{"relid", kOid, &TableSchema::id},
-                                         {"schemaname", kName, kUserNamespace},
+                                         {"schemaname", kName, kNamespaceOfItem},
                                          {"relname", kName, &TableSchema::name}});
 }
 

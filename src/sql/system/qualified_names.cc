@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 #include <vector>
 
 #include "sql/binder/binder.h"
@@ -19,10 +18,10 @@
 namespace quorate {
 namespace {
 
-std::string format_qualified_name(const Catalog& catalog, ObjectId id) {
+std::string format_relation_id(const Catalog& catalog, ObjectId id) {
   const std::optional<RelationEntry> entry = find_relation_entry(catalog, id);
   if (!entry) return std::to_string(id);
-  return fmt::format("{}.{}", entry->namespace_name, quote_identifier(entry->name));
+  return format_qualified_name(entry->namespace_name, entry->name);
 }
 
 std::string format_column_names(std::span<const ColumnSchema> columns) {
@@ -70,61 +69,68 @@ Result<std::map<ObjectId, std::string>> format_old_relations(const Catalog& cata
     }
     definitions[name.id] = fmt::format(
         "{} AS NOT MATERIALIZED (SELECT {} FROM {})", quote_identifier(relation->name),
-        format_column_names({columns.begin(), first_new}), format_qualified_name(catalog, name.id));
+        format_column_names({columns.begin(), first_new}), format_relation_id(catalog, name.id));
   }
   return definitions;
 }
 
 }  // namespace
 
-bool is_namespace_visible(const StatementContext& context, std::string_view namespace_name) {
-  if (namespace_name == kUserNamespace) return !context.has_empty_search_path();
-  return namespace_name == kSystemNamespace;
+bool is_relation_visible(const StatementContext& context, const RelationEntry& relation) {
+  const std::optional<Relation> match =
+      context.catalog->find_relation("", relation.name, context.get_search_path());
+  return match && get_relation_id(*match) == relation.id;
 }
 
-bool lacks_qualifier(const StatementContext& context, std::string_view text) {
-  return context.has_empty_search_path() && text.find('.') == std::string_view::npos;
+bool is_type_visible(const StatementContext& context, TypeId type) {
+  const EnumSchema* schema = context.catalog->find_enum(get_scalar_type(type));
+  return schema == nullptr ||
+         schema == context.catalog->find_enum("", schema->name, context.get_search_path());
+}
+
+bool can_read_stored_sql(const StatementContext& context) {
+  const SearchPath path = context.get_search_path();
+  const auto* first =
+      std::ranges::find_if(path, [](ObjectId id) { return id != kSystemNamespaceId; });
+  return first != path.end() && *first == kPublicNamespaceId;
+}
+
+std::string format_visible_relation(const StatementContext& context,
+                                    const RelationEntry& relation) {
+  return format_qualified_name(
+      is_relation_visible(context, relation) ? "" : relation.namespace_name, relation.name);
 }
 
 std::string format_visible_type(const StatementContext& context, Type type) {
-  std::string name = format_type(*context.catalog, type);
-  if (is_namespace_visible(context, get_type_namespace(type.id))) return name;
-  return fmt::format("{}.{}", kUserNamespace, name);
+  return format_type(*context.catalog, type, /*is_qualified=*/!is_type_visible(context, type.id));
 }
 
 Result<std::string> format_visible_expression(const StatementContext& context,
                                               std::string_view sql) {
-  if (!context.has_empty_search_path() || sql.empty()) return std::string(sql);
+  if (sql.empty() || can_read_stored_sql(context)) return std::string(sql);
   ast::Expression root = TRY(parse_expression(sql));
   visit_expressions(root, [&](ast::Expression& expression) {
-    const auto* cast = std::get_if<ast::Cast>(&expression.node);
-    if (cast == nullptr || cast->type.name != "regclass") return;
+    auto* cast = std::get_if<ast::Cast>(&expression.node);
+    if (cast == nullptr) return;
+    if (cast->type.schema.empty() && !is_built_in_type_name(cast->type.name))
+      cast->type.schema = kPublicNamespace;
+    if (cast->type.name != "regclass") return;
     auto* literal = std::get_if<ast::Literal>(&expression.operands[0].node);
     if (literal == nullptr) return;
     if (const Result<Relation> relation = resolve_relation_text(*context.catalog, literal->text)) {
-      literal->text = format_qualified_name(*context.catalog, get_relation_id(*relation));
+      literal->text = format_qualified_name(*context.catalog, *relation);
     }
   });
-  // ast::TypeName has no schema, so the qualifiers are inserted into the text.
-  constexpr std::string_view kPrefix = "SELECT ";
-  const std::string query = fmt::format("{}{}", kPrefix, TRY(format_expression(root)));
-  root = std::get<ast::Select>(TRY(parse_query(query))->body).items[0].expression;
-  std::set<int> positions;
-  visit_expressions(root, [&](const ast::Expression& expression) {
-    const auto* cast = std::get_if<ast::Cast>(&expression.node);
-    if (cast != nullptr && !is_built_in_type_name(cast->type.name)) {
-      positions.insert(cast->type.position);
-    }
-  });
-  return qualify_names(query, positions, kUserNamespace).substr(kPrefix.size());
+  return format_expression(root);
 }
 
 Result<std::string> format_view_query(StatementContext& context, const ViewSchema& view) {
+  const StoredSqlScope scope(context);
   TracedQuery query = TRY(trace_view_query(context, view.sql, &view));
   std::map<int, std::string> literals;
   for (const auto& [position, literal] : query.trace.literals) {
     if (literal.relation_id == 0) continue;
-    literals[position] = format_qualified_name(*context.catalog, literal.relation_id);
+    literals[position] = format_relation_id(*context.catalog, literal.relation_id);
   }
   std::string sql = replace_string_literals(view.sql, literals);
   // The text can end in a comment.
@@ -136,12 +142,12 @@ Result<std::string> format_view_query(StatementContext& context, const ViewSchem
   if (!current || current->trace.used_slots != query.trace.used_slots) {
     old_relations = TRY(format_old_relations(*context.catalog, view, query.trace));
   }
-  std::set<int> positions(query.trace.enum_positions.begin(), query.trace.enum_positions.end());
   for (const BindingTrace::RelationName& name : query.trace.relation_names) {
-    if (name.id >= kFirstUserObjectId && !old_relations.contains(name.id))
-      positions.insert(name.position);
+    if (name.id < kFirstUserObjectId || old_relations.contains(name.id)) {
+      query.trace.namespace_names.erase(name.position);
+    }
   }
-  sql = qualify_names(sql, positions, kUserNamespace);
+  sql = qualify_names(sql, query.trace.namespace_names);
   if (old_relations.empty() && std::ranges::equal(query.columns, view.columns, {},
                                                   &ResultColumn::name, &ColumnSchema::name)) {
     return sql;

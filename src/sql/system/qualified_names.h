@@ -6,16 +6,20 @@
 #include <string>
 #include <string_view>
 
-#include "sql/catalog/statement_context.h"
+#include "sql/system/catalog_listing.h"
 
 namespace quorate {
 
-[[nodiscard]] bool is_namespace_visible(const StatementContext& context,
-                                        std::string_view namespace_name);
+// Both return whether the name alone resolves to the object.
+[[nodiscard]] bool is_relation_visible(const StatementContext& context,
+                                       const RelationEntry& relation);
+[[nodiscard]] bool is_type_visible(const StatementContext& context, TypeId type);
 
-// Returns whether text, the name of a user object, needs a schema that it does not have.
-[[nodiscard]] bool lacks_qualifier(const StatementContext& context, std::string_view text);
+// Returns whether the names in stored SQL mean the same to the session.
+[[nodiscard]] bool can_read_stored_sql(const StatementContext& context);
 
+[[nodiscard]] std::string format_visible_relation(const StatementContext& context,
+                                                  const RelationEntry& relation);
 [[nodiscard]] std::string format_visible_type(const StatementContext& context, Type type);
 
 // sql is a stored expression.

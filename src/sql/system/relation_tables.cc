@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/column_collation.h"
+#include "sql/catalog/object_names.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/definitions.h"
 #include "sql/system/system_catalog.h"
@@ -31,26 +32,11 @@ bool is_stored_table(const RelationEntry& relation) {
   return relation.kind == RelationKind::kTable;
 }
 
-// Returns an entry for the owner and each role with a grant on relation, if there is such a role.
-std::optional<std::vector<std::string>> format_access_list(const RelationEntry& relation,
-                                                           const StatementContext& context) {
-  constexpr std::string_view kPrivilegeLetters = "arwdDU";  // In the order of Privilege.
-  std::vector<std::string> entries;
-  for (const RoleSchema* role : list_schemas<RoleSchema>(context)) {
-    std::string letters;
-    for (const Grant grant :
-         std::ranges::equal_range(role->grants, relation.id, {}, &Grant::relation_id)) {
-      letters += kPrivilegeLetters[static_cast<std::size_t>(grant.privilege)];
-    }
-    if (letters.empty()) continue;
-    entries.push_back(format_access_item(role->name == kPublicRoleName ? "" : role->name, letters,
-                                         context.superuser_name));
-  }
-  if (entries.empty()) return kNull;
-  const char* object_code = relation.kind == RelationKind::kSequence ? "s" : "r";
-  entries.insert(entries.begin(),
-                 format_default_access_list(object_code, context.superuser_name)->front());
-  return entries;
+// Clients test only whether it is 0. There are no row types, so it is an OID that no type has.
+ObjectId get_row_type_id(const RelationEntry& relation) {
+  constexpr ObjectId kRowTypeFlag = 1U << 31U;
+  const bool has_rows = is_stored_table(relation) || relation.kind == RelationKind::kView;
+  return has_rows ? relation.id | kRowTypeFlag : 0;
 }
 
 void add_pg_class(SystemObjects& objects) {
@@ -60,15 +46,16 @@ void add_pg_class(SystemObjects& objects) {
       {{"oid", kOid, &Item::id},
        {"relname", kName, &Item::name},
        {"relnamespace", kOid,
-        [](const Item& item) { return get_namespace_id(item.namespace_name); }},
-       {"reltype", kOid, 0},
+        [](const Item& item, const StatementContext& context) {
+          return context.catalog->find_namespace(item.namespace_name);
+        }},
+       {"reltype", kOid, get_row_type_id},
        {"reloftype", kOid, 0},
        {"relowner", kOid, kSuperuserId},
        {"relam", kOid, get_access_method},
        {"reltablespace", kOid, 0},
-       // PostgreSQL's values for a relation without statistics.
-       {"relpages", kInt4, 0},
-       {"reltuples", kFloat4, -1.0},
+       {"relpages", kInt4, kNull},
+       {"reltuples", kFloat4, kNull},
        {"reltoastrelid", kOid, 0},
        {"relhasindex", kBool,
         [](const Item& item) {
@@ -91,9 +78,14 @@ void add_pg_class(SystemObjects& objects) {
        {"relispartition", kBool, false},
        {"relfrozenxid", kXid8, 0},
        {"relminmxid", kXid8, 0},
-       {"relacl", kTextArray, format_access_list},
+       {"relacl", kTextArray,
+        [](const Item& item, const StatementContext& context) {
+          return format_access_list(context, item.id,
+                                    item.kind == RelationKind::kSequence ? "s" : "r");
+        }},
        {"reloptions", kTextArray, kNull},
-       {"relpartbound", kText, kNull}});
+       {"relpartbound", kText, kNull}},
+      {{"relpages", "quorate_page_count"}, {"reltuples", "quorate_row_count"}});
 }
 
 char get_identity_code(const ColumnEntry& entry) {
@@ -273,7 +265,10 @@ void add_pg_constraint(SystemObjects& objects) {
       objects, {kPgConstraintId, "pg_constraint"}, list_constraints,
       {{"oid", kOid, &Item::id},
        {"conname", kName, &Item::name},
-       {"connamespace", kOid, get_namespace_id(kUserNamespace)},
+       {"connamespace", kOid,
+        [](const Item& item, const StatementContext& context) {
+          return context.catalog->get_namespace_id_of(item.table->id);
+        }},
        {"contype", kChar, [](const Item& item) { return static_cast<char>(item.kind); }},
        {"condeferrable", kBool, &Item::is_deferrable},
        {"condeferred", kBool, &Item::is_initially_deferred},
@@ -316,44 +311,35 @@ void add_pg_sequence(SystemObjects& objects) {
                            {"seqcycle", kBool, &SequenceSchema::is_cyclic}});
 }
 
-// pg_dump takes a missing comment on the schema public for one that the user has removed.
-std::vector<CommentEntry> list_descriptions(const StatementContext& context) {
-  std::vector<CommentEntry> entries = list_comments(context);
-  entries.push_back({get_namespace_id(kUserNamespace), 0, "standard public schema"});
-  return entries;
-}
-
 void add_pg_description(SystemObjects& objects) {
   using Item = CommentEntry;
-  add_virtual_table<Item>(objects, {2609, "pg_description"}, list_descriptions,
-                          {{"objoid", kOid, &Item::relation_id},
-                           {"classoid", kOid,
-                            [](const Item& item) {
-                              return item.relation_id < kFirstUserObjectId ? kPgNamespaceId
-                                                                           : kPgClassId;
-                            }},
+  add_virtual_table<Item>(objects, {2609, "pg_description"}, list_comments,
+                          {{"objoid", kOid, &Item::object_id},
+                           {"classoid", kOid, &Item::class_id},
                            {"objsubid", kInt4, &Item::attribute_number},
                            {"description", kText, &Item::text}});
 }
 
 void add_convenience_views(SystemObjects& objects) {
   add_virtual_table<const TableSchema*>(objects, {12001, "pg_tables"}, list_schemas<TableSchema>,
-                                        {{"schemaname", kName, kUserNamespace},
+                                        {{"schemaname", kName, kNamespaceOfItem},
                                          {"tablename", kName, &TableSchema::name},
                                          {"tableowner", kName, &StatementContext::superuser_name}});
   add_virtual_table<const ViewSchema*>(objects, {12002, "pg_views"}, list_schemas<ViewSchema>,
-                                       {{"schemaname", kName, kUserNamespace},
+                                       {{"schemaname", kName, kNamespaceOfItem},
                                         {"viewname", kName, &ViewSchema::name},
                                         {"viewowner", kName, &StatementContext::superuser_name},
                                         {"definition", kText, &ViewSchema::sql}});
   using Index = IndexReference;
-  add_virtual_table<Index>(
-      objects, {12003, "pg_indexes"}, list_indexes,
-      {{"schemaname", kName, kUserNamespace},
-       {"tablename", kName, [](Index index) { return index.table->name; }},
-       {"indexname", kName, [](Index index) { return index.index->name; }},
-       {"tablespace", kName, kNull},
-       {"indexdef", kText, [](Index index) { return format_index_definition(index, true); }}});
+  add_virtual_table<Index>(objects, {12003, "pg_indexes"}, list_indexes,
+                           {{"schemaname", kName, kNamespaceOfTable},
+                            {"tablename", kName, [](Index index) { return index.table->name; }},
+                            {"indexname", kName, [](Index index) { return index.index->name; }},
+                            {"tablespace", kName, kNull},
+                            {"indexdef", kText, [](Index index, const StatementContext& context) {
+                               return format_index_definition(
+                                   index, format_qualified_name(*context.catalog, index.table));
+                             }}});
 }
 
 }  // namespace

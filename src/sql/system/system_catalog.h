@@ -24,6 +24,9 @@ void add_information_schema(SystemObjects& objects);
 // format_type, pg_get_indexdef and the other functions that describe objects.
 void add_catalog_functions(SystemObjects& objects);
 
+// pg_relation_size and its family.
+void add_size_functions(SystemObjects& objects);
+
 inline void add_system_catalog(SystemObjects& objects) {
   add_relation_tables(objects);
   add_database_tables(objects);
@@ -31,6 +34,7 @@ inline void add_system_catalog(SystemObjects& objects) {
   add_empty_tables(objects);
   add_information_schema(objects);
   add_catalog_functions(objects);
+  add_size_functions(objects);
 }
 
 }  // namespace quorate

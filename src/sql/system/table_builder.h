@@ -92,10 +92,12 @@ struct VirtualTableName {
 
 template <typename Item>
 void add_virtual_table(SystemObjects& objects, VirtualTableName name, ItemLister<Item> list_items,
-                       std::vector<VirtualColumn<Item>> columns) {
+                       std::vector<VirtualColumn<Item>> columns,
+                       std::map<std::string, std::string> functions_by_column = {}) {
   VirtualTable table{.id = name.id,
                      .namespace_name = std::string(name.namespace_name),
-                     .name = std::move(name.name)};
+                     .name = std::move(name.name),
+                     .functions_by_column = std::move(functions_by_column)};
   for (const VirtualColumn<Item>& column : columns) {
     table.columns.push_back(column.schema);
     table.columns.back().id = static_cast<std::uint16_t>(table.columns.size() - 1);

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "sql/catalog/object_names.h"
 #include "sql/plan/privileges.h"
 #include "types/utf8.h"
 #include "types/wire_format.h"
@@ -48,7 +49,7 @@ Result<void> check_not_null(StatementContext& context, const TableSchema& table,
                    R"(null value in column "{}" of relation "{}" violates not-null constraint)",
                    column_name, table.name),
                .detail = describe_failing_row(context, table, row),
-               .table_name = table.name,
+               .table_name = format_qualified_name(*context.catalog, &table),
                .column_name = column_name}));
   }
   return {};
@@ -61,7 +62,7 @@ Failure make_check_violation(StatementContext& context, const TableSchema& table
              .message = fmt::format(R"(new row for relation "{}" violates check constraint "{}")",
                                     table.name, check.name),
              .detail = describe_failing_row(context, table, row),
-             .table_name = table.name,
+             .table_name = format_qualified_name(*context.catalog, &table),
              .constraint_name = check.name}));
 }
 
@@ -71,7 +72,7 @@ Failure make_unique_violation(const StatementContext& context, const TableSchema
       {.code = ErrorCode::kUniqueViolation,
        .message = fmt::format(R"(duplicate key value violates unique constraint "{}")", index.name),
        .detail = may_show_values(context, table) ? fmt::format("Key {} already exists.", key) : "",
-       .table_name = table.name,
+       .table_name = format_qualified_name(*context.catalog, &table),
        .constraint_name = index.name}));
 }
 

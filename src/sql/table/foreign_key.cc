@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/object_names.h"
 #include "sql/table/constraint_violation.h"
 #include "sql/table/index_key.h"
 #include "types/comparison.h"
@@ -127,7 +128,7 @@ Failure make_missing_parent_violation(StatementContext& context, ForeignKeyRefer
              .detail = fmt::format(R"({} is not present in table "{}".)",
                                    describe_key(context, *child, foreign_key->column_indexes, key),
                                    get_parent_index(*context.catalog, *foreign_key).table->name),
-             .table_name = child->name,
+             .table_name = format_qualified_name(*context.catalog, child),
              .constraint_name = foreign_key->name}));
 }
 

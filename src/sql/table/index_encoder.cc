@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "sql/evaluator/row_expression.h"
-#include "sql/parser/parser.h"
 #include "sql/table/index_key.h"
 #include "types/wire_format.h"
 
@@ -33,7 +32,7 @@ struct IndexEncoder::Expressions {
 
 Result<void> IndexEncoder::bind_expressions(StatementContext& context) {
   const auto bind_sql = [&](std::string_view sql, Type type) -> Result<RowExpression> {
-    return RowExpression::create(TRY(parse_expression(sql)), context, table_, type, "an index");
+    return RowExpression::create_from_stored_sql(sql, context, table_, type, "an index");
   };
   Expressions expressions;
   if (!index_->predicate_sql.empty()) {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/parser/parser.h"
+#include "sql/catalog/object_names.h"
 #include "sql/table/foreign_key.h"
 
 namespace quorate {
@@ -23,8 +23,8 @@ Result<RowValidator> RowValidator::create(StatementContext& context, const Table
     if (table.columns[index].is_not_null) validator.column_indexes_.push_back(index);
   }
   for (const CheckConstraint& check : table.checks) {
-    validator.checks_.push_back(TRY(RowExpression::create(
-        TRY(parse_expression(check.sql)), context, &table, {TypeId::kBool}, "check constraints")));
+    validator.checks_.push_back(TRY(RowExpression::create_from_stored_sql(
+        check.sql, context, &table, {TypeId::kBool}, "check constraints")));
     std::ranges::copy(validator.checks_.back().get_column_indexes(), output);
   }
   for (const ForeignKey& foreign_key : table.foreign_keys) {
@@ -47,7 +47,7 @@ Result<void> RowValidator::validate_row(StatementContext& context, std::span<con
         Error({.code = ErrorCode::kNotNullViolation,
                .message = fmt::format(R"(column "{}" of relation "{}" contains null values)",
                                       column.name, table.name),
-               .table_name = table.name,
+               .table_name = format_qualified_name(*context.catalog, &table),
                .column_name = column.name}));
   }
   for (std::size_t index = 0; index < checks_.size(); ++index) {
@@ -58,7 +58,7 @@ Result<void> RowValidator::validate_row(StatementContext& context, std::span<con
         {.code = ErrorCode::kCheckViolation,
          .message = fmt::format(R"(check constraint "{}" of relation "{}" is violated by some row)",
                                 name, table.name),
-         .table_name = table.name,
+         .table_name = format_qualified_name(*context.catalog, &table),
          .constraint_name = name}));
   }
   for (const ForeignKey& foreign_key : table.foreign_keys) {

@@ -21,4 +21,4 @@ COMMENT ON COLUMN body IS '';
 COMMENT ON COLUMN notes_pkey.id IS '';
 
 -- unsupported
-COMMENT ON SCHEMA public IS '';
+COMMENT ON ROLE nobody IS '';

@@ -12,7 +12,6 @@ SELECT regexp_match('ab', '(a|ab)(b?)');
 SELECT regexp_replace('abc', '(a|ab)(b?c)', '\1');
 SELECT regexp_match('aaabbb', 'a+?b+');
 SELECT ('1 2'::int2vector::int2[])[0];
-SELECT has_schema_privilege('public', 'usage');
 SELECT tstzrange(now(), now());
 
 -- errors

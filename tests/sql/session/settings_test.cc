@@ -48,7 +48,7 @@ TEST_F(SettingsTest, ReadCommittedIsALevelOfItsOwn) {
 
 TEST_F(SettingsTest, RejectsValuesThatItWouldHaveToIgnore) {
   for (const char* sql : {"SET DateStyle = 'German'", "SET client_encoding = 'LATIN1'",
-                          "SET standard_conforming_strings = off", "SET search_path = other"}) {
+                          "SET standard_conforming_strings = off"}) {
     EXPECT_THAT(session_.execute_query(sql), has_responses("ERROR 0A000")) << sql;
   }
   EXPECT_THAT(session_.execute_query("SET quorate.on_conflict = wait"),

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <nlohmann/json.hpp>
+
 #include "base/probe.h"
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/system_trees.h"
@@ -63,6 +65,62 @@ TEST_F(MonitoringTablesTest, CountersListProbesAndTheCacheLag) {
   EXPECT_THAT(session_.select_rows("SELECT name, value > 0 FROM quorate_counters WHERE name IN "
                                    "('cache_lag_us', 'test.monitoring_tables')"),
               ElementsAre("cache_lag_us|t", "test.monitoring_tables|t"));
+}
+
+TEST_F(MonitoringTablesTest, CountsEachStatementOnceUnderItsNormalizedText) {
+  session_.run_statements("CREATE TABLE t (id int, name text); SELECT pg_stat_statements_reset()");
+  transactions_.repeats_one_shot_bodies = true;
+  for (int id = 0; id < 4; ++id) {
+    session_.run_statements(fmt::format("INSERT INTO t VALUES ({}, 'secret')", id));
+  }
+  session_.execute_query("INSERT INTO t VALUES ('not a number', 'secret')");
+  loop_.run_on_fiber([&] {
+    session_.execute_batch(
+        {ParseRequest{.sql = "SELECT pg_sleep(0.01) FROM t"}, BindRequest{}, ExecuteRequest{}});
+  });
+  EXPECT_THAT(
+      session_.select_rows("SELECT query, calls, rows, total_exec_time FROM pg_stat_statements "
+                           "WHERE query NOT LIKE 'CREATE%' ORDER BY 1"),
+      ElementsAre("INSERT INTO t VALUES ($1, $2)|4|4|0", "SELECT pg_sleep($1) FROM t|1|4|40"));
+  session_.run_statements("SELECT pg_stat_statements_reset()");
+  session_.run_statements("INSERT INTO t VALUES (9, 'secret')");
+  EXPECT_THAT(
+      session_.select_rows("SELECT calls FROM pg_stat_statements WHERE query LIKE 'INSERT%'"),
+      ElementsAre("1"));
+}
+
+TEST_F(MonitoringTablesTest, SizesAreExactForSmallTablesAndCloseForLargeOnes) {
+  session_.run_statements(
+      "CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE, padding text DEFAULT repeat('x', 500));"
+      "INSERT INTO t SELECT n, n FROM generate_series(1, 300) n; DELETE FROM t WHERE id <= 7");
+  EXPECT_THAT(
+      session_.select_rows("SELECT reltuples, pg_indexes_size(oid), pg_relation_size('t_pkey') "
+                           "FROM pg_class WHERE relname = 't'"),
+      ElementsAre("293|8192|0"));
+  session_.run_statements("INSERT INTO t SELECT n, n FROM generate_series(301, 10007) n");
+  EXPECT_THAT(
+      session_.select_rows(
+          "SELECT reltuples BETWEEN 9500 AND 10500, relpages * 8192 = pg_relation_size(oid),"
+          " pg_table_size(oid) BETWEEN 5000000 AND 6000000,"
+          " pg_total_relation_size(oid) = pg_database_size(current_database())"
+          " FROM pg_class WHERE relname = 't'"),
+      ElementsAre("t|t|t|t"));
+}
+
+TEST_F(MonitoringTablesTest, ExplainsAPlanAsJson) {
+  session_.run_statements(
+      "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)");
+  const auto result =
+      nlohmann::json::parse(session_
+                                .select_rows("EXPLAIN (ANALYZE, FORMAT JSON) SELECT (SELECT "
+                                             "count(*) FROM t) FROM t WHERE id > 1 LIMIT 5")
+                                .at(0));
+  const auto& plan = result.at(0).at("Plan");
+  EXPECT_TRUE(result.at(0).contains("Execution Time"));
+  EXPECT_EQ(plan.at("Node Type"), "Limit");
+  EXPECT_EQ(plan.at("Actual Rows"), 2);
+  EXPECT_EQ(plan.at("Plans").at(0).at("Index Name"), "t_pkey");
+  EXPECT_EQ(plan.at("Plans").at(1).at("Subplan Name"), "Subquery 1");
 }
 
 }  // namespace

@@ -60,6 +60,10 @@ class BlockingTransaction final : public Transaction {
     return caller_.run_call([&] { return target_.estimate_leaf_count(tree, range); });
   }
 
+  Result<TreeSize> estimate_size(TreeId tree) override {
+    return run_operation([&] { return target_.estimate_size(tree); });
+  }
+
   Result<bool> insert(TreeId tree, std::string_view key, std::string_view value) override {
     return run_write(tree, key, [&] { return target_.insert(tree, key, value); });
   }

@@ -1,0 +1,52 @@
+#pragma once
+
+// What SQL calls a schema is a namespace here, because "schema" means the definition of an object.
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <string>
+#include <string_view>
+
+#include "sql/catalog/schema.h"
+
+namespace quorate {
+
+// A stored format. The built-in namespaces, public among them, are not stored.
+struct NamespaceSchema {
+  ObjectId id = 0;
+  std::string name;
+};
+
+struct NamedObject {
+  ObjectId id;
+  std::string_view name;
+};
+
+inline constexpr std::string_view kInformationSchema = "information_schema";
+
+inline constexpr ObjectId kSystemNamespaceId = 11;
+inline constexpr ObjectId kPublicNamespaceId = 2200;
+inline constexpr std::array<NamedObject, 3> kBuiltInNamespaces = {
+    {{kSystemNamespaceId, kSystemNamespace},
+     {kPublicNamespaceId, kPublicNamespace},
+     {13000, kInformationSchema}}};
+
+constexpr bool is_system_namespace(ObjectId namespace_id) {
+  return namespace_id < kFirstUserObjectId && namespace_id != kPublicNamespaceId;
+}
+
+// The ids of the namespaces in which an unqualified name is searched, after pg_catalog.
+using SearchPath = absl::InlinedVector<ObjectId, 4>;
+
+// The path of the SQL that the catalog stores, which qualifies the names in other namespaces.
+inline constexpr std::array<ObjectId, 1> kStoredSearchPath = {kPublicNamespaceId};
+
+// An ObjectOption of a relation or type outside public: the id of its namespace, in decimal.
+inline constexpr std::string_view kNamespaceOptionName = "namespace";
+// An ObjectOption of a namespace.
+inline constexpr std::string_view kCommentOptionName = "comment";
+// An ObjectOption of the database, present while public does not exist.
+inline constexpr std::string_view kDroppedPublicOptionName = "dropped_public";
+
+}  // namespace quorate
