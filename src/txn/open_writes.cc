@@ -10,10 +10,8 @@ namespace {
 // Each transaction costs 1, so a tree stays contended while one in this many has a conflict.
 constexpr int kCreditPerConflict = 64;
 constexpr int kCostPerTick = 2;
-constexpr int kContendedCredit = 16 * kCreditPerConflict;
-constexpr int kMaxCredit = 4 * kContendedCredit;
-// Waits do not help behind clients that stay idle, or that are themselves waiting for the waiter.
-constexpr int kCostPerExpiry = kContendedCredit;
+// Waits do not help behind idle clients, so this many expiries in a row use up any credit.
+constexpr int kMaxExpiryCount = 4;
 
 constexpr std::uint64_t kMaxIdleTicks = 5;
 constexpr std::uint64_t kWaitTicks = 50;
@@ -21,9 +19,13 @@ constexpr std::size_t kMaxTargetsPerHolder = 256;
 
 }  // namespace
 
+OpenWrites::OpenWrites(const NodeContext& context, int min_conflict_count)
+    : context_(context), contended_credit_(min_conflict_count * kCreditPerConflict) {}
+
 void OpenWrites::add_credit(std::size_t credit_index, int amount) {
   std::atomic<int>& credit = credits_.at(credit_index);
-  credit.store(std::clamp(credit + amount, 0, kMaxCredit), std::memory_order_relaxed);
+  credit.store(std::clamp(credit + amount, 0, kMaxExpiryCount * contended_credit_),
+               std::memory_order_relaxed);
 }
 
 void OpenWrites::record_conflict(TreeId tree) {
@@ -31,7 +33,7 @@ void OpenWrites::record_conflict(TreeId tree) {
 }
 
 bool OpenWrites::is_contended(TreeId tree) const {
-  return credits_.at(get_credit_index(tree)) >= kContendedCredit;
+  return credits_.at(get_credit_index(tree)) >= contended_credit_;
 }
 
 Result<void> OpenWrites::add_write(Holder& holder, ClientFiber& fiber, Target target,
@@ -117,7 +119,7 @@ void OpenWrites::tick() {
     expired.emplace_back(target, &first);
     if (queue.size() == 1) continue;
     PROBE("open_writes.expired");
-    add_credit(get_credit_index(target.tree), -kCostPerExpiry);
+    add_credit(get_credit_index(target.tree), -contended_credit_);
   }
   for (const auto& [target, holder] : expired) {
     remove_holder(target, *holder);

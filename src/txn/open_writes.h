@@ -47,7 +47,8 @@ class OpenWrites {
 
   enum class OnRival : std::uint8_t { kWait, kReplace };
 
-  explicit OpenWrites(const NodeContext& context) : context_(context) {}
+  // A tree is contended after about min_conflict_count conflicts in close succession.
+  OpenWrites(const NodeContext& context, int min_conflict_count);
 
   // Records that an interactive transaction has lost on tree.
   void record_conflict(TreeId tree);
@@ -78,6 +79,7 @@ class OpenWrites {
   static void end_wait(Holder& holder);
 
   const NodeContext& context_;
+  int contended_credit_;
   absl::btree_map<Target, Queue> queues_;
   // Conflicts raise the credit of a tree, and its transactions and time lower it.
   std::array<std::atomic<int>, kCreditCount> credits_{};

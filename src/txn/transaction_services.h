@@ -12,13 +12,13 @@ namespace quorate {
 
 // What the transactions of one writer share. Guarded by the writer's lock.
 struct TransactionServices {
-  TransactionServices(Writer& page_writer, std::size_t pages_per_spill)
+  TransactionServices(Writer& page_writer, std::size_t pages_per_spill, int min_conflict_count)
       : writer(page_writer),
         spills(*this, pages_per_spill),
         sync_points(page_writer),
         sync_policy(page_writer.get_context()),
         scheduler(page_writer),
-        open_writes(page_writer.get_context()),
+        open_writes(page_writer.get_context(), min_conflict_count),
         conflicts(page_writer, maintenance) {}
 
   Writer& writer;
