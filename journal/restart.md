@@ -50,8 +50,10 @@ epoch is a higher position with a lower index, and usually came first. Now:
 - An entry must be able to follow the last one received: only a marker changes the epoch.
 
 A witness that stays away until the new history is longer, and has been truncated past its position, sees
-none of these. A hash chain over the entries would not help either, because a skip has no predecessor to check.
-It would take a durable table of every epoch's first index. That was left: it is beyond the limit, and changes the stored entry.
+none of these, and a script showed it skipping to the new history. A hash chain would not help, because a skip has no
+predecessor to check. Replicas now keep where each truncated epoch began, in a WAL record of its own, and send the
+relevant start with a skip. That misses a new history which reaches the witness's index in the same or a lower epoch,
+as it can if the rollback also undid epochs.
 
 ### A witness without a checkpoint
 
@@ -89,6 +91,11 @@ transaction ids have room for only 262,144.
 The ends of the logs need not be a closed snapshot: a lagging replica can hold an entry of one log
 without the entry of another that it builds on. Cutting the first log back would destroy an
 acknowledged entry, so the command refuses and names the node.
+
+With node ids duplicated on empty disks, both sides of a partition can be forced. No rule can prevent that
+while one disk can be salvaged, because each side looks like a salvage. But two restarts from equal disks were also
+equal records, and so one history: in a script, a disk of one volume joined the other, and a strong read returned its
+commit. Each restart now has a random id.
 
 ## Failures on the way
 
