@@ -69,13 +69,17 @@ class DiskTemporaryFile final : public TemporaryFile {
         [](bool /*was_open*/) {});
   }
 
+  // The caller prepares the next bytes while these are written.
   Result<void> write_bytes(std::uint64_t offset, std::string bytes) override {
-    return workers_.call([file = file_, offset, bytes = std::move(bytes)] {
+    TRY(finish_write());
+    pending_write_ = workers_.start_job([file = file_, offset, bytes = std::move(bytes)] {
       return write_at_offset(file->descriptor, file->path, offset, bytes);
     });
+    return {};
   }
 
   Result<std::string> read_bytes(std::uint64_t offset, std::size_t size) override {
+    TRY(finish_write());
     // Handing a read to a thread costs more than copying a small block.
     if (std::optional<std::string> bytes = read_cached_range(*file_, offset, size)) {
       return std::move(*bytes);
@@ -84,8 +88,16 @@ class DiskTemporaryFile final : public TemporaryFile {
   }
 
  private:
+  Result<void> finish_write() {
+    if (pending_write_) write_result_ = std::exchange(pending_write_, {})->take_result();
+    return write_result_;
+  }
+
   WorkerPool& workers_;
   FileRef file_;
+  std::shared_ptr<WorkerPool::Future<Result<void>>> pending_write_;
+  // A failure is permanent, because the file then has a gap.
+  Result<void> write_result_;
 };
 
 class DiskTemporaryStorage final : public TemporaryStorage {

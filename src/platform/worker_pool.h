@@ -32,21 +32,37 @@ class WorkerPool {
     });
   }
 
-  // Calls job on a worker thread, and suspends the calling fiber until it has the result. job must
-  // own its arguments, because the fiber can be unwound meanwhile.
+  template <typename T>
+  class Future {
+   public:
+    // Suspends the calling fiber until the job has ended.
+    T take_result() {
+      waiter_.wait_until([this] { return result_.has_value(); });
+      return std::move(*result_);
+    }
+
+   private:
+    friend WorkerPool;
+
+    Waiter waiter_;
+    std::optional<T> result_;
+  };
+
+  // Calls job on a worker thread. job must own its arguments, because it can outlive the caller.
+  template <typename Job>
+  auto start_job(Job job) {
+    auto future = std::make_shared<Future<std::invoke_result_t<Job>>>();
+    submit(std::move(job), [future](auto result) {
+      future->result_ = std::move(result);
+      future->waiter_.notify();
+    });
+    return future;
+  }
+
+  // Like start_job, but suspends the calling fiber until it has the result.
   template <typename Job>
   auto call(Job job) {
-    struct Outcome {
-      Waiter waiter;
-      std::optional<std::invoke_result_t<Job>> result;
-    };
-    const auto outcome = std::make_shared<Outcome>();
-    submit(std::move(job), [outcome](auto result) {
-      outcome->result = std::move(result);
-      outcome->waiter.notify();
-    });
-    outcome->waiter.wait_until([&] { return outcome->result.has_value(); });
-    return std::move(*outcome->result);
+    return start_job(std::move(job))->take_result();
   }
 
  private:

@@ -14,6 +14,7 @@ class TemporaryFile {
  public:
   virtual ~TemporaryFile() = default;
 
+  // Its failure may be reported only by the later calls.
   virtual Result<void> write_bytes(std::uint64_t offset, std::string bytes) = 0;
   // Requires a range that has been written.
   virtual Result<std::string> read_bytes(std::uint64_t offset, std::size_t size) = 0;

@@ -43,8 +43,9 @@ Result<SpillFile::Block> SpillFile::append_block(std::string_view bytes) {
 }
 
 Result<std::string> SpillFile::read_block(Block block) const {
-  if (block.offset < get_written_size())
-    return written_->file->read_bytes(block.offset, block.size);
+  if (block.offset < get_written_size()) {
+    return written_->file->read_bytes(block.offset, block.size).map_error(add_hint);
+  }
   return unwritten_bytes_.substr(block.offset - get_written_size(), block.size);
 }
 
