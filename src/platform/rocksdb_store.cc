@@ -22,6 +22,7 @@ namespace quorate {
 namespace {
 
 constexpr std::size_t kReadThreadCount = 8;
+constexpr Duration kMaxReadDelay = std::chrono::microseconds(300);
 // Ingestion bypasses RocksDB's write stalls, so writes wait for compaction above this count.
 constexpr int kMaxLevelZeroFiles = 32;
 constexpr std::size_t kEraseStepBytes = std::size_t{4} << 20U;
@@ -116,7 +117,7 @@ class RocksDbStore final : public KeyValueStore {
         cache_bytes_(cache_bytes),
         quarantine_(directory_, options_),
         write_worker_(loop, 1, "store-write"),
-        read_workers_(loop, kReadThreadCount, "store-read") {}
+        read_workers_(loop, kReadThreadCount, "store-read", kMaxReadDelay) {}
 
   void open(MergeFunction merge, Completion<std::vector<KeyInterval>> completion) override {
     write_worker_.submit(

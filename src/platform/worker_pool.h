@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "platform/epoll_event_loop.h"
+#include "platform/wake_policy.h"
 #include "runtime/fiber.h"
 
 namespace quorate {
@@ -16,8 +17,9 @@ namespace quorate {
 // Threads that run blocking jobs for one event loop. Jobs start in submission order.
 class WorkerPool {
  public:
-  // thread_name has at most 15 characters.
-  WorkerPool(EpollEventLoop& loop, std::size_t thread_count, const std::string& thread_name);
+  // thread_name has at most 15 characters. See WakePolicy for max_delay.
+  WorkerPool(EpollEventLoop& loop, std::size_t thread_count, const std::string& thread_name,
+             Duration max_delay = {});
 
   // Waits for running jobs and discards the others.
   ~WorkerPool();
@@ -67,14 +69,18 @@ class WorkerPool {
 
  private:
   void enqueue(Task job);
-  // Returns null once stop has been requested.
-  Task wait_for_job();
+  void wake_worker_if_needed(std::unique_lock<std::mutex> lock);
+  void run_worker(std::condition_variable& wake_up);
 
   EpollEventLoop& loop_;
+  // One for each thread.
+  std::vector<std::condition_variable> wake_ups_;
   std::mutex mutex_;
-  std::condition_variable state_changed_;
   // Guarded by mutex_.
   std::deque<Task> jobs_;
+  WakePolicy policy_;
+  // A stack, because the thread that ran last has the most of its memory in the processor's cache.
+  std::vector<std::condition_variable*> idle_workers_;
   bool is_stopping_ = false;
   // Declared last, so that the threads are joined before the other members are destroyed.
   std::vector<std::jthread> threads_;
