@@ -2,23 +2,16 @@
 
 namespace quorate {
 
-SyncPoints::SyncPoints(Writer& writer)
-    : writer_(writer), start_round_(writer.get_batch_timer(), [this] {
-        LogSync& sync = writer_.get_sync();
-        if (sync.get_next_round() == requested_round_) sync.request_round();
-      }) {}
-
 SyncPointRef SyncPoints::request_point() {
   while (!points_.empty() && points_.front().expired()) {
     points_.pop_front();
   }
-  requested_round_ = writer_.get_sync().get_next_round();
+  const std::uint64_t round = writer_.get_sync().request_round();
   std::shared_ptr<SyncPoint> point = points_.empty() ? nullptr : points_.back().lock();
-  if (!point || point->round != requested_round_) {
+  if (!point || point->round != round) {
     point = std::make_shared<SyncPoint>();
-    point->round = requested_round_;
+    point->round = round;
     points_.push_back(point);
-    start_round_.request(/*is_urgent=*/false);
   }
   return point;
 }

@@ -20,17 +20,15 @@ using SyncPointRef = std::shared_ptr<const SyncPoint>;
 
 class SyncPoints {
  public:
-  explicit SyncPoints(Writer& writer);
+  explicit SyncPoints(Writer& writer) : writer_(writer) {}
 
-  // Does not wait. The round starts when the writer's batch closes, so it shares frames with votes.
+  // Does not wait.
   SyncPointRef request_point();
 
   void handle_sync_completion();
 
  private:
   Writer& writer_;
-  BatchedCall start_round_;
-  std::uint64_t requested_round_ = 0;
   // The points whose rounds are not complete, in round order.
   std::deque<std::weak_ptr<SyncPoint>> points_;
 };

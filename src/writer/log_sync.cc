@@ -9,17 +9,18 @@ constexpr std::uint64_t kQuorumTimeoutTicks = 25;
 
 }  // namespace
 
-LogSync::LogSync(NodeContext& context, ReplicaRanking& ranking, LogApplier& applier,
+LogSync::LogSync(NodeContext& context, BatchTimer& batch_timer, ReplicaRanking& ranking, LogApplier& applier,
                  Task on_completion)
     : context_(context),
       applier_(applier),
       on_completion_(std::move(on_completion)),
       prober_(context, ranking, [this](const SyncTargets& targets) { handle_targets(targets); }),
-      start_requested_round_(context.get_loop(), [this] { start_requested_round(); }) {}
+      start_requested_round_(batch_timer, [this] { start_requested_round(); }) {}
 
 std::uint64_t LogSync::request_round() {
   requested_round_ = prober_.get_next_round();
-  start_requested_round_.request();
+  // Overlapping rounds wait for the batch, whose frames they then share.
+  start_requested_round_.request(/*is_urgent=*/prober_.get_outstanding_count() == 0);
   return requested_round_;
 }
 
@@ -50,7 +51,7 @@ void LogSync::handle_targets(const SyncTargets& targets) {
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     applier_.get_fetcher().fetch_entries_through(slot, targets.positions.at(slot));
   }
-  start_requested_round();
+  if (requested_round_ == prober_.get_next_round()) request_round();
   complete_rounds();
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "protocol/log_prober.h"
+#include "writer/batch_timer.h"
 #include "writer/log_applier.h"
 
 namespace quorate {
@@ -11,7 +12,7 @@ namespace quorate {
 // before they started. One round serves every caller that asked before it.
 class LogSync {
  public:
-  LogSync(NodeContext& context, ReplicaRanking& ranking, LogApplier& applier, Task on_completion);
+  LogSync(NodeContext& context, BatchTimer& batch_timer, ReplicaRanking& ranking, LogApplier& applier, Task on_completion);
 
   // Returns the number of a round that starts after this call.
   std::uint64_t request_round();
@@ -44,7 +45,7 @@ class LogSync {
   LogApplier& applier_;
   Task on_completion_;
   LogProber prober_;
-  DeferredCall start_requested_round_;
+  BatchedCall start_requested_round_;
 
   std::uint64_t requested_round_ = 0;
   std::deque<SyncTargets> answered_rounds_;

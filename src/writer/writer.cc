@@ -36,7 +36,7 @@ Writer::Writer(const Topology& topology, Slot slot, std::size_t cache_bytes, Eve
       cache_(loop_, cache_bytes, snapshots_),
       applier_(context_, ranking_, *this),
       watcher_(context_, applier_),
-      sync_(context_, ranking_, applier_, [this] { handle_sync_completion(); }),
+      sync_(context_, batch_timer_, ranking_, applier_, [this] { handle_sync_completion(); }),
       pipeline_(context_, batch_timer_, slot, cache_, *this),
       page_fetcher_(context_, ranking_, cache_, pipeline_.get_recent_writes()),
       reader_(loop, monitor_, slot, snapshots_, cache_, pipeline_, page_fetcher_, *this),
