@@ -7,8 +7,10 @@ namespace {
 
 using std::chrono_literals::operator""ms;
 
-// A required entry is usually already on its way by the faster path.
-constexpr Duration kGracePeriod = 1ms;
+// A required entry is usually already on its way by the faster path. A request would bring a
+// duplicate, so it waits for as long as it would take, within these bounds.
+constexpr Duration kMinGracePeriod = 1ms;
+constexpr Duration kMaxGracePeriod = 10ms;
 constexpr Duration kInitialTimeout = 10ms;
 constexpr std::uint32_t kMaxTimeoutDoublings = 4;
 // After this long, the ranking reflects whatever caused a timeout.
@@ -44,10 +46,12 @@ bool LogFetcher::is_waiting(Slot slot) const {
 
 void LogFetcher::start_timer(Slot slot) {
   const LogState& log = logs_.at(slot);
-  if (!log.is_timer_set && is_behind(slot)) {
-    schedule_check(slot, kGracePeriod + log.pacer.get_grace_period(context_.get_time()),
-                   std::nullopt);
-  }
+  if (log.is_timer_set || !is_behind(slot)) return;
+  const Duration round_trip = ranking_.get_round_trip(
+      ranking_.choose_replica(context_.get_placement().get_log_replicas(slot), /*rank=*/0));
+  const Duration grace_period = std::clamp(round_trip, kMinGracePeriod, kMaxGracePeriod);
+  schedule_check(slot, grace_period + log.pacer.get_grace_period(context_.get_time()),
+                 std::nullopt);
 }
 
 // The check counts as a timeout if the consumer is then still at stalled_index.

@@ -18,6 +18,10 @@ class ReplicaRanking {
   // Returns the replica with the given rank, modulo kReplicaCount. Rank 0 is the best.
   [[nodiscard]] NodeId choose_replica(ReplicaSet replicas, std::size_t rank) const;
 
+  [[nodiscard]] Duration get_round_trip(NodeId node) const {
+    return samples_.at(get_node_index(node)).round_trip;
+  }
+
  private:
   struct Sample {
     Duration round_trip{};
