@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::size_t kMaxBufferedAppendBytes = std::size_t{8} << 20U;
 // All six replicas answer a watch, so larger entries are left to the stream.
-constexpr std::size_t kMaxWatchedBytes = std::size_t{128} << 10U;
+constexpr std::size_t kMaxWatchedBytes = std::size_t{32} << 10U;
 // Replicas start closing an epoch one after another, so that their elections rarely collide.
 constexpr std::uint64_t kClosingStaggerTicks = 2;
 

@@ -9,8 +9,8 @@ constexpr std::uint64_t kQuorumTimeoutTicks = 25;
 
 }  // namespace
 
-LogSync::LogSync(NodeContext& context, BatchTimer& batch_timer, ReplicaRanking& ranking, LogApplier& applier,
-                 Task on_completion)
+LogSync::LogSync(NodeContext& context, BatchTimer& batch_timer, ReplicaRanking& ranking,
+                 LogApplier& applier, Task on_completion)
     : context_(context),
       applier_(applier),
       on_completion_(std::move(on_completion)),

@@ -12,7 +12,8 @@ namespace quorate {
 // before they started. One round serves every caller that asked before it.
 class LogSync {
  public:
-  LogSync(NodeContext& context, BatchTimer& batch_timer, ReplicaRanking& ranking, LogApplier& applier, Task on_completion);
+  LogSync(NodeContext& context, BatchTimer& batch_timer, ReplicaRanking& ranking,
+          LogApplier& applier, Task on_completion);
 
   // Returns the number of a round that starts after this call.
   std::uint64_t request_round();
