@@ -73,6 +73,7 @@ PageTransaction::PageTransaction(TransactionServices& services, ClientFiber& fib
 Result<void> PageTransaction::check_for_interrupt() {
   if (may_yield_ && fiber_.yield_if_due()) {
     has_yielded_ = true;
+    busy_leaves_.reset();
     // The earlier a long execution leaves the undecided versions, the less work a restart wastes.
     TRY(view_.check_for_changes());
     if (unlocks_at_yield_) Monitor::exchange_held(nullptr);
@@ -166,7 +167,8 @@ Result<bool> PageTransaction::erase(TreeId tree, std::string_view key) {
 Result<void> PageTransaction::write_derived(TreeId tree, std::string_view key,
                                             std::optional<std::string_view> value) {
   if (value) TRY(check_entry_size(key, *value));
-  if (!deferred_.try_defer(tree, key, value)) return write_entry(tree, key, value);
+  const bool has_busy_leaf = busy_leaves_ && busy_leaves_->select_write(tree, key);
+  if (!deferred_.try_defer(tree, key, value, has_busy_leaf)) return write_entry(tree, key, value);
   return deferred_.is_full() ? apply_deferred_writes() : check_for_interrupt();
 }
 
@@ -182,6 +184,21 @@ Result<void> PageTransaction::apply_deferred_writes() {
   PROBE("txn.applied_deferred_writes");
   const std::shared_ptr<const RowBuffer> writes = deferred_.take_writes();
   return apply_sorted_writes(writes->list_last_writes());
+}
+
+bool PageTransaction::has_busy_leaf_writes() const {
+  return busy_leaves_ && !deferred_.is_empty() && !is_long() &&
+         busy_leaves_->can_use_newest_versions(deferred_.get_trees());
+}
+
+Result<void> PageTransaction::apply_busy_leaf_writes() {
+  PROBE("txn.wrote_busy_leaves");
+  may_yield_ = false;
+  TRY(view_.move_to_newest());
+  buffer_.forget_committed_shortcuts();
+  // A private copy that is out of date can lead a search to a freed page.
+  if (!apply_deferred_writes()) return view_.request_restart();
+  return {};
 }
 
 Result<void> PageTransaction::apply_sorted_writes(std::span<const RowBuffer::Write* const> writes) {
@@ -222,6 +239,8 @@ Result<void> PageTransaction::drop_tree(TreeId tree) {
 }
 
 SavepointId PageTransaction::create_savepoint() {
+  // A rollback can turn a write into a read.
+  busy_leaves_.reset();
   deferred_.create_savepoint();
   return buffer_.create_savepoint();
 }
@@ -245,6 +264,7 @@ Result<void> PageTransaction::restructure(TreeId tree,
 }
 
 void PageTransaction::observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode mode) {
+  if (busy_leaves_) busy_leaves_->record_read(tree);
   if (mode == ReadMode::kUntracked) return;
   const LeafRead read{tree, leaf.id, leaf.version};
   if (observer_ != nullptr) observer_->handle_leaf(read);
@@ -330,8 +350,10 @@ void PageTransaction::report_missing_separator(const Separator& separator) {
   buffer_.add_shortcut(separator);
   // An undecided leaf can lead to spilled pages, which are committed but not part of the tree.
   if (!view_.get_predecessors().empty()) return;
-  const MonitorScope lock = writer_.acquire_lock();
-  maintenance_.report_missing_separator(separator);
+  // Later searches report it too, so this one does not wait for the lock.
+  const MonitorScope scope(Monitor::find_held());
+  Monitor& monitor = writer_.get_monitor();
+  if (monitor.is_held() || monitor.try_hold()) maintenance_.report_missing_separator(separator);
 }
 
 void PageTransaction::report_empty_leaf(TreeId tree, PageId leaf, std::string_view key) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "btree/tree_size.h"
+#include "txn/busy_leaves.h"
 #include "txn/deferred_writes.h"
 #include "txn/freshness_check.h"
 #include "txn/page_spiller.h"
@@ -90,6 +91,14 @@ class PageTransaction final : public Transaction, private PageSource {
 
   // Call at the end of an execution, before prepare_attempt.
   Result<void> apply_deferred_writes();
+
+  // See BusyLeaves. A yield or a savepoint ends this.
+  void defer_busy_leaf_writes() { busy_leaves_.emplace(writer_.get_reader()); }
+  [[nodiscard]] BusyLeaves* find_busy_leaves() { return busy_leaves_ ? &*busy_leaves_ : nullptr; }
+  [[nodiscard]] bool has_busy_leaf_writes() const;
+  // Replaces apply_deferred_writes if has_busy_leaf_writes. Requires the writer's lock. Any failure
+  // requests a restart.
+  Result<void> apply_busy_leaf_writes();
 
   // Runs a B-link tree algorithm on tree.
   Result<void> restructure(TreeId tree, absl::FunctionRef<Result<void>(PageSource&)> change);
@@ -201,6 +210,7 @@ class PageTransaction final : public Transaction, private PageSource {
   bool unlocks_at_yield_ = false;
   bool has_yielded_ = false;
   bool is_hidden_ = false;
+  std::optional<BusyLeaves> busy_leaves_;
 };
 
 }  // namespace quorate

@@ -38,6 +38,20 @@ void ReadView::move_to(SyncPointRef point) {
   old_pages_.clear();
 }
 
+Result<void> ReadView::move_to_newest() {
+  OpenSnapshot newest = reader_.open_snapshot();
+  if (newest.state->start != start_.state->start || (is_speculative() && has_lost_versions()) ||
+      std::ranges::any_of(predecessors_, &Attempt::is_aborted)) {
+    return request_restart();
+  }
+  may_speculate_ = is_speculative();
+  start_ = std::move(newest);
+  snapshot_ = &start_.state->snapshot;
+  visibility_ = Visibility::kUndecidedLeaves;
+  old_pages_.clear();
+  return {};
+}
+
 bool ReadView::has_version(PageRead read) {
   if (reader_.find_newest_version(read.page) != read.version) return false;
   if (may_speculate_) leaf_reads_.push_back(read);

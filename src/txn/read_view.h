@@ -55,6 +55,10 @@ class ReadView final : public TreeReader {
   // Continues at the snapshot of point, whose round is complete. Requires no predecessors.
   void move_to(SyncPointRef point);
 
+  // Continues with the newest versions, undecided ones included, for writes that read nothing
+  // (W13). Requires the writer's lock. Fails if the execution must be restarted.
+  Result<void> move_to_newest();
+
   // Fails with kSerializationFailure if the execution must be restarted.
   Result<PageHandle> read_page(PageId page) override;
 

@@ -53,6 +53,7 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
   conflict_.reset();
   restructured_leaf_ = PageId::kNone;
   const std::span<const KeyRead> reads = transaction_.get_reads();
+  has_schema_changed_ = target.get_schema_version() != transaction_.get_schema_version();
   target.inherit_start(transaction_.get_pages());
   if (target.has_writer_recovered()) return record_conflict(AbortCause::kWriterRecovered);
   if (reads.size() + writes_.size() <= kMaxAtomicOperationCount) {
@@ -77,7 +78,22 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
     TRY(check_schema(tree));
     write = std::ranges::upper_bound(write, writes_.end(), tree, {}, &RowBuffer::Write::tree);
   }
-  return target.apply_sorted_writes(writes_);
+  return apply_writes(target);
+}
+
+Result<void> RowPlacer::apply_writes(PageTransaction& target) const {
+  BusyLeaves* const busy_leaves = target.find_busy_leaves();
+  if (busy_leaves == nullptr || writes_.size() > BusyLeaves::kMaxWriteCount) {
+    return target.apply_sorted_writes(writes_);
+  }
+  // Most reads were checked by version alone, so target does not know of them.
+  for (const KeyRead& read : transaction_.get_reads()) {
+    busy_leaves->record_read(read.tree);
+  }
+  for (const RowBuffer::Write* const write : writes_) {
+    TRY(write->apply_to(target));
+  }
+  return {};
 }
 
 bool RowPlacer::has_changed_leaf(ReadView& new_view) const {
@@ -87,6 +103,8 @@ bool RowPlacer::has_changed_leaf(ReadView& new_view) const {
 }
 
 Result<void> RowPlacer::check_schema(TreeId tree) {
+  if (!has_schema_changed_) return {};
+  const MonitorScope lock = writer_.acquire_lock();
   const SchemaTracker& schema = writer_.get_pipeline().get_schema();
   if (!schema.has_changed_since(tree, transaction_.get_schema_version())) return {};
   return record_conflict(AbortCause::kSchemaChanged);
@@ -163,7 +181,9 @@ Result<std::optional<std::string>> RowPlacer::find_changed_key(const KeyRead& re
 }
 
 Failure RowPlacer::record_conflict(TreeId tree, PageId page) {
-  conflict_ = {{.page = page, .conflicting_slot = writer_.find_last_writer(page)}, tree};
+  const MonitorScope lock = writer_.acquire_lock();
+  conflict_ = {{.page = page, .conflicting_slot = writer_.get_reader().find_last_writer(page)},
+               tree};
   return make_conflict_error("a concurrent update");
 }
 
@@ -193,7 +213,7 @@ void RowPlacer::report_lost_leaves() {
   for (const KeyRead& read : transaction_.get_reads()) {
     if (read.on_leaf_conflict != kFail || read.kind == KeyRead::Kind::kRange) continue;
     for (const PageRead& leaf : read.leaves) {
-      if (writer_.find_newest_version(leaf.page) > leaf.version &&
+      if (writer_.get_reader().find_newest_version(leaf.page) > leaf.version &&
           keys_by_leaf.size() < kMaxReportedLeafCount) {
         keys_by_leaf[{read.tree, leaf.page}].push_back(read.range.begin);
       }

@@ -48,6 +48,7 @@ class RowPlacer {
 
  private:
   [[nodiscard]] bool has_changed_leaf(ReadView& new_view) const;
+  Result<void> apply_writes(PageTransaction& target) const;
   Result<void> check_schema(TreeId tree);
   Result<void> check_leaves(const KeyRead& read, ReadView& new_view);
   Result<void> move_generated_key(const KeyRead& read, PageTransaction& target);
@@ -64,6 +65,8 @@ class RowPlacer {
   ReadView& view_;
   std::vector<const RowBuffer::Write*> writes_;
   std::optional<Conflict> conflict_;
+  // Between the starts of the transaction and of the current placement.
+  bool has_schema_changed_ = false;
   // The last leaf of the current placement that was found to be only split or merged.
   PageId restructured_leaf_ = PageId::kNone;
 };

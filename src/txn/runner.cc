@@ -216,12 +216,16 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
   }
   // The placement is a one-shot transaction, so it follows the writer's undecided attempts, and is
   // repeated after a lost vote.
+  Monitor& monitor = writer_.get_monitor();
+  if (monitor.is_shared() && !retry_state.ticket) Monitor::exchange_held(nullptr);
   RowPlacer placer(services_, transaction);
   TRY(placer.load_leaves());
   RetryState placement{.priority = retry_state.priority,
                        .turn_pages = list_turn_pages(placer.get_writes()),
                        .ticket = std::move(retry_state.ticket)};
   const bool is_bulk = !placement.turn_pages.empty();
+  placement.may_run_unlocked = monitor.is_shared() && !is_bulk;
+  if (is_bulk) enter_monitor(monitor);
   if (is_bulk && bulk_turn_policy_.should_queue() && !placement.ticket) {
     placement.pages = placement.turn_pages;
     placement.duration = kExpectedBulkDuration;
@@ -370,6 +374,10 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
       std::move(snapshot));
   Result<void> result = execute_body(body, *transaction, retry_state);
   if (result && transaction->is_plain_read() && !retry_state.ticket) return Outcome();
+  if (result && transaction->has_busy_leaf_writes()) {
+    enter_monitor(writer_.get_monitor());
+    result = transaction->apply_busy_leaf_writes();
+  }
   if (!result || !transaction->has_pages() || !transaction->can_prepare_without_lock() ||
       transaction->get_view().needs_restart()) {
     enter_monitor(writer_.get_monitor());
@@ -465,6 +473,7 @@ Result<void> Runner::execute_body(PageBody body, PageTransaction& transaction,
                                   const RetryState& retry_state) {
   const auto run_body = [&]() -> Result<void> {
     TRY(body(transaction));
+    if (transaction.has_busy_leaf_writes()) return {};
     return transaction.apply_deferred_writes();
   };
   if (!retry_state.may_run_unlocked) return run_body();
@@ -472,6 +481,9 @@ Result<void> Runner::execute_body(PageBody body, PageTransaction& transaction,
                           retry_state.duration <= kMaxLockedDuration;
   const MonitorScope scope(keeps_lock ? Monitor::find_held() : nullptr);
   transaction.unlock_at_yield();
+  if (!retry_state.has_restarted && !retry_state.ticket && retry_state.kind == TurnKind::kShared) {
+    transaction.defer_busy_leaf_writes();
+  }
   Result<void> result = run_body();
   writer_.get_monitor().allow_preemption();
   return result;

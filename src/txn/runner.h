@@ -46,7 +46,8 @@ class Runner final : public TransactionRunner {
   struct RetryState {
     Priority priority = 0;
     TurnKind kind = TurnKind::kShared;
-    // It is a client's one-shot transaction, whose body does not need the writer's lock.
+    // It is a client's one-shot transaction or placement, whose body does not need the writer's
+    // lock.
     bool may_run_unlocked = false;
     bool has_restarted = false;
     // Its last attempt was aborted with a predecessor.

@@ -73,13 +73,6 @@ class Writer final : private MessageReceiver,
   [[nodiscard]] PageReader& get_reader() const { return reader_; }
   [[nodiscard]] std::uint64_t get_next_sync_round() const { return sync_.get_next_round(); }
 
-  [[nodiscard]] std::optional<PageVersion> find_newest_version(PageId page) const {
-    return reader_.find_newest_version(page);
-  }
-  [[nodiscard]] std::optional<Slot> find_last_writer(PageId page) const {
-    return reader_.find_last_writer(page);
-  }
-
   // Returns whether every log is closed or has an applied entry that depends on entry (C2).
   [[nodiscard]] bool is_acknowledged_by_all(EntryId entry) const;
 
