@@ -173,9 +173,8 @@ Result<void> prefetch_leaves(TreeReader& source, TreeId tree,
 
 Result<PageHandle> find_leaf_below(TreeReader& source, TreeId tree,
                                    const std::optional<std::string>& end, std::string& low_key) {
-  static const std::string kAboveEveryKey(kMaxKeyBytes + 1, '\xFF');
   low_key.clear();
-  const Target target{.key = end ? *end : kAboveEveryKey, .is_inclusive = false};
+  const Target target{.key = get_end_key(end), .is_inclusive = false};
   return TRY(descend(source, tree, target, 0, &low_key)).page;
 }
 

@@ -192,6 +192,13 @@ Result<TimeZone> TimeZone::parse(std::string_view name) {
 }
 
 Result<TimeZone> TimeZone::parse_with_abbreviations(std::string_view name) {
+  // A query passes the same name for each row.
+  thread_local std::optional<std::pair<std::string, TimeZone>> latest;
+  if (!latest || latest->first != name) latest.emplace(name, TRY(resolve_name(name)));
+  return latest->second;
+}
+
+Result<TimeZone> TimeZone::resolve_name(std::string_view name) {
   static const auto kHours = index_abbreviations(kFixedAbbreviations);
   static const auto kZoneNames = index_abbreviations(kChangingAbbreviations);
   const std::string lower_name = convert_to_lower(name);

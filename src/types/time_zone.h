@@ -36,6 +36,8 @@ class TimeZone {
   [[nodiscard]] std::string get_abbreviation(std::int64_t timestamp) const;
 
  private:
+  static Result<TimeZone> resolve_name(std::string_view name);
+
   static std::optional<TimeZone> find_by_name(std::string_view name);
   [[nodiscard]] std::int32_t get_offset_at(absl::Time time) const;
 

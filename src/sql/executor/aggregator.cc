@@ -8,12 +8,24 @@ namespace {
 // An estimate of an Accumulator and the pointer to it.
 constexpr std::size_t kAccumulatorBytes = 64;
 
+std::optional<Row> find_direct_arguments(const Frame& frame, const plan::AggregateCall& call) {
+  if (call.filter || call.is_distinct || !call.sort_values.empty() || call.collects_input() ||
+      call.arguments.size() > 1) {
+    return std::nullopt;
+  }
+  if (call.arguments.empty()) return Row();
+  const auto* reference = call.arguments[0].get_if<plan::SlotReference>();
+  if (reference == nullptr) return std::nullopt;
+  return Row(&frame.slots[reference->slot], 1);
+}
+
 }  // namespace
 
 Aggregator::Aggregator(Frame& frame, MemoryAccount& group_memory, const plan::AggregateCall& call)
     : frame_(frame),
       call_(call),
       collects_input_(call.collects_input()),
+      direct_arguments_(find_direct_arguments(frame, call)),
       memory_(group_memory.create_child()),
       row_(call.arguments.size() + 1 + call.sort_values.size()) {
   if (call.is_distinct) {
@@ -29,18 +41,13 @@ Result<void> Aggregator::add_group() {
   return memory_.add_bytes(kAccumulatorBytes);
 }
 
-Result<void> Aggregator::add_row(std::size_t group_index) {
+Result<void> Aggregator::evaluate_and_add_row(std::size_t group_index) {
   if (call_.filter && TRY(evaluate_condition(frame_, *call_.filter)) != Truth::kTrue) return {};
-  const std::size_t argument_count = call_.arguments.size();
-  if (argument_count <= 1 && !distinct_keys_ && !ordered_rows_) {
-    if (argument_count == 0) return accumulate(group_index, {});
-    const Value* argument = find_stored_value(frame_, call_.arguments[0]);
-    if (argument != nullptr) return accumulate(group_index, Row(argument, 1));
-  }
   auto target = row_.begin();
   for (const Expression& argument : call_.arguments) {
     TRY(evaluate_into(frame_, argument, *target++));
   }
+  if (!distinct_keys_ && !ordered_rows_) return accumulate(group_index, {row_.begin(), target});
   *target++ = Value::from_integer(static_cast<std::int64_t>(group_index));
   for (const Expression& sort_value : call_.sort_values) {
     TRY(evaluate_into(frame_, sort_value, *target++));

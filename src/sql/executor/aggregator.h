@@ -19,7 +19,11 @@ class Aggregator {
   Result<void> add_group();
 
   // Adds the row that is in the slots.
-  Result<void> add_row(std::size_t group_index);
+  Result<void> add_row(std::size_t group_index) {
+    if (!direct_arguments_) return evaluate_and_add_row(group_index);
+    return accumulators_[group_index]->add_row(
+        {*direct_arguments_, call_.aggregate, frame_.context->evaluation});
+  }
 
   // For a call with DISTINCT or ORDER BY, this must come between the last add_row and store_result.
   Result<void> finish_input();
@@ -31,6 +35,8 @@ class Aggregator {
   void clear();
 
  private:
+  Result<void> evaluate_and_add_row(std::size_t group_index);
+
   // These three take the row from row_.
   Result<void> add_row_if_distinct(KeyTable& distinct_keys);
   Result<void> add_distinct_row();
@@ -41,6 +47,8 @@ class Aggregator {
   Frame& frame_;
   const plan::AggregateCall& call_;
   bool collects_input_;
+  // The slots of the arguments, if the accumulators take them as they are for every row.
+  std::optional<Row> direct_arguments_;
   std::vector<std::unique_ptr<Accumulator>> accumulators_;
   MemoryAccount memory_;
   // The arguments, the group index, then the values of ORDER BY.

@@ -5,18 +5,31 @@
 #include "types/comparison.h"
 
 namespace quorate::executor {
+namespace {
+
+// A bijection, because each step is invertible.
+std::uint64_t permute_bits(std::uint64_t bits) {
+  constexpr std::uint64_t kOddMultiplier = 0x9E3779B97F4A7C15;
+  for (int round = 0; round < 2; ++round) {
+    bits = (bits ^ bits >> 32U) * kOddMultiplier;
+  }
+  return bits ^ bits >> 32U;
+}
+
+}  // namespace
 
 KeyTable::KeyTable(MemoryAccount& memory, std::vector<TypeId> types)
     : types_(std::move(types)), memory_(memory.create_child()), keys_(memory_, types_.size()) {}
 
 bool KeyTable::Equal::operator()(Entry entry, const Probe& probe) const {
   return entry.hash == probe.hash &&
-         are_rows_equal(probe.table->types_, probe.table->get_key(entry.index), probe.key);
+         ((entry.is_hash_exact && probe.is_hash_exact) ||
+          are_rows_equal(probe.table->types_, probe.table->get_key(entry.index), probe.key));
 }
 
 KeyTable::Probe KeyTable::make_probe(Row key) const {
-  const std::uint64_t hash = hash_row(types_, key);
-  return {static_cast<std::uint32_t>(hash ^ hash >> 32U), key, this};
+  if (key.size() != 1 || !key[0].is_integer()) return {hash_row(types_, key), false, key, this};
+  return {permute_bits(key[0].get_integer()), true, key, this};
 }
 
 Result<KeyTable::Insertion> KeyTable::insert_key(Row key) {
@@ -26,7 +39,7 @@ Result<KeyTable::Insertion> KeyTable::insert_key(Row key) {
   }
   const auto index = static_cast<std::uint32_t>(get_key_count());
   TRY(keys_.append_row(key));
-  entries_.insert(Entry{probe.hash, index});
+  entries_.insert(Entry{probe.hash, index, probe.is_hash_exact});
   // The set is between half full and full.
   TRY(memory_.add_bytes(2 * sizeof(Entry)));
   return Insertion{index, true};

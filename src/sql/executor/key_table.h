@@ -37,12 +37,15 @@ class KeyTable {
  private:
   // Holds the hash, so that growing the table reads no key.
   struct Entry {
-    std::uint32_t hash;
+    std::uint64_t hash;
     std::uint32_t index;
+    // No other such key has the same hash, which saves the cache miss of comparing the keys.
+    bool is_hash_exact;
   };
 
   struct Probe {
-    std::uint32_t hash;
+    std::uint64_t hash;
+    bool is_hash_exact;
     Row key;
     const KeyTable* table;
   };

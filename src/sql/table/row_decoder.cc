@@ -46,10 +46,11 @@ Result<void> RowDecoder::decode_key(std::string_view key, std::span<Value> row) 
   return decode_key_columns(*table_, table_->get_clustered_index(), key_selection_, key, row);
 }
 
-Result<void> RowDecoder::decode_fields(StatementContext& context, std::string_view fields,
+Result<void> RowDecoder::decode_fields(StatementContext& context, const StoredRow& stored_row,
                                        std::span<Value> row) const {
   std::size_t field_count = 0;
   std::size_t overflow_bytes = 0;
+  std::string_view fields = stored_row.value;
   for (const auto& [column_index, field_index, decoder] : value_columns_) {
     Field field;
     for (; field_count <= field_index && !fields.empty(); ++field_count) {

@@ -38,7 +38,7 @@ class RowDecoder {
                                                  const StoredRow& stored_row,
                                                  std::span<Value> row) const {
     if (!key_selection_.empty()) TRY(decode_key(stored_row.key, row));
-    return value_columns_.empty() ? Result<void>() : decode_fields(context, stored_row.value, row);
+    return value_columns_.empty() ? Result<void>() : decode_fields(context, stored_row, row);
   }
 
  private:
@@ -50,7 +50,7 @@ class RowDecoder {
   };
 
   Result<void> decode_key(std::string_view key, std::span<Value> row) const;
-  Result<void> decode_fields(StatementContext& context, std::string_view fields,
+  Result<void> decode_fields(StatementContext& context, const StoredRow& stored_row,
                              std::span<Value> row) const;
 
   const TableSchema* table_;

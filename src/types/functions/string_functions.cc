@@ -71,7 +71,10 @@ string_view take_right(string_view text, int64_t count, const Call& call) {
 }
 
 std::string concatenate_strings(string_view left, string_view right) {
-  return std::string(left).append(right);
+  std::string result;
+  result.reserve(left.size() + right.size());
+  result.append(left).append(right);
+  return result;
 }
 
 template <bool kTrimsStart, bool kTrimsEnd>
