@@ -1,5 +1,7 @@
 #include "txn/lock_manager.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <limits>
 
@@ -44,6 +46,20 @@ LockManager::LockManager(EventLoop& loop, TransactionManager& manager)
 
 Result<bool> LockManager::acquire_lock(TransactionRunner& runner, LockRequest& request,
                                        const LockOptions& options) {
+  if (request.name.kind != LockKind::kRow || request.mode == LockMode::kShared) {
+    return request_lock(runner, request, options);
+  }
+  // All idle workers of a queue find the same first row. If each waited for the commit that refuses
+  // it, they would all move on to the same second row.
+  if (const MutexLock lock(mutex_); !requested_rows_.insert(request.name).second) return false;
+  const absl::Cleanup erase_row = [&] {
+    const MutexLock lock(mutex_);
+    requested_rows_.erase(request.name);
+  };
+  return request_lock(runner, request, options);
+}
+
+Result<bool> LockManager::request_lock(TransactionRunner& runner, LockRequest& request, const LockOptions& options) {
   request.serial_number = ++last_number_;
   RequestState state = RequestState::kRefused;
   Result<void> result = runner.run_one_shot(

@@ -2,8 +2,10 @@
 
 #include <atomic>
 #include <optional>
+#include <set>
 #include <vector>
 
+#include "base/mutex.h"
 #include "runtime/fiber.h"
 #include "txn/lock_table.h"
 
@@ -60,6 +62,7 @@ class LockManager {
  private:
   enum class RequestState : std::uint8_t { kRefused, kWaiting, kGranted };
 
+  Result<bool> request_lock(TransactionRunner& runner, LockRequest& request, const LockOptions& options);
   Result<RequestState> add_request(Transaction& transaction, LockRequest& request,
                                    const LockOptions& options) const;
   Result<void> wait_for_grant(TransactionRunner& runner, const LockRequest& request,
@@ -75,6 +78,9 @@ class LockManager {
   std::atomic<std::uint64_t> last_number_ = 0;
   // The last epoch in which erase_expired_requests was started.
   std::atomic<std::uint32_t> swept_epoch_ = 0;
+  Mutex mutex_;
+  // The rows for which a session of this writer is committing an exclusive request.
+  std::set<LockName> requested_rows_ ABSL_GUARDED_BY(mutex_);
   // Belongs to the thread of loop_.
   FiberGroup background_fibers_;
 };
