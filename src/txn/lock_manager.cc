@@ -59,7 +59,8 @@ Result<bool> LockManager::acquire_lock(TransactionRunner& runner, LockRequest& r
   return request_lock(runner, request, options);
 }
 
-Result<bool> LockManager::request_lock(TransactionRunner& runner, LockRequest& request, const LockOptions& options) {
+Result<bool> LockManager::request_lock(TransactionRunner& runner, LockRequest& request,
+                                       const LockOptions& options) {
   request.serial_number = ++last_number_;
   RequestState state = RequestState::kRefused;
   Result<void> result = runner.run_one_shot(

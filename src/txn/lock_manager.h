@@ -62,7 +62,8 @@ class LockManager {
  private:
   enum class RequestState : std::uint8_t { kRefused, kWaiting, kGranted };
 
-  Result<bool> request_lock(TransactionRunner& runner, LockRequest& request, const LockOptions& options);
+  Result<bool> request_lock(TransactionRunner& runner, LockRequest& request,
+                            const LockOptions& options);
   Result<RequestState> add_request(Transaction& transaction, LockRequest& request,
                                    const LockOptions& options) const;
   Result<void> wait_for_grant(TransactionRunner& runner, const LockRequest& request,

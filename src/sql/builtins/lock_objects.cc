@@ -4,6 +4,9 @@
 #include "sql/system/catalog_listing.h"
 #include "sql/system/table_builder.h"
 
+// PostgreSQL's hash function, which libpg_query exports.
+extern "C" std::uint32_t hash_bytes(const unsigned char* bytes, int byte_count);
+
 namespace quorate {
 namespace {
 
@@ -63,6 +66,13 @@ void add_advisory_functions(SystemObjects& objects, LockMode mode) {
                                                       get_mode_name({.mode = mode})));
                       return false;
                     });
+}
+
+// Applications derive lock keys from names with it, so it has PostgreSQL's values.
+Result<Value> hash_text(StatementContext& /*context*/, Arguments arguments) {
+  const std::string_view text = arguments[0].get_string();
+  return make_value(static_cast<std::int32_t>(hash_bytes(
+      reinterpret_cast<const unsigned char*>(text.data()), static_cast<int>(text.size()))));
 }
 
 struct LockEntry : LockRequest {
@@ -136,6 +146,10 @@ void add_lock_objects(SystemObjects& objects) {
                           }
                           return make_value("");
                         }});
+  objects.add_function({.name = "hashtext",
+                        .argument_types = {{kText}},
+                        .result_type = {kInt4},
+                        .evaluate = hash_text});
   add_lock_table(objects);
 }
 

@@ -67,9 +67,14 @@ class SessionContext final : public StatementContext {
                                       ReadMode mode) override;
   [[nodiscard]] ReadMode get_skipping_read_mode() const override;
 
-  // Returns nullptr unless get_locks has been called.
+  // Returns nullptr if the session holds no lock, and its transaction has not called get_locks.
   [[nodiscard]] SessionLocks* find_locks() const { return locks_.get(); }
   SessionLocks& get_locks();
+  void release_transaction_locks() {
+    if (!locks_) return;
+    locks_->end_transaction();
+    if (locks_->is_unused()) locks_.reset();
+  }
 
   // Returns whether the current execution can be discarded and repeated.
   [[nodiscard]] bool is_one_shot() const {

@@ -47,6 +47,7 @@ class SessionLocks {
   // Undoes what the last execution of a one-shot transaction did in LockScope::kSession.
   void discard_execution();
   void end_transaction();
+  [[nodiscard]] bool is_unused() const { return locks_.empty() && !loss_; }
 
   // Fails with kAdminShutdown, and closes the connection, if another session may have been granted
   // a lock that this one holds. Otherwise the current transaction can commit only before that.

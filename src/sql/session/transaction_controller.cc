@@ -304,7 +304,7 @@ void TransactionController::fail() {
   // Without a savepoint to return to, nothing needs the snapshot any more.
   if (!state_.execution.savepoints.empty()) return;
   discard_transaction();
-  if (SessionLocks* locks = context_.find_locks()) locks->end_transaction();
+  context_.release_transaction_locks();
 }
 
 TransactionOptions TransactionController::get_options() const {
@@ -428,7 +428,7 @@ void TransactionController::discard_transaction() {
 
 void TransactionController::end_transaction(bool is_committed) {
   discard_transaction();
-  if (SessionLocks* locks = context_.find_locks()) locks->end_transaction();
+  context_.release_transaction_locks();
   portals_.end_transaction(is_committed);
   if (is_committed) {
     context_.settings.commit();

@@ -18,7 +18,7 @@ constexpr const char* kFunctionNames =
     "array_to_tsvector asind asinh atan2d atand atanh bit_count bound_box box broadcast "
     "cash_words center circle convert corr cosd cot cotd covar_pop covar_samp cume_dist "
     "current_query datemultirange daterange diagonal diameter factorial family get_bit "
-    "get_current_ts_config getdatabaseencoding getpgusername hashtext hashtextextended height "
+    "get_current_ts_config getdatabaseencoding getpgusername hashtextextended height "
     "host hostmask int4multirange int4range int8multirange int8range is_normalized isclosed "
     "isempty isopen json_object json_strip_nulls jsonb_insert jsonb_object jsonb_set_lax line "
     "lower_inc lower_inf lseg makeaclitem masklen mode multirange netmask network normalize "

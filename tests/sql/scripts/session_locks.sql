@@ -10,3 +10,4 @@ SELECT pg_advisory_unlock(1), pg_advisory_unlock_shared(1), pg_advisory_unlock_s
 SELECT * FROM held ORDER BY 1, 2, 3, 4;
 SELECT pg_advisory_unlock_all();
 SELECT * FROM held;
+SELECT hashtext(''), hashtext('nightly report, région 7'), pg_try_advisory_xact_lock(hashtext('a'));
