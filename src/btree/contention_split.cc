@@ -7,8 +7,6 @@ namespace quorate {
 namespace {
 
 struct Change {
-  enum class Kind : std::uint8_t { kInsert, kErase, kUpdate };
-  Kind kind = Kind::kUpdate;
   // 2i + 1 stands for entry i of the base page, and 2i for the gap before it.
   std::size_t position = 0;
   std::string_view key;
@@ -22,36 +20,32 @@ std::vector<Change> find_changes(const Page& base, const Page& changed) {
   for (std::size_t index = 0; index < base.get_entry_count(); ++index) {
     const std::string_view key = base.get_key(index);
     for (; next < end && changed.get_key(next) < key; ++next) {
-      changes.push_back({Change::Kind::kInsert, 2 * index, changed.get_key(next)});
+      changes.push_back({2 * index, changed.get_key(next)});
     }
     if (next == end || changed.get_key(next) != key) {
-      changes.push_back({Change::Kind::kErase, 2 * index + 1, key});
+      changes.push_back({2 * index + 1, key});
     } else if (changed.get_value(next++) != base.get_value(index)) {
-      changes.push_back({Change::Kind::kUpdate, 2 * index + 1, key});
+      changes.push_back({2 * index + 1, key});
     }
   }
   for (; next < end; ++next) {
-    changes.push_back({Change::Kind::kInsert, 2 * base.get_entry_count(), changed.get_key(next)});
+    changes.push_back({2 * base.get_entry_count(), changed.get_key(next)});
   }
   return changes;
 }
 
-// Returns the change if it concerns one row. Insertions into one gap count as their first, and a
-// moved entry as its insertion.
+// Returns the change if it concerns one row. Insertions into one gap count as their first.
 std::optional<Change> find_single_change(const Page& base, const Page& changed) {
   if (!base.is_leaf() || !changed.is_leaf() ||
       changed.get_right_sibling() != base.get_right_sibling()) {
     return std::nullopt;
   }
   const std::vector<Change> changes = find_changes(base, changed);
-  if (changes.empty() || erases_first_entry(base, changed)) return std::nullopt;
-  if (changes.front().position == changes.back().position) return changes.front();
-  const auto [first, second] = std::ranges::minmax(changes, {}, &Change::kind);
-  if (changes.size() == 2 && first.kind == Change::Kind::kInsert &&
-      second.kind == Change::Kind::kErase) {
-    return first;
+  if (changes.empty() || changes.front().position != changes.back().position ||
+      erases_first_entry(base, changed)) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  return changes.front();
 }
 
 std::vector<std::string> find_keys_around(const Page& base, const std::optional<Change>& change) {

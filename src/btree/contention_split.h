@@ -12,8 +12,7 @@ namespace quorate {
 bool erases_first_entry(const Page& base, const Page& changed);
 
 // Returns the split keys that give the row in which the leaf `changed` differs from `base` a leaf
-// of its own. One erased and one inserted entry count as one row, because that is how an update
-// moves an index entry.
+// of its own.
 //
 // Returns none for an insertion after the last entry: on an ascending index the next insertions
 // follow it, wherever the leaf is split. Returns none for several rows, because rows that are

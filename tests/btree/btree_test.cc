@@ -267,10 +267,6 @@ TEST(ContentionSplitTest, IsolatesTheChangedRow) {
   EXPECT_EQ(isolate("a", "b"), Keys());
 }
 
-TEST(ContentionSplitTest, TreatsAMovedIndexEntryAsOneRow) {
-  EXPECT_EQ(isolate("aaa a", "a aaa"), (Keys{"3", "4"}));
-}
-
 TEST(ContentionSplitTest, IgnoresTheHeadOfAQueue) {
   EXPECT_EQ(isolate("aaa", " aa"), Keys());
   EXPECT_EQ(isolate("aa a", " aaa"), Keys());
