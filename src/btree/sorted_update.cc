@@ -6,27 +6,12 @@
 namespace quorate {
 namespace {
 
-// About as many cache misses as a processor can have in progress.
-constexpr std::size_t kLeavesPerGroup = 16;
-
 // The keys from begin_index up to end_index belong to leaf.
 struct LeafRun {
   PageId leaf = PageId::kNone;
   std::size_t begin_index = 0;
   std::size_t end_index = 0;
 };
-
-Result<void> prefetch_insertions(PageSource& source, std::span<const LeafRun> runs,
-                                 std::span<const std::string_view> keys) {
-  absl::InlinedVector<PageRef, kLeavesPerGroup> images;
-  absl::InlinedVector<std::pair<const Page*, std::string_view>, kLeavesPerGroup> targets;
-  for (const LeafRun& run : runs) {
-    images.push_back(TRY(source.read_page(run.leaf)).image);
-    targets.emplace_back(images.back().get(), keys[run.begin_index]);
-  }
-  Page::prefetch_insertions(targets);
-  return {};
-}
 
 // Returns the insertion of an entry, unless it needs another page or replaces one. Requires a key
 // that is not below the range of leaf.
@@ -88,13 +73,8 @@ Result<void> store_sorted_entries(PageSource& source, TreeId tree,
     runs.push_back({leaf, runs.empty() ? 0 : runs.back().end_index, end_index});
   }));
   source.prefetch_pages(leaves);
-  for (std::span<const LeafRun> rest = runs; !rest.empty();) {
-    const std::span group = rest.first(std::min(rest.size(), kLeavesPerGroup));
-    rest = rest.subspan(group.size());
-    if (group.size() > 1) TRY(prefetch_insertions(source, group, keys));
-    for (const LeafRun& run : group) {
-      TRY(store_run(source, tree, run, keys, values));
-    }
+  for (const LeafRun& run : runs) {
+    TRY(store_run(source, tree, run, keys, values));
   }
   return {};
 }

@@ -78,37 +78,6 @@ std::size_t Page::find_lower_bound(std::string_view key) const {
   return low;
 }
 
-void Page::prefetch_insertions(std::span<const std::pair<const Page*, std::string_view>> targets) {
-  // The slots whose order only their cells can tell.
-  boost::container::small_vector<std::span<const EntrySlot>, 16> ranges;
-  for (const auto& [page, key] : targets) {
-    page->prefetch_heap_header();
-    page->prefetch_search_keys();
-  }
-  for (const auto& [page, key] : targets) {
-    __builtin_prefetch(page->heap_->get_address(page->heap_->get_end_offset()));
-    ranges.emplace_back(
-        std::ranges::equal_range(std::span(page->slots_.data(), page->slots_.size()),
-                                 page->get_key_head(key), {}, &EntrySlot::head));
-  }
-  for (bool is_first_round = true, has_range = true; std::exchange(has_range, false);
-       is_first_round = false) {
-    for (std::size_t index = 0; index < targets.size(); ++index) {
-      const auto& [page, key] = targets[index];
-      std::span<const EntrySlot>& range = ranges[index];
-      if (!is_first_round && !range.empty()) {
-        const std::size_t middle = range.size() / 2;
-        range = page->read_cell(range[middle].offset).key < key ? range.subspan(middle + 1)
-                                                                : range.first(middle);
-      }
-      if (range.empty()) continue;
-      prefetch_memory(page->heap_->get_address(range[range.size() / 2].offset),
-                      2 * kCacheLineBytes);
-      has_range = true;
-    }
-  }
-}
-
 void Page::set_prefix(std::string_view first_key, std::string_view second_key) {
   first_key = first_key.substr(0, kMaxPrefixBytes);
   prefix_bytes_ = std::ranges::mismatch(first_key, second_key).in1 - first_key.begin();
@@ -161,6 +130,8 @@ void Page::format(std::uint8_t level, PageId right_sibling, std::string_view hig
 void Page::insert_entry(std::size_t index, std::string_view key, std::string_view value) {
   std::optional<std::uint16_t> offset = try_append_cell({key, value});
   if (!offset) {
+    // key and value may point into it.
+    const boost::intrusive_ptr<CellHeap> old_heap = heap_;
     replace_heap(kUpdatedHeapBytes, get_high_key());
     offset = try_append_cell({key, value});
   }

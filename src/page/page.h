@@ -6,7 +6,6 @@
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <cstdint>
 #include <cstring>
-#include <span>
 #include <string_view>
 
 #include "base/prefetch.h"
@@ -84,15 +83,10 @@ class Page : public boost::intrusive_ref_counter<Page, PageReferenceCounter> {
   // Returns the index of the first entry whose key is not less than key.
   [[nodiscard]] std::size_t find_lower_bound(std::string_view key) const;
 
-  // Loads what an insertion of each key into its page reads. The searches advance in turn, so that
-  // their cache misses overlap.
-  static void prefetch_insertions(
-      std::span<const std::pair<const Page*, std::string_view>> targets);
-
   // Returns whether the entry is likely the most recent insertion. A hint for choosing splits.
   [[nodiscard]] bool is_newest_entry(std::size_t index) const { return index == newest_index_; }
 
-  // The mutators require valid indexes, enough free bytes, and arguments that do not point into
+  // The mutators require valid indexes and enough free bytes. Only the arguments of insert_entry may point into
   // this page. They invalidate its keys and values. Call them through apply_redo.
 
   void format(std::uint8_t level, PageId right_sibling, std::string_view high_key);

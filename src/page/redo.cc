@@ -108,7 +108,10 @@ void compress_redo(std::string& redo) {
 void PageEditor::apply(const PageOperation& operation) {
   const std::size_t offset = redo_.size();
   encode_to(redo_, operation);
-  CHECK(apply_redo(page_, std::string_view(redo_).substr(offset)));
+  // Only an insertion tolerates arguments that point into the page.
+  const auto* const insertion = std::get_if<InsertEntry>(&operation);
+  CHECK(insertion != nullptr ? apply_operation(page_, *insertion)
+                             : apply_redo(page_, std::string_view(redo_).substr(offset)).has_value());
 }
 
 }  // namespace quorate

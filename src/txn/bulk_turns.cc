@@ -11,8 +11,8 @@ constexpr PageId kFirstTurnPage{(std::uint64_t{1} << 32U) + 2048};
 constexpr std::uint64_t kTurnPageCount = 1021;
 
 constexpr std::size_t kMinBulkWriteCount = 64;
-constexpr std::uint32_t kMinTurnCount = 4;
-constexpr std::uint32_t kMaxTurnCount = 256;
+constexpr std::uint32_t kMinTurnCount = 32;
+constexpr std::uint32_t kMaxTurnCount = 512;
 
 PageId get_turn_page(TreeId tree) {
   return PageId{static_cast<std::uint64_t>(kFirstTurnPage) +
