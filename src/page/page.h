@@ -86,8 +86,8 @@ class Page : public boost::intrusive_ref_counter<Page, PageReferenceCounter> {
   // Returns whether the entry is likely the most recent insertion. A hint for choosing splits.
   [[nodiscard]] bool is_newest_entry(std::size_t index) const { return index == newest_index_; }
 
-  // The mutators require valid indexes and enough free bytes. Only the arguments of insert_entry may point into
-  // this page. They invalidate its keys and values. Call them through apply_redo.
+  // The mutators require valid indexes and enough free bytes. Only the arguments of insert_entry
+  // may point into this page. They invalidate its keys and values. Call them through apply_redo.
 
   void format(std::uint8_t level, PageId right_sibling, std::string_view high_key);
   void insert_entry(std::size_t index, std::string_view key, std::string_view value);

@@ -110,8 +110,9 @@ void PageEditor::apply(const PageOperation& operation) {
   encode_to(redo_, operation);
   // Only an insertion tolerates arguments that point into the page.
   const auto* const insertion = std::get_if<InsertEntry>(&operation);
-  CHECK(insertion != nullptr ? apply_operation(page_, *insertion)
-                             : apply_redo(page_, std::string_view(redo_).substr(offset)).has_value());
+  CHECK(insertion != nullptr
+            ? apply_operation(page_, *insertion)
+            : apply_redo(page_, std::string_view(redo_).substr(offset)).has_value());
 }
 
 }  // namespace quorate
