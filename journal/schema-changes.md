@@ -54,6 +54,11 @@ a second and a load average between 25 and 60 on 32 cores. No write failed, and 
 | Foreign key on an existing column | 11.9 |
 | Longer `varchar` | 0.5 |
 
+A second run used Django's statements, on an idle machine of 8 cores, with 500 updates a second through
+two writers. `AddField` took 15.8 s, `CREATE INDEX` 20.2, `ADD COLUMN ... CHECK` 2.9, `SET NOT NULL` 1.5
+(2.7 after Django's `UPDATE` of the nulls) and the longer `varchar` 0.1. Again no update failed, and the
+tables verified.
+
 On 20,000 rows under eight contending interactive clients, 56 of 56 migrations committed.
 
 ## New foreign keys
@@ -99,6 +104,12 @@ the completion flag, was not noticed either.
 
 The step that sets the flag compares the trees that were scanned with the current ones, and starts
 again if they differ.
+
+## Cleaning up after a failure
+
+The drop of a failed index first cleared the session's interrupt. A timeout that expired afterwards
+still ended it, and the client got `08007` without any fault, in one SQL seed of 6,000. The drop, and
+the removal of a proposal, now use a runner that no interrupt reaches.
 
 ## Verifying tables
 

@@ -32,3 +32,8 @@ One seed in 48,000 freed a live table. A transaction allocated pages, and its wr
 any entry recorded those ids. A second process used the same ids. The first then regained the slot, and
 the transaction, still running, listed its pages for its first spill. It could not commit, so they were
 freed. The listing now fails after a recovery (F2). Release 0.1.0 has the same code.
+
+## One commit per entry
+
+With spills of a few pages and slow links, freeing one entry of the list per commit managed 12 entries a
+second, and one seed missed its 20 s to converge. A commit now takes entries until they list 256 pages.

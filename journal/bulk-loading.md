@@ -1,0 +1,58 @@
+# Loading one indexed table from many connections
+
+## Problem
+
+Twelve connections that insert batches of 1,000 rows should be faster than one, and as fast as
+PostgreSQL. On 32 cores they committed 89 batches a second through one writer and 17 through six,
+against 78 for one connection and 160 for PostgreSQL.
+
+The table of `--mix batch-load` has two indexes on random values. A batch writes about 1,500 of their
+leaves, so any two batches share some, and commits are serial however many writers there are.
+
+The figures below are batches per second, from single runs of 4 to 6 s with all twelve nodes on one
+otherwise idle machine of 8 cores. The rate falls as the table grows, so only the figures of one row
+are comparable.
+
+## What gained
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| A loser claimed all its leaves, at a notice from each replica for each. The next batch was placed, blocked and placed again | A bulk placement claims one *turn page* per tree, before it places anything | Six writers: 25 | 37 |
+| Each entry was searched from the root and kept in two ordered maps | Entries are sorted once. Each parent is searched once and each leaf edited once | One writer: 61 | 83 |
+| A transaction on private pages wrote index entries in row order, and fetched uncached leaves one after another | It defers those entries, up to 4 MiB, and writes them in the same way | Six writers, five of them cold: 37, p99 3.8 s | 68, p99 0.7 s, together with the row above |
+| | The same | One connection: 60 | 71 |
+
+In the simulator, 120 batches from three writers released 16,668 claims and were placed 269 times
+without turn pages. The test now allows 600 and 180.
+
+A turn page holds no data. The root could not serve, because a chain does not follow undecided internal
+pages, and a leaf would delay the small transactions that use it. A sample of the written leaves, such
+as the lowest ids, was not built: in a large index two batches share a leaf but no sampled one.
+
+Turns would serialize loaders that share no leaf. So a connection takes them only after a conflict, and
+tries without one after 32 to 512 batches. Starting at 4 wasted two placements in five during the first
+seconds, because each such try also aborts the holder of the turn.
+
+## What did not
+
+| Guess | Result |
+|---|---|
+| Binary searches of 16 leaves in lockstep, so that their cache misses overlap | 97 and 98, against 96 and 93. Removed after `7b3a706` |
+| Compressing the redo of all new pages, not only of spilled ones | Six writers: 78 and 75, against 82 and 72 |
+| Sending the votes of a turn's first batch before placing its second | 77 and 78, against 70 and 77 |
+| Three threads on the one writer | 94 against 97. Execution is an eighth of the work, and the rest holds the writer's lock |
+| Four spills in flight instead of one, for `CREATE INDEX` on 100,000 rows | Median 187 ms against 127 ms |
+
+Placing all waiting batches in one attempt was not built. It saves the leaves that they share: by
+calculation a quarter at a million rows, and nearly none at ten million.
+
+## What remains
+
+A turn of two batches takes about 22 ms, all of it serial: 9.5 to place and submit them, 1.3 for the
+votes, 5 for the log, 2 for the stream, and 2.5 for the next writer to apply the entry. A speculation
+would overlap the last three with the next placement, but replicas would have to announce the redo of
+3,000 pages. One connection needs neither of the last two.
+
+One writer is limited by its lock. A written leaf costs it about 5 µs, in cache misses that are spread
+over the search, the copy, the undecided versions, the commit and the freeing of the old version.
+PostgreSQL uses no less CPU time for a batch, but on twelve cores.
