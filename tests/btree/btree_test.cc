@@ -7,6 +7,7 @@
 
 #include "btree/contention_split.h"
 #include "btree/merge.h"
+#include "btree/range_estimate.h"
 #include "btree/search.h"
 #include "btree/sorted_update.h"
 #include "btree/split.h"
@@ -301,6 +302,24 @@ TEST(BtreeTest, OversizedEntriesAreRefused) {
                                             std::string(value_bytes, 'v'), OnExistingKey::kKeep);
     ASSERT_FALSE(result);
     EXPECT_EQ(result.error()->code, ErrorCode::kProgramLimitExceeded);
+  }
+}
+
+TEST(RangeEstimateTest, IsProportionalToTheLeavesOfTheRange) {
+  constexpr int kKeyCount = 20'000;
+  // Long keys make the tree four levels deep.
+  const auto make_long_key = [](int number) { return fmt::format("{:0400}", number); };
+  MemoryPageSource source;
+  EXPECT_EQ(estimate_leaf_count(source, kTree, {}).value(), 0);
+  for (int index = 0; index < kKeyCount; ++index) {
+    ASSERT_TRUE(store_entry(source, kTree, make_long_key(index * 7919 % kKeyCount), "", OnExistingKey::kKeep));
+    source.post_splits();
+  }
+  const auto leaf_count = static_cast<double>(std::ranges::count_if(source.pages, [](const auto& entry) { return entry.second->is_leaf(); }));
+  for (const int key_count : {0, 100, 1000, 15'000}) {
+    const KeyRange range{make_long_key(3000), make_long_key(3000 + key_count)};
+    const double expected = leaf_count * key_count / kKeyCount;
+    EXPECT_NEAR(estimate_leaf_count(source, kTree, range).value(), expected, expected / 2);
   }
 }
 
