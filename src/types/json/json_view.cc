@@ -77,7 +77,7 @@ JsonView JsonChildReader::read_child() {
   for (int depth = 0; size < text.size(); ++size) {
     const char character = text[size];
     if (character == '"') {
-      while (++size < text.size() && text[size] != '"') {
+      for (++size; size < text.size() && text[size] != '"'; ++size) {
         if (text[size] == '\\') [[unlikely]] {
           ++size;
         }
