@@ -63,6 +63,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--runs", type=int, default=3, help="per case and server (default: 3)")
     parser.add_argument("--unreplicated", action="store_true",
                         help="PostgreSQL has no standbys, instead of waiting for 3 of 5")
+    parser.add_argument("--writer-threads", type=int,
+                        help="SQL threads of each writer (default: by core count)")
     parser.add_argument("--base-port", type=int, default=5700,
                         help="the first of 106 free ports (default: 5700)")
     return parser.parse_args()
@@ -74,7 +76,9 @@ def main() -> None:
     # Stops the servers on SIGTERM too.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     options = PostgresqlOptions(standby_count=0 if arguments.unreplicated else 5)
-    with (start_quorate(arguments.binary, arguments.base_port) as quorate,
+    thread_count = arguments.writer_threads
+    cluster_options = [f"--writer-threads={thread_count}"] if thread_count else []
+    with (start_quorate(arguments.binary, arguments.base_port, *cluster_options) as quorate,
           start_postgresql(arguments.base_port + 100, options) as postgresql):
         rows = [compare_servers(case, quorate, postgresql, arguments.runs) for case in cases]
     print(f"\n{'case':18} {'ms':>8} speed worst   CPU", *rows, sep="\n")

@@ -312,10 +312,12 @@ TEST(RangeEstimateTest, IsProportionalToTheLeavesOfTheRange) {
   MemoryPageSource source;
   EXPECT_EQ(estimate_leaf_count(source, kTree, {}).value(), 0);
   for (int index = 0; index < kKeyCount; ++index) {
-    ASSERT_TRUE(store_entry(source, kTree, make_long_key(index * 7919 % kKeyCount), "", OnExistingKey::kKeep));
+    ASSERT_TRUE(store_entry(source, kTree, make_long_key(index * 7919 % kKeyCount), "",
+                            OnExistingKey::kKeep));
     source.post_splits();
   }
-  const auto leaf_count = static_cast<double>(std::ranges::count_if(source.pages, [](const auto& entry) { return entry.second->is_leaf(); }));
+  const auto leaf_count = static_cast<double>(std::ranges::count_if(
+      source.pages, [](const auto& entry) { return entry.second->is_leaf(); }));
   for (const int key_count : {0, 100, 1000, 15'000}) {
     const KeyRange range{make_long_key(3000), make_long_key(3000 + key_count)};
     const double expected = leaf_count * key_count / kKeyCount;
