@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t kFiberStackBytes = std::size_t{1} << 20U;
 // A connection survives a reply that is late by up to this.
 constexpr Duration kReplyGracePeriod = std::chrono::seconds(5);
+constexpr Duration kPendingCallWait = std::chrono::milliseconds(100);
 constexpr ErrorCode kRefusalCode = ErrorCode::kInsufficientPrivilege;
 
 }  // namespace
@@ -22,12 +23,19 @@ std::vector<Result<NodeReport>> ControlClient::call_nodes(const std::vector<Cont
     std::vector<Result<NodeReport>> results;
     std::size_t pending_count = 0;
   };
+  // Pending calls advance only while the loop runs, which it would not if every call failed at
+  // once.
+  const auto is_idle = [&](const ControlCall& call) {
+    return peers_[call.node.id].pending_count == 0;
+  };
+  run_loop(kPendingCallWait, [&] { return calls.empty() || std::ranges::any_of(calls, is_idle); });
+
   const auto outcome = std::make_shared<Outcome>();
   outcome->results.resize(calls.size(),
                           make_error(ErrorCode::kConnectionFailure, "not responding"));
   for (std::size_t index = 0; index < calls.size(); ++index) {
+    if (!is_idle(calls[index])) continue;
     Peer& peer = peers_[calls[index].node.id];
-    if (peer.pending_count > 0) continue;
     ++outcome->pending_count;
     fibers_.spawn([this, &peer, index, timeout, node = calls[index].node,
                    request = encode(calls[index].request), receiver = std::weak_ptr(outcome)] {
@@ -63,8 +71,9 @@ void ControlClient::sleep_for(Duration duration) {
 }
 
 void ControlClient::run_loop(Duration timeout, absl::FunctionRef<bool()> is_finished) {
+  if (is_finished()) return;
   const auto is_timed_out = std::make_shared<bool>();
-  loop_.schedule(is_finished() ? Duration() : timeout, [is_timed_out] { *is_timed_out = true; });
+  loop_.schedule(timeout, [is_timed_out] { *is_timed_out = true; });
   loop_.run_until([&] { return *is_timed_out || is_finished(); });
 }
 

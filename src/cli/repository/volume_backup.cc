@@ -85,9 +85,10 @@ class VolumeBackup {
       return {};
     };
     const auto monitor = [&](std::uint32_t finished_count) -> Result<void> {
-      update_sources(job.scheduler);
-      progress_.print_line_if_due(fmt::format("{} of {} segments, {} MB scanned", finished_count,
-                                              segment_count, job.scanned_bytes / 1'000'000));
+      const Result<void> update = update_sources(job.scheduler);
+      progress_.print_line_if_due(fmt::format("{} of {} segments, {} MB scanned{}", finished_count,
+                                              segment_count, job.scanned_bytes / 1'000'000,
+                                              update ? "" : "; " + update.error()->message));
       TRY(check_for_stop(stop_));
       return check_for_gap(job.start, TRY(repository_.read_state()));
     };
@@ -105,12 +106,12 @@ class VolumeBackup {
     return manifest;
   }
 
-  void update_sources(SourceScheduler& scheduler) {
-    const Result<VolumeStatus> status = client_.query_status(std::nullopt);
-    if (!status) return;
+  Result<void> update_sources(SourceScheduler& scheduler) {
+    const VolumeStatus status = TRY(client_.query_status(std::nullopt));
     std::vector<NodeConfig> nodes;
-    std::ranges::transform(status->nodes, std::back_inserter(nodes), &DescribedNode::node);
-    scheduler.set_sources(status->nodes.front().description.membership, std::move(nodes));
+    std::ranges::transform(status.nodes, std::back_inserter(nodes), &DescribedNode::node);
+    scheduler.set_sources(status.nodes.front().description.membership, std::move(nodes));
+    return {};
   }
 
   // Waits until the archive is complete through time, and has reached entries.
