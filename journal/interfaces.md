@@ -54,6 +54,37 @@ unique index has stale entries for a while, so a writer that meets one must chec
 On the freight mix, the executor and the row format together are 7% of a writer's thread, with no
 function above 1%, so nothing was changed there.
 
+## Functions and per-row costs
+
+From 88 further queries (see [run-time choices](run-time-plan-choices.md)). Best of five, in ms, on an 8-core
+virtual machine where repeated runs differ by up to a factor of two. PostgreSQL may use three processes.
+
+| Query | Change | Before | After | PostgreSQL |
+|---|---|--:|--:|--:|
+| `round(price / quantity, 2)`, 600,000 rows | Division and rounding in 128 bits instead of GMP | 870 | 145 | 75 |
+| `price::float8` | One exact division instead of text | 305 | 113 | 68 |
+| `to_char` grouping | A pattern's first and last letter are tested before its case variants are built | 670 | 137 | 146 |
+| `->>`; `@>`; `?` on `jsonb` | Members are read in place, up to the match | 103; 70; 66 | 34; 19; 25 | 78; 27; 25 |
+| Sums of products | Calls with one or two arguments use no vector | 427 | 250 | 238 |
+| `SELECT *`, top 10 | The first key is compared with a rejected row's; then also before other columns are decoded | 79 | 41; 24 | 25 |
+| `OFFSET 100000` in index order | Skipped rows are not fetched | 58 | 2.1 | 18 |
+| `AT TIME ZONE` | The last name is remembered | 92 | 61, 42 | 53 |
+| Join to 20,000 rows | An integer key is identified by a bijective hash | 85, 169 | 57, 89 | 89 |
+| Four aggregates | Arguments are read in their slots, and a `string_view` no longer passes through the stack | 57, 30 | 38, 24 | 36 |
+
+Two attempts at the index range, where 30% of the time is cache misses in leaves, were reverted.
+Prefetching whole leaves gained nothing (34 ms). Interleaving the searches of 128 keys gave 24 to 32 ms
+against 33 to 50, nothing on three of four similar queries, and would wait for the whole read-ahead window of a
+large value.
+
+**sysbench measures wake-ups.** With 8 clients on 8 cores, PostgreSQL does 190,000 point reads/s, probably
+because each backend shares a core with its client. One writer did 68,000/s with its default of one SQL thread
+and I/O threads, and 215,000/s with 8 SQL threads that own their sockets; `read_write` 450 and 1,309/s. In the
+profile of `read_only` on one SQL thread, half of the samples are in the kernel's scheduling and wake-up paths.
+
+Of the 88 queries, those still below one half were text concatenation, `ROLLUP`, an `IN` list on a status, and
+joins of five tables. A query uses one thread.
+
 ## Not done
 
 A scan of more than the cache holds still evicts the pages that are not read during one sweep of the

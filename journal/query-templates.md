@@ -45,8 +45,29 @@ the three indexes, at 43%.
 The whole SQL suite, with its comparisons against PostgreSQL, also passed in a build that creates a
 template from the first text of each shape.
 
+## Comments, arguments and subqueries
+
+Frameworks write a request id into a comment, and Django compares with `UPPER('x')`. Such texts were
+parsed and planned each time. The content of a block comment is now left out of the shape, and literals in
+function calls, `CASE` and subqueries become parameters. A lookup of one row also keeps its template on a
+table with a partial index; that change was not timed by itself.
+
+Three such point reads through pgbench with 8 clients on 8 cores, alternating with the same texts plus a
+nested comment, which has no template. Writer CPU per statement, in µs:
+
+| | Without templates | With |
+|---|---|---|
+| User | 50; 55; 57 | 17; 12; 14 |
+| Scripts/s | 6,871; 6,329; 5,770 | 21,965; 33,095; 26,341 |
+
+Little is left to gain here on TPC-C. With one writer and 32 clients, parsing and planning do not appear
+among the first 220 functions of the profile. The template lookup and the literals take 1.8% of the process,
+the operators 14.5%, of which about half is tree searches, and `send` 31%. On the `orm` mix, the template
+takes 0.8% and `send` 34%. The statements of TPC-C and of sysbench-tpcc that are not lookups of a primary key were
+checked with `EXPLAIN`, and use the expected indexes.
+
 ## Not covered
 
 - A batch shares a template only with batches of the same row count, and the same positions of `NULL`
   and of minus signs. `batch-load` always has those; loaders that cut their batches by size gain nothing.
-- Texts with comments, and literals in statements of the extended protocol.
+- Texts with line comments, and literals in statements of the extended protocol.

@@ -45,6 +45,17 @@ A self-join of 300,000 rows with `work_mem = 1MB`, where PostgreSQL with two par
 | Writes are coalesced, and cached blocks are read with `RWF_NOWAIT` | 593 |
 | The result is sorted back into the left input's order only if the plan relies on it | 362 |
 
+## Partitioned joins
+
+The merge join stayed at a third of PostgreSQL's speed, with a flat profile. It was replaced by 64 hash
+partitions per level, in the operator that joins in memory. Skew needs no fallback: a partition whose rows
+all have one hash is read in sequence, which the row store can do from a file.
+
+| Change | Best of five, ms | PostgreSQL |
+|---|---|--:|
+| Partitions instead of two sorts; 200,000 rows | 319 became 225 | 96 |
+| A write to a temporary file overlaps with the next block; 300,000 rows, together with the per-row changes in [interfaces](interfaces.md) | 276, 183 became 228, 157 | 115 |
+
 ## Not done
 
 The existing pages that a transaction changes or locks stay pinned in the cache, which is the 789 MiB

@@ -356,7 +356,6 @@ Result<BoundFrom> make_table_scan(StatementState& state, const TableSchema& tabl
   for (const IndexSchema& index : table.indexes) {
     if (!index.is_readable || !index.has_expressions()) continue;
     scan.bound_indexes.push_back(TRY(bind_index(state.context, table, index, first_slot)));
-    state.plan.has_index_with_constant |= scan.bound_indexes.back().has_constant();
   }
   state.allocate_slots(scan.get_value_slot() + 1 - scan.first_slot);
   ScopeTable scope_table =

@@ -56,6 +56,7 @@ struct Plan {
   // The results of these are the last parameters. The caller computes them before an execution.
   std::vector<plan::LiteralCast> literal_casts;
   // A scanned table has an index whose definition has a constant, which no parameter matches.
+  // Excludes a table of which one row is read, because no index could improve on that.
   bool has_index_with_constant = false;
   // False for INSERT, UPDATE and DELETE without RETURNING. A SELECT can have no columns.
   bool returns_rows = true;

@@ -40,6 +40,12 @@ class StatementPlanner {
     for (std::size_t index = 0; index < queries_.size();) {
       plan_one_query(*queries_[index++]);
     }
+    visit_planned_nodes([&](Node& node) {
+      const auto* scan = node.get_if<plan::TableScan>();
+      if (scan == nullptr || (scan->is_point_lookup() && get_outer_slots(node).empty())) return;
+      plan_.has_index_with_constant |=
+          std::ranges::any_of(scan->bound_indexes, &plan::BoundIndex::has_constant);
+    });
     if (!plan_.is_modifying) return;
     // All writes are deferred or none, which keeps their order for the foreign key actions.
     bool is_deferred = false;

@@ -213,6 +213,7 @@ TEST_F(QueryTemplateTest, KeepsUsingAPartialIndex) {
     // The order of the rows shows which index was scanned.
     EXPECT_THAT(session_.select_rows("SELECT id FROM t WHERE s <> 'x' AND small IN (-1, 1)"),
                 has_responses("2", "1"));
+    expect_same_without_template("UPDATE t SET s = 'x' WHERE id = 1 AND s <> 'x' RETURNING *");
   }
 }
 
