@@ -41,6 +41,26 @@ TEST_F(FrameCountTest, CommitsCauseNoFramesBetweenStorageNodes) {
   EXPECT_LE(frame_count, 2 * interval_count);
 }
 
+TEST_F(FrameCountTest, OverlappingSyncRoundsArePacedLikeBatches) {
+  delay({kWriterA}, get_cluster().get_storage_nodes(), 8ms);
+  // The writer learns the round trip from its votes.
+  count_frames(kWriterA, get_storage_id(0), 0ms);
+  std::size_t round_count = 0;
+  const RuleId counter = add_rule<SyncRequest>({kWriterA}, select_storage({0}), [&](const Envelope&) {
+    ++round_count;
+    return true;
+  });
+  TransactionPlan strong_read = plan_increment({});
+  strong_read.options.is_strong = true;
+  for (int count = 0; count < 400; ++count) {
+    start(kWriterA, strong_read);
+    run_for(250us);
+  }
+  remove_rule(counter);
+  // Four per round trip, instead of the eight that may be outstanding.
+  EXPECT_NEAR(round_count, 50, 10);
+}
+
 TEST_F(FrameCountTest, PageReadDoesNotWaitForEntriesOnOtherPages) {
   commit(kWriterA, plan_increment({kX, kZ}));
   run_for(200ms);
