@@ -16,6 +16,12 @@ constexpr std::uint16_t kRenewalTicks = 2;
 // Each claim costs a notice from every replica. So a large ticket places and renews only this many
 // in a tick, and these updates keep its other claims alive.
 constexpr std::size_t kClaimsPerTick = 128;
+// A turn is a chain, which ends at the first member that loses on any page. So a small transaction
+// that joins a queue of this length claims all the pages that it writes.
+constexpr std::size_t kLongQueueLength = 4;
+constexpr std::size_t kSmallPageCount = 4;
+// Each ticket that executes earlier in a shared turn extends the deadline of the next by this much.
+constexpr Duration kTurnDurationPerTicket = std::chrono::microseconds(300);
 
 }  // namespace
 
@@ -126,6 +132,15 @@ std::vector<PageId> ContentionScheduler::find_blocked_pages(const WriteSet& writ
       pages.push_back(access.page);
     }
   }
+  if (pages.size() != 1 || write_set.pages.size() > kSmallPageCount ||
+      queues_.at(pages.front()).priorities.size() < kLongQueueLength) {
+    return pages;
+  }
+  for (const PageAccess& access : write_set.pages) {
+    if (access.kind == RecordKind::kWrite && !access.is_private && access.page != pages.front()) {
+      pages.push_back(access.page);
+    }
+  }
   return pages;
 }
 
@@ -189,10 +204,14 @@ bool ContentionScheduler::has_page_turn(PageId page, const PageQueue& queue) con
   return std::cmp_greater_equal(std::ranges::count_if(queue.notices, is_satisfied), kQuorum);
 }
 
-bool ContentionScheduler::can_grant(Ticket& ticket) const {
+bool ContentionScheduler::prepare_turn(Ticket& ticket) {
+  const bool may_speculate =
+      ticket.kind_ == TurnKind::kShared && ticket.pages_.size() <= kMaxSpeculatedPageCount;
   const UndecidedPages& undecided = writer_.get_pipeline().get_undecided();
   const auto is_ready = [&](PageId page) {
     const PageQueue& queue = queues_.at(page);
+    if (!queue.first_notice_tick) return false;
+    if (may_speculate && *queue.priorities.begin() == ticket.priority_) speculate(page);
     if (queue.holder || !has_page_turn(page, queue)) return false;
     const UndecidedPages::Access* const newest_write = undecided.find_newest_write(page);
     if (ticket.kind_ == TurnKind::kExclusive) {
@@ -212,13 +231,15 @@ bool ContentionScheduler::can_grant(Ticket& ticket) const {
 
 void ContentionScheduler::grant(Ticket& ticket) {
   ticket.state_ = Ticket::State::kGranted;
-  ticket.deadline_ = writer_.get_context().get_time() + ticket.turn_duration_;
+  std::size_t earlier_count = 0;
   for (const PageId page : ticket.pages_) {
     PageQueue& queue = queues_.at(page);
-    ++queue.granted_count;
+    earlier_count = std::max(earlier_count, queue.granted_count++);
     ticket.is_contended_ |= writer_.get_context().get_tick_count() < queue.contention_end_tick;
     if (ticket.kind_ == TurnKind::kExclusive) queue.holder = ticket.priority_;
   }
+  ticket.deadline_ = writer_.get_context().get_time() + ticket.turn_duration_ +
+                     kTurnDurationPerTicket * static_cast<int>(earlier_count);
   ticket.waiters_.notify_all();
 }
 
@@ -243,12 +264,7 @@ void ContentionScheduler::speculate(PageId page) {
 void ContentionScheduler::run_queues() {
   for (const auto& [priority, ticket] : tickets_) {
     if (!ticket->is_waiting()) continue;
-    if (ticket->kind_ == TurnKind::kShared && ticket->pages_.size() <= kMaxSpeculatedPageCount) {
-      for (const PageId page : ticket->pages_) {
-        if (*queues_.at(page).priorities.begin() == priority) speculate(page);
-      }
-    }
-    if (can_grant(*ticket)) grant(*ticket);
+    if (prepare_turn(*ticket)) grant(*ticket);
   }
   if (!changed_claims_.empty()) {
     send_claims_.request(std::exchange(has_ended_contended_turn_, false));

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/node_hash_map.h>
 
 #include <memory>
 #include <vector>
@@ -116,7 +117,8 @@ class ContentionScheduler {
 
   [[nodiscard]] bool is_blocked(const PageQueue& queue, Priority priority) const;
   [[nodiscard]] bool has_page_turn(PageId page, const PageQueue& queue) const;
-  [[nodiscard]] bool can_grant(Ticket& ticket) const;
+  // Starts the speculations that ticket needs, and returns whether it can be granted.
+  [[nodiscard]] bool prepare_turn(Ticket& ticket);
   void grant(Ticket& ticket);
   void remove(Ticket& ticket);
   // Discards the notices of the page and asks for new ones.
@@ -135,7 +137,7 @@ class ContentionScheduler {
   std::uint64_t last_claim_id_;
   absl::btree_map<Priority, Ticket*> tickets_;
   // A queue outlives its tickets until its contention ends.
-  absl::btree_map<PageId, PageQueue> queues_;
+  absl::node_hash_map<PageId, PageQueue> queues_;
   // The visit_tick of each queue.
   absl::btree_set<std::pair<std::uint64_t, PageId>> visits_;
   absl::btree_set<PageId> changed_claims_;

@@ -107,7 +107,8 @@ TEST(MonitorTest, SmallMessagesShareAnAcquisitionAndKeepTheirOrder) {
   const std::string large_message(std::size_t{1} << 20U, 'x');
   target.send(NodeId{1}, "c");
   target.send(NodeId{1}, large_message);
-  EXPECT_EQ(receiver.messages, (std::vector<std::string>{"1:a", "2:b", "1:c", "1:" + large_message}));
+  EXPECT_EQ(receiver.messages,
+            (std::vector<std::string>{"1:a", "2:b", "1:c", "1:" + large_message}));
 }
 
 }  // namespace

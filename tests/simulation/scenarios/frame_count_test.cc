@@ -46,10 +46,11 @@ TEST_F(FrameCountTest, OverlappingSyncRoundsArePacedLikeBatches) {
   // The writer learns the round trip from its votes.
   count_frames(kWriterA, get_storage_id(0), 0ms);
   std::size_t round_count = 0;
-  const RuleId counter = add_rule<SyncRequest>({kWriterA}, select_storage({0}), [&](const Envelope&) {
-    ++round_count;
-    return true;
-  });
+  const RuleId counter =
+      add_rule<SyncRequest>({kWriterA}, select_storage({0}), [&](const Envelope&) {
+        ++round_count;
+        return true;
+      });
   TransactionPlan strong_read = plan_increment({});
   strong_read.options.is_strong = true;
   for (int count = 0; count < 400; ++count) {

@@ -53,5 +53,29 @@ TEST_F(HotPageScenario, ClaimantBuildsOnAnEntryThatOnlyItKnowsToBeChosen) {
   EXPECT_EQ(read_number(kWriterC, kX), 2);
 }
 
+TEST_F(HotPageScenario, MemberOfALongQueueKeepsItsOtherPageFromAYoungerRival) {
+  EXPECT_EQ(run(kWriterB, plan_increment({kX, kZ})), Outcome::kCommitted);
+  EXPECT_EQ(read_number(kWriterA, kX), read_number(kWriterC, kZ));
+  run_for(500ms);
+  const RuleId first_commit = hold<AppendRequest>({kWriterA}, kAnyNode);
+  const RuleId turn = hold<TurnNotice>(kAnyNode, {kWriterB});
+  const RuleId rival_commit = hold<AppendRequest>({kWriterC}, kAnyNode);
+  start(kWriterA, plan_increment({kX}));
+  run_for(5ms);
+  for (int count = 0; count < 4; ++count) {
+    start(kWriterB, plan_increment({kX}));
+  }
+  const TransactionRecord& member = start(kWriterB, plan_increment({kX, kZ}));
+  run_for(10ms);
+  const TransactionRecord& rival = start(kWriterC, plan_increment({kZ}));
+  run_for(5ms);
+
+  remove_rules({first_commit, turn});
+  run_for(30ms);
+  EXPECT_EQ(member.outcome, Outcome::kCommitted);
+  remove_rule(rival_commit);
+  EXPECT_EQ(wait_for_outcome(rival), Outcome::kCommitted);
+}
+
 }  // namespace
 }  // namespace quorate::simulation
