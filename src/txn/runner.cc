@@ -106,7 +106,6 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
       options.requires_current_data && services_.sync_policy.should_synchronize();
   if (effective_options.is_strong) TRY(fiber_.synchronize());
   RetryState retry_state = take_retry_state(TurnKind::kExclusive);
-  awaited_read_count_ = 0;
   if (retry_state.lost_leaf) {
     TRY(services_.open_writes.add_write(open_writes_, fiber_, *retry_state.lost_leaf,
                                         OpenWrites::OnRival::kWait));
@@ -131,10 +130,8 @@ Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
 Result<void> Runner::wait_for_rivals(Transaction& transaction) {
   auto& rows = dynamic_cast<RowTransaction&>(transaction);
   open_writes_.record_activity();
-  if (!rows.has_buffered_work()) return {};
-  const std::span<const KeyRead> reads = rows.get_reads();
-  const std::size_t new_count = reads.size() - std::exchange(awaited_read_count_, reads.size());
-  for (const KeyRead& read : reads.last(std::min(new_count, kMaxAwaitedReadCount))) {
+  const std::span<const KeyRead> reads = rows.get_statement_reads();
+  for (const KeyRead& read : reads.last(std::min(reads.size(), kMaxAwaitedReadCount))) {
     if (!read.is_row_lock() || !services_.open_writes.is_contended(read.tree)) continue;
     const auto lock = fiber_.wait_for_lock();
     const std::uint64_t id = rows.get_options().is_replayed

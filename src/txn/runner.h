@@ -151,8 +151,6 @@ class Runner final : public TransactionRunner {
   // Set while the client's one-shot transactions are long, once one of them has had a conflict.
   bool buffers_long_transactions_ = false;
   OpenWrites::Holder open_writes_;
-  // The reads of the open transaction that wait_for_rivals has seen.
-  std::size_t awaited_read_count_ = 0;
   BulkTurnPolicy bulk_turn_policy_;
   // Of the client's last interactive loser.
   std::vector<PageId> last_lost_pages_;
