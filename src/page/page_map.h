@@ -26,10 +26,7 @@ template <typename Value>
 class PageMap {
  public:
   // The table holds reserved_count pages without rehashing, and never shrinks below that.
-  explicit PageMap(std::size_t reserved_count = 0)
-      : min_bucket_count_(std::bit_ceil(std::max(2 * reserved_count, kMinBucketCount))) {
-    rehash(min_bucket_count_);
-  }
+  explicit PageMap(std::size_t reserved_count = 0) { reset(reserved_count); }
 
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] bool empty() const { return size_ == 0; }
@@ -89,6 +86,15 @@ class PageMap {
     rehash(min_bucket_count_);
   }
 
+  // Like assigning PageMap(reserved_count), but keeps the memory if at least a quarter is needed.
+  void reset(std::size_t reserved_count) {
+    min_bucket_count_ = std::bit_ceil(std::max(2 * reserved_count, kMinBucketCount));
+    size_ = 0;
+    buckets_.clear();
+    if (buckets_.capacity() > 4 * min_bucket_count_) buckets_.shrink_to_fit();
+    create_buckets(min_bucket_count_);
+  }
+
   // Calls visit(page, value) for each page, in no particular order.
   template <typename Visitor>
   void for_each(Visitor visit) const {
@@ -117,10 +123,17 @@ class PageMap {
     return index;
   }
 
-  void rehash(std::size_t bucket_count) {
+  // Requires that there are none.
+  void create_buckets(std::size_t bucket_count) {
     mask_ = bucket_count - 1;
     shift_ = std::countl_zero(mask_);
-    for (Bucket& bucket : std::exchange(buckets_, std::vector<Bucket>(bucket_count))) {
+    buckets_.resize(bucket_count);
+  }
+
+  void rehash(std::size_t bucket_count) {
+    std::vector<Bucket> old_buckets = std::exchange(buckets_, {});
+    create_buckets(bucket_count);
+    for (Bucket& bucket : old_buckets) {
       if (bucket.page != PageId::kNone) buckets_[find_index(bucket.page)] = std::move(bucket);
     }
   }

@@ -47,7 +47,9 @@ void write_history(KeyValueStore::Batch& batch, PageId page, std::string_view hi
 
 void write_redo(KeyValueStore::Batch& batch, DirectoryCache& cache, const RedoBuffer& redo,
                 VersionRuns runs) {
-  const std::vector<RedoBuffer::Link> links = redo.get_sorted_links();
+  // Reused, because the page faults of a new vector take longer than sorting it.
+  thread_local std::vector<RedoBuffer::Link> links;
+  redo.copy_sorted_links(links);
   for (const RedoBuffer::Link& link : links) {
     append_run(runs, {link.page, link.version, link.version});
   }

@@ -54,7 +54,8 @@ void PageStore::checkpoint_if_due(const Snapshot& applied,
         !database_.has_unlisted_versions()) {
       return;
     }
-    previous_ = std::exchange(active_, std::make_shared<RedoBuffer>(active_->get_page_count()));
+    previous_->reset(active_->get_page_count());
+    std::swap(previous_, active_);
     floor_ = std::exchange(next_floor_, applied);
     write_start_time_ = now;
   }

@@ -55,7 +55,7 @@ class PageStore {
 
   std::shared_ptr<RedoBuffer> active_ = std::make_shared<RedoBuffer>(0);
   // Being written, or written and kept for its versions.
-  std::shared_ptr<const RedoBuffer> previous_ = std::make_shared<RedoBuffer>(0);
+  std::shared_ptr<RedoBuffer> previous_ = std::make_shared<RedoBuffer>(0);
   // The entries applied before previous_ and active_ were started.
   Snapshot floor_;
   Snapshot next_floor_;

@@ -40,6 +40,13 @@ void RedoBuffer::add(PageId page, const PageRevision& revision) {
   bytes_ += links_.back().size + sizeof(Link);
 }
 
+void RedoBuffer::reset(std::size_t expected_page_count) {
+  pages_.reset(expected_page_count);
+  links_.clear();
+  chunks_.clear();
+  bytes_ = 0;
+}
+
 KnownVersion RedoBuffer::get_newest_version(PageId page) const {
   const PageState* const state = pages_.find(page);
   if (state == nullptr) return {};
@@ -62,15 +69,15 @@ void RedoBuffer::append_history(PageId page, std::string& history) const {
                 [&](std::string_view revision) { history += revision; });
 }
 
-std::vector<RedoBuffer::Link> RedoBuffer::get_sorted_links() const {
+void RedoBuffer::copy_sorted_links(std::vector<Link>& links) const {
   const auto get_order = [](const Link& link) {
     return absl::MakeUint128(static_cast<std::uint64_t>(link.page), link.version);
   };
-  std::vector<Link> links(links_.begin(), links_.end());
+  links.reserve(std::bit_ceil(links_.size()));
+  links.assign(links_.begin(), links_.end());
   boost::sort::pdqsort_branchless(
       links.begin(), links.end(),
       [&](const Link& left, const Link& right) { return get_order(left) < get_order(right); });
-  return links;
 }
 
 }  // namespace quorate

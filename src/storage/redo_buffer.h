@@ -33,6 +33,9 @@ class RedoBuffer {
 
   void add(PageId page, const PageRevision& revision);
 
+  // Empties the buffer. A new one would stall the event loop with the page faults of its table.
+  void reset(std::size_t expected_page_count);
+
   void prefetch(PageId page) const { pages_.prefetch(page); }
 
   // Returns version 0 for a page without revisions here.
@@ -43,7 +46,7 @@ class RedoBuffer {
 
   // Sorts by page and version. Following each page's links instead would miss the processor's cache
   // at every step.
-  [[nodiscard]] std::vector<Link> get_sorted_links() const;
+  void copy_sorted_links(std::vector<Link>& links) const;
 
   [[nodiscard]] std::size_t get_page_count() const { return pages_.size(); }
   [[nodiscard]] std::size_t get_bytes() const { return bytes_; }

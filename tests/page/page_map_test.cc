@@ -32,5 +32,17 @@ TEST(PageMapTest, AgreesWithAnOrderedMapWhileGrowingAndShrinking) {
   }
 }
 
+TEST(PageMapTest, ResetEmptiesTheTableAtAnySize) {
+  PageMap<std::uint64_t> pages;
+  for (const std::size_t reserved_count : {100, 1000, 500, 0}) {
+    pages.reset(reserved_count);
+    for (std::uint64_t id = 1; id <= 300; ++id) {
+      ASSERT_EQ(std::exchange(pages[PageId{id}], id), 0);
+    }
+    EXPECT_EQ(pages.size(), 300);
+    EXPECT_EQ(pages[PageId{7}], 7);
+  }
+}
+
 }  // namespace
 }  // namespace quorate
