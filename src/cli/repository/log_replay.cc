@@ -25,7 +25,15 @@ class LogReplay {
         received_(get_indexes(start)),
         visited_(received_) {}
 
-  [[nodiscard]] const RestorePoint& get_point() const { return point_; }
+  [[nodiscard]] RestorePoint get_point() const {
+    RestorePoint point = point_;
+    for (const Log& log : logs_) {
+      for (const auto& [entry, time] : log.queue) {
+        if (time > 0) point.first_blocked_time = std::min(time, point.first_blocked_time.value_or(time));
+      }
+    }
+    return point;
+  }
 
   Result<void> queue_entries(const LogFile& file) {
     EntriesBySlot entries = TRY(file.entries.decompress_value());
@@ -102,9 +110,8 @@ Result<RestorePoint> replay_archive(const Repository& repository, const BackupMa
     TRY(replay.visit_ready_entries());
     if (time && file.state.end.complete_time - kMaxClockSkew > *time) break;
   }
-  if (get_indexes(replay.get_point().last_headers).includes(backup.required)) {
-    return replay.get_point();
-  }
+  RestorePoint point = replay.get_point();
+  if (get_indexes(point.last_headers).includes(backup.required)) return point;
   return make_error(ErrorCode::kDataCorrupted,
                     "the archive in {} ends before commits that the backup's pages contain",
                     repository.get_path().native());

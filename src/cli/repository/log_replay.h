@@ -11,6 +11,8 @@ struct RestorePoint {
   LogHeaders last_headers;
   // Of the replayed entries, or 0 if none of them has one.
   UnixTime last_commit_time = 0;
+  // The earliest commit that is omitted only because one of its dependencies is.
+  std::optional<UnixTime> first_blocked_time;
 };
 
 using EntryVisitor = absl::FunctionRef<Result<void>(Slot, const LogEntry&)>;

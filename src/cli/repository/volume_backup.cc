@@ -17,6 +17,8 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(20);
 constexpr auto kArchiveTimeout = std::chrono::seconds(60);
+// The first status query can time out merely because it opens its connections.
+constexpr Duration kStallReportDelay = std::chrono::seconds(3);
 
 class VolumeBackup {
  public:
@@ -84,11 +86,14 @@ class VolumeBackup {
       files_by_segment[segment] = TRY(back_up_segment(job, segment, stop));
       return {};
     };
+    Clock::time_point update_time = Clock::now();
     const auto monitor = [&](std::uint32_t finished_count) -> Result<void> {
       const Result<void> update = update_sources(job.scheduler);
+      if (update) update_time = Clock::now();
+      const bool is_stalled = !update && Clock::now() - update_time > kStallReportDelay;
       progress_.print_line_if_due(fmt::format("{} of {} segments, {} MB scanned{}", finished_count,
                                               segment_count, job.scanned_bytes / 1'000'000,
-                                              update ? "" : "; " + update.error()->message));
+                                              is_stalled ? "; " + update.error()->message : ""));
       TRY(check_for_stop(stop_));
       return check_for_gap(job.start, TRY(repository_.read_state()));
     };

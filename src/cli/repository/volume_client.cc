@@ -17,7 +17,7 @@ Result<LogPosition> find_target(const std::vector<DescribedNode>& nodes, Slot sl
     if (log && log->last_durable) positions.push_back(*log->last_durable);
   }
   if (positions.size() < kQuorum) {
-    return make_error(ErrorCode::kUnavailable, "{} replicas of log {} are active, expected {}{}",
+    return make_error(ErrorCode::kUnavailable, "{} replicas of log {} have answered, expected {}{}",
                       positions.size(), slot, kQuorum, last_error);
   }
   // At most two replicas lack a chosen entry.
