@@ -1,57 +1,72 @@
-# Backup format
+# Page backups and the log archive
 
 ## Problem
 
-A backup has to be consistent under load, detect damage, and bring back everything that a user
-created. `pg_dump` does not work against Quorate's catalog.
+A [logical backup](logical-backup.md) is one transaction through one writer: 31 to 88 MB/s when idle,
+under 5 MB/s under load, and limited to the 30 minutes of a snapshot. It cannot copy 2 TB, or undo a
+`DELETE`.
 
 ## Options
 
-Only the last one was built.
+Only the chosen ones were built.
 
-| Option | Why not |
-|---|---|
-| Copy pages from the storage nodes | Ties a backup to the page format and the segment count, and needs a second way to create a volume |
-| Copy the encoded catalog objects, and rows by `COPY` | Ties a backup to the catalog format, so it could not carry data across a format change |
-| Generate SQL in the client from `pg_catalog` | `pg_catalog` lacks password verifiers, sequence counters, and which columns a view can see |
-| Generate SQL in the server, and copy rows as text | Chosen |
-
-Text was preferred to binary `COPY` because a binary `regclass` is an OID, which a restore changes,
-and because a text stream can be cut after any row. Binary was not measured.
-
-## What plain SQL could not express
-
-- A view does not see columns that were added after it. Recreating `SELECT *` would widen it, and an
-  unqualified name could become ambiguous. Hence the view option `visible_columns`.
-- An identity sequence keeps its name when its table is renamed. Hence `SEQUENCE NAME`.
-- `pg_get_indexdef` omitted `shard_by_writer`.
-
-The round trip test also found that `COPY FROM` rejected the empty lines of a table without columns.
-`COPY FROM` skips a byte order mark, and `COPY TO` escapes one only in its first row, so a restore
-sends a header line before each part.
+| Question | Option | Verdict |
+|---|---|---|
+| Consistency | Pages at one snapshot | Storage would keep versions for hours, and a lost hold would end the backup |
+| | RocksDB checkpoints | Six copies, tied to the placement, and compaction defeats increments |
+| | Each page as some replica has it, plus the logs | Chosen. Histories already merge by union, so a restore needs no sort and no second apply function |
+| Transport | The archiver as a member with a `LogFetcher` | Needs a node id, a certificate and admission, and page replies would queue behind commits on the peers' links |
+| | Control connections | Chosen. They were one request each, and now stay open. The cost is a second, short form of S2, which the simulator does not run |
+| Commit times | When the archiver or a replica receives the entry | Wrong by a poll interval, or by the length of an outage |
+| | A field of `EntryHeader` | Changes a released format |
+| | The first attempt's `priority`, which was logged as zero | Chosen: 7 more bytes and one clock read per entry |
+| A stalled archive | Refuse commits | A full backup disk would stop the database |
+| | Treat it as a lagging replica, then record a gap | Chosen. An incremental backup ends a gap, because it selects pages by their origins and not from the logs |
+| Restore | Each node reads the repository | Needs a shared file system |
+| | The command sends to waiting nodes | Chosen. Its link carries six copies |
+| Restored logs | Start at index 0 | A page with origin 0 is in every snapshot, so T2 would never copy it. Transaction ids and spill lists hold epochs too |
+| | Continue the source's | Chosen |
 
 ## Measurements
 
-Three writers and six storage nodes on a 32-core machine that other work kept at a load average of
-40 to 60, so these show only rough proportions.
+[The manual](../docs/backup.md#measured) has the table. The nodes ran d6428c1.
 
-Restore of 2,544,161 rows (252 MB, freight at scale 20 with three more indexes), alternating:
-
-| Connections | Until the rows are loaded | Total | Peak memory of the command |
-|---|---|---|---|
-| 1 | 15.5 s, 13.1 s | 34.3 s, 30.3 s | 48 MB |
-| 6 | 8.5 s, 11.3 s | 26.3 s, 31.1 s | 85 MB |
-
-Index builds take 17 to 20 s either way: the indexes of one table are built one after the other, on
-one writer.
-
-Backup of scale 10 (110 MB) in 1.8 to 3.8 s, beside 2,000 transactions a second, alternating:
-
-| | p50 | p99 |
+| Target | Measured | Met |
 |---|---|---|
-| Without a backup | 2.8, 10.4, 3.4 ms | 11, 56, 12 ms |
-| During a backup | 5.6, 7.4, 4.0 ms | 38, 81, 50 ms |
+| 50 GB under 40,000 commits/s | 47 to 52 GB as stored, most of it already compressed with LZ4 | Yes |
+| 50 MB/s per storage node | 39 for a full backup of 15 nodes to one machine; 61 to two; 62 incremental | In part |
+| p99 at most 1.5 times its usual value | 1.1 to 1.3 times, by the median of per-second values | Yes |
+| Archive at most 5 s behind | Median 0.9 s. At most 1.7 s, and 4.8 s in the run with more scans below | Yes |
+| A node killed during the backup | In two runs, for 15 s each. Both rates held; the highest per-second p99 was 190 ms | Yes |
 
-The first backup of scale 20, just after its load and with 256 MiB caches, took 13.6 s with 43 MB of
-memory. The load beside it fell behind, to 1,630 a second and a p99 of 2.4 s. That run had no control,
-and its cause was not found.
+The restore sent the pages in 281 s and 859 MB of redo in 25 s, and compared the replicas in 24 s. Redo is
+sent by one thread that waits for each batch, at six times the rate at which it was committed. A day of such
+load would take four hours, so that is the next thing to parallelize.
+
+## What failed
+
+- **More scans in flight.** The guess for 39 MB/s was latency, so the scans per node went from 3 to 5 and
+  the limit from 52 to 64 MiB/s. That gave 36 MB/s, and the archiver on the same machine fell 4.8 s behind.
+  Two receiving machines then reached the limit of their options, so the receiver is the bottleneck. It was
+  40% idle; whether its tunnel or its disk limits it was not determined. Reverted.
+- **A backup that never started.** Its first status query timed out on all 15 nodes. A node with an overdue
+  call fails further calls at once, so the client never ran its loop again, and the calls never ended. No
+  local test had a slow enough handshake.
+- **The last commit before the restore time was missing.** The writers' clocks were 82 ms apart, and that
+  commit depended on entries of a writer that was ahead. Closing the snapshot upwards would have kept it, but
+  could also pull in the `DELETE`. The restore now reports such omissions.
+- **The repository's disk filled up**, unplanned, during the incremental backup. The archiver reported the
+  stall, then a gap, and continued once there was space. Another archive caught up from 39 s behind in 4 s.
+- **Importing pages with their directory in one batch** wrote 7.3 GB per node to restore 1.5 GB, because
+  each table file spanned all earlier keys. Two batches wrote 2.7 GB. The restore took 44 s either way, on a
+  machine that other work saturated.
+- **Better compression.** On freight pages, Zstandard level 1 gives 0.496 at 285 MB/s, and level 3 gives 0.491
+  at 113 MB/s. Loaded pages are LZ4 blocks of random hexadecimal text. Expanding them first was not tried.
+- **The page cache.** `dd` wrote 187 MB/s to memory that these machines had not touched yet, and 636 MB/s
+  afterwards. Page files are now dropped from the cache, which also makes their verification read the disk.
+
+## Not built
+
+- An incremental backup reads every page. The version directory has no origins by which to skip ranges.
+- An interrupted restore starts over, as does a backup that was interrupted for long enough to cause a gap.
+- An archive could continue after a forced restart that discards nothing that it holds.

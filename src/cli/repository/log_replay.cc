@@ -29,7 +29,8 @@ class LogReplay {
     RestorePoint point = point_;
     for (const Log& log : logs_) {
       for (const auto& [entry, time] : log.queue) {
-        if (time > 0) point.first_blocked_time = std::min(time, point.first_blocked_time.value_or(time));
+        if (time > 0)
+          point.first_blocked_time = std::min(time, point.first_blocked_time.value_or(time));
       }
     }
     return point;

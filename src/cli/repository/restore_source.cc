@@ -46,9 +46,10 @@ Result<RestoreSource> select_restore_source(const Repository& repository,
     progress.print_line("the last commit is of " + format_unix_time(source.point.last_commit_time));
   }
   if (time && source.point.first_blocked_time) {
-    progress.print_line(fmt::format(
-        "the writers' clocks differ: some commits from {} on are omitted, because they follow commits with later times",
-        format_unix_time(*source.point.first_blocked_time)));
+    progress.print_line(
+        fmt::format("the writers' clocks differ: some commits from {} on are omitted, because they "
+                    "follow commits with later times",
+                    format_unix_time(*source.point.first_blocked_time)));
   }
   return source;
 }
