@@ -24,7 +24,7 @@ void Mutex::wait_and_lock() {
   while (true) {
     const Clock::time_point start = Clock::now();
     for (Clock::duration elapsed{}; elapsed < kPollTime; elapsed = Clock::now() - start) {
-      if (state_.load(std::memory_order_relaxed) == kUnlocked && try_set_locked()) return;
+      if (state_.load(std::memory_order_relaxed) == kUnlocked && try_lock()) return;
       elapsed < kSpinTime ? boost::detail::sp_thread_pause() : std::this_thread::yield();
     }
     if (state_.exchange(kContended, std::memory_order_acquire) == kUnlocked) return;

@@ -15,12 +15,10 @@ namespace quorate {
 class ABSL_LOCKABLE Mutex {
  public:
   void lock() ABSL_EXCLUSIVE_LOCK_FUNCTION() {
-    if (!try_set_locked()) [[unlikely]] {
+    if (!try_lock()) [[unlikely]] {
       wait_and_lock();
     }
   }
-
-  bool try_lock() ABSL_EXCLUSIVE_TRYLOCK_FUNCTION(true) { return try_set_locked(); }
 
   void unlock() ABSL_UNLOCK_FUNCTION() {
     if (state_.exchange(kUnlocked, std::memory_order_release) == kContended) [[unlikely]] {
@@ -34,7 +32,7 @@ class ABSL_LOCKABLE Mutex {
   // Locked, and a thread may be blocked.
   static constexpr std::uint32_t kContended = 2;
 
-  bool try_set_locked() {
+  bool try_lock() {
     std::uint32_t expected = kUnlocked;
     return state_.compare_exchange_strong(expected, kLocked, std::memory_order_acquire);
   }

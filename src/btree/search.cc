@@ -101,6 +101,12 @@ Result<EntryPosition> find_leaf_position(TreeReader& source, TreeId tree, Target
 
 }  // namespace
 
+std::optional<std::string_view> find_value(const Page& leaf, std::string_view key) {
+  const std::size_t index = leaf.find_lower_bound(key);
+  if (index == leaf.get_entry_count() || leaf.get_key(index) != key) return std::nullopt;
+  return leaf.get_value(index);
+}
+
 std::size_t find_child_index(const Page& page, std::string_view key) {
   return choose_child(page, page.find_lower_bound(key), {.key = key});
 }

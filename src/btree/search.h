@@ -28,6 +28,8 @@ struct EntryPosition {
   }
 };
 
+std::optional<std::string_view> find_value(const Page& leaf, std::string_view key);
+
 // Both require an internal page.
 std::size_t find_child_index(const Page& page, std::string_view key);
 Result<PageId> get_child(const Page& page, std::size_t index);

@@ -6,7 +6,7 @@
 
 #include "base/check.h"
 #include "runtime/execution_context.h"
-#include "runtime/monitor_entry.h"
+#include "runtime/monitor.h"
 #include "runtime/time_slice.h"
 
 namespace quorate {
@@ -112,11 +112,9 @@ class Fiber : public std::enable_shared_from_this<Fiber> {
   }
 
   void suspend() {
-    Monitor* const monitor = Monitor::find_held();
-    const MonitorScope restore_monitor(monitor);
+    const MonitorScope restore_monitor(Monitor::find_held());
     context_->suspend();
     if (is_unwinding_) throw ForcedUnwind();
-    if (monitor != nullptr && monitor->is_shared()) enter_monitor(*monitor);
   }
 
   void acquire_context() {

@@ -32,11 +32,4 @@ void Monitor::replace_held(Monitor* monitor) ABSL_NO_THREAD_SAFETY_ANALYSIS {
   held_monitor = monitor;
 }
 
-bool Monitor::try_hold() ABSL_NO_THREAD_SAFETY_ANALYSIS {
-  CHECK(held_monitor == nullptr);
-  if (is_shared() && !mutex_.try_lock()) return false;
-  held_monitor = this;
-  return true;
-}
-
 }  // namespace quorate

@@ -45,8 +45,8 @@ class Monitor {
     return previous;
   }
 
-  // Requires that the calling thread holds no monitor. Returns false if another one holds this.
-  [[nodiscard]] bool try_hold();
+  // Holds the monitor until an enclosing MonitorScope ends.
+  void hold() { exchange_held(this); }
 
   // Posts task to loop. If that belongs to another thread, this is delayed until the caller holds
   // no monitor, because it can take a system call.

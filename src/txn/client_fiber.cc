@@ -31,7 +31,7 @@ void ClientFiber::wait_for_outcome(const Attempt& attempt, std::uint64_t tick_co
 }
 
 Result<void> ClientFiber::wait_until_available() {
-  const auto lock = wait_for_lock();
+  const MonitorScope lock = writer_.acquire_lock();
   if (writer_.is_available()) return get_interrupt();
   const NodeContext& context = writer_.get_context();
   const std::uint64_t first_timeout_tick = context.get_tick_count() + kMinWaitTicks;
@@ -45,12 +45,12 @@ Result<void> ClientFiber::wait_until_available() {
 }
 
 Result<void> ClientFiber::synchronize() {
-  const auto lock = wait_for_lock();
+  const MonitorScope lock = writer_.acquire_lock();
   return wait_for_round(writer_.get_sync().request_round());
 }
 
 Result<void> ClientFiber::wait_for_round(std::uint64_t round) {
-  const auto lock = wait_for_lock();
+  const MonitorScope lock = writer_.acquire_lock();
   const LogSync& sync = writer_.get_sync();
   while (!sync.is_complete(round)) {
     TRY(wait_until_available());

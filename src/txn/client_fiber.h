@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "runtime/monitor_entry.h"
 #include "runtime/time_slice.h"
 #include "writer/writer.h"
 
@@ -13,11 +12,6 @@ namespace quorate {
 class ClientFiber {
  public:
   explicit ClientFiber(Writer& writer) : writer_(writer) {}
-
-  // Like Writer::acquire_lock, but lets other fibers run while another thread holds the lock.
-  [[nodiscard]] SuspendingMonitorScope wait_for_lock() const {
-    return SuspendingMonitorScope(writer_.get_monitor());
-  }
 
   void set_interrupt(std::optional<Error> error);
 
@@ -53,7 +47,7 @@ class ClientFiber {
     waiter_->wait_and_unlock();
     slice_end_.reset();
     if (is_finished()) return true;
-    enter_monitor(writer_.get_monitor());
+    writer_.get_monitor().hold();
     return false;
   }
 

@@ -16,9 +16,9 @@ constexpr std::size_t kMaxTreeCount = 64;
 }  // namespace
 
 bool DeferredWrites::try_defer(TreeId tree, std::string_view key,
-                               std::optional<std::string_view> value, bool has_busy_leaf) {
-  if (++call_count_ <= kImmediateWriteCount && !has_busy_leaf && !has_writes(tree)) return false;
-  if (savepoints_.size() > kMaxSavepointCount) return false;
+                               std::optional<std::string_view> value) {
+  if (++call_count_ <= kImmediateWriteCount || savepoints_.size() > kMaxSavepointCount)
+    return false;
   if (!has_writes(tree)) {
     if (excluded_trees_.size() > kMaxTreeCount || std::ranges::count(excluded_trees_, tree) > 0) {
       return false;

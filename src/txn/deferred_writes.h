@@ -15,18 +15,14 @@ namespace quorate {
 // uncached leaves overlap. See journal/bulk-loading.md.
 class DeferredWrites {
  public:
-  // Returns false if the caller must write the entry itself: it is one of the first few and its
-  // leaf is not busy (see BusyLeaves), or its tree is also being read.
-  bool try_defer(TreeId tree, std::string_view key, std::optional<std::string_view> value,
-                 bool has_busy_leaf);
+  // Returns false if the caller must write the entry itself: it is one of the first few, or its
+  // tree is also being read.
+  bool try_defer(TreeId tree, std::string_view key, std::optional<std::string_view> value);
 
   [[nodiscard]] bool is_empty() const { return !batch_; }
   [[nodiscard]] bool is_full() const;
-  [[nodiscard]] std::span<const TreeId> get_trees() const {
-    return batch_ ? std::span<const TreeId>(batch_->trees) : std::span<const TreeId>();
-  }
   [[nodiscard]] bool has_writes(TreeId tree) const {
-    return std::ranges::count(get_trees(), tree) > 0;
+    return batch_ && std::ranges::count(batch_->trees, tree) > 0;
   }
 
   // Defers no further write of tree.

@@ -73,7 +73,7 @@ PageTransaction::PageTransaction(TransactionServices& services, ClientFiber& fib
 Result<void> PageTransaction::check_for_interrupt() {
   if (may_yield_ && fiber_.yield_if_due()) {
     has_yielded_ = true;
-    busy_leaves_.reset();
+    rebaser_.reset();
     // The earlier a long execution leaves the undecided versions, the less work a restart wastes.
     TRY(view_.check_for_changes());
     if (unlocks_at_yield_) Monitor::exchange_held(nullptr);
@@ -81,7 +81,8 @@ Result<void> PageTransaction::check_for_interrupt() {
   return fiber_.get_interrupt();
 }
 
-Result<void> PageTransaction::begin_operation(TreeId tree) {
+Result<void> PageTransaction::begin_operation(TreeId tree, std::optional<std::string_view> key) {
+  if (rebaser_) key ? rebaser_->record_key(tree, *key) : rebaser_->exclude_tree(tree);
   if (deferred_.has_writes(tree)) [[unlikely]] {
     deferred_.exclude_tree(tree);
     TRY(apply_deferred_writes());
@@ -118,7 +119,7 @@ Result<void> PageTransaction::begin_statement(StatementKind kind) {
 
 Result<std::optional<std::string_view>> PageTransaction::get(TreeId tree, std::string_view key,
                                                              ReadMode mode) {
-  TRY(begin_operation(tree));
+  TRY(begin_operation(tree, key));
   EntryPosition position = TRY(find_position(*this, tree, key));
   observe_leaf(tree, position.page, mode);
   if (!position.has_key(key)) return std::nullopt;
@@ -142,7 +143,7 @@ Result<double> PageTransaction::estimate_leaf_count(TreeId tree, const KeyRange&
 }
 
 Result<bool> PageTransaction::insert(TreeId tree, std::string_view key, std::string_view value) {
-  TRY(begin_operation(tree));
+  TRY(begin_operation(tree, key));
   last_leaf_.reset();
   const bool is_inserted = TRY(store_entry(*this, tree, key, value, OnExistingKey::kKeep));
   TRY(is_inserted ? finish_write() : observe_key(tree, key));
@@ -150,14 +151,14 @@ Result<bool> PageTransaction::insert(TreeId tree, std::string_view key, std::str
 }
 
 Result<void> PageTransaction::put(TreeId tree, std::string_view key, std::string_view value) {
-  TRY(begin_operation(tree));
+  TRY(begin_operation(tree, key));
   last_leaf_.reset();
   TRY(store_entry(*this, tree, key, value, OnExistingKey::kReplace));
   return finish_write();
 }
 
 Result<bool> PageTransaction::erase(TreeId tree, std::string_view key) {
-  TRY(begin_operation(tree));
+  TRY(begin_operation(tree, key));
   last_leaf_.reset();
   const bool is_erased = TRY(erase_entry(*this, tree, key));
   if (!is_erased) TRY(observe_key(tree, key));
@@ -167,8 +168,7 @@ Result<bool> PageTransaction::erase(TreeId tree, std::string_view key) {
 Result<void> PageTransaction::write_derived(TreeId tree, std::string_view key,
                                             std::optional<std::string_view> value) {
   if (value) TRY(check_entry_size(key, *value));
-  const bool has_busy_leaf = busy_leaves_ && busy_leaves_->select_write(tree, key);
-  if (!deferred_.try_defer(tree, key, value, has_busy_leaf)) return write_entry(tree, key, value);
+  if (!deferred_.try_defer(tree, key, value)) return write_entry(tree, key, value);
   return deferred_.is_full() ? apply_deferred_writes() : check_for_interrupt();
 }
 
@@ -186,29 +186,16 @@ Result<void> PageTransaction::apply_deferred_writes() {
   return apply_sorted_writes(writes->list_last_writes());
 }
 
-bool PageTransaction::has_busy_leaf_writes() const {
-  return busy_leaves_ && !deferred_.is_empty() && !is_long() &&
-         busy_leaves_->can_use_newest_versions(deferred_.get_trees());
-}
-
-Result<void> PageTransaction::apply_busy_leaf_writes() {
-  PROBE("txn.wrote_busy_leaves");
-  may_yield_ = false;
-  TRY(view_.move_to_newest());
-  buffer_.forget_committed_shortcuts();
-  // A private copy that is out of date can lead a search to a freed page.
-  if (!apply_deferred_writes()) return view_.request_restart();
-  return {};
-}
-
 Result<void> PageTransaction::apply_sorted_writes(std::span<const RowBuffer::Write* const> writes) {
+  // A Rebaser needs one operation per key.
+  const bool is_rebasable = rebaser_ && writes.size() < kSortedWritesPerStep;
   absl::InlinedVector<std::string_view, kSortedWritesPerStep> keys;
   absl::InlinedVector<std::string_view, kSortedWritesPerStep> values;
   for (std::size_t index = 0; index < writes.size(); ++index) {
     const RowBuffer::Write& write = *writes[index];
     const bool is_last_of_tree =
         index + 1 == writes.size() || writes[index + 1]->tree != write.tree;
-    if (!write.value || (is_last_of_tree && keys.empty())) {
+    if (is_rebasable || !write.value || (is_last_of_tree && keys.empty())) {
       TRY(write_entry(write.tree, write.key, write.value));
     } else {
       keys.push_back(write.key);
@@ -239,8 +226,6 @@ Result<void> PageTransaction::drop_tree(TreeId tree) {
 }
 
 SavepointId PageTransaction::create_savepoint() {
-  // A rollback can turn a write into a read.
-  busy_leaves_.reset();
   deferred_.create_savepoint();
   return buffer_.create_savepoint();
 }
@@ -264,11 +249,11 @@ Result<void> PageTransaction::restructure(TreeId tree,
 }
 
 void PageTransaction::observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode mode) {
-  if (busy_leaves_) busy_leaves_->record_read(tree);
   if (mode == ReadMode::kUntracked) return;
   const LeafRead read{tree, leaf.id, leaf.version};
   if (observer_ != nullptr) observer_->handle_leaf(read);
   if (spiller_.is_private(leaf.id)) return;
+  if (rebaser_) rebaser_->record_leaf({leaf.id, leaf.version});
   if (mode == ReadMode::kExclusive) add_to_write_set(tree, leaf);
   record_read(read, mode);
 }
@@ -350,10 +335,8 @@ void PageTransaction::report_missing_separator(const Separator& separator) {
   buffer_.add_shortcut(separator);
   // An undecided leaf can lead to spilled pages, which are committed but not part of the tree.
   if (!view_.get_predecessors().empty()) return;
-  // Later searches report it too, so this one does not wait for the lock.
-  const MonitorScope scope(Monitor::find_held());
-  Monitor& monitor = writer_.get_monitor();
-  if (monitor.is_held() || monitor.try_hold()) maintenance_.report_missing_separator(separator);
+  const MonitorScope lock = writer_.acquire_lock();
+  maintenance_.report_missing_separator(separator);
 }
 
 void PageTransaction::report_empty_leaf(TreeId tree, PageId leaf, std::string_view key) {
@@ -378,7 +361,8 @@ Result<PreparedAttempt> PageTransaction::prepare_attempt() {
   static_cast<void>(spiller_.wait_for_spill());
   PreparedAttempt prepared{.attempt = std::make_shared<Attempt>(),
                            .pins = std::move(pins_),
-                           .splits = buffer_.get_splits()};
+                           .splits = buffer_.get_splits(),
+                           .rebaser = std::move(rebaser_)};
   WriteSet& write_set = *prepared.attempt;
   for (const LeafRead& read : freshness_.get_unconfirmed_reads()) {
     if (has_pages() && buffer_.validate_page(read)) prepared.confirming_pages.push_back(read.page);

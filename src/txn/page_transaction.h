@@ -1,11 +1,11 @@
 #pragma once
 
 #include "btree/tree_size.h"
-#include "txn/busy_leaves.h"
 #include "txn/deferred_writes.h"
 #include "txn/freshness_check.h"
 #include "txn/page_spiller.h"
 #include "txn/read_view.h"
+#include "txn/rebaser.h"
 #include "txn/transaction_manager.h"
 #include "txn/transaction_services.h"
 #include "txn/write_buffer.h"
@@ -24,6 +24,8 @@ struct PreparedAttempt {
   std::vector<Separator> splits;
   // The pages that are in the attempt only to confirm that its snapshot was fresh enough (W10).
   absl::InlinedVector<PageId, 2> confirming_pages;
+  // Null unless the attempt may be rebased.
+  std::unique_ptr<Rebaser> rebaser;
 };
 
 // One execution of a transaction: B-link tree operations over a read view and a write buffer.
@@ -92,13 +94,12 @@ class PageTransaction final : public Transaction, private PageSource {
   // Call at the end of an execution, before prepare_attempt.
   Result<void> apply_deferred_writes();
 
-  // See BusyLeaves. A yield or a savepoint ends this.
-  void defer_busy_leaf_writes() { busy_leaves_.emplace(writer_.get_reader()); }
-  [[nodiscard]] BusyLeaves* find_busy_leaves() { return busy_leaves_ ? &*busy_leaves_ : nullptr; }
-  [[nodiscard]] bool has_busy_leaf_writes() const;
-  // Replaces apply_deferred_writes if has_busy_leaf_writes. Requires the writer's lock. Any failure
-  // requests a restart.
-  Result<void> apply_busy_leaf_writes();
+  // Records the reads and writes from here on in a Rebaser, until the execution yields.
+  void enable_rebasing() {
+    rebaser_ = std::make_unique_for_overwrite<Rebaser>();
+    view_.ignore_later_attempts();
+  }
+  [[nodiscard]] Rebaser* find_rebaser() { return rebaser_.get(); }
 
   // Runs a B-link tree algorithm on tree.
   Result<void> restructure(TreeId tree, absl::FunctionRef<Result<void>(PageSource&)> change);
@@ -169,7 +170,8 @@ class PageTransaction final : public Transaction, private PageSource {
     return buffer_.find_shortcut(tree, level, key);
   }
 
-  Result<void> begin_operation(TreeId tree);
+  // key is absent for an operation that uses more than one entry.
+  Result<void> begin_operation(TreeId tree, std::optional<std::string_view> key = std::nullopt);
   Result<void> write_entry(TreeId tree, std::string_view key,
                            std::optional<std::string_view> value);
   Result<void> confirm_leaves();
@@ -192,6 +194,7 @@ class PageTransaction final : public Transaction, private PageSource {
   PageSpiller spiller_;
   FreshnessCheck freshness_;
   LeafObserver* observer_ = nullptr;
+  std::unique_ptr<Rebaser> rebaser_;
 
   std::size_t statement_count_ = 0;
   bool has_locked_rows_ = false;
@@ -210,7 +213,6 @@ class PageTransaction final : public Transaction, private PageSource {
   bool unlocks_at_yield_ = false;
   bool has_yielded_ = false;
   bool is_hidden_ = false;
-  std::optional<BusyLeaves> busy_leaves_;
 };
 
 }  // namespace quorate

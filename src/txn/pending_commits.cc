@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "btree/search.h"
 
 namespace quorate {
 namespace {
@@ -21,12 +22,6 @@ std::uint64_t get_filter_bits(PageId page) {
 const PageAccess* find_write(const Attempt& attempt, PageId page) {
   const PageAccess* const access = attempt.find_access(page);
   return access != nullptr && access->kind == RecordKind::kWrite ? access : nullptr;
-}
-
-std::optional<std::string_view> find_value(const Page& leaf, std::string_view key) {
-  const std::size_t index = leaf.find_lower_bound(key);
-  if (index == leaf.get_entry_count() || leaf.get_key(index) != key) return std::nullopt;
-  return leaf.get_value(index);
 }
 
 bool affects_key(const PageAccess& write, std::string_view key) {

@@ -38,20 +38,6 @@ void ReadView::move_to(SyncPointRef point) {
   old_pages_.clear();
 }
 
-Result<void> ReadView::move_to_newest() {
-  OpenSnapshot newest = reader_.open_snapshot();
-  if (newest.state->start != start_.state->start || (is_speculative() && has_lost_versions()) ||
-      std::ranges::any_of(predecessors_, &Attempt::is_aborted)) {
-    return request_restart();
-  }
-  may_speculate_ = is_speculative();
-  start_ = std::move(newest);
-  snapshot_ = &start_.state->snapshot;
-  visibility_ = Visibility::kUndecidedLeaves;
-  old_pages_.clear();
-  return {};
-}
-
 bool ReadView::has_version(PageRead read) {
   if (reader_.find_newest_version(read.page) != read.version) return false;
   if (may_speculate_) leaf_reads_.push_back(read);
@@ -83,8 +69,9 @@ std::optional<PageHandle> ReadView::find_unchanged_page(PageId page, const PageE
   if (included_commits_.has_writer_recovered()) return std::nullopt;
 
   const CommittedPage& committed = entry.newest;
-  const UndecidedAccess* const write =
-      sees_undecided || !included_commits_.is_empty() ? entry.find_readable_write() : nullptr;
+  const UndecidedAccess* const write = sees_undecided || !included_commits_.is_empty()
+                                           ? entry.find_readable_write(max_change_count_)
+                                           : nullptr;
   // A committed leaf under an undecided internal page is a root that is being split.
   if (write != nullptr &&
       (write->page->image->is_leaf() || !committed.image || committed.image->is_leaf())) {
@@ -111,7 +98,7 @@ Result<PageHandle> ReadView::read_page(PageId page) {
 
 // Reads a page that is not cached, or may have changed since the view was taken.
 Result<PageHandle> ReadView::read_changed_page(PageId page) {
-  const auto lock = fiber_.wait_for_lock();
+  const MonitorScope lock = reader_.acquire_lock();
   TRY(check_for_changes());
   const Snapshot& snapshot = *snapshot_;
   if (!included_commits_.is_empty()) {
@@ -170,7 +157,7 @@ Result<void> ReadView::load_leaves(TreeId tree, std::span<const std::string_view
 }
 
 Result<PageHandle> ReadView::read_newest_page(PageId page) {
-  const auto lock = fiber_.wait_for_lock();
+  const MonitorScope lock = reader_.acquire_lock();
   while (true) {
     if (const CommittedPage* const cached = reader_.find_newest(page)) {
       return make_handle(page, *cached);

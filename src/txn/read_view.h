@@ -55,9 +55,9 @@ class ReadView final : public TreeReader {
   // Continues at the snapshot of point, whose round is complete. Requires no predecessors.
   void move_to(SyncPointRef point);
 
-  // Continues with the newest versions, undecided ones included, for writes that read nothing
-  // (W13). Requires the writer's lock. Fails if the execution must be restarted.
-  Result<void> move_to_newest();
+  // Makes a read pass over the attempts that were submitted since the start, if the version of the
+  // start is still there. The execution then has to be rebased if it writes that page.
+  void ignore_later_attempts() { max_change_count_ = start_.undecided_change_count; }
 
   // Fails with kSerializationFailure if the execution must be restarted.
   Result<PageHandle> read_page(PageId page) override;
@@ -113,6 +113,7 @@ class ReadView final : public TreeReader {
   const Snapshot* snapshot_ = &start_.state->snapshot;
   Visibility visibility_;
   bool may_speculate_;
+  std::uint64_t max_change_count_ = UINT64_MAX;
   std::vector<PageRead> leaf_reads_;
   bool needs_restart_ = false;
   absl::InlinedVector<AttemptRef, 2> predecessors_;

@@ -78,22 +78,24 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
     TRY(check_schema(tree));
     write = std::ranges::upper_bound(write, writes_.end(), tree, {}, &RowBuffer::Write::tree);
   }
-  return apply_writes(target);
+  if (Rebaser* const rebaser = target.find_rebaser()) record_reads(*rebaser);
+  return target.apply_sorted_writes(writes_);
 }
 
-Result<void> RowPlacer::apply_writes(PageTransaction& target) const {
-  BusyLeaves* const busy_leaves = target.find_busy_leaves();
-  if (busy_leaves == nullptr || writes_.size() > BusyLeaves::kMaxWriteCount) {
-    return target.apply_sorted_writes(writes_);
-  }
-  // Most reads were checked by version alone, so target does not know of them.
+// These reads were checked in the view of the placement, not through its operations. Writing an
+// entry records its key.
+void RowPlacer::record_reads(Rebaser& rebaser) const {
+  const bool is_replayed = transaction_.get_options().is_replayed;
   for (const KeyRead& read : transaction_.get_reads()) {
-    busy_leaves->record_read(read.tree);
+    const bool is_written =
+        read.kind != KeyRead::Kind::kRange &&
+        transaction_.get_writes().find_write(read.tree, read.range.begin) != nullptr;
+    if (is_written && (is_replayed || read.on_leaf_conflict == kIgnore)) continue;
+    rebaser.exclude_tree(read.tree);
+    for (const PageRead& leaf : read.leaves) {
+      if (is_replayed) rebaser.record_leaf(leaf);
+    }
   }
-  for (const RowBuffer::Write* const write : writes_) {
-    TRY(write->apply_to(target));
-  }
-  return {};
 }
 
 bool RowPlacer::has_changed_leaf(ReadView& new_view) const {

@@ -48,7 +48,7 @@ class RowPlacer {
 
  private:
   [[nodiscard]] bool has_changed_leaf(ReadView& new_view) const;
-  Result<void> apply_writes(PageTransaction& target) const;
+  void record_reads(Rebaser& rebaser) const;
   Result<void> check_schema(TreeId tree);
   Result<void> check_leaves(const KeyRead& read, ReadView& new_view);
   Result<void> move_generated_key(const KeyRead& read, PageTransaction& target);

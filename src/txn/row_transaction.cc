@@ -40,7 +40,7 @@ void RowTransaction::take_snapshot(bool is_strong) {
 
 // The reads of a statement that does not write are not confirmed later, so it synchronizes first.
 Result<void> RowTransaction::renew_snapshot(StatementKind kind) {
-  const auto lock = fiber_.wait_for_lock();
+  const MonitorScope lock = services_.writer.acquire_lock();
   const bool is_unconfirmed = pages_->get_freshness().is_unconfirmed();
   if (statement_count_ == 0 && (kind != StatementKind::kRead || !is_unconfirmed)) return {};
   const bool is_strong = kind == StatementKind::kRead || options_.is_strong;
@@ -74,7 +74,7 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
 }
 
 Result<void> RowTransaction::confirm_statement() {
-  const auto lock = fiber_.wait_for_lock();
+  const MonitorScope lock = services_.writer.acquire_lock();
   if (statement_count_ > 1 && pages_->validates_all_reads() && !options_.is_serializable) {
     // In PostgreSQL, this statement would have had a snapshot of its own.
     last_confirmation_time_ = services_.writer.get_context().get_time();
@@ -126,7 +126,7 @@ Result<void> RowTransaction::confirm_execution() {
 Result<void> RowTransaction::confirm_reads(std::uint64_t first_number) {
   FreshnessCheck& freshness = pages_->get_freshness();
   if (!freshness.is_unconfirmed()) return {};
-  const auto lock = fiber_.wait_for_lock();
+  const MonitorScope lock = services_.writer.acquire_lock();
   return compare_reads(first_number, TRY(freshness.wait_for_sync_point()));
 }
 

@@ -100,7 +100,7 @@ Runner::RetryState Runner::take_retry_state(TurnKind kind) {
 // --- Interactive transactions ---
 
 Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& options) {
-  const auto lock = fiber_.wait_for_lock();
+  const MonitorScope lock = writer_.acquire_lock();
   TransactionOptions effective_options = options;
   effective_options.is_strong |=
       options.requires_current_data && services_.sync_policy.should_synchronize();
@@ -118,7 +118,7 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
 }
 
 Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
-  const auto lock = fiber_.wait_for_lock();
+  const MonitorScope lock = writer_.acquire_lock();
   RetryState retry_state = std::exchange(retry_state_, {});
   auto& rows = dynamic_cast<RowTransaction&>(*transaction);
   TRY(rows.finish_execution());
@@ -133,7 +133,7 @@ Result<void> Runner::wait_for_rivals(Transaction& transaction) {
   const std::span<const KeyRead> reads = rows.get_statement_reads();
   for (const KeyRead& read : reads.last(std::min(reads.size(), kMaxAwaitedReadCount))) {
     if (!read.is_row_lock() || !services_.open_writes.is_contended(read.tree)) continue;
-    const auto lock = fiber_.wait_for_lock();
+    const MonitorScope lock = writer_.acquire_lock();
     const std::uint64_t id = rows.get_options().is_replayed
                                  ? compute_checksum(read.range.begin)
                                  : static_cast<std::uint64_t>(read.leaves.back().page);
@@ -222,7 +222,7 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
                        .ticket = std::move(retry_state.ticket)};
   const bool is_bulk = !placement.turn_pages.empty();
   placement.may_run_unlocked = monitor.is_shared() && !is_bulk;
-  if (is_bulk) enter_monitor(monitor);
+  if (is_bulk) monitor.hold();
   if (is_bulk && bulk_turn_policy_.should_queue() && !placement.ticket) {
     placement.pages = placement.turn_pages;
     placement.duration = kExpectedBulkDuration;
@@ -319,7 +319,7 @@ Result<void> Runner::run_with_retries(TransactionOptions options, RetryState& re
       snapshot = writer_.get_reader().try_open_published_snapshot();
     }
     if (!snapshot) {
-      enter_monitor(writer_.get_monitor());
+      writer_.get_monitor().hold();
       if (is_buffered && !writer_.get_sync().is_complete(arrival_round)) TRY(fiber_.synchronize());
       TRY(wait_for_turn(retry_state));
       TRY(fiber_.wait_until_available());
@@ -371,13 +371,9 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
       std::move(snapshot));
   Result<void> result = execute_body(body, *transaction, retry_state);
   if (result && transaction->is_plain_read() && !retry_state.ticket) return Outcome();
-  if (result && transaction->has_busy_leaf_writes()) {
-    enter_monitor(writer_.get_monitor());
-    result = transaction->apply_busy_leaf_writes();
-  }
   if (!result || !transaction->has_pages() || !transaction->can_prepare_without_lock() ||
       transaction->get_view().needs_restart()) {
-    enter_monitor(writer_.get_monitor());
+    writer_.get_monitor().hold();
   }
   if (transaction->is_long()) retry_state.kind = TurnKind::kExclusive;
   retry_state.is_bufferable = is_bufferable(*transaction, /*write_count=*/0);
@@ -412,12 +408,13 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
   // Its snapshot is not retained during the commit.
   transaction.reset();
   writer_.get_monitor().allow_preemption();
-  enter_monitor(writer_.get_monitor());
+  writer_.get_monitor().hold();
   if (retry_state.may_run_unlocked && !retry_state.has_restarted && !is_long &&
-      is_overtaken(prepared)) {
+      !validate_or_rebase(prepared)) {
     PROBE("txn.overtaken_by_thread");
     return Outcome{.kind = Outcome::Kind::kRestarted};
   }
+  prepared.rebaser.reset();
   return try_commit(std::move(prepared), retry_state);
 }
 
@@ -470,7 +467,6 @@ Result<void> Runner::execute_body(PageBody body, PageTransaction& transaction,
                                   const RetryState& retry_state) {
   const auto run_body = [&]() -> Result<void> {
     TRY(body(transaction));
-    if (transaction.has_busy_leaf_writes()) return {};
     return transaction.apply_deferred_writes();
   };
   if (!retry_state.may_run_unlocked) return run_body();
@@ -478,16 +474,18 @@ Result<void> Runner::execute_body(PageBody body, PageTransaction& transaction,
                           retry_state.duration <= kMaxLockedDuration;
   const MonitorScope scope(keeps_lock ? Monitor::find_held() : nullptr);
   transaction.unlock_at_yield();
-  if (!retry_state.has_restarted && !retry_state.ticket && retry_state.kind == TurnKind::kShared) {
-    transaction.defer_busy_leaf_writes();
+  if (!retry_state.has_restarted && !keeps_lock && retry_state.kind == TurnKind::kShared) {
+    transaction.enable_rebasing();
   }
   Result<void> result = run_body();
   writer_.get_monitor().allow_preemption();
   return result;
 }
 
-bool Runner::is_overtaken(const PreparedAttempt& prepared) const {
-  return prepared.abort_cause || writer_.get_pipeline().validate_write_set(*prepared.attempt);
+bool Runner::validate_or_rebase(PreparedAttempt& prepared) const {
+  if (prepared.abort_cause) return false;
+  return !writer_.get_pipeline().validate_write_set(*prepared.attempt) ||
+         (prepared.rebaser && prepared.rebaser->try_rebase(writer_, *prepared.attempt));
 }
 
 // --- Committing ---

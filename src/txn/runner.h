@@ -110,7 +110,8 @@ class Runner final : public TransactionRunner {
   Result<Outcome> execute_buffered(TransactionOptions options, RetryState& retry_state, Body body);
   Result<void> execute_body(PageBody body, PageTransaction& transaction,
                             const RetryState& retry_state);
-  [[nodiscard]] bool is_overtaken(const PreparedAttempt& prepared) const;
+  // Returns false if another thread has overtaken the execution.
+  [[nodiscard]] bool validate_or_rebase(PreparedAttempt& prepared) const;
   Result<Outcome> commit_pages(PreparedAttempt prepared, RetryState& retry_state,
                                std::uint32_t max_retries);
   Result<Outcome> commit_rows(RowTransaction& transaction, RetryState& retry_state);

@@ -48,18 +48,22 @@ struct PageEntry {
 
   // Returns the last write of the chain, or nullptr.
   [[nodiscard]] const UndecidedAccess* find_newest_write() const {
-    return find_last_write(/*includes_hidden=*/true);
+    return find_last_write([](const UndecidedAccess& /*write*/) { return true; });
   }
 
-  // Like find_newest_write, but ignores a hidden attempt.
-  [[nodiscard]] const UndecidedAccess* find_readable_write() const {
-    return find_last_write(/*includes_hidden=*/false);
+  // Like find_newest_write, but ignores a hidden attempt, and those added after max_change_count.
+  [[nodiscard]] const UndecidedAccess* find_readable_write(
+      std::uint64_t max_change_count = UINT64_MAX) const {
+    return find_last_write([&](const UndecidedAccess& write) {
+      return !write.is_hidden && write.change_count <= max_change_count;
+    });
   }
 
  private:
-  [[nodiscard]] const UndecidedAccess* find_last_write(bool includes_hidden) const {
+  template <typename Predicate>
+  [[nodiscard]] const UndecidedAccess* find_last_write(Predicate is_eligible) const {
     for (const UndecidedAccess& access : std::views::reverse(get_undecided_accesses())) {
-      if (access.is_write && (includes_hidden || !access.is_hidden)) return &access;
+      if (access.is_write && is_eligible(access)) return &access;
     }
     return nullptr;
   }
