@@ -24,9 +24,9 @@ std::vector<Change> find_changes(const Page& base, const Page& changed) {
     }
     if (next == end || changed.get_key(next) != key) {
       changes.push_back({2 * index + 1, key});
-    } else if (changed.get_value(next++) != base.get_value(index)) {
-      changes.push_back({2 * index + 1, key});
+      continue;
     }
+    if (changed.get_value(next++) != base.get_value(index)) changes.push_back({2 * index + 1, key});
   }
   for (; next < end; ++next) {
     changes.push_back({2 * base.get_entry_count(), changed.get_key(next)});

@@ -14,6 +14,8 @@ namespace {
 using enum KeyRead::LeafConflict;
 
 constexpr std::size_t kMaxReportedLeafCount = 32;
+// A placement of up to this many reads and writes takes a few milliseconds.
+constexpr std::size_t kMaxAtomicOperationCount = 32'768;
 
 // A key that is inserted and erased again changes no leaf, so its absence needs a vote of its own.
 bool writes_leaf(const KeyRead& read, const RowBuffer& writes) {
@@ -36,6 +38,10 @@ Result<void> isolate_row(const KeyRead& read, PageTransaction& target) {
 
 }  // namespace
 
+bool RowPlacer::is_atomic() const {
+  return transaction_.get_reads().size() + writes_.size() <= kMaxAtomicOperationCount;
+}
+
 Result<void> RowPlacer::load_leaves() {
   absl::InlinedVector<std::string_view, 4> keys;
   for (std::size_t index = 0; index < writes_.size(); ++index) {
@@ -56,7 +62,7 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
   has_schema_changed_ = target.get_schema_version() != transaction_.get_schema_version();
   target.inherit_start(transaction_.get_pages());
   if (target.has_writer_recovered()) return record_conflict(AbortCause::kWriterRecovered);
-  if (reads.size() + writes_.size() <= kMaxAtomicOperationCount) {
+  if (is_atomic()) {
     target.disable_yielding();
     target.disable_spilling();
   }

@@ -8,10 +8,6 @@ namespace quorate {
 // on is unchanged there (W11). No SQL is executed.
 class RowPlacer {
  public:
-  // A placement of up to this many reads and writes takes a few milliseconds. It does not yield, so
-  // that it can follow the writer's undecided attempts.
-  static constexpr std::size_t kMaxAtomicOperationCount = 32'768;
-
   struct Conflict {
     AbortReason reason;
     TreeId tree = PageId::kNone;
@@ -26,6 +22,9 @@ class RowPlacer {
 
   // Ordered by tree and key.
   [[nodiscard]] std::span<const RowBuffer::Write* const> get_writes() const { return writes_; }
+
+  // Returns whether place_rows does not yield, so that it can follow the undecided attempts.
+  [[nodiscard]] bool is_atomic() const;
 
   // Loads the leaves that the writes go to, because a cache miss would restart place_rows.
   Result<void> load_leaves();

@@ -21,6 +21,8 @@ constexpr std::uint32_t kMaxLocalLossCount = 3;
 constexpr std::size_t kLargePageCount = 16;
 // After more losses, a small one also claims the pages that it only validates.
 constexpr std::uint32_t kMaxPartialLossCount = 4;
+// About as many as fill the buffer of a RowTransaction.
+constexpr std::size_t kMaxBufferedOperationCount = 131'072;
 constexpr std::size_t kMaxClaimedPageCount = 32'768;
 // A statement waits only for the rivals on its last reads.
 constexpr std::size_t kMaxAwaitedReadCount = 32;
@@ -41,8 +43,8 @@ constexpr Duration kMaxLockedDuration = 10ms;
 
 // A turn lasts twice as long as the last execution did, plus the slack, up to the maximum.
 constexpr Duration kTurnSlack = 10ms;
-// Stands for the last execution of a bulk placement that has had none.
-constexpr Duration kExpectedBulkDuration = 25ms;
+// A bulk placement is expected to take as long as its transaction did, and at least this long.
+constexpr Duration kMinBulkDuration = 25ms;
 constexpr Duration kMaxIdleDuration = 500ms;
 constexpr Duration kMaxTurnDuration = std::chrono::minutes(2);
 // An execution of this length is too expensive to lose twice. Its retry claims all its pages, and
@@ -53,10 +55,9 @@ Failure make_unknown_outcome_error(std::string_view cause) {
   return make_error(ErrorCode::kOutcomeUnknown, "the outcome of the commit is unknown: {}", cause);
 }
 
-// Returns whether an execution is too long to follow undecided attempts, but its placement is not.
+// Returns whether an execution is too long to follow undecided attempts, but fits a RowTransaction.
 bool is_bufferable(const PageTransaction& pages, std::size_t write_count) {
-  return pages.is_long() &&
-         pages.get_operation_count() + write_count <= RowPlacer::kMaxAtomicOperationCount / 2;
+  return pages.is_long() && pages.get_operation_count() + write_count <= kMaxBufferedOperationCount;
 }
 
 // Returns whether result, of a one-shot body, tells the client something about the data.
@@ -225,7 +226,8 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
   if (is_bulk) monitor.hold();
   if (is_bulk && bulk_turn_policy_.should_queue() && !placement.ticket) {
     placement.pages = placement.turn_pages;
-    placement.duration = kExpectedBulkDuration;
+    placement.duration = std::max(retry_state.duration, kMinBulkDuration);
+    if (!placer.is_atomic()) placement.kind = TurnKind::kExclusive;
     request_turn(placement, kOneShotWaitTimeout);
   }
   Result<void> result = run_with_retries(

@@ -9,6 +9,7 @@ namespace {
 class BulkPlacementTest : public KeyValueScenario {
  protected:
   static constexpr std::size_t kEntriesPerBatch = 200;
+  static constexpr std::size_t kBatchValueBytes = 20'000;
 
   void SetUp() override {
     Scenario::SetUp();
@@ -17,24 +18,26 @@ class BulkPlacementTest : public KeyValueScenario {
   }
 
   // Spreads its entries over the whole index.
-  Result<void> write_batch(Transaction& transaction) {
+  Result<void> write_batch(Transaction& transaction, std::size_t entry_count) {
     const std::size_t batch = batch_count_++;
-    for (std::size_t index = 0; index < kEntriesPerBatch; ++index) {
+    written_entry_count_ += entry_count;
+    for (std::size_t index = 0; index < entry_count; ++index) {
       TRY(transaction.write_derived(get_tree(0), fmt::format("{:03}/{:04}", index, batch),
-                                    std::string(100, 'x')));
+                                    std::string(kBatchValueBytes / entry_count, 'x')));
     }
     return {};
   }
 
   // Runs one client on each writer.
-  void run_loaders(const Nodes& writers, std::size_t batches_per_client) {
+  void run_loaders(const Nodes& writers, std::size_t batches_per_client,
+                   std::size_t entries_per_batch = kEntriesPerBatch) {
     std::size_t finished_count = 0;
     for (const NodeId writer : writers) {
       const auto load = [&, writer](RecordingTransaction&) -> Result<void> {
         const auto runner = get_cluster().find_writer(writer)->engine.create_runner();
         for (std::size_t count = 0; count < batches_per_client; ++count) {
           auto transaction = TRY(runner->begin({.requires_current_data = true}));
-          TRY(write_batch(*transaction));
+          TRY(write_batch(*transaction, entries_per_batch));
           TRY(runner->commit(std::move(transaction)));
         }
         ++finished_count;
@@ -61,6 +64,7 @@ class BulkPlacementTest : public KeyValueScenario {
   }
 
   std::size_t batch_count_ = 0;
+  std::size_t written_entry_count_ = 0;
 };
 
 TEST_F(BulkPlacementTest, LoadersOnThreeWritersRarelyClaimLeavesOrRepeatAPlacement) {
@@ -80,7 +84,17 @@ TEST_F(BulkPlacementTest, LoadersOnThreeWritersRarelyClaimLeavesOrRepeatAPlaceme
   EXPECT_LT(release_count, 5 * kBatchCount);
   EXPECT_LT(Probe::get_counts().at("txn.placed_rows") - initial_placement_count,
             kBatchCount * 3 / 2);
-  EXPECT_EQ(count_entries(), batch_count_ * kEntriesPerBatch);
+  EXPECT_EQ(count_entries(), written_entry_count_);
+}
+
+TEST_F(BulkPlacementTest, PlacementsThatAreNotAtomicTakeTurnsToo) {
+  const std::uint64_t initial_placement_count = Probe::get_counts().at("txn.placed_rows");
+
+  run_loaders({kWriterA, kWriterA, kWriterB}, /*batches_per_client=*/3,
+              /*entries_per_batch=*/33'000);
+
+  EXPECT_LT(Probe::get_counts().at("txn.placed_rows") - initial_placement_count, 2 * 9);
+  EXPECT_EQ(count_entries(), written_entry_count_);
 }
 
 TEST_F(BulkPlacementTest, LoaderCommitsBesideSmallTransactionsThatIgnoreItsTurn) {
@@ -101,7 +115,7 @@ TEST_F(BulkPlacementTest, LoaderCommitsBesideSmallTransactionsThatIgnoreItsTurn)
   is_loading = false;
 
   EXPECT_EQ(wait_for_outcome(updater), Outcome::kCommitted);
-  EXPECT_EQ(count_entries(), batch_count_ * kEntriesPerBatch);
+  EXPECT_EQ(count_entries(), written_entry_count_);
 }
 
 }  // namespace
