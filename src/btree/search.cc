@@ -148,8 +148,9 @@ Result<void> visit_leaves(TreeReader& source, TreeId tree, std::span<const std::
         return !is_beyond(image, lower_bound, target) &&
                choose_child(image, lower_bound, target) == child_index;
       };
-      while (++index < keys.size() && is_in_child({keys[index]})) {
-      }
+      do {
+        ++index;
+      } while (index < keys.size() && is_in_child({keys[index]}));
       visit(TRY(get_child(image, child_index)), index);
     } while (index < keys.size() && !is_beyond(image, lower_bound, {keys[index]}));
   }
