@@ -10,7 +10,7 @@ namespace {
 
 // See journal/writer-threads.md. With fewer cores, one loop and its I/O threads use them all. With
 // more threads, they mostly wait for the writer's lock.
-constexpr std::size_t kMinCoreCount = 8;
+constexpr std::size_t kMinCoreCount = 4;
 constexpr std::size_t kMaxDefaultThreadCount = 6;
 
 // The default is not /tmp, because that is often in memory.
@@ -32,7 +32,7 @@ SqlThreadPlan plan_sql_threads(std::optional<std::size_t> configured_count,
   std::size_t core_count = host_core_count / count_nodes_on_host(NodeRole::kWriter);
   if (count_nodes_on_host(NodeRole::kStorage) > 0) core_count /= 2;
   const std::size_t thread_count = configured_count.value_or(
-      core_count < kMinCoreCount ? 1 : std::min(core_count / 2, kMaxDefaultThreadCount));
+      core_count < kMinCoreCount ? 1 : std::min(core_count - 1, kMaxDefaultThreadCount));
   return {.thread_count = thread_count, .has_io_threads = core_count > 2 * thread_count};
 }
 
