@@ -134,3 +134,23 @@ sibling, so the sibling is not examined.
 An insertion after the last entry of a leaf is not a split key, because on an ascending index the
 next insertions would follow it. A conflict on a page that was only read or locked causes no split.
 Split leaves are not merged again unless rows are deleted.
+
+## The first seconds
+
+From empty event tables, the application mix had a backlog for several seconds. Every writer inserts
+into the same few leaves, and splits around single rows separate them slowly. Even division is much
+faster, but began only at a tree cost of 512.
+
+The variants ran in the simulator, which has no CPU cost: 900 clients, 30,000 commits/s, 0.5 to 1 ms
+between nodes. Each cell is the time in seconds until the p99 was below 40 ms, for each seed.
+
+| Variant | With replay | By default |
+|---|---|---|
+| Division from a cost of 512 | 1.25; 1.25; 1.25; 1.5 | Over 2; 1.75 |
+| From 128 (chosen) | 1.0; 0.75; 1.0; 1.0 | 1.5; 1.5 |
+| From 32 | 0.75; 0.75; 1.25; 1.0 | 1.5; 1.25 |
+| From 512, and a hot leaf is split where the first differing byte of its keys changes | 1.25; 1.25; 1.25; 1.25 | Over 2; 1.75 |
+
+The last row was meant to separate tenants or regions in one step. Its first seed, at 20,000/s, cut the
+highest p99 from 678 to 212 ms. That was chance, as the other seeds show. At 32, a single client error
+would divide a leaf.

@@ -45,3 +45,30 @@ Both include other commits of the same hour.
 The kernel has 35%, of which 16% is waking the receivers and switching tasks. Finding, searching and
 copying cold leaves is about 15%. pgwire, session, executor, table and types are 5%, 5%, 2%, 2% and
 2.5%, and no line of theirs exceeds 1%.
+
+## The application mix
+
+It has 3.5 requests per commit, and a writer's loop took 164 µs per commit with a flat profile. On this
+machine a load that misses the 1 MiB L2 cache usually takes 150 to 320 ns, and a line from another core
+210 ns.
+
+The six writers of one cluster ran different binaries under the same load: replay, no skew, a closed
+loop. Each figure is the loop's mean CPU time per commit, over two writers and five runs of 4 s.
+
+| Variant | µs |
+|---|--:|
+| Before | 164 |
+| An idle connection has no fiber, so a request runs on the most recently used stack | 156 |
+| Also jemalloc never returns memory | 142 |
+
+The second gain contradicts the table above. By default 25% of the heap was on huge pages, because
+returning any free 8 KiB splits one. Without that it was 91%, for 8% more memory. We kept a delay of two
+minutes, so that the memory of a large sort is still returned.
+
+These gained nothing:
+
+| Idea | Result |
+|---|---|
+| The program's code on huge pages | Within 1%, in 20 runs on two busy 8-core machines |
+| At least 0.7, 1.5 or 3 ms between batches and between `sync_logs` rounds, also when a rival waits | The storage loops fell from 93 to 82, 83 and 77 µs per commit. With three threads per writer, the rate stayed at 34,000 to 37,000/s |
+| Threads only on the two busiest writers | The busiest went from 8,400 to between 7,700 and 9,900 commits/s. Its SQL threads spent 45% of their time waiting for the writer's lock |

@@ -16,7 +16,7 @@ constexpr std::uint64_t kHalvingTicks = 250;
 constexpr std::uint64_t kPageCostThreshold = 5;
 // While the cost of a tree's conflicts exceeds both of these, they are too many to deal with row by
 // row, so each also divides its leaf into even parts.
-constexpr std::uint64_t kMinTreeCost = 512;
+constexpr std::uint64_t kMinTreeCost = 128;
 constexpr std::uint64_t kCommitsPerTolerableCost = 16;
 // A re-execution costs 1. Dividing leaves for rare ones would fragment every shared index.
 constexpr std::uint64_t kTreeCostOfClientError = 64;
