@@ -14,7 +14,8 @@ class ProgressPrinter {
   void print_line(std::string_view text) {
     last_print_time_ = Clock::now();
     const std::chrono::duration<double> elapsed = last_print_time_ - start_time_;
-    fmt::print(stderr, "{:7.1f} s  {}\n", elapsed.count(), text);
+    // fmt::print would throw if standard error is a closed pipe or on a full disk.
+    std::fputs(fmt::format("{:7.1f} s  {}\n", elapsed.count(), text).c_str(), stderr);
   }
 
   // Prints text unless a line was printed within the last second.
