@@ -18,6 +18,7 @@ Result<LevelSample> sample_children(TreeReader& source, const LevelSample& paren
       children.push_back(TRY(get_child(*parent.image, index)));
     }
   }
+  if (children.empty()) return make_error(ErrorCode::kUndefinedObject, "the tree has been dropped");
   std::vector<PageId> ids(std::min(children.size(), kSizeSamplePageCount));
   for (std::size_t index = 0; index < ids.size(); ++index) {
     ids[index] = children[index * children.size() / ids.size()];

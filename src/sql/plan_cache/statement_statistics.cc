@@ -51,7 +51,7 @@ void StatementRecorder::record_execution(std::shared_ptr<StatementEntry>& entry,
   entry->counters.add_counters({1, row_count, duration, duration, duration, time * time});
 }
 
-std::shared_ptr<StatementEntry> StatementRecorder::find_or_add_entry(StatementKey key) {
+std::shared_ptr<StatementEntry> StatementRecorder::find_or_add_entry(const StatementKey& key) {
   if (const auto entry = entries_.find(key); entry != entries_.end()) return entry->second;
   if (entries_.size() == kMaxEntryCount) {
     std::vector<std::uint64_t> call_counts;
@@ -63,7 +63,7 @@ std::shared_ptr<StatementEntry> StatementRecorder::find_or_add_entry(StatementKe
     remove_entries(*lower_quartile);
   }
   auto entry = std::make_shared<StatementEntry>(StatementEntry{.role_id = key.first});
-  entries_.emplace(std::move(key), entry);
+  entries_.emplace(key, entry);
   return entry;
 }
 

@@ -55,7 +55,7 @@ class StatementRecorder {
   void reset_counters();
 
  private:
-  std::shared_ptr<StatementEntry> find_or_add_entry(StatementKey key)
+  std::shared_ptr<StatementEntry> find_or_add_entry(const StatementKey& key)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void remove_entries(std::uint64_t max_call_count) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 

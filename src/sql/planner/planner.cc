@@ -144,7 +144,7 @@ Result<std::shared_ptr<const Plan>> plan_query(const ast::Query& query, Statemen
 Result<std::shared_ptr<const Plan>> plan_explain(const ast::Explain& explain,
                                                  StatementContext& context,
                                                  std::span<const Type> parameter_types) {
-  const std::shared_ptr<Plan> plan = TRY(create_plan(*explain.query, context, parameter_types));
+  std::shared_ptr<Plan> plan = TRY(create_plan(*explain.query, context, parameter_types));
   plan->explain_mode = explain.is_analyze ? ExplainMode::kAnalyze : ExplainMode::kPlan;
   plan->returns_rows = true;
   plan->columns = {{"QUERY PLAN", {explain.is_json ? TypeId::kJson : TypeId::kText}}};
