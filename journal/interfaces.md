@@ -72,8 +72,9 @@ virtual machine where repeated runs differ by up to a factor of two. PostgreSQL 
 | Join to 20,000 rows | An integer key is identified by a bijective hash | 85, 169 | 57, 89 | 89 |
 | Four aggregates | Arguments are read in their slots, and a `string_view` no longer passes through the stack | 57, 30 | 38, 24 | 36 |
 
-Two attempts at the index range, where 30% of the time is cache misses in leaves, were reverted.
-Prefetching whole leaves gained nothing (34 ms). Interleaving the searches of 128 keys gave 24 to 32 ms
+Three attempts at the index range, where 30% of the time is cache misses in leaves, were reverted.
+Prefetching whole leaves gained nothing (34 ms), nor did real loads of every cell (21 to 37 ms against 26 to 35).
+Interleaving the searches of 128 keys gave 24 to 32 ms
 against 33 to 50, nothing on three of four similar queries, and would wait for the whole read-ahead window of a
 large value.
 
