@@ -44,9 +44,8 @@ void WorkerPool::run_worker(std::condition_variable& wake_up) {
   for (std::unique_lock lock(mutex_); !is_stopping_;) {
     if (jobs_.empty()) {
       idle_workers_.push_back(&wake_up);
-      wake_up.wait(lock);
-      // The wake-up may be spurious.
-      std::erase(idle_workers_, &wake_up);
+      wake_up.wait(
+          lock, [&] { return is_stopping_ || std::ranges::count(idle_workers_, &wake_up) == 0; });
       continue;
     }
     Task job = std::move(jobs_.front());
