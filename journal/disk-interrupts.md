@@ -30,7 +30,8 @@ idle. A loop that needs 70% of a core saturates there, and a thread that never s
 | Cores 0 to 30 | 21 |
 
 The release's figures were measured under `taskset -c 0-27`, which happened to exclude the core. The affinity of the
-pgbench run is not known.
+pgbench run is not known. On the same cores, pgbench and `quorate bench` agree to within the
+spread between runs.
 
 ## Options
 
