@@ -21,6 +21,7 @@ are comparable.
 | Each entry was searched from the root and kept in two ordered maps | Entries are sorted once. Each parent is searched once and each leaf edited once | One writer: 61 | 83 |
 | A transaction on private pages wrote index entries in row order, and fetched uncached leaves one after another | It defers those entries, up to 4 MiB, and writes them in the same way | Six writers, five of them cold: 37, p99 3.8 s | 68, p99 0.7 s, together with the row above |
 | | The same | One connection: 60 | 71 |
+| A statement of over 16,384 operations was executed, blocked, and executed again in an exclusive turn | Up to 131,072 are buffered, and only their placement needs the turn | 60 `COPY` statements of 20,000 rows: 14.5 s on one writer, 18.7 s on six | 9.3 s, 11.8 s |
 
 In the simulator, 120 batches from three writers released 16,668 claims and were placed 269 times
 without turn pages. The test now allows 600 and 180.
@@ -41,10 +42,37 @@ seconds, because each such try also aborts the holder of the turn.
 | Compressing the redo of all new pages, not only of spilled ones | Six writers: 78 and 75, against 82 and 72 |
 | Sending the votes of a turn's first batch before placing its second | 77 and 78, against 70 and 77 |
 | Three threads on the one writer | 94 against 97. Execution is an eighth of the work, and the rest holds the writer's lock |
-| Four spills in flight instead of one, for `CREATE INDEX` on 100,000 rows | Median 187 ms against 127 ms |
+| Four spills in flight instead of one, for `CREATE INDEX` on 100,000 rows | Median 187 ms against 127 ms, which is within the differences between runs |
+| Spills of a half or a quarter of the size, for the same | 118 to 135 ms against 116 to 120 |
+| An exponential search for the end of a run of keys in one leaf | About 1% of the writer's profile |
 
 Placing all waiting batches in one attempt was not built. It saves the leaves that they share: by
 calculation a quarter at a million rows, and nearly none at ten million.
+
+## Result
+
+Three alternating runs of `benchmarks/compare.py batch-load --warmup 2 --seconds 5`. Its cases follow
+each other on one table, so the one connection has the smallest. Alternating on a table of 0.4 to 2.8 million
+rows, one connection had 67 to 69, and six writers 69 to 75.
+
+| Connections | Before | After | PostgreSQL, 4 of 6 |
+|---|---|---|---|
+| One | 59; 57; 73 | 82; 93; 101 | 40; 42; 47 |
+| Twelve on one writer | 75; 67; 64 | 98; 92; 104 | 119; 129; 123 |
+| Twelve on six writers | 20; 16; 26 | 69; 80; 78 | |
+| Their p99, seconds | 3.3 to 5.2 | 0.2 to 0.4 | |
+
+Other loaders, through psql, in seconds. These are single runs, and the earlier figure is in parentheses.
+The earlier runs shared one cluster, which was freeing the tables of the run before.
+
+| Load | One connection | Twelve on one writer | On six writers | PostgreSQL, twelve |
+|---|---|---|---|---|
+| Four tables of TPC-C with indexes and foreign keys, 1.8 million rows, in `INSERT`s of 512 kB | 19.2 (24.5) | 18.7 (32.2) | 9.9 (11.1) | 13.3 |
+| 1.2 million rows with two random indexes, in `COPY`s of 2,000 | 10.6 (15.5) | 9.1 (14.4) | 11.0 (24.9) | 6.6 |
+| In `COPY`s of 20,000 | 6.9 (10.6) | 10.7 (25.7) | 11.8 (16.5) | 7.9 |
+
+With each `INSERT` inside `BEGIN`, the first load had 35 errors before these changes, on the table leaves
+that neighbouring warehouses share. That rule is unchanged. With replay it has none, and takes 8.4 s.
 
 ## What remains
 
@@ -56,3 +84,9 @@ would overlap the last three with the next placement, but replicas would have to
 One writer is limited by its lock. A written leaf costs it about 5 µs, in cache misses that are spread
 over the search, the copy, the undecided versions, the commit and the freeing of the old version.
 PostgreSQL uses no less CPU time for a batch, but on twelve cores.
+
+Binding is 30% of the writer's time for `INSERT`s whose row counts differ, because they share no template.
+
+`CREATE INDEX` runs at 0.46 to 0.56 of PostgreSQL's speed, and `pgbench -i` at 0.52. Of about 135 ms for
+100,000 rows, 15 scan the table, 6 sort, 88 insert the entries and commit their pages, 14 scan again, and
+12 commit the schema changes. The writer sends each page 17 times, which is a fifth of its CPU time.

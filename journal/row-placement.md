@@ -67,7 +67,8 @@ trees into eighths. Application mix with replay at scale 10, on 8 cores:
 | Never | 379; 429 | 3,021; 3,146 | 1.75 | 9,605 |
 
 The two long runs were on different machines. We chose a threshold between them, 1 per 16 commits, so
-that only a small index that all writers share is divided.
+that only a small index that all writers share is divided. After ten minutes at 6,700 commits/s on the
+same scale and cores, two later builds had 1.46 and 1.29 times the pages of a fresh load.
 
 ## Long one-shot transactions
 
