@@ -59,7 +59,7 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
   conflict_.reset();
   restructured_leaf_ = PageId::kNone;
   const std::span<const KeyRead> reads = transaction_.get_reads();
-  has_schema_changed_ = target.get_schema_version() != transaction_.get_schema_version();
+  has_same_schema_ = target.get_schema_version() == transaction_.get_schema_version();
   target.inherit_start(transaction_.get_pages());
   if (target.has_writer_recovered()) return record_conflict(AbortCause::kWriterRecovered);
   if (is_atomic()) {
@@ -67,6 +67,11 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
     target.disable_spilling();
   }
 
+  for (auto write = writes_.begin(); write != writes_.end();) {
+    const TreeId tree = (*write)->tree;
+    TRY(check_schema(tree));
+    write = std::ranges::upper_bound(write, writes_.end(), tree, {}, &RowBuffer::Write::tree);
+  }
   const bool is_replayed = transaction_.get_options().is_replayed;
   const bool compares_all_reads = is_replayed && has_changed_leaf(target.get_view());
   for (const KeyRead& read : reads) {
@@ -78,11 +83,6 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
     if (!is_replayed && read.on_leaf_conflict == kMoveToNewLeaf)
       TRY(move_generated_key(read, target));
     if (!is_replayed && read.on_leaf_conflict == kIsolate) TRY(isolate_row(read, target));
-  }
-  for (auto write = writes_.begin(); write != writes_.end();) {
-    const TreeId tree = (*write)->tree;
-    TRY(check_schema(tree));
-    write = std::ranges::upper_bound(write, writes_.end(), tree, {}, &RowBuffer::Write::tree);
   }
   if (Rebaser* const rebaser = target.find_rebaser()) record_reads(*rebaser);
   return target.apply_sorted_writes(writes_);
@@ -111,7 +111,7 @@ bool RowPlacer::has_changed_leaf(ReadView& new_view) const {
 }
 
 Result<void> RowPlacer::check_schema(TreeId tree) {
-  if (!has_schema_changed_) return {};
+  if (has_same_schema_) return {};
   const MonitorScope lock = writer_.acquire_lock();
   const SchemaTracker& schema = writer_.get_pipeline().get_schema();
   if (!schema.has_changed_since(tree, transaction_.get_schema_version())) return {};

@@ -64,8 +64,8 @@ class RowPlacer {
   ReadView& view_;
   std::vector<const RowBuffer::Write*> writes_;
   std::optional<Conflict> conflict_;
-  // Between the starts of the transaction and of the current placement.
-  bool has_schema_changed_ = false;
+  // The current placement has the schema version of the transaction, which saves taking the lock.
+  bool has_same_schema_ = false;
   // The last leaf of the current placement that was found to be only split or merged.
   PageId restructured_leaf_ = PageId::kNone;
 };
