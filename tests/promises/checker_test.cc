@@ -150,6 +150,19 @@ TEST_F(CheckerTest, DetectsTwoWinnersEvenIfBothAppendsSurvive) {
   EXPECT_THAT(check_with_final_state({1, 0}), Contains(kOneWinner));
 }
 
+TEST_F(CheckerTest, AcceptsAReplayedLoserOnlyIfAllItsResultsFollowTheWinner) {
+  add_interactive({make_append(kKeyA, {0}), make_append(kKeyB, {0})});
+  TransactionRecord& loser = add_interactive({make_read(kKeyB, {0}), make_append(kKeyA, {0, 1})});
+  move_start(loser, transactions_[0].start_time);
+  EXPECT_THAT(check_with_final_state({0, 1}, {0}), ElementsAre(kOneWinner));
+  loser.is_replayed = true;
+  EXPECT_THAT(check_with_final_state({0, 1}, {0}), IsEmpty());
+  loser.operations.front() = make_read(kKeyA, {});
+  EXPECT_THAT(check_with_final_state({0, 1}, {0}), Contains(kOneWinner));
+  loser.operations.front() = make_read(kKeyB, {});
+  EXPECT_THAT(check_with_final_state({0, 1}, {0}), Contains(kAtomicVisibility));
+}
+
 TEST_F(CheckerTest, DetectsLostUpdate) {
   add_transaction({make_append(kKeyA, {0})});
   add_transaction({make_append(kKeyA, {1})});
