@@ -21,7 +21,6 @@ are comparable.
 | Each entry was searched from the root and kept in two ordered maps | Entries are sorted once. Each parent is searched once and each leaf edited once | One writer: 61 | 83 |
 | A transaction on private pages wrote index entries in row order, and fetched uncached leaves one after another | It defers those entries, up to 4 MiB, and writes them in the same way | Six writers, five of them cold: 37, p99 3.8 s | 68, p99 0.7 s, together with the row above |
 | | The same | One connection: 60 | 71 |
-| A statement of over 16,384 operations was executed, blocked, and executed again in an exclusive turn | Up to 131,072 are buffered, and only their placement needs the turn | 60 `COPY` statements of 20,000 rows: 14.5 s on one writer, 18.7 s on six | 9.3 s, 11.8 s |
 
 In the simulator, 120 batches from three writers released 16,668 claims and were placed 269 times
 without turn pages. The test now allows 600 and 180.
@@ -46,6 +45,13 @@ seconds, because each such try also aborts the holder of the turn.
 | Spills of a half or a quarter of the size, for the same | 118 to 135 ms against 116 to 120 |
 | An exponential search for the end of a run of keys in one leaf | About 1% of the writer's profile |
 
+**Buffering larger statements** was built (`02b1cfe`) and withdrawn. With a limit of 131,072 operations
+instead of 16,384, 60 `COPY` statements of 20,000 rows took 9.3 s instead of 14.5 on one writer, and 11.8
+instead of 18.7 on six. But that table has no unique index on random values. With zones 4 ms apart,
+`bench load --mix application --scale 10` went from 9 s to 19 s and from 21,000 page fetches to 342,000.
+On separate machines it took 271 s instead of about 20. The likely cause is that each unique key is
+checked at the old snapshot, whose uncached versions are fetched one by one.
+
 Placing all waiting batches in one attempt was not built. It saves the leaves that they share: by
 calculation a quarter at a million rows, and nearly none at ten million.
 
@@ -69,7 +75,7 @@ The earlier runs shared one cluster, which was freeing the tables of the run bef
 |---|---|---|---|---|
 | Four tables of TPC-C with indexes and foreign keys, 1.8 million rows, in `INSERT`s of 512 kB | 19.2 (24.5) | 18.7 (32.2) | 9.9 (11.1) | 13.3 |
 | 1.2 million rows with two random indexes, in `COPY`s of 2,000 | 10.6 (15.5) | 9.1 (14.4) | 11.0 (24.9) | 6.6 |
-| In `COPY`s of 20,000 | 6.9 (10.6) | 10.7 (25.7) | 11.8 (16.5) | 7.9 |
+| In `COPY`s of 20,000 | 7.7 (10.6) | 14.5 (25.7) | 18.7 (16.5) | 7.9 |
 
 With each `INSERT` inside `BEGIN`, the first load had 35 errors before these changes, on the table leaves
 that neighbouring warehouses share. That rule is unchanged. With replay it has none, and takes 8.4 s.

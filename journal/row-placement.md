@@ -76,8 +76,8 @@ A batched `INSERT` outlasts its time slice, so it cannot follow undecided attemp
 turns. After one conflict it now runs in the row buffer, and only its placement is atomic.
 
 **Failed:** doing that at any size. The placement of a large `COPY` must yield too, so the work was done
-twice and still took exclusive turns: loading went from 11 s to 37 and 74 s. The limit was 16,384
-operations, until [sorted placements and turn pages](bulk-loading.md) made larger ones pay.
+twice and still took exclusive turns: loading went from 11 s to 37 and 74 s. The limit is now 16,384
+operations.
 
 ## Bugs that tests found
 

@@ -21,8 +21,8 @@ constexpr std::uint32_t kMaxLocalLossCount = 3;
 constexpr std::size_t kLargePageCount = 16;
 // After more losses, a small one also claims the pages that it only validates.
 constexpr std::uint32_t kMaxPartialLossCount = 4;
-// About as many as fill the buffer of a RowTransaction.
-constexpr std::size_t kMaxBufferedOperationCount = 131'072;
+// Keeps the placement atomic. journal/bulk-loading.md has the cost of a higher limit.
+constexpr std::size_t kMaxBufferedOperationCount = 16'384;
 constexpr std::size_t kMaxClaimedPageCount = 32'768;
 // A statement waits only for the rivals on its last reads.
 constexpr std::size_t kMaxAwaitedReadCount = 32;
@@ -55,7 +55,7 @@ Failure make_unknown_outcome_error(std::string_view cause) {
   return make_error(ErrorCode::kOutcomeUnknown, "the outcome of the commit is unknown: {}", cause);
 }
 
-// Returns whether an execution is too long to follow undecided attempts, but fits a RowTransaction.
+// Returns whether an execution is too long to follow undecided attempts, but its placement is not.
 bool is_bufferable(const PageTransaction& pages, std::size_t write_count) {
   return pages.is_long() && pages.get_operation_count() + write_count <= kMaxBufferedOperationCount;
 }
