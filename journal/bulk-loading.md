@@ -73,7 +73,7 @@ The earlier runs shared one cluster, which was freeing the tables of the run bef
 
 | Load | One connection | Twelve on one writer | On six writers | PostgreSQL, twelve |
 |---|---|---|---|---|
-| Four tables of TPC-C with indexes and foreign keys, 1.8 million rows, in `INSERT`s of 512 kB | 19.2 (24.5) | 18.7 (32.2) | 9.9 (11.1) | 13.3 |
+| Four tables of TPC-C with indexes and foreign keys, 1.8 million rows, in `INSERT`s of 512 kB | 21.1 (24.5) | 21.6 (32.2) | 9.3 (11.1) | 13.3 |
 | 1.2 million rows with two random indexes, in `COPY`s of 2,000 | 10.6 (15.5) | 9.1 (14.4) | 11.0 (24.9) | 6.6 |
 | In `COPY`s of 20,000 | 7.7 (10.6) | 14.5 (25.7) | 18.7 (16.5) | 7.9 |
 
