@@ -78,6 +78,7 @@ Freight would gain little, because every writer caches those leaves. It was not 
 | Two batches per round trip, not four | Freight at 40,000/s: 7,200 frames/s against 8,600; p50 18.8 against 19.1 ms | No |
 | Also no watches, a delayed stream and no urgent sends | 5,400 frames/s; p50 17.2 ms, against 16.1 and 19.1 without any change | No |
 | Ten batches per round trip | 10,300 frames/s; p50 16.6 ms | No |
+| The small messages of one loop iteration share an acquisition of the writer's lock (`7d068e6`) | Closed loop: freight 134,700 and 127,100 commits/s against 138,100 and 157,100; application mix 21,600 and 24,400 against 23,000 and 20,400 | No |
 | Abort notices only to the page's claimants and voters | Not measured apart. A writer between two claims would miss one, and speculate on an aborted version for 100 ms | No |
 
 So a third fewer frames do not change the latency on this network. A commit takes three loaded round

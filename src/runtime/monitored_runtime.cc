@@ -60,28 +60,13 @@ void MonitoredNetwork::send_queued_messages() {
   queued_messages_.clear();
 }
 
-// Each acquisition of a shared monitor may wait for another thread, so the small messages of one
-// event loop iteration share one.
 void MonitoredNetwork::handle_message(NodeId sender, std::string_view message) {
-  if (monitor_.is_shared() && message.size() <= kMaxBufferedMessageBytes) {
-    if (received_messages_.empty()) loop_.post([this] { deliver_received_messages(); });
-    received_messages_.emplace_back(sender, message);
-    return;
-  }
   const MonitorScope lock(&monitor_);
-  deliver_received_messages();
   receiver_->handle_message(sender, message);
-}
-
-void MonitoredNetwork::deliver_received_messages() {
-  for (const auto& [sender, message] : std::exchange(received_messages_, {})) {
-    receiver_->handle_message(sender, message);
-  }
 }
 
 void MonitoredNetwork::handle_disconnect(NodeId peer) {
   const MonitorScope lock(&monitor_);
-  deliver_received_messages();
   receiver_->handle_disconnect(peer);
 }
 

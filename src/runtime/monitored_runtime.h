@@ -48,14 +48,11 @@ class MonitoredNetwork final : public Network, private MessageReceiver {
   void send(NodeId destination, std::string_view message) override;
 
  private:
-  static constexpr std::size_t kMaxBufferedMessageBytes = 16 * 1024;
-
   void handle_message(NodeId sender, std::string_view message) override;
   void handle_disconnect(NodeId peer) override;
   void handle_long_transfer(NodeId peer) override;
 
   void send_queued_messages();
-  void deliver_received_messages();
 
   Monitor& monitor_;
   MonitoredLoop& loop_;
@@ -63,8 +60,6 @@ class MonitoredNetwork final : public Network, private MessageReceiver {
   MessageReceiver* receiver_ = nullptr;
   // From other threads.
   std::vector<std::pair<NodeId, std::string>> queued_messages_;
-  // Not delivered yet. Used only by the thread of the loop.
-  std::vector<std::pair<NodeId, std::string>> received_messages_;
 };
 
 }  // namespace quorate

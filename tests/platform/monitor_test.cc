@@ -9,7 +9,6 @@
 #include "platform/loop_thread.h"
 #include "runtime/fiber.h"
 #include "runtime/monitored_runtime.h"
-#include "tests/runtime/recording_receiver.h"
 
 namespace quorate {
 namespace {
@@ -89,6 +88,7 @@ TEST(MonitorTest, FibersOfSeveralThreadsExcludeEachOtherAndTheLoop) {
   EXPECT_EQ(counter, 2 * kThreadCount * kFibersPerThread * kRoundCount);
 }
 
+<<<<<<< ours
 TEST(MonitorTest, SmallMessagesShareAnAcquisitionAndKeepTheirOrder) {
   EpollEventLoop loop;
   int release_count = 0;
@@ -111,5 +111,7 @@ TEST(MonitorTest, SmallMessagesShareAnAcquisitionAndKeepTheirOrder) {
             (std::vector<std::string>{"1:a", "2:b", "1:c", "1:" + large_message}));
 }
 
+=======
+>>>>>>> theirs
 }  // namespace
 }  // namespace quorate

@@ -14,6 +14,16 @@ using testing::ElementsAre;
 constexpr NodeId kFaultyPeer{1};
 constexpr NodeId kHealthyPeer{2};
 
+// Returns every message at once, as if its destination had sent it.
+struct EchoNetwork final : Network {
+  void set_receiver(MessageReceiver& new_receiver) override { receiver = &new_receiver; }
+  void send(NodeId destination, std::string_view message) override {
+    receiver->handle_message(destination, message);
+  }
+
+  MessageReceiver* receiver = nullptr;
+};
+
 class FaultyNetworkTest : public testing::Test {
  protected:
   FaultyNetworkTest() { network_.set_receiver(receiver_); }

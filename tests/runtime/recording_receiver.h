@@ -22,14 +22,4 @@ struct RecordingReceiver final : MessageReceiver {
   std::vector<NodeId> transferring_peers;
 };
 
-// Returns every message at once, as if its destination had sent it.
-struct EchoNetwork final : Network {
-  void set_receiver(MessageReceiver& new_receiver) override { receiver = &new_receiver; }
-  void send(NodeId destination, std::string_view message) override {
-    receiver->handle_message(destination, message);
-  }
-
-  MessageReceiver* receiver = nullptr;
-};
-
 }  // namespace quorate
