@@ -38,6 +38,15 @@ Only the chosen ones were built.
 | p99 at most 1.5 times its usual value | 1.1 to 1.3 times, by the median of per-second values | Yes |
 | Archive at most 5 s behind | Median 0.9 s. At most 1.7 s, and 4.8 s in the run with more scans below | Yes |
 | A node killed during the backup | In two runs, for 15 s each. Both rates held; the highest per-second p99 was 190 ms | Yes |
+| A restore to just before a `DELETE` that passes `bench check` | At 52 GB, the 1,901 deleted rows were back, but `check` was stopped without a result. It passed at 2.4 GB, on one machine | In part |
+
+`check` prints nothing until it ends. It had run for 20 minutes when the machines were given up, the last 13 in
+one scan of all 250 million shipments on one connection. The regional scans had suggested 8 minutes, and the
+difference was not investigated.
+
+On one machine, 100 s of load ran beside 19 random faults: wiped, paused and replaced storage nodes, and killed
+writers and archivers. Backups were killed at random too. Restores from the chain of nine backups, and from the
+first one with the logs, both held exactly the 170,017 acknowledged commits, and passed `check` and `verify --tables`.
 
 The restore sent the pages in 281 s and 859 MB of redo in 25 s, and compared the replicas in 24 s. Redo is
 sent by one thread that waits for each batch, at six times the rate at which it was committed. A day of such
