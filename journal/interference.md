@@ -70,9 +70,17 @@ keeps a lifetime, proportional to its transaction's size. The remaining 220 ms w
 
 ## Queues
 
-A turn commits one job per consumer, so the rate follows the commit latency, which varied with the
-machine's load. Two costs remain. A writer may speculate on the table's leaf but not on that of a
-second index, and then loses there: dropping that index raised 1,630 jobs/s to 2,580. And such losses,
-like those on the rows that `UPDATE` changes, still request about one split per two jobs. Exempting
-every transaction that erases the first entry of any leaf would stop them, but also the splits for a
-hot row whose index entry already has a leaf of its own. That was not tried.
+A turn commits one job per consumer, so the rate follows the commit latency. A consumer queued only for
+the index leaf, and then lost on the table's leaf, which requested about one split per two jobs. A
+transaction that erases the first of several entries of any leaf now requests no split, and queues at once
+for all the pages that it writes. The two were measured together, with `quorate bench --mix queue`:
+
+| Two writers on 8 cores, one run of 5 s | Before | After |
+|---|---|---|
+| 16 consumers by `UPDATE`: jobs/s | 1,449 | 2,880 |
+| Their aborted attempts per job | 0.83 | 0.07 |
+| 16 by `DELETE` | 1,372 | 3,201 |
+| 64 by `UPDATE` | 4,104 | 7,651 |
+
+In the simulator, stopping the splits alone raised 6,130 jobs/s to 7,310. On an idle machine with 32
+cores, 16 consumers take 8,236 jobs/s by `UPDATE`, with no second below 7,300, and 9,133 by `DELETE`.

@@ -144,12 +144,6 @@ std::vector<PageId> ContentionScheduler::find_blocked_pages(const WriteSet& writ
   return pages;
 }
 
-bool ContentionScheduler::has_rival_writers(PageId page) const {
-  const auto queue = queues_.find(page);
-  return queue != queues_.end() &&
-         writer_.get_context().get_tick_count() < queue->second.contention_end_tick;
-}
-
 bool ContentionScheduler::has_held_page(const WriteSet& write_set) const {
   return std::ranges::any_of(write_set.pages, [&](const PageAccess& access) {
     const auto queue = queues_.find(access.page);

@@ -79,9 +79,6 @@ class ContentionScheduler {
   // Makes transactions queue for page until the replicas have said whether it is still contended.
   void record_lost_vote(PageId page);
 
-  // Returns whether other writers have recently competed for page.
-  [[nodiscard]] bool has_rival_writers(PageId page) const;
-
   // Returns whether another transaction has an exclusive turn on a page of write_set.
   [[nodiscard]] bool has_held_page(const WriteSet& write_set) const;
 

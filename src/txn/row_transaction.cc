@@ -137,8 +137,6 @@ Result<void> RowTransaction::compare_reads(std::uint64_t first_number, const Syn
   later_view.move_to(point);
   for (const KeyRead& read : reads_.get_reads_from(first_number)) {
     if (is_stale_ || read.has_same_leaves(later_view)) continue;
-    if (read.leaves.size() == 1 && services_.sync_points.is_replaced_after(*point, read.leaves[0]))
-      continue;
     // A tree whose definition has changed may have been freed.
     is_stale_ = services_.writer.get_pipeline().get_schema().has_changed_since(
                     read.tree, get_schema_version()) &&

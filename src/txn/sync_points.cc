@@ -13,19 +13,7 @@ SyncPointRef SyncPoints::request_point() {
     point->round = round;
     points_.push_back(point);
   }
-  point->own_position.reset();
-  if (writer_.is_available()) point->own_position = writer_.get_pipeline().get_last_position();
   return point;
-}
-
-bool SyncPoints::is_replaced_after(const SyncPoint& point, PageRead leaf) const {
-  const Slot slot = writer_.get_slot();
-  const CommittedPage* const page = writer_.get_reader().find_at(leaf.page, *point.snapshot);
-  // The entries of a later epoch may be those of another process.
-  return point.own_position &&
-         writer_.get_applier().get_applied(slot).position.epoch == point.own_position->epoch &&
-         page != nullptr && page->version == leaf.version + 1 && page->origin.slot == slot &&
-         page->origin.index > point.own_position->index;
 }
 
 void SyncPoints::handle_sync_completion() {

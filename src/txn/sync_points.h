@@ -11,8 +11,6 @@ namespace quorate {
 // acknowledged before the point was requested, and few later ones.
 struct SyncPoint {
   std::uint64_t round = 0;
-  // The end of the writer's own log at the last request, if it was available then.
-  std::optional<LogPosition> own_position;
   // Both are set when the round completes.
   std::shared_ptr<const Snapshot> snapshot;
   std::uint64_t schema_version = 0;
@@ -26,10 +24,6 @@ class SyncPoints {
 
   // Does not wait.
   SyncPointRef request_point();
-
-  // Returns true if this writer replaced the version of leaf only after point was requested, so
-  // that no earlier commit can have changed it. Requires that the round is complete.
-  [[nodiscard]] bool is_replaced_after(const SyncPoint& point, PageRead leaf) const;
 
   void handle_sync_completion();
 

@@ -35,9 +35,6 @@ class CommitPipeline final : private VoteRound::Observer {
   }
   // Changes when the writer loses its epoch or skips entries. Work that began before cannot commit.
   [[nodiscard]] std::uint64_t get_recovery_count() const { return recovery_count_; }
-  [[nodiscard]] LogPosition get_last_position() const {
-    return appender_.get_last_header().position;
-  }
   [[nodiscard]] const SchemaTracker& get_schema() const { return schema_; }
   [[nodiscard]] const UndecidedPages& get_undecided() const { return undecided_; }
   [[nodiscard]] Speculations& get_speculations() { return speculations_; }

@@ -67,34 +67,6 @@ TEST_F(CurrentWriteTest, OneShotThatFailedIsReexecuted) {
             Outcome::kCommitted);
 }
 
-TEST_F(CurrentWriteTest, LaterCommitOfTheOwnWriterIsNotMissed) {
-  commit_key(kWriterA, source_, "key", "old");
-  commit_key(kWriterA, target_, "key", "none");
-  const RuleId rule = hold<SyncReply>(kAnyNode, {kWriterA});
-  const auto commit_before_sync_point = [&] {
-    commit_key(kWriterA, source_, "key", "new");
-    remove_rule(rule);
-    run_for(10ms);
-  };
-  EXPECT_EQ(run_around(plan_interactive(copy_), commit_before_sync_point), Outcome::kCommitted);
-}
-
-TEST_F(CurrentWriteTest, LaterCommitOfTheOwnWriterDoesNotHideAMissedOne) {
-  commit_key(kWriterA, source_, "key", "old");
-  commit_key(kWriterA, target_, "key", "none");
-  const RuleId sync_rule = hold<SyncReply>(kAnyNode, {kWriterA});
-  const std::vector rules = {hold<ChosenEntry>(kAnyNode, {kWriterA}),
-                             hold<FetchReply>(kAnyNode, {kWriterA})};
-  commit_key(kWriterB, source_, "key", "new");
-  const auto commit_before_sync_point = [&] {
-    remove_rules(rules);
-    commit_key(kWriterA, source_, "other key", "later");
-    remove_rule(sync_rule);
-    run_for(10ms);
-  };
-  EXPECT_EQ(run_around(plan_interactive(copy_), commit_before_sync_point), Outcome::kFailed);
-}
-
 TEST_F(CurrentWriteTest, InteractiveWriteFailsAndItsRetrySynchronizesFirst) {
   EXPECT_EQ(run_on_stale_writer(plan_interactive(copy_)), Outcome::kFailed);
   EXPECT_EQ(run_on_stale_writer(plan_interactive(copy_)), Outcome::kCommitted);
