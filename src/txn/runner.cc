@@ -638,7 +638,8 @@ bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) {
   }
   // A transaction that keeps losing may do so on a different page each time.
   const bool is_large = outcome.write_set->pages.size() > kLargePageCount;
-  const std::uint32_t tolerated_loss_count = !retry_state.turn_pages.empty() ? 2 : !is_large;
+  std::uint32_t tolerated_loss_count = is_large ? 0 : 1;
+  if (!retry_state.turn_pages.empty()) tolerated_loss_count = 2;
   if (retry_state.is_long() || retry_state.loss_count > tolerated_loss_count ||
       consumes_queue(*outcome.write_set)) {
     // A page that every writer validates, such as the parent of a foreign key, may never change.
