@@ -88,30 +88,5 @@ TEST(MonitorTest, FibersOfSeveralThreadsExcludeEachOtherAndTheLoop) {
   EXPECT_EQ(counter, 2 * kThreadCount * kFibersPerThread * kRoundCount);
 }
 
-<<<<<<< ours
-TEST(MonitorTest, SmallMessagesShareAnAcquisitionAndKeepTheirOrder) {
-  EpollEventLoop loop;
-  int release_count = 0;
-  Monitor monitor({.is_shared = true, .publish_state = [&] { ++release_count; }});
-  MonitoredLoop monitored_loop(monitor, loop);
-  EchoNetwork target;
-  MonitoredNetwork network(monitor, monitored_loop, target);
-  RecordingReceiver receiver;
-  network.set_receiver(receiver);
-
-  target.send(NodeId{1}, "a");
-  target.send(NodeId{2}, "b");
-  loop.run_until([&] { return receiver.messages.size() == 2; });
-  EXPECT_EQ(release_count, 1);
-
-  const std::string large_message(std::size_t{1} << 20U, 'x');
-  target.send(NodeId{1}, "c");
-  target.send(NodeId{1}, large_message);
-  EXPECT_EQ(receiver.messages,
-            (std::vector<std::string>{"1:a", "2:b", "1:c", "1:" + large_message}));
-}
-
-=======
->>>>>>> theirs
 }  // namespace
 }  // namespace quorate
