@@ -97,6 +97,7 @@ Result<void> RecordSorter::spill_buffer(Transaction& transaction) {
   for (std::size_t position = 0; position < entries_.size(); ++position) {
     prefetch_record(position + kPrefetchDistance);
     TRY(writer.add_record(get_buffered_record(entries_[position])));
+    TRY(transaction.check_for_interrupt());
   }
   runs_.push_back(TRY(writer.finish_run()));
   clear_buffer();
