@@ -79,7 +79,7 @@ CASES = {
                             writer_index=1, pause_seconds=0.005)}),
     "long-batch": Case(create_table("batched", 1000), {
         "batches": Activity(r"UPDATE batched SET total = total + 1\; SELECT pg_sleep(30)"),
-        "short": update_random_rows("batched", 1000)}, min_seconds=62),
+        "short": update_random_rows("batched", 1000)}, min_seconds=95),
     "scan": Case(create_table("scanned", 2_000_000), {
         "scans": Activity("SELECT max(note), sum(total) FROM scanned", writer_index=2),
         "short": update_random_rows("scanned", 2_000_000)}),

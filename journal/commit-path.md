@@ -166,6 +166,40 @@ Means and ranges of four simultaneous runs of 3 s, at a load average of 35 to 49
 | Without the last one | 27,322 | 44.7 (42.3 to 50.3) |
 | With all | 29,814 | 40.7 (35.9 to 43.4) |
 
+## The roofline again
+
+Freight on six writers at 142,000/s, in µs per commit. The floors are estimates: a cache miss takes 0.2 µs here, and
+only independent ones overlap.
+
+| Part | Measured | Floor | The floor assumes |
+|---|---|---|---|
+| Writers' socket calls | 27 | 17 | One request, one reply and the frames, with no spinning |
+| Protocol, sessions and SQL | 17 | 8 | 25 misses on a connection's state, and 3 µs of instructions |
+| Searches, page edits, votes and the log | 13 | 6 | Three dependent misses in each of 3 leaves and 3 parents |
+| Other writers' redo | 4 | 2 | 14 overlapped table lookups, and 4 cached pages |
+| The loops' system calls and wake-ups | 5 | 2 | A loop that never sleeps |
+| Storage nodes | 51 | 37 | The first table, with half of its messages |
+| Servers | 117 | 72 | |
+
+The parts of the loop are shares of its profile. With the client's 22 µs, 31 cores would allow 330,000/s at the
+floor and 220,000/s at today's cost. Six loops of 39 µs allow 155,000/s, so they are still the limit, and
+195,000/s needs loops of 30 µs. No function of theirs takes more than 2 µs.
+
+One table for cached and undecided pages, shared snapshot registrations, and no mutex with one thread
+took about 1 µs off the lookups, but the loops remain 5 to 10% slower than the release's. Three alternating rounds
+of 3 s (hot row: 2 s), of which other work disturbed the second:
+
+| | `3563e5c` | With these changes |
+|---|---|---|
+| Freight, commits/s | 143,358; 80,166; 128,975 | 141,970; 112,124; 116,256 |
+| Its loops, µs per commit | 36.7; 45.9; 38.3 | 38.6; 41.1; 42.3 |
+| One hot row, commits/s | 60,951; 62,423; 57,392 | 47,520; 54,954; 51,066 |
+| Its loops, µs per commit | 40.3; 40.5; 43.3 | 46.9; 45.9; 49.5 |
+
+Two further pairs put the hot row 7% and 11% behind. Its turns are serial, and each transaction resumes in its turn
+on a cold stack. The profiles differ by 1.5 µs in `txn/`, 1.2 in `sql/` and 1.7 in the kernel, and by less than 0.5 in
+any one function outside the kernel. Latches were a wrong guess: a writer with one thread takes none.
+
 ## Stalls
 
 Nodes now log any event loop delay or WAL write of 50 ms or more. In the three rounds above, the last ten

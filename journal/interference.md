@@ -84,3 +84,32 @@ for all the pages that it writes. The two were measured together, with `quorate 
 
 In the simulator, stopping the splits alone raised 6,130 jobs/s to 7,310. On an idle machine with 32
 cores, 16 consumers take 8,236 jobs/s by `UPDATE`, with no second below 7,300, and 9,133 by `DELETE`.
+
+## Beside 40,000 commits/s
+
+`benchmarks/interference.py`, six writers, scale 10, single runs of 2 to 7 s. No epoch was lost and no transaction
+failed. Other work shared the disk, so the first run replaced each synced WAL write by a sleep of 200 µs. The second,
+with synced writes, misses 25 ms even without a background activity, so it does not isolate their effect.
+
+| Activity | Without syncing: p99; maximum, ms | Synced |
+|---|---|---|
+| None | 6.0; 11 | 28; 58 |
+| 8 CPU-bound joins | 6.3; 12 | 66; 96 |
+| `jsonb_agg` of 100,000 rows | 12.8; 27 | 44; 100 |
+| 64 sorts | 26.9; 1,035, before the fix below | 70; 108 |
+| `CREATE TABLE` among 10,000 | 18.3; 41, on busy cores | 11.5; 28 |
+| A scan of a table that is being updated | 7.4; 13 | 61; 99 |
+| `UPDATE` of 1,000,000 busy rows, which did not finish in either run | 97; 269 | 27; 213 |
+| `DELETE` of 250,000 rows with a uuid index | 13.2; 49 | 75; 122 |
+
+Matching a profile with the loop iterations of over 8 ms gave the causes:
+
+- A sort wrote a whole run without yielding, for up to 14 ms, so one round over 64 sorts took most of a second.
+  It now yields.
+- The large `UPDATE` stalls its writer three times, for 87, 196 and 44 ms: when it claims its leaves, submits them, and
+  learns the outcome. Two thirds of that are first touches of huge pages, each of which takes 9 ms on this
+  virtual machine. The rest is 35 to 45 ms each of loops over its pages that cannot yield. Neither is fixed. A thread that keeps
+  some touched memory in the allocator would remove the first part.
+
+The batch of 30 s ran only beside 1,000 commits/s, whose p99 was 14.5 ms. It committed after 90 s, in its third
+execution. The second is buffered and has no turn, so it loses to the short writes as the first did.

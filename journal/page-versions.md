@@ -35,3 +35,21 @@ profile, so the gain is about 5% of the writer, not the 7% that the sums suggest
 
 The cost is memory: 8.5 KiB for a page that was only read and 10.5 KiB for an updated one, plus 4
 bytes per entry above 106 entries.
+
+## Old versions of other writers' pages
+
+With interactive transactions some snapshot is always open, so each record of another writer copied its
+page to keep the old version. A writer reads such a page about once in 70 writes.
+
+- **Buffering the records per page until it is read** would save the copies and some cache misses. But a read
+  would then need the writer's lock, and the estimated gain over the next option is 3 to 4% of a loop. Not built.
+- **After 8 kept versions without a read, the page is changed in place**, unless a snapshot older than 200 ms
+  sees it. Built. A short transaction that needs the old version fetches it, which happened in 0.9% of the commits.
+
+Application mix on six writers, in µs of their loops per commit, from one pair of profiles:
+
+| Function | Before | After |
+|---|---|---|
+| Copying a page | 4.3 | 1.4 |
+| Freeing old versions | 3.2 | 1.1 |
+| `memmove`, all callers | 6.0 | 4.2 |

@@ -3,8 +3,8 @@
 ## Problem
 
 A writer committed about 30,000/s on any machine, because one event loop did everything but the socket
-calls. The goal was 100,000/s for the regional mix, and 70% of linear from 1 to 4 threads. The result is
-about 80,000/s and 58%.
+calls. The goal was 100,000/s for the regional mix, and 70% of linear from 1 to 4 threads. The first version reached
+about 80,000/s and 58%, and the [second](#less-work-under-the-lock) 90,000 to 100,000/s and 63%.
 
 That loop's profile under regional, at `3563e5c`:
 
@@ -71,8 +71,6 @@ Single runs:
 | Freight on six writers of this machine | 117,736/s at 83 µs | 116,352/s at 117 µs with 2 each |
 | p50 and p99 at 15,000/s beside four long joins | 3.7 and 6.8 ms | 2.6 and 7.2 ms with 6 |
 
-Hence the default: one thread below 8 cores per writer, and at most six.
-
 ## Each change by itself
 
 Single runs of 3 or 4 s. The machine's speed varied by 25% between sessions, so compare only within a row.
@@ -102,6 +100,60 @@ Single runs of 3 or 4 s. The machine's speed varied by 25% between sessions, so 
 - **The unlocked read skipped S8's check for a recovery.** A reader could miss a pending commit on one page
   and see it on the next. Reading the code again found that; 430 seeds and the history check had not.
   `ReaderThatPassesItAfterALostEpochSeesNoneOfIt` reproduces it.
+
+## Less work under the lock
+
+A cache line from another core takes 230 ns on this machine, so 10 µs under the lock are about 45 such
+lines. A temporary build that timed each acquisition by call site showed, per regional commit, 1.2 µs to
+start, 3.8 to submit and 6.6 on the commit loop. The application mix also repeated a third of its
+executions under the lock, and placed every interactive transaction there.
+
+| Change | Effect |
+|---|---|
+| Whoever releases the lock publishes a `ReadState`, which executions share. A reply without the lock waits until its commit is published | A one-shot transaction takes the lock once, and a plain read never |
+| The attempt is built, and the transaction destroyed, before the lock is taken | Submitting fell from 3.8 to 2.4 µs |
+| Cached and undecided versions share one table entry of one cache line. The loop prefetches attempts in groups of eight, and frees old versions without the lock | Together: the commit loop fell from 9.0 to 6.6 µs |
+| Placements run without the lock, and an overtaken execution is rebased (W13) | Application mix: 20,519/s to 28,826/s. Repeated executions fell from 30% to 1% |
+
+The first three took regional with 4 threads from 76,863/s to 106,418/s. These are single runs of 2 or 3 s. Other
+work kept the disk busy, so they and the failures below ran with a sleep of 200 µs in place of each synced WAL write.
+
+With synced writes, in three alternating rounds of 3 s, `check` passing:
+
+| Threads | Commits/s | p99, ms | Writer's CPU, µs per commit |
+|---|---|---|---|
+| 1 | 45,701; 33,494; 31,402 | 38; 48; 55 | 46; 58; 64 |
+| 4 | 98,026; 84,463; 81,502 | 21.8; 23.3; 23.2 | 63; 69; 76 |
+| 6 | 90,167; 91,365; 99,905 | 22.5; 22.3; 20.0 | 76; 75; 84 |
+
+That is 54%, 63% and 65% of linear. A SQL thread now takes 40 to 48 µs per commit, against 22 to 31 for a
+loop that does everything: it still polls for the lock, and most pages were last touched by another core.
+
+### What failed
+
+- **Suspending a fiber that finds the lock taken**, so that its thread executes the next request
+  (`6f5e8a0`, removed by `aabed1e`). Executions that wait overtake each other: with an unbounded queue, 47% were
+  repeated. Queues of 0, 3 and 8 fibers gave 106,418, 101,350 and 110,696/s on regional, and queues of 0 and 4 gave
+  23,384 and 21,125/s on the application mix. It was not tried again with rebasing.
+- **Deferring index writes to busy leaves until the lock is held** (`8baaa77`, removed by `aabed1e`). The guess was
+  that the end of the timestamp index overtook everybody. It gained at most 8%, and a count by tree then showed
+  that 95% of the conflicts were on different rows of one small table. Rebasing covers both.
+
+Not tried: a copy of the internal pages for each thread, which would save about 2 µs of latches and reference
+counts, and reading changed pages without the lock. Those reads are half of the application mix's acquisitions.
+
+### The default thread count
+
+One writer, its storage nodes and the clients, all on 8 cores, in single runs:
+
+| Threads | Regional, 300 clients | Regional, 8 clients | One hot row, 100 clients |
+|---|---|---|---|
+| 1 | 35,154/s | 5,026/s | 31,847/s |
+| 4 | 47,944/s | 4,926/s | 29,980/s |
+| 8 | 43,706/s | 4,650/s | 32,513/s |
+
+Six writers on 32 partly busy cores lose with threads: the application mix committed 31,778, 21,438 and 15,075/s
+with 1, 2 and 3 each. So a writer with at least 4 cores of its own uses all but one, up to six.
 
 ## Checks
 

@@ -19,8 +19,8 @@ enum class Visibility : std::uint8_t {
 // The page versions that one execution of a transaction sees: the applied snapshot at its start,
 // plus whole undecided attempts.
 //
-// The undecided attempts are those at its start, but superseded undecided versions are not kept. So
-// when a read finds that its page has changed since, a view that has seen no undecided version
+// The undecided attempts are those at its start, but their versions are not kept once they commit.
+// So when a read finds that its page has changed since, a view that has seen no undecided version
 // continues at its snapshot, and one that has must be restarted.
 //
 // A read of an unchanged, cached page does not take the writer's lock.

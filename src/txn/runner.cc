@@ -373,6 +373,7 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
       std::move(snapshot));
   Result<void> result = execute_body(body, *transaction, retry_state);
   if (result && transaction->is_plain_read() && !retry_state.ticket) return Outcome();
+  // An ordinary execution prepares its attempt before it takes the lock.
   if (!result || !transaction->has_pages() || !transaction->can_prepare_without_lock() ||
       transaction->get_view().needs_restart()) {
     writer_.get_monitor().hold();
