@@ -109,3 +109,41 @@ reply from an earlier process of the retired node.
 | In a lasting partition, a writer gets its links to a promoted node back if the promotion took its quorum within the first second | Weaker for that second, in which the planner cannot know of the links. It restores only the promise's premise, and the 5 s bound stays |
 | The page oracle also takes a writer's oldest snapshot from its holds | Equal: a hold announces the same snapshot as a heartbeat |
 | `ErasedSegmentIsNotOfferedAsACopy` waits 2 ms instead of 1 µs before the retirement | Stricter: the request now has time to arrive under the old membership |
+
+# The third review
+
+After 388654f came run-time plan choices, the partitioned hash join, rebasing, deferred index writes,
+waits on contended tables, schemas and restores by time. The reviewer had written none of them.
+
+## Checks
+
+None found a wrong answer, a crash or a lost write. They ran once on a local cluster, without faults.
+
+| Area | Check |
+|---|---|
+| Plan choices and joins | About 15,000 random queries and updates on tables of up to 20,000 rows, with `work_mem` from 64 kB, against PostgreSQL 15. They had outer joins, orders, limits, row locks, updates of the scanned index, and keys of mixed types |
+| Templates | Over 100 expressions, each with four sets of literals, compared in values and result types |
+| `numeric`, `LIKE`, JSON | 12,000, 24,000 and 18,000 random pairs of operands |
+| Schemas | Prepared and cached statements across changes of `search_path`, rollbacks and `REVOKE`. A `regclass` value and the size functions need no `USAGE`, which the manual now says |
+| Rebasing, deferred writes, restarted statements | 20 clients on two writers of four threads, about 107,000 transactions. Sums, counters, and the row counts of tables and indexes agreed |
+| Restore by time | One restore under that load. Its counter lay between the values read just before and after the requested time |
+
+`ContendedStatement` relies on one schema version having one `Catalog` object. Otherwise
+`replace_snapshot` would discard the replay log, and the restart would replay nothing. `CatalogCache`
+ensures that unless it holds 64 versions newer than a snapshot that has just been taken.
+
+## Changes to existing fault tests
+
+| Change | As strict as before? |
+|---|---|
+| The M6 mutations for page reads and for copies became one, of their shared guard | Weaker: a test of either would detect it. **Tightened:** each call is mutated again, and each `ErasureTest` case fails under its own mutation |
+| The mutations of W12 and S4 were rewritten | Equal: each removes the same clause |
+| `RowsWrittenTogetherStayOnOneLeaf` gives each client its own value | Stricter: exactly one winner per round, instead of at most two. With equal values, a retry changed only one row, which is not the case that the test names |
+| Odd SQL seeds treat every table as contended | The same faults and checks, on more code. Only half of a sweep's seeds now run with the default threshold |
+| The SQL seeds take a `SqlWorkload` | Equal: the same programs, weights, allowed errors and final checks. Only the lock workload disconnects after an error |
+| `ForcedRestartTest` draws an id for each restart, and `ForcedRestartListKeepsItsStoredBytes` has that id | Equal. No release has written that record |
+| `OneVersionIn256NeedsANewImage` passes single versions | Equal for the predicate. The loop over a checkpoint's revisions moved to `page_database.cc` and has no direct test; it affects only speed |
+| `WritesResumeWhenSpaceReturns` shares its file size limit with a new test | Equal: the same limit and assertions |
+
+The other changes in `tests/simulation`, `tests/cluster` and `tests/storage` only add cases or
+assertions. The model is unchanged.
