@@ -42,6 +42,14 @@ class Runner final : public TransactionRunner {
   Result<void> run_with_precedence(TurnKind kind, PageBody body);
 
  private:
+  // A transaction with more pages than this claims them all after its first loss.
+  static constexpr std::size_t kLargePageCount = 16;
+  // Older than any waiting transaction.
+  static constexpr Priority kPrecedence = Duration(std::chrono::hours(24)).count() * kSlotCount;
+  static constexpr Duration kOneShotWaitTimeout = std::chrono::seconds(10);
+
+  static bool consumes_queue(const WriteSet& write_set);
+
   // What one transaction carries from each execution to the next.
   struct RetryState {
     Priority priority = 0;

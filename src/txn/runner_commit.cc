@@ -1,0 +1,151 @@
+// Submits an attempt and waits for its outcome.
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "txn/runner.h"
+
+namespace quorate {
+namespace {
+
+using std::chrono_literals::operator""ms;
+
+// After a cascading abort, an attempt counts as this much older. It then keeps the pages that it
+// had won, although their losers have claimed them meanwhile, and does not start another cascade.
+constexpr Priority kCascadeSeniority = Duration(250ms).count() * kSlotCount;
+constexpr Duration kSchemaChangeTimeout = 15'000ms;
+constexpr std::uint64_t kInterruptDelayTicks = 5;
+
+Failure make_unknown_outcome_error(std::string_view cause) {
+  return make_error(ErrorCode::kOutcomeUnknown, "the outcome of the commit is unknown: {}", cause);
+}
+
+}  // namespace
+
+Result<Runner::Outcome> Runner::try_commit(PreparedAttempt&& prepared, RetryState& retry_state) {
+  SyncPolicy& policy = services_.sync_policy;
+  if (std::ranges::any_of(prepared.confirming_pages,
+                          [&](PageId page) { return policy.is_contended(page); })) {
+    retry_state.ticket.reset();
+    return Outcome{.kind = Outcome::Kind::kUnconfirmed, .write_set = prepared.attempt};
+  }
+  Outcome outcome = TRY(submit(prepared, retry_state));
+  if (outcome.kind == Outcome::Kind::kCommitted) {
+    for (Separator& split : prepared.splits) {
+      services_.maintenance.add_separator(std::move(split));
+    }
+  } else if (!prepared.confirming_pages.empty()) {
+    // The next execution then needs no confirmation.
+    services_.sync_points.request_point();
+    for (const PageId page : outcome.get_lost_pages()) {
+      if (std::ranges::count(prepared.confirming_pages, page) == 0) continue;
+      PROBE("txn.lost_confirmation");
+      policy.record_lost_confirmation(page);
+      outcome.kind = Outcome::Kind::kUnconfirmed;
+    }
+  }
+  return outcome;
+}
+
+Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, RetryState& retry_state) {
+  using enum Outcome::Kind;
+  WriteSet& write_set = *prepared.attempt;
+  auto ticket = std::move(retry_state.ticket);
+  const auto predecessors = write_set.predecessors;
+  if (write_set.is_empty()) {
+    ticket.reset();
+    if (TRY(wait_for_predecessors(predecessors))) return Outcome{.kind = kCommitted};
+    prepared.abort_cause = AbortCause::kPredecessorAborted;
+  }
+  if (prepared.abort_cause) {
+    return Outcome{.kind = kAborted,
+                   .write_set = prepared.attempt,
+                   .reason = {.cause = *prepared.abort_cause}};
+  }
+  write_set.priority = retry_state.priority;
+  if (!ticket || !ticket->has_timed_out() || services_.scheduler.has_held_page(write_set)) {
+    std::vector<PageId> pages = services_.scheduler.find_blocked_pages(write_set);
+    if (!pages.empty()) {
+      return Outcome{
+          .kind = kBlocked, .write_set = prepared.attempt, .blocked_pages = std::move(pages)};
+    }
+  }
+
+  if (retry_state.follows_cascade) write_set.priority -= kCascadeSeniority;
+  write_set.is_urgent = ticket && ticket->is_contended();
+  const AttemptRef attempt = writer_.get_pipeline().try_submit(std::move(prepared.attempt));
+  prepared.pins.release_pages();
+  services_.pending_commits.add(attempt);
+  ticket.reset();
+  const auto is_visible = [&reader = writer_.get_reader()](const AttemptRef& candidate) {
+    return candidate->is_committed() && reader.is_published(*candidate);
+  };
+  // After a plain commit, the reply does not have to wait for the writer's lock.
+  const auto is_finished = [&] {
+    // It is about to be destroyed.
+    attempt->prefetch();
+    return is_visible(attempt) && std::ranges::all_of(predecessors, is_visible) &&
+           attempt->altered_trees.empty() && prepared.splits.empty();
+  };
+  if (attempt->has_result() || !fiber_.wait_and_unlock_if(attempt->get_waiters(), is_finished)) {
+    TRY(wait_for_commit(*attempt));
+    if (attempt->is_aborted()) {
+      return Outcome{.kind = kAborted, .write_set = attempt, .reason = attempt->get_abort_reason()};
+    }
+    if (!TRY(wait_for_predecessors(predecessors))) {
+      return Outcome{.kind = kAborted,
+                     .write_set = attempt,
+                     .reason = {.cause = AbortCause::kPredecessorAborted}};
+    }
+  }
+  if (!attempt->pages.empty()) services_.conflicts.record_commit();
+  if (!attempt->altered_trees.empty()) TRY(wait_for_schema_change(*attempt));
+  return Outcome{.kind = kCommitted};
+}
+
+// As in PostgreSQL, an interrupt that races with a healthy commit loses. One that finds the attempt
+// appended has to wait, because it could not be reported as aborted.
+Result<void> Runner::wait_for_commit(const Attempt& attempt) {
+  const auto has_result = [&] { return attempt.has_result(); };
+  Result<void> interrupt = fiber_.wait_interruptibly(attempt.get_waiters(), has_result);
+  if (!interrupt) fiber_.wait_for_outcome(attempt, kInterruptDelayTicks);
+  if (attempt.is_voting()) {
+    PROBE("commit.interrupted");
+    writer_.get_pipeline().abort_attempt(attempt, AbortCause::kInterrupted);
+    return interrupt;
+  }
+  fiber_.wait_until(attempt.get_waiters(), has_result);
+  if (attempt.is_committed() || attempt.is_aborted()) {
+    return {};
+  }
+  return make_unknown_outcome_error("its log entry did not reach a quorum in time");
+}
+
+Result<bool> Runner::wait_for_predecessors(std::span<const AttemptRef> predecessors) {
+  for (const AttemptRef& predecessor : predecessors) {
+    fiber_.wait_until(predecessor->get_waiters(), [&] { return predecessor->has_result(); });
+    if (predecessor->is_aborted()) return false;
+    if (!predecessor->is_committed()) {
+      return make_error(ErrorCode::kUnavailable, "this writer's log has no quorum");
+    }
+  }
+  return true;
+}
+
+Result<void> Runner::wait_for_schema_change(const Attempt& attempt) {
+  // A slot that is closed after this round applies the change before it opens again (C2).
+  const std::uint64_t round = writer_.get_sync().request_round();
+  const auto is_acknowledged = [&] {
+    return writer_.get_sync().is_complete(round) &&
+           writer_.is_acknowledged_by_all(
+               {.slot = writer_.get_slot(), .index = attempt.get_log_index()});
+  };
+  const MonotonicTime deadline = writer_.get_context().get_time() + kSchemaChangeTimeout;
+  fiber_.wait_until(writer_.get_progress_waiters(), [&] {
+    return is_acknowledged() || writer_.get_context().get_time() > deadline;
+  });
+  if (is_acknowledged()) return {};
+  return make_unknown_outcome_error("not every writer has confirmed the schema change");
+}
+
+}  // namespace quorate

@@ -1,0 +1,199 @@
+// Begins interactive transactions, and places their rows at the commit.
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/probe.h"
+#include "txn/runner.h"
+
+namespace quorate {
+namespace {
+
+using std::chrono_literals::operator""ms;
+
+// A statement waits only for the rivals on its last reads.
+constexpr std::size_t kMaxAwaitedReadCount = 32;
+constexpr Duration kInteractiveWaitTimeout = 1000ms;
+constexpr Duration kRetryWindow = 1000ms;
+// A bulk placement is expected to take as long as its transaction did, and at least this long.
+constexpr Duration kMinBulkDuration = 25ms;
+constexpr Duration kMaxIdleDuration = 500ms;
+
+}  // namespace
+
+Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& options) {
+  const MonitorScope lock = writer_.acquire_lock();
+  TransactionOptions effective_options = options;
+  effective_options.is_strong |=
+      options.requires_current_data && services_.sync_policy.should_synchronize();
+  if (effective_options.is_strong) TRY(fiber_.synchronize());
+  RetryState retry_state = take_retry_state(TurnKind::kExclusive);
+  if (retry_state.lost_leaf) {
+    TRY(services_.open_writes.add_write(open_writes_, fiber_, *retry_state.lost_leaf,
+                                        OpenWrites::OnRival::kWait));
+  }
+  if (!retry_state.pages.empty()) request_turn(retry_state, kInteractiveWaitTimeout);
+  TRY(wait_for_turn(retry_state));
+  TRY(fiber_.wait_until_available());
+  retry_state_ = std::move(retry_state);
+  return std::make_unique<RowTransaction>(services_, fiber_, effective_options);
+}
+
+Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
+  const MonitorScope lock = writer_.acquire_lock();
+  RetryState retry_state = std::exchange(retry_state_, {});
+  auto& rows = dynamic_cast<RowTransaction&>(*transaction);
+  TRY(rows.finish_execution());
+  const Outcome outcome = TRY(commit_rows(rows, retry_state));
+  if (outcome.kind == Outcome::Kind::kCommitted) return {};
+  return record_interactive_loss(rows, std::move(retry_state), outcome);
+}
+
+Result<void> Runner::wait_for_rivals(Transaction& transaction) {
+  auto& rows = dynamic_cast<RowTransaction&>(transaction);
+  open_writes_.record_activity();
+  const std::span<const KeyRead> reads = rows.get_statement_reads();
+  for (const KeyRead& read : reads.last(std::min(reads.size(), kMaxAwaitedReadCount))) {
+    if (!read.is_row_lock() || !services_.open_writes.is_contended(read.tree)) continue;
+    const MonitorScope lock = writer_.acquire_lock();
+    const std::uint64_t id = rows.get_options().is_replayed
+                                 ? compute_checksum(read.range.begin)
+                                 : static_cast<std::uint64_t>(read.leaves.back().page);
+    // The commit of a rival would wait for the end of this transaction's turn.
+    TRY(services_.open_writes.add_write(
+        open_writes_, fiber_, {read.tree, id},
+        retry_state_.ticket ? OpenWrites::OnRival::kReplace : OpenWrites::OnRival::kWait));
+    if (read.has_same_leaves(rows.get_pages().get_view())) continue;
+
+    TRY(fiber_.wait_until_available());
+    ReadView newest_view(writer_, fiber_, Visibility::kCommitted);
+    newest_view.include_commits(services_.pending_commits);
+    RowPlacer placer(services_, rows);
+    Result<void> result = placer.check_row_lock(read, newest_view);
+    if (result) continue;
+    if (!placer.get_conflict()) return result;
+    PROBE("txn.early_loss");
+    placer.report_lost_leaves();
+    retry_state_.ticket.reset();
+    Outcome outcome = make_conflict_outcome(placer);
+    outcome.is_early = true;
+    return record_interactive_loss(rows, std::exchange(retry_state_, {}), outcome);
+  }
+  return {};
+}
+
+void Runner::release_rivals() {
+  if (open_writes_.is_empty() && !retry_state_.ticket) return;
+  const MonitorScope lock = writer_.acquire_lock();
+  services_.open_writes.remove_writes(open_writes_);
+  retry_state_.ticket.reset();
+}
+
+Runner::Outcome Runner::make_conflict_outcome(const RowPlacer& placer) {
+  return {.kind = Outcome::Kind::kAborted,
+          .write_set = std::make_shared<WriteSet>(placer.list_checked_leaves()),
+          .reason = placer.get_conflict()->reason};
+}
+
+Failure Runner::record_interactive_loss(RowTransaction& rows, RetryState retry_state,
+                                        const Outcome& outcome) {
+  PROBE("txn.interactive_loss");
+  if (!rows.has_buffered_work() && !retry_state.is_long()) record_conflict(outcome);
+  // The client may retry late, on another connection or never, so no page is reserved until its
+  // next transaction begins. Even then, one loss on a page that is not known to be hot is no reason
+  // to.
+  std::vector<PageId> lost_pages = outcome.get_lost_pages();
+  if (!rows.get_options().is_replayed &&
+      (std::exchange(retry_state.is_retry, true) || lost_pages == last_lost_pages_ ||
+       retry_state.is_long())) {
+    // Among this writer's interactive transactions, no claim is needed to go first.
+    if (outcome.is_early && outcome.reason.conflicting_slot == writer_.get_slot() &&
+        !retry_state.lost_leaf) {
+      retry_state.lost_leaf = {outcome.find_lost_access()->tree,
+                               static_cast<std::uint64_t>(outcome.reason.page)};
+    } else {
+      add_lost_pages(retry_state, outcome);
+    }
+  }
+  last_lost_pages_ = std::move(lost_pages);
+  retry_state_ = std::move(retry_state);
+  retry_deadline_ = writer_.get_context().get_time() + kRetryWindow;
+  return make_loss_error(outcome);
+}
+
+Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetryState& retry_state) {
+  PageTransaction& pages = transaction.get_pages();
+  // An idle client may be waiting for the transactions that its own turn delays, so idle time must
+  // not lengthen its next turn without bound.
+  const Duration duration = writer_.get_context().get_time() - pages.get_start_time();
+  retry_state.duration = !retry_state.ticket || pages.is_long()
+                             ? duration
+                             : std::min(duration, std::max(retry_state.duration, kMaxIdleDuration));
+  if (!transaction.has_buffered_work()) {
+    return commit_pages(TRY(pages.prepare_attempt()), retry_state,
+                        transaction.get_options().max_retries);
+  }
+  // The placement is a one-shot transaction, so it follows the writer's undecided attempts, and is
+  // repeated after a lost vote.
+  Monitor& monitor = writer_.get_monitor();
+  if (monitor.is_shared() && !retry_state.ticket) Monitor::exchange_held(nullptr);
+  RowPlacer placer(services_, transaction);
+  TRY(placer.load_leaves());
+  RetryState placement{.priority = retry_state.priority,
+                       .turn_pages = list_turn_pages(placer.get_writes()),
+                       .ticket = std::move(retry_state.ticket)};
+  const bool is_bulk = !placement.turn_pages.empty();
+  placement.may_run_unlocked = monitor.is_shared() && !is_bulk;
+  if (is_bulk) monitor.hold();
+  if (is_bulk && bulk_turn_policy_.should_queue() && !placement.ticket) {
+    placement.pages = placement.turn_pages;
+    placement.duration = std::max(retry_state.duration, kMinBulkDuration);
+    if (!placer.is_atomic()) placement.kind = TurnKind::kExclusive;
+    request_turn(placement, kOneShotWaitTimeout);
+  }
+  Result<void> result = run_with_retries(
+      {.requires_current_data = transaction.get_pages().get_freshness().is_unconfirmed(),
+       .max_retries = transaction.get_options().max_retries,
+       .is_replayed = transaction.get_options().is_replayed},
+      placement, [&](PageTransaction& target) -> Result<void> {
+        TRY(placer.place_rows(target));
+        return write_turn_pages(target, placement.pages);
+      });
+  if (is_bulk) bulk_turn_policy_.record_placement(/*has_queued=*/!placement.pages.empty());
+  if (result) return Outcome{.kind = Outcome::Kind::kCommitted};
+  if (!placer.get_conflict() || result.error()->code != ErrorCode::kSerializationFailure) {
+    return Failure(std::move(result.error()));
+  }
+  retry_state.ticket = std::move(placement.ticket);
+  if (!retry_state.is_long()) placer.report_lost_leaves();
+  return make_conflict_outcome(placer);
+}
+
+// A vote can be lost to an attempt that only validates the page, or that loses too. As long as its
+// pages are unchanged, the same write set can then be submitted again.
+Result<Runner::Outcome> Runner::commit_pages(PreparedAttempt prepared, RetryState& retry_state,
+                                             std::uint32_t max_retries) {
+  const std::vector<Separator> splits = prepared.splits;
+  const PagePins pins = std::move(prepared.pins);
+  Outcome outcome = TRY(try_commit(std::move(prepared), retry_state));
+  for (std::uint32_t retry_count = 0;
+       outcome.kind == Outcome::Kind::kBlocked ||
+       (outcome.kind == Outcome::Kind::kAborted && retry_count++ < max_retries);) {
+    if (const auto reason = writer_.get_pipeline().validate_write_set(*outcome.write_set)) {
+      return Outcome{
+          .kind = Outcome::Kind::kAborted, .write_set = outcome.write_set, .reason = *reason};
+    }
+    if (!add_lost_pages(retry_state, outcome)) break;
+    PROBE("txn.submitted_again");
+    request_turn(retry_state, kOneShotWaitTimeout);
+    TRY(wait_for_turn(retry_state));
+    TRY(fiber_.wait_until_available());
+    outcome = TRY(try_commit({.attempt = std::make_shared<Attempt>(*outcome.write_set),
+                              .pins = writer_.get_reader().create_pins(),
+                              .splits = splits},
+                             retry_state));
+  }
+  return outcome;
+}
+
+}  // namespace quorate

@@ -1,0 +1,149 @@
+// Decides which pages a loser queues for, and which error its client gets.
+
+#include <algorithm>
+
+#include "btree/contention_split.h"
+#include "txn/conflict_error.h"
+#include "txn/runner.h"
+
+namespace quorate {
+namespace {
+
+using std::chrono_literals::operator""ms;
+
+// After more losses, a small one also claims the pages that it only validates.
+constexpr std::uint32_t kMaxPartialLossCount = 4;
+constexpr std::size_t kMaxClaimedPageCount = 32'768;
+
+// A turn lasts twice as long as the last execution did, plus the slack, up to the maximum.
+constexpr Duration kTurnSlack = 10ms;
+constexpr Duration kMaxTurnDuration = std::chrono::minutes(2);
+// An execution of this length is too expensive to lose twice. Its retry claims all its pages, and
+// goes ahead even of the splits that the transactions behind it request.
+constexpr Duration kLongExecutionDuration = 1000ms;
+
+}  // namespace
+
+bool Runner::RetryState::is_long() const {
+  return duration >= kLongExecutionDuration;
+}
+
+Runner::RetryState Runner::take_retry_state(TurnKind kind) {
+  RetryState retry_state = std::exchange(retry_state_, {});
+  const MonotonicTime deadline = std::exchange(retry_deadline_, MonotonicTime::min());
+  if (deadline == MonotonicTime::min() || writer_.get_context().get_time() >= deadline) {
+    retry_state = {.priority = services_.scheduler.make_priority()};
+  }
+  retry_state.kind = kind;
+  return retry_state;
+}
+
+// Its rivals then take the same row, and write all the same pages. An entry that has a leaf to
+// itself is more likely that of a hot row.
+bool Runner::consumes_queue(const WriteSet& write_set) {
+  return write_set.pages.size() <= kLargePageCount &&
+         std::ranges::any_of(write_set.pages, [](const PageAccess& access) {
+           return access.base_image && access.base_image->get_entry_count() > 1 &&
+                  erases_first_entry(*access.base_image, *access.image);
+         });
+}
+
+bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) {
+  const std::vector<PageId> lost_pages = outcome.get_lost_pages();
+  if (lost_pages.empty()) return false;
+  std::vector<PageId>& pages = retry_state.pages;
+  // A split may have moved its rows since an earlier loss.
+  std::erase_if(pages,
+                [&](PageId page) { return outcome.write_set->find_access(page) == nullptr; });
+  if (outcome.kind == Outcome::Kind::kAborted && !std::ranges::includes(pages, lost_pages)) {
+    ++retry_state.loss_count;
+  }
+  std::ranges::copy(lost_pages, std::back_inserter(pages));
+  std::ranges::copy(retry_state.turn_pages, std::back_inserter(pages));
+  if (retry_state.is_long() && !std::exchange(retry_state.precedes_splits, true)) {
+    retry_state.kind = TurnKind::kExclusive;
+    retry_state.priority -= 2 * kPrecedence;
+  }
+  // A transaction that keeps losing may do so on a different page each time.
+  const bool is_large = outcome.write_set->pages.size() > kLargePageCount;
+  std::uint32_t tolerated_loss_count = is_large ? 0 : 1;
+  if (!retry_state.turn_pages.empty()) tolerated_loss_count = 2;
+  if (retry_state.is_long() || retry_state.loss_count > tolerated_loss_count ||
+      consumes_queue(*outcome.write_set)) {
+    // A page that every writer validates, such as the parent of a foreign key, may never change.
+    const bool claims_validated_pages =
+        is_large || retry_state.is_long() || retry_state.loss_count > kMaxPartialLossCount;
+    for (const PageAccess& access : outcome.write_set->pages) {
+      if (access.kind == RecordKind::kRead && !claims_validated_pages) continue;
+      if (!access.is_private && pages.size() < kMaxClaimedPageCount) pages.push_back(access.page);
+    }
+  }
+  std::ranges::sort(pages);
+  pages.erase(std::ranges::unique(pages).begin(), pages.end());
+  retry_state.validated_pages.clear();
+  std::ranges::copy_if(pages, std::back_inserter(retry_state.validated_pages), [&](PageId page) {
+    const PageAccess* const access = outcome.write_set->find_access(page);
+    return retry_state.kind == TurnKind::kShared && access != nullptr &&
+           access->kind == RecordKind::kRead;
+  });
+  return true;
+}
+
+void Runner::request_turn(RetryState& retry_state, Duration timeout) {
+  retry_state.ticket.reset();
+  retry_state.ticket = services_.scheduler.enqueue(
+      {.priority = retry_state.priority,
+       .kind = retry_state.kind,
+       .pages = retry_state.pages,
+       .validated_pages = retry_state.validated_pages,
+       .wait_timeout = timeout + std::min(2 * retry_state.duration, kMaxTurnDuration),
+       .turn_duration = std::min(2 * retry_state.duration + kTurnSlack, kMaxTurnDuration)});
+}
+
+Result<void> Runner::wait_for_turn(const RetryState& retry_state) {
+  if (!retry_state.ticket) return {};
+  return fiber_.wait_interruptibly(retry_state.ticket->get_waiters(),
+                                   [&] { return !retry_state.ticket->is_waiting(); });
+}
+
+Failure Runner::make_loss_error(const Outcome& outcome) const {
+  const AbortReason reason = outcome.kind == Outcome::Kind::kBlocked
+                                 ? AbortReason{.page = outcome.blocked_pages.front(),
+                                               .conflicting_slot = writer_.get_slot()}
+                                 : outcome.reason;
+  switch (reason.cause) {
+    case AbortCause::kNoQuorum:
+      return make_error(ErrorCode::kUnavailable, "no write quorum; nothing was written");
+    case AbortCause::kPredecessorAborted:
+      return make_conflict_error("the abort of a transaction that this one followed");
+    case AbortCause::kSchemaChanged:
+      return make_conflict_error("a concurrent schema change");
+    case AbortCause::kMembershipChanged:
+      return make_conflict_error("a change of the cluster's membership");
+    case AbortCause::kWriterRecovered:
+      return make_conflict_error("a recovery of this writer");
+    case AbortCause::kInterrupted:
+    case AbortCause::kPageConflict:
+      break;
+  }
+  const PageAccess* const access = outcome.find_lost_access();
+  const std::string conflicting_writer = writer_.get_writer_name(reason.conflicting_slot);
+  return make_conflict_error(
+      fmt::format("concurrent update of {} on {}",
+                  access != nullptr && describe_tree_ ? describe_tree_(access->tree) : "a page",
+                  conflicting_writer.empty() ? "an unknown writer" : conflicting_writer));
+}
+
+std::vector<PageId> Runner::Outcome::get_lost_pages() const {
+  if (kind == Kind::kBlocked) return blocked_pages;
+  if (kind == Kind::kAborted && reason.cause == AbortCause::kPageConflict) return {reason.page};
+  return {};
+}
+
+const PageAccess* Runner::Outcome::find_lost_access() const {
+  const PageId page = kind == Kind::kBlocked ? blocked_pages.front() : reason.page;
+  const PageAccess* const access = write_set->find_access(page);
+  return access == nullptr || access->is_private ? nullptr : access;
+}
+
+}  // namespace quorate
