@@ -47,6 +47,7 @@ class BackgroundLoad {
                                   .seconds = 1'000'000,
                                   .warmup_seconds = 0,
                                   .rate = options.freight_rate,
+                                  .mix = options.freight_mix,
                                   .timeout_ms = 2000,
                                   .seed = options.seed};
     if (!options.uses_plain_freight) {

@@ -26,6 +26,7 @@ struct ScenarioOptions {
   // Otherwise it has random routing, interactive transactions, a hot row and reads through an
   // index, which cause more conflicts but limit its rate.
   bool uses_plain_freight = false;
+  std::string freight_mix = "freight";
   // Where a failed run leaves its history and the nodes' logs.
   std::filesystem::path output_directory = "promise-failures";
 };
