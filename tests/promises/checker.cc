@@ -86,6 +86,9 @@ class Checker {
   void check_items(const Observation& observation) {
     const TransactionId reader_id = observation.transaction->id;
     const Key key = observation.operation->key;
+    const Time answer_time = observation.transaction->is_interactive
+                                 ? observation.operation->answer_time
+                                 : observation.transaction->end_time;
     List sorted_items = observation.operation->list;
     absl::c_sort(sorted_items);
     if (const auto item = absl::c_adjacent_find(sorted_items); item != sorted_items.end()) {
@@ -98,7 +101,7 @@ class Checker {
                item);
       } else if (appender->outcome == Outcome::kAborted) {
         report(Promise::kNoAbortedRead, {reader_id, item}, "key {} holds aborted {}", key, item);
-      } else if (appender->commit_send_time > observation.transaction->end_time) {
+      } else if (appender->commit_send_time > answer_time) {
         report(Promise::kNoAbortedRead, {reader_id, item},
                "key {} held {} before its COMMIT was sent", key, item);
       }
@@ -162,8 +165,8 @@ class Checker {
                                          : may_be_replayed_after(*rival, key, transaction.id);
       // Each took its snapshot before the other asked to commit, so neither includes the other.
       if (kind == OperationKind::kAppend && rival->is_interactive && rival->id < transaction.id &&
-          !is_loser_replayed && transaction.first_answer_time < rival->commit_send_time &&
-          rival->first_answer_time < transaction.commit_send_time) {
+          !is_loser_replayed && transaction.operations.front().answer_time < rival->commit_send_time &&
+          rival->operations.front().answer_time < transaction.commit_send_time) {
         report(Promise::kOneWinner, {transaction.id, rival->id},
                "overlapping transactions both committed a write of key {}", key);
       }

@@ -53,14 +53,16 @@ class CheckerTest : public testing::Test {
   TransactionRecord& add_interactive(std::vector<Operation> operations) {
     TransactionRecord& transaction = add_transaction(std::move(operations));
     transaction.is_interactive = true;
-    transaction.first_answer_time = time_ + 100;
+    move_start(transaction, time_);
     transaction.commit_send_time = time_ + 400;
     return transaction;
   }
 
   static void move_start(TransactionRecord& transaction, Time time) {
     transaction.start_time = time;
-    transaction.first_answer_time = time + 100;
+    for (Operation& operation : transaction.operations) {
+      operation.answer_time = time + 100;
+    }
   }
 
   [[nodiscard]] History build_history() const {
@@ -139,9 +141,9 @@ TEST_F(CheckerTest, DetectsTwoWinnersEvenIfBothAppendsSurvive) {
   TransactionRecord& second = add_interactive({make_append(kKeyA, {0, 1})});
   EXPECT_THAT(check_with_final_state({0, 1}), IsEmpty());
   move_start(second, transactions_[0].start_time);
-  EXPECT_THAT(check_with_final_state({0, 1}), ElementsAre(kOneWinner));
+  EXPECT_THAT(check_with_final_state({0, 1}), ElementsAre(kOneWinner, kNoAbortedRead));
   transactions_[0].is_replayed = true;
-  EXPECT_THAT(check_with_final_state({0, 1}), ElementsAre(kOneWinner));
+  EXPECT_THAT(check_with_final_state({0, 1}), ElementsAre(kOneWinner, kNoAbortedRead));
   transactions_[0].operations = {make_unanswered_append(kKeyA)};
   EXPECT_THAT(check_with_final_state({0, 1}), Contains(kOneWinner));
   second.operations = {make_append(kKeyA, {1})};
@@ -152,15 +154,24 @@ TEST_F(CheckerTest, DetectsTwoWinnersEvenIfBothAppendsSurvive) {
 
 TEST_F(CheckerTest, AcceptsAReplayedLoserOnlyIfAllItsResultsFollowTheWinner) {
   add_interactive({make_append(kKeyA, {0}), make_append(kKeyB, {0})});
-  TransactionRecord& loser = add_interactive({make_read(kKeyB, {0}), make_append(kKeyA, {0, 1})});
+  TransactionRecord& loser = add_interactive({make_read(kKeyC, {}), make_append(kKeyA, {0, 1})});
   move_start(loser, transactions_[0].start_time);
+  loser.operations.back().answer_time = transactions_[0].end_time;
   EXPECT_THAT(check_with_final_state({0, 1}, {0}), ElementsAre(kOneWinner));
   loser.is_replayed = true;
   EXPECT_THAT(check_with_final_state({0, 1}, {0}), IsEmpty());
-  loser.operations.front() = make_read(kKeyA, {});
+  loser.operations.front().key = kKeyA;
   EXPECT_THAT(check_with_final_state({0, 1}, {0}), Contains(kOneWinner));
-  loser.operations.front() = make_read(kKeyB, {});
+  loser.operations.front().key = kKeyB;
   EXPECT_THAT(check_with_final_state({0, 1}, {0}), Contains(kAtomicVisibility));
+}
+
+TEST_F(CheckerTest, DetectsAReplayedLoserThatSawTheWinnerBeforeItsCommit) {
+  add_interactive({make_append(kKeyA, {0})});
+  TransactionRecord& loser = add_interactive({make_read(kKeyC, {}), make_append(kKeyA, {0, 1})});
+  loser.is_replayed = true;
+  move_start(loser, transactions_[0].start_time);
+  EXPECT_THAT(check_with_final_state({0, 1}), ElementsAre(kNoAbortedRead));
 }
 
 TEST_F(CheckerTest, DetectsLostUpdate) {

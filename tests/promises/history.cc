@@ -18,18 +18,18 @@ NLOHMANN_JSON_SERIALIZE_ENUM(EventKind, {{EventKind::kFault, "fault"},
                                          {EventKind::kWriterCrash, "writer_crash"},
                                          {EventKind::kQuorumLoss, "quorum_loss"},
                                          {EventKind::kFullService, "full_service"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Operation, kind, key, is_answered, list)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Operation, kind, key, is_answered, list, answer_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TransactionRecord, id, client_index, writer_index,
                                    is_interactive, is_serializable, is_strong, is_replayed,
                                    has_empty_write, is_final_read, operations, start_time,
-                                   first_answer_time, commit_send_time, end_time, outcome, sqlstate,
+                                   commit_send_time, end_time, outcome, sqlstate,
                                    error_message, server_id, server_status)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Event, kind, description, start_time, end_time)
 // NOLINTEND
 
 namespace {
 
-constexpr int kFormatVersion = 2;
+constexpr int kFormatVersion = 3;
 
 }  // namespace
 

@@ -28,6 +28,8 @@ struct Operation {
   // Whether the server returned list, which is the key's value after the operation.
   bool is_answered = false;
   List list;
+  // Interactive only: when list arrived, or 0.
+  Time answer_time = 0;
 };
 
 // What the client was told.
@@ -49,8 +51,7 @@ struct TransactionRecord {
   bool is_final_read = false;
   std::vector<Operation> operations;
   Time start_time = 0;
-  // Interactive only: when the first operation was answered, and when COMMIT was sent, or 0.
-  Time first_answer_time = 0;
+  // Interactive only: when COMMIT was sent, or 0.
   Time commit_send_time = 0;
   Time end_time = 0;
   Outcome outcome = Outcome::kUnknown;

@@ -142,7 +142,7 @@ Result<void> RecordingClient::execute_interactive(TransactionRecord& record) {
       break;
     }
     set_answer(operation, TRY(connection_->execute(format_operation(operation, record.id))));
-    if (record.first_answer_time == 0) record.first_answer_time = get_current_time();
+    operation.answer_time = get_current_time();
   }
   if (has_appends(record) && draw_event(0.5)) {
     record.server_id = TRY(connection_->execute("SELECT pg_current_xact_id()")).at(0).at(0);
