@@ -165,7 +165,8 @@ class Checker {
                                          : may_be_replayed_after(*rival, key, transaction.id);
       // Each took its snapshot before the other asked to commit, so neither includes the other.
       if (kind == OperationKind::kAppend && rival->is_interactive && rival->id < transaction.id &&
-          !is_loser_replayed && transaction.operations.front().answer_time < rival->commit_send_time &&
+          !is_loser_replayed &&
+          transaction.operations.front().answer_time < rival->commit_send_time &&
           rival->operations.front().answer_time < transaction.commit_send_time) {
         report(Promise::kOneWinner, {transaction.id, rival->id},
                "overlapping transactions both committed a write of key {}", key);

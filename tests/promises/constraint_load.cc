@@ -21,6 +21,7 @@ constexpr auto kThinkTime = std::chrono::milliseconds(2);
 constexpr auto kReconnectionDelay = std::chrono::milliseconds(20);
 constexpr int kSharedKeyCount = 12;
 constexpr int kMaxBookingCount = 2;
+constexpr int kJobCount = 3;
 
 constexpr const char* kSchema = R"(
   CREATE TABLE promise_parents (id bigserial PRIMARY KEY, code bigint UNIQUE, revision integer);
@@ -34,7 +35,12 @@ constexpr const char* kSchema = R"(
   CREATE TABLE promise_vehicles (id integer PRIMARY KEY);
   INSERT INTO promise_vehicles VALUES (0), (1);
   CREATE TABLE promise_bookings (id bigserial PRIMARY KEY, vehicle_id integer);
-  CREATE INDEX ON promise_bookings (vehicle_id))";
+  CREATE INDEX ON promise_bookings (vehicle_id);
+  CREATE TABLE promise_jobs (id bigserial PRIMARY KEY);
+  INSERT INTO promise_jobs SELECT -generate_series(1, {}))";
+
+// Vehicles 0 and 1 are locked by their rows, and this one by an advisory lock.
+constexpr std::size_t kAdvisoryVehicleId = 2;
 
 // The arguments are two shared keys.
 constexpr std::array kRacingStatements = {
@@ -74,6 +80,8 @@ constexpr const char* kViolationQuery = R"(
   UNION ALL
   SELECT count(*) || ' bookings of one vehicle' FROM promise_bookings
   GROUP BY vehicle_id + 0 HAVING count(*) > {}
+  UNION ALL
+  SELECT count(*) || ' jobs' FROM promise_jobs HAVING count(*) <> {}
   UNION ALL
   SELECT unnest(quorate_verify_table('promise_parents') ||
                 quorate_verify_table('promise_children') || quorate_verify_table('promise_notes')))";
@@ -121,7 +129,9 @@ class ConstraintClient {
       const Result<void> result = run_step();
       if (result) continue;
       const Error& error = result.error();
-      if (is_caused_by_fault(error)) {
+      // A session that has lost a named lock is closed.
+      if (is_caused_by_fault(error) ||
+          (uses_named_lock_ && error->code == ErrorCode::kAdminShutdown)) {
         connections_[connection_index_].reset();
         std::this_thread::sleep_for(kReconnectionDelay);
       } else if (is_constraint_error(error) || error->code == ErrorCode::kSerializationFailure) {
@@ -137,7 +147,8 @@ class ConstraintClient {
   std::size_t draw_index(std::size_t count) { return random_() % count; }
 
   Result<void> run_step() {
-    switch (draw_index(16)) {
+    uses_named_lock_ = false;
+    switch (draw_index(20)) {
       case 0:
         return check_dependent_statements();
       case 1:
@@ -147,7 +158,13 @@ class ConstraintClient {
       case 4:
       case 5:
       case 6:
-        return change_bookings();
+        return book_under_row_lock();
+      case 7:
+      case 8:
+        return book_under_advisory_lock();
+      case 9:
+      case 10:
+        return replace_job();
       default:
         return run_racing_transaction();
     }
@@ -197,27 +214,72 @@ class ConstraintClient {
     return {};
   }
 
-  // Only the lock on the vehicle, whose row never changes, enforces kMaxBookingCount.
-  Result<void> change_bookings() {
+  // Only the caller's lock enforces kMaxBookingCount.
+  static Result<void> change_bookings(Connection& connection, std::size_t vehicle_id) {
+    const client::Rows bookings = TRY(connection.execute(
+        fmt::format("SELECT id FROM promise_bookings WHERE vehicle_id = {}", vehicle_id)));
+    if (bookings.size() > kMaxBookingCount) {
+      return make_error(ErrorCode::kDataCorrupted, "vehicle {} has {} bookings", vehicle_id,
+                        bookings.size());
+    }
+    TRY(connection.execute(
+        bookings.size() < kMaxBookingCount
+            ? fmt::format("INSERT INTO promise_bookings (vehicle_id) VALUES ({})", vehicle_id)
+            : fmt::format("DELETE FROM promise_bookings WHERE id = {}", bookings.at(0).at(0))));
+    return {};
+  }
+
+  // The vehicle's row never changes.
+  Result<void> book_under_row_lock() {
     Connection& connection = *TRY(switch_connection());
     const std::size_t id = draw_index(2);
     TRY(connection.execute(draw_begin_statement()));
     TRY(connection.execute(
         fmt::format("SELECT FROM promise_vehicles WHERE id = {} FOR UPDATE", id)));
-    const client::Rows bookings = TRY(connection.execute(
-        fmt::format("SELECT id FROM promise_bookings WHERE vehicle_id = {}", id)));
-    TRY(connection.execute(
-        bookings.size() < kMaxBookingCount
-            ? fmt::format("INSERT INTO promise_bookings (vehicle_id) VALUES ({})", id)
-            : fmt::format("DELETE FROM promise_bookings WHERE id = {}", bookings.at(0).at(0))));
+    TRY(change_bookings(connection, id));
     TRY(connection.execute("COMMIT"));
     ++counts_["locking commits"];
     return {};
   }
 
+  // Under a session lock, the read and the write are separate transactions, which no conflict
+  // orders.
+  Result<void> book_under_advisory_lock() {
+    uses_named_lock_ = true;
+    // After an error, the destructor closes the connection, which releases the lock.
+    Connection connection = std::move(*TRY(switch_connection()));
+    connections_[connection_index_].reset();
+    const bool is_session_lock = draw_index(3) != 0;
+    if (!is_session_lock) TRY(connection.execute(draw_begin_statement()));
+    TRY(connection.execute(fmt::format(
+        "SELECT pg_advisory_{}({})", is_session_lock ? "lock" : "xact_lock", kAdvisoryVehicleId)));
+    TRY(change_bookings(connection, kAdvisoryVehicleId));
+    TRY(connection.execute(is_session_lock ? "SELECT pg_advisory_unlock_all()" : "COMMIT"));
+    connections_[connection_index_] = std::move(connection);
+    ++counts_["commits under advisory locks"];
+    return {};
+  }
+
+  // Two workers that replace the same job would add one to kJobCount.
+  Result<void> replace_job() {
+    constexpr const char* kClaim =
+        "SELECT id FROM promise_jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+    uses_named_lock_ = true;
+    Connection& connection = *TRY(switch_connection());
+    TRY(connection.execute(draw_begin_statement()));
+    const client::Rows jobs = TRY(connection.execute(kClaim));
+    if (jobs.empty()) return connection.roll_back();
+    TRY(connection.execute(fmt::format("DELETE FROM promise_jobs WHERE id = {}", jobs[0].at(0))));
+    TRY(connection.execute("INSERT INTO promise_jobs DEFAULT VALUES"));
+    TRY(connection.execute("COMMIT"));
+    ++counts_["replaced jobs"];
+    return {};
+  }
+
   Result<void> check_snapshot() {
     const client::Rows violations =
-        TRY(TRY(switch_connection())->execute(fmt::format(kViolationQuery, kMaxBookingCount)));
+        TRY(TRY(switch_connection())
+                ->execute(fmt::format(kViolationQuery, kMaxBookingCount, kJobCount)));
     if (!violations.empty())
       return make_error(ErrorCode::kDataCorrupted, "{}", violations[0].at(0));
     ++counts_["checked snapshots"];
@@ -256,6 +318,8 @@ class ConstraintClient {
   std::mt19937_64 random_;
   std::array<std::optional<Connection>, 2> connections_;
   std::size_t connection_index_ = 0;
+  // Whether the current step does.
+  bool uses_named_lock_ = false;
   ConstraintLoad::OutcomeCounts counts_;
 };
 
@@ -263,7 +327,8 @@ class ConstraintClient {
 
 Result<void> ConstraintLoad::start_load(const std::vector<std::string>& dsns, int client_count,
                                         std::uint64_t seed) {
-  TRY(TRY(Connection::open(dsns.front(), std::chrono::minutes(1))).execute(kSchema));
+  TRY(TRY(Connection::open(dsns.front(), std::chrono::minutes(1)))
+          .execute(fmt::format(kSchema, kJobCount)));
   std::mt19937_64 random(seed);
   for (int index = 0; index < client_count; ++index) {
     results_.push_back(std::async(std::launch::async, [this, dsns, client_seed = random()] {

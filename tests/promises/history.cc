@@ -22,8 +22,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Operation, kind, key, is_answered, list, answ
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TransactionRecord, id, client_index, writer_index,
                                    is_interactive, is_serializable, is_strong, is_replayed,
                                    has_empty_write, is_final_read, operations, start_time,
-                                   commit_send_time, end_time, outcome, sqlstate,
-                                   error_message, server_id, server_status)
+                                   commit_send_time, end_time, outcome, sqlstate, error_message,
+                                   server_id, server_status)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Event, kind, description, start_time, end_time)
 // NOLINTEND
 

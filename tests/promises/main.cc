@@ -88,7 +88,8 @@ void add_run_command(CLI::App& application, Arguments& arguments) {
   command.add_option("--min-freight-rate", options.min_freight_rate,
                      "Each round waits for a second with this many freight commits");
   command.add_flag("--plain-freight", options.uses_plain_freight, "The default mix of bench run");
-  command.add_option("--freight-mix", options.freight_mix)->check(CLI::IsMember({"freight", "regional"}));
+  command.add_option("--freight-mix", options.freight_mix)
+      ->check(CLI::IsMember({"freight", "regional"}));
   command.add_option("--output-dir", options.output_directory, "For the evidence of failures");
   set_action(command, [&arguments] { return run_scenarios(arguments); });
 }

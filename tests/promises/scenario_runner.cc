@@ -1,9 +1,11 @@
 #include "tests/promises/scenario_runner.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <future>
+#include <map>
 
 #include "cli/bench/invariant_checker.h"
 #include "cli/bench/load_generator.h"
@@ -130,6 +132,22 @@ Result<void> write_on_each_writer(const std::vector<std::string>& dsns) {
   return {};
 }
 
+// Shows whether the load reached the paths that need threads or contention. A writer counts from
+// its last start.
+Result<std::string> summarize_writer_counters(const std::vector<std::string>& dsns) {
+  std::map<std::string, std::int64_t> counts;
+  for (const std::string& dsn : dsns) {
+    auto connection = TRY(client::Connection::open(dsn, std::chrono::seconds(30)));
+    for (const client::Row& row : TRY(connection.execute(
+             "SELECT name, value FROM quorate_counters WHERE name IN ('txn.rebased', "
+             "'txn.applied_deferred_writes', 'open_writes.waited', "
+             "'session.restarted_statement')"))) {
+      counts[row.at(0)] += std::stoll(row.at(1));
+    }
+  }
+  return fmt::format("{}", counts);
+}
+
 Result<std::string> record_and_check(Scenario scenario, const ScenarioOptions& options,
                                      LocalCluster& cluster, History& history) {
   FaultInjector faults(cluster, options.seed);
@@ -171,8 +189,8 @@ Result<std::string> record_and_check(Scenario scenario, const ScenarioOptions& o
     TRY(faults.wait_for_equal_replicas());
   }
   TRY(cluster.run_command("verify", {"--tables"}));
-  return fmt::format("{}; {}; {}", summarize_history(history), *constraint_summary,
-                     freight_summary);
+  return fmt::format("{}; {}; {}; {}", summarize_history(history), *constraint_summary,
+                     freight_summary, TRY(summarize_writer_counters(dsns)));
 }
 
 }  // namespace
