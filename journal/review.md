@@ -137,7 +137,7 @@ ensures that unless it holds 64 versions newer than a snapshot that has just bee
 | Change | As strict as before? |
 |---|---|
 | The M6 mutations for page reads and for copies became one, of their shared guard | Weaker: a test of either would detect it. **Tightened:** each call is mutated again, and each `ErasureTest` case fails under its own mutation |
-| The mutations of W12 and S4 were rewritten | Equal: each removes the same clause |
+| The mutations of W12 and S4 were rewritten, and one moved with the split of `runner.cc` | Equal: each removes the same clause |
 | `RowsWrittenTogetherStayOnOneLeaf` gives each client its own value | Stricter: exactly one winner per round, instead of at most two. With equal values, a retry changed only one row, which is not the case that the test names |
 | Odd SQL seeds treat every table as contended | The same faults and checks, on more code. Only half of a sweep's seeds now run with the default threshold |
 | The SQL seeds take a `SqlWorkload` | Equal: the same programs, weights, allowed errors and final checks. Only the lock workload disconnects after an error |
