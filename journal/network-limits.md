@@ -89,3 +89,19 @@ trips, two of which wait for the fourth of six replies.
 - **TCP congestion control.** The machines default to BBR, and the first pair of runs had a p50 of 21.9 ms
   with it and 16.1 with Reno. That was steal time. Alternating it on the node links gave 16.3, 14.8, 14.0 and 14.1 ms.
 - **A split hub table,** whose transactions would need turns on two pages. `quorate_hot_pages` showed one leaf.
+- **Six SQL threads instead of four** as the cause of 17,000 replayed commits/s after 22,000. Alternating
+  them on a new database gave 22,400 and 24,900 with four, and 23,400 with six. The slower database had
+  first run without replay; why that would matter was not found.
+
+## Builds
+
+| Figures of [the manual](../docs/separate-machines.md) | Commit |
+|---|---|
+| All but the following | `68cd9de` |
+| The load of 102 GB | `762370d` |
+| Regional on 16 writers, at scale 2 | `7b3a706` with the kept changes of [Messages](#messages) and the narrower abort notices |
+| Freight on 16 writers at scale 5, and on six at scale 50 | About `478537a`, before C |
+| Sixty minutes | About `388654f`, before jemalloc kept free memory for two minutes |
+
+Twelve writers were not measured. On 16 writers and empty tables, `478537a` left two regions with latencies
+of over 6 s at first, and 835 clients timed out. That start was not repeated with a later build.

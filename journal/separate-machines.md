@@ -175,7 +175,7 @@ trip.
 
 ## Builds and targets
 
-The figures of [the manual](../docs/separate-machines.md) come from these commits. Three machines that
+The figures of `docs/separate-machines.md` at `3563e5c` come from these commits. Three machines that
 lost cores to steal time were replaced during the tests.
 
 | Section | Commit |
@@ -193,13 +193,13 @@ also timed out as the regional run began.
 
 | Target | Measured | Met |
 |---|---|---|
-| [200,000 freight commits/s](../docs/separate-machines.md#throughput) at p99 25 ms | 103,000 to 113,000/s at p99 140 ms | No |
-| [Regional throughput](../docs/separate-machines.md#more-writers) 80% of linear | 80 to 85% up to 6 writers; 60% at 12 | Up to 6 |
+| 200,000 freight commits/s at p99 25 ms | 103,000 to 113,000/s at p99 140 ms | No |
+| Regional throughput 80% of linear | 80 to 85% up to 6 writers; 60% at 12 | Up to 6 |
 | Freight never falls as writers are added | It rises at each step, from 29,900 to 133,400/s | Yes; level at 12 in one of two runs |
-| [100 GB](../docs/separate-machines.md#data-beyond-memory): 40,000/s at p99 25 ms | 40,000/s at p99 140 ms | The rate |
+| 100 GB: 40,000/s at p99 25 ms | 40,000/s at p99 140 ms | The rate |
 | A cold writer at full rate within 30 s | 10 s | Yes |
-| [30 minutes](../docs/separate-machines.md#thirty-minutes): memory, log and p99 level off | All but a storage node's resident memory | In part |
-| [Failures](../docs/separate-machines.md#failures): rate and p99 recover within 2 s | Slow replica: no effect. Writer: 6 s. Zone: 7 s | In part |
+| 30 minutes: memory, log and p99 level off | All but a storage node's resident memory | In part |
+| Failures: rate and p99 recover within 2 s | Slow replica: no effect. Writer: 6 s. Zone: 7 s | In part |
 | 1,500 of 9,000 connections served again within 5 s | 3.0 s | Yes |
-| [Repair](../docs/separate-machines.md#repair) with no operator, at twice the usual p99 | In 169 s, at 1.8 times, and 13 times at its start. A second run lost its rate | In part |
-| [Restarts](../docs/separate-machines.md#restarts) independent of the data size | Under 2 s at 9 GB, under 1 s at 102 GB | Yes |
+| Repair with no operator, at twice the usual p99 | In 169 s, at 1.8 times, and 13 times at its start. A second run lost its rate | In part |
+| Restarts independent of the data size | Under 2 s at 9 GB, under 1 s at 102 GB | Yes |
