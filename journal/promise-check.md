@@ -149,3 +149,46 @@ machine, with four rounds begun at 20,154 to 23,753. The constraint load checked
 
 The check found no fault of the database in this round. The one that [the review](review.md) found
 needs a transaction that inserts and deletes one key, which the list workload never does.
+
+## Review of `may_be_replayed_after`
+
+"One winner" assumed that an interactive transaction keeps the snapshot of its first answer. With replay, a
+[contended write](../docs/transactions.md#contended-tables) now moves it to a newer one, and the check failed in 3 of 12
+runs. In each history the loser had turned replay on, its earlier results were still current, and its append
+followed the winner's. That is the documented replay, only before the commit instead of at it, so **the old
+check was wrong**. Sessions without replay, which are promised an error, are checked as before.
+
+**The replacement was less strict.** It excused any replayed loser whose results included the winner, even a
+result that had arrived before the winner sent `COMMIT`. That is a dirty read, and its own unit test accepted one.
+"No aborted read" missed it too, because it compared with the end of the reader's transaction. Histories now
+record when each result arrived, and that check uses this time. It thus also covers readers that roll back
+or never write, which the old check did not.
+
+## Named locks, threads and restore by time
+
+| New promise | Check |
+|---|---|
+| An advisory lock excludes, and its holder sees the last holder's commits | The constraint load reads and writes a limited count under one, mostly in two separate transactions |
+| `SKIP LOCKED` gives a row to one worker | Workers replace jobs, whose count must stay constant |
+| Statements that wait or restart, rebased executions (W13), deferred index writes | The existing checks. Each summary now has the writers' counters: 722 waits, 274 restarts, 1,323 rebases and 38 deferred batches in 16 s without faults. The batches probably all belong to the initial load, so faults do not reach them |
+| Cached version directories | No new promise. The damage scenarios and `verify` apply |
+| A restore by time holds exactly the commits until then | A directed case only |
+
+These directed cases ran once, on three writers of four threads. None found a violation.
+
+| Case | Result |
+|---|---|
+| One-shot transfers, serializable write skew, unique and self-referencing foreign keys, each on one leaf | 3,375 consistent snapshots, 119 rebases |
+| Restarts after `nextval`, `random()`, `now()` and `set_config`, at three isolation levels, with and without replay | In 1,880 restarts, every stored row was the one returned |
+| A lock holder disconnects, is cancelled or is terminated during a delayed commit, or loses its quorum | The next holder's first read was final |
+| A paused writer resumes with DDL, `setval`, a bulk insert or `COMMIT` from sessions whose locks have passed on | None took effect |
+| Restores to six times around a delayed writer, a killed one, three wiped replicas and a backup during their repair | No acknowledged commit missing, none from later, balances equal to transfers |
+
+| Removed in a scratch copy | Scenario, 3 rounds | Result |
+|---|---|---|
+| W13: the comparison of the entries used | `no_faults` | Lost updates |
+| N1: waiting for an earlier request | `no_faults` | 4 bookings of one vehicle |
+| W13: the check of scanned trees, or of other leaves read | `no_faults` | **Both missed.** The likely reason is that the small one-shot writes rarely depend on such a read |
+| N2: the test of a lock's epoch | `pause_writer` | **Missed.** The paused writer must hold the lock, probably too rare for three rounds |
+
+The simulator's mutation list has all five.
