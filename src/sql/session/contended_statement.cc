@@ -69,6 +69,8 @@ Result<void> ContendedStatement::restart_transaction(StatementKind kind, Error c
   context_.sequences.rewind_transaction();
   TRY(transactions_.replace_snapshot());
   TRY(check_schema());
+  // An emptied log would replay nothing, and so drop the earlier writes.
+  if (!is_first_ && !state_.replay_log.is_recording()) return Failure(std::move(conflict));
   context_.evaluation.random.counter = is_first_ ? random_counter_ : 0;
   if (!is_first_ && !TRY(replay_queries(context_))) {
     conflict->detail = kChangedResultDetail;
