@@ -64,7 +64,7 @@ TEST_F(ForeignKeyRaceTest, ParentDeleteFromBeforeTheConstraintLoses) {
 
 TEST_F(ForeignKeyRaceTest, ChildrenLockTheParentUntilTheConstraintIsPropagated) {
   // The second commit of the statement marks the constraint as propagated.
-  run_before_commit([this] { writer_.forced_conflict_count = 101; }, /*skipped_count=*/1);
+  run_before_commit([this] { writer_.fails_next_commit = true; }, /*skipped_count=*/1);
   session_.run_statements(kCreateChildren);
   split_children();
   EXPECT_THAT(race(kInsertChild, "INSERT INTO children VALUES (12, 1)"),

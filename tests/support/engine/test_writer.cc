@@ -107,6 +107,9 @@ class BlockingRunner final : public TransactionRunner {
   Result<void> run_commit_hooks(Transaction& transaction) {
     // A copy, because the hook may replace itself.
     if (const std::function<void()> hook = writer_.before_commit) hook();
+    if (std::exchange(writer_.fails_next_commit, false)) {
+      return make_error(ErrorCode::kSerializationFailure, "fails_next_commit was set");
+    }
     if (writer_.forced_conflict_count == 0) return {};
     const auto write_key =
         [value = std::to_string(--writer_.forced_conflict_count)](Transaction& rival) {

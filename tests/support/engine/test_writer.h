@@ -62,6 +62,8 @@ class TestWriter final : public TransactionManager {
   std::vector<HotPage> hot_pages;
   // The number of coming commits with writes that lose a conflict to another transaction.
   std::uint32_t forced_conflict_count = 0;
+  // Makes the next commit fail as if it had used up its retries.
+  bool fails_next_commit = false;
   // Makes every one-shot body run twice, the first time without effect.
   bool repeats_one_shot_bodies = false;
   // Called before each one-shot transaction starts.
