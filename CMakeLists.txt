@@ -13,6 +13,7 @@ add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-designated-field
 
 include(cmake/dependencies.cmake)
 include(cmake/layers.cmake)
+include(cmake/profile.cmake)
 
 # Each layer lists the layers and libraries that it may include.
 add_layer(base fmt::fmt tl::expected Boost::headers absl::flat_hash_map absl::flat_hash_set

@@ -4,6 +4,7 @@
 # make lint      runs the formatter, the linters and the layer check
 # make install   installs the binary under PREFIX
 # make package   builds a Debian package in build/release
+# make profile   records the execution profile that guides the optimizer
 #
 # Each target first installs the Debian packages that it needs and that are missing.
 
@@ -22,7 +23,7 @@ BUILD := cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS)
 RUN_TESTS := ctest --test-dir $(BUILD_DIRECTORY) --parallel $(TEST_JOBS) --output-on-failure \
 	--no-tests=error --timeout 900 --output-log $(BUILD_DIRECTORY)/ctest.log
 
-.PHONY: all configure test test-threads demo lint install package clean
+.PHONY: all configure test test-threads demo lint install package profile clean
 .NOTPARALLEL:
 
 all: configure
@@ -60,6 +61,11 @@ install: all
 package: all
 	@tools/install-packages package
 	cd $(BUILD_DIRECTORY) && cpack
+
+profile:
+	@tools/install-packages test sanitizers
+	$(MAKE) PRESET=instrumented
+	benchmarks/record_profile.py build/instrumented/quorate cmake/quorate.profdata
 
 clean:
 	rm -rf build

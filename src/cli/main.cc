@@ -16,7 +16,12 @@ const char* malloc_conf =
     "thp:always,metadata_thp:always,dirty_decay_ms:120000,"
     "tcache_nslots_small_min:1024,tcache_nslots_small_max:1024";
 
+// Null unless the binary is instrumented (cmake/profile.cmake).
+[[gnu::weak]] int write_profile() asm("__llvm_profile_write_file");
+
 int main(int argument_count, char** arguments) {
+  // A node ends with quick_exit, which would skip the profile.
+  if (write_profile != nullptr) std::at_quick_exit([] { write_profile(); });
   CLI::App application("Quorate, a multi-writer SQL database that speaks the PostgreSQL protocol",
                        "quorate");
   application.set_version_flag("--version", "quorate " QUORATE_VERSION);

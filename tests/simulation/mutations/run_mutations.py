@@ -72,7 +72,8 @@ class Workspace:
             else:
                 shutil.copy(REPOSITORY / name, self.directory)
         # A mutant has unused variables and constant conditions.
-        self.run_build_step("cmake", "--preset", "release", "-DCMAKE_CXX_FLAGS=-O2 -DNDEBUG -w")
+        self.run_build_step("cmake", "--preset", "release", "-DCMAKE_CXX_FLAGS=-O2 -DNDEBUG -w",
+                            "-DQUORATE_PROFILE=none")
 
     def find_failure(self) -> str | None:
         """Builds the copy, and describes its first failing scripted test or seed."""
