@@ -76,7 +76,8 @@ across many small ones. A commit has on the order of a hundred misses, and the i
 matter: **profile-guided optimization with ThinLTO gained nothing** (simultaneous runs on a busy
 machine: 47.7, 53.0, 51.4 µs of a writer's loop without, and 52.7, 54.6, 53.0 with). So the changes
 below remove misses or overlap them. Shares are of one process's `cpu-clock` samples on a busy machine,
-where wall-clock figures resolved nothing.
+where wall-clock figures resolved nothing. (A [later attempt](profile-guided-optimization.md) did gain
+from a profile.)
 
 | Change | Its own gain |
 |---|---|
