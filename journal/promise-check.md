@@ -153,9 +153,9 @@ needs a transaction that inserts and deletes one key, which the list workload ne
 ## Review of `may_be_replayed_after`
 
 "One winner" assumed that an interactive transaction keeps the snapshot of its first answer. With replay, a
-[contended write](../docs/transactions.md#contended-tables) now moves it to a newer one, and the check failed in 3 of 12
-runs. In each history the loser had turned replay on, its earlier results were still current, and its append
-followed the winner's. That is the documented replay, only before the commit instead of at it, so **the old
+[contended write](../docs/transactions.md#contended-tables) now moves it to a newer one, and the check failed in 3 of 16
+runs. In each history the loser had turned replay on, its append followed the winner's, and no other check
+failed. That is the documented replay, only before the commit instead of at it, so **the old
 check was wrong**. Sessions without replay, which are promised an error, are checked as before.
 
 **The replacement was less strict.** It excused any replayed loser whose results included the winner, even a
@@ -192,3 +192,32 @@ These directed cases ran once, on three writers of four threads. None found a vi
 | N2: the test of a lock's epoch | `pause_writer` | **Missed.** The paused writer must hold the lock, probably too rare for three rounds |
 
 The simulator's mutation list has all five.
+
+## The run at fa39289
+
+No run of this commit failed, and none was repeated. The binaries had its source, but were compiled without
+the recorded profile, so the optimized release build itself was not checked.
+
+The last high rate was capped by the offered 32,000/s and by CPU. It is now a closed loop of the regional mix,
+which has no hot rows, on three writers. Faults, checks and the pause between rounds are unchanged. These are
+mean commits/s in single runs of four rounds, each row on one machine:
+
+| Scenario | 3 writers, 1,200 clients | 600 clients | 2 threads per writer | 6 writers |
+|---|--:|--:|--:|--:|
+| `isolate_zone` | 51,533 | 46,502 | 41,196 | 41,599 |
+| `pause_writer` | 47,682 | 41,520 | 40,019 | 40,923 |
+| `kill_storage` | 41,016 | 33,773 | 33,435 | 29,013 |
+| `random_faults` | 28,101 | 22,417 | 20,918 | 22,088 |
+
+Without faults, the regional mix reached 54,974 and the freight mix 36,872, on different machines. The new
+means are therefore not comparable with those at 1bb2cbe.
+
+| Run | Scenarios × rounds | Rounds begun at 20,000/s or more | Mean rate | Scenarios with a mean of 20,000 or more | Rebases | Restarted statements |
+|---|---|---|--:|--:|--:|--:|
+| Defaults, seed 23 | 38 × 6 | 0 | 1,724 | 0 | 53,109 | 14,178 |
+| High rate, one thread per writer, seed 22 | 38 × 8 | 295 of 304 | 24,188 | 21 | 0 | 1,623 |
+| High rate, two threads per writer, seed 24 | 38 × 4 | 151 of 152 | 24,279 | 26 | 99,009 | 1,098 |
+
+The last two columns omit what killed writers had counted. One slow machine had 7 of the 10 rounds below
+20,000. In all, the constraint load checked 88,374 snapshots, committed 57,863 times under an advisory lock, and
+replaced 57,340 jobs.
