@@ -27,6 +27,15 @@ executable.
 The profile is sparse. Clang optimizes a function that never ran for size, but treats a missing one
 normally, and users run functions that the training does not.
 
+## A workload outside the training
+
+The `orm` mix, three alternating runs of 4 s on a noisy host. The rates do not differ.
+
+| Build | Commits/s | Median CPU time of all servers, µs per commit |
+|---|---|--:|
+| Without the profile | 34,012; 41,881; 39,914 | 378 |
+| With it | 35,519; 38,661; 40,099 | 360 |
+
 ## Failures
 
 - **The first profile had only the load generator's counts.** A node ends with `quick_exit`, which skips

@@ -147,3 +147,9 @@ ensures that unless it holds 64 versions newer than a snapshot that has just bee
 
 The other changes in `tests/simulation`, `tests/cluster` and `tests/storage` only add cases or
 assertions. The model is unchanged.
+
+## Arrival times in the promise check
+
+`19f3877` was read by someone who did not write it. It is stricter: a result of an interactive transaction
+is compared with its own arrival time, which is never later than the transaction's end. The one-winner
+check uses the same time as before, under another name.
