@@ -1,0 +1,16 @@
+# Registers a script on harness.py as the test <label>.<name of the script>.
+function(add_reproduction_test script label)
+  get_filename_component(name ${script} NAME_WE)
+  # Debian's interpreter, because the drivers are Debian packages.
+  add_test(NAME ${label}.${name}
+           COMMAND /usr/bin/python3 -B ${script} --quorate $<TARGET_FILE:quorate>
+           WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  set_tests_properties(${label}.${name} PROPERTIES LABELS "${label};extended" PROCESSORS 2
+                       TIMEOUT 600 ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/regressions)
+endfunction()
+
+file(GLOB scripts CONFIGURE_DEPENDS *.py)
+list(FILTER scripts EXCLUDE REGEX "/harness\\.py$")
+foreach(script IN LISTS scripts)
+  add_reproduction_test(${script} regression)
+endforeach()
