@@ -14,11 +14,15 @@ class UpgradeTest : public testing::TestWithParam<const char*> {
     return std::filesystem::path(QUORATE_FIXTURE_DIRECTORY) / GetParam() / name;
   }
 
+  static testing::AssertionResult extract_fixture(const std::string& archive_name,
+                                                  const std::filesystem::path& directory) {
+    return run_to_success({"tar", "--extract", "--no-same-owner", "--file",
+                           get_fixture_path(archive_name), "--directory", directory});
+  }
+
   // Extracts the data directories and the cluster file, and starts the nodes on free ports.
   void start_released_cluster(const std::string& archive_name = "cluster.tar.xz") {
-    ASSERT_TRUE(
-        run_to_success({"tar", "--extract", "--no-same-owner", "--file",
-                        get_fixture_path(archive_name), "--directory", cluster_.get_directory()}));
+    ASSERT_TRUE(extract_fixture(archive_name, cluster_.get_directory()));
     const std::filesystem::path cluster_file = cluster_.get_directory() / kClusterFileName;
     Result<ClusterConfig> config = load_cluster_file(cluster_file);
     ASSERT_TRUE(is_success(config));
@@ -81,7 +85,56 @@ TEST_P(UpgradeTest, RestoresBackup) {
   expect_released_results();
 }
 
-INSTANTIATE_TEST_SUITE_P(Releases, UpgradeTest, testing::Values("0.1.0"));
+INSTANTIATE_TEST_SUITE_P(Releases, UpgradeTest, testing::Values("0.1.0", "9e4685c"));
+
+class ReleasedRepositoryTest : public UpgradeTest {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(extract_fixture("repository.tar.xz", directory_.get_path()));
+  }
+
+  Result<void> restore_into(LocalCluster& target, std::vector<std::string> options = {}) const {
+    options.insert(options.begin(), {"restore", "--repository", repository_, "--data-dir",
+                                     target.get_directory(), "--writers=2", "--base-port",
+                                     std::to_string(target.get_ports().get_base_port())});
+    TRY(run_quorate(options));
+    return target.start();
+  }
+
+  TemporaryDirectory directory_;
+  const std::filesystem::path repository_ = directory_.get_path() / "repository";
+};
+
+TEST_P(ReleasedRepositoryTest, RestoresToTheEndOfTheArchive) {
+  ASSERT_TRUE(is_success(restore_into(cluster_)));
+  expect_released_results();
+}
+
+TEST_P(ReleasedRepositoryTest, RestoresToATime) {
+  std::string time = read_whole_file(get_fixture_path("time_before_logged.txt")).value();
+  time.pop_back();
+  ASSERT_TRUE(is_success(restore_into(cluster_, {"--to-time", time})));
+  EXPECT_EQ(SqlClient(cluster_.get_dsn(0))
+                .execute("SELECT count(*), to_regclass('invoices') FROM events"),
+            "3|");
+}
+
+TEST_P(ReleasedRepositoryTest, AcceptsABackupOfTheUpgradedCluster) {
+  ASSERT_NO_FATAL_FAILURE(start_released_cluster());
+  SqlClient(cluster_.get_dsn(0)).execute_checked("INSERT INTO events VALUES ('upgraded')");
+  ASSERT_TRUE(is_success(run_quorate(
+      {"backup", "--data-dir", cluster_.get_directory(), "--repository", repository_})));
+  // Without the new backup, the restore needs the released ones and an archive without a gap.
+  for (const bool has_new_backup : {true, false}) {
+    if (!has_new_backup) std::filesystem::remove_all(repository_ / "backups/000003");
+    LocalCluster target;
+    ASSERT_TRUE(is_success(restore_into(target)));
+    EXPECT_EQ(SqlClient(target.get_dsn(0)).execute("SELECT count(*), max(message) FROM events"),
+              "5|upgraded");
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, ReleasedRepositoryTest, testing::Values("9e4685c"));
 
 using DamagedTableTest = UpgradeTest;
 
