@@ -97,7 +97,7 @@ void CommitPipeline::check_speculative_attempts() {
 
 void CommitPipeline::start_epoch(const EntryHeader& marker) {
   CHECK(!std::exchange(has_epoch_, true));
-  votes_.start_epoch(marker.position.epoch);
+  votes_.start_epoch(marker);
   appender_.start_epoch(marker);
   allocator_.raise_next_page_number(marker.next_page_number);
   // The marker does not show which schema changes this writer has applied.

@@ -30,13 +30,13 @@ VoteRound::VoteRound(NodeContext& context, BatchTimer& batch_timer, Slot slot,
       observer_(observer),
       flush_(batch_timer, [this] { flush(); }) {}
 
-void VoteRound::start_epoch(Epoch epoch) {
+void VoteRound::start_epoch(const EntryHeader& marker) {
   CHECK(trackers_.empty());
   flush();
-  epoch_ = epoch;
-  first_sequence_ = 0;
-  fence_ = 0;
-  first_unsent_sequence_ = 0;
+  epoch_ = marker.position.epoch;
+  first_sequence_ = marker.low_water_mark;
+  fence_ = first_sequence_;
+  first_unsent_sequence_ = first_sequence_;
 }
 
 void VoteRound::handle_membership_change() {

@@ -29,7 +29,7 @@ class VoteRound {
             Observer& observer);
 
   // Requires that no attempt is voting.
-  void start_epoch(Epoch epoch);
+  void start_epoch(const EntryHeader& marker);
 
   // Requires that the attempt's base versions are the newest, undecided ones included (W1).
   void submit(const MutableAttemptRef& attempt);
