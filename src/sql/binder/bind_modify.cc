@@ -61,6 +61,7 @@ class InsertBinder {
   Result<BoundQuery> bind() {
     Node source = TRY(bind_source());
     TRY(row_.assign_defaults());
+    if (is_single_row_) row_.sort_assignments();
     if (insert_.row_filter) source = TRY(add_row_filter(std::move(source)));
     Modify modify{.kind = Modify::Kind::kInsert, .table = &table_, .new_row = TRY(row_.finish())};
     if (insert_.on_conflict) TRY(bind_on_conflict(*insert_.on_conflict, modify));
@@ -127,6 +128,15 @@ class InsertBinder {
   Result<Node> bind_values(const ast::Values& values) {
     TRY(check_row_lengths(values));
     const std::vector<std::uint16_t> columns = TRY(resolve_columns(values.rows[0].size()));
+    // PostgreSQL evaluates one row together with the defaults, and several rows before them.
+    is_single_row_ = values.rows.size() == 1;
+    if (is_single_row_) {
+      std::vector<Expression> row = TRY(bind_values_row(values.rows[0], columns));
+      for (std::size_t index = 0; index < row.size(); ++index) {
+        row_.assign_column(columns[index], std::move(row[index]));
+      }
+      return plan::make_single_row();
+    }
     plan::ValuesScan scan;
     for (const std::uint16_t column : columns) {
       row_.mark_assigned(column);
@@ -199,6 +209,7 @@ class InsertBinder {
   const ast::Insert& insert_;
   const TableSchema& table_;
   NewRowBuilder row_;
+  bool is_single_row_ = false;
 };
 
 // The rows that an UPDATE or DELETE changes.

@@ -40,7 +40,7 @@ Result<BoundSubquery> bind_inner_query(const Clause& clause, const ast::Query& s
 
 // Returns the index of the first subquery of the SELECT that is equal to source.
 std::uint32_t find_original_index(const Clause& clause, const SubquerySource& source) {
-  if (clause.scope.calls == nullptr || source.syntax == nullptr) return source.index;
+  if (clause.scope.calls == nullptr || !source.syntax) return source.index;
   std::vector<SubquerySource>& originals = clause.scope.calls->subqueries;
   clause.state.count_steps(originals.size());
   for (const SubquerySource& original : originals) {
@@ -107,7 +107,7 @@ Result<Expression> bind_subquery(const Clause& clause, const ast::Subquery& synt
                                  std::span<const ast::Expression> operands) {
   using SyntaxKind = ast::Subquery::Kind;
   BoundSubquery subquery = TRY(bind_inner_query(clause, *syntax.query));
-  subquery.source.syntax = &syntax;
+  subquery.source.syntax = syntax;
   if (syntax.kind == SyntaxKind::kAny || syntax.kind == SyntaxKind::kAll) {
     return bind_quantified_comparison(clause, syntax, operands[0], std::move(subquery));
   }
@@ -129,19 +129,16 @@ Result<Expression> bind_subquery(const Clause& clause, const ast::Subquery& synt
 }
 
 Result<std::vector<Expression>> bind_row_subquery(const Clause& clause, const ast::Query& query) {
+  BoundSubquery subquery = TRY(bind_inner_query(clause, query));
   std::vector<Expression> columns;
-  for (std::size_t column_count = 1; columns.size() < column_count;) {
-    BoundSubquery subquery = TRY(bind_inner_query(clause, query));
-    std::vector<Expression>& outputs = subquery.query.outputs;
-    column_count = outputs.size();
-    if (column_count == 0) break;
-    // Each column runs the query again, so the runs must agree.
-    if (subquery.is_volatile) {
-      return make_unsupported_error("a volatile subquery in a multiple-column assignment");
-    }
-    outputs = {Expression(outputs[columns.size()])};
-    const Type type = outputs[0].type;
-    columns.push_back(add_subquery(clause, std::move(subquery), {}, type));
+  for (const Expression& output : subquery.query.outputs) {
+    columns.push_back({.type = output.type});
+  }
+  auto reference =
+      std::get<plan::SubqueryReference>(add_subquery(clause, std::move(subquery), {}, {}).node);
+  for (Expression& column : columns) {
+    column.node = reference;
+    ++reference.column_index;
   }
   return columns;
 }

@@ -22,7 +22,8 @@ struct GroupingCall {
 };
 
 struct SubquerySource {
-  const ast::Subquery* syntax = nullptr;
+  // A copy, which shares the query, because the binder can be given temporary syntax.
+  std::optional<ast::Subquery> syntax;
   // The slots below this one belong to enclosing queries.
   Slot first_slot = 0;
   // An index into Plan::subqueries.

@@ -1,5 +1,7 @@
 #include "sql/binder/new_row.h"
 
+#include <algorithm>
+
 #include "sql/binder/bind_comparison.h"
 #include "sql/binder/bind_subquery.h"
 #include "sql/binder/coercion.h"
@@ -92,8 +94,16 @@ Result<void> NewRowBuilder::bind_assignment(const Clause& clause,
     return make_error(ErrorCode::kSyntaxError, "cannot assign {} values to {} columns",
                       values.size(), assignment.columns.size());
   }
+  const bool is_row_subquery = !assignment.expands_row && values.size() > 1;
+  std::size_t first_index = table_.columns.size();
+  for (const ast::ColumnName& column : assignment.columns) {
+    first_index = std::min<std::size_t>(first_index, TRY(resolve_column(column)));
+  }
   for (std::size_t position = 0; position < values.size(); ++position) {
     const std::uint16_t index = TRY(resolve_unassigned_column(assignment.columns[position]));
+    if (is_row_subquery) {
+      std::get<plan::SubqueryReference>(values[position].node).reuses_row = index != first_index;
+    }
     assign_column(index, TRY(convert_value(index, std::move(values[position]))));
   }
   return {};
@@ -104,10 +114,15 @@ Result<void> NewRowBuilder::bind_set_clause(const Clause& clause,
   for (const ast::Assignment& assignment : assignments) {
     TRY(bind_assignment(clause, assignment));
   }
+  sort_assignments();
   for (std::size_t index = 0; index < assigned_columns_.size(); ++index) {
     if (table_.columns[index].is_generated()) mark_assigned(index);
   }
   return {};
+}
+
+void NewRowBuilder::sort_assignments() {
+  std::ranges::sort(row_.assignments, {}, &plan::Assignment::slot);
 }
 
 Result<void> NewRowBuilder::assign_defaults() {

@@ -37,6 +37,9 @@ class NewRowBuilder {
   Result<void> assign_defaults();
   void assign_old_values(Slot old_first_slot);
 
+  // Makes the assignments so far run in the order of the table's columns, as in PostgreSQL.
+  void sort_assignments();
+
   // Leaves the assignments so far to the input of the Modify.
   std::vector<plan::Assignment> take_assignments() { return std::exchange(row_.assignments, {}); }
 

@@ -91,8 +91,8 @@ class PlainAggregation final : public Operator {
   bool is_finished_ = false;
 };
 
-// Holds one group at a time. The end of a group shows only in the first row of the next, which
-// stays in the slots, apart from those that the output overwrites.
+// Holds one group at a time. The end of a group shows only in the first row of the next. All of
+// that row is saved, because the output and its consumers overwrite slots of the input.
 class StreamingAggregation final : public Operator {
  public:
   StreamingAggregation(OperatorParts parts, const plan::Aggregation& aggregation)
@@ -100,7 +100,7 @@ class StreamingAggregation final : public Operator {
         columns_(aggregation.keys),
         overwritten_slots_(columns_.slots),
         groups_(get_frame(), get_frame().memory, aggregation) {
-    std::ranges::copy(aggregation.dependent_slots, std::back_inserter(overwritten_slots_));
+    std::ranges::copy(aggregation.input_slots, std::back_inserter(overwritten_slots_));
   }
 
   Result<void> open() override {

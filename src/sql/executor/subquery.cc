@@ -1,5 +1,8 @@
 #include "sql/executor/subquery.h"
 
+#include "base/check.h"
+#include "types/size_limits.h"
+
 namespace quorate::executor {
 namespace {
 
@@ -10,7 +13,7 @@ std::optional<std::vector<TypeId>> find_hash_types(const plan::SubqueryReference
   std::vector<TypeId> types;
   for (const plan::Predicate& predicate : reference.predicates) {
     const plan::Comparison* equality = get_equality(predicate);
-    if (equality == nullptr || reference.kind != Kind::kAny) return std::nullopt;
+    if (equality == nullptr || reference.kind == Kind::kAll) return std::nullopt;
     types.push_back(equality->type);
   }
   return types;
@@ -19,7 +22,10 @@ std::optional<std::vector<TypeId>> find_hash_types(const plan::SubqueryReference
 }  // namespace
 
 Subquery::Subquery(Frame& frame, const plan::Query& query)
-    : frame_(frame), reader_(frame, query), other_rows_(frame.memory, query.outputs.size()) {}
+    : frame_(frame),
+      reader_(frame, query),
+      column_count_(query.outputs.size()),
+      other_rows_(frame.memory, column_count_) {}
 
 Result<Value> Subquery::evaluate(const plan::SubqueryReference& reference, Row operands) {
   const bool is_correlated = !reference.outer_slots.empty();
@@ -27,27 +33,43 @@ Result<Value> Subquery::evaluate(const plan::SubqueryReference& reference, Row o
     return make_value(TRY(is_correlated ? compare_with_new_rows(reference, operands)
                                         : compare_with_stored_rows(reference, operands)));
   }
-  if (is_correlated) return compute_value(reference.kind);
-  if (!value_) value_ = TRY(compute_value(reference.kind));
-  return *value_;
+  if (reference.kind == Kind::kArray && !reference.predicates.empty() && !is_correlated) {
+    if (result_.empty()) result_ = {TRY(list_stored_keys(reference))};
+  } else if (!reference.reuses_row && (is_correlated || result_.empty())) {
+    TRY(compute_result(reference));
+  }
+  CHECK(reference.column_index < result_.size());
+  return result_[reference.column_index];
 }
 
 void Subquery::close() {
   reader_.close();
-  value_.reset();
+  result_.clear();
   are_rows_stored_ = false;
   hashed_rows_.reset();
   other_rows_.clear();
 }
 
-Result<Value> Subquery::compute_value(Kind kind) {
+Result<void> Subquery::compute_result(const plan::SubqueryReference& reference) {
   TRY(reader_.open());
-  if (kind == Kind::kArray) return compute_array();
+  if (reference.kind == Kind::kArray) {
+    result_ = {TRY(compute_array())};
+    // The search keys of an index are not a value of the statement.
+    if (!reference.predicates.empty()) return {};
+    TRY(check_array_size(result_[0].get_array().size()));
+    return check_value_size(result_[0].get_heap_size());
+  }
   const bool has_row = TRY(reader_.advance());
-  if (kind == Kind::kExists) return Value::from_bool(has_row);
-  if (!has_row) return Value();
-  Value value = reader_.get_row()[0];
-  if (!TRY(reader_.advance())) return value;
+  if (reference.kind == Kind::kExists) {
+    result_ = {Value::from_bool(has_row)};
+    return {};
+  }
+  if (!has_row) {
+    result_.assign(column_count_, Value());
+    return {};
+  }
+  result_.assign(reader_.get_row().begin(), reader_.get_row().end());
+  if (!TRY(reader_.advance())) return {};
   return make_error(ErrorCode::kCardinalityViolation,
                     "a subquery used as an expression returned more than one row");
 }
@@ -60,6 +82,16 @@ Result<Value> Subquery::compute_array() {
     elements.push_back(reader_.get_row()[0]);
   }
   return Value::from_array(std::move(elements));
+}
+
+// Another copy of the same IN condition can be a filter, which must see the same rows.
+Result<Value> Subquery::list_stored_keys(const plan::SubqueryReference& reference) {
+  TRY(store_rows(reference));
+  std::vector<Value> keys(hashed_rows_->get_key_count());
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    keys[index] = hashed_rows_->get_key(index)[0];
+  }
+  return Value::from_array(std::move(keys));
 }
 
 Result<Truth> Subquery::compare_row(const plan::SubqueryReference& reference, Row operands,
@@ -87,7 +119,7 @@ Result<Truth> Subquery::compare_with_new_rows(const plan::SubqueryReference& ref
 
 Result<Truth> Subquery::compare_with_stored_rows(const plan::SubqueryReference& reference,
                                                  Row operands) {
-  if (!std::exchange(are_rows_stored_, true)) TRY(store_rows(reference));
+  TRY(store_rows(reference));
   if (hashed_rows_) return search_hashed_rows(reference, operands, *hashed_rows_);
   TruthFold fold(reference.kind == Kind::kAll);
   for (std::size_t index = 0; index < other_rows_.get_row_count(); ++index) {
@@ -114,6 +146,7 @@ Result<Truth> Subquery::search_hashed_rows(const plan::SubqueryReference& refere
 }
 
 Result<void> Subquery::store_rows(const plan::SubqueryReference& reference) {
+  if (std::exchange(are_rows_stored_, true)) return {};
   if (auto types = find_hash_types(reference)) {
     hashed_rows_.emplace(frame_.memory, std::move(*types));
   }

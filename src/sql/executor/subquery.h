@@ -18,8 +18,9 @@ class Subquery {
   void close();
 
  private:
-  Result<Value> compute_value(plan::SubqueryReference::Kind kind);
+  Result<void> compute_result(const plan::SubqueryReference& reference);
   Result<Value> compute_array();
+  Result<Value> list_stored_keys(const plan::SubqueryReference& reference);
   Result<Truth> compare_row(const plan::SubqueryReference& reference, Row operands, Row row);
   Result<Truth> compare_with_new_rows(const plan::SubqueryReference& reference, Row operands);
   Result<Truth> compare_with_stored_rows(const plan::SubqueryReference& reference, Row operands);
@@ -29,7 +30,9 @@ class Subquery {
 
   Frame& frame_;
   QueryReader reader_;
-  std::optional<Value> value_;
+  std::size_t column_count_;
+  // The row of kScalar, or the one value of kExists or kArray. Empty before the first run.
+  std::vector<Value> result_;
 
   bool are_rows_stored_ = false;
   // For `= ANY`, holds the rows without a NULL.

@@ -50,7 +50,7 @@ struct NodeEquivalence {
     return left.is_all == right.is_all && std::visit(*this, left.predicate, right.predicate);
   }
   bool operator()(const SubqueryReference& left, const SubqueryReference& right) const {
-    return left.original_index == right.original_index;
+    return left.original_index == right.original_index && left.column_index == right.column_index;
   }
   bool operator()(Construct left, Construct right) const { return left == right; }
 

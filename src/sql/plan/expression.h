@@ -109,6 +109,13 @@ struct SubqueryReference {
   // The slots of enclosing queries that the subquery reads. Without any, it runs at most once.
   std::vector<Slot> outer_slots;
   bool has_volatile_call = false;
+  // Several branches of a UNION ALL have a copy of this reference, so it must not become a join.
+  bool is_shared = false;
+
+  // A multiple-column assignment has a kScalar reference for each column. The one that is evaluated
+  // first runs the subquery, and the others reuse its row.
+  bool reuses_row = false;
+  std::uint16_t column_index = 0;
 };
 
 // Evaluates its operand at most once in an execution.

@@ -193,7 +193,7 @@ struct Aggregation {
 
   // Planned. The rows of each group are adjacent in the input.
   bool is_streaming = false;
-  // The outputs of the input that are read, if there are keys and the input is not streamed.
+  // The outputs of the input that are read, if there are keys.
   std::vector<Slot> input_slots;
 };
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <functional>
 
+#include "base/check.h"
 #include "sql/plan/vector_operations.h"
 #include "sql/planner/time_bound.h"
 
@@ -389,6 +390,7 @@ AccessPath choose_access_path(const TableScan& scan, const ConjunctList& conjunc
 
 void apply_access_path(const AccessPath& path, TableScan& scan,
                        std::vector<Expression>& conjuncts) {
+  CHECK(scan.index == nullptr, "the scan of table {} is already planned", scan.table->name);
   scan.index = path.index;
   scan.direction = path.direction;
   scan.prefix.reserve(path.prefix.size());

@@ -84,7 +84,7 @@ class ColumnPruner {
   }
 
   void prune_operation(plan::Aggregation& aggregation, Node& node) {
-    if (aggregation.keys.empty() || aggregation.is_streaming) return;
+    if (aggregation.keys.empty()) return;
     add_read_slots(node, needed_);
     aggregation.input_slots = list_needed_slots(node.inputs[0]);
   }

@@ -38,7 +38,7 @@ bool searches_unique_keys(const AccessPath& path) {
          std::ranges::count(path.prefix, IndexCondition::Kind::kIsNull, &IndexCondition::kind) == 0;
 }
 
-// Its rows are cached either as search keys or for a filter, so it cannot be in two alternatives.
+// In two alternatives, its rows would be held twice: as search keys and for a filter.
 bool searches_subquery_rows(const AccessPath& path) {
   return std::ranges::any_of(path.prefix, [](const IndexCondition& key) {
     return key.kind == IndexCondition::Kind::kList && key.value == key.conjunct;

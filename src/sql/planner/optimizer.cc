@@ -111,6 +111,13 @@ void limit_union_branches(const plan::Limit& limit, Node& input) {
   }
 }
 
+void share_subqueries(Expression& expression) {
+  if (auto* subquery = std::get_if<plan::SubqueryReference>(&expression.node)) {
+    subquery->is_shared = true;
+  }
+  std::ranges::for_each(expression.operands, share_subqueries);
+}
+
 // Optimizes one node. Each method moves some of conjuncts_ into the node's inputs.
 class NodeOptimizer {
  public:
@@ -239,7 +246,8 @@ class NodeOptimizer {
   }
 
   PlannedNode operator()(plan::Append& /*append*/) {
-    const std::vector<Expression> conjuncts = take_conjuncts();
+    std::vector<Expression> conjuncts = take_conjuncts();
+    std::ranges::for_each(conjuncts, share_subqueries);
     double row_count = 0;
     for (Node& input : node_.inputs) {
       PlannedNode planned = optimize_tree(plan_, std::move(input), conjuncts);

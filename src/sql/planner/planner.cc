@@ -36,9 +36,15 @@ class StatementPlanner {
 
   void plan_statement() {
     queries_.push_back(&plan_.query);
-    // Planning a query appends those that it uses.
-    for (std::size_t index = 0; index < queries_.size();) {
-      plan_one_query(*queries_[index++]);
+    plan_one_query(plan_.query);
+    // The optimizer copies queries of plan_ into joins, so they stay unplanned until it has
+    // finished. Planning a query appends those that it uses.
+    std::vector<plan::Query> planned_queries;
+    for (std::size_t index = 1; index < queries_.size(); ++index) {
+      plan_one_query(planned_queries.emplace_back(*queries_[index]));
+    }
+    for (std::size_t index = 1; index < queries_.size(); ++index) {
+      *queries_[index] = std::move(planned_queries[index - 1]);
     }
     visit_planned_nodes([&](Node& node) {
       const auto* scan = node.get_if<plan::TableScan>();

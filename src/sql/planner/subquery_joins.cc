@@ -42,7 +42,7 @@ std::optional<Semijoin> match_exists(const Plan& plan, const Expression& conjunc
   const bool is_negated = conjunct.is(plan::Construct::kNot);
   const auto* reference =
       (is_negated ? conjunct.operands[0] : conjunct).get_if<plan::SubqueryReference>();
-  if (reference == nullptr || reference->kind != SubqueryKind::kExists ||
+  if (reference == nullptr || reference->kind != SubqueryKind::kExists || reference->is_shared ||
       reference->outer_slots.empty()) {
     return std::nullopt;
   }
@@ -55,7 +55,7 @@ std::optional<Semijoin> match_exists(const Plan& plan, const Expression& conjunc
 
 std::optional<Semijoin> match_in(const Plan& plan, const Expression& conjunct) {
   const auto* reference = conjunct.get_if<plan::SubqueryReference>();
-  if (reference == nullptr || reference->kind != SubqueryKind::kAny ||
+  if (reference == nullptr || reference->kind != SubqueryKind::kAny || reference->is_shared ||
       !reference->outer_slots.empty()) {
     return std::nullopt;
   }

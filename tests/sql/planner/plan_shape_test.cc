@@ -299,5 +299,21 @@ TEST(ExplainTest, OnlyAnalyzeExecutes) {
   EXPECT_EQ(database.query_column("SELECT count(*) FROM t"), std::vector<std::string>{"3"});
 }
 
+TEST_F(PlanShapeTest, BranchesOfAUnionShareOnePlanOfASubquery) {
+  database_.query_column(
+      "CREATE VIEW parts AS SELECT id, status FROM parcel WHERE region = 1 AND account_id = 1 "
+      "UNION ALL SELECT id, status FROM parcel WHERE region = 2 AND account_id = 1");
+  constexpr int kReferenceCount = 6;
+  std::string sql = "SELECT id FROM parts";
+  for (int count = 1; count < kReferenceCount; ++count) {
+    sql = "SELECT id FROM parts WHERE status IN (" + sql + ")";
+  }
+  const auto is_scan = [](const std::string& line) {
+    return line.find("region = 2") != std::string::npos;
+  };
+  EXPECT_EQ(std::ranges::count_if(database_.query_column("EXPLAIN " + sql), is_scan),
+            kReferenceCount);
+}
+
 }  // namespace
 }  // namespace quorate

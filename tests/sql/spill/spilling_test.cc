@@ -30,6 +30,8 @@ constexpr auto kQueries = std::to_array<const char*>({
     "SELECT lag(label, 900) OVER w, sum(price) OVER w FROM items WINDOW w AS (ORDER BY id)",
     "WITH c AS MATERIALIZED (TABLE items) SELECT * FROM c UNION ALL SELECT * FROM c",
     "SELECT n FROM generate_series(3990, 4010) n WHERE n > ALL (SELECT id FROM items)",
+    R"(SELECT id, (SELECT category), count(DISTINCT category) FROM items
+       GROUP BY ROLLUP (id, category))",
     "BEGIN; UPDATE items SET id = -id, label = label || 'x' RETURNING *",
 });
 
