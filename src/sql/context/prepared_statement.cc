@@ -31,7 +31,9 @@ Result<std::shared_ptr<CachedPlan>> PreparedStatement::get_current_plan(SessionC
       plan_->search_path == context.get_session_search_path()) [[likely]] {
     return plan_;
   }
-  const Plan& old_plan = *plan_->plan;
+  // Planning can suspend, and another session can then replace plan_.
+  const std::shared_ptr<const CachedPlan> old_cached_plan = plan_;
+  const Plan& old_plan = *old_cached_plan->plan;
   std::shared_ptr<CachedPlan> plan =
       parsed_->get_plan(context, context.get_catalog()).value_or(nullptr);
   if (!old_plan.literal_casts.empty() || (plan && !plan->plan->literal_casts.empty())) {
