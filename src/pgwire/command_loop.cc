@@ -62,18 +62,22 @@ Result<void> CommandLoop::serve_message(Message message) {
 Result<void> CommandLoop::serve_query(std::string_view body) {
   Result<std::string_view> sql = decode_query(body);
   TRY(report_outcome(sql ? session_.execute_query(*sql) : reject_message(std::move(sql.error()))));
-  copy_transfer_.take_copy_in_flag();
+  copy_transfer_.take_copy_in_state();
   return send_ready_for_query();
 }
 
 Result<void> CommandLoop::serve_batch() {
   const Batch batch = TRY(read_batch());
-  const Result<void> outcome = execute_batch(batch);
-  TRY(report_outcome(outcome));
+  Result<void> outcome = execute_batch(batch);
   // A Sync that follows the Execute of a COPY FROM STDIN arrives in copy-in mode, which ignores
   // it. The client sends another one after the data.
-  const bool has_copied_in = copy_transfer_.take_copy_in_flag();
-  if (batch.end == BatchEnd::kSync && !has_copied_in) return send_ready_for_query();
+  const CopyInState copy_state = copy_transfer_.take_copy_in_state();
+  const bool has_second_sync = copy_state == CopyInState::kEndedBySync;
+  if (outcome && has_second_sync) outcome = session_.execute_batch({}, BatchEnd::kSync);
+  TRY(report_outcome(outcome));
+  if (has_second_sync || (batch.end == BatchEnd::kSync && copy_state == CopyInState::kNotEntered)) {
+    return send_ready_for_query();
+  }
   is_skipping_to_sync_ = !outcome;
   return writer_.flush();
 }

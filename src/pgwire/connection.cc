@@ -16,6 +16,8 @@ namespace {
 
 // A client may send its last statements and disconnect without waiting for their results.
 constexpr Duration kHangUpTimeout = std::chrono::seconds(1);
+// A terminated connection waits for its commit, but only this long for a client that does not read.
+constexpr Duration kFinalOutputTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -27,8 +29,18 @@ Connection::Connection(ConnectionEnvironment& environment, std::unique_ptr<Strea
       copy_transfer_(reader_, writer_),
       result_encoder_(writer_, copy_transfer_),
       cancel_key_(environment.registry.add_connection(*this)),
-      hang_up_timer_(*environment.loop, [this] {
-        terminate(make_error(ErrorCode::kConnectionFailure, "connection to client lost").value());
+      hang_up_timer_(
+          *environment.loop,
+          [this] {
+            terminate(
+                make_error(ErrorCode::kConnectionFailure, "connection to client lost").value());
+          }),
+      output_timer_(*environment.loop, [this] {
+        if (writer_.is_waiting_for_client()) {
+          stream_->close();
+        } else {
+          output_timer_.start(kFinalOutputTimeout);
+        }
       }) {
   stream_->set_hang_up_handler([this] { hang_up_timer_.start(kHangUpTimeout); });
 }
@@ -58,6 +70,7 @@ void Connection::cancel_statement() {
 }
 
 void Connection::terminate(const Error& error) {
+  if (!reader_.get_failure()) output_timer_.start(kFinalOutputTimeout);
   reader_.fail(error);
   stream_->close_input();
   if (session_) session_->interrupt(error);

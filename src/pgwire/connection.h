@@ -58,6 +58,7 @@ class Connection {
   ResultEncoder result_encoder_;
   CancelKey cancel_key_;
   StatementTimer hang_up_timer_;
+  StatementTimer output_timer_;
   // Null until the client has authenticated.
   std::unique_ptr<Session> session_;
   std::optional<CommandLoop> commands_;

@@ -10,7 +10,7 @@ namespace quorate::pgwire {
 Result<void> CopyTransfer::begin_copy_in(ValueFormat format, std::size_t column_count) {
   // The session still refers to the messages that requested the COPY.
   reader_.pin_consumed_input();
-  has_begun_copy_in_ = true;
+  state_ = CopyInState::kEntered;
   add_copy_response(BackendType::kCopyInResponse, format, column_count);
   return writer_.flush();
 }
@@ -40,7 +40,12 @@ Result<std::optional<std::string_view>> CopyTransfer::read_chunk() {
 }
 
 Result<bool> CopyTransfer::is_followed_by_sync() {
-  return TRY(reader_.peek_message(0)).type == FrontendType::kSync;
+  const Message message = TRY(reader_.peek_message(0));
+  if (message.type != FrontendType::kSync) return false;
+  // The caller commits now. A later read could fail with a termination, which denies that commit.
+  reader_.consume(message.get_wire_size());
+  state_ = CopyInState::kEndedBySync;
+  return true;
 }
 
 void CopyTransfer::begin_copy_out(ValueFormat format, std::size_t column_count) {

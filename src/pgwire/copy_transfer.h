@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <string_view>
 #include <utility>
@@ -10,6 +11,8 @@
 #include "sql/copy/copy_channel.h"
 
 namespace quorate::pgwire {
+
+enum class CopyInState : std::uint8_t { kNotEntered, kEntered, kEndedBySync };
 
 // The copy-in and copy-out modes of the protocol.
 class CopyTransfer final : public CopyChannel {
@@ -24,15 +27,15 @@ class CopyTransfer final : public CopyChannel {
   Result<void> write_chunk(std::string_view chunk) override;
   void end_copy_out() override;
 
-  // Returns whether copy-in mode was entered since the last call.
-  bool take_copy_in_flag() { return std::exchange(has_begun_copy_in_, false); }
+  // Returns what has happened since the last call.
+  CopyInState take_copy_in_state() { return std::exchange(state_, CopyInState::kNotEntered); }
 
  private:
   void add_copy_response(BackendType type, ValueFormat format, std::size_t column_count);
 
   MessageReader& reader_;
   MessageWriter& writer_;
-  bool has_begun_copy_in_ = false;
+  CopyInState state_ = CopyInState::kNotEntered;
 };
 
 }  // namespace quorate::pgwire

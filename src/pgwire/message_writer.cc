@@ -19,7 +19,9 @@ void append_string(std::string_view text, std::string& output) {
 Result<void> MessageWriter::flush() {
   CHECK(!withheld_offset_);
   if (buffer_.empty()) return {};
+  is_waiting_for_client_ = true;
   Result<void> written = stream_.write(buffer_);
+  is_waiting_for_client_ = false;
   buffer_.clear();
   return written;
 }

@@ -42,6 +42,20 @@ class MessageWriter {
     add_message(type, [body](std::string& output) { output.append(body); });
   }
 
+  // Like add_message, but adds nothing if append_body fails.
+  template <std::invocable<std::string&> AppendBody>
+  Result<void> try_add_message(BackendType type, AppendBody append_body) {
+    const std::size_t initial_size = buffer_.size();
+    Result<void> result;
+    add_message(type, [&](std::string& output) {
+      const std::size_t body_offset = output.size();
+      result = append_body(output);
+      if (!result) output.resize(body_offset);
+    });
+    if (!result) buffer_.resize(std::min(initial_size, buffer_.size()));
+    return result;
+  }
+
   // Adds a byte outside any message, as the answer to an encryption request.
   void add_byte(char byte) { buffer_.push_back(byte); }
 
@@ -51,6 +65,8 @@ class MessageWriter {
   // Sends the output if there is enough for an efficient write and none is withheld. Fails if
   // more than kMaxWithheldBytes are.
   Result<void> flush_if_full();
+
+  [[nodiscard]] bool is_waiting_for_client() const { return is_waiting_for_client_; }
 
   // See ResultSink.
   void begin_withholding() { withheld_offset_ = buffer_.size(); }
@@ -69,6 +85,7 @@ class MessageWriter {
   Stream& stream_;
   std::string buffer_;
   std::optional<std::size_t> withheld_offset_;
+  bool is_waiting_for_client_ = false;
 };
 
 }  // namespace quorate::pgwire

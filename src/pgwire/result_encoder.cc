@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "pgwire/error_response.h"
+#include "types/size_limits.h"
 #include "types/wire_format.h"
 
 namespace quorate::pgwire {
@@ -61,12 +62,15 @@ void ResultEncoder::add_row_description(std::span<const ResultColumn> columns, F
 
 Result<void> ResultEncoder::add_row(std::span<const Value> row,
                                     std::span<const ResultColumn> columns, FormatList formats) {
-  writer_.add_message(BackendType::kDataRow, [&](std::string& output) {
+  TRY(writer_.try_add_message(BackendType::kDataRow, [&](std::string& output) -> Result<void> {
+    const std::size_t initial_size = output.size();
     append_big_endian(static_cast<std::uint16_t>(columns.size()), output);
     for (std::size_t index = 0; index < columns.size(); ++index) {
-      append_value(row[index], columns[index].type.id, get_format(formats, index), output);
+      TRY(append_value(row[index], columns[index].type.id, get_format(formats, index), output));
+      TRY(check_encoded_row_size(output.size() - initial_size));
     }
-  });
+    return {};
+  }));
   return writer_.flush_if_full();
 }
 
@@ -88,15 +92,17 @@ void ResultEncoder::add_notice(NoticeSeverity severity, const ErrorFields& notic
              notice);
 }
 
-void ResultEncoder::append_value(const Value& value, TypeId type, ValueFormat format,
-                                 std::string& output) const {
+Result<void> ResultEncoder::append_value(const Value& value, TypeId type, ValueFormat format,
+                                         std::string& output) const {
+  Result<void> result;
   if (value.is_null()) {
     append_big_endian(kNullLength, output);
   } else if (format == ValueFormat::kText) {
-    append_with_length(output, [&] { append_text(type, value, *context_, output); });
+    append_with_length(output, [&] { result = append_text(type, value, *context_, output); });
   } else {
     append_with_length(output, [&] { append_binary(type, value, output); });
   }
+  return result;
 }
 
 }  // namespace quorate::pgwire

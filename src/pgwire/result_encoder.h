@@ -23,6 +23,8 @@ class ResultEncoder final : public ResultSink {
   void add_command_complete(std::string_view tag, std::optional<std::uint64_t> row_count) override;
   void add_notice(NoticeSeverity severity, const ErrorFields& notice) override;
 
+  Result<void> flush_if_full() override { return writer_.flush_if_full(); }
+
   void begin_withholding() override { writer_.begin_withholding(); }
   void discard_withheld_output() override { writer_.discard_withheld_output(); }
   void end_withholding() override { writer_.end_withholding(); }
@@ -30,7 +32,8 @@ class ResultEncoder final : public ResultSink {
   CopyChannel& get_copy_channel() override { return copy_channel_; }
 
  private:
-  void append_value(const Value& value, TypeId type, ValueFormat format, std::string& output) const;
+  Result<void> append_value(const Value& value, TypeId type, ValueFormat format,
+                            std::string& output) const;
 
   MessageWriter& writer_;
   CopyChannel& copy_channel_;

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/result.h"
+#include "types/size_limits.h"
 #include "types/type.h"
 #include "types/value.h"
 
@@ -31,8 +32,11 @@ template <typename Transform>
 Result<Value> transform_array(const Value& array, Transform transform) {
   std::vector<Value> elements;
   elements.reserve(array.get_array().size());
+  std::size_t byte_count = 0;
   for (const Value& element : array.get_array()) {
     elements.push_back(element.is_null() ? Value() : TRY(transform(element)));
+    byte_count += elements.back().get_heap_size();
+    TRY(check_value_size(byte_count));
   }
   return Value::from_array(std::move(elements));
 }

@@ -163,8 +163,8 @@ Result<Value> parse_binary(Type type, std::string_view bytes, const EvaluationCo
   return apply_input_typmod(type, std::move(value));
 }
 
-void append_text(TypeId type, const Value& value, const EvaluationContext& context,
-                 std::string& output) {
+Result<void> append_text(TypeId type, const Value& value, const EvaluationContext& context,
+                         std::string& output) {
   switch (type) {
     case kBool:
       output += value.get_bool() ? 't' : 'f';
@@ -220,11 +220,11 @@ void append_text(TypeId type, const Value& value, const EvaluationContext& conte
       break;
     default:
       if (get_representation(type) == Representation::kArray) {
-        append_array(type, value, context, output);
-      } else {
-        output += get_text(type, value);
+        return append_array(type, value, context, output);
       }
+      output += get_text(type, value);
   }
+  return {};
 }
 
 void append_binary(TypeId type, const Value& value, std::string& output) {
@@ -243,7 +243,8 @@ void append_binary(TypeId type, const Value& value, std::string& output) {
 std::string format_value(TypeId type, const Value& value, const EvaluationContext& context) {
   if (value.is_null()) return "null";
   std::string text;
-  append_text(type, value, context, text);
+  static_assert(kMaxRowValueBytes > kMaxValueBytes);
+  std::ignore = append_text(type, value, context, text);
   return text;
 }
 

@@ -17,12 +17,14 @@ namespace quorate {
 Result<Value> parse_text(Type type, std::string_view text, const EvaluationContext& context);
 Result<Value> parse_binary(Type type, std::string_view bytes, const EvaluationContext& context);
 
-// Both require a non-null value, and append no length prefix.
-void append_text(TypeId type, const Value& value, const EvaluationContext& context,
-                 std::string& output);
+// Both require a non-null value, and append no length prefix. append_text fails, after appending
+// a part, once the text of an array exceeds kMaxRowValueBytes.
+Result<void> append_text(TypeId type, const Value& value, const EvaluationContext& context,
+                         std::string& output);
 void append_binary(TypeId type, const Value& value, std::string& output);
 
-// Returns the text format, or "null". For messages.
+// Returns the text format, or "null". Where append_text fails, that is the appended part, which
+// no value can hold.
 [[nodiscard]] std::string format_value(TypeId type, const Value& value,
                                        const EvaluationContext& context);
 

@@ -1,4 +1,3 @@
-#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <spdlog/sinks/ostream_sink.h>
@@ -17,6 +16,23 @@ using namespace std::chrono_literals;
 using testing::EndsWith;
 using testing::HasSubstr;
 using testing::MatchesRegex;
+
+// Receives the messages of the default logger while it lives.
+class CapturedLog {
+ public:
+  CapturedLog() {
+    const auto sink = std::make_shared<spdlog::sinks::ostream_sink_mt>(stream_);
+    sink->set_pattern("%v");
+    spdlog::set_default_logger(std::make_shared<spdlog::logger>("captured", sink));
+  }
+  ~CapturedLog() { spdlog::set_default_logger(previous_logger_); }
+
+  [[nodiscard]] std::string get_text() const { return stream_.str(); }
+
+ private:
+  mutable std::ostringstream stream_;
+  std::shared_ptr<spdlog::logger> previous_logger_ = spdlog::default_logger();
+};
 
 class ActivityTest : public testing::Test {
  protected:
@@ -129,22 +145,16 @@ TEST_F(ActivityTest, OnlyASuperuserConfiguresTheSlowStatementLog) {
 }
 
 TEST_F(ActivityTest, LogsEachSlowStatementAsOneEscapedLine) {
-  std::ostringstream log;
-  const auto sink = std::make_shared<spdlog::sinks::ostream_sink_mt>(log);
-  sink->set_pattern("%v");
-  const absl::Cleanup restore_logger = [logger = spdlog::default_logger()] {
-    spdlog::set_default_logger(logger);
-  };
-  spdlog::set_default_logger(std::make_shared<spdlog::logger>("captured", sink));
-
+  const CapturedLog log;
   clerk_.send(encode_query("SELECT pg_sleep(2)"));
   superuser_.run_query("SET log_min_duration_statement = '1s'");
   superuser_.send(encode_statement("SELECT pg_sleep(2)\nAS \"{}\"") +
                   encode_statement("SELECT pg_sleep(0.5)") + kSync);
   server_.loop.advance(5s);
 
-  EXPECT_THAT(log.str(), MatchesRegex("slow statement: duration_ms=2000.000 pid=[0-9]+ [^\n]*\n"));
-  EXPECT_THAT(log.str(),
+  EXPECT_THAT(log.get_text(),
+              MatchesRegex("slow statement: duration_ms=2000.000 pid=[0-9]+ [^\n]*\n"));
+  EXPECT_THAT(log.get_text(),
               HasSubstr(R"(user="depot" application="" query="SELECT pg_sleep(2)\nAS \"{}\"")"));
 }
 
@@ -166,6 +176,54 @@ TEST_F(ActivityTest, CountsErrorsAndWritingCommits) {
   server_.database.get_metrics().add_to_totals(metrics);
   EXPECT_THAT(metrics.error_counts,
               testing::ElementsAre(testing::Pair(ErrorCode::kUniqueViolation, 1)));
+}
+
+TEST_F(ActivityTest, TerminationEndsASessionWhoseClientDoesNotRead) {
+  clerk_.get_socket().client_buffer_bytes = 1;
+  clerk_.send(encode_query("SELECT repeat('x', 100000) FROM generate_series(1, 10)"));
+  EXPECT_THAT(query_clerk_row("pg_terminate_backend(pid)"), HasSubstr("D(t)"));
+  server_.loop.advance(3s);
+  EXPECT_THAT(query_clerk_row("pid"), HasSubstr("C(SELECT 0)"));
+  EXPECT_EQ(server_.server.get_connection_count(), 1);
+}
+
+TEST_F(ActivityTest, DescriptionsWaitForTheClient) {
+  std::string messages = encode_parse("", "TABLE pg_stat_activity");
+  for (int index = 0; index < 2000; ++index) {
+    messages += encode_describe('S');
+  }
+  clerk_.get_socket().client_buffer_bytes = 1;
+  clerk_.send(messages + kSync);
+  EXPECT_LT(clerk_.get_socket().to_client.size(), 100'000);
+  EXPECT_THAT(query_clerk_row("state"), HasSubstr("D(active)"));
+  clerk_.disconnect();
+}
+
+TEST_F(ActivityTest, PasswordsReachNoLogOrView) {
+  const CapturedLog log;
+  superuser_.run_query("SET log_min_duration_statement = 0");
+  TestClient observer = server_.connect();
+  for (const char* sql :
+       {"-- comment\nCREATE USER driver PASSWORD 'hunter'", "ALTER USER clerk password'hunter'",
+        "ALTER USER clerk PASSWORD /* new */ E'hunter'", "ALTER USER clerk PASSWORD\n$a$hunter$a$",
+        "ALTER USER clerk PASSWORD U&'hunter'", "ALTER USER clerk PASSWORD \"hunter\"",
+        "ALTER USER clerk PASSWORD hunter", "ALTER USR clerk PASSWORD = 'hunter'"}) {
+    superuser_.run_query(sql);
+    const std::string texts = observer.run_query(
+        "SELECT query FROM pg_stat_activity UNION ALL SELECT query FROM pg_stat_statements");
+    EXPECT_THAT(texts + log.get_text(), testing::Not(HasSubstr("hunter"))) << sql;
+  }
+  superuser_.run_query("SELECT password FROM (SELECT 'password' AS password) AS users");
+  EXPECT_THAT(log.get_text(), HasSubstr("AS users"));
+}
+
+TEST_F(ActivityTest, StatementStatisticsHaveTheTextOfTheirOwnRole) {
+  for (int count = 0; count < 3; ++count) {
+    superuser_.run_query("SELECT 1 /* private */");
+  }
+  clerk_.run_query("SELECT 1 /* own */");
+  const std::string texts = clerk_.run_query("SELECT query FROM pg_stat_statements");
+  EXPECT_THAT(texts, testing::AllOf(HasSubstr("/* own */"), testing::Not(HasSubstr("private"))));
 }
 
 }  // namespace

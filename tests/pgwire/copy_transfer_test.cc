@@ -93,5 +93,20 @@ TEST_F(CopyTransferTest, DataIsNotStoredInOtherColumnsAfterASchemaChange) {
   EXPECT_EQ(client_.exchange(encode_message('d', "1\ta\n") + kCopyDone), "E(40001) Z(I)");
 }
 
+TEST_F(CopyTransferTest, AnExtendedCopyReportsItsCommitBeforeATermination) {
+  client_.exchange(encode_statement(kCopyIn) + kSync);
+  server_.transactions.before_commit = [&] { server_.server.shut_down(); };
+  EXPECT_THAT(client_.exchange(encode_message('d', "1\ta\n") + kCopyDone + kSync),
+              testing::StartsWith("C(COPY 1) Z(I)"));
+}
+
+TEST_F(CopyTransferTest, AnArrayWithOversizedTextFailsItsStatement) {
+  const std::string query = "SELECT array_agg(1e-16000) FROM generate_series(1, 20000)";
+  for (const std::string& sql : {query, "COPY (" + query + ") TO STDOUT"}) {
+    EXPECT_EQ(client_.expect_error(encode_query(sql)).get_field('C'), "54000");
+  }
+  EXPECT_THAT(client_.run_query("SELECT 7"), HasSubstr("D(7)"));
+}
+
 }  // namespace
 }  // namespace quorate::pgwire

@@ -4,6 +4,7 @@
 
 #include "runtime/fiber.h"
 #include "sql/context/session_context.h"
+#include "sql/parser/password_redaction.h"
 #include "sql/plan/privileges.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/table_builder.h"
@@ -34,7 +35,12 @@ std::string_view get_query(const Item& item, const StatementContext& context) {
 void add_activity_table(SystemObjects& objects) {
   using Item = SessionActivity;
   const auto list_sessions = [](const StatementContext& context) {
-    return static_cast<const SessionContext&>(context).shared.writer.sessions.list_sessions();
+    std::vector<Item> sessions =
+        static_cast<const SessionContext&>(context).shared.writer.sessions.list_sessions();
+    for (Item& session : sessions) {
+      session.query = redact_password(session.query);
+    }
+    return sessions;
   };
   const auto get_backend_type = [](const Item&) { return std::string_view("client backend"); };
   add_virtual_table<Item>(objects, {12203, "pg_stat_activity"}, list_sessions,

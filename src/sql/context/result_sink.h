@@ -47,6 +47,9 @@ class ResultSink {
                                     std::optional<std::uint64_t> row_count) = 0;
   virtual void add_notice(NoticeSeverity severity, const ErrorFields& notice) = 0;
 
+  // Like add_row, for the output of the other methods.
+  virtual Result<void> flush_if_full() { return {}; }
+
   // Output added between begin_withholding and end_withholding must not reach the client before
   // end_withholding. discard_withheld_output drops all of it, and withholding continues.
   virtual void begin_withholding() = 0;

@@ -6,6 +6,7 @@
 
 #include "sql/copy/big_endian.h"
 #include "sql/copy/format_constants.h"
+#include "types/size_limits.h"
 #include "types/wire_format.h"
 
 namespace quorate {
@@ -34,7 +35,7 @@ Result<void> CopyEncoder::write_row(std::span<const Value> row) {
     append_binary_row(row);
     return write_pending_output();
   }
-  append_delimited_row(row);
+  TRY(append_delimited_row(row));
   return write_line();
 }
 
@@ -75,7 +76,7 @@ void CopyEncoder::append_binary_row(std::span<const Value> row) {
   }
 }
 
-void CopyEncoder::append_delimited_row(std::span<const Value> row) {
+Result<void> CopyEncoder::append_delimited_row(std::span<const Value> row) {
   const std::vector<Type>& types = layout_->column_types;
   for (std::size_t index = 0; index < types.size(); ++index) {
     if (index != 0) pending_output_.push_back(options_->delimiter);
@@ -83,10 +84,12 @@ void CopyEncoder::append_delimited_row(std::span<const Value> row) {
       pending_output_.append(options_->null_string);
     } else {
       value_text_.clear();
-      append_text(types[index].id, row[index], *context_, value_text_);
+      TRY(append_text(types[index].id, row[index], *context_, value_text_));
       append_field(value_text_, is_forced_quote_[index]);
+      TRY(check_encoded_row_size(pending_output_.size()));
     }
   }
+  return {};
 }
 
 void CopyEncoder::append_field(std::string_view text, bool is_forced_quote) {

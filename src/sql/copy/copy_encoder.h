@@ -30,7 +30,7 @@ class CopyEncoder {
 
   Result<void> write_header();
   void append_binary_row(std::span<const Value> row);
-  void append_delimited_row(std::span<const Value> row);
+  Result<void> append_delimited_row(std::span<const Value> row);
   void append_field(std::string_view text, bool is_forced_quote);
   void append_escaped_field(std::string_view text);
   [[nodiscard]] bool needs_quotes(std::string_view text) const;

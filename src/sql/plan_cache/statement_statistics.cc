@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sql/parser/literal_scanner.h"
+#include "sql/parser/password_redaction.h"
 #include "types/utf8.h"
 
 namespace quorate {
@@ -41,11 +42,11 @@ void StatementCounters::add_counters(const StatementCounters& other) {
 }
 
 void StatementRecorder::record_execution(std::shared_ptr<StatementEntry>& entry, ObjectId role_id,
-                                         const std::string& sql, std::int64_t duration,
+                                         std::string_view sql, std::int64_t duration,
                                          std::uint64_t row_count) {
   const MutexLock lock(mutex_);
   if (!entry || entry->is_removed || entry->role_id != role_id) [[unlikely]] {
-    entry = find_or_add_entry({role_id, normalize_text(sql)});
+    entry = find_or_add_entry({role_id, redact_password(normalize_text(sql))});
   }
   const auto time = static_cast<double>(duration);
   entry->counters.add_counters({1, row_count, duration, duration, duration, time * time});

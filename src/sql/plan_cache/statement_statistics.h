@@ -49,7 +49,7 @@ class StatementRecorder {
 
   // Counts one execution of sql. entry is null, or the result of an earlier call for sql.
   void record_execution(std::shared_ptr<StatementEntry>& entry, ObjectId role_id,
-                        const std::string& sql, std::int64_t duration, std::uint64_t row_count);
+                        std::string_view sql, std::int64_t duration, std::uint64_t row_count);
 
   void add_to_totals(StatementTotals& totals) const;
   void reset_counters();

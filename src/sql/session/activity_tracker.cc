@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
+#include "sql/parser/password_redaction.h"
 #include "types/utf8.h"
 
 namespace quorate {
@@ -82,7 +83,7 @@ void ActivityTracker::end_statement(std::int64_t now) {
   const std::chrono::microseconds duration(std::max<std::int64_t>(now - *statement_start_, 0));
   if (const std::shared_ptr<ParsedStatement> statement = std::move(successful_statement_)) {
     context_.shared.statement_recorder.record_execution(statement->statistics, context_.role_id,
-                                                        *statement->get_source(), duration.count(),
+                                                        successful_sql_, duration.count(),
                                                         std::exchange(row_count_, 0));
   }
   if (duration < context_.settings.get_values().min_logged_duration) [[likely]] {
@@ -94,7 +95,7 @@ void ActivityTracker::end_statement(std::int64_t now) {
                std::chrono::duration<double, std::milli>(duration).count(), activity.process_id,
                absl::Utf8SafeCEscape(activity.user_name),
                absl::Utf8SafeCEscape(activity.application_name),
-               absl::Utf8SafeCEscape(activity.query));
+               absl::Utf8SafeCEscape(redact_password(activity.query)));
 }
 
 }  // namespace quorate

@@ -26,9 +26,12 @@ class ActivityTracker {
   void record_preparation(std::string_view sql, const SharedText& source = nullptr);
   void record_execution(std::string_view sql, const SharedText& source = nullptr);
 
-  // Makes the current statement count in pg_stat_statements, under the source of statement.
-  void record_success(const std::shared_ptr<ParsedStatement>& statement, std::uint64_t row_count) {
+  // Makes the current statement count in pg_stat_statements. sql is the text that this session
+  // sent, and must outlive the current statement. The source of a template is another session's.
+  void record_success(const std::shared_ptr<ParsedStatement>& statement, std::string_view sql,
+                      std::uint64_t row_count) {
     successful_statement_ = statement;
+    successful_sql_ = sql;
     row_count_ += row_count;
   }
 
@@ -46,6 +49,7 @@ class ActivityTracker {
   const SessionContext& context_;
   std::optional<std::int64_t> statement_start_;
   std::shared_ptr<ParsedStatement> successful_statement_;
+  std::string_view successful_sql_;
   std::uint64_t row_count_ = 0;
   bool is_preparing_ = false;
   SessionRegistry::Entry entry_;

@@ -1,5 +1,6 @@
 #include "sql/session/extended_query.h"
 
+#include <algorithm>
 #include <map>
 #include <optional>
 
@@ -53,6 +54,8 @@ class ExtendedQuery final : public Batch {
   }
 
   Result<void> execute_step(std::size_t step_index) override {
+    TRY(sink_.flush_if_full());
+    later_requests_ = requests_.subspan(step_index + 1);
     return std::visit([this](const auto& request) { return execute_request(request); },
                       requests_[step_index]);
   }
@@ -142,8 +145,25 @@ class ExtendedQuery final : public Batch {
       session_.portals.close_portal(request.portal_name);
       return result;
     }
+    if (must_start_at_bind(*portal->statement, request.portal_name)) {
+      TRY(locate_failure(start_portal(*portal), *portal->statement->get_parsed().get_source()));
+    }
     sink_.add_acknowledgement(Acknowledgement::kBindComplete);
     return {};
+  }
+
+  // A query reads the state at its Bind, so it starts there unless its Execute follows directly.
+  [[nodiscard]] bool must_start_at_bind(const PreparedStatement& statement,
+                                        std::string_view portal_name) const {
+    const auto next = std::ranges::find_if_not(later_requests_, [](const Request& request) {
+      return std::holds_alternative<DescribeRequest>(request);
+    });
+    const auto* execute =
+        next == later_requests_.end() ? nullptr : std::get_if<ExecuteRequest>(&*next);
+    if (execute != nullptr && execute->portal_name == portal_name) return false;
+    const std::optional<ast::Statement>& syntax = statement.get_parsed().get_syntax();
+    return syntax && std::holds_alternative<ast::QueryPointer>(syntax->body) &&
+           !statement.get_latest_plan()->is_modifying;
   }
 
   Result<void> execute_request(const DescribeRequest& request) {
@@ -192,7 +212,7 @@ class ExtendedQuery final : public Batch {
     } else {
       session_.executor.send_completion(*portal->tag, row_count);
       if (!is_reexecuting()) {
-        session_.activity.record_success(portal->statement->share_parsed(),
+        session_.activity.record_success(portal->statement->share_parsed(), *statement.get_source(),
                                          portal->tag->get_count(row_count));
       }
     }
@@ -260,6 +280,8 @@ class ExtendedQuery final : public Batch {
   SessionContext& context_;
   ResultSink& sink_;
   std::span<const Request> requests_;
+  // Those after the one that is being executed.
+  std::span<const Request> later_requests_;
   EffectMap statement_effects_;
   EffectMap portal_effects_;
   // Saves parsing them again for the inspection and for each execution.

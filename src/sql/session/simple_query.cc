@@ -38,6 +38,7 @@ class SimpleQuery final : public Batch {
 
   Result<void> execute_step(std::size_t step_index) override {
     const std::shared_ptr<ParsedStatement>& parsed = statements_[step_index];
+    TRY(session_.context.sink.flush_if_full());
     TRY(session_.executor.check_allowed(*parsed));
     if (parsed->has_plan()) TRY(session_.transactions.acquire_snapshot());
     const std::shared_ptr<Portal> portal =
@@ -52,7 +53,8 @@ class SimpleQuery final : public Batch {
     }
     session_.executor.send_completion(*portal->tag, row_count);
     if (!is_reexecuting()) {
-      session_.activity.record_success(statements_.front(), portal->tag->get_count(row_count));
+      session_.activity.record_success(statements_.front(), sql_,
+                                       portal->tag->get_count(row_count));
     }
     return {};
   }

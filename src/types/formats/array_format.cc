@@ -115,9 +115,10 @@ Result<Value> parse_array(TypeId type, std::string_view text, const EvaluationCo
   return Value::from_array(std::move(elements));
 }
 
-void append_array(TypeId type, const Value& array, const EvaluationContext& context,
-                  std::string& output) {
+Result<void> append_array(TypeId type, const Value& array, const EvaluationContext& context,
+                          std::string& output) {
   const bool is_vector = is_vector_type(type);
+  const std::size_t initial_size = output.size();
   if (!is_vector) output += '{';
   std::string_view delimiter;
   for (const Value& element : array.get_array()) {
@@ -128,8 +129,10 @@ void append_array(TypeId type, const Value& array, const EvaluationContext& cont
     } else {
       append_element_text(format_value(get_element_type(type), element, context), output);
     }
+    TRY(check_row_size(output.size() - initial_size));
   }
   if (!is_vector) output += '}';
+  return {};
 }
 
 Result<Value> read_binary_array(TypeId type, ByteReader& reader, const EvaluationContext& context) {

@@ -14,8 +14,8 @@
 namespace quorate {
 
 Result<Value> parse_array(TypeId type, std::string_view text, const EvaluationContext& context);
-void append_array(TypeId type, const Value& array, const EvaluationContext& context,
-                  std::string& output);
+Result<void> append_array(TypeId type, const Value& array, const EvaluationContext& context,
+                          std::string& output);
 
 Result<Value> read_binary_array(TypeId type, ByteReader& reader, const EvaluationContext& context);
 void append_binary_array(TypeId type, const Value& array, std::string& output);

@@ -180,7 +180,7 @@ class JsonAggregate final : public Accumulator {
       TRY(append_as_json_key(types.front(), call.arguments.front(), call.context, content_));
       content_ += " : ";
     }
-    append_as_json(types.back(), value, call.context, content_);
+    TRY(append_as_json(types.back(), value, call.context, content_));
     return check_value_size(content_.size());
   }
 

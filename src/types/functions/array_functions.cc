@@ -126,7 +126,7 @@ Result<std::optional<std::string>> join_elements(std::optional<Elements> element
     if (element.is_null()) {
       result += *null_text;
     } else {
-      append_text(get_element_type(get_array_type(call)), element, call.context, result);
+      TRY(append_text(get_element_type(get_array_type(call)), element, call.context, result));
     }
     TRY(check_value_size(result.size()));
   }

@@ -62,12 +62,14 @@ Value get_element(std::string_view text, std::int64_t index, const Call& call) {
   return convert_result(is_own_element ? json : find_element(json, index), call);
 }
 
-Value get_at_path(std::string_view json, std::span<const Value> path, const Call& call) {
-  if (std::ranges::any_of(path, &Value::is_null)) return {};
+Result<Value> get_at_path(std::string_view json, std::span<const Value> path, const Call& call) {
+  if (std::ranges::any_of(path, &Value::is_null)) return Value();
+  // Bounds the recursion for a deeper value that an earlier release has stored.
+  if (path.size() > kMaxJsonDepth) TRY(check_json_depth(json));
   return convert_result(find_at_path(JsonView(json), call.signature.argument_types[0], path), call);
 }
 
-Value get_at_variadic_path(std::string_view json, const Call& call) {
+Result<Value> get_at_variadic_path(std::string_view json, const Call& call) {
   return get_at_path(json, call.arguments.subspan(1), call);
 }
 
@@ -78,7 +80,7 @@ Result<std::size_t> count_elements(std::string_view json) {
 
 Result<Value> convert_to_json(const Value& value, const Call& call) {
   std::string text;
-  append_as_json(call.signature.argument_types[0], value, call.context, text);
+  TRY(append_as_json(call.signature.argument_types[0], value, call.context, text));
   return make_json_value(call.signature.result_type.id, text);
 }
 
@@ -119,7 +121,7 @@ Result<Value> build_container(const Call& call) {
     if (kIsObject && index % 2 == 0) {
       TRY(append_as_json_key(type, call.arguments[index], call.context, text));
     } else {
-      append_as_json(type, call.arguments[index], call.context, text);
+      TRY(append_as_json(type, call.arguments[index], call.context, text));
     }
     TRY(check_value_size(text.size()));
   }

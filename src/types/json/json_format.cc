@@ -153,6 +153,16 @@ Result<void> validate_json(std::string_view text) {
   return validator.take_status();
 }
 
+Result<void> check_json_depth(std::string_view text) {
+  JsonView json(text);
+  if (json.is_scalar()) return {};
+  JsonChildReader reader(json);
+  while (!reader.is_at_end()) {
+    reader.read_child();
+  }
+  return check_depth(1 + reader.get_max_depth());
+}
+
 Result<Value> make_jsonb(std::string_view text) {
   std::string canonical;
   TRY(append_canonical(JsonView(text), 0, canonical));
@@ -161,7 +171,9 @@ Result<Value> make_jsonb(std::string_view text) {
 
 Result<Value> make_json_value(TypeId type, std::string_view text) {
   TRY(check_value_size(text.size()));
-  return type == TypeId::kJsonb ? make_jsonb(text) : Value::from_string(text);
+  if (type == TypeId::kJsonb) return make_jsonb(text);
+  TRY(check_json_depth(text));
+  return Value::from_string(text);
 }
 
 void append_json_string(std::string_view text, std::string& output) {
@@ -169,8 +181,8 @@ void append_json_string(std::string_view text, std::string& output) {
                                       nlohmann::json::error_handler_t::replace);
 }
 
-void append_as_json(TypeId type, const Value& value, const EvaluationContext& context,
-                    std::string& output) {
+Result<void> append_as_json(TypeId type, const Value& value, const EvaluationContext& context,
+                            std::string& output) {
   yield_if_slice_expired();
   if (value.is_null()) {
     output += "null";
@@ -181,7 +193,7 @@ void append_as_json(TypeId type, const Value& value, const EvaluationContext& co
     std::string_view delimiter;
     for (const Value& element : value.get_array()) {
       output += std::exchange(delimiter, ",");
-      append_as_json(get_element_type(type), element, context, output);
+      TRY(append_as_json(get_element_type(type), element, context, output));
     }
     output += ']';
   } else {
@@ -196,6 +208,7 @@ void append_as_json(TypeId type, const Value& value, const EvaluationContext& co
       append_json_string(text, output);
     }
   }
+  return check_value_size(output.size());
 }
 
 Result<void> append_as_json_key(TypeId type, const Value& value, const EvaluationContext& context,

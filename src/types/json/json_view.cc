@@ -74,7 +74,7 @@ JsonView JsonChildReader::read_child() {
   yield_if_slice_expired();
   const std::string_view text = remainder_;
   std::size_t size = 0;
-  for (int depth = 0; size < text.size(); ++size) {
+  for (std::size_t depth = 0; size < text.size(); ++size) {
     const char character = text[size];
     if (character == '"') {
       for (++size; size < text.size() && text[size] != '"'; ++size) {
@@ -83,7 +83,7 @@ JsonView JsonChildReader::read_child() {
         }
       }
     } else if (character == '[' || character == '{') {
-      ++depth;
+      max_depth_ = std::max(max_depth_, ++depth);
     } else if (character == ']' || character == '}') {
       --depth;
     } else if (depth == 0 && (character == ',' || character == ':')) {

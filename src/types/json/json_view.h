@@ -48,8 +48,12 @@ class JsonChildReader {
   [[nodiscard]] bool is_at_end() const { return remainder_.empty(); }
   JsonView read_child();
 
+  // Returns the most levels of nesting in a child that was read.
+  [[nodiscard]] std::size_t get_max_depth() const { return max_depth_; }
+
  private:
   std::string_view remainder_;
+  std::size_t max_depth_ = 0;
 };
 
 struct JsonMember {

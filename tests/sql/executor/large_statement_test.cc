@@ -33,5 +33,34 @@ TEST(LargeStatementTest, RowsAndArgumentListsAreLimited) {
   EXPECT_EQ(database.execute("SELECT " + make_list("repeat('x', 60000000)", 30)).sqlstate, "54000");
 }
 
+TEST(LargeStatementTest, ConstructedJsonHasTheDepthLimit) {
+  LocalDatabase database;
+  constexpr std::string_view kQuery = R"(
+      WITH RECURSIVE nested (depth, body) AS (
+        SELECT 0, '"[[\"["'::json
+        UNION ALL SELECT depth + 1, json_build_array(body) FROM nested WHERE depth < {})
+      SELECT max(depth) FROM nested)";
+  EXPECT_EQ(database.query_column(fmt::format(kQuery, 128)).at(0), "128");
+  EXPECT_EQ(database.execute(fmt::format(kQuery, 129)).sqlstate, "54001");
+}
+
+TEST(LargeStatementTest, ArrayConversionsStopAtTheirLimit) {
+  LocalDatabase database;
+  // Its text has 320 MB.
+  database.query_column(
+      "CREATE VIEW large AS SELECT array_agg(1e-16000) AS list FROM generate_series(1, 20000)");
+  for (const char* sql : {
+           "SELECT array_agg('x'::text)::char(10000000)[] IS NULL FROM generate_series(1, 10)",
+           "SELECT ARRAY(SELECT repeat('x', 1000000) FROM generate_series(1, 100)) IS NULL",
+           "SELECT to_json(list) IS NULL FROM large",
+           "SELECT list::text IS NULL FROM large",
+       }) {
+    const PostgresResult result = database.execute(sql);
+    EXPECT_EQ(result.sqlstate, "54000") << sql;
+    // A message with the complete size would show that all of it was allocated.
+    EXPECT_EQ(result.error_message.find("320060001"), std::string::npos) << sql;
+  }
+}
+
 }  // namespace
 }  // namespace quorate

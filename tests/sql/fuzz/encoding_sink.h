@@ -26,7 +26,7 @@ class EncodingSink final : public ResultSink, private CopyChannel {
     std::string output;
     for (std::size_t index = 0; index < row.size(); ++index) {
       if (row[index].is_null()) continue;
-      append_text(columns[index].type.id, row[index], context_, output);
+      TRY(append_text(columns[index].type.id, row[index], context_, output));
       append_binary(columns[index].type.id, row[index], output);
     }
     return {};

@@ -36,5 +36,18 @@ TEST_F(ExtendedQueryTest, ReplacedCommitStatementCommitsNothing) {
               has_responses("ROLLBACK", "SELECT 0"));
 }
 
+TEST_F(ExtendedQueryTest, APortalReadsTheStateAtItsBind) {
+  for (const std::string level : {"READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"}) {
+    session_.run_statements("DELETE FROM parcels; INSERT INTO parcels VALUES (1)");
+    session_.run_statements("BEGIN ISOLATION LEVEL " + level);
+    session_.execute_batch({ParseRequest{.sql = "TABLE parcels"}, BindRequest{.portal_name = "p"}});
+    TestSession(database_).run_statements("INSERT INTO parcels VALUES (2)");
+    session_.run_statements("TABLE parcels; INSERT INTO parcels VALUES (3)");
+    EXPECT_THAT(session_.execute_batch({ExecuteRequest{"p"}}), has_responses("1", "SELECT 1"))
+        << level;
+    session_.run_statements("ROLLBACK");
+  }
+}
+
 }  // namespace
 }  // namespace quorate

@@ -27,7 +27,7 @@ class LocalDatabase::Sink final : public ResultSink {
     PostgresResult::Row& texts = current.rows.emplace_back(row.size());
     for (std::size_t index = 0; index < row.size(); ++index) {
       if (row[index].is_null()) continue;
-      append_text(columns[index].type.id, row[index], *context, texts[index].emplace());
+      TRY(append_text(columns[index].type.id, row[index], *context, texts[index].emplace()));
     }
     return {};
   }
