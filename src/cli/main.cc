@@ -1,3 +1,6 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 
 #include "cli/backup_commands.h"
@@ -19,7 +22,24 @@ const char* malloc_conf =
 // Null unless the binary is instrumented (cmake/profile.cmake).
 [[gnu::weak]] int write_profile() asm("__llvm_profile_write_file");
 
+namespace {
+
+// A file or socket would otherwise get the number of a closed stream, and receive its messages.
+bool reserve_standard_descriptors() {
+  int number = 0;
+  do {
+    number = open("/dev/null", O_RDWR);
+  } while (number >= 0 && number <= STDERR_FILENO);
+  return number >= 0 && close(number) == 0;
+}
+
+}  // namespace
+
 int main(int argument_count, char** arguments) {
+  if (!reserve_standard_descriptors()) {
+    std::perror("quorate: cannot open /dev/null");
+    return EXIT_FAILURE;
+  }
   // A node ends with quick_exit, which would skip the profile.
   if (write_profile != nullptr) std::at_quick_exit([] { write_profile(); });
   CLI::App application("Quorate, a multi-writer SQL database that speaks the PostgreSQL protocol",

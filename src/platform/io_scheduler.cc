@@ -166,8 +166,7 @@ WorkerPool& IoScheduler::get_worker_pool(JobKind kind) {
   }
   const std::size_t thread_count =
       kind == JobKind::kClientHandshake ? std::clamp<std::size_t>(core_count_ * 3 / 4, 1, 8) : 1;
-  return pool.emplace(loop_, thread_count,
-                      kind == JobKind::kNameResolution ? "resolver" : "handshake");
+  return pool.emplace(loop_, thread_count, "handshake");
 }
 
 }  // namespace quorate

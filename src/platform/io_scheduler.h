@@ -20,12 +20,7 @@ class IoScheduler {
  public:
   // The work that never runs on the loop. Each kind has its own threads, so that a node link does
   // not wait for a burst of clients or for DNS.
-  enum class JobKind : std::uint8_t {
-    kNodeHandshake,
-    kClientHandshake,
-    kNameResolution,
-    kComputation
-  };
+  enum class JobKind : std::uint8_t { kNodeHandshake, kClientHandshake, kComputation };
 
   // A socket and the thread that serves it.
   struct Assignment {
@@ -88,7 +83,7 @@ class IoScheduler {
   // Each is woken once, at the end of the iteration.
   std::vector<Poller*> pollers_to_wake_;
   absl::flat_hash_map<const LingeringSocket*, std::unique_ptr<LingeringSocket>> lingering_sockets_;
-  std::array<std::optional<WorkerPool>, 4> worker_pools_;
+  std::array<std::optional<WorkerPool>, 3> worker_pools_;
   // Each starts when a plan first includes it, but has its descriptors from the beginning, because
   // clients may have used up the process's limit by then. Declared last, because the threads use
   // the sockets above.

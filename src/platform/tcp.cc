@@ -1,12 +1,15 @@
 #include "platform/tcp.h"
 
+#include <arpa/inet.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include <future>
 #include <limits>
+#include <thread>
 
 #include "platform/tcp_stream.h"
 #include "runtime/fiber.h"
@@ -17,6 +20,7 @@ namespace {
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 constexpr int kMaxAcceptsPerIteration = 64;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
+constexpr Duration kLookupPollInterval = std::chrono::milliseconds(2);
 // The kernel lowers this to net.core.somaxconn.
 constexpr int kListenBacklog = std::numeric_limits<int>::max();
 
@@ -31,6 +35,25 @@ Result<Endpoint> resolve_address(const SocketAddress& address) {
   if (status == 0) return Endpoint(results, freeaddrinfo);
   return make_error(ErrorCode::kConnectionFailure, "cannot resolve {}: {}", address.host,
                     gai_strerror(status));
+}
+
+// Suspends the calling fiber. Each lookup has its own thread, so that one which times out delays
+// neither other lookups nor the end of the process.
+Result<Endpoint> resolve_on_thread(const SocketAddress& address) {
+  std::packaged_task lookup([address] { return resolve_address(address); });
+  std::future<Result<Endpoint>> result = lookup.get_future();
+  std::thread(std::move(lookup)).detach();
+  while (result.wait_for(Duration::zero()) != std::future_status::ready) {
+    sleep_fiber(kLookupPollInterval);
+  }
+  return result.get();
+}
+
+// Debian's installer maps the machine's own name to this address.
+bool is_own_host_alias(const addrinfo& endpoint) {
+  return endpoint.ai_family == AF_INET &&
+         reinterpret_cast<const sockaddr_in*>(endpoint.ai_addr)->sin_addr.s_addr ==
+             inet_addr("127.0.1.1");
 }
 
 // Accepted sockets inherit the options of their listener.
@@ -93,6 +116,13 @@ class SocketListener final : public TcpListener {
     close();
     // Only the first call blocks on DNS.
     if (endpoint_ == nullptr) endpoint_ = TRY(resolve_address(address_));
+    // A cluster has TLS if it spans machines.
+    if (tls_ != nullptr && !is_ip_address(address_.host) && is_own_host_alias(*endpoint_)) {
+      return make_error(ErrorCode::kConfigFileError,
+                        "{} resolves to 127.0.1.1, which other machines cannot reach: correct "
+                        "/etc/hosts, or pass --listen and --sql-listen",
+                        address_.host);
+    }
     Result<FileDescriptor> descriptor = create_listening_socket(*endpoint_);
     if (!descriptor) {
       return make_error(ErrorCode::kConnectionFailure, "cannot listen on {}: {}",
@@ -160,12 +190,8 @@ class SocketListener final : public TcpListener {
 
 Result<std::unique_ptr<Stream>> connect_tcp(EpollEventLoop& loop, const SocketAddress& address,
                                             TlsContext tls, Duration timeout) {
-  const auto resolve = [address] { return resolve_address(address); };
   const Endpoint endpoint =
-      TRY(is_ip_address(address.host) ? resolve()
-                                      : loop.get_io_scheduler()
-                                            .get_worker_pool(IoScheduler::JobKind::kNameResolution)
-                                            .call(resolve));
+      TRY(is_ip_address(address.host) ? resolve_address(address) : resolve_on_thread(address));
   FileDescriptor descriptor = TRY(create_socket(*endpoint));
   if (connect(descriptor.get_number(), endpoint->ai_addr, endpoint->ai_addrlen) != 0) {
     if (errno != EINPROGRESS) return make_socket_error();

@@ -1,8 +1,10 @@
 #include "platform/tcp_stream.h"
 
 #include <netdb.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/check.h"
@@ -10,6 +12,20 @@
 
 namespace quorate {
 namespace {
+
+constexpr Duration kSilenceCheckInterval = std::chrono::seconds(10);
+// The same as that of the keepalive options in tcp.cc.
+constexpr std::chrono::milliseconds kMaxSilence = std::chrono::minutes(2);
+
+// Linux sends no keepalive probe while output is pending. TCP_USER_TIMEOUT would cover that, but
+// would also close the connection of a live peer that has only stopped reading.
+bool has_peer_vanished(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  return getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+         std::max(info.tcpi_retransmits, info.tcpi_probes) > 1 &&
+         info.tcpi_last_ack_recv > kMaxSilence.count();
+}
 
 // The fiber or task that waits for input. Shared with the tasks that wake it, which can outlive the
 // stream.
@@ -51,6 +67,7 @@ class TcpStream final : public Stream, private SocketObserver {
         tls_role_(tls_role),
         tls_context_(std::move(tls)) {
     assignment_.socket->set_observer(this);
+    if (is_client_) schedule_silence_check();
   }
 
   ~TcpStream() override {
@@ -151,6 +168,18 @@ class TcpStream final : public Stream, private SocketObserver {
     return {};
   }
 
+  void schedule_silence_check() {
+    loop_.schedule(kSilenceCheckInterval, [this, lifetime = std::weak_ptr(lifetime_)] {
+      if (lifetime.expired() || is_closed()) return;
+      if (!has_peer_vanished(assignment_.socket->get_descriptor())) {
+        schedule_silence_check();
+        return;
+      }
+      handle_hang_up();
+      close();
+    });
+  }
+
   void handle_input() override {
     if (!std::exchange(has_input_, true) && is_reading_) admit_reader();
   }
@@ -228,6 +257,8 @@ class TcpStream final : public Stream, private SocketObserver {
   IoScheduler::Assignment assignment_;
   const std::shared_ptr<ReadWaiter> read_waiter_ = std::make_shared<ReadWaiter>();
   Waiter write_waiter_;
+  // Expires with the stream.
+  const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
   const bool is_client_;
   // The socket has reported input that has not been taken.
   bool has_input_ = false;

@@ -62,18 +62,53 @@ void evict_cached_file(const std::filesystem::path& path) {
   }
 }
 
-Result<void> replace_file(const std::filesystem::path& path, std::string_view contents) {
+namespace {
+
+// attributes, if not null, has the owner, group and mode of the new file.
+Result<void> write_and_rename(const std::filesystem::path& path, std::string_view contents,
+                              const struct stat* attributes) {
   const std::filesystem::path temporary_path = path.native() + ".tmp";
   // An existing file would keep its mode.
   unlink(temporary_path.c_str());
   const FileDescriptor file = TRY(open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL));
   // A failed write must not occupy a disk that is full.
   absl::Cleanup remove_temporary_file = [&] { unlink(temporary_path.c_str()); };
+  // Only root can set another owner. Without the old group, the old mode could reveal the file.
+  if (attributes != nullptr &&
+      fchown(file.get_number(), geteuid() == 0 ? attributes->st_uid : geteuid(),
+             attributes->st_gid) == 0 &&
+      fchmod(file.get_number(), attributes->st_mode & ACCESSPERMS) != 0) {
+    return make_file_error("set the mode of", temporary_path);
+  }
   TRY(write_at_offset(file, temporary_path, 0, contents));
   if (fsync(file.get_number()) != 0) return make_file_error("sync", temporary_path);
   if (rename(temporary_path.c_str(), path.c_str()) != 0) return make_file_error("replace", path);
   std::move(remove_temporary_file).Cancel();
   return sync_parent_directory(path);
+}
+
+}  // namespace
+
+Result<void> replace_file(const std::filesystem::path& path, std::string_view contents) {
+  return write_and_rename(path, contents, nullptr);
+}
+
+Result<void> replace_file_contents(const std::filesystem::path& path, std::string_view contents) {
+  std::error_code error;
+  const std::filesystem::path target = std::filesystem::canonical(path, error);
+  if (error) return make_file_error("open", path, error.value());
+  struct stat status{};
+  if (stat(target.c_str(), &status) != 0) return make_file_error("open", target);
+  return write_and_rename(target, contents, &status);
+}
+
+Result<void> check_directory_owner(const std::filesystem::path& path) {
+  struct stat status{};
+  if (geteuid() != 0 || stat(path.c_str(), &status) != 0 || status.st_uid == 0) return {};
+  return make_error(ErrorCode::kIoError,
+                    "{0} belongs to user {1}, who could not read the files of root: run this "
+                    "command with sudo -u '#{1}', or run chown root on the directory",
+                    path.native(), status.st_uid);
 }
 
 Result<void> remove_file_durably(const std::filesystem::path& path) {

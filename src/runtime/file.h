@@ -48,6 +48,14 @@ void evict_cached_file(const std::filesystem::path& path);
 // Creates or replaces the file atomically and durably.
 Result<void> replace_file(const std::filesystem::path& path, std::string_view contents);
 
+// Like replace_file for an existing file, whose owner, group and mode it keeps. Follows symbolic
+// links.
+Result<void> replace_file_contents(const std::filesystem::path& path, std::string_view contents);
+
+// Fails if the process runs as root and the existing directory belongs to another user, who could
+// not read the files that it creates.
+Result<void> check_directory_owner(const std::filesystem::path& path);
+
 // Durably removes the file, if it exists.
 Result<void> remove_file_durably(const std::filesystem::path& path);
 

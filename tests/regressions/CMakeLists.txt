@@ -14,3 +14,5 @@ list(FILTER scripts EXCLUDE REGEX "/harness\\.py$")
 foreach(script IN LISTS scripts)
   add_reproduction_test(${script} regression)
 endforeach()
+# It waits for a timeout of 2 minutes, so it starts first.
+set_tests_properties(regression.vanished_client_keeps_locks PROPERTIES PROCESSORS 1 COST 1000)
