@@ -16,6 +16,7 @@
 #include "platform/io_scheduler.h"
 #include "platform/signal_watch.h"
 #include "runtime/fiber.h"
+#include "runtime/hybrid_clock.h"
 
 namespace quorate {
 namespace {
@@ -58,6 +59,15 @@ bool run_first_task(std::deque<Task>& queue) {
   queue.pop_front();
   task();
   return true;
+}
+
+WallTime read_system_clock() {
+  return std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
+}
+
+HybridClock& get_process_clock() {
+  static HybridClock clock;
+  return clock;
 }
 
 }  // namespace
@@ -202,7 +212,11 @@ MonotonicTime EpollEventLoop::get_time() const {
 }
 
 WallTime EpollEventLoop::get_wall_time() const {
-  return std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
+  return get_process_clock().get_time(read_system_clock(), get_time());
+}
+
+void EpollEventLoop::advance_wall_time(WallTime time) {
+  get_process_clock().advance_to(time, read_system_clock(), get_time());
 }
 
 std::uint64_t EpollEventLoop::generate_random() {

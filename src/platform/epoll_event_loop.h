@@ -29,6 +29,8 @@ class EpollEventLoop final : public EventLoop {
 
   [[nodiscard]] MonotonicTime get_time() const override;
   [[nodiscard]] WallTime get_wall_time() const override;
+  // Affects every loop of the process.
+  void advance_wall_time(WallTime time) override;
   std::uint64_t generate_random() override;
   [[nodiscard]] bool is_current_thread() const override;
   void post(Task task) override;

@@ -28,6 +28,8 @@ class EventLoop {
 
   [[nodiscard]] virtual MonotonicTime get_time() const = 0;
   [[nodiscard]] virtual WallTime get_wall_time() const = 0;
+  // Reports a time that another machine's clock has shown. See HybridClock.
+  virtual void advance_wall_time(WallTime /*time*/) {}
 
   // Returns 64 random bits, distinct between processes. Not for cryptography.
   virtual std::uint64_t generate_random() = 0;

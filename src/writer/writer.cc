@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "base/probe.h"
+#include "protocol/commit_time.h"
 
 namespace quorate {
 namespace {
@@ -204,6 +205,8 @@ void Writer::lose_epoch() {
 
 void Writer::apply_entry(Slot slot, LogEntry& entry) {
   ++applied_count_;
+  // B8
+  context_.get_loop().advance_wall_time(WallTime(Duration(get_commit_time(entry))));
   if (slot == slot_ && entry.header.position.epoch > get_epoch()) lose_epoch();
   if (!pipeline_.apply_entry(slot, entry)) lose_epoch();
   cache_.adopt_new_siblings(entry.attempts, {.slot = slot, .index = entry.header.position.index});

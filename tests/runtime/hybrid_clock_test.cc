@@ -1,0 +1,34 @@
+#include "runtime/hybrid_clock.h"
+
+#include <gtest/gtest.h>
+
+namespace quorate {
+namespace {
+
+using std::chrono::seconds;
+
+constexpr WallTime kSystemTime{seconds(1'800'000'000)};
+constexpr MonotonicTime kNow{seconds(500)};
+
+TEST(HybridClockTest, RunsOnFromALaterTimeAndReturnsToTheSystemTime) {
+  HybridClock clock;
+  EXPECT_EQ(clock.get_time(kSystemTime, kNow), kSystemTime);
+  clock.advance_to(kSystemTime + seconds(2), kSystemTime, kNow);
+  clock.advance_to(kSystemTime + seconds(1), kSystemTime, kNow);
+  EXPECT_EQ(clock.get_time(kSystemTime, kNow), kSystemTime + seconds(2));
+  EXPECT_EQ(clock.get_time(kSystemTime + seconds(1000), kNow + seconds(1000)),
+            kSystemTime + seconds(1001));
+  EXPECT_EQ(clock.get_time(kSystemTime + seconds(3000), kNow + seconds(3000)),
+            kSystemTime + seconds(3000));
+}
+
+TEST(HybridClockTest, IgnoresATimeBeyondTheMaximumSkew) {
+  HybridClock clock;
+  clock.advance_to(kSystemTime + seconds(2), kSystemTime, kNow);
+  clock.advance_to(kSystemTime + 2 * kMaxClockSkew, kSystemTime, kNow);
+  EXPECT_EQ(clock.get_time(kSystemTime, kNow), kSystemTime + seconds(2));
+  EXPECT_EQ(clock.get_time(kSystemTime - kMaxClockSkew, kNow), kSystemTime - kMaxClockSkew);
+}
+
+}  // namespace
+}  // namespace quorate
