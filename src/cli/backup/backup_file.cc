@@ -29,6 +29,19 @@ std::filesystem::path get_partial_path(std::filesystem::path path) {
   return path += ".partial";
 }
 
+// Fails if new_path exists.
+Result<void> rename_exclusively(const std::filesystem::path& old_path,
+                                const std::filesystem::path& new_path) {
+  if (renameat2(AT_FDCWD, old_path.c_str(), AT_FDCWD, new_path.c_str(), RENAME_NOREPLACE) == 0) {
+    return {};
+  }
+  if (errno != EINVAL && errno != ENOSYS) return make_file_error("create", new_path);
+  // Some file systems, such as NFS, lack RENAME_NOREPLACE. An empty file then reserves the name.
+  TRY(open_file(new_path, O_WRONLY | O_CREAT | O_EXCL));
+  if (std::rename(old_path.c_str(), new_path.c_str()) == 0) return {};
+  return make_file_error("rename", old_path);
+}
+
 }  // namespace
 
 Result<BackupWriter> BackupWriter::create(const std::filesystem::path& path) {
@@ -54,9 +67,7 @@ BackupWriter::~BackupWriter() {
 Result<void> BackupWriter::finish() {
   TRY(append_frame(std::nullopt));
   if (fsync(file_.get_number()) != 0) return make_file_error("sync", partial_path_);
-  if (std::rename(partial_path_.c_str(), path_.c_str()) != 0) {
-    return make_file_error("rename", partial_path_);
-  }
+  TRY(rename_exclusively(partial_path_, path_));
   file_ = FileDescriptor();
   return sync_parent_directory(path_);
 }

@@ -61,6 +61,14 @@ TEST_F(BackupFileTest, OnlyTheOwnerCanReadTheFile) {
   EXPECT_EQ(std::filesystem::status(path_).permissions(), perms::owner_read | perms::owner_write);
 }
 
+TEST_F(BackupFileTest, KeepsAFileThatAppearsDuringTheBackup) {
+  std::filesystem::remove(path_);
+  BackupWriter writer = BackupWriter::create(path_).value();
+  std::ofstream(path_) << "other";
+  EXPECT_THAT(is_success(writer.finish()).message(), HasSubstr("File exists"));
+  EXPECT_EQ(read_whole_file(path_).value(), "other");
+}
+
 TEST_F(BackupFileTest, DetectsEveryTruncation) {
   for (std::size_t size = 0; size < contents_.size(); ++size) {
     EXPECT_THAT(get_read_error(contents_.substr(0, size)), HasSubstr("is incomplete")) << size;
