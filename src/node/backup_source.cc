@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "runtime/completion_waiter.h"
 #include "runtime/file.h"
 
@@ -10,7 +12,7 @@ namespace {
 
 constexpr Duration kHoldLifetime = std::chrono::minutes(30);
 constexpr Duration kExpiryInterval = std::chrono::minutes(1);
-// Stands for the holds of the previous process, until an archiver renews one.
+// Stands for the holds of a marker that is damaged, or of a release that did not list them.
 constexpr std::uint64_t kUnknownArchiveId = 0;
 constexpr std::size_t kEntryBytesPerLog = std::size_t{1} << 20U;
 constexpr std::size_t kEntryBytesPerReply = std::size_t{16} << 20U;
@@ -33,8 +35,13 @@ Result<ReadPagesReply> create_pages_reply(PageScan scan, const Snapshot& since) 
 }  // namespace
 
 void BackupSource::start() {
-  has_marker_ = is_existing_path(marker_path_);
-  if (has_marker_) holds_[kUnknownArchiveId] = {.renewal_time = loop_.get_time()};
+  if (is_existing_path(marker_path_)) {
+    marked_ids_ = decode<std::vector<std::uint64_t>>(read_whole_file(marker_path_).value_or(""))
+                      .value_or(std::vector{kUnknownArchiveId});
+  }
+  for (const std::uint64_t archive_id : marked_ids_) {
+    holds_[archive_id] = {.renewal_time = loop_.get_time()};
+  }
   expire_holds();
 }
 
@@ -52,13 +59,23 @@ void BackupSource::apply_holds() {
     archived.intersect(hold.archived);
   }
   node_.set_archived_entries(archived);
-  const bool needs_marker = !holds_.empty();
-  if (std::exchange(has_marker_, needs_marker) == needs_marker) return;
-  const auto update_marker = [needs_marker, path = marker_path_] {
-    const Result<void> result = needs_marker ? replace_file(path, "") : remove_file_durably(path);
+  update_marker();
+}
+
+void BackupSource::update_marker() {
+  const auto archive_ids = std::views::keys(holds_);
+  if (is_writing_marker_ || std::ranges::equal(archive_ids, marked_ids_)) return;
+  marked_ids_.assign(archive_ids.begin(), archive_ids.end());
+  is_writing_marker_ = true;
+  const auto write_marker = [ids = marked_ids_, path = marker_path_] {
+    const Result<void> result =
+        ids.empty() ? remove_file_durably(path) : replace_file(path, encode(ids));
     if (!result) spdlog::warn("{}", result.error()->message);
   };
-  loop_.run_in_background(update_marker, [] {});
+  loop_.run_in_background(write_marker, [this] {
+    is_writing_marker_ = false;
+    update_marker();
+  });
 }
 
 Result<BackupReply> BackupSource::serve_request(const BackupRequest& request) {
@@ -75,7 +92,6 @@ Result<void> BackupSource::check_history(std::uint32_t history_id) const {
 
 Result<BackupReply> BackupSource::create_reply(const DescribeVolumeRequest& request) {
   if (request.hold) {
-    holds_.erase(kUnknownArchiveId);
     holds_[request.hold->archive_id] = {request.hold->archived, loop_.get_time()};
     apply_holds();
   }

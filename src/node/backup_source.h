@@ -11,7 +11,8 @@ namespace quorate {
 // Serves the pages and logs of a storage node to backups and archivers.
 class BackupSource {
  public:
-  // marker_path exists while there is a hold, so that the node keeps its entries after a restart.
+  // marker_path lists the archives that have a hold, so that the node keeps their entries after a
+  // restart.
   BackupSource(EventLoop& loop, StorageNode& node, std::filesystem::path marker_path)
       : loop_(loop), node_(node), marker_path_(std::move(marker_path)) {}
 
@@ -33,11 +34,14 @@ class BackupSource {
   [[nodiscard]] Result<void> check_history(std::uint32_t history_id) const;
   void expire_holds();
   void apply_holds();
+  void update_marker();
 
   EventLoop& loop_;
   StorageNode& node_;
   std::filesystem::path marker_path_;
-  bool has_marker_ = false;
+  // What the marker lists, once the write in progress has ended.
+  std::vector<std::uint64_t> marked_ids_;
+  bool is_writing_marker_ = false;
   // By archive id.
   std::map<std::uint64_t, Hold> holds_;
 };
