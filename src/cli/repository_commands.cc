@@ -44,7 +44,7 @@ void add_status_command(CLI::App& parent) {
     fmt::print("{}", TRY(format_backup_table(repository)));
     std::fflush(stdout);
     const NodeReport report = get_repository_report(repository, get_unix_time());
-    if (report.is_ready) return {};
+    if (report.is_ready) return check_newest_backup(repository);
     return make_error(ErrorCode::kUnavailable, "{}", report.detail);
   });
 }

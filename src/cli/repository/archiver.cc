@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <deque>
 #include <future>
 
+#include "cli/repository/archive_buffer.h"
 #include "cli/repository/volume_client.h"
 
 namespace quorate {
@@ -32,12 +32,20 @@ Failure make_history_error(std::string_view cause) {
 
 class Archiver {
  public:
-  Archiver(const Repository& repository, VolumeClient& client, std::optional<ArchiveState> state)
-      : repository_(repository), client_(client), is_started_(state.has_value()) {
-    const ClusterConfig& config = client.get_config();
-    state_ = std::move(state).value_or(
-        ArchiveState{.volume = {generate_id(), config.cluster_id, config.segment_count}});
-    durable_entries_ = written_entries_ = get_indexes(state_.last_headers);
+  // lock is the result of try_lock_archive.
+  Archiver(const Repository& repository, const FileDescriptor& lock, VolumeClient& client,
+           const std::optional<ArchiveState>& state)
+      : repository_(repository),
+        lock_(lock),
+        client_(client),
+        is_started_(state.has_value()),
+        state_(state.value_or(ArchiveState{.volume = {generate_id(), client.get_config().cluster_id,
+                                                      client.get_config().segment_count}})),
+        buffer_(state_),
+        durable_entries_(get_indexes(state_.last_headers)) {
+    const Result<LogFile> last_file =
+        repository.read_log_file(state_.volume, state_.end.file_count - 1);
+    is_state_logged_ = last_file && last_file->state.end == state_.end;
   }
 
   Result<void> run(const std::stop_token& stop) {
@@ -46,7 +54,7 @@ class Archiver {
     }
     const UnixTime stop_time = get_unix_time();
     const Clock::time_point deadline = Clock::now() + kStopTimeout;
-    while (state_.end.complete_time < stop_time && Clock::now() < deadline) {
+    while (buffer_.get_complete_time() < stop_time && Clock::now() < deadline) {
       TRY(run_round());
     }
     TRY(start_write());
@@ -54,11 +62,6 @@ class Archiver {
   }
 
  private:
-  struct Target {
-    UnixTime time = 0;
-    LogPositions positions;
-  };
-
   Result<void> run_round() {
     const Clock::time_point end_time = Clock::now() + kPollInterval;
     Result<VolumeStatus> status =
@@ -66,14 +69,21 @@ class Archiver {
     if (status) {
       TRY(follow_status(*status));
       const Clock::time_point read_deadline = Clock::now() + kFileInterval / 2;
-      while (read_entries(*status) && buffered_bytes_ < kFileBytes &&
+      while (read_entries(*status) && buffer_.get_pending_bytes() < kFileBytes &&
              Clock::now() < read_deadline) {
       }
-      advance_complete_time();
+      buffer_.release_complete_entries();
     } else {
       report_failure(status.error());
     }
-    if (buffered_bytes_ >= kFileBytes || Clock::now() >= next_write_time_) return start_write();
+    if (buffer_.get_pending_bytes() >= kFileBytes) {
+      // B7: these entries get a file of their own, which does not advance the complete time.
+      TRY(start_write());
+      buffer_.release_all_entries();
+    }
+    if (buffer_.get_released_bytes() >= kFileBytes || Clock::now() >= next_write_time_) {
+      return start_write();
+    }
     client_.get_control().sleep_for(
         std::max(Duration(), std::chrono::ceil<Duration>(end_time - Clock::now())));
     return {};
@@ -83,13 +93,13 @@ class Archiver {
     const std::uint32_t history_id = status.nodes.front().description.history_id;
     if (!std::exchange(is_started_, true)) {
       state_.volume.history_id = history_id;
-      skip_to_chosen_entries(status);
+      TRY(skip_to_chosen_entries(status));
     } else if (history_id != state_.volume.history_id) {
       return make_history_error("has had a forced restart");
     } else {
       TRY(check_continuity(status));
     }
-    targets_.push_back({status.start_time, status.targets});
+    buffer_.add_target(status.start_time, status.targets);
     return {};
   }
 
@@ -116,28 +126,34 @@ class Archiver {
     if (!status.has_every_node && Clock::now() < gap_deadline_) return {};
     TRY(start_write());
     // The archive has not been complete since the previous gap, so that one merely grows.
-    if (state_.gaps.empty() || state_.gaps.back().complete_time != state_.end.complete_time) {
+    if (!std::exchange(has_recorded_gap_, true) ||
+        state_.gaps.back().complete_time != state_.end.complete_time) {
       state_.gaps.push_back(state_.end);
     }
-    skip_to_chosen_entries(status);
     spdlog::warn("the archive has a gap after {}: the storage nodes have dropped the next entries",
                  format_unix_time(state_.end.complete_time));
-    return start_write();
+    return skip_to_chosen_entries(status);
   }
 
-  void skip_to_chosen_entries(const VolumeStatus& status) {
+  Result<void> skip_to_chosen_entries(const VolumeStatus& status) {
+    TRY(finish_write());
     for (const DescribedNode& node : status.nodes) {
       for (Slot slot = 0; slot < kSlotCount; ++slot) {
         const std::optional<RetainedLog>& log = node.description.logs.at(slot);
-        if (log && log->last_chosen.position > get_received(slot)) {
+        if (log && log->last_chosen.position > state_.last_headers.at(slot).position) {
           state_.last_headers.at(slot) = log->last_chosen;
         }
       }
     }
+    buffer_ = ArchiveBuffer(state_);
+    // The skip must survive the deletion of the state file.
+    ++state_.end.file_count;
+    is_state_logged_ = true;
+    return write_files(state_, EntriesBySlot());
   }
 
   [[nodiscard]] LogPosition get_received(Slot slot) const {
-    return state_.last_headers.at(slot).position;
+    return buffer_.get_received().at(slot).position;
   }
 
   // Returns the indexes of the nodes that know the next entry of the log to be chosen.
@@ -190,47 +206,55 @@ class Archiver {
   void buffer_entries(EntriesBySlot& entries) {
     for (Slot slot = 0; slot < kSlotCount; ++slot) {
       for (LogEntry& entry : entries.at(slot)) {
-        CHECK(entry.header.position.index == get_received(slot).index + 1);
-        state_.last_headers.at(slot) = entry.header;
-        buffered_bytes_ += entry.get_bytes();
-        buffer_.at(slot).push_back(std::move(entry));
+        buffer_.add_entry(slot, std::move(entry));
       }
     }
   }
 
-  void advance_complete_time() {
-    while (!targets_.empty() &&
-           std::ranges::equal(targets_.front().positions, state_.last_headers,
-                              std::ranges::less_equal(), {}, &EntryHeader::position)) {
-      state_.end.complete_time = targets_.front().time;
-      targets_.pop_front();
-    }
-  }
-
-  // Writes the buffer and then the state, which commits it, on another thread.
+  // Writes the released entries on another thread.
   Result<void> start_write() {
     TRY(finish_write());
     next_write_time_ = Clock::now() + kFileInterval;
     if (!is_started_) return {};
-    const bool has_entries = std::exchange(buffered_bytes_, 0) > 0;
-    if (has_entries) ++state_.end.file_count;
-    written_entries_ = get_indexes(state_.last_headers);
-    auto write = [&repository = repository_, has_entries, state = state_,
-                  entries = std::exchange(buffer_, {})]() -> Result<void> {
-      if (has_entries) {
-        TRY(write_record(
-            repository.get_log_file_path(state.end.file_count - 1),
-            LogFile{state, get_unix_time(), Compressed<EntriesBySlot>::compress_value(entries)}));
+    std::optional<EntriesBySlot> entries;
+    if (buffer_.get_released_bytes() > 0) {
+      if (!is_state_logged_) {
+        // An empty file ends an idle period, so that a restore to it does not need the next file.
+        ++state_.end.file_count;
+        TRY(write_files(state_, EntriesBySlot()));
       }
-      return write_record(repository.get_state_path(), state);
-    };
-    write_ = std::async(std::launch::async, std::move(write));
+      entries = buffer_.take_released_entries();
+      ++state_.end.file_count;
+    }
+    is_state_logged_ = entries.has_value();
+    state_.last_headers = buffer_.get_released();
+    state_.end.complete_time = buffer_.get_complete_time();
+    write_ = std::async(std::launch::async, [this, state = state_, entries = std::move(entries)] {
+      return write_files(state, entries);
+    });
     return {};
+  }
+
+  // Writes a log file if entries is set, and then the state, which commits it.
+  Result<void> write_files(const ArchiveState& state, const std::optional<EntriesBySlot>& entries) {
+    // Files that were copied into the directory leave the lock valid.
+    if (const auto stored = read_record<ArchiveState>(repository_.get_state_path());
+        stored &&
+        (stored->volume != state.volume || stored->end.file_count > state.end.file_count)) {
+      return make_error(ErrorCode::kIoError, "another process has replaced {}",
+                        repository_.get_state_path().native());
+    }
+    if (entries) {
+      TRY(repository_.write_file(
+          lock_, repository_.get_log_file_path(state.end.file_count - 1),
+          LogFile{state, get_unix_time(), Compressed<EntriesBySlot>::compress_value(*entries)}));
+    }
+    return repository_.write_file(lock_, repository_.get_state_path(), state);
   }
 
   Result<void> finish_write() {
     if (write_.valid()) TRY(write_.get());
-    durable_entries_ = written_entries_;
+    durable_entries_ = get_indexes(state_.last_headers);
     return {};
   }
 
@@ -241,15 +265,16 @@ class Archiver {
   }
 
   const Repository& repository_;
+  const FileDescriptor& lock_;
   VolumeClient& client_;
   // Holds once state_ has a history and positions.
   bool is_started_;
-  // Includes buffer_.
+  // As of the end of write_.
   ArchiveState state_;
-  EntriesBySlot buffer_;
-  std::size_t buffered_bytes_ = 0;
-  // Not reached yet, oldest first.
-  std::deque<Target> targets_;
+  ArchiveBuffer buffer_;
+  // The last log file has a copy of state_.
+  bool is_state_logged_ = false;
+  bool has_recorded_gap_ = false;
   std::optional<Clock::time_point> gap_deadline_;
   std::size_t read_count_ = 0;
   Duration read_timeout_ = kMinReadTimeout;
@@ -257,8 +282,7 @@ class Archiver {
 
   std::future<Result<void>> write_;
   Clock::time_point next_write_time_;
-  // With and without the entries of write_.
-  Snapshot written_entries_;
+  // Without the entries of write_.
   Snapshot durable_entries_;
 };
 
@@ -269,9 +293,10 @@ Result<void> archive_logs(const std::filesystem::path& cluster_file, const Repos
   const std::unique_ptr<VolumeClient> client = TRY(VolumeClient::create(cluster_file));
   while (!stop.stop_requested()) {
     const std::optional<FileDescriptor> lock = TRY(repository.try_lock_archive());
-    std::optional<ArchiveState> state = TRY(repository.find_state());
+    const std::optional<ArchiveState> state =
+        TRY(lock ? repository.find_newest_state() : repository.find_state());
     if (state) TRY(client->check_volume(state->volume));
-    if (lock) return Archiver(repository, *client, std::move(state)).run(stop);
+    if (lock) return Archiver(repository, *lock, *client, state).run(stop);
     client->get_control().sleep_for(kPollInterval);
   }
   return {};

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "cli/repository/log_replay.h"
 #include "cli/repository/segment_workers.h"
 #include "page/redo.h"
 #include "protocol/placement.h"
@@ -62,14 +63,23 @@ Result<BackupChain> load_backup_chain(const Repository& repository, const Volume
   return chain;
 }
 
+UnixTime get_first_restore_time(const BackupManifest& manifest, const ArchiveState& state) {
+  // Earlier releases wrote a manifest before the archive had reached its consistent_time.
+  const ArchiveState& start = manifest.start.archive;
+  const UnixTime end_time =
+      std::max(start.end.complete_time, find_contiguous_end(start, state).complete_time);
+  return std::min(manifest.consistent_time, end_time);
+}
+
 Result<std::optional<BackupNumber>> find_backup(const Repository& repository,
+                                                const ArchiveState& state,
                                                 std::optional<UnixTime> time) {
   for (auto numbers = TRY(repository.list_complete_backups()); !numbers.empty();
        numbers.pop_back()) {
     const auto manifest =
         TRY(read_record<BackupManifest>(repository.get_manifest_path(numbers.back())));
     if (manifest.is_base_only) break;
-    if (!time || manifest.consistent_time <= *time) return numbers.back();
+    if (!time || get_first_restore_time(manifest, state) <= *time) return numbers.back();
   }
   return std::nullopt;
 }

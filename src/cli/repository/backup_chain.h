@@ -19,8 +19,13 @@ using BackupChain = std::vector<Backup>;
 Result<BackupChain> load_backup_chain(const Repository& repository, const VolumeIdentity& volume,
                                       BackupNumber last);
 
+// Returns the earliest time to which the backup restores.
+[[nodiscard]] UnixTime get_first_restore_time(const BackupManifest& manifest,
+                                              const ArchiveState& state);
+
 // Returns the newest complete backup that is consistent at `time`, if there is one.
 Result<std::optional<BackupNumber>> find_backup(const Repository& repository,
+                                                const ArchiveState& state,
                                                 std::optional<UnixTime> time);
 
 struct VerifiedPageFile {

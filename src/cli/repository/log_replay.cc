@@ -3,17 +3,16 @@
 #include <deque>
 
 #include "cli/client/interrupt.h"
+#include "protocol/commit_time.h"
+#include "runtime/hybrid_clock.h"
 
 namespace quorate {
 namespace {
 
-// Bounds the effect of a writer whose clock disagrees with the archiver's.
-constexpr UnixTime kMaxClockSkew = Duration(std::chrono::seconds(10)).count();
-
-// Returns 0 for an entry without attempts. See AttemptRecords::priority.
-UnixTime get_commit_time(const LogEntry& entry) {
-  AttemptRecords first;
-  return Decoder(entry.attempts).read(first) ? static_cast<UnixTime>(first.priority) : 0;
+// An archive whose state file was deleted may have continued from a copy that is older than start.
+bool is_descendant(const ArchiveState& start, const ArchiveState& state) {
+  return start.volume == state.volume && start.end.file_count <= state.end.file_count &&
+         std::ranges::mismatch(start.gaps, state.gaps).in1 == start.gaps.end();
 }
 
 class LogReplay {
@@ -25,12 +24,13 @@ class LogReplay {
         received_(get_indexes(start)),
         visited_(received_) {}
 
+  [[nodiscard]] const Snapshot& get_visited() const { return visited_; }
+
   [[nodiscard]] RestorePoint get_point() const {
     RestorePoint point = point_;
     for (const Log& log : logs_) {
       for (const auto& [entry, time] : log.queue) {
-        if (time > 0)
-          point.first_blocked_time = std::min(time, point.first_blocked_time.value_or(time));
+        record_blocked_commit(point, time);
       }
     }
     return point;
@@ -44,13 +44,21 @@ class LogReplay {
           return make_error(ErrorCode::kDataCorrupted, "log {} has entry {}, expected {}", slot,
                             entry.header.position.index, received_[slot]);
         }
-        const UnixTime time = std::min(get_commit_time(entry), file.write_time + kMaxClockSkew);
+        const UnixTime time =
+            std::min(get_commit_time(entry), file.write_time + kMaxClockSkew.count());
         Log& log = logs_.at(slot);
-        log.has_ended |= time_ && time > *time_;
-        if (!log.has_ended) log.queue.push_back({std::move(entry), time});
+        if (time_ && time > *time_) {
+          log.has_ended = true;
+          point_.omits_archived_commit |= file.write_time <= *time_;
+        } else if (log.has_ended) {
+          record_blocked_commit(point_, time);
+        } else {
+          log.queue.push_back({std::move(entry), time});
+        }
       }
     }
-    return {};
+    if (received_ == get_indexes(file.state.last_headers)) return {};
+    return make_error(ErrorCode::kDataCorrupted, "it follows a gap that was not recorded");
   }
 
   Result<void> visit_ready_entries() {
@@ -83,6 +91,12 @@ class LogReplay {
     bool has_ended = false;
   };
 
+  static void record_blocked_commit(RestorePoint& point, UnixTime time) {
+    if (time > 0) {
+      point.first_blocked_time = std::min(time, point.first_blocked_time.value_or(time));
+    }
+  }
+
   std::optional<UnixTime> time_;
   EntryVisitor visit_;
   RestorePoint point_;
@@ -93,8 +107,17 @@ class LogReplay {
 
 }  // namespace
 
+bool has_gap_since(const ArchiveState& start, const ArchiveState& state) {
+  return !is_descendant(start, state) || state.gaps.size() > start.gaps.size() ||
+         (state.end.file_count == start.end.file_count &&
+          get_indexes(state.last_headers) != get_indexes(start.last_headers));
+}
+
 ArchiveEnd find_contiguous_end(const ArchiveState& start, const ArchiveState& state) {
-  return state.gaps.size() > start.gaps.size() ? state.gaps[start.gaps.size()] : state.end;
+  if (!has_gap_since(start, state)) return state.end;
+  return is_descendant(start, state) && state.gaps.size() > start.gaps.size()
+             ? state.gaps[start.gaps.size()]
+             : start.end;
 }
 
 Result<RestorePoint> replay_archive(const Repository& repository, const BackupManifest& backup,
@@ -109,7 +132,11 @@ Result<RestorePoint> replay_archive(const Repository& repository, const BackupMa
       return make_damaged_file_error(repository.get_log_file_path(number), result.error()->message);
     }
     TRY(replay.visit_ready_entries());
-    if (time && file.state.end.complete_time - kMaxClockSkew > *time) break;
+    if (time && file.state.end.complete_time - kMaxClockSkew.count() > *time) break;
+    if (!time && file.state.end.complete_time == end.complete_time &&
+        replay.get_visited().includes(backup.required)) {
+      break;
+    }
   }
   RestorePoint point = replay.get_point();
   if (get_indexes(point.last_headers).includes(backup.required)) return point;

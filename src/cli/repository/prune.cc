@@ -6,9 +6,11 @@
 namespace quorate {
 
 Result<PruneResult> prune_repository(const Repository& repository, UnixTime oldest_time) {
-  const ArchiveState state = TRY(repository.read_state());
+  // This creates no lock file in a directory that is not a repository.
+  TRY(repository.read_state());
   const FileDescriptor lock = TRY(repository.lock_backups());
-  const std::optional<BackupNumber> oldest_kept = TRY(find_backup(repository, oldest_time));
+  const ArchiveState state = TRY(repository.read_state());
+  const std::optional<BackupNumber> oldest_kept = TRY(find_backup(repository, state, oldest_time));
   if (!oldest_kept) return PruneResult();
   const BackupChain chain = TRY(load_backup_chain(repository, state.volume, *oldest_kept));
   const BackupManifest& kept = chain.back().manifest;
@@ -24,22 +26,26 @@ Result<PruneResult> prune_repository(const Repository& repository, UnixTime olde
   if (!superseded.empty()) {
     ProgressPrinter progress;
     TRY(verify_page_files(repository, chain, progress));
-    const ArchiveEnd end = find_contiguous_end(kept.start.archive, TRY(repository.read_state()));
-    TRY(find_restore_point(repository, kept, end, kept.consistent_time));
-  }
-  for (auto& [number, manifest] : superseded) {
-    manifest.is_base_only = true;
-    TRY(write_record(repository.get_manifest_path(number), manifest));
+    const ArchiveEnd end = find_contiguous_end(kept.start.archive, state);
+    TRY(find_restore_point(repository, kept, end, get_first_restore_time(kept, state)));
   }
 
+  // The removals come first, because the disk may be too full to rewrite a manifest.
+  TRY(repository.check_lock(lock));
   PruneResult result;
   for (const BackupNumber number : TRY(repository.list_backups())) {
     if (number >= chain.front().number) break;
+    TRY(remove_file_durably(repository.get_manifest_path(number)));
     TRY(remove_directory(repository.get_backup_path(number)));
     ++result.backup_count;
   }
   result.log_file_count =
       TRY(repository.remove_log_files_before(kept.start.archive.end.file_count));
+  for (auto& [number, manifest] : superseded) {
+    if (number < chain.front().number) continue;
+    manifest.is_base_only = true;
+    TRY(repository.write_file(lock, repository.get_manifest_path(number), manifest));
+  }
   return result;
 }
 

@@ -25,6 +25,8 @@ struct VolumeIdentity {
 struct ArchiveEnd {
   std::uint64_t file_count = 0;
   UnixTime complete_time = 0;
+
+  bool operator==(const ArchiveEnd&) const = default;
 };
 
 struct ArchiveState {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/checksum.h"
@@ -16,6 +17,8 @@ constexpr std::uint32_t kFormatVersion = 1;
 constexpr std::size_t kHeaderBytes = kMagic.size() + sizeof(kFormatVersion);
 constexpr std::size_t kChecksumBytes = sizeof(std::uint32_t);
 constexpr std::uint64_t kLogFilesPerDirectory = 10'000;
+constexpr std::string_view kArchiveLockName = "archive.lock";
+constexpr std::string_view kBackupLockName = "backups.lock";
 
 // Returns the names in a directory that are numbers, in ascending order.
 Result<std::vector<std::uint64_t>> list_numbers(const std::filesystem::path& directory) {
@@ -31,6 +34,29 @@ Result<std::vector<std::uint64_t>> list_numbers(const std::filesystem::path& dir
   return numbers;
 }
 
+std::string encode_file(const RepositoryRecord& record) {
+  std::string bytes(kMagic);
+  append_big_endian(kFormatVersion, bytes);
+  encode_to(bytes, record);
+  append_big_endian(compute_checksum(bytes), bytes);
+  return bytes;
+}
+
+Result<void> write_bytes(const std::filesystem::path& path, std::string_view bytes) {
+  TRY(ensure_directory(path.parent_path()));
+  return replace_file(path, bytes);
+}
+
+// A copy of another archive is reported by the restore that needs its file.
+void keep_newer_state(std::optional<ArchiveState>& newest, const ArchiveState& copy) {
+  const auto get_order = [](const ArchiveState& state) {
+    return std::tuple(state.end.file_count, state.end.complete_time, state.gaps.size());
+  };
+  if (!newest || (copy.volume == newest->volume && get_order(copy) > get_order(*newest))) {
+    newest = copy;
+  }
+}
+
 }  // namespace
 
 std::uint64_t generate_id() {
@@ -42,12 +68,7 @@ Failure make_damaged_file_error(const std::filesystem::path& path, std::string_v
 }
 
 Result<void> write_record(const std::filesystem::path& path, const RepositoryRecord& record) {
-  std::string bytes(kMagic);
-  append_big_endian(kFormatVersion, bytes);
-  encode_to(bytes, record);
-  append_big_endian(compute_checksum(bytes), bytes);
-  TRY(ensure_directory(path.parent_path()));
-  return replace_file(path, bytes);
+  return write_bytes(path, encode_file(record));
 }
 
 Result<RepositoryRecord> read_any_record(const std::filesystem::path& path) {
@@ -81,6 +102,10 @@ std::filesystem::path Repository::get_start_path(BackupNumber backup) const {
   return get_backup_path(backup) / "start";
 }
 
+std::filesystem::path Repository::get_end_path(BackupNumber backup) const {
+  return get_backup_path(backup) / "end";
+}
+
 std::filesystem::path Repository::get_manifest_path(BackupNumber backup) const {
   return get_backup_path(backup) / "manifest";
 }
@@ -91,26 +116,69 @@ std::filesystem::path Repository::get_page_file_path(BackupNumber backup, PageId
 
 Result<std::optional<FileDescriptor>> Repository::try_lock_archive() const {
   TRY(ensure_directory(path_));
-  return try_lock_file(path_ / "archive.lock");
+  return try_lock_file(path_ / kArchiveLockName);
 }
 
 Result<FileDescriptor> Repository::lock_backups() const {
-  std::optional<FileDescriptor> lock = TRY(try_lock_file(path_ / "backups.lock"));
+  std::optional<FileDescriptor> lock = TRY(try_lock_file(path_ / kBackupLockName));
   if (lock) return std::move(*lock);
   return make_error(ErrorCode::kObjectInUse, "another process is backing up to or pruning {}",
                     path_.native());
 }
 
+Result<void> Repository::check_lock(const FileDescriptor& lock) const {
+  struct stat locked{};
+  if (fstat(lock.get_number(), &locked) != 0) return make_file_error("lock", path_);
+  for (const std::string_view name : {kArchiveLockName, kBackupLockName}) {
+    if (struct stat current{}; stat((path_ / name).c_str(), &current) == 0 &&
+                               current.st_dev == locked.st_dev && current.st_ino == locked.st_ino) {
+      return {};
+    }
+  }
+  return make_error(ErrorCode::kIoError, "{} was moved or replaced while it was in use",
+                    path_.native());
+}
+
+Result<void> Repository::write_file(const FileDescriptor& lock, const std::filesystem::path& path,
+                                    const RepositoryRecord& record) const {
+  const std::string bytes = encode_file(record);
+  TRY(check_lock(lock));
+  return write_bytes(path, bytes);
+}
+
 Result<std::optional<ArchiveState>> Repository::find_state() const {
-  if (is_existing_path(get_state_path())) return TRY(read_record<ArchiveState>(get_state_path()));
+  if (!is_existing_path(get_state_path())) return find_newest_state();
+  return TRY(read_record<ArchiveState>(get_state_path()));
+}
+
+Result<std::optional<ArchiveState>> Repository::find_newest_state() const {
+  std::optional<ArchiveState> newest;
+  if (is_existing_path(get_state_path())) newest = TRY(read_record<ArchiveState>(get_state_path()));
+  Result<std::optional<ArchiveState>> logged = find_logged_state();
+  if (!logged && !newest) return logged;
+  if (const std::optional<ArchiveState> copy = logged.value_or(std::nullopt)) {
+    keep_newer_state(newest, *copy);
+  }
+  const std::vector<BackupNumber> backups = TRY(list_complete_backups());
+  for (const BackupNumber backup : backups) {
+    if (const Result<ArchiveState> end = read_record<ArchiveState>(get_end_path(backup))) {
+      keep_newer_state(newest, *end);
+    } else if (const auto manifest = read_record<BackupManifest>(get_manifest_path(backup))) {
+      keep_newer_state(newest, manifest->start.archive);
+    }
+  }
+  if (newest || backups.empty()) return newest;
+  return make_file_error("open", get_state_path(), ENOENT);
+}
+
+Result<std::optional<ArchiveState>> Repository::find_logged_state() const {
   for (auto directories = TRY(list_numbers(path_ / "log")); !directories.empty();
        directories.pop_back()) {
     const std::vector<std::uint64_t> numbers = TRY(
         list_numbers(get_log_file_path(directories.back() * kLogFilesPerDirectory).parent_path()));
     if (!numbers.empty()) return TRY(read_record<LogFile>(get_log_file_path(numbers.back()))).state;
   }
-  if (TRY(list_complete_backups()).empty()) return std::nullopt;
-  return make_file_error("open", get_state_path(), ENOENT);
+  return std::nullopt;
 }
 
 Result<ArchiveState> Repository::read_state() const {
@@ -147,6 +215,22 @@ Result<std::vector<BackupNumber>> Repository::list_complete_backups() const {
   std::erase_if(backups,
                 [&](BackupNumber backup) { return !is_existing_path(get_manifest_path(backup)); });
   return backups;
+}
+
+Result<void> Repository::check_log_files_exist(std::uint64_t first_number,
+                                               std::uint64_t end_number) const {
+  for (std::uint64_t number = first_number; number < end_number;) {
+    const std::vector<std::uint64_t> existing =
+        TRY(list_numbers(get_log_file_path(number).parent_path()));
+    const std::uint64_t directory_end =
+        (number / kLogFilesPerDirectory + 1) * kLogFilesPerDirectory;
+    for (; number < std::min(end_number, directory_end); ++number) {
+      if (!std::ranges::binary_search(existing, number)) {
+        return make_file_error("open", get_log_file_path(number), ENOENT);
+      }
+    }
+  }
+  return {};
 }
 
 Result<std::uint64_t> Repository::remove_log_files_before(std::uint64_t file_number) const {

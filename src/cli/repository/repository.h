@@ -40,6 +40,7 @@ class Repository {
   [[nodiscard]] std::filesystem::path get_log_file_path(std::uint64_t file_number) const;
   [[nodiscard]] std::filesystem::path get_backup_path(BackupNumber backup) const;
   [[nodiscard]] std::filesystem::path get_start_path(BackupNumber backup) const;
+  [[nodiscard]] std::filesystem::path get_end_path(BackupNumber backup) const;
   [[nodiscard]] std::filesystem::path get_manifest_path(BackupNumber backup) const;
   [[nodiscard]] std::filesystem::path get_page_file_path(BackupNumber backup,
                                                          PageId first_page) const;
@@ -49,7 +50,17 @@ class Repository {
   // Guards the backups and the removal of log files. Fails if another process has it.
   [[nodiscard]] Result<FileDescriptor> lock_backups() const;
 
-  // Returns nothing for a new repository. Without a state file, uses the last log file's copy.
+  // These fail with kIoError unless lock, which is one of the above, is of the directory that is
+  // now at the path.
+  [[nodiscard]] Result<void> check_lock(const FileDescriptor& lock) const;
+  [[nodiscard]] Result<void> write_file(const FileDescriptor& lock,
+                                        const std::filesystem::path& path,
+                                        const RepositoryRecord& record) const;
+
+  // Returns the newest of the state file and its copies in the last log file and in the backups, or
+  // nothing for a new repository.
+  [[nodiscard]] Result<std::optional<ArchiveState>> find_newest_state() const;
+  // Uses the copies only without a state file.
   [[nodiscard]] Result<std::optional<ArchiveState>> find_state() const;
   [[nodiscard]] Result<ArchiveState> read_state() const;
 
@@ -63,10 +74,16 @@ class Repository {
   [[nodiscard]] Result<std::vector<BackupNumber>> list_backups() const;
   [[nodiscard]] Result<std::vector<BackupNumber>> list_complete_backups() const;
 
+  // Fails unless the log files from first_number to before end_number exist.
+  [[nodiscard]] Result<void> check_log_files_exist(std::uint64_t first_number,
+                                                   std::uint64_t end_number) const;
+
   // Returns how many it has removed.
   [[nodiscard]] Result<std::uint64_t> remove_log_files_before(std::uint64_t file_number) const;
 
  private:
+  [[nodiscard]] Result<std::optional<ArchiveState>> find_logged_state() const;
+
   std::filesystem::path path_;
 };
 

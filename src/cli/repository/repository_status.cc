@@ -14,11 +14,12 @@ Result<NodeReport> create_report(const Repository& repository, UnixTime now) {
   NodeReport report{
       .metrics = {{"archive_lag_milliseconds", static_cast<std::uint64_t>(lag.count() / 1000)},
                   {"archive_gaps_total", state.gaps.size()}}};
-  if (const std::optional<BackupNumber> number = TRY(find_backup(repository, std::nullopt))) {
+  if (const std::optional<BackupNumber> number =
+          TRY(find_backup(repository, state, std::nullopt))) {
     const auto backup = TRY(read_record<BackupManifest>(repository.get_manifest_path(*number)));
     report.metrics.push_back({"last_backup_timestamp_seconds",
                               static_cast<std::uint64_t>(backup.consistent_time / 1'000'000)});
-    if (state.gaps.size() > backup.start.archive.gaps.size()) {
+    if (has_gap_since(backup.start.archive, state)) {
       report.detail = fmt::format(
           "the archive has a gap after {}, and no later time can be restored: take a backup",
           format_unix_time(find_contiguous_end(backup.start.archive, state).complete_time));
@@ -35,7 +36,32 @@ Result<NodeReport> create_report(const Repository& repository, UnixTime now) {
   return report;
 }
 
+Result<void> check_files_exist(const Repository& repository, const ArchiveState& state,
+                               BackupNumber number) {
+  const BackupChain chain = TRY(load_backup_chain(repository, state.volume, number));
+  const ArchiveState& start = chain.back().manifest.start.archive;
+  return repository.check_log_files_exist(start.end.file_count,
+                                          find_contiguous_end(start, state).file_count);
+}
+
+std::string format_restore_times(const Repository& repository, const ArchiveState& state,
+                                 BackupNumber number, const BackupManifest& backup) {
+  if (backup.is_base_only) return "- (kept for the next backup)";
+  if (const Result<void> result = check_files_exist(repository, state, number); !result) {
+    return fmt::format("- ({})", result.error()->message);
+  }
+  return fmt::format(
+      "{} .. {}", format_unix_time(get_first_restore_time(backup, state)),
+      format_unix_time(find_contiguous_end(backup.start.archive, state).complete_time));
+}
+
 }  // namespace
+
+Result<void> check_newest_backup(const Repository& repository) {
+  const ArchiveState state = TRY(repository.read_state());
+  const std::optional<BackupNumber> number = TRY(find_backup(repository, state, std::nullopt));
+  return number ? check_files_exist(repository, state, *number) : Result<void>();
+}
 
 NodeReport get_repository_report(const Repository& repository, UnixTime now) {
   Result<NodeReport> report = create_report(repository, now);
@@ -57,12 +83,9 @@ Result<std::string> format_backup_table(const Repository& repository) {
       continue;
     }
     const BackupManifest& backup = *manifest;
-    const UnixTime end_time = find_contiguous_end(backup.start.archive, state).complete_time;
     add_row(number, backup.start.since ? "incremental" : "full",
             count_file_bytes(backup) / 1'000'000,
-            backup.is_base_only ? "- (kept for the next backup)"
-                                : fmt::format("{} .. {}", format_unix_time(backup.consistent_time),
-                                              format_unix_time(end_time)));
+            format_restore_times(repository, state, number, backup));
   }
   return text + fmt::format("\nThe logs of cluster {} are archived through {}. Gaps: {}\n",
                             state.volume.cluster_id, format_unix_time(state.end.complete_time),

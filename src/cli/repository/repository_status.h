@@ -9,6 +9,9 @@ namespace quorate {
 // detail says why not.
 [[nodiscard]] NodeReport get_repository_report(const Repository& repository, UnixTime now);
 
+// Fails if a file that a restore to the end of the archive needs is missing.
+Result<void> check_newest_backup(const Repository& repository);
+
 // Returns a table of the backups, with the times to which each can be restored.
 Result<std::string> format_backup_table(const Repository& repository);
 

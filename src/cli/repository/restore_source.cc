@@ -3,9 +3,20 @@
 namespace quorate {
 namespace {
 
+// Earlier releases could skip entries without a trace in the list of gaps. If the last log file
+// ends before the entries of state, this records that gap.
+void add_unrecorded_gap(const Repository& repository, const ArchiveState& start,
+                        ArchiveState& state) {
+  if (state.end.file_count <= start.end.file_count || has_gap_since(start, state)) return;
+  const Result<LogFile> last = repository.read_log_file(state.volume, state.end.file_count - 1);
+  if (last && get_indexes(last->state.last_headers) != get_indexes(state.last_headers)) {
+    state.gaps.push_back(last->state.end);
+  }
+}
+
 Result<void> check_coverage(const ArchiveState& state, const RestoreSource& source) {
   const UnixTime end_time = source.end.complete_time;
-  const bool has_gap = state.gaps.size() > source.chain.back().manifest.start.archive.gaps.size();
+  const bool has_gap = has_gap_since(source.chain.back().manifest.start.archive, state);
   if (source.time ? *source.time <= end_time : !has_gap) return {};
   return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                     "the archive {0} after {1}: the closest earlier point is --to-time {1}",
@@ -17,7 +28,7 @@ Result<void> check_coverage(const ArchiveState& state, const RestoreSource& sour
 Result<RestoreSource> select_restore_source(const Repository& repository,
                                             std::optional<UnixTime> time,
                                             ProgressPrinter& progress) {
-  const ArchiveState state = TRY(repository.read_state());
+  ArchiveState state = TRY(repository.read_state());
   if (!time && !is_existing_path(repository.get_state_path())) {
     return make_error(ErrorCode::kDataCorrupted,
                       "{} is missing, so the last log files may be too: the latest known point is "
@@ -25,7 +36,7 @@ Result<RestoreSource> select_restore_source(const Repository& repository,
                       repository.get_state_path().native(),
                       format_unix_time(state.end.complete_time));
   }
-  const std::optional<BackupNumber> number = TRY(find_backup(repository, time));
+  const std::optional<BackupNumber> number = TRY(find_backup(repository, state, time));
   if (!number) {
     return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{} has no complete backup{}",
                       repository.get_path().native(),
@@ -36,6 +47,9 @@ Result<RestoreSource> select_restore_source(const Repository& repository,
                        .chain = TRY(load_backup_chain(repository, state.volume, *number)),
                        .time = time};
   const BackupManifest& last = source.chain.back().manifest;
+  // The backup may have finished since the first read.
+  state = TRY(repository.read_state());
+  add_unrecorded_gap(repository, last.start.archive, state);
   source.end = find_contiguous_end(last.start.archive, state);
   TRY(check_coverage(state, source));
   progress.print_line(fmt::format("using backups {} to {} of cluster {}, and the logs through {}",
@@ -50,6 +64,11 @@ Result<RestoreSource> select_restore_source(const Repository& repository,
         fmt::format("the writers' clocks differ: some commits from {} on are omitted, because they "
                     "follow commits with later times",
                     format_unix_time(*source.point.first_blocked_time)));
+  }
+  if (source.point.omits_archived_commit) {
+    progress.print_line(
+        "the writers' clocks were ahead of the archiver's: --to-time is a time on the writers' "
+        "clocks, as clock_timestamp() shows it");
   }
   return source;
 }

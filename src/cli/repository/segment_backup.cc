@@ -58,7 +58,7 @@ Result<void> write_page_file(BackupJob& job, ControlClient& client, PageRange re
   }
   const std::filesystem::path path =
       job.repository.get_page_file_path(job.number, file.range.first);
-  return write_record(path, std::move(file));
+  return job.repository.write_file(job.lock, path, std::move(file));
 }
 
 }  // namespace

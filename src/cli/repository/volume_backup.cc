@@ -23,9 +23,13 @@ constexpr Duration kStallReportDelay = std::chrono::seconds(3);
 class VolumeBackup {
  public:
   // The archiver requests `stop` if it fails.
-  VolumeBackup(const Repository& repository, VolumeClient& client,
+  VolumeBackup(const Repository& repository, const FileDescriptor& lock, VolumeClient& client,
                const VolumeBackupOptions& options, std::stop_token stop)
-      : repository_(repository), client_(client), options_(options), stop_(std::move(stop)) {}
+      : repository_(repository),
+        lock_(lock),
+        client_(client),
+        options_(options),
+        stop_(std::move(stop)) {}
 
   Result<void> run() {
     const std::vector<BackupNumber> earlier = TRY(repository_.list_complete_backups());
@@ -34,6 +38,7 @@ class VolumeBackup {
                                    ReadPagesRequest::kScanBytes /
                                    (std::size_t{options_.node_mb_per_second} << 20U);
     BackupJob job{.repository = repository_,
+                  .lock = lock_,
                   .number = number,
                   .start = TRY(start_or_resume(number)),
                   .credentials = TRY(load_control_credentials(client_.get_config())),
@@ -41,11 +46,14 @@ class VolumeBackup {
     BackupManifest manifest = TRY(copy_pages(job));
 
     const UnixTime copy_end_time = get_unix_time();
-    const ArchiveState state = TRY(wait_for_archive(copy_end_time, manifest.required));
+    ArchiveState state = TRY(wait_for_archive(copy_end_time, manifest.required));
     TRY(check_for_gap(job.start, state));
     const RestorePoint point = TRY(find_restore_point(repository_, manifest, state.end, {}));
     manifest.consistent_time = std::max(copy_end_time, point.last_commit_time);
-    TRY(write_record(repository_.get_manifest_path(number), manifest));
+    state = TRY(wait_for_archive(manifest.consistent_time, manifest.required));
+    TRY(check_for_gap(job.start, state));
+    TRY(repository_.write_file(lock_, repository_.get_end_path(number), state));
+    TRY(repository_.write_file(lock_, repository_.get_manifest_path(number), manifest));
     progress_.print_line(fmt::format(
         "backup {} is complete and verified: {} MB scanned, {} MB in {} files ({} reused). It "
         "restores to {} or later",
@@ -66,13 +74,15 @@ class VolumeBackup {
       if (!chain) chain.error()->message += "; take a backup with --full";
       start.since = get_closure(TRY(chain).back().manifest.start.archive.last_headers);
     }
-    if (interrupted && interrupted->archive.volume == start.archive.volume &&
-        interrupted->since == start.since && check_for_gap(*interrupted, start.archive)) {
+    if (interrupted && interrupted->since == start.since &&
+        check_for_gap(*interrupted, start.archive) &&
+        find_restore_point(repository_, {.start = *interrupted}, start.archive.end, {})) {
       progress_.print_line(fmt::format("resuming backup {}", number));
       return interrupted;
     }
+    TRY(repository_.check_lock(lock_));
     TRY(remove_directory(repository_.get_backup_path(number)));
-    TRY(write_record(repository_.get_start_path(number), start));
+    TRY(repository_.write_file(lock_, repository_.get_start_path(number), start));
     progress_.print_line(
         fmt::format("starting {} backup {}", is_full ? "full" : "incremental", number));
     return start;
@@ -136,12 +146,13 @@ class VolumeBackup {
   }
 
   static Result<void> check_for_gap(const BackupStart& start, const ArchiveState& state) {
-    if (state.gaps.size() == start.archive.gaps.size()) return {};
+    if (!has_gap_since(start.archive, state)) return {};
     return make_error(ErrorCode::kUnavailable,
                       "the archive has a gap since the start of the backup; repeat the command");
   }
 
   const Repository& repository_;
+  const FileDescriptor& lock_;
   VolumeClient& client_;
   const VolumeBackupOptions& options_;
   std::stop_token stop_;
@@ -161,7 +172,7 @@ Result<void> back_up_volume(const std::filesystem::path& cluster_file, const Rep
     stop.request_stop();
     return result;
   });
-  Result<void> result = VolumeBackup(repository, *client, options, stop.get_token()).run();
+  Result<void> result = VolumeBackup(repository, lock, *client, options, stop.get_token()).run();
   stop.request_stop();
   TRY(archiver.get());
   return result;
