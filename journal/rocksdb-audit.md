@@ -27,6 +27,7 @@ asynchronous I/O, manual compaction or option marked experimental.
 |---|---|---|
 | 7.10 | Level 0 is misordered when ingested files and memtables overlap in sequence numbers | It writes no memtable |
 | 7.10 | Ingestion races with `CompactRange` that changes levels | Not used |
+| Later (seen in the source) | A failed read of its first block makes ingestion take a file for empty | It [reads the file from memory](new-ingestion-read-error.md) |
 | 8.6 (a feature) | Checksums do not cover a block's position or the footer, and compaction does not count its keys | The [version directory](page-damage.md) notices the missing keys |
 | 8.7 | A read error in the first block of a level's later file is ignored by scans and compactions | Scans set `ignore_range_deletions`, which bypasses that code. In 7.8.3, compaction reports the error. Both have a test |
 | 8.7 | A range tombstone makes an iterator forget a read error | The same option. The store writes no range tombstones |

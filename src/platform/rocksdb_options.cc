@@ -15,6 +15,8 @@
 #include <cstdio>
 #include <system_error>
 
+#include "platform/rocksdb_environment.h"
+
 namespace quorate {
 namespace {
 
@@ -95,6 +97,7 @@ bool is_media_error(const std::string& message) {
 rocksdb::Options create_rocksdb_options(KeyValueStore::MergeFunction merge,
                                         std::size_t cache_bytes) {
   rocksdb::Options options;
+  options.env = &get_rocksdb_environment();
   options.create_if_missing = true;
   options.merge_operator = std::make_shared<MergeAdapter>(std::move(merge));
   options.table_factory.reset(

@@ -32,6 +32,20 @@ std::string encode_lost_keys(const std::vector<KeyInterval>& keys) {
   return encode(LostKeysFile{.keys = keys, .checksum = compute_checksum(encode(keys))});
 }
 
+std::vector<KeyInterval> read_lost_keys_file(const Path& path) {
+  if (access(path.c_str(), F_OK) != 0 && errno == ENOENT) return {};
+  const std::string contents = read_whole_file(path).value_or("");
+  const Result<LostKeysFile> file = decode<LostKeysFile>(contents);
+  if (file && contents == encode_lost_keys(file->keys)) return file->keys;
+  return {KeyValueStore::get_all_keys()};
+}
+
+void add_intervals(const std::vector<KeyInterval>& source, std::vector<KeyInterval>& target) {
+  for (const KeyInterval& interval : source) {
+    if (std::ranges::find(target, interval) == target.end()) target.push_back(interval);
+  }
+}
+
 // Returns the regular files in ascending order, or none if directory does not exist.
 Result<std::vector<Path>> list_files(const Path& directory) {
   std::vector<Path> files;
@@ -50,8 +64,9 @@ bool is_table(const Path& path) {
 }
 
 // Makes a durable hard link to file in directory. File numbers repeat after a lost manifest, so
-// the name gets a prefix if it is taken.
-Result<void> link_file(const Path& file, const Path& directory, const std::string& suffix = "") {
+// the name gets a prefix if it is taken. Returns that name.
+Result<std::string> link_file(const Path& file, const Path& directory,
+                              const std::string& suffix = "") {
   TRY(ensure_directory(directory));
   std::string name = file.filename().native() + suffix;
   for (; link(file.c_str(), (directory / name).c_str()) != 0; name.insert(0, "_")) {
@@ -59,7 +74,8 @@ Result<void> link_file(const Path& file, const Path& directory, const std::strin
     std::error_code ignored_error;
     if (std::filesystem::equivalent(file, directory / name, ignored_error)) break;
   }
-  return sync_parent_directory(directory / name);
+  TRY(sync_parent_directory(directory / name));
+  return name;
 }
 
 // The name of a detached table ends with its key bounds, which the manifest no longer has.
@@ -89,6 +105,7 @@ TableQuarantine::TableQuarantine(const Path& directory, const rocksdb::Options& 
     : directory_(directory),
       detached_directory_(directory / "detached"),
       damaged_directory_(directory / "damaged"),
+      unreadable_directory_(directory / "unreadable"),
       lost_keys_path_(directory / "lost-keys"),
       options_(options) {}
 
@@ -99,14 +116,30 @@ Result<bool> TableQuarantine::detach_damaged_tables(const std::string& error_mes
   const bool names_table = absl::StrContains(message, ".sst");
   std::erase_if(tables, [&](const rocksdb::LiveFileMetaData& table) {
     if (names_table) return !absl::StrContains(message, "/" + table.relative_filename);
-    rocksdb::SstFileReader reader(options_);
-    return reader.Open(directory_ / table.relative_filename).ok() && reader.VerifyChecksum().ok();
+    return is_intact(directory_ / table.relative_filename);
   });
   for (const rocksdb::LiveFileMetaData& table : tables) {
     spdlog::error("salvaging the damaged file {}: {}", table.relative_filename, error_message);
     TRY(detach_table(table, /*is_foreign=*/absl::StrContains(error_message, "unique ID")));
   }
   return !tables.empty();
+}
+
+bool TableQuarantine::is_intact(const Path& table) const {
+  rocksdb::SstFileReader reader(options_);
+  return reader.Open(table).ok() && reader.VerifyChecksum().ok();
+}
+
+Result<void> TableQuarantine::detach_recovered_tables() {
+  for (const Path& record : TRY(list_files(unreadable_directory_))) {
+    const Path table = damaged_directory_ / record.filename();
+    if (!is_intact(table)) continue;
+    spdlog::info("salvaging the file {}, which is readable again", table.native());
+    TRY(link_file(table, detached_directory_));
+    TRY(remove_file_durably(record));
+    TRY(remove_file_durably(table));
+  }
+  return {};
 }
 
 Result<void> TableQuarantine::detach_table(const rocksdb::LiveFileMetaData& table,
@@ -191,33 +224,32 @@ Result<std::vector<DetachedTable>> TableQuarantine::list_detached_tables() const
 Result<void> TableQuarantine::release_table(const Path& table,
                                             const std::vector<KeyInterval>& lost_keys) {
   if (!lost_keys.empty()) {
-    TRY(record_lost_keys(lost_keys));
-    TRY(link_file(table, damaged_directory_));
+    const std::string name = TRY(link_file(table, damaged_directory_));
+    TRY(ensure_directory(unreadable_directory_));
+    TRY(replace_file(unreadable_directory_ / name, encode_lost_keys(lost_keys)));
   }
   return remove_file_durably(table);
 }
 
 Result<std::vector<KeyInterval>> TableQuarantine::read_lost_keys() const {
-  if (access(lost_keys_path_.c_str(), F_OK) != 0 && errno == ENOENT) return {};
-  const std::string contents = read_whole_file(lost_keys_path_).value_or("");
-  const Result<LostKeysFile> file = decode<LostKeysFile>(contents);
-  if (file && contents == encode_lost_keys(file->keys)) return file->keys;
-  return std::vector{KeyValueStore::get_all_keys()};
+  std::vector<KeyInterval> keys = read_lost_keys_file(lost_keys_path_);
+  for (const Path& record : TRY(list_files(unreadable_directory_))) {
+    // Left by a crash in replace_file, after which the table was salvaged again.
+    if (record.extension() != ".tmp") add_intervals(read_lost_keys_file(record), keys);
+  }
+  return keys;
 }
 
 Result<void> TableQuarantine::record_lost_keys(const std::vector<KeyInterval>& keys) {
   if (keys.empty()) return {};
-  std::vector<KeyInterval> recorded = TRY(read_lost_keys());
-  for (const KeyInterval& interval : keys) {
-    if (std::ranges::find(recorded, interval) == recorded.end()) recorded.push_back(interval);
-  }
+  std::vector<KeyInterval> recorded = read_lost_keys_file(lost_keys_path_);
+  add_intervals(keys, recorded);
   return replace_file(lost_keys_path_, encode_lost_keys(recorded));
 }
 
 Result<void> TableQuarantine::clear() {
-  std::error_code error;
-  std::filesystem::remove_all(damaged_directory_, error);
-  if (error) return make_file_error("remove", damaged_directory_, error.value());
+  TRY(remove_directory(damaged_directory_));
+  TRY(remove_directory(unreadable_directory_));
   return remove_file_durably(lost_keys_path_);
 }
 

@@ -16,7 +16,8 @@ struct DetachedTable {
 
 // Takes damaged table files out of a closed database, which cannot compact while it has one. A
 // table waits in `detached/` until the store has salvaged its readable entries. If it has others,
-// it then stays in `damaged/` until clear. A crash between any two steps loses nothing.
+// it then stays in `damaged/` until clear, and a file of the same name in `unreadable/` lists
+// them. A crash between any two steps loses nothing.
 class TableQuarantine {
  public:
   TableQuarantine(const std::filesystem::path& directory, const rocksdb::Options& options);
@@ -32,6 +33,9 @@ class TableQuarantine {
   // omits. This keeps them in `damaged/`.
   Result<void> keep_unlisted_tables();
 
+  // Moves the tables that were unreadable, but now pass their checksums, back to `detached/`.
+  Result<void> detach_recovered_tables();
+
   // Fails with kDataCorrupted if RocksDB would create a new database and delete existing tables.
   [[nodiscard]] Result<void> check_manifest_exists() const;
 
@@ -46,6 +50,7 @@ class TableQuarantine {
  private:
   // Returns no tables if the manifest is damaged.
   [[nodiscard]] Result<std::vector<rocksdb::LiveFileMetaData>> read_manifest() const;
+  [[nodiscard]] bool is_intact(const std::filesystem::path& table) const;
   Result<void> detach_table(const rocksdb::LiveFileMetaData& table, bool is_foreign);
   Result<void> remove_from_manifest(std::uint64_t file_number);
   Result<void> record_lost_keys(const std::vector<KeyInterval>& keys);
@@ -53,6 +58,7 @@ class TableQuarantine {
   const std::filesystem::path directory_;
   const std::filesystem::path detached_directory_;
   const std::filesystem::path damaged_directory_;
+  const std::filesystem::path unreadable_directory_;
   const std::filesystem::path lost_keys_path_;
   const rocksdb::Options& options_;
 };

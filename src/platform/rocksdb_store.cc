@@ -12,6 +12,7 @@
 #include <shared_mutex>
 #include <thread>
 
+#include "platform/rocksdb_environment.h"
 #include "platform/rocksdb_options.h"
 #include "platform/rocksdb_quarantine.h"
 #include "platform/rocksdb_salvage.h"
@@ -113,7 +114,7 @@ class RocksDbStore final : public KeyValueStore {
  public:
   RocksDbStore(EpollEventLoop& loop, std::filesystem::path directory, std::size_t cache_bytes)
       : directory_(std::move(directory)),
-        batch_path_(directory_ / "batch.tmp"),
+        batch_path_(directory_ / kBatchFileName),
         cache_bytes_(cache_bytes),
         quarantine_(directory_, options_),
         write_worker_(loop, 1, "store-write"),
@@ -176,6 +177,7 @@ class RocksDbStore final : public KeyValueStore {
   Result<std::vector<KeyInterval>> execute_open() {
     close_database();
     TRY(quarantine_.keep_unlisted_tables());
+    TRY(quarantine_.detach_recovered_tables());
     if (const std::string message = take_damage_message(); !message.empty()) {
       TRY(quarantine_.detach_damaged_tables(message));
     }
@@ -253,8 +255,13 @@ class RocksDbStore final : public KeyValueStore {
     rocksdb::IngestExternalFileOptions options;
     options.move_files = true;
     options.write_global_seqno = false;
+    options.verify_checksums_before_ingest = true;
     const rocksdb::Status status = database_->IngestExternalFile({batch_path_}, options);
     needs_reopen_ = !status.ok();
+    // The stored data is intact, and the caller can write the batch again.
+    if (!status.IsNoSpace() && status.ToString().find(kBatchFileName) != std::string::npos) {
+      return make_error(ErrorCode::kIoError, "page store: {}", status.ToString());
+    }
     TRY(convert_status(status));
     last_sequence_ = database_->GetLatestSequenceNumber();
     return {};
