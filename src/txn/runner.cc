@@ -16,15 +16,8 @@ constexpr std::uint32_t kMaxRestartCount = 16;
 // The same after this many losses to its own writer. The first ones are usually due to cache
 // misses, but a body that is suspended in every execution would never commit in a shared turn.
 constexpr std::uint32_t kMaxLocalLossCount = 3;
-// Keeps the placement atomic. journal/bulk-loading.md has the cost of a higher limit.
-constexpr std::size_t kMaxBufferedOperationCount = 16'384;
 // A body whose last execution took longer does not hold the writer's lock during the next.
 constexpr Duration kMaxLockedDuration = 10ms;
-
-// Returns whether an execution is too long to follow undecided attempts, but its placement is not.
-bool is_bufferable(const PageTransaction& pages, std::size_t write_count) {
-  return pages.is_long() && pages.get_operation_count() + write_count <= kMaxBufferedOperationCount;
-}
 
 // Returns whether result, of a one-shot body, tells the client something about the data.
 bool depends_on_data(const Result<void>& result) {
@@ -46,9 +39,7 @@ Result<void> Runner::run_one_shot(const TransactionOptions& options, Body body) 
   RetryState retry_state = take_retry_state(TurnKind::kShared);
   retry_state.may_run_unlocked = monitor.is_shared();
   return run_with_retries(
-      options, retry_state, [&](PageTransaction& transaction) { return body(transaction); },
-      options.requires_current_data && options.max_retries > 0 ? std::optional(body)
-                                                               : std::nullopt);
+      options, retry_state, [&](PageTransaction& transaction) { return body(transaction); });
 }
 
 Result<void> Runner::run_with_precedence(TurnKind kind, PageBody body) {
@@ -68,7 +59,7 @@ Result<void> Runner::run_without_spilling(const TransactionOptions& options, Ret
 }
 
 Result<void> Runner::run_with_retries(TransactionOptions options, RetryState& retry_state,
-                                      PageBody body, std::optional<Body> row_body) {
+                                      PageBody body) {
   using enum Outcome::Kind;
   const std::uint64_t arrival_round = writer_.get_next_sync_round();
   if (options.is_strong) TRY(fiber_.synchronize());
@@ -77,23 +68,20 @@ Result<void> Runner::run_with_retries(TransactionOptions options, RetryState& re
   std::uint32_t restart_count = 0;
   std::uint32_t local_loss_count = 0;
   while (true) {
-    const bool is_buffered = row_body && buffers_long_transactions_;
     std::optional<OpenSnapshot> snapshot;
-    if (!is_buffered && !writer_.get_monitor().is_held()) {
+    if (!writer_.get_monitor().is_held()) {
       TRY(fiber_.get_interrupt());
       snapshot = writer_.get_reader().try_open_published_snapshot();
     }
     if (!snapshot) {
       writer_.get_monitor().hold();
-      if (is_buffered && !writer_.get_sync().is_complete(arrival_round)) TRY(fiber_.synchronize());
       TRY(wait_for_turn(retry_state));
       TRY(fiber_.wait_until_available());
       options.is_strong = writer_.get_sync().is_complete(arrival_round);
-      if (!is_buffered) snapshot = writer_.get_reader().open_snapshot();
+      snapshot = writer_.get_reader().open_snapshot();
     }
     const Outcome outcome =
-        TRY(is_buffered ? execute_buffered(options, retry_state, *row_body)
-                        : execute_on_pages(options, retry_state, body, std::move(*snapshot)));
+        TRY(execute_on_pages(options, retry_state, body, std::move(*snapshot)));
     if (outcome.kind == kCommitted) return {};
     retry_state.follows_cascade = outcome.reason.cause == AbortCause::kPredecessorAborted;
     retry_state.has_restarted |= outcome.kind == kRestarted;
@@ -113,13 +101,6 @@ Result<void> Runner::run_with_retries(TransactionOptions options, RetryState& re
       if (outcome.reason.cause == AbortCause::kWriterRecovered) TRY(fiber_.synchronize());
     }
     if (!retry_state.is_long()) record_conflict(outcome);
-    if (is_buffered) {
-      row_body.reset();
-    } else if (row_body && retry_state.is_bufferable) {
-      buffers_long_transactions_ = true;
-      retry_state.ticket.reset();
-      continue;
-    }
     if (!can_follow_winner(retry_state, outcome) && add_lost_pages(retry_state, outcome)) {
       request_turn(retry_state, kOneShotWaitTimeout);
     }
@@ -142,7 +123,6 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
     writer_.get_monitor().hold();
   }
   if (transaction->is_long()) retry_state.kind = TurnKind::kExclusive;
-  retry_state.is_bufferable = is_bufferable(*transaction, /*write_count=*/0);
   if (transaction->get_view().needs_restart()) return Outcome{.kind = Outcome::Kind::kRestarted};
 
   // Without an attempt, no vote round checks the reads.
@@ -182,28 +162,6 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
   }
   prepared.rebaser.reset();
   return try_commit(std::move(prepared), retry_state);
-}
-
-// A long execution cannot follow undecided attempts, and would need its pages to itself. Placing
-// its rows afterwards is short, so long transactions that share only leaves run side by side.
-Result<Runner::Outcome> Runner::execute_buffered(TransactionOptions options,
-                                                 RetryState& retry_state, Body body) {
-  PROBE("txn.buffered_one_shot");
-  options.is_replayed = true;
-  RowTransaction transaction(services_, fiber_, options);
-  Result<void> result = [&] {
-    const MonitorScope unlock(nullptr);
-    return body(transaction);
-  }();
-  if (result) result = transaction.finish_execution();
-  buffers_long_transactions_ =
-      transaction.has_buffered_work() &&
-      is_bufferable(transaction.get_pages(), transaction.get_writes().get_write_count());
-  if (transaction.get_pages().get_view().needs_restart()) {
-    return Outcome{.kind = Outcome::Kind::kRestarted};
-  }
-  TRY(std::move(result));
-  return commit_rows(transaction, retry_state);
 }
 
 // A short transaction loses to its own writer only if it was suspended, which a claim does not

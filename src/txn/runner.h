@@ -62,8 +62,6 @@ class Runner final : public TransactionRunner {
     bool follows_cascade = false;
     // An interactive transaction has failed, and this is probably its retry.
     bool is_retry = false;
-    // Its last execution could have run as a RowTransaction.
-    bool is_bufferable = false;
     // Losses on pages for which it had not queued.
     std::uint32_t loss_count = 0;
     // The pages for which it queues, and those of them that it does not write.
@@ -109,13 +107,10 @@ class Runner final : public TransactionRunner {
 
   Result<void> run_without_spilling(const TransactionOptions& options, RetryState retry_state,
                                     PageBody body);
-  // row_body is the same as body, if that can also run as a RowTransaction. Takes the writer's lock
-  // if necessary, but the caller's scope releases it.
-  Result<void> run_with_retries(TransactionOptions options, RetryState& retry_state, PageBody body,
-                                std::optional<Body> row_body = std::nullopt);
+  // Takes the writer's lock if necessary, but the caller's scope releases it.
+  Result<void> run_with_retries(TransactionOptions options, RetryState& retry_state, PageBody body);
   Result<Outcome> execute_on_pages(const TransactionOptions& options, RetryState& retry_state,
                                    PageBody body, OpenSnapshot snapshot);
-  Result<Outcome> execute_buffered(TransactionOptions options, RetryState& retry_state, Body body);
   Result<void> execute_body(PageBody body, PageTransaction& transaction,
                             const RetryState& retry_state);
   // Returns false if another thread has overtaken the execution.
@@ -157,8 +152,6 @@ class Runner final : public TransactionRunner {
   // deadline.
   RetryState retry_state_;
   MonotonicTime retry_deadline_ = MonotonicTime::min();
-  // Set while the client's one-shot transactions are long, once one of them has had a conflict.
-  bool buffers_long_transactions_ = false;
   OpenWrites::Holder open_writes_;
   BulkTurnPolicy bulk_turn_policy_;
   // Of the client's last interactive loser.
