@@ -6,7 +6,7 @@ Engine::Engine(const Topology& topology, Slot slot, EngineOptions options, Event
                Network& network)
     : writer_(topology, slot, options.cache_bytes, loop, network, *this,
               std::move(options.monitor)),
-      services_(writer_, options.spill_page_count, options.min_conflict_count),
+      services_(writer_, options.spill_page_count),
       maintainer_(services_, options.merge_delay),
       membership_controller_(services_, options.membership) {}
 
@@ -60,7 +60,6 @@ bool Engine::has_ended(WriterEpoch writer_epoch) const {
 
 void Engine::tick() {
   services_.scheduler.tick();
-  services_.open_writes.tick();
   services_.conflicts.tick();
   services_.sync_policy.tick();
 }

@@ -12,8 +12,6 @@ struct EngineOptions {
   Duration merge_delay = std::chrono::seconds(10);
   // A transaction commits the pages that it has allocated whenever it has buffered this many more.
   std::size_t spill_page_count = 2048;
-  // Interactive transactions wait for each other on a tree after this many conflicts on it.
-  int min_conflict_count = 16;
   MembershipOptions membership;
   Monitor::Options monitor;
 };

@@ -34,12 +34,6 @@ struct KeyRead {
   // The leaves that were searched. While they are unchanged, no entries have to be compared.
   absl::InlinedVector<PageRead, 1> leaves;
 
-  // Returns whether it is the update, deletion or exclusive lock of one table row.
-  [[nodiscard]] bool is_row_lock() const {
-    return mode == ReadMode::kExclusive && on_leaf_conflict == LeafConflict::kFail &&
-           kind == Kind::kValue && !leaves.empty();
-  }
-
   [[nodiscard]] bool has_same_leaves(ReadView& later_view) const;
 
   // Returns a key for which later_view gives another result than view, in which the read was made.

@@ -147,11 +147,6 @@ Result<void> RowPlacer::move_generated_key(const KeyRead& read, PageTransaction&
   });
 }
 
-Result<void> RowPlacer::check_row_lock(const KeyRead& read, ReadView& new_view) {
-  return transaction_.get_options().is_replayed ? compare_keys(read, new_view)
-                                                : check_leaves(read, new_view);
-}
-
 Result<void> RowPlacer::compare_keys(const KeyRead& read, ReadView& new_view) {
   if (const std::optional<std::string> key = TRY(find_changed_key(read, new_view))) {
     PROBE("txn.validated_key_changed");
@@ -228,8 +223,6 @@ void RowPlacer::report_lost_leaves() {
     }
   }
   for (const auto& [leaf, keys] : keys_by_leaf) {
-    services_.open_writes.record_conflict(leaf.first);
-    if (transaction_.get_options().is_replayed) continue;
     services_.conflicts.record_interactive_loss(leaf.first, leaf.second, keys);
   }
 }

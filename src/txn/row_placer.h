@@ -32,10 +32,7 @@ class RowPlacer {
   // The body of a one-shot transaction. Fails with kSerializationFailure after a conflict.
   Result<void> place_rows(PageTransaction& target);
 
-  // Fails like place_rows, if new_view shows that another transaction has won the row of read.
-  Result<void> check_row_lock(const KeyRead& read, ReadView& new_view);
-
-  // Returns what made the last of these two fail, if that was a conflict.
+  // Returns what made the last place_rows fail, if that was a conflict.
   [[nodiscard]] const std::optional<Conflict>& get_conflict() const { return conflict_; }
 
   // Returns the leaves on which the transaction can lose, without their contents. Requires a

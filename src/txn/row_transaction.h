@@ -72,10 +72,6 @@ class RowTransaction final : public Transaction {
   // committed. Requires finish_execution.
   [[nodiscard]] bool has_buffered_work();
   [[nodiscard]] std::span<const KeyRead> get_reads() { return reads_.get_reads_from(0); }
-  // Returns the reads of the current statement, or none if the transaction no longer buffers.
-  [[nodiscard]] std::span<const KeyRead> get_statement_reads() {
-    return is_buffering_ ? reads_.get_reads_from(first_read_of_statement_) : std::span<KeyRead>();
-  }
   [[nodiscard]] const RowBuffer& get_writes() const { return writes_; }
 
  private:

@@ -29,7 +29,6 @@ bool depends_on_data(const Result<void>& result) {
 
 Runner::~Runner() {
   const MonitorScope lock = writer_.acquire_lock();
-  services_.open_writes.remove_writes(open_writes_);
   retry_state_ = {};
 }
 

@@ -20,8 +20,7 @@ class Runner final : public TransactionRunner {
 
   Result<std::unique_ptr<Transaction>> begin(const TransactionOptions& options) override;
   Result<void> commit(std::unique_ptr<Transaction> transaction) override;
-  Result<void> wait_for_rivals(Transaction& transaction) override;
-  void release_rivals() override;
+  void release_turn() override;
   Result<void> run_one_shot(const TransactionOptions& options, Body body) override;
   Result<void> synchronize() override { return fiber_.synchronize(); }
   void set_interrupt(std::optional<Error> error) override {
@@ -69,13 +68,13 @@ class Runner final : public TransactionRunner {
     std::vector<PageId> validated_pages;
     // Of a bulk placement, which queues for them too.
     std::vector<PageId> turn_pages;
-    // An interactive retry takes its snapshot after the open transactions that have written this.
-    std::optional<OpenWrites::Target> lost_leaf;
     std::unique_ptr<ContentionScheduler::Ticket> ticket;
     // How long its last execution took.
     Duration duration{};
     // Its priority has been raised, because it is long.
     bool precedes_splits = false;
+    // Set by an interactive loser: a transaction that begins before this time inherits the state.
+    std::optional<MonotonicTime> retry_deadline;
 
     [[nodiscard]] bool is_long() const;
   };
@@ -96,8 +95,6 @@ class Runner final : public TransactionRunner {
     std::shared_ptr<const WriteSet> write_set;
     AbortReason reason;
     std::vector<PageId> blocked_pages;
-    // Found by wait_for_rivals.
-    bool is_early = false;
 
     // Returns blocked_pages, or the page of a conflict. Empty after any other abort.
     [[nodiscard]] std::vector<PageId> get_lost_pages() const;
@@ -119,7 +116,6 @@ class Runner final : public TransactionRunner {
                                std::uint32_t max_retries);
   Result<Outcome> commit_rows(RowTransaction& transaction, RetryState& retry_state);
 
-  static Outcome make_conflict_outcome(const RowPlacer& placer);
   // Prepares for the client's retry, and returns its error.
   Failure record_interactive_loss(RowTransaction& rows, RetryState retry_state,
                                   const Outcome& outcome);
@@ -148,11 +144,8 @@ class Runner final : public TransactionRunner {
   ClientFiber fiber_;
   std::function<std::string(TreeId)> describe_tree_;
 
-  // Of the open interactive transaction, or left by a loser for the client's retry until the
-  // deadline.
+  // Of the open interactive transaction, or left by a loser for the client's retry.
   RetryState retry_state_;
-  MonotonicTime retry_deadline_ = MonotonicTime::min();
-  OpenWrites::Holder open_writes_;
   BulkTurnPolicy bulk_turn_policy_;
   // Of the client's last interactive loser.
   std::vector<PageId> last_lost_pages_;

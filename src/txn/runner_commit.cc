@@ -62,6 +62,7 @@ Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, RetryState& re
                    .write_set = prepared.attempt,
                    .reason = {.cause = *prepared.abort_cause}};
   }
+  CHECK(retry_state.priority != 0);
   write_set.priority = retry_state.priority;
   if (!ticket || !ticket->has_timed_out() || services_.scheduler.has_held_page(write_set)) {
     std::vector<PageId> pages = services_.scheduler.find_blocked_pages(write_set);

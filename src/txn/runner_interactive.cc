@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "base/probe.h"
 #include "txn/runner.h"
 
@@ -11,8 +10,6 @@ namespace {
 
 using std::chrono_literals::operator""ms;
 
-// A statement waits only for the rivals on its last reads.
-constexpr std::size_t kMaxAwaitedReadCount = 32;
 constexpr Duration kInteractiveWaitTimeout = 1000ms;
 constexpr Duration kRetryWindow = 1000ms;
 // A bulk placement is expected to take as long as its transaction did, and at least this long.
@@ -28,10 +25,6 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
       options.requires_current_data && services_.sync_policy.should_synchronize();
   if (effective_options.is_strong) TRY(fiber_.synchronize());
   RetryState retry_state = take_retry_state(TurnKind::kExclusive);
-  if (retry_state.lost_leaf) {
-    TRY(services_.open_writes.add_write(open_writes_, fiber_, *retry_state.lost_leaf,
-                                        OpenWrites::OnRival::kWait));
-  }
   if (!retry_state.pages.empty()) request_turn(retry_state, kInteractiveWaitTimeout);
   TRY(wait_for_turn(retry_state));
   TRY(fiber_.wait_until_available());
@@ -42,6 +35,8 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
 Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
   const MonitorScope lock = writer_.acquire_lock();
   RetryState retry_state = std::exchange(retry_state_, {});
+  // Another transaction of this runner may have taken the state since begin.
+  if (retry_state.priority == 0) retry_state = take_retry_state(TurnKind::kExclusive);
   auto& rows = dynamic_cast<RowTransaction&>(*transaction);
   TRY(rows.finish_execution());
   const Outcome outcome = TRY(commit_rows(rows, retry_state));
@@ -49,50 +44,10 @@ Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
   return record_interactive_loss(rows, std::move(retry_state), outcome);
 }
 
-Result<void> Runner::wait_for_rivals(Transaction& transaction) {
-  auto& rows = dynamic_cast<RowTransaction&>(transaction);
-  open_writes_.record_activity();
-  const std::span<const KeyRead> reads = rows.get_statement_reads();
-  for (const KeyRead& read : reads.last(std::min(reads.size(), kMaxAwaitedReadCount))) {
-    if (!read.is_row_lock() || !services_.open_writes.is_contended(read.tree)) continue;
-    const MonitorScope lock = writer_.acquire_lock();
-    const std::uint64_t id = rows.get_options().is_replayed
-                                 ? compute_checksum(read.range.begin)
-                                 : static_cast<std::uint64_t>(read.leaves.back().page);
-    // The commit of a rival would wait for the end of this transaction's turn.
-    TRY(services_.open_writes.add_write(
-        open_writes_, fiber_, {read.tree, id},
-        retry_state_.ticket ? OpenWrites::OnRival::kReplace : OpenWrites::OnRival::kWait));
-    if (read.has_same_leaves(rows.get_pages().get_view())) continue;
-
-    TRY(fiber_.wait_until_available());
-    ReadView newest_view(writer_, fiber_, Visibility::kCommitted);
-    newest_view.include_commits(services_.pending_commits);
-    RowPlacer placer(services_, rows);
-    Result<void> result = placer.check_row_lock(read, newest_view);
-    if (result) continue;
-    if (!placer.get_conflict()) return result;
-    PROBE("txn.early_loss");
-    placer.report_lost_leaves();
-    retry_state_.ticket.reset();
-    Outcome outcome = make_conflict_outcome(placer);
-    outcome.is_early = true;
-    return record_interactive_loss(rows, std::exchange(retry_state_, {}), outcome);
-  }
-  return {};
-}
-
-void Runner::release_rivals() {
-  if (open_writes_.is_empty() && !retry_state_.ticket) return;
+void Runner::release_turn() {
+  if (!retry_state_.ticket) return;
   const MonitorScope lock = writer_.acquire_lock();
-  services_.open_writes.remove_writes(open_writes_);
   retry_state_.ticket.reset();
-}
-
-Runner::Outcome Runner::make_conflict_outcome(const RowPlacer& placer) {
-  return {.kind = Outcome::Kind::kAborted,
-          .write_set = std::make_shared<WriteSet>(placer.list_checked_leaves()),
-          .reason = placer.get_conflict()->reason};
 }
 
 Failure Runner::record_interactive_loss(RowTransaction& rows, RetryState retry_state,
@@ -106,18 +61,11 @@ Failure Runner::record_interactive_loss(RowTransaction& rows, RetryState retry_s
   if (!rows.get_options().is_replayed &&
       (std::exchange(retry_state.is_retry, true) || lost_pages == last_lost_pages_ ||
        retry_state.is_long())) {
-    // Among this writer's interactive transactions, no claim is needed to go first.
-    if (outcome.is_early && outcome.reason.conflicting_slot == writer_.get_slot() &&
-        !retry_state.lost_leaf) {
-      retry_state.lost_leaf = {outcome.find_lost_access()->tree,
-                               static_cast<std::uint64_t>(outcome.reason.page)};
-    } else {
-      add_lost_pages(retry_state, outcome);
-    }
+    add_lost_pages(retry_state, outcome);
   }
   last_lost_pages_ = std::move(lost_pages);
   retry_state_ = std::move(retry_state);
-  retry_deadline_ = writer_.get_context().get_time() + kRetryWindow;
+  retry_state_.retry_deadline = writer_.get_context().get_time() + kRetryWindow;
   return make_loss_error(outcome);
 }
 
@@ -165,8 +113,10 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
     return Failure(std::move(result.error()));
   }
   retry_state.ticket = std::move(placement.ticket);
-  if (!retry_state.is_long()) placer.report_lost_leaves();
-  return make_conflict_outcome(placer);
+  if (!transaction.get_options().is_replayed && !retry_state.is_long()) placer.report_lost_leaves();
+  return Outcome{.kind = Outcome::Kind::kAborted,
+                 .write_set = std::make_shared<WriteSet>(placer.list_checked_leaves()),
+                 .reason = placer.get_conflict()->reason};
 }
 
 // A vote can be lost to an attempt that only validates the page, or that loses too. As long as its

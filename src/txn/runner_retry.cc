@@ -30,8 +30,8 @@ bool Runner::RetryState::is_long() const {
 
 Runner::RetryState Runner::take_retry_state(TurnKind kind) {
   RetryState retry_state = std::exchange(retry_state_, {});
-  const MonotonicTime deadline = std::exchange(retry_deadline_, MonotonicTime::min());
-  if (deadline == MonotonicTime::min() || writer_.get_context().get_time() >= deadline) {
+  const std::optional<MonotonicTime> deadline = std::exchange(retry_state.retry_deadline, {});
+  if (!deadline || writer_.get_context().get_time() >= *deadline) {
     retry_state = {.priority = services_.scheduler.make_priority()};
   }
   retry_state.kind = kind;

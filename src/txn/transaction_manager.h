@@ -52,13 +52,9 @@ class TransactionRunner {
   virtual Result<std::unique_ptr<Transaction>> begin(const TransactionOptions& options) = 0;
   virtual Result<void> commit(std::unique_ptr<Transaction> transaction) = 0;
 
-  // May follow a statement of an interactive transaction that is not a kRead. Where
-  // conflicts are frequent, waits briefly for this writer's open transactions that have written the
-  // same leaves (under is_replayed, rows), and makes later ones wait for this one. Fails with
-  // kSerializationFailure if it finds that the commit would.
-  virtual Result<void> wait_for_rivals(Transaction& transaction) = 0;
-  // Ends the waits for this client. Call once its transaction and any replay of it have ended.
-  virtual void release_rivals() = 0;
+  // Ends the reservation of pages that begin makes for the retry of a loser. Call when such a
+  // transaction ends without a commit.
+  virtual void release_turn() = 0;
 
   // Executes body and commits it, or returns the failure of body. body may see undecided data and
   // may be executed many times, so it must withhold its output and discard that of earlier

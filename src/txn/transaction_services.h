@@ -2,7 +2,6 @@
 
 #include "txn/conflict_tracker.h"
 #include "txn/contention_scheduler.h"
-#include "txn/open_writes.h"
 #include "txn/pending_commits.h"
 #include "txn/spill_registry.h"
 #include "txn/sync_points.h"
@@ -12,13 +11,12 @@ namespace quorate {
 
 // What the transactions of one writer share. Guarded by the writer's lock.
 struct TransactionServices {
-  TransactionServices(Writer& page_writer, std::size_t pages_per_spill, int min_conflict_count)
+  TransactionServices(Writer& page_writer, std::size_t pages_per_spill)
       : writer(page_writer),
         spills(*this, pages_per_spill),
         sync_points(page_writer),
         sync_policy(page_writer.get_context()),
         scheduler(page_writer),
-        open_writes(page_writer.get_context(), min_conflict_count),
         conflicts(page_writer, maintenance) {}
 
   Writer& writer;
@@ -27,7 +25,6 @@ struct TransactionServices {
   SyncPoints sync_points;
   SyncPolicy sync_policy;
   ContentionScheduler scheduler;
-  OpenWrites open_writes;
   MaintenanceQueue maintenance;
   ConflictTracker conflicts;
 };

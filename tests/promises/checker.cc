@@ -26,13 +26,13 @@ bool appends_to(const TransactionRecord& transaction, Key key) {
   });
 }
 
-// Returns whether the append of transaction to key can be that of a replay after the commit of
-// winner_id: every result for key that reached the client included that commit.
-bool may_be_replayed_after(const TransactionRecord& transaction, Key key, TransactionId winner_id) {
-  const auto precedes_winner = [&](const Operation& operation) {
-    return operation.key == key && operation.is_answered && !contains_id(operation.list, winner_id);
+// A replay may repeat such an append on a newer list.
+bool appends_blindly_to(const TransactionRecord& transaction, Key key) {
+  const auto has_observed_key = [&](const Operation& operation) {
+    return operation.key == key && operation.is_answered;
   };
-  return transaction.is_replayed && absl::c_none_of(transaction.operations, precedes_winner);
+  return transaction.is_replayed && transaction.operations.back().key == key &&
+         absl::c_none_of(transaction.operations, has_observed_key);
 }
 
 // Returns whether observation must include every commit acknowledged before its transaction began.
@@ -160,12 +160,9 @@ class Checker {
     if (!transaction.is_interactive || !index_.has_committed(transaction)) return;
     for (const TransactionRecord* rival : index_.get_appenders(key)) {
       if (rival == &transaction || !index_.has_committed(*rival)) continue;
-      const bool is_loser_replayed = contains_id(observation.snapshot, rival->id)
-                                         ? may_be_replayed_after(transaction, key, rival->id)
-                                         : may_be_replayed_after(*rival, key, transaction.id);
       // Each took its snapshot before the other asked to commit, so neither includes the other.
       if (kind == OperationKind::kAppend && rival->is_interactive && rival->id < transaction.id &&
-          !is_loser_replayed &&
+          (!appends_blindly_to(*rival, key) || contains_id(observation.snapshot, rival->id)) &&
           transaction.operations.front().answer_time < rival->commit_send_time &&
           rival->operations.front().answer_time < transaction.commit_send_time) {
         report(Promise::kOneWinner, {transaction.id, rival->id},

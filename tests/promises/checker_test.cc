@@ -152,14 +152,14 @@ TEST_F(CheckerTest, DetectsTwoWinnersEvenIfBothAppendsSurvive) {
   EXPECT_THAT(check_with_final_state({1, 0}), Contains(kOneWinner));
 }
 
-TEST_F(CheckerTest, AcceptsAReplayedLoserOnlyIfAllItsResultsFollowTheWinner) {
+TEST_F(CheckerTest, DetectsAReplayedLoserWhoseSnapshotMovedPastTheWinner) {
   add_interactive({make_append(kKeyA, {0}), make_append(kKeyB, {0})});
   TransactionRecord& loser = add_interactive({make_read(kKeyC, {}), make_append(kKeyA, {0, 1})});
   move_start(loser, transactions_[0].start_time);
   loser.operations.back().answer_time = transactions_[0].end_time;
   EXPECT_THAT(check_with_final_state({0, 1}, {0}), ElementsAre(kOneWinner));
   loser.is_replayed = true;
-  EXPECT_THAT(check_with_final_state({0, 1}, {0}), IsEmpty());
+  EXPECT_THAT(check_with_final_state({0, 1}, {0}), ElementsAre(kOneWinner));
   loser.operations.front().key = kKeyA;
   EXPECT_THAT(check_with_final_state({0, 1}, {0}), Contains(kOneWinner));
   loser.operations.front().key = kKeyB;
@@ -171,7 +171,7 @@ TEST_F(CheckerTest, DetectsAReplayedLoserThatSawTheWinnerBeforeItsCommit) {
   TransactionRecord& loser = add_interactive({make_read(kKeyC, {}), make_append(kKeyA, {0, 1})});
   loser.is_replayed = true;
   move_start(loser, transactions_[0].start_time);
-  EXPECT_THAT(check_with_final_state({0, 1}), ElementsAre(kNoAbortedRead));
+  EXPECT_THAT(check_with_final_state({0, 1}), ElementsAre(kOneWinner, kNoAbortedRead));
 }
 
 TEST_F(CheckerTest, DetectsLostUpdate) {

@@ -140,8 +140,7 @@ Result<std::string> summarize_writer_counters(const std::vector<std::string>& ds
     auto connection = TRY(client::Connection::open(dsn, std::chrono::seconds(30)));
     for (const client::Row& row : TRY(connection.execute(
              "SELECT name, value FROM quorate_counters WHERE name IN ('txn.rebased', "
-             "'txn.applied_deferred_writes', 'open_writes.waited', "
-             "'session.restarted_statement')"))) {
+             "'txn.applied_deferred_writes')"))) {
       counts[row.at(0)] += std::stoll(row.at(1));
     }
   }

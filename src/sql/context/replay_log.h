@@ -54,11 +54,6 @@ class ReplayLog {
                                              const std::shared_ptr<PreparedStatement>& statement,
                                              const Plan& plan, std::span<const Value> parameters);
 
-  // Requires that the log has a query, or is not recording.
-  void remove_last_query() {
-    if (is_recording_) entries_.pop_back();
-  }
-
   // Returns whether the queries, which ran with old_catalog, mean the same and are still permitted
   // under context.catalog.
   [[nodiscard]] bool is_applicable(const SessionContext& context, const Catalog& old_catalog) const;

@@ -58,8 +58,6 @@ class SequenceLog {
   // Creates the log on first use. The reference is valid until the next call.
   CounterLog& get_counter_log(ObjectId sequence_id, std::string_view counter_key);
 
-  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
-
   // Starts another execution.
   void rewind();
 

@@ -73,8 +73,6 @@ struct TransactionState {
   bool has_only_queries = false;
   // How often it has started over as a one-shot transaction, for a snapshot that follows a lock.
   std::uint8_t lock_restart_count = 0;
-  // See ContendedStatement.
-  std::uint8_t statement_restart_count = 0;
   // A transaction that changes these after taking its snapshot is never executed again.
   ConstraintModes constraint_modes;
   // Set once any execution has asked for it.

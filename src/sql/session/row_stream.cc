@@ -59,12 +59,6 @@ Result<void> RowStream::add_row(std::span<const Value> row) {
   return {};
 }
 
-Result<void> RowStream::prefetch_row() {
-  has_prefetched_row_ = execution_ && TRY(advance_execution(*execution_));
-  if (!has_prefetched_row_) execution_.reset();
-  return {};
-}
-
 Result<std::optional<std::span<const Value>>> RowStream::read_row() {
   std::optional<std::span<const Value>> row;
   if (!execution_) {
@@ -110,7 +104,6 @@ Result<void> RowStream::hold_remaining_rows() {
 
 void RowStream::close() {
   execution_.reset();
-  has_prefetched_row_ = false;
   digest_.reset();
   changed_row_count_ = 0;
   buffered_rows_ = std::vector<std::vector<Value>>();
@@ -128,7 +121,6 @@ Result<void> RowStream::count_buffered_bytes(std::size_t byte_count) {
 }
 
 Result<bool> RowStream::advance_execution(const ExecutionLease& execution) {
-  if (std::exchange(has_prefetched_row_, false)) return true;
   if (!digest_) return execution->advance();
   const Settings::Snapshot settings = context_->settings.get_snapshot();
   const bool has_row = TRY(execution->advance());

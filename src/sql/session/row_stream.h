@@ -24,9 +24,6 @@ class RowStream {
   // Appends a row to a stream that is not running a query.
   Result<void> add_row(std::span<const Value> row);
 
-  // Runs the query up to the row that the next read_row returns.
-  Result<void> prefetch_row();
-
   // Returns nullopt at the end. The row is valid until the next call.
   Result<std::optional<std::span<const Value>>> read_row();
 
@@ -64,7 +61,6 @@ class RowStream {
 
   SessionContext* context_ = nullptr;
   std::optional<ExecutionLease> execution_;
-  bool has_prefetched_row_ = false;
   std::uint64_t changed_row_count_ = 0;
 
   std::vector<std::vector<Value>> buffered_rows_;

@@ -7,7 +7,6 @@
 #include "sql/copy/replayable_input.h"
 #include "sql/foreign_key/referential_actions.h"
 #include "sql/plan/privileges.h"
-#include "sql/session/contended_statement.h"
 
 namespace quorate {
 namespace {
@@ -143,12 +142,6 @@ Result<CommandTag> StatementExecutor::start_query(
   TRY(check_plan_privileges(context_, plan));
   ExecutionState& execution = context_.transaction_state.execution;
   const bool is_writing = plan.is_writing && plan.explain_mode != ExplainMode::kPlan;
-  std::optional<ContendedStatement> contended;
-  // A cursor must not lock a row before it is fetched.
-  if (is_writing && transactions_.is_interactive() &&
-      statement->get_parsed().find_utility<ast::DeclareCursor>() == nullptr) {
-    contended.emplace(context_, transactions_);
-  }
   execution.has_read_tables |= !plan.accesses.empty();
   execution.has_lock_refusal = false;
   if (is_writing) {
@@ -157,13 +150,9 @@ Result<CommandTag> StatementExecutor::start_query(
     execution.has_writing_statement = true;
   }
   portal.columns = get_result_columns(cached_plan->plan);
-  const auto open_rows = [&] {
-    ReplayLog& replay_log = context_.transaction_state.replay_log;
-    return portal.rows.open(context_, cached_plan, parameters,
-                            replay_log.record_query(context_, statement, plan, parameters));
-  };
-  TRY(open_rows());
-  if (contended) TRY(contended->resolve_conflicts(*cached_plan, portal.rows, open_rows));
+  ReplayLog& replay_log = context_.transaction_state.replay_log;
+  TRY(portal.rows.open(context_, cached_plan, parameters,
+                       replay_log.record_query(context_, statement, plan, parameters)));
   // A client that is told that nothing matched may never send the commit that would confirm it.
   if (plan.command != QueryCommand::kSelect && portal.rows.get_changed_row_count() == 0) {
     TRY(context_.transaction->confirm_statement());

@@ -422,7 +422,7 @@ Result<void> TransactionController::replay_transaction(Error conflict) {
 void TransactionController::discard_transaction() {
   detach_transaction();
   interactive_transaction_.reset();
-  context_.runner->release_rivals();
+  context_.runner->release_turn();
   release_transaction_id(TransactionOutcome::kAborted);
 }
 

@@ -36,9 +36,6 @@ class TransactionController {
   // Returns whether the next statement gets a snapshot of its own.
   [[nodiscard]] bool renews_snapshot() const;
 
-  // Discards the reads and writes of an interactive transaction, and takes a new snapshot.
-  Result<void> replace_snapshot();
-
   // Call between statements if ExecutionState::has_new_lock is set. The later ones then see the
   // commits of the previous holder, or else the transaction fails with kSerializationFailure.
   Result<void> handle_new_lock();
@@ -73,6 +70,8 @@ class TransactionController {
  private:
   [[nodiscard]] TransactionOptions get_options() const;
   Result<void> renew_snapshot(StatementKind kind);
+  // Requires an interactive transaction that has neither read nor written a table.
+  Result<void> replace_snapshot();
   [[nodiscard]] Result<void> validate_locks() const;
   Result<void> attach_transaction(Transaction& transaction);
   void detach_transaction();

@@ -192,7 +192,6 @@ Result<RunSummary> run_sql_seed(std::uint64_t seed, bool prints_trace,
   options.engine.cache_bytes = std::max(options.engine.cache_bytes, kMinCacheBytes);
   options.prints_trace = prints_trace;
   // A run is too short to make a table contended.
-  if (seed % 2 == 1) options.engine.min_conflict_count = 0;
   return SqlRun(options, profile, random.fork(), workload).run();
 }
 

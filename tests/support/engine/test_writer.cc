@@ -36,12 +36,7 @@ class BlockingRunner final : public TransactionRunner {
     return {};
   }
 
-  Result<void> wait_for_rivals(Transaction& transaction) override {
-    Transaction& target = dynamic_cast<BlockingTransaction&>(transaction).get_target();
-    return caller_.run_call([&] { return target_->wait_for_rivals(target); });
-  }
-
-  void release_rivals() override { target_->release_rivals(); }
+  void release_turn() override { target_->release_turn(); }
 
   Result<void> run_one_shot(const TransactionOptions& options, Body body) override {
     ++writer_.one_shot_count;
