@@ -13,4 +13,11 @@ inline Failure make_conflict_error(std::string_view cause) {
   return error;
 }
 
+// Returns whether a failure with code can depend on the data that the transaction has read.
+inline bool is_data_error(ErrorCode code) {
+  return code != ErrorCode::kSerializationFailure && code != ErrorCode::kUnavailable &&
+         code != ErrorCode::kSnapshotTooOld && code != ErrorCode::kQueryCanceled &&
+         code != ErrorCode::kAdminShutdown;
+}
+
 }  // namespace quorate

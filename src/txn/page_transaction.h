@@ -79,6 +79,7 @@ class PageTransaction final : public Transaction, private PageSource {
   }
   Result<void> write_derived(TreeId tree, std::string_view key,
                              std::optional<std::string_view> value) override;
+  void enforce_leaf_conflicts() override { rebaser_.reset(); }
   Result<TreeId> create_tree() override;
   Result<void> drop_tree(TreeId tree) override;
   SavepointId create_savepoint() override;
@@ -90,6 +91,10 @@ class PageTransaction final : public Transaction, private PageSource {
 
   // Like write_derived for each of writes, which are ordered by tree and key, but defers none.
   Result<void> apply_sorted_writes(std::span<const RowBuffer::Write* const> writes);
+
+  // Confirms the leaves read so far (W10), or restarts a one-shot execution. Requires
+  // FreshnessCheck::can_move_view.
+  Result<void> confirm_leaves();
 
   // Call at the end of an execution, before prepare_attempt.
   Result<void> apply_deferred_writes();
@@ -174,7 +179,6 @@ class PageTransaction final : public Transaction, private PageSource {
   Result<void> begin_operation(TreeId tree, std::optional<std::string_view> key = std::nullopt);
   Result<void> write_entry(TreeId tree, std::string_view key,
                            std::optional<std::string_view> value);
-  Result<void> confirm_leaves();
   Result<void> finish_write();
   void observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode mode);
   void record_read(const LeafRead& read, ReadMode mode);

@@ -44,6 +44,7 @@ class RowTransaction final : public Transaction {
   void isolate_key(TreeId tree, std::string_view key) override {
     isolated_keys_.emplace(tree, key);
   }
+  void enforce_leaf_conflicts() override { options_.is_replayed = false; }
   [[nodiscard]] bool may_have_written(TreeId tree, std::string_view key) const override {
     return is_buffering_ ? writes_.find_write(tree, key) != nullptr : pages_->has_pages();
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "txn/conflict_error.h"
 
 namespace quorate {
 namespace {
@@ -21,8 +22,7 @@ constexpr Duration kMaxLockedDuration = 10ms;
 
 // Returns whether result, of a one-shot body, tells the client something about the data.
 bool depends_on_data(const Result<void>& result) {
-  return result || (result.error()->code != ErrorCode::kSerializationFailure &&
-                    result.error()->code != ErrorCode::kUnavailable);
+  return result || is_data_error(result.error()->code);
 }
 
 }  // namespace
@@ -37,8 +37,9 @@ Result<void> Runner::run_one_shot(const TransactionOptions& options, Body body) 
   const MonitorScope scope(monitor.is_shared() && !retry_state_.ticket ? nullptr : &monitor);
   RetryState retry_state = take_retry_state(TurnKind::kShared);
   retry_state.may_run_unlocked = monitor.is_shared();
-  return run_with_retries(
-      options, retry_state, [&](PageTransaction& transaction) { return body(transaction); });
+  has_confirmed_failure_ = false;
+  return run_with_retries(options, retry_state,
+                          [&](PageTransaction& transaction) { return body(transaction); });
 }
 
 Result<void> Runner::run_with_precedence(TurnKind kind, PageBody body) {
@@ -79,8 +80,7 @@ Result<void> Runner::run_with_retries(TransactionOptions options, RetryState& re
       options.is_strong = writer_.get_sync().is_complete(arrival_round);
       snapshot = writer_.get_reader().open_snapshot();
     }
-    const Outcome outcome =
-        TRY(execute_on_pages(options, retry_state, body, std::move(*snapshot)));
+    const Outcome outcome = TRY(execute_on_pages(options, retry_state, body, std::move(*snapshot)));
     if (outcome.kind == kCommitted) return {};
     retry_state.follows_cascade = outcome.reason.cause == AbortCause::kPredecessorAborted;
     retry_state.has_restarted |= outcome.kind == kRestarted;
@@ -144,6 +144,7 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
     retry_state.ticket.reset();
     if (!TRY(wait_for_predecessors(predecessors)))
       return Outcome{.kind = Outcome::Kind::kRestarted};
+    has_confirmed_failure_ = depends_on_data(result);
     return Failure(std::move(result.error()));
   }
 

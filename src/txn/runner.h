@@ -22,6 +22,7 @@ class Runner final : public TransactionRunner {
   Result<void> commit(std::unique_ptr<Transaction> transaction) override;
   void release_turn() override;
   Result<void> run_one_shot(const TransactionOptions& options, Body body) override;
+  [[nodiscard]] bool has_confirmed_failure() const override { return has_confirmed_failure_; }
   Result<void> synchronize() override { return fiber_.synchronize(); }
   void set_interrupt(std::optional<Error> error) override {
     fiber_.set_interrupt(std::move(error));
@@ -146,6 +147,7 @@ class Runner final : public TransactionRunner {
 
   // Of the open interactive transaction, or left by a loser for the client's retry.
   RetryState retry_state_;
+  bool has_confirmed_failure_ = false;
   BulkTurnPolicy bulk_turn_policy_;
   // Of the client's last interactive loser.
   std::vector<PageId> last_lost_pages_;

@@ -118,6 +118,9 @@ class Transaction {
   // Declares that the client holds a named lock on the row at key. If a concurrent transaction
   // writes another row of its leaf, the row gets a leaf of its own before it is written.
   virtual void isolate_key(TreeId /*tree*/, std::string_view /*key*/) {}
+  // Declares that the result depends on the order of the commits, and not only on the values read.
+  // A conflict on a table leaf is then not resolved by comparing rows.
+  virtual void enforce_leaf_conflicts() {}
   // Returns false only if a read of key gives the value of the snapshot.
   [[nodiscard]] virtual bool may_have_written(TreeId /*tree*/, std::string_view /*key*/) const {
     return true;

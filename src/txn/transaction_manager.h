@@ -58,9 +58,13 @@ class TransactionRunner {
 
   // Executes body and commits it, or returns the failure of body. body may see undecided data and
   // may be executed many times, so it must withhold its output and discard that of earlier
-  // executions. On return, everything that the last execution read is committed, unless the
-  // failure is one of the four above, in which case all its output must be discarded.
+  // executions. After a failure, it must also discard that of the last, unless
+  // has_confirmed_failure.
   virtual Result<void> run_one_shot(const TransactionOptions& options, Body body) = 0;
+
+  // Returns whether the last run_one_shot returned the failure of its last execution, and all that
+  // this execution read is committed and as current as its options require.
+  [[nodiscard]] virtual bool has_confirmed_failure() const = 0;
 
   // Waits until this writer has applied every commit acknowledged before the call.
   virtual Result<void> synchronize() = 0;

@@ -65,6 +65,7 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
   const SequenceParameters parameters = TRY(resolve_parameters(sequence, newest));
   State& state = use_state(sequence.id);
   CounterLog& log = get_log(sequence, parameters);
+  if (parameters.cache_size == 1) TRY(preserve_order(log, parameters));
   std::optional<std::int64_t> value = TRY(log.repeat_value());
   if (!value) {
     Range& range = state.range;
@@ -77,6 +78,25 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
   }
   last_sequence_id_ = sequence.id;
   return state.current_value.emplace(*value);
+}
+
+// A value of CACHE 1 must follow those of the transactions to which this one has lost. So a lost
+// conflict requires a re-execution, which repeats its values only if nobody has taken another
+// since.
+Result<void> SequenceCache::preserve_order(CounterLog& log, const SequenceParameters& parameters) {
+  if (context_.transaction != nullptr) context_.transaction->enforce_leaf_conflicts();
+  const std::span<const std::int64_t> values = log.take_unchecked_values();
+  if (values.empty()) return {};
+  const std::unique_ptr<Transaction> newest =
+      TRY(context_.independent_runner->begin({.is_strong = true}));
+  const auto has_gap = [&](std::int64_t value, std::int64_t next_value) {
+    return absl::int128(value) + parameters.increment != next_value;
+  };
+  if (TRY(read_counter(*newest, parameters)).last_value != values.back() ||
+      std::ranges::adjacent_find(values, has_gap) != values.end()) {
+    log.discard_pending_values();
+  }
+  return {};
 }
 
 Result<void> SequenceCache::set_position(const SequenceSchema& sequence,

@@ -81,6 +81,7 @@ class SequenceCache {
   Result<const VersionedCatalog*> update_newest_catalog(Transaction& transaction);
   Result<SequenceParameters> resolve_parameters(const SequenceSchema& sequence,
                                                 const VersionedCatalog& newest);
+  Result<void> preserve_order(CounterLog& log, const SequenceParameters& parameters);
   Result<void> confirm_range(Range& range, std::uint64_t schema_version);
   Result<Range> reserve_range(const SequenceSchema& sequence, const Range& previous);
   static std::int64_t choose_range_size(const Range& range, const Range& previous);

@@ -35,6 +35,11 @@ void CounterLog::record_value(std::int64_t value) {
   ++next_value_index_;
 }
 
+std::span<const std::int64_t> CounterLog::take_unchecked_values() {
+  if (has_pending_assignment() || !std::exchange(has_unchecked_values_, false)) return {};
+  return std::span(values_).subspan(next_value_index_);
+}
+
 Result<bool> CounterLog::repeat_assignment(SequencePosition position) {
   if (!has_pending_assignment()) return false;
   const Assignment& assignment = assignments_[next_assignment_index_];
@@ -46,7 +51,7 @@ Result<bool> CounterLog::repeat_assignment(SequencePosition position) {
 
 void CounterLog::record_assignment(SequencePosition position) {
   // The further values of an earlier execution do not follow position.
-  values_.resize(next_value_index_);
+  discard_pending_values();
   assignments_.push_back({position, next_value_index_});
   ++next_assignment_index_;
 }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -38,7 +39,16 @@ class CounterLog {
     return next_assignment_index_ < assignments_.size();
   }
 
-  void rewind() { next_value_index_ = next_assignment_index_ = 0; }
+  // Returns the values that the next calls of repeat_value would give, once in each re-execution.
+  // Returns none before the last setval has been repeated.
+  std::span<const std::int64_t> take_unchecked_values();
+  // Makes the next calls of nextval new ones.
+  void discard_pending_values() { values_.resize(next_value_index_); }
+
+  void rewind() {
+    next_value_index_ = next_assignment_index_ = 0;
+    has_unchecked_values_ = true;
+  }
 
  private:
   struct Assignment {
@@ -50,6 +60,7 @@ class CounterLog {
   std::vector<Assignment> assignments_;
   std::size_t next_value_index_ = 0;
   std::size_t next_assignment_index_ = 0;
+  bool has_unchecked_values_ = false;
 };
 
 // The CounterLogs of one transaction.

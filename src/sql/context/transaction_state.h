@@ -21,7 +21,8 @@ namespace quorate {
 
 struct Savepoint {
   std::string name;
-  SavepointId id;
+  // Assigned once the transaction has a snapshot.
+  SavepointId id{};
   Settings::Snapshot settings;
   std::shared_ptr<const Catalog> catalog;
   std::size_t task_count = 0;
@@ -44,6 +45,7 @@ enum class ExecutionKind : std::uint8_t { kInteractive, kOneShot, kReplay };
 struct ExecutionState {
   // Without the transaction's own schema changes. Null until it has a snapshot.
   std::shared_ptr<const Catalog> snapshot_catalog;
+  std::uint64_t snapshot_schema_version = 0;
   // Includes each schema change acknowledged before the current statement arrived, unless absent.
   std::optional<VersionedCatalog> newest_catalog;
   std::vector<Savepoint> savepoints;
@@ -69,8 +71,10 @@ struct ExecutionState {
 struct TransactionState {
   TransactionStatus status = TransactionStatus::kIdle;
   bool has_timestamp = false;
-  // All its statements have arrived, and none of them modifies rows.
+  // All its statements have arrived, and neither their syntax nor a plan so far shows a write.
   bool has_only_queries = false;
+  // Likewise, and there is only one. Its snapshot is then neither confirmed (W10) nor renewed.
+  bool is_single_query = false;
   // How often it has started over as a one-shot transaction, for a snapshot that follows a lock.
   std::uint8_t lock_restart_count = 0;
   // A transaction that changes these after taking its snapshot is never executed again.

@@ -18,7 +18,8 @@ constexpr std::size_t kMaxCachedBytes = std::size_t{4} << 20U;
 constexpr std::size_t kMaxIdleExecutions = 32;
 constexpr std::size_t kMaxSearchPathCount = 64;
 
-// Misses a locking clause in a subquery. Such a query runs interactively, which is as correct.
+// Only a prediction: it misses setval, and a locking clause in a subquery or view.
+// TransactionController::begin_query decides from the plan.
 bool is_writing(const ast::Query& query) {
   return std::holds_alternative<ast::Insert>(query.body) ||
          std::holds_alternative<ast::Update>(query.body) ||

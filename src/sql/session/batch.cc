@@ -10,12 +10,6 @@ namespace {
 // Steps that read no page would otherwise never let other connections run.
 constexpr std::size_t kStepsPerTimeSlice = 1024;
 
-// After these failures, nothing that a one-shot transaction read is known to be committed.
-bool invalidates_output(ErrorCode code) {
-  return code == ErrorCode::kSerializationFailure || code == ErrorCode::kUnavailable ||
-         code == ErrorCode::kOutcomeUnknown || code == ErrorCode::kSnapshotTooOld;
-}
-
 }  // namespace
 
 Result<void> Batch::execute() {
@@ -23,6 +17,8 @@ Result<void> Batch::execute() {
     const Segment segment = find_segment(begin);
     is_standalone_ = segment.is_standalone;
     session_.context.transaction_state.has_only_queries = segment.has_only_queries;
+    session_.context.transaction_state.is_single_query =
+        segment.has_only_queries && segment.is_standalone && !has_further_query_;
     session_.transactions.update_timestamps();
     if (segment.is_one_shot) {
       TRY(execute_one_shot(begin, segment.end));
@@ -38,7 +34,8 @@ Result<void> Batch::execute() {
 StatementEffect Batch::get_effect(const ParsedStatement& statement) const {
   if (const auto* execute = statement.find_utility<ast::Execute>()) [[unlikely]] {
     const auto* target = session_.statements.find_statement(execute->name);
-    if (target != nullptr && (*target)->get_parsed().get_effect() == StatementEffect::kRead) {
+    if (!may_redefine_statements_ && target != nullptr &&
+        (*target)->get_parsed().get_effect() == StatementEffect::kRead) {
       return StatementEffect::kRead;
     }
   }
@@ -54,11 +51,12 @@ Result<void> Batch::start_portal(Portal& portal) {
 
 Batch::Segment Batch::find_segment(std::size_t begin) {
   const TransactionController& transactions = session_.transactions;
-  if (transactions.has_snapshot() || transactions.get_status() == TransactionStatus::kFailed) {
+  if (transactions.has_fixed_modes() || transactions.get_status() == TransactionStatus::kFailed) {
     return {.end = begin + 1};
   }
   bool is_in_block = transactions.get_status() == TransactionStatus::kInBlock;
   std::size_t query_count = 0;
+  may_redefine_statements_ = false;
   // A serializable result may be sent only after its reads are validated.
   bool needs_commit = session_.context.settings.is_serializable();
   for (std::size_t step_index = begin; step_index < step_count_; ++step_index) {
@@ -67,7 +65,9 @@ Batch::Segment Batch::find_segment(std::size_t begin) {
     needs_commit = needs_commit || effect == StatementEffect::kWrite;
     switch (effect) {
       case StatementEffect::kNone:
+        continue;
       case StatementEffect::kPrepare:
+        may_redefine_statements_ = true;
         continue;
       case StatementEffect::kRead:
       case StatementEffect::kWrite:
@@ -115,7 +115,7 @@ Result<void> Batch::execute_one_shot(std::size_t begin, std::size_t end) {
     if (SessionLocks* locks = session_.context.find_locks()) locks->discard_execution();
     session_.portals.end_transaction(/*is_committed=*/false);
   };
-  std::optional<ErrorCode> step_failure;
+  bool has_failed_step = false;
   bool has_executed = false;
 
   // The timeout also covers the wait for a first execution, and is not restarted by later ones.
@@ -125,7 +125,7 @@ Result<void> Batch::execute_one_shot(std::size_t begin, std::size_t end) {
     is_reexecuting_ = std::exchange(has_executed, true);
     if (is_reexecuting_) discard_execution();
     Result<void> steps_result = execute_steps(begin, end);
-    step_failure = steps_result ? std::nullopt : std::optional(steps_result.error()->code);
+    has_failed_step = !steps_result;
     return steps_result;
   });
   // Other sessions have run during the commit.
@@ -133,11 +133,11 @@ Result<void> Batch::execute_one_shot(std::size_t begin, std::size_t end) {
   is_reexecuting_ = false;
   if (result && end == step_count_) result = commit_implicit_transaction();
   // The responses before a failed step stand, as in PostgreSQL. Other failures are reported alone.
-  if (!result && (step_failure != result.error()->code || invalidates_output(*step_failure))) {
+  if (!result && !(has_failed_step && session_.context.runner->has_confirmed_failure())) {
     discard_execution();
   }
   // A failed COMMIT ends its block.
-  if (!result && has_executed && !step_failure && end < step_count_)
+  if (!result && has_executed && !has_failed_step && end < step_count_)
     session_.transactions.roll_back();
   sink.end_withholding();
   return result;

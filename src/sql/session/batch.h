@@ -29,6 +29,9 @@ class Batch {
 
   [[nodiscard]] StatementEffect get_effect(const ParsedStatement& statement) const;
 
+  // Declares that the inspected step may start a query, although its effect is kNone.
+  void expect_further_query() { has_further_query_ = true; }
+
   // Starts portal under the statement timeout.
   Result<void> start_portal(Portal& portal);
 
@@ -49,7 +52,7 @@ class Batch {
     bool is_one_shot = false;
     // The segment is one statement, which is a whole implicit transaction.
     bool is_standalone = false;
-    // The segment is a whole implicit transaction that modifies no rows.
+    // The segment is a whole implicit transaction whose syntax shows no write.
     bool has_only_queries = false;
   };
 
@@ -61,6 +64,9 @@ class Batch {
   bool ends_transaction_;
   bool is_standalone_ = false;
   bool is_reexecuting_ = false;
+  bool has_further_query_ = false;
+  // An inspected step is a PREPARE, so the target of a later EXECUTE is unknown.
+  bool may_redefine_statements_ = false;
 };
 
 // Converts the position of a failure from bytes to characters of sql.

@@ -49,6 +49,7 @@ class ExtendedQuery final : public Batch {
       statement_effects_ = portal_effects_ = {};
       has_inspected_prepare_ = false;
     }
+    later_requests_ = requests_.subspan(step_index + 1);
     return std::visit([this](const auto& request) { return inspect_request(request); },
                       requests_[step_index]);
   }
@@ -91,6 +92,7 @@ class ExtendedQuery final : public Batch {
       return StatementEffect::kInteractive;
     }
     portal_effects_.set_effect(request.portal_name, *effect);
+    if (!is_executed_next(request.portal_name)) expect_further_query();
     return StatementEffect::kNone;
   }
 
@@ -152,15 +154,19 @@ class ExtendedQuery final : public Batch {
     return {};
   }
 
-  // A query reads the state at its Bind, so it starts there unless its Execute follows directly.
-  [[nodiscard]] bool must_start_at_bind(const PreparedStatement& statement,
-                                        std::string_view portal_name) const {
+  [[nodiscard]] bool is_executed_next(std::string_view portal_name) const {
     const auto next = std::ranges::find_if_not(later_requests_, [](const Request& request) {
       return std::holds_alternative<DescribeRequest>(request);
     });
     const auto* execute =
         next == later_requests_.end() ? nullptr : std::get_if<ExecuteRequest>(&*next);
-    if (execute != nullptr && execute->portal_name == portal_name) return false;
+    return execute != nullptr && execute->portal_name == portal_name;
+  }
+
+  // A query reads the state at its Bind, so it starts there unless its Execute follows directly.
+  [[nodiscard]] bool must_start_at_bind(const PreparedStatement& statement,
+                                        std::string_view portal_name) const {
+    if (is_executed_next(portal_name)) return false;
     const std::optional<ast::Statement>& syntax = statement.get_parsed().get_syntax();
     return syntax && std::holds_alternative<ast::QueryPointer>(syntax->body) &&
            !statement.get_latest_plan()->is_modifying;
@@ -280,7 +286,7 @@ class ExtendedQuery final : public Batch {
   SessionContext& context_;
   ResultSink& sink_;
   std::span<const Request> requests_;
-  // Those after the one that is being executed.
+  // Those after the one that is being inspected or executed.
   std::span<const Request> later_requests_;
   EffectMap statement_effects_;
   EffectMap portal_effects_;

@@ -4,11 +4,12 @@
 
 #include "sql/context/prepared_statement.h"
 #include "sql/session/row_stream.h"
+#include "txn/conflict_error.h"
 
 namespace quorate {
 namespace {
 
-Result<bool> execute_and_compare(SessionContext& context) {
+Result<bool> execute_and_compare(SessionContext& context, TransactionController& transactions) {
   const absl::Cleanup restore_state = [&, settings = context.settings.get_snapshot(),
                                        timestamp = context.evaluation.statement_timestamp] {
     context.settings.restore_snapshot(settings);
@@ -18,8 +19,7 @@ Result<bool> execute_and_compare(SessionContext& context) {
     context.settings.restore_snapshot(entry.settings);
     context.evaluation.statement_timestamp = entry.statement_timestamp;
     const auto digest = std::make_shared<ResultDigest>();
-    std::shared_ptr<CachedPlan> plan = TRY(entry.statement->get_current_plan(context));
-    TRY(context.transaction->begin_statement(plan->kind));
+    std::shared_ptr<CachedPlan> plan = TRY(transactions.begin_query(*entry.statement));
     RowStream rows;
     TRY(rows.open(context, std::move(plan), entry.parameters, digest));
     // Reads as far as the client did.
@@ -29,20 +29,15 @@ Result<bool> execute_and_compare(SessionContext& context) {
       TRY(rows.read_row());
     }
     if (*digest != expected) return false;
+    if (context.transaction_state.execution.has_new_lock) TRY(transactions.handle_new_lock());
   }
   return true;
 }
 
 }  // namespace
 
-bool is_data_error(ErrorCode code) {
-  return code != ErrorCode::kSerializationFailure && code != ErrorCode::kUnavailable &&
-         code != ErrorCode::kSnapshotTooOld && code != ErrorCode::kQueryCanceled &&
-         code != ErrorCode::kAdminShutdown;
-}
-
-Result<bool> replay_queries(SessionContext& context) {
-  Result<bool> is_unchanged = execute_and_compare(context);
+Result<bool> replay_queries(SessionContext& context, TransactionController& transactions) {
+  Result<bool> is_unchanged = execute_and_compare(context, transactions);
   if (!is_unchanged && is_data_error(is_unchanged.error()->code)) return false;
   return is_unchanged;
 }

@@ -132,22 +132,13 @@ void StatementExecutor::send_completion(const CommandTag& tag, std::uint64_t sen
 Result<CommandTag> StatementExecutor::start_query(
     const std::shared_ptr<PreparedStatement>& statement, std::span<const Value> parameters,
     Portal& portal) {
-  TRY(transactions_.acquire_snapshot());
-  std::shared_ptr<CachedPlan> cached_plan = TRY(statement->get_current_plan(context_));
-  const Catalog* const catalog = context_.catalog;
+  const std::shared_ptr<CachedPlan> cached_plan = TRY(transactions_.begin_query(*statement));
   const StatementKind kind = cached_plan->kind;
-  TRY(transactions_.begin_statement(kind));
-  if (context_.catalog != catalog) cached_plan = TRY(statement->get_current_plan(context_));
   const Plan& plan = *cached_plan->plan;
   TRY(check_plan_privileges(context_, plan));
-  ExecutionState& execution = context_.transaction_state.execution;
-  const bool is_writing = plan.is_writing && plan.explain_mode != ExplainMode::kPlan;
-  execution.has_read_tables |= !plan.accesses.empty();
-  execution.has_lock_refusal = false;
-  if (is_writing) {
+  if (kind != StatementKind::kRead) {
     if (context_.settings.is_read_only()) TRY(context_.check_writable(get_command_name(plan)));
     if (plan.is_modifying) TRY(portals_.buffer_running_portals());
-    execution.has_writing_statement = true;
   }
   portal.columns = get_result_columns(cached_plan->plan);
   ReplayLog& replay_log = context_.transaction_state.replay_log;
@@ -202,7 +193,8 @@ Result<std::uint64_t> StatementExecutor::execute_copy_in(const ast::CopyStatemen
     TRY(prepare_write("COPY FROM"));
     const CopyPlan plan = TRY(plan_copy(statement, context_));
     // The client has sent its data for the columns that the table had at the start.
-    if (plan.layout.column_names != initial_plan.layout.column_names) {
+    if (plan.layout.column_names != initial_plan.layout.column_names ||
+        plan.layout.column_types != initial_plan.layout.column_types) {
       return make_error(ErrorCode::kSerializationFailure,
                         "could not serialize access due to a change of the columns during COPY");
     }
@@ -219,7 +211,6 @@ Result<std::uint64_t> StatementExecutor::execute_copy_in(const ast::CopyStatemen
 Result<void> StatementExecutor::prepare_write(std::string_view command, StatementKind kind) {
   TRY(context_.check_writable(command));
   TRY(transactions_.begin_statement(kind));
-  context_.transaction_state.execution.has_writing_statement = true;
   return portals_.buffer_running_portals();
 }
 

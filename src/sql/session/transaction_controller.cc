@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "sql/catalog/system_trees.h"
 #include "sql/ddl/post_commit.h"
 #include "sql/ddl/schema_proposal.h"
@@ -44,11 +45,17 @@ void TransactionController::update_timestamps() {
 }
 
 Result<void> TransactionController::acquire_snapshot() {
-  if (has_snapshot()) return {};
+  return has_snapshot() ? Result<void>() : take_snapshot(/*is_strong=*/false);
+}
+
+Result<void> TransactionController::take_snapshot(bool is_strong) {
   TRY(context_.settings.check_interactive_modes());
   TransactionOptions options = get_options();
-  options.requires_current_data &= !state_.has_only_queries;
-  options.is_read_committed &= !state_.has_only_queries;
+  options.is_strong |= is_strong;
+  // The end of a savepoint can restore the read-write mode.
+  options.requires_current_data |= !state_.execution.savepoints.empty();
+  options.requires_current_data &= !state_.is_single_query;
+  options.is_read_committed &= !state_.is_single_query;
   options.includes_pending_commits =
       state_.status == TransactionStatus::kInBlock && !context_.settings.is_read_only();
   if (context_.settings.get_values().replays_on_conflict) {
@@ -57,21 +64,59 @@ Result<void> TransactionController::acquire_snapshot() {
   }
   state_.release_count_at_start = context_.shared.outcomes.get_release_count();
   interactive_transaction_ = TRY(context_.runner->begin(options));
-  return attach_transaction(*interactive_transaction_);
+  if (Result<void> result = attach_transaction(*interactive_transaction_); !result) {
+    // The old catalog must not be used with the new snapshot, even after a ROLLBACK TO.
+    detach_transaction();
+    interactive_transaction_.reset();
+    return result;
+  }
+  for (Savepoint& savepoint : state_.execution.savepoints) {
+    savepoint.id = context_.transaction->create_savepoint();
+    savepoint.catalog = context_.get_catalog();
+  }
+  return {};
 }
 
 Result<void> TransactionController::begin_statement(StatementKind kind) {
   TRY(acquire_snapshot());
+  // The caller rejects the write, which must not end the renewal of snapshots.
+  if (context_.settings.is_read_only()) kind = StatementKind::kRead;
   TRY(renews_snapshot() ? renew_snapshot(kind) : context_.transaction->begin_statement(kind));
+  state_.execution.has_writing_statement |= kind != StatementKind::kRead;
+  state_.execution.has_lock_refusal = false;
   return validate_locks();
+}
+
+Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(
+    PreparedStatement& statement) {
+  TRY(acquire_snapshot());
+  std::shared_ptr<CachedPlan> plan = TRY(statement.get_current_plan(context_));
+  // A new snapshot can have another catalog, in which a view locks rows.
+  for (std::optional<StatementKind> kind; kind < plan->kind;) {
+    kind = plan->kind;
+    if (state_.has_only_queries && kind != StatementKind::kRead && !plan->plan->accesses.empty()) {
+      TRY(require_current_data());
+    }
+    TRY(begin_statement(plan->kind));
+    if (context_.catalog != plan->catalog.get()) plan = TRY(statement.get_current_plan(context_));
+  }
+  state_.execution.has_read_tables |= !plan->plan->accesses.empty();
+  return plan;
+}
+
+// After a read of a table, the snapshot has to stay, and is confirmed like that of a block.
+Result<void> TransactionController::require_current_data() {
+  const bool has_read_tables = state_.execution.has_read_tables;
+  CHECK(!state_.is_single_query || !has_read_tables);
+  state_.has_only_queries = state_.is_single_query = false;
+  return has_read_tables ? Result<void>() : replace_snapshot(/*is_strong=*/true);
 }
 
 Result<void> TransactionController::renew_snapshot(StatementKind kind) {
   Transaction& transaction = *context_.transaction;
   TRY(portals_.buffer_running_portals());
-  const std::uint64_t schema_version = transaction.get_schema_version();
   TRY(transaction.begin_statement(kind));
-  if (transaction.get_schema_version() == schema_version) return {};
+  if (transaction.get_schema_version() == state_.execution.snapshot_schema_version) return {};
   if (Result<void> result = attach_transaction(transaction); !result) {
     // The old catalog must not be used with the new snapshot, even after a ROLLBACK TO.
     state_.execution.savepoints.clear();
@@ -91,7 +136,9 @@ Result<void> TransactionController::validate_locks() const {
 
 Result<void> TransactionController::handle_new_lock() {
   ExecutionState& execution = state_.execution;
-  if (execution.kind == ExecutionKind::kOneShot && has_snapshot() &&
+  // A new snapshot would resume the portal of the failed statement, which ROLLBACK TO closes.
+  if (state_.status == TransactionStatus::kFailed) return {};
+  if (context_.is_one_shot() && has_snapshot() &&
       state_.lock_restart_count < kMaxLockRestartCount) {
     ++state_.lock_restart_count;
     return make_conflict_error("the commits of the previous holder of a lock");
@@ -99,27 +146,22 @@ Result<void> TransactionController::handle_new_lock() {
   execution.has_new_lock = false;
   if (!has_snapshot()) return {};
   if (is_interactive() && !execution.has_read_tables && !execution.has_writing_statement) {
-    return replace_snapshot();
+    return replace_snapshot(/*is_strong=*/false);
   }
-  if (renews_snapshot() && !state_.has_only_queries) return {};
+  if (renews_snapshot() && !state_.is_single_query) return {};
   return context_.transaction->begin_statement(StatementKind::kLocking);
 }
 
-Result<void> TransactionController::replace_snapshot() {
+Result<void> TransactionController::replace_snapshot(bool is_strong) {
   TRY(portals_.buffer_running_portals());
-  std::vector<Savepoint> savepoints = std::exchange(state_.execution.savepoints, {});
   const std::shared_ptr<const Catalog> old_catalog = context_.get_catalog();
   const bool was_recording = state_.replay_log.is_recording();
   detach_transaction();
   interactive_transaction_.reset();
-  TRY(acquire_snapshot());
+  Result<void> result = take_snapshot(is_strong);
+  if (!result) state_.execution.savepoints.clear();
   if (!was_recording || context_.get_catalog() != old_catalog) state_.replay_log.stop_recording();
-  for (Savepoint& savepoint : savepoints) {
-    savepoint.id = context_.transaction->create_savepoint();
-    savepoint.catalog = context_.get_catalog();
-  }
-  state_.execution.savepoints = std::move(savepoints);
-  return {};
+  return result;
 }
 
 bool TransactionController::renews_snapshot() const {
@@ -199,7 +241,7 @@ Result<void> TransactionController::begin_block(const ast::BeginTransaction& sta
                          "there is already a transaction in progress");
   }
   for (const auto& [name, value] : statement.modes) {
-    TRY(context_.settings.set_value(name, value, /*is_local=*/true, has_snapshot()));
+    TRY(context_.settings.set_value(name, value, /*is_local=*/true, has_fixed_modes()));
   }
   if (!statement.modes.empty()) TRY(context_.settings.check_interactive_modes());
   state_.status = TransactionStatus::kInBlock;
@@ -235,14 +277,14 @@ Result<void> TransactionController::execute_savepoint_command(
   using Kind = ast::SavepointCommand::Kind;
   if (state_.status == TransactionStatus::kIdle) return make_no_block_error("a savepoint");
   std::vector<Savepoint>& savepoints = state_.execution.savepoints;
-  SessionLocks* const locks = context_.find_locks();
   if (statement.kind == Kind::kCreate) {
-    TRY(acquire_snapshot());
     // A rollback invalidates tree cursors that running portals could open from now on.
     TRY(portals_.buffer_running_portals());
+    // Those portals may have acquired the first locks of the session.
+    const SessionLocks* const locks = context_.find_locks();
     savepoints.push_back(
         {.name = statement.name,
-         .id = context_.transaction->create_savepoint(),
+         .id = has_snapshot() ? context_.transaction->create_savepoint() : SavepointId(),
          .settings = context_.settings.get_snapshot(),
          .catalog = context_.get_catalog(),
          .task_count = state_.execution.post_commit_tasks.size(),
@@ -260,14 +302,14 @@ Result<void> TransactionController::execute_savepoint_command(
                       statement.name);
   }
   if (statement.kind == Kind::kRelease) {
-    context_.transaction->release_savepoint(savepoint->id);
+    if (has_snapshot()) context_.transaction->release_savepoint(savepoint->id);
     TRY(context_.settings.restore_access_mode(savepoint->settings));
     savepoints.erase(std::prev(savepoint.base()), savepoints.end());
     return {};
   }
   portals_.close_running_portals();
   portals_.close_portals_since(savepoint->portal_creation_count);
-  context_.transaction->roll_back_to(savepoint->id);
+  if (has_snapshot()) context_.transaction->roll_back_to(savepoint->id);
   context_.settings.roll_back_to(savepoint->settings);
   restore_catalog(savepoint->catalog);
   context_.foreign_key_events.clear();
@@ -275,7 +317,7 @@ Result<void> TransactionController::execute_savepoint_command(
   state_.constraint_modes = savepoint->constraint_modes;
   state_.execution.deferred_checks.resize(savepoint->deferred_check_count);
   state_.execution.post_commit_tasks.resize(savepoint->task_count);
-  if (locks != nullptr) locks->roll_back_to(savepoint->lock_count);
+  if (SessionLocks* locks = context_.find_locks()) locks->roll_back_to(savepoint->lock_count);
   savepoints.erase(savepoint.base(), savepoints.end());
   state_.status = TransactionStatus::kInBlock;
   return {};
@@ -320,6 +362,7 @@ Result<void> TransactionController::attach_transaction(Transaction& transaction)
   context_.transaction = &transaction;
   context_.set_catalog(TRY(context_.shared.catalogs.get_catalog(transaction)));
   state_.execution.snapshot_catalog = context_.get_catalog();
+  state_.execution.snapshot_schema_version = transaction.get_schema_version();
   state_.execution.newest_catalog = {context_.get_catalog(), transaction.get_schema_version()};
   return {};
 }
@@ -339,6 +382,8 @@ void TransactionController::detach_transaction() {
 }
 
 Result<void> TransactionController::prepare_commit() {
+  CHECK(context_.transaction->get_schema_version() == state_.execution.snapshot_schema_version,
+        "the snapshot has changed without its catalog");
   if (state_.execution.has_writing_statement && !state_.commit_start) {
     state_.commit_start = context_.shared.loop.get_time();
   }
@@ -410,8 +455,9 @@ Result<void> TransactionController::replay_transaction(Error conflict) {
         }
         // Planning again could give a literal such as 'today' another value.
         context_.set_catalog(catalog);
-        if (TRY(replay_queries(context_))) return {};
-        return make_error(kRefused, "{}", kChangedResultDetail);
+        if (TRY(replay_queries(context_, *this))) return {};
+        return make_error(kRefused,
+                          "The transaction was replayed, but a result already sent has changed.");
       },
       ExecutionKind::kReplay);
   if (result || result.error()->code != kRefused) return result;

@@ -23,6 +23,10 @@ class TransactionController {
   [[nodiscard]] TransactionStatus get_status() const { return state_.status; }
   [[nodiscard]] bool has_snapshot() const { return context_.transaction != nullptr; }
   [[nodiscard]] bool is_interactive() const { return interactive_transaction_ != nullptr; }
+  // Returns whether it is too late to choose the isolation level, or one-shot execution.
+  [[nodiscard]] bool has_fixed_modes() const {
+    return has_snapshot() || !state_.execution.savepoints.empty();
+  }
 
   // Sets the statement timestamp, and for a new transaction the transaction timestamp.
   void update_timestamps();
@@ -32,6 +36,10 @@ class TransactionController {
 
   // Acquires a snapshot for one statement. Under READ COMMITTED, that may replace the catalog.
   Result<void> begin_statement(StatementKind kind);
+
+  // Calls begin_statement for the plan of statement, and returns the plan for the resulting
+  // catalog.
+  Result<std::shared_ptr<CachedPlan>> begin_query(PreparedStatement& statement);
 
   // Returns whether the next statement gets a snapshot of its own.
   [[nodiscard]] bool renews_snapshot() const;
@@ -69,9 +77,12 @@ class TransactionController {
 
  private:
   [[nodiscard]] TransactionOptions get_options() const;
+  Result<void> take_snapshot(bool is_strong);
   Result<void> renew_snapshot(StatementKind kind);
   // Requires an interactive transaction that has neither read nor written a table.
-  Result<void> replace_snapshot();
+  Result<void> replace_snapshot(bool is_strong);
+  // Call when a plan writes although TransactionState::has_only_queries is set.
+  Result<void> require_current_data();
   [[nodiscard]] Result<void> validate_locks() const;
   Result<void> attach_transaction(Transaction& transaction);
   void detach_transaction();

@@ -60,7 +60,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::SetSettings& st
       context_.settings.reset_all();
     } else {
       TRY(context_.settings.set_value(name, value, statement.is_local,
-                                      transactions_.has_snapshot()));
+                                      transactions_.has_fixed_modes()));
     }
   }
   if (statement.is_local) TRY(context_.settings.check_interactive_modes());

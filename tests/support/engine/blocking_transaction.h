@@ -92,6 +92,7 @@ class BlockingTransaction final : public Transaction {
     return run_write(tree, key, [&] { return target_.erase(tree, key); });
   }
 
+  void enforce_leaf_conflicts() override { target_.enforce_leaf_conflicts(); }
   void isolate_key(TreeId tree, std::string_view key) override { target_.isolate_key(tree, key); }
   [[nodiscard]] bool may_have_written(TreeId tree, std::string_view key) const override {
     return target_.may_have_written(tree, key);

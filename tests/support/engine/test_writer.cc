@@ -58,6 +58,10 @@ class BlockingRunner final : public TransactionRunner {
     return {};
   }
 
+  [[nodiscard]] bool has_confirmed_failure() const override {
+    return !writer_.is_unavailable && target_->has_confirmed_failure();
+  }
+
   Result<void> synchronize() override {
     TRY(check_availability());
     return caller_.run_call([&] { return target_->synchronize(); });

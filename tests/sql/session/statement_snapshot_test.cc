@@ -1,0 +1,114 @@
+// Which snapshot a statement gets, and which output of a failed execution reaches the client.
+
+#include "tests/sql/session/lagging_session_fixture.h"
+
+namespace quorate {
+namespace {
+
+class StatementSnapshotTest : public LaggingSessionFixture {
+ protected:
+  StatementSnapshotTest() {
+    session_.run_statements(R"(
+        CREATE TABLE parcels (id serial PRIMARY KEY, weight int); INSERT INTO parcels VALUES (1, 0);
+        CREATE VIEW locked_parcels AS SELECT id FROM parcels FOR UPDATE;
+        CREATE TABLE imports (id int))");
+  }
+
+  // Commits parcel 2, which the writer of session_ does not receive.
+  void insert_remote_parcel() {
+    peer_.run_statements("INSERT INTO parcels VALUES (2, 0)");
+    CHECK(session_.select_rows("SELECT max(id) FROM parcels") == Transcript{"1"});
+  }
+};
+
+TEST_F(StatementSnapshotTest, CancelledOneShotSendsNoUnconfirmedRows) {
+  insert_remote_parcel();
+  session_.on_command_complete = [&](const Transcript&) {
+    session_.get_session().interrupt(Error({.code = ErrorCode::kQueryCanceled}));
+  };
+  EXPECT_THAT(session_.execute_query("SELECT max(id) FROM parcels; INSERT INTO imports VALUES (1)"),
+              has_responses("ERROR 57014"));
+}
+
+TEST_F(StatementSnapshotTest, SavepointTakesNoSnapshot) {
+  strong_reader_.run_statements("BEGIN; SAVEPOINT first; SAVEPOINT second; RELEASE second");
+  insert_remote_parcel();
+  EXPECT_THAT(strong_reader_.select_rows("SELECT max(id) FROM parcels"), has_responses("2"));
+}
+
+TEST_F(StatementSnapshotTest, SavepointBeforeTheSnapshotUndoesWritesAndKeepsTheNewCatalog) {
+  strong_reader_.run_statements("BEGIN; SAVEPOINT first; ROLLBACK TO first");
+  peer_.run_statements("ALTER TABLE imports ALTER id TYPE text");
+  strong_reader_.run_statements("INSERT INTO imports VALUES ('a')");
+  strong_reader_.run_statements("ROLLBACK TO first; INSERT INTO imports VALUES ('b'); COMMIT");
+  EXPECT_THAT(strong_reader_.select_rows("TABLE imports"), has_responses("b"));
+}
+
+TEST_F(StatementSnapshotTest, SavepointBeforeTheSnapshotFixesTheIsolationLevel) {
+  session_.run_statements("BEGIN; SAVEPOINT first");
+  EXPECT_THAT(session_.execute_query("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE"),
+              has_responses("ERROR 25001"));
+}
+
+TEST_F(StatementSnapshotTest, WriteAfterAReadOnlySavepointIsConfirmed) {
+  insert_remote_parcel();
+  session_.run_statements(
+      "BEGIN; SAVEPOINT first; SET TRANSACTION READ ONLY; SELECT 1; ROLLBACK TO first");
+  EXPECT_THAT(session_.execute_query("DELETE FROM parcels WHERE id = 2"),
+              has_responses("ERROR 40001"));
+}
+
+TEST_F(StatementSnapshotTest, EachQueryOfAReadCommittedBatchGetsASnapshot) {
+  session_.run_statements("SET default_transaction_isolation = 'read committed'");
+  session_.on_command_complete = [&](const Transcript&) {
+    peer_.run_statements("UPDATE parcels SET weight = 5");
+  };
+  EXPECT_THAT(session_.execute_query("SELECT weight FROM parcels; SELECT weight FROM parcels"),
+              has_responses("0", "SELECT 1", "5", "SELECT 1"));
+}
+
+TEST_F(StatementSnapshotTest, WriteOnATableWithManyConflictsKeepsItsSnapshot) {
+  for (int count = 0; count < 40; ++count) {
+    TestSession loser(database_);
+    loser.run_statements("BEGIN; SELECT 1");
+    session_.run_statements("UPDATE parcels SET weight = weight + 1");
+    ASSERT_THAT(loser.execute_query("SELECT weight FROM parcels FOR UPDATE; COMMIT"),
+                has_responses(std::to_string(count), "SELECT 1", "ERROR 40001"));
+  }
+}
+
+TEST_F(StatementSnapshotTest, LockAfterAStaleQueryOfTheSameBatchFails) {
+  insert_remote_parcel();
+  EXPECT_EQ(
+      session_.execute_query("TABLE imports; SELECT * FROM locked_parcels WHERE id = 2").back(),
+      "ERROR 40001");
+}
+
+TEST_F(StatementSnapshotTest, QueryThatStartsAtBindCountsAsAQueryOfTheBatch) {
+  EXPECT_EQ(session_
+                .execute_batch({ParseRequest{.sql = "TABLE imports"}, BindRequest{},
+                                ParseRequest{.sql = "TABLE locked_parcels"}, BindRequest{},
+                                ExecuteRequest{}})
+                .back(),
+            "SELECT 1");
+}
+
+class WritingPlanTest : public StatementSnapshotTest,
+                        public testing::WithParamInterface<std::string> {};
+
+TEST_P(WritingPlanTest, SeesTheAcknowledgedCommit) {
+  session_.run_statements("PREPARE step AS SELECT 1; PREPARE lock AS TABLE locked_parcels");
+  insert_remote_parcel();
+  EXPECT_THAT(session_.execute_query(GetParam()), testing::Contains("2"));
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Statements, WritingPlanTest,
+    testing::Values("SELECT setval('parcels_id_seq', max(id)) FROM parcels",
+                    "SELECT * FROM (SELECT id FROM parcels WHERE id = 2 FOR UPDATE) AS locked",
+                    "SELECT 1; SELECT * FROM locked_parcels WHERE id = 2", "EXECUTE lock",
+                    "DEALLOCATE step; PREPARE step AS DELETE FROM parcels WHERE id = 2 RETURNING "
+                    "id; EXECUTE step"));
+
+}  // namespace
+}  // namespace quorate
