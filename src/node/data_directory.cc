@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include "base/checksum.h"
+
 namespace quorate {
 namespace {
 
@@ -9,6 +11,11 @@ constexpr std::string_view kLockFileName = "lock";
 constexpr std::string_view kIdentityFileName = "identity";
 constexpr std::string_view kNewVolumeFileName = "new-volume";
 constexpr std::string_view kRestoreFileName = "awaits-restore";
+// wal/ and pages/ each have an empty directory with this prefix, whose name identifies the node and
+// the cluster. Unlike the contents of a file, a name survives a damaged block.
+constexpr std::string_view kOwnerPrefix = "owner-";
+// Absent from a data directory whose subdirectories were written by a release without owners.
+constexpr std::string_view kOwnersFileName = "has-owners";
 
 Result<FileDescriptor> lock_directory(const std::filesystem::path& path) {
   TRY(ensure_directory(path));
@@ -30,6 +37,27 @@ Result<void> check_or_record_identity(const std::filesystem::path& path,
                     std::string(recorded_identity), identity);
 }
 
+// With requires_owner, a subdirectory that has contents must have an owner.
+Result<void> check_owner(const std::filesystem::path& subdirectory, const std::string& owner_name,
+                         bool requires_owner) {
+  bool has_contents = false;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(subdirectory, error);
+       !error && entry != end(entry); entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    has_contents |= name != "lost+found";
+    if (!name.starts_with(kOwnerPrefix) || name == owner_name) continue;
+    return make_error(ErrorCode::kConfigFileError,
+                      "{} belongs to another node or cluster: it has {}, expected {}",
+                      subdirectory.native(), name, owner_name);
+  }
+  if (!requires_owner || !has_contents || is_existing_path(subdirectory / owner_name)) return {};
+  return make_error(ErrorCode::kConfigFileError,
+                    "{} may belong to another node or cluster. If it is this node's, create the "
+                    "directory {} in it; otherwise move it aside",
+                    subdirectory.native(), owner_name);
+}
+
 }  // namespace
 
 Result<DataDirectory> DataDirectory::open(const std::filesystem::path& path,
@@ -43,7 +71,24 @@ Result<DataDirectory> DataDirectory::open(const std::filesystem::path& path,
     identity += fmt::format(" generation={}", node.generation);
   }
   TRY(check_or_record_identity(path, identity));
-  return DataDirectory(path, std::move(lock));
+  DataDirectory directory(path, std::move(lock));
+  directory.owner_name_ = fmt::format("{}{:08x}-{}", kOwnerPrefix,
+                                      compute_checksum(config.cluster_id), get_node_index(node.id));
+  if (node.role != NodeRole::kStorage) return directory;
+  // A restore deletes both subdirectories, so they are checked before it too.
+  for (const auto& subdirectory : {directory.get_wal_path(), directory.get_pages_path()}) {
+    TRY(check_owner(subdirectory, directory.owner_name_, is_existing_path(path / kOwnersFileName)));
+  }
+  if (!awaits_restore(path)) TRY(directory.record_owners());
+  return directory;
+}
+
+Result<void> DataDirectory::record_owners() {
+  TRY(ensure_directory(get_wal_path() / owner_name_));
+  // A node whose page store does not open still runs, and reports the cause.
+  const std::filesystem::path owners_path = path_ / kOwnersFileName;
+  if (!ensure_directory(get_pages_path() / owner_name_)) return remove_file_durably(owners_path);
+  return is_existing_path(owners_path) ? Result<void>() : replace_file(owners_path, "");
 }
 
 Result<void> DataDirectory::create_volume(const std::filesystem::path& path,
@@ -65,6 +110,7 @@ bool DataDirectory::awaits_restore(const std::filesystem::path& path) {
 }
 
 Result<void> DataDirectory::clear_restore_marker() {
+  TRY(record_owners());
   return remove_file_durably(path_ / kRestoreFileName);
 }
 

@@ -13,8 +13,8 @@ enum class VolumeContents : std::uint8_t { kEmpty, kRestored };
 // A node's locked data directory, which records whose data it holds.
 class DataDirectory {
  public:
-  // Creates the directory if necessary. Fails if another process uses it, or if it belongs to
-  // another node or cluster.
+  // Creates the directory if necessary. Fails if another process uses it, or if it, its WAL or its
+  // pages belong to another node or cluster.
   static Result<DataDirectory> open(const std::filesystem::path& path, const ClusterConfig& config,
                                     const NodeConfig& node);
 
@@ -38,7 +38,10 @@ class DataDirectory {
   DataDirectory(std::filesystem::path path, FileDescriptor lock)
       : path_(std::move(path)), lock_(std::move(lock)) {}
 
+  Result<void> record_owners();
+
   std::filesystem::path path_;
+  std::string owner_name_;
   FileDescriptor lock_;
 };
 

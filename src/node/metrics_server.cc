@@ -20,7 +20,6 @@ using Response = http::response<http::string_body>;
 
 constexpr std::size_t kFiberStackBytes = std::size_t{1} << 20U;
 constexpr std::size_t kMaxRequestBytes = 8192;
-constexpr std::size_t kMaxConnectionCount = 64;
 constexpr Duration kRequestTimeout = std::chrono::seconds(5);
 
 Result<Request> read_request(const EventLoop& loop, Stream& stream) {
@@ -92,11 +91,13 @@ MetricsServer::MetricsServer(EventLoop& loop, std::unique_ptr<Listener> listener
 
 Result<void> MetricsServer::start() {
   return listener_->open([this](std::unique_ptr<Stream> stream) {
-    if (connection_count_ == kMaxConnectionCount) return;
-    ++connection_count_;
-    fibers_.spawn([this, stream = std::move(stream)] {
+    // Refusing the new connection would let idle ones make every health check fail.
+    if (streams_.size() == kMaxMetricsConnectionCount)
+      streams_.extract(streams_.begin()).mapped()->close();
+    streams_[++accepted_count_] = stream.get();
+    fibers_.spawn([this, number = accepted_count_, stream = std::move(stream)] {
       if (!serve_request(*stream)) PROBE("metrics.request_failed");
-      --connection_count_;
+      streams_.erase(number);
     });
   });
 }

@@ -43,6 +43,32 @@ TEST_F(DataDirectoryTest, RefusesAnotherNodeOrPlacementButNotNewAddresses) {
   EXPECT_FALSE(open_directory());
 }
 
+TEST_F(DataDirectoryTest, RefusesASubdirectoryOfAnotherCluster) {
+  ClusterConfig other_config = config_;
+  other_config.cluster_id += "0";
+  const std::filesystem::path other_path = parent_.get_path() / "other";
+  ASSERT_TRUE(
+      is_success(DataDirectory::open(other_path, other_config, find_node(config_, "s0").value())));
+  ASSERT_TRUE(is_success(open_directory()));
+  for (const char* const name : {"wal", "pages"}) {
+    ASSERT_TRUE(is_success(ensure_directory(other_path / name)));
+    remove_all(path_ / name);
+    rename(other_path / name, path_ / name);
+    EXPECT_FALSE(open_directory()) << name;
+    remove_all(path_ / name);
+    EXPECT_TRUE(is_success(open_directory()));
+  }
+}
+
+TEST_F(DataDirectoryTest, AcceptsASubdirectoryOfAnEarlierReleaseOnlyAtTheUpgrade) {
+  for (const bool is_upgrade : {true, false}) {
+    remove_all(path_ / "wal");
+    ASSERT_TRUE(is_success(ensure_directory(path_ / "wal")));
+    ASSERT_TRUE(is_success(replace_file(path_ / "wal" / "wal-1", "")));
+    EXPECT_EQ(open_directory().has_value(), is_upgrade);
+  }
+}
+
 TEST_F(DataDirectoryTest, EmptyDirectoryIsNotANewVolume) {
   EXPECT_FALSE(open_directory().value().is_new_volume());
 }

@@ -77,5 +77,15 @@ TEST_F(MetricsServerTest, BadRequestsAreRefusedAndCounted) {
   EXPECT_THAT(response, HasSubstr("\nquorate_events_total{event=\"metrics.request_failed\"} 1\n"));
 }
 
+TEST_F(MetricsServerTest, IdleConnectionsDoNotBlockARequest) {
+  std::vector<std::unique_ptr<Stream>> idle_streams(kMaxMetricsConnectionCount + 2);
+  loop_.run_on_fiber([&] {
+    for (std::unique_ptr<Stream>& stream : idle_streams) {
+      stream = connect_tcp(loop_, ports_.get_address(1), nullptr, 60s).value();
+    }
+  });
+  EXPECT_THAT(send_request("GET /ready HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.0 503"));
+}
+
 }  // namespace
 }  // namespace quorate
