@@ -55,7 +55,11 @@ class FileDisk final : public Disk {
   }
 
   Result<std::string> read_file(const std::string& name) override {
-    return read_whole_file(directory_ / name);
+    TRY(open_file(directory_ / name, O_RDONLY));
+    Result<std::string> contents = read_whole_file(directory_ / name);
+    // Unlike a file that does not open, as with a wrong owner, this one has an unreadable block.
+    if (!contents) contents.error()->code = ErrorCode::kDataCorrupted;
+    return contents;
   }
 
   void write_durably(const std::string& name, std::uint64_t offset, std::string data,

@@ -35,10 +35,17 @@ Result<void> WriteAheadLog::replay(RecordVisitor visit_records, GapVisitor visit
     WalFileScan scan;
   };
   std::map<std::string, ScannedFile> files;
+  std::vector<std::string> unreadable_files;
   for (std::string& name : TRY(disk_.list_files())) {
     if (!name.starts_with(kFilePrefix)) continue;
+    Result<std::string> read_result = disk_.read_file(name);
+    if (!read_result && read_result.error()->code == ErrorCode::kDataCorrupted) {
+      spdlog::error("{}", read_result.error()->message);
+      unreadable_files.push_back(std::move(name));
+      continue;
+    }
     auto& [contents, scan] = files[name];
-    contents = TRY(disk_.read_file(name));
+    contents = TRY(std::move(read_result));
     scan = TRY(scan_wal_file(contents));
     if (scan.frames.empty() || !full_files_.try_emplace(scan.file_sequence, name).second) {
       spare_files_.push_back(std::move(name));
@@ -71,6 +78,11 @@ Result<void> WriteAheadLog::replay(RecordVisitor visit_records, GapVisitor visit
     visit_gap();
     full_files_.emplace(++last_sequence, std::move(*headless_file));
     spare_files_.erase(headless_file);
+  }
+  // Each may have been the last file, so its sequence number is not used again.
+  for (std::string& name : unreadable_files) {
+    visit_gap();
+    full_files_.emplace(++last_sequence, std::move(name));
   }
   // The last file may end in a torn frame, so it is never continued.
   start_file(last_sequence + 1);

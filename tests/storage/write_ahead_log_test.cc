@@ -13,7 +13,11 @@ class MemoryDisk final : public Disk {
   explicit MemoryDisk(EventLoop& loop) : loop_(loop) {}
 
   Result<std::vector<std::string>> list_files() override { return names; }
-  Result<std::string> read_file(const std::string& name) override { return files.at(name); }
+  Result<std::string> read_file(const std::string& name) override {
+    if (name == unreadable_name)
+      return make_error(ErrorCode::kDataCorrupted, "cannot read {}", name);
+    return files.at(name);
+  }
 
   void write_durably(const std::string& name, std::uint64_t offset, std::string data,
                      Completion<void> completion) override {
@@ -27,6 +31,7 @@ class MemoryDisk final : public Disk {
   // In the order of creation.
   std::vector<std::string> names;
   std::map<std::string, std::string> files;
+  std::string unreadable_name;
 
  private:
   EventLoop& loop_;
@@ -87,6 +92,14 @@ TEST_F(WriteAheadLogTest, AnyFlippedBitOfAFrameWithASuccessorIsAGap) {
 TEST_F(WriteAheadLogTest, FramesAfterTheDamageAreReplayed) {
   flip_bit(2, 1, kFrameBitCount - 1);
   EXPECT_EQ(replay_letters(), "abcdefg?i");
+}
+
+TEST_F(WriteAheadLogTest, UnreadableFileIsAGapAndKeepsItsSequenceNumber) {
+  disk_.unreadable_name = disk_.names.back();
+  ASSERT_EQ(replay_letters(), "abcdef?");
+  write_letters("j");
+  disk_.unreadable_name.clear();
+  EXPECT_EQ(replay_letters(), "abcdefghij");
 }
 
 TEST_F(WriteAheadLogTest, TornLastFrameIsNoGap) {
