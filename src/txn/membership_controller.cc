@@ -130,15 +130,19 @@ Result<bool> MembershipController::try_change(Change change) {
       {.is_strong = true}, [&](Transaction& transaction) -> Result<void> {
         result = context_.get_placement().get_membership();
         const std::optional<Membership> stored = TRY(read_membership(transaction));
-        is_current = result.version == (stored ? stored->version : kInitialMembershipVersion);
+        const MembershipVersion stored_version =
+            stored ? stored->version : kInitialMembershipVersion;
+        is_current = result.version >= stored_version;
         if (!is_current) {
           if (stored) result = *stored;
           return {};
         }
         const Membership previous = result;
         TRY(change(result));
-        if (result == previous) return {};
-        ++result.version;
+        if (result != previous) ++result.version;
+        // The adopted version is stored again if a forced restart has discarded its commit. If the
+        // snapshot merely precedes that commit, this transaction conflicts with it.
+        if (result.version == stored_version) return {};
         return write_membership(transaction, result);
       }));
   context_.adopt_membership(std::move(result));
