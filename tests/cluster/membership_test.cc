@@ -42,8 +42,8 @@ class MembershipTest : public ClusterTest {
     });
   }
 
-  // Runs operate under load, then checks the data and compares the replicas.
-  void run_under_load(absl::FunctionRef<void()> operate) {
+  // Runs operate under load, then checks the data and compares the replicas. down_node stays down.
+  void run_under_load(absl::FunctionRef<void()> operate, const std::string& down_node = "") {
     ASSERT_TRUE(run_bench({"load", "--scale", "1"}));
     std::atomic<bool> is_finished = false;
     std::future<void> load = std::async(std::launch::async, [&] {
@@ -56,7 +56,13 @@ class MembershipTest : public ClusterTest {
     is_finished = true;
     load.get();
     EXPECT_TRUE(run_bench({"check"}));
-    EXPECT_TRUE(run_command({"verify"}));
+    const testing::AssertionResult verification = run_command({"verify"});
+    if (down_node.empty()) {
+      EXPECT_TRUE(verification);
+      return;
+    }
+    EXPECT_THAT(verification.message(), testing::AllOf(HasSubstr("segments are identical"),
+                                                       HasSubstr(down_node + " is down")));
   }
 };
 
@@ -76,10 +82,12 @@ TEST_F(MembershipTest, AddedNodeTakesOverFromARemovedOne) {
 }
 
 TEST_F(MembershipTest, DestroyedNodeIsReplacedWithoutAnOperator) {
-  run_under_load([&] {
-    EXPECT_TRUE(is_success(cluster_.wipe_node("storage-1")));
-    EXPECT_TRUE(is_success(wait_for_replicas("storage-1", 0, 0)));
-  });
+  run_under_load(
+      [&] {
+        EXPECT_TRUE(is_success(cluster_.wipe_node("storage-1")));
+        EXPECT_TRUE(is_success(wait_for_replicas("storage-1", 0, 0)));
+      },
+      "storage-1");
 
   ASSERT_TRUE(is_success(cluster_.start()));
   EXPECT_TRUE(is_success(wait_for_replicas("storage-1", 10, 11)));

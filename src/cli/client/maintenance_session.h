@@ -10,18 +10,23 @@ namespace quorate {
 // How long a writer may be silent, except during a schema change.
 inline constexpr auto kMaintenanceResponseTimeout = std::chrono::minutes(5);
 
-// Opens a connection that sees every acknowledged commit, and whose text output is exact whatever
-// settings dsn or the environment ask for.
-inline Result<client::Connection> open_maintenance_session(const std::string& dsn) {
-  constexpr auto kConnectTimeout = std::chrono::seconds(10);
-  client::Connection connection = TRY(client::Connection::open(dsn, kConnectTimeout));
-  connection.set_timeout(kMaintenanceResponseTimeout);
+// Makes connection see every acknowledged commit, and its text output exact, whatever settings its
+// connection string, the environment or the database ask for.
+inline Result<void> apply_maintenance_settings(client::Connection& connection) {
   TRY(connection.execute(
       "SET quorate.read_consistency = strong; SET TimeZone = 'UTC'; SET extra_float_digits = 1;"
       "SET default_transaction_isolation = 'repeatable read'; SET statement_timeout = 0;"
       "SET default_transaction_read_only = off; SET IntervalStyle = postgres;"
       "SET search_path = public;"
       "SET idle_in_transaction_session_timeout = 0; SET idle_session_timeout = 0"));
+  return {};
+}
+
+inline Result<client::Connection> open_maintenance_session(const std::string& dsn) {
+  constexpr auto kConnectTimeout = std::chrono::seconds(10);
+  client::Connection connection = TRY(client::Connection::open(dsn, kConnectTimeout));
+  connection.set_timeout(kMaintenanceResponseTimeout);
+  TRY(apply_maintenance_settings(connection));
   return connection;
 }
 

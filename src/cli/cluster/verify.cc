@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "cli/client/connection.h"
+#include "cli/client/maintenance_session.h"
 #include "cli/cluster/status.h"
 #include "protocol/placement.h"
 
@@ -29,7 +29,7 @@ struct ReplicaScan {
 Result<PinnedSnapshot> pin_snapshot(const ClusterConfig& config, const NodeConfig& writer) {
   client::Connection connection =
       TRY(client::Connection::open(format_dsn(config, {&writer, 1}), kCallTimeout));
-  TRY(connection.execute("SET quorate.read_consistency = strong"));
+  TRY(apply_maintenance_settings(connection));
   TRY(connection.execute("BEGIN READ ONLY; SELECT count(*) FROM pg_tables"));
   const NodeReport report = TRY(TRY(call_nodes(config, {{.node = writer}}, kCallTimeout)).front());
   return PinnedSnapshot{std::move(connection), report.applied};
@@ -70,6 +70,26 @@ Result<bool> advance_scans(const ClusterConfig& config, const Snapshot& snapshot
   return has_advanced;
 }
 
+Result<void> check_storage_nodes_answer(const ClusterStatus& status) {
+  for (const NodeStatus& entry : status.nodes) {
+    if (entry.node.role != NodeRole::kStorage || entry.state != NodeState::kDown) continue;
+    return make_error(ErrorCode::kUnavailable, "{} is down: {}", entry.node.name, entry.detail);
+  }
+  return {};
+}
+
+// Updates placement and starts over if a replica of segment has moved.
+Result<NamesByDigest> digest_current_replicas(const ClusterConfig& config, Placement& placement,
+                                              const Snapshot& snapshot, SegmentId segment) {
+  while (true) {
+    Result<NamesByDigest> digests = digest_replicas(config, placement, snapshot, segment);
+    if (digests) return digests;
+    const ReplicaGroup scanned = placement.get_membership().groups.at(segment);
+    placement = Placement(TRY(get_membership(TRY(query_nodes(config)))));
+    if (placement.get_membership().groups.at(segment).replicas == scanned.replicas) return digests;
+  }
+}
+
 }  // namespace
 
 Result<NamesByDigest> digest_replicas(const ClusterConfig& config, const Placement& placement,
@@ -103,11 +123,11 @@ Result<NamesByDigest> digest_replicas(const ClusterConfig& config, const Placeme
 
 Result<void> verify_replicas(const ClusterConfig& config) {
   const PinnedSnapshot pinned = TRY(pin_snapshot_on_any_writer(config));
-  const Placement placement(TRY(get_membership(TRY(query_nodes(config)))));
+  Placement placement(TRY(get_membership(TRY(query_nodes(config)))));
   std::uint32_t different_count = 0;
   for (std::uint32_t segment = 0; segment < config.segment_count; ++segment) {
-    const auto names_by_digest =
-        TRY(digest_replicas(config, placement, pinned.snapshot, static_cast<SegmentId>(segment)));
+    const auto names_by_digest = TRY(digest_current_replicas(config, placement, pinned.snapshot,
+                                                             static_cast<SegmentId>(segment)));
     for (const auto& [digest, names] : names_by_digest) {
       fmt::print("segment {}: {} pages, digest {:016x} on {}\n", segment, digest.page_count,
                  digest.hash, fmt::join(names, ", "));
@@ -119,7 +139,7 @@ Result<void> verify_replicas(const ClusterConfig& config) {
                       different_count, config.segment_count);
   }
   fmt::print("the replicas of all {} segments are identical\n", config.segment_count);
-  return {};
+  return check_storage_nodes_answer(TRY(query_nodes(config)));
 }
 
 }  // namespace quorate
