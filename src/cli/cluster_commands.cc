@@ -102,6 +102,7 @@ void add_force_restart_command(CLI::App& cluster) {
   command.add_flag("--accept-data-loss", options->accepts_data_loss,
                    "Restart, instead of only showing what would be kept");
   set_action(command, [options]() -> Result<void> {
+    TRY(options->check_addresses());
     return force_restart(TRY(options->load_config()), *options);
   });
 }

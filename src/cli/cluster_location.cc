@@ -1,6 +1,7 @@
 #include "cli/cluster_location.h"
 
 #include "cli/cluster/cluster_directory.h"
+#include "cli/cluster/status.h"
 #include "cli/command_support.h"
 #include "node/cluster_file.h"
 
@@ -14,6 +15,10 @@ std::filesystem::path ClusterLocation::get_cluster_file() const {
 Result<ClusterConfig> ClusterLocation::load_config() const {
   return is_local() ? ClusterDirectory(data_directory).load_config()
                     : load_cluster_file(cluster_file);
+}
+
+Result<void> ClusterLocation::check_addresses() const {
+  return is_local() ? check_addresses_are_own(data_directory) : Result<void>();
 }
 
 CLI::Option* add_data_directory_option(CLI::App& command, std::filesystem::path& path) {

@@ -16,6 +16,8 @@ struct ClusterLocation {
   [[nodiscard]] bool is_local() const { return cluster_file.empty(); }
   [[nodiscard]] std::filesystem::path get_cluster_file() const;
   [[nodiscard]] Result<ClusterConfig> load_config() const;
+  // Precedes a change. Fails if the nodes of another local cluster would receive it.
+  [[nodiscard]] Result<void> check_addresses() const;
 };
 
 CLI::Option* add_data_directory_option(CLI::App& command, std::filesystem::path& path);

@@ -45,6 +45,7 @@ void add_add_node_command(CLI::App& cluster) {
       return make_error(ErrorCode::kInvalidParameterValue,
                         "--host is required with --cluster-file, and not allowed with --data-dir");
     }
+    TRY(options->check_addresses());
     const NodeConfig node =
         TRY(add_node(options->get_cluster_file(),
                      {.role = options->role == "writer" ? NodeRole::kWriter : NodeRole::kStorage,
@@ -67,6 +68,7 @@ void add_drain_command(CLI::App& cluster) {
   add_selection_options(command, *options);
   command.add_flag("--cancel", options->cancels, "Let the node hold replicas again");
   set_action(command, [options]() -> Result<void> {
+    TRY(options->check_addresses());
     const ClusterConfig config = TRY(options->load_config());
     const NodeConfig node = TRY(find_node(config, options->name));
     return options->cancels ? set_node_draining(config, node, false) : drain_node(config, node);
@@ -79,18 +81,12 @@ void add_remove_node_command(CLI::App& cluster) {
       *cluster.add_subcommand("remove-node", "Remove a writer, or drain and remove a storage node");
   add_selection_options(command, *options);
   set_action(command, [options]() -> Result<void> {
-    const ClusterConfig config = TRY(options->load_config());
-    const NodeConfig node = TRY(find_node(config, options->name));
-    ClusterConfig remainder = config;
-    std::erase(remainder.nodes, node);
-    if (node.role == NodeRole::kStorage) remainder.removed_ids.push_back(node.id);
-    if (const Result<void> result = validate_cluster_config(remainder); !result) {
-      return make_error(result.error()->code, "without {}: {}", node.name, result.error()->message);
-    }
-    if (node.role == NodeRole::kStorage) TRY(drain_node(config, node));
-    if (options->is_local()) TRY(stop_local_nodes(options->data_directory, {node}));
-    if (node.role == NodeRole::kWriter) TRY(remove_writer(config, node));
-    TRY(publish_nodes(remainder, options->get_cluster_file(), {}));
+    TRY(options->check_addresses());
+    const auto stop_node = [&](const NodeConfig& node) {
+      return options->is_local() ? stop_local_nodes(options->data_directory, {node})
+                                 : Result<void>();
+    };
+    const NodeConfig node = TRY(remove_node(options->get_cluster_file(), options->name, stop_node));
     if (options->is_local()) TRY(delete_local_node(options->data_directory, node));
     fmt::print("removed {}\n", node.name);
     return {};

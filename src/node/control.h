@@ -20,6 +20,12 @@ struct Metric {
   std::uint64_t value = 0;
 };
 
+struct KnownNode {
+  NodeId id{};
+  NodeGeneration generation = 0;
+  bool is_removed = false;
+};
+
 struct NodeReport {
   // A writer accepts commits, or every replica of a storage node is active.
   bool is_ready = false;
@@ -41,6 +47,12 @@ struct NodeReport {
   std::optional<DiskSummary> disk;
   // The answer to ControlRequest::backup.
   BackupReply backup;
+  // These tell the process from that of a copy of its cluster with the same addresses.
+  std::int32_t pid = 0;
+  std::string cluster_file;
+  std::string data_directory;
+  // The nodes of which the process has learned from cluster files, commands and its peers.
+  std::vector<KnownNode> known_nodes;
 };
 
 enum class FaultKind { kDropOutgoing, kDropIncoming, kDelay, kStallDisk, kFillDisk, kHeal };
@@ -70,7 +82,9 @@ struct ControlRequest {
   std::optional<MembershipChange> membership_change;
   // For a storage node.
   bool describes_disk = false;
-  std::optional<ForcedRestartList> forced_restarts;
+  // See LogSummary::last_closed_header.
+  Snapshot available_entries;
+  std::optional<ForcedRestartPlan> forced_restart;
   // For a storage node. The report then has nothing but the answer.
   std::optional<BackupRequest> backup;
   std::optional<RestoreRequest> restore;

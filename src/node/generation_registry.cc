@@ -103,6 +103,19 @@ std::vector<GenerationRegistry::Entry> GenerationRegistry::get_entries() const {
   return entries;
 }
 
+std::vector<KnownNode> GenerationRegistry::get_known_nodes() const {
+  std::map<NodeId, NodeGeneration> generations = generations_;
+  for (const NodeId node : listed_ids_) {
+    generations.try_emplace(node);
+  }
+  std::vector<KnownNode> nodes;
+  nodes.reserve(generations.size());
+  for (const auto& [node, generation] : generations) {
+    nodes.push_back({node, generation, generation == kRemovedGeneration});
+  }
+  return nodes;
+}
+
 Result<void> GenerationRegistry::check_generation(Entry process) const {
   const NodeGeneration generation = get_generation(process.node);
   if (process.generation >= generation) return {};

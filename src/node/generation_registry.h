@@ -5,7 +5,7 @@
 #include <map>
 #include <optional>
 
-#include "node/cluster_config.h"
+#include "node/control.h"
 #include "platform/tcp_network.h"
 
 namespace quorate {
@@ -25,6 +25,8 @@ class GenerationRegistry final : public PeerAdmission {
   void attach_file(std::filesystem::path path);
 
   void record_config(const std::vector<NodeConfig>& nodes, const std::vector<NodeId>& removed_ids);
+
+  [[nodiscard]] std::vector<KnownNode> get_known_nodes() const;
 
   // Fails if this process itself is excluded.
   [[nodiscard]] Result<void> check_self() const { return check_generation(self_); }

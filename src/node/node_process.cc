@@ -49,6 +49,8 @@ Result<void> replace_process() {
   arguments.push_back(nullptr);
   const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe");
   execv(program.c_str(), arguments.data());
+  // The file was replaced or removed. This comes second because it changes the process's name.
+  execv("/proc/self/exe", arguments.data());
   return make_file_error("execute", program);
 }
 
@@ -137,8 +139,8 @@ class NodeProcess {
       const Result<void> result = service_->change_membership(*request->membership_change);
       if (!result) return {.error = result.error()->message};
     }
-    if (request->forced_restarts) {
-      const Result<void> result = service_->force_restart(*request->forced_restarts);
+    if (request->forced_restart) {
+      const Result<void> result = service_->force_restart(*request->forced_restart);
       if (!result) return {.error = result.error()->message};
     }
     if (request->backup) {
@@ -151,7 +153,14 @@ class NodeProcess {
       if (!result) return {.error = result.error()->message};
     }
     ControlReply reply{.report = get_report()};
-    if (request->describes_disk) reply.report.disk = service_->get_disk_summary();
+    reply.report.pid = getpid();
+    std::error_code ignored_error;
+    reply.report.cluster_file = absolute(options_.cluster_file, ignored_error);
+    if (data_directory_)
+      reply.report.data_directory = absolute(data_directory_->get_path(), ignored_error);
+    reply.report.known_nodes = generations_.get_known_nodes();
+    if (request->describes_disk)
+      reply.report.disk = service_->get_disk_summary(request->available_entries);
     if (request->digest) {
       const Result<DigestReply> digest = compute_digest(*request->digest);
       if (!digest) return {.error = digest.error()->message};

@@ -60,8 +60,11 @@ class NodeService {
   }
 
   // See StorageNode.
-  [[nodiscard]] virtual std::optional<DiskSummary> get_disk_summary() const { return std::nullopt; }
-  virtual Result<void> force_restart(const ForcedRestartList& /*list*/) {
+  [[nodiscard]] virtual std::optional<DiskSummary> get_disk_summary(
+      const Snapshot& /*available*/) const {
+    return std::nullopt;
+  }
+  virtual Result<void> force_restart(const ForcedRestartPlan& /*plan*/) {
     return make_error(ErrorCode::kFeatureNotSupported, "the node stores no logs");
   }
 

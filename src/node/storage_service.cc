@@ -89,6 +89,7 @@ class StorageService final : public NodeService {
       report.detail =
           fmt::format("repairing {} ranges of damaged pages", status.damaged_range_count);
     }
+    if (status.is_rolling_back) report.detail = "erasing the page versions that were discarded";
     if (!status.page_store_error.empty()) report.detail = status.page_store_error;
     if (report.membership.version == 0) {
       report.detail = "waiting for the membership from a peer";
@@ -104,11 +105,12 @@ class StorageService final : public NodeService {
     return backup_source_.serve_request(request);
   }
 
-  [[nodiscard]] std::optional<DiskSummary> get_disk_summary() const override {
-    return node_.get_disk_summary();
+  [[nodiscard]] std::optional<DiskSummary> get_disk_summary(
+      const Snapshot& available) const override {
+    return node_.get_disk_summary(available);
   }
-  Result<void> force_restart(const ForcedRestartList& list) override {
-    return node_.force_restart(list);
+  Result<void> force_restart(const ForcedRestartPlan& plan) override {
+    return node_.force_restart(plan);
   }
   [[nodiscard]] bool is_stale() const override {
     return node_.get_history_guard().is_halted_by(HaltCause::kStaleProcess);

@@ -82,11 +82,13 @@ void EpochElection::append_marker() {
   marker_request_ = {
       .slot = slot_,
       .previous = previous.position,
-      .entry = {.header = {.position = {.epoch = epoch_, .index = previous.position.index + 1},
-                           .kind = marker_kind_,
-                           .dependencies = previous.dependencies,
-                           .next_page_number = previous.next_page_number,
-                           .membership_version = context_.get_placement().get_version()}}};
+      .entry = {
+          .header = {.position = {.epoch = epoch_, .index = previous.position.index + 1},
+                     .kind = marker_kind_,
+                     .dependencies = previous.dependencies,
+                     .low_water_mark = make_first_sequence(context_.get_loop().generate_random()),
+                     .next_page_number = previous.next_page_number,
+                     .membership_version = context_.get_placement().get_version()}}};
   enter_phase(Phase::kAppending);
 }
 

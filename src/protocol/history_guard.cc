@@ -7,6 +7,25 @@
 #include "protocol/log_fetcher.h"
 
 namespace quorate {
+namespace {
+
+constexpr std::size_t kUnconfirmedEpochCount = 64;
+// A node counts as foreign or conflicting for this long. No decision depends on it.
+constexpr std::uint64_t kRecentMessageTicks = 25;
+
+std::uint32_t compute_history_id(const ForcedRestartList& list) {
+  return list.restarts.empty() ? 0 : compute_checksum(encode(list)) | 1U;
+}
+
+// These are the messages by which a node that has just started can change its peers.
+const LogHistories* find_histories(const Message& message) {
+  if (const auto* const request = std::get_if<RestartRequest>(&message)) return &request->histories;
+  if (const auto* const reply = std::get_if<RestartReply>(&message)) return &reply->histories;
+  const auto* const notice = std::get_if<MembershipNotice>(&message);
+  return notice == nullptr ? nullptr : &notice->histories;
+}
+
+}  // namespace
 
 std::string describe_lost_entry(const AppliedEntry& entry, const Membership& membership) {
   // The origin of a page version has no epoch.
@@ -32,6 +51,27 @@ LogPositions HistoryGuard::get_received_positions() const {
   return positions;
 }
 
+LogHistories HistoryGuard::get_received_histories() const {
+  LogHistories histories;
+  for (Slot slot = 0; consumer_ != nullptr && slot < kSlotCount; ++slot) {
+    histories.push_back(consumer_->get_received_history(slot));
+  }
+  return histories;
+}
+
+LogHistories HistoryGuard::get_unconfirmed_histories() const {
+  if (storage_ == nullptr || storage_->has_active_log()) return {};
+  return storage_->get_log_histories(kUnconfirmedEpochCount);
+}
+
+NodeSet HistoryGuard::get_recent_nodes(const TicksByNode& ticks) const {
+  NodeSet nodes;
+  for (const auto& [node, tick] : ticks) {
+    nodes[get_node_index(node)] = context_.get_tick_count() - tick <= kRecentMessageTicks;
+  }
+  return nodes;
+}
+
 std::optional<LogPositions> HistoryGuard::get_held_positions() const {
   std::optional<LogPositions> held = storage_->get_stored_positions();
   if (held)
@@ -51,9 +91,13 @@ void HistoryGuard::halt_for_lost_entry(const AppliedEntry& entry) {
 }
 
 void HistoryGuard::report_lost_entry(Slot slot, LogPosition position) {
+  report_lost_entry({context_.get_self(), slot, position});
+}
+
+void HistoryGuard::report_lost_entry(const AppliedEntry& entry) {
   PROBE("history.found_lost_entry");
-  const AppliedEntry entry{context_.get_self(), slot, position};
   halt_for_lost_entry(entry);
+  if (entry.witness != context_.get_self()) context_.send(entry.witness, LostEntryNotice{entry});
   context_.send(context_.get_placement().get_storage_nodes(), LostEntryNotice{entry});
 }
 
@@ -66,10 +110,15 @@ bool HistoryGuard::permits_sending(const Message& message) const {
 
 bool HistoryGuard::admit_packet(NodeId sender, const Packet& packet) {
   const Message& message = packet.message;
-  if (const auto* const list = std::get_if<ForcedRestartList>(&message)) {
-    adopt_forced_restarts(*list);
+  const LogHistories* const histories = storage_ == nullptr ? nullptr : find_histories(message);
+  if (const auto* const restarts = std::get_if<ForcedRestartNotice>(&message)) {
+    handle_forced_restarts(sender, *restarts);
   } else if (packet.history_id != history_id_) {
+    foreign_ticks_[sender] = context_.get_tick_count();
     send_forced_restarts(sender);
+  } else if (histories != nullptr && storage_->has_conflict(*histories)) {
+    PROBE("history.refused_conflicting_disk");
+    conflict_ticks_[sender] = context_.get_tick_count();
   } else if (const auto* const loss = std::get_if<LostEntryNotice>(&message)) {
     // A witness with another membership has asked other replicas.
     if (packet.membership != context_.get_placement().get_id()) return false;
@@ -102,16 +151,38 @@ void HistoryGuard::send_forced_restarts(NodeId destination) {
   std::uint64_t& next_tick = next_notice_ticks_[destination];
   if (history_id_ == 0 || context_.get_tick_count() < next_tick) return;
   next_tick = context_.get_tick_count() + kTicksPerHeartbeat;
-  context_.send(destination, forced_restarts_);
+  context_.send(destination, ForcedRestartNotice{forced_restarts_, storage_ != nullptr &&
+                                                                       storage_->has_active_log()});
+}
+
+// R6: a few disks that were salvaged in another cluster can neither become active nor form a
+// quorum.
+void HistoryGuard::handle_forced_restarts(NodeId sender, const ForcedRestartNotice& notice) {
+  const std::uint32_t history_id = peer_history_ids_[sender] = compute_history_id(notice.list);
+  const bool is_disk_empty = storage_ != nullptr && get_held_positions() == LogPositions();
+  if (notice.is_active || is_disk_empty || has_quorum_with(history_id)) {
+    adopt_forced_restarts(notice.list);
+  }
+}
+
+bool HistoryGuard::has_quorum_with(std::uint32_t history_id) const {
+  const Placement& placement = context_.get_placement();
+  for (Slot slot = 0; placement.get_version() > 0 && slot < kSlotCount; ++slot) {
+    const std::size_t replica_count =
+        std::ranges::count_if(placement.get_log_replicas(slot), [&](NodeId node) {
+          return peer_history_ids_.contains(node) && peer_history_ids_.at(node) == history_id;
+        });
+    if (replica_count >= kQuorum) return true;
+  }
+  return false;
 }
 
 void HistoryGuard::set_forced_restarts(ForcedRestartList list) {
   forced_restarts_ = std::move(list);
-  history_id_ =
-      forced_restarts_.restarts.empty() ? 0 : compute_checksum(encode(forced_restarts_)) | 1U;
+  history_id_ = compute_history_id(forced_restarts_);
 }
 
-bool HistoryGuard::adopt_forced_restarts(const ForcedRestartList& list) {
+bool HistoryGuard::adopt_forced_restarts(const ForcedRestartList& list, bool erases_entries) {
   const std::vector<ForcedRestart>& own = forced_restarts_.restarts;
   if (list.restarts.size() <= own.size()) return list.restarts == own;
   if (halt_ && halt_->cause != HaltCause::kLostEntry) return false;
@@ -129,7 +200,8 @@ bool HistoryGuard::adopt_forced_restarts(const ForcedRestartList& list) {
 
   const std::optional<LogPositions> held = get_held_positions();
   if (!held) return false;
-  if (fence_if_discarded(*held, {first_new, list.restarts.end()})) return false;
+  if (fence_if_discarded(*held, {first_new, list.restarts.end() - (erases_entries ? 1 : 0)}))
+    return false;
   // Of two concurrent restarts, one that has led to no entry can be replaced.
   if (has_discarded_membership ||
       (conflicting_writer != own.end() &&

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "protocol/messages.h"
+#include "protocol/placement.h"
 
 namespace quorate {
 
@@ -32,7 +33,7 @@ struct Halt {
                                               const Membership& membership);
 
 // Keeps apart the nodes whose histories of the logs differ, which happens only beyond the fault
-// limit (E2, E3) or by a forced restart (R6). Every message of a node passes through it.
+// limit (E2 to E4) or by a forced restart (R6). Every message of a node passes through it.
 class HistoryGuard {
  public:
   // The disk of a storage node.
@@ -41,6 +42,11 @@ class HistoryGuard {
     virtual ~Storage() = default;
     // Returns the last entries in the WAL or the page store, or nothing until both are open.
     [[nodiscard]] virtual std::optional<LogPositions> get_stored_positions() const = 0;
+    // Returns LogHistory::get_suffix of each log.
+    [[nodiscard]] virtual LogHistories get_log_histories(std::size_t chosen_epoch_count) const = 0;
+    // Returns whether one of histories conflicts with the node's log.
+    [[nodiscard]] virtual bool has_conflict(const LogHistories& histories) const = 0;
+    [[nodiscard]] virtual bool has_active_log() const = 0;
     // The guard has adopted further forced restarts.
     virtual void handle_forced_restart() = 0;
   };
@@ -62,18 +68,33 @@ class HistoryGuard {
 
   // Returns the last chosen entries that the node has received.
   [[nodiscard]] LogPositions get_received_positions() const;
+  [[nodiscard]] LogHistories get_received_histories() const;
+  // Returns the latest epochs of a storage node's logs.
+  [[nodiscard]] LogHistories get_latest_histories() const {
+    return storage_->get_log_histories(/*chosen_epoch_count=*/1);
+  }
+  // Returns more epochs, or nothing at a writer and at a storage node with an active log replica.
+  [[nodiscard]] LogHistories get_unconfirmed_histories() const;
+  // These return the nodes whose recent messages have shown other forced restarts, or conflicting
+  // logs.
+  [[nodiscard]] NodeSet get_foreign_nodes() const { return get_recent_nodes(foreign_ticks_); }
+  [[nodiscard]] NodeSet get_conflicting_nodes() const { return get_recent_nodes(conflict_ticks_); }
   // Returns the last entries that a storage node has received or stored, once that is known.
   [[nodiscard]] std::optional<LogPositions> get_held_positions() const;
 
   // Halts this node and the storage nodes, because the log lacks an entry that this node has.
   void report_lost_entry(Slot slot, LogPosition position);
+  // The same for an entry that another node may have applied. It halts too.
+  void report_lost_entry(const AppliedEntry& entry);
+  void halt(HaltCause cause, std::string description);
 
   // The entries that have written the pages of a store that has lost its checkpoint.
   void record_page_origins(const Snapshot& origins) { page_origins_.unite(origins); }
   [[nodiscard]] const Snapshot& get_page_origins() const { return page_origins_; }
 
-  // Returns whether the node now has list. Halts it if it holds what a new restart discards.
-  bool adopt_forced_restarts(const ForcedRestartList& list);
+  // Returns whether the node now has list. Halts it if it holds what a new restart discards. With
+  // erases_entries, the storage instead erases the entries that the last restart discards.
+  bool adopt_forced_restarts(const ForcedRestartList& list, bool erases_entries = false);
   // Halts the node if its page store holds what a forced restart in its WAL has discarded.
   void check_page_store(const LogPositions& checkpointed) {
     fence_if_discarded(checkpointed, forced_restarts_.restarts);
@@ -84,7 +105,12 @@ class HistoryGuard {
   bool admit_packet(NodeId sender, const Packet& packet);
 
  private:
-  void halt(HaltCause cause, std::string description);
+  using TicksByNode = std::map<NodeId, std::uint64_t>;
+
+  [[nodiscard]] NodeSet get_recent_nodes(const TicksByNode& ticks) const;
+  void handle_forced_restarts(NodeId sender, const ForcedRestartNotice& notice);
+  // Returns whether four replicas of one log have sent the forced restarts with history_id.
+  [[nodiscard]] bool has_quorum_with(std::uint32_t history_id) const;
   void halt_for_lost_entry(const AppliedEntry& entry);
   bool fence_if_discarded(const LogPositions& held, std::span<const ForcedRestart> restarts);
   void send_forced_restarts(NodeId destination);
@@ -99,7 +125,12 @@ class HistoryGuard {
   ForcedRestartList forced_restarts_;
   std::uint32_t history_id_ = 0;
   // Per node, when the forced restarts may be sent to it again.
-  std::map<NodeId, std::uint64_t> next_notice_ticks_;
+  TicksByNode next_notice_ticks_;
+  // Per node, its last message with other forced restarts, and with conflicting logs.
+  TicksByNode foreign_ticks_;
+  TicksByNode conflict_ticks_;
+  // Per node, the history id of its last ForcedRestartNotice.
+  std::map<NodeId, std::uint32_t> peer_history_ids_;
   // Per node, the highest tick count that its latest process has sent.
   std::map<NodeId, TickCountNotice> peer_tick_counts_;
 };

@@ -46,12 +46,26 @@ struct ForcedRestart {
     return position > last_positions.at(slot) && position.epoch < boundary_epoch;
   }
 
+  [[nodiscard]] bool discards_any_entry(const LogPositions& positions) const {
+    for (Slot slot = 0; slot < kSlotCount; ++slot) {
+      if (discards_entry(slot, positions.at(slot))) return true;
+    }
+    return false;
+  }
+
   bool operator==(const ForcedRestart&) const = default;
 };
 
-// Every forced restart of the volume, oldest first. Both a message and a WAL record.
+// Every forced restart of the volume, oldest first. A WAL record.
 struct ForcedRestartList {
   std::vector<ForcedRestart> restarts;
+};
+
+// R6. The reply to a message whose sender has other forced restarts.
+struct ForcedRestartNotice {
+  ForcedRestartList list;
+  // The sender has a log replica that has become active after these restarts.
+  bool is_active = false;
 };
 
 }  // namespace quorate

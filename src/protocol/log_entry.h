@@ -15,7 +15,7 @@
 
 namespace quorate {
 
-// Numbers the attempts of one epoch.
+// Numbers the attempts of one epoch, from the low-water mark of its marker. See EpochId.
 using AttemptSequence = std::uint64_t;
 
 // Identifies an attempt within its slot.

@@ -100,9 +100,10 @@ void LogFetcher::deliver_entry(Slot slot, LogEntry entry) {
   const LogPosition position = entry.header.position;
   if (position.index != received.index + 1) return;
   // E2: a marker starts each epoch. Any other successor belongs to a log that has lost `received`.
-  const bool is_successor = entry.header.kind == EntryKind::kCommit
-                                ? position.epoch == received.epoch
-                                : position.epoch > received.epoch;
+  const bool is_successor =
+      entry.header.kind == EntryKind::kCommit
+          ? consumer_.is_in_epoch(slot, position.epoch, entry.header.low_water_mark)
+          : position.epoch > received.epoch;
   if (is_successor) {
     consumer_.receive_entry(slot, std::move(entry));
   } else {
@@ -125,9 +126,7 @@ void LogFetcher::handle(FetchReply reply) {
       reply.entries.empty() ? 0 : reply.entries.back().header.position.index;
   if (reply.skipped_through && reply.skipped_through->position.index > initial_index) {
     const LogPosition received = consumer_.get_received(slot);
-    // A reply to an earlier process can name a later start.
-    const bool has_other_epoch =
-        reply.epoch_start.index <= received.index && !received.can_extend(reply.epoch_start);
+    const bool has_other_epoch = reply.history.conflicts_with(consumer_.get_received_history(slot));
     if (has_other_epoch || !reply.skipped_through->position.can_extend(received)) {
       context_.get_history_guard().report_lost_entry(slot, received);
       return;

@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::size_t kRetainedRoundCount = 64;
 constexpr std::uint64_t kQuorumExpiryTicks = 2 * kTicksPerHeartbeat;
+// Far less than the replicas of a log need to restart from other disks.
+constexpr Duration kHistoryCheckInterval = std::chrono::milliseconds(50);
 
 // A chosen entry is on four replicas, so at least two of any four report it.
 constexpr std::size_t kQuorumOverlap = 2 * kQuorum - kReplicaCount;
@@ -28,6 +30,10 @@ void LogProber::start_round() {
                       .sender = context_.get_process(),
                       .tick_count = context_.get_tick_count()};
   if (request.tick_count >= quorum_expiry_tick_) request.applied = rounds_.back().received;
+  if (context_.get_time() >= next_check_time_) {
+    request.received = context_.get_history_guard().get_received_histories();
+    rounds_.back().checks_history = true;
+  }
   context_.send(context_.get_placement().get_storage_nodes(), request);
 }
 
@@ -62,6 +68,7 @@ void LogProber::handle(NodeId sender, const SyncReply& reply) {
   }
   if (context_.get_history_guard().get_halt()) return;
   quorum_expiry_tick_ = context_.get_tick_count() + kQuorumExpiryTicks;
+  if (round.checks_history) next_check_time_ = round.start_time + kHistoryCheckInterval;
   last_answered_round_ = number;
   on_targets_(targets);
 }

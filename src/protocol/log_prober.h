@@ -50,6 +50,7 @@ class LogProber {
     MonotonicTime start_time;
     LogPositions received;
     Snapshot page_origins;
+    bool checks_history = false;
     NodeSet senders;
     std::array<absl::InlinedVector<LogPosition, kQuorum>, kSlotCount> last_positions;
   };
@@ -64,6 +65,8 @@ class LogProber {
   std::uint64_t last_answered_round_ = 0;
   // From this tick on, the node is taken to lack a quorum.
   std::uint64_t quorum_expiry_tick_ = 0;
+  // From this time on, the rounds have the replicas check the received entries (E4).
+  MonotonicTime next_check_time_ = MonotonicTime::min();
   // The most recent rounds, ending at next_round_ - 1.
   std::deque<Round> rounds_;
 };

@@ -12,7 +12,7 @@
 #include "page/page_range.h"
 #include "protocol/history_messages.h"
 #include "protocol/incarnations.h"
-#include "protocol/log_entry.h"
+#include "protocol/log_history.h"
 
 namespace quorate {
 
@@ -200,9 +200,10 @@ struct CopyLogReply {
   // The sender has dropped `previous` and everything before it.
   bool is_truncated = false;
   std::vector<LogEntry> entries;
-  LogIndex chosen_index = 0;
   LogPosition last;
   std::optional<SizeAnnouncement> announcement;
+  // E4
+  LogHistory history;
 };
 
 // R1, M3. With the default incarnation, only asks.
@@ -210,6 +211,8 @@ struct RestartRequest {
   Slot slot = 0;
   Nonce nonce = 0;
   Incarnation incarnation;
+  // The latest epochs of every log of the sender (E4).
+  LogHistories histories;
 };
 
 // What a replica knows about its disk (R4). A disk that was rolled back looks intact.
@@ -229,6 +232,8 @@ struct RestartReply {
   // The last entry of the log in the sender's page store (E1).
   LogPosition checkpointed;
   LogStatus status;
+  // As in RestartRequest.
+  LogHistories histories;
 };
 
 // M3. From a promoted replica to the node that it replaces.
@@ -270,8 +275,8 @@ struct FetchReply {
   std::optional<EntryHeader> skipped_through;
   std::vector<LogEntry> entries;
   std::optional<SizeAnnouncement> announcement;
-  // With skipped_through, the last epoch start up to after_index that the sender knows (E2).
-  LogPosition epoch_start;
+  // Set with skipped_through (E4).
+  LogHistory history;
 };
 
 // Answered once the replica's durable entries decide attempt, whether or not they are chosen.
@@ -296,6 +301,8 @@ struct SyncRequest {
   // E3
   ProcessId sender = ProcessId::kNone;
   std::uint64_t tick_count = 0;
+  // The last entries that the sender has received, unless a recent round has checked them (E4).
+  LogHistories received;
 };
 
 struct SyncReply {
@@ -388,6 +395,8 @@ struct PageComparison {
 // M1
 struct MembershipNotice {
   Membership membership;
+  // Set by a storage node without an active log replica, whose disk may have another history (E4).
+  LogHistories histories;
 };
 
 // Asks to become or remain a member.
@@ -429,7 +438,7 @@ using Message =
                  CheckpointReport, CopyPagesRequest, CopyPagesReply, ForeignAbortNotice,
                  WatchRequest, WatchReply, CheckpointRequest, MembershipNotice, MemberStatus,
                  HandoverRequest, HandoverReply, PageComparison, SnapshotHold, LinkReport,
-                 RelayedPacket, LostEntryNotice, TickCountNotice, ForcedRestartList>;
+                 RelayedPacket, LostEntryNotice, TickCountNotice, ForcedRestartNotice>;
 
 // What the network carries.
 struct Packet {

@@ -149,9 +149,10 @@ void NodeContext::send_status(const MemberStatus& status) {
 void NodeContext::send_membership(NodeId destination) {
   next_notice_ticks_.at(get_node_index(destination)) = tick_count_ + kTicksPerHeartbeat;
   if (placement_.get_version() == 0) return;
+  const MembershipNotice notice{placement_.get_membership(),
+                                history_guard_.get_unconfirmed_histories()};
   output_.send(destination,
-               encode(Packet{placement_.get_id(), MembershipNotice{placement_.get_membership()},
-                             history_guard_.get_history_id()}));
+               encode(Packet{placement_.get_id(), notice, history_guard_.get_history_id()}));
 }
 
 std::optional<Message> NodeContext::receive(NodeId& sender, std::string_view encoded) {

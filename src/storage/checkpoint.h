@@ -27,6 +27,12 @@ inline Snapshot get_indexes(const AppliedLogs& logs) {
   return indexes;
 }
 
+inline Snapshot get_indexes(const LogPositions& positions) {
+  Snapshot snapshot;
+  std::ranges::transform(positions, snapshot.indexes.begin(), &LogPosition::index);
+  return snapshot;
+}
+
 inline LogPositions get_positions(const AppliedLogs& logs) {
   LogPositions positions;
   std::ranges::transform(logs, positions.begin(), &LogProgress::position);

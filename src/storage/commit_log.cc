@@ -5,22 +5,6 @@
 #include "base/probe.h"
 
 namespace quorate {
-namespace {
-
-constexpr std::size_t kMaxEpochStartCount = 64;
-
-}  // namespace
-
-LogPosition CommitLog::find_epoch_start(LogIndex max_index) const {
-  const auto next = std::ranges::upper_bound(epoch_starts_, max_index, {}, &LogPosition::index);
-  return next == epoch_starts_.begin() ? LogPosition() : *std::prev(next);
-}
-
-void CommitLog::record_dropped_position(LogPosition position) {
-  if (position.epoch <= (epoch_starts_.empty() ? 0 : epoch_starts_.back().epoch)) return;
-  if (epoch_starts_.size() == kMaxEpochStartCount) epoch_starts_.erase(epoch_starts_.begin());
-  epoch_starts_.push_back(position);
-}
 
 const EntryHeader& CommitLog::get_header(LogIndex index) const {
   return index == base_.position.index ? base_ : get_entry(index).header;
@@ -28,7 +12,7 @@ const EntryHeader& CommitLog::get_header(LogIndex index) const {
 
 std::size_t CommitLog::get_chosen_bytes() const {
   std::size_t bytes = bytes_;
-  for (LogIndex index = get_last().index; index > chosen_index_; --index) {
+  for (LogIndex index = get_last().index; index > history_.chosen_index; --index) {
     bytes -= get_entry(index).get_bytes();
   }
   return bytes;
@@ -42,7 +26,7 @@ bool CommitLog::contains(LogPosition position) const {
 CommitLog::Range CommitLog::find_range(LogIndex after_index, std::size_t byte_limit,
                                        bool includes_unchosen) const {
   Range range{.last_index = after_index};
-  const LogIndex end_index = includes_unchosen ? get_last().index : chosen_index_;
+  const LogIndex end_index = includes_unchosen ? get_last().index : history_.chosen_index;
   while (range.last_index < end_index && range.bytes < byte_limit) {
     range.bytes += get_entry(++range.last_index).get_bytes();
   }
@@ -61,13 +45,13 @@ std::vector<LogEntry> CommitLog::read_entries(LogIndex after_index, std::size_t 
 
 void CommitLog::append(LogEntry entry) {
   const LogIndex index = entry.header.position.index;
-  CHECK(index > chosen_index_ && index <= get_last().index + 1, "index {}, chosen {}, last {}",
-        index, chosen_index_, get_last().index);
-  while (get_last().index >= index) {
+  CHECK(index > history_.chosen_index && index <= get_last().index + 1,
+        "index {}, chosen {}, last {}", index, history_.chosen_index, get_last().index);
+  if (get_last().index >= index) {
     PROBE("log.replaced_entry");
-    bytes_ -= entries_.back().get_bytes();
-    entries_.pop_back();
+    erase_entries_after(index - 1);
   }
+  history_.append_entry(entry.header);
   bytes_ += entry.get_bytes();
   entries_.push_back(std::move(entry));
 }
@@ -75,22 +59,51 @@ void CommitLog::append(LogEntry entry) {
 void CommitLog::mark_chosen(LogPosition position) {
   // The entries of one epoch have one author, so a shorter log of that epoch is a prefix.
   if (position.epoch == get_last().epoch) position = std::min(position, get_last());
-  if (position.index > chosen_index_ && contains(position)) chosen_index_ = position.index;
+  if (position.index > history_.chosen_index && contains(position))
+    history_.chosen_index = position.index;
 }
 
 void CommitLog::truncate_through(const EntryHeader& header) {
   CHECK(header.position.index >= base_.position.index);
   EntryHeader base = header;
-  const std::size_t dropped_count =
-      contains(base.position) ? base.position.index - base_.position.index : entries_.size();
-  for (std::size_t count = 0; count < dropped_count; ++count) {
-    record_dropped_position(entries_.front().header.position);
+  if (!contains(base.position)) {
+    history_.erase_entries_after(history_.chosen_index);
+    skip_through(base, history_);
+    return;
+  }
+  for (LogIndex index = base_.position.index; index < base.position.index; ++index) {
     bytes_ -= entries_.front().get_bytes();
     entries_.pop_front();
   }
-  record_dropped_position(base.position);
   base_ = std::move(base);
-  chosen_index_ = std::max(chosen_index_, base_.position.index);
+  history_.chosen_index = std::max(history_.chosen_index, base_.position.index);
+}
+
+void CommitLog::skip_through(const EntryHeader& header, LogHistory history) {
+  base_ = header;
+  entries_.clear();
+  bytes_ = 0;
+  history_ = std::move(history);
+  history_.erase_entries_after(base_.position.index);
+  history_.append_entry(base_);
+  history_.chosen_index = base_.position.index;
+}
+
+void CommitLog::erase_entries_after(LogIndex index) {
+  CHECK(index >= base_.position.index, "index {}, base {}", index, base_.position.index);
+  while (get_last().index > index) {
+    bytes_ -= entries_.back().get_bytes();
+    entries_.pop_back();
+  }
+  history_.erase_entries_after(index);
+}
+
+const EntryHeader& CommitLog::find_last_closed_header(Slot slot, const Snapshot& available) const {
+  const auto next = std::ranges::partition_point(entries_, [&](const LogEntry& entry) {
+    return entry.header.position.index <= available[slot] &&
+           available.includes(entry.header.dependencies);
+  });
+  return next == entries_.begin() ? base_ : std::prev(next)->header;
 }
 
 }  // namespace quorate

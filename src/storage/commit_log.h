@@ -3,7 +3,7 @@
 #include <deque>
 #include <vector>
 
-#include "protocol/log_entry.h"
+#include "protocol/log_history.h"
 
 namespace quorate {
 
@@ -11,16 +11,11 @@ namespace quorate {
 // position are equal up to it.
 class CommitLog {
  public:
-  explicit CommitLog(std::vector<LogPosition> epoch_starts = {})
-      : epoch_starts_(std::move(epoch_starts)) {}
-
   // The header of the last entry that was dropped. It is chosen.
   [[nodiscard]] const EntryHeader& get_base() const { return base_; }
 
-  // The first known position of each recent epoch among the dropped entries, in ascending order.
-  [[nodiscard]] const std::vector<LogPosition>& get_epoch_starts() const { return epoch_starts_; }
-  // Returns the last of them whose index is at most max_index, or position 0.
-  [[nodiscard]] LogPosition find_epoch_start(LogIndex max_index) const;
+  // Includes the recent epochs of the dropped entries.
+  [[nodiscard]] const LogHistory& get_history() const { return history_; }
 
   // Requires an index from that of the base to that of the last entry.
   [[nodiscard]] const EntryHeader& get_header(LogIndex index) const;
@@ -29,7 +24,9 @@ class CommitLog {
     return entries_.empty() ? base_ : entries_.back().header;
   }
   [[nodiscard]] LogPosition get_last() const { return get_last_header().position; }
-  [[nodiscard]] LogPosition get_chosen() const { return get_header(chosen_index_).position; }
+  [[nodiscard]] LogPosition get_chosen() const {
+    return get_header(history_.chosen_index).position;
+  }
   [[nodiscard]] std::size_t get_bytes() const { return bytes_; }
   [[nodiscard]] std::size_t get_chosen_bytes() const;
 
@@ -54,6 +51,16 @@ class CommitLog {
 
   // Makes the chosen entry header the base. If the log does not contain it, drops every entry.
   void truncate_through(const EntryHeader& header);
+  // Drops every entry, and makes the chosen entry header, which is of history, the base.
+  void skip_through(const EntryHeader& header, LogHistory history);
+
+  // Erases the entries after index, even chosen ones. Requires at least the index of the base.
+  void erase_entries_after(LogIndex index);
+
+  // Returns the header of the last entry that available includes with its dependencies, or else of
+  // the base. slot is that of this log.
+  [[nodiscard]] const EntryHeader& find_last_closed_header(Slot slot,
+                                                           const Snapshot& available) const;
 
  private:
   struct Range {
@@ -66,12 +73,10 @@ class CommitLog {
   [[nodiscard]] const LogEntry& get_entry(LogIndex index) const {
     return entries_.at(index - base_.position.index - 1);
   }
-  void record_dropped_position(LogPosition position);
 
-  std::vector<LogPosition> epoch_starts_;
+  LogHistory history_;
   EntryHeader base_;
   std::deque<LogEntry> entries_;
-  LogIndex chosen_index_ = 0;
   std::size_t bytes_ = 0;
 };
 

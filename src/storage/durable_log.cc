@@ -16,7 +16,13 @@ void ReplayedLog::apply(LogStateRecord record) {
   // An empty state was written by a start that had met the gap.
   if (entries.empty() || record.is_empty) may_lack_last_entry = false;
   state = std::move(record);
-  epoch_starts.clear();
+  epochs.clear();
+}
+
+void ReplayedLog::apply(const EpochStartsRecord& record) {
+  for (const auto& [epoch, index] : record.positions) {
+    epochs.push_back({.epoch = epoch, .first_index = index, .last_index = index});
+  }
 }
 
 void ReplayedLog::apply(LogEntryRecord record) {
@@ -51,9 +57,8 @@ DurableLog::DurableLog(Slot slot, WriteAheadLog& wal, ReplayedLog replayed)
       assignment_version_(replayed.state.assignment_version),
       is_empty_(replayed.state.is_empty),
       promised_epoch_(replayed.state.promised_epoch),
-      incarnations_(replayed.state.incarnations),
-      log_(std::move(replayed.epoch_starts)) {
-  log_.truncate_through(replayed.state.base);
+      incarnations_(replayed.state.incarnations) {
+  log_.skip_through(replayed.state.base, {.epochs = std::move(replayed.epochs)});
   if (!replayed.drop_disconnected_entries()) {
     PROBE("log.found_damaged_wal");
     spdlog::error("log {}: the WAL is damaged after entry {}, so this replica counts as lost", slot,
@@ -107,15 +112,22 @@ void DurableLog::append_in_memory(LogEntry entry) {
   }
 }
 
-void DurableLog::skip_through(const EntryHeader& header) {
+void DurableLog::skip_through(const EntryHeader& header, LogHistory history) {
   promised_epoch_ = std::max(promised_epoch_, header.position.epoch);
-  log_.truncate_through(header);
+  log_.skip_through(header, std::move(history));
+  write_state();
+}
+
+void DurableLog::erase_discarded_entries(const ForcedRestart& restart) {
+  while (restart.discards_entry(slot_, log_.get_last())) {
+    log_.erase_entries_after(log_.get_last().index - 1);
+  }
   write_state();
 }
 
 void DurableLog::write_state() {
   wal_.append(WalRecord(make_state_record()));
-  wal_.append(WalRecord(EpochStartsRecord{slot_, log_.get_epoch_starts()}));
+  wal_.append(WalRecord(EpochRangesRecord{slot_, log_.get_history().epochs}));
 }
 
 LogStateRecord DurableLog::make_state_record() const {
@@ -129,7 +141,7 @@ LogStateRecord DurableLog::make_state_record() const {
 }
 
 ReplayedLog DurableLog::copy_records() const {
-  ReplayedLog copy{.state = make_state_record(), .epoch_starts = log_.get_epoch_starts()};
+  ReplayedLog copy{.state = make_state_record(), .epochs = log_.get_history().epochs};
   LogPosition previous = log_.get_base().position;
   for (LogEntry& entry : log_.read_entries(previous.index, std::numeric_limits<std::size_t>::max(),
                                            /*includes_unchosen=*/true)) {

@@ -29,21 +29,28 @@ struct LogEntryRecord {
   LogEntry entry;
 };
 
-// Follows a LogStateRecord. See CommitLog::get_epoch_starts.
+// Follows a LogStateRecord. Only the entries through its base count.
+struct EpochRangesRecord {
+  Slot slot = 0;
+  std::vector<EpochRange> epochs;
+};
+
+// What releases before protocol 3 wrote instead: the first known position of each epoch.
 struct EpochStartsRecord {
   Slot slot = 0;
   std::vector<LogPosition> positions;
 };
 
 // The order of the alternatives is part of the storage format.
-using WalRecord =
-    std::variant<LogStateRecord, LogEntryRecord, Membership, ForcedRestartList, EpochStartsRecord>;
+using WalRecord = std::variant<LogStateRecord, LogEntryRecord, Membership, ForcedRestartList,
+                               EpochStartsRecord, EpochRangesRecord>;
 
 // What the WAL holds of one log.
 struct ReplayedLog {
   void apply(LogStateRecord record);
   void apply(LogEntryRecord record);
-  void apply(EpochStartsRecord record) { epoch_starts = std::move(record.positions); }
+  void apply(const EpochStartsRecord& record);
+  void apply(EpochRangesRecord record) { epochs = std::move(record.epochs); }
   // Records of this log may be absent at this point of the WAL.
   void record_gap() { may_lack_state = may_lack_last_entry = true; }
 
@@ -55,7 +62,7 @@ struct ReplayedLog {
   [[nodiscard]] MembershipVersion get_latest_version() const;
 
   LogStateRecord state;
-  std::vector<LogPosition> epoch_starts;
+  std::vector<EpochRange> epochs;
   std::map<LogIndex, LogEntryRecord> entries;
   // No record after the last gap has made it irrelevant. The absence of an entry record would bring
   // back the entry that it replaced.
@@ -92,7 +99,9 @@ class DurableLog {
   // See CommitLog. append also raises the promise to the epoch of entry.
   void append(LogEntry entry);
   void mark_chosen(LogPosition position) { log_.mark_chosen(position); }
-  void skip_through(const EntryHeader& header);
+  void skip_through(const EntryHeader& header, LogHistory history);
+  // Erases the entries that restart discards (R5). Requires that it keeps the base.
+  void erase_discarded_entries(const ForcedRestart& restart);
 
   // Drops chosen entries from memory. They stay in the WAL until the next write_state.
   void truncate_through(LogIndex index) { log_.truncate_through(log_.get_header(index)); }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/placement.h"
+
 namespace quorate {
 namespace {
 
@@ -13,29 +15,99 @@ constexpr Epoch kEpochMargin = 4096;
 struct PresentLog {
   std::size_t replica_count = 0;
   bool has_contents = false;
-  // The highest among them, and a node that holds it.
-  EntryHeader last_header;
+  // The one with the highest last position, and its node.
+  LogSummary longest;
   NodeId holder{};
+  // None of them holds this entry or an earlier one.
+  std::optional<LogIndex> base_index;
 };
 
 using PresentLogs = std::array<PresentLog, kSlotCount>;
 
-Failure make_exclusion_request(const Membership& membership, NodeId node, Slot slot,
-                               LogIndex index) {
+PresentLogs find_present_logs(const DiskSummaries& disks) {
+  PresentLogs logs;
+  for (const auto& [node, disk] : disks) {
+    for (const LogSummary& replica : disk.logs) {
+      PresentLog& log = logs.at(replica.slot);
+      ++log.replica_count;
+      // A damaged disk may still hold the start of the log.
+      log.has_contents |= !replica.is_empty || replica.last.index > 0;
+      if (replica.last.index == 0) continue;
+      log.base_index = std::min(replica.base.index, log.base_index.value_or(replica.base.index));
+      if (replica.last > log.longest.last) {
+        log.longest = replica;
+        log.holder = node;
+      }
+    }
+  }
+  return logs;
+}
+
+LogPositions find_held_positions(const DiskSummaries& disks) {
+  LogPositions held;
+  for (const auto& [node, disk] : disks) {
+    std::ranges::transform(held, disk.held_positions, held.begin(), std::ranges::max);
+  }
+  return held;
+}
+
+const std::string& get_name(const Membership& membership, NodeId node) {
+  return membership.find_member(node)->info.name;
+}
+
+Failure make_dependency_refusal(const Membership& membership, NodeId node, Slot slot) {
   return make_restart_refusal(fmt::format(
-      "the data of {} depends on entry {} of log {}, which no remaining replica holds. Exclude "
-      "that node too, or start it with an empty directory",
-      membership.find_member(node)->info.name, index, slot));
+      "the data of {} depends on entries that no remaining replica holds, and its log {} cannot go "
+      "back before them. Keep its directory, which may be the only copy. Bring back another disk, "
+      "exclude that node if other survivors have its logs and segments, or restore a backup",
+      get_name(membership, node), slot));
+}
+
+Failure make_history_refusal(const Membership& membership, NodeId node, NodeId other_node) {
+  return make_restart_refusal(fmt::format(
+      "the disks of {} and {} hold different histories of the volume. Exclude the nodes of one "
+      "history, and keep their directories",
+      get_name(membership, node), get_name(membership, other_node)));
+}
+
+// Returns whether `disk` has entries from after a forced restart in which other_node took part
+// with another disk than other_disk.
+bool has_foreign_restart(const DiskSummary& disk, NodeId other_node,
+                         const DiskSummary& other_disk) {
+  const std::vector<ForcedRestart>& restarts = disk.forced_restarts.restarts;
+  const auto restart = std::ranges::mismatch(restarts, other_disk.forced_restarts.restarts).in1;
+  return restart != restarts.end() && other_disk.held_positions != LogPositions() &&
+         std::ranges::count(restart->excluded_nodes, other_node) == 0 &&
+         std::ranges::max(disk.held_positions).epoch > restart->boundary_epoch;
+}
+
+Result<void> check_histories(const Membership& membership, const PresentLogs& logs,
+                             const DiskSummaries& disks) {
+  for (const auto& [node, disk] : disks) {
+    for (const auto& [other_node, other_disk] : disks) {
+      if (has_foreign_restart(disk, other_node, other_disk)) {
+        return make_history_refusal(membership, node, other_node);
+      }
+    }
+    for (Slot slot = 0; slot < kSlotCount; ++slot) {
+      const LogHistory& kept = logs.at(slot).longest.history;
+      const LogProgress& applied = disk.checkpoint.logs.at(slot);
+      const auto replica = std::ranges::find(disk.logs, slot, &LogSummary::slot);
+      if (kept.conflicts_with(make_entry_history(applied.position, applied.low_water_mark)) ||
+          (replica != disk.logs.end() && kept.conflicts_with(replica->history))) {
+        return make_history_refusal(membership, node, logs.at(slot).holder);
+      }
+    }
+  }
+  return {};
 }
 
 Result<void> check_quorums(const PresentLogs& logs) {
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     // Two sides of a partition cannot both have a quorum.
     if (logs.at(slot).replica_count < kQuorum) {
-      return make_restart_refusal(fmt::format(
-          "{} replicas of log {} remain, and {} are required. Start lost nodes with empty "
-          "directories first",
-          logs.at(slot).replica_count, slot, kQuorum));
+      return make_quorum_refusal(logs.at(slot).replica_count,
+                                 fmt::format("replicas of log {}", slot));
     }
     if (!logs.at(slot).has_contents) {
       return make_restart_refusal(fmt::format("every remaining replica of log {} is empty", slot));
@@ -44,20 +116,47 @@ Result<void> check_quorums(const PresentLogs& logs) {
   return {};
 }
 
+Result<void> check_segments(const Placement& placement, const PresentLogs& logs,
+                            const DiskSummaries& disks) {
+  Snapshot truncated;
+  std::ranges::transform(logs, truncated.indexes.begin(),
+                         [](const PresentLog& log) { return log.base_index.value_or(0); });
+  for (std::uint32_t segment = 0; segment < placement.get_segment_count(); ++segment) {
+    const std::size_t replica_count = std::ranges::count_if(
+        placement.get_segment_replicas(segment), [&](NodeId node) { return disks.contains(node); });
+    if (replica_count < kQuorum) {
+      return make_quorum_refusal(replica_count, fmt::format("replicas of segment {}", segment));
+    }
+    Snapshot held;
+    for (const NodeId node : placement.get_segment_sources(segment)) {
+      if (disks.contains(node)) held.unite(disks.at(node).checkpoint.get_held(segment));
+    }
+    if (!held.includes(truncated)) {
+      return make_restart_refusal(fmt::format(
+          "no remaining replica of segment {} has the pages that the logs continue. Bring back "
+          "another of its disks, or restore a backup",
+          segment));
+    }
+  }
+  return {};
+}
+
 // Redo that was written on top of a discarded entry would corrupt its page.
 Result<void> check_dependencies(const Membership& membership, const PresentLogs& logs,
-                                const std::map<NodeId, DiskSummary>& disks) {
+                                const DiskSummaries& disks, const ForcedRestart& restart) {
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    const LogPosition last = logs.at(slot).last_header.position;
+    const LogPosition last = restart.last_positions.at(slot);
     for (const PresentLog& log : logs) {
-      const LogIndex dependency = log.last_header.dependencies[slot];
+      const LogIndex dependency = log.longest.last_closed_header.dependencies[slot];
       if (dependency > last.index) {
-        return make_exclusion_request(membership, log.holder, slot, dependency);
+        return make_dependency_refusal(membership, log.holder, log.longest.slot);
       }
     }
     for (const auto& [node, disk] : disks) {
-      const LogPosition held = disk.held_positions.at(slot);
-      if (held > last) return make_exclusion_request(membership, node, slot, held.index);
+      const auto replica = std::ranges::find(disk.logs, slot, &LogSummary::slot);
+      if (replica != disk.logs.end() && replica->base > last) {
+        return make_dependency_refusal(membership, node, slot);
+      }
     }
   }
   return {};
@@ -69,38 +168,53 @@ Failure make_restart_refusal(const std::string& reason) {
   return make_error(ErrorCode::kObjectNotInPrerequisiteState, "cannot force a restart: {}", reason);
 }
 
-Result<ForcedRestartList> plan_forced_restart(const Membership& membership,
-                                              const std::map<NodeId, DiskSummary>& disks,
-                                              std::uint64_t id) {
+Failure make_quorum_refusal(std::size_t remaining_count, const std::string& subject) {
+  return make_restart_refusal(fmt::format(
+      "{} {} remain, and {} are required. Start lost nodes with empty directories first",
+      remaining_count, subject, kQuorum));
+}
+
+Snapshot find_available_entries(const DiskSummaries& disks) {
+  const PresentLogs logs = find_present_logs(disks);
+  const LogPositions held = find_held_positions(disks);
+  Snapshot available;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    const LogSummary& log = logs.at(slot).longest;
+    // A page store that has applied a later epoch may have other entries than the unchosen ones.
+    available[slot] =
+        held.at(slot).epoch > log.last.epoch ? log.history.chosen_index : log.last.index;
+  }
+  return available;
+}
+
+Result<ForcedRestartPlan> plan_forced_restart(const Membership& membership,
+                                              const DiskSummaries& disks, std::uint64_t id) {
   ForcedRestartList list;
   ForcedRestart restart{.membership_version = membership.version, .id = id};
-  PresentLogs logs;
+  const LogPositions held = find_held_positions(disks);
+  Epoch highest_epoch = std::ranges::max(held).epoch;
   for (const auto& [node, disk] : disks) {
     if (disk.forced_restarts.restarts.size() > list.restarts.size()) list = disk.forced_restarts;
     for (const LogSummary& replica : disk.logs) {
-      PresentLog& log = logs.at(replica.slot);
-      ++log.replica_count;
-      // A damaged disk may still hold the start of the log.
-      log.has_contents |= !replica.is_empty || replica.last_header.position.index > 0;
-      if (replica.last_header.position > log.last_header.position) {
-        log.last_header = replica.last_header;
-        log.holder = node;
-      }
-      restart.boundary_epoch =
-          std::max(restart.boundary_epoch, replica.promised_epoch + kEpochMargin);
+      highest_epoch = std::max(highest_epoch, replica.promised_epoch);
     }
   }
+  restart.boundary_epoch = highest_epoch + kEpochMargin;
+  const PresentLogs logs = find_present_logs(disks);
+  std::ranges::transform(logs, restart.last_positions.begin(), [](const PresentLog& log) {
+    return log.longest.last_closed_header.position;
+  });
   TRY(check_quorums(logs));
-  TRY(check_dependencies(membership, logs, disks));
-  std::ranges::transform(logs, restart.last_positions.begin(),
-                         [](const PresentLog& log) { return log.last_header.position; });
+  TRY(check_histories(membership, logs, disks));
+  TRY(check_segments(Placement(membership), logs, disks));
+  TRY(check_dependencies(membership, logs, disks, restart));
   for (const Member& member : membership.members) {
     if (!member.info.slot && !disks.contains(member.info.id)) {
       restart.excluded_nodes.push_back(member.info.id);
     }
   }
   list.restarts.push_back(std::move(restart));
-  return list;
+  return ForcedRestartPlan{std::move(list), held};
 }
 
 }  // namespace quorate

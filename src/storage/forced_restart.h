@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/messages.h"
+#include "storage/checkpoint.h"
 
 namespace quorate {
 
@@ -12,24 +13,42 @@ struct LogSummary {
   Slot slot = 0;
   bool is_empty = true;
   Epoch promised_epoch = 0;
-  EntryHeader last_header;
+  LogPosition base;
+  LogPosition last;
+  // Of the last entry that is available with its dependencies, or else of the base. The caller
+  // obtains the available entries by find_available_entries from earlier summaries.
+  EntryHeader last_closed_header;
+  LogHistory history;
 };
 
-// What a storage node holds of the logs.
+// What a storage node holds of the logs and segments.
 struct DiskSummary {
   std::vector<LogSummary> logs;
   // The last entries in the WAL or the page store.
   LogPositions held_positions;
+  Checkpoint checkpoint;
   ForcedRestartList forced_restarts;
 };
 
-[[nodiscard]] Failure make_restart_refusal(const std::string& reason);
+using DiskSummaries = std::map<NodeId, DiskSummary>;
 
-// Plans a restart of every log from the disks of the given storage nodes alone (R5). Returns the
-// earlier forced restarts followed by the new one, or why those nodes cannot continue by
-// themselves. Requires that they all have membership, and a random id.
-Result<ForcedRestartList> plan_forced_restart(const Membership& membership,
-                                              const std::map<NodeId, DiskSummary>& disks,
-                                              std::uint64_t id);
+struct ForcedRestartPlan {
+  // The earlier forced restarts, followed by the new one.
+  ForcedRestartList list;
+  // The last entries that any participant held. Those that the restart does not keep are erased.
+  LogPositions held_positions;
+};
+
+[[nodiscard]] Failure make_restart_refusal(const std::string& reason);
+[[nodiscard]] Failure make_quorum_refusal(std::size_t remaining_count, const std::string& subject);
+
+// Returns the entries up to the highest last position of each log.
+[[nodiscard]] Snapshot find_available_entries(const DiskSummaries& disks);
+
+// Plans a restart of every log from the disks of the given storage nodes alone (R5), or returns why
+// those nodes cannot continue by themselves. Requires that they all have membership, and a random
+// id.
+Result<ForcedRestartPlan> plan_forced_restart(const Membership& membership,
+                                              const DiskSummaries& disks, std::uint64_t id);
 
 }  // namespace quorate

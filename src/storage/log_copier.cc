@@ -53,8 +53,8 @@ void LogCopier::handle(NodeId sender, const CopyLogRequest& request) {
   CopyLogReply reply{.slot = slot_,
                      .previous = entries.get_header(previous_index),
                      .is_truncated = previous_index > request.after_index,
-                     .chosen_index = entries.get_chosen().index,
-                     .last = entries.get_last()};
+                     .last = entries.get_last(),
+                     .history = entries.get_history()};
   const std::size_t bytes = entries.measure_entries(previous_index, transfer_bytes_, true);
   if (TransferPacer::is_oversized(bytes, transfer_bytes_, request.announced_bytes)) {
     reply.announcement = {request.after_index, bytes};
@@ -65,6 +65,7 @@ void LogCopier::handle(NodeId sender, const CopyLogRequest& request) {
 }
 
 void LogCopier::handle(NodeId sender, CopyLogReply reply) {
+  if (reply.history.conflicts_with(log_.get_entries().get_history().get_suffix(1))) return;
   pacer_.record_reply(reply.entries, context_.get_time());
   if (reply.announcement && pacer_.record_announcement(*reply.announcement, context_.get_time())) {
     PROBE("log.postponed_large_copy");
@@ -110,16 +111,16 @@ void LogCopier::store_entries(CopyLogReply& reply) {
   if (reply.is_truncated && previous.index > entries.get_chosen().index &&
       !entries.contains(previous)) {
     PROBE("log.skipped_truncated_entries");
-    log_.skip_through(reply.previous);
+    log_.skip_through(reply.previous, reply.history);
   }
-  if (previous.index <= reply.chosen_index) log_.mark_chosen(previous);
+  if (previous.index <= reply.history.chosen_index) log_.mark_chosen(previous);
 
   const bool is_ahead =
       !reply.entries.empty() && reply.entries.back().header.position > entries.get_last();
   LogIndex stored_index = previous.index;
   for (LogEntry& entry : reply.entries) {
     const LogPosition position = entry.header.position;
-    const bool is_chosen = position.index <= reply.chosen_index;
+    const bool is_chosen = position.index <= reply.history.chosen_index;
     if ((is_chosen || is_ahead) && position.index > entries.get_chosen().index &&
         entries.contains(previous) && !entries.contains(position)) {
       PROBE("log.copied_entry");

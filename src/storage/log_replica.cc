@@ -224,6 +224,7 @@ void LogReplica::handle(NodeId sender, const FetchRequest& request) {
 }
 
 void LogReplica::answer_fetches() {
+  if (!restart_.is_history_confirmed()) return;
   const CommitLog& entries = log_.get_entries();
   std::erase_if(open_fetches_, [&](const auto& open_fetch) {
     const auto& [requester, request] = open_fetch;
@@ -241,7 +242,7 @@ void LogReplica::answer_fetches() {
     }
     if (previous_index > request.after_index) {
       reply.skipped_through = entries.get_header(previous_index);
-      reply.epoch_start = entries.find_epoch_start(request.after_index);
+      reply.history = entries.get_history();
     }
     context_.send(requester, std::move(reply));
     return true;

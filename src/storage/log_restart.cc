@@ -60,7 +60,8 @@ void LogRestart::send_requests() {
       context_.get_placement().get_log_replicas(slot_),
       RestartRequest{.slot = slot_,
                      .nonce = nonce_,
-                     .incarnation = phase_ == Phase::kQuerying ? Incarnation() : incarnation_});
+                     .incarnation = phase_ == Phase::kQuerying ? Incarnation() : incarnation_,
+                     .histories = context_.get_history_guard().get_latest_histories()});
 }
 
 void LogRestart::tick() {
@@ -124,7 +125,8 @@ void LogRestart::send_reply(NodeId requester, Nonce nonce) {
                      .is_active = is_active() || (continues_predecessor_ && !is_superseded()),
                      .disk_state = get_disk_state(),
                      .checkpointed = checkpointed_.value_or(LogPosition()),
-                     .status = log_.get_status()};
+                     .status = log_.get_status(),
+                     .histories = context_.get_history_guard().get_latest_histories()};
   const HandoverReply* const predecessor = handover_.find_copied_state();
   if (predecessor != nullptr && !has_taken_over()) {
     PROBE("handover.answered_for_predecessor");
@@ -243,6 +245,7 @@ void LogRestart::check_quorum() {
     PROBE("restart.refused_rolled_back_log");
     return;
   }
+  is_history_confirmed_ = true;
   if (phase_ == Phase::kQuerying) {
     has_taken_over() ? take_incarnation() : start_takeover();
     return;

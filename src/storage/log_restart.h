@@ -17,6 +17,9 @@ class LogRestart {
   // A replica that learns of a higher incarnation of itself is no longer active.
   [[nodiscard]] bool is_active() const { return phase_ == Phase::kActive && !is_superseded(); }
 
+  // Returns whether enough peers have compared their logs with this node's since it started (E4).
+  [[nodiscard]] bool is_history_confirmed() const { return is_history_confirmed_; }
+
   void add_obstacles(RestartObstacles& obstacles) const;
 
   // checkpointed is the last entry of the log in this node's page store. With is_new_volume, an
@@ -97,6 +100,7 @@ class LogRestart {
   // Only for add_obstacles.
   std::array<std::uint64_t, kReplicaCount> last_reply_ticks_{};
   bool is_new_volume_ = false;
+  bool is_history_confirmed_ = false;
   // Set from exclude_nodes until the replica is active.
   std::optional<std::vector<NodeId>> excluded_nodes_;
   // Restarting peers count this replica as active while it registers (M3).

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/overloaded.h"
 #include "base/probe.h"
@@ -184,11 +185,14 @@ std::array<std::optional<LogPosition>, kSlotCount> LogStore::get_durable_positio
 
 RestartObstacles LogStore::get_restart_obstacles() const {
   RestartObstacles obstacles;
+  const HistoryGuard& guard = context_.get_history_guard();
   // A halted node hears no peer.
-  if (context_.get_history_guard().get_halt()) return obstacles;
+  if (guard.get_halt()) return obstacles;
   for (const auto& [slot, replica] : replicas_) {
     replica.get_restart().add_obstacles(obstacles);
   }
+  obstacles.foreign_nodes = obstacles.missing_nodes & guard.get_foreign_nodes();
+  obstacles.conflicting_nodes = obstacles.missing_nodes & guard.get_conflicting_nodes();
   return obstacles;
 }
 
@@ -200,19 +204,50 @@ LogPositions LogStore::get_last_positions() const {
   return positions;
 }
 
-std::vector<LogSummary> LogStore::get_summaries() const {
+std::vector<LogSummary> LogStore::get_summaries(const Snapshot& available) const {
   std::vector<LogSummary> summaries;
   for (const auto& [slot, replica] : replicas_) {
     const DurableLog& log = replica.get_log();
+    const CommitLog& entries = log.get_entries();
     summaries.push_back({.slot = slot,
                          .is_empty = log.is_empty(),
                          .promised_epoch = log.get_promised_epoch(),
-                         .last_header = log.get_entries().get_last_header()});
+                         .base = entries.get_base().position,
+                         .last = entries.get_last(),
+                         .last_closed_header = entries.find_last_closed_header(slot, available),
+                         .history = entries.get_history()});
   }
   return summaries;
 }
 
+LogHistories LogStore::get_histories(std::size_t chosen_epoch_count) const {
+  LogHistories histories(kSlotCount);
+  for (const auto& [slot, log] : logs_) {
+    histories.at(slot) = log->get_entries().get_history().get_suffix(chosen_epoch_count);
+  }
+  return histories;
+}
+
+std::vector<Slot> LogStore::find_conflicts(const LogHistories& histories) const {
+  std::vector<Slot> slots;
+  for (const auto& [slot, log] : logs_) {
+    if (slot >= histories.size()) break;
+    if (log->get_entries().get_history().conflicts_with(histories[slot])) slots.push_back(slot);
+  }
+  return slots;
+}
+
+bool LogStore::has_discarded_base(const ForcedRestart& restart) const {
+  return std::ranges::any_of(logs_, [&](const auto& entry) {
+    return restart.discards_entry(entry.first, entry.second->get_entries().get_base().position);
+  });
+}
+
 void LogStore::handle_forced_restart() {
+  for (const auto& [slot, log] : logs_) {
+    log->erase_discarded_entries(
+        context_.get_history_guard().get_forced_restarts().restarts.back());
+  }
   for (auto& [slot, replica] : replicas_) {
     replica.handle_forced_restart();
   }
@@ -243,7 +278,7 @@ void LogStore::handle_disconnect(NodeId peer) {
   }
 }
 
-void LogStore::tick() {
+void LogStore::tick(const Checkpoint& checkpoint) {
   for (auto& [slot, replica] : replicas_) {
     replica.tick();
   }
@@ -252,7 +287,7 @@ void LogStore::tick() {
   }
   if (context_.is_heartbeat_tick()) {
     report_obstacles();
-    truncate_logs();
+    truncate_logs(checkpoint);
     if (!wal_.is_backlogged()) release_wal_files();
     if (is_full()) request_checkpoints();
   }
@@ -274,11 +309,18 @@ void LogStore::request_checkpoints() {
   context_.send(context_.get_placement().get_storage_nodes(), request);
 }
 
-void LogStore::truncate_logs() {
+void LogStore::truncate_logs(const Checkpoint& checkpoint) {
   // T1 permits dropping `permitted`. Of that, only what nobody needs is dropped without pressure.
-  const Snapshot permitted = progress_.get_droppable_entries();
+  Snapshot permitted = progress_.get_droppable_entries();
+  // A salvage from this disk needs a WAL that continues its page store. A page store that has
+  // stalled must not fill the logs, though.
+  if (get_bytes() <= std::midpoint(options_.log_retention_bytes, options_.max_log_bytes)) {
+    permitted.intersect(get_indexes(checkpoint.logs));
+  }
   Snapshot unneeded = progress_.get_consumed_entries();
   unneeded.intersect(progress_.get_oldest_snapshot().value_or(unneeded));
+  // A salvage may have to discard the later entries (R5).
+  unneeded.intersect(checkpoint.closed_snapshot);
   const double retained_share = std::min(1.0, static_cast<double>(options_.log_retention_bytes) /
                                                   static_cast<double>(get_bytes() + 1));
 

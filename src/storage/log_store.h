@@ -51,16 +51,26 @@ class LogStore {
   // Includes the retired logs, and entries that are not durable yet.
   [[nodiscard]] LogPositions get_last_positions() const;
   [[nodiscard]] RestartObstacles get_restart_obstacles() const;
-  [[nodiscard]] std::vector<LogSummary> get_summaries() const;
+  // available determines LogSummary::last_closed_header.
+  [[nodiscard]] std::vector<LogSummary> get_summaries(const Snapshot& available) const;
+  [[nodiscard]] LogHistories get_histories(std::size_t chosen_epoch_count) const;
+  // Returns the logs that conflict with histories (E4).
+  [[nodiscard]] std::vector<Slot> find_conflicts(const LogHistories& histories) const;
+  // Returns whether a log has dropped an entry that restart discards.
+  [[nodiscard]] bool has_discarded_base(const ForcedRestart& restart) const;
 
-  // Logs the forced restarts that the node has adopted, and restarts every replica.
+  void run_when_durable(Task task) { wal_.run_when_durable(this, std::move(task)); }
+
+  // Logs the forced restarts that the node has adopted, erases the entries that the last one
+  // discards, and restarts every replica.
   void handle_forced_restart();
   // See LogRestart::exclude_nodes.
   void exclude_nodes(std::span<const NodeId> nodes);
   // See LogRestart::record_applied.
   void record_applied(NodeId witness, const LogPositions& applied);
 
-  void tick();
+  // checkpoint is that of this node's page store.
+  void tick(const Checkpoint& checkpoint);
   void handle_disconnect(NodeId peer);
   void handle_long_transfer(NodeId peer);
 
@@ -82,7 +92,7 @@ class LogStore {
   void drop_log(Slot slot);
   void write_state();
   void report_obstacles();
-  void truncate_logs();
+  void truncate_logs(const Checkpoint& checkpoint);
   void request_checkpoints();
   void release_wal_files();
 

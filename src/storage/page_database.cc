@@ -286,6 +286,30 @@ void PageDatabase::scan_origins(PageId first_page, std::size_t byte_limit,
   run_query(scan, std::move(completion));
 }
 
+void PageDatabase::roll_back_pages(PageId first_page, std::size_t byte_limit, const Snapshot& kept,
+                                   Completion<std::optional<PageId>> completion) {
+  const auto read = [=](KeyValueStore::Reader& reader) {
+    return scan_for_rollback(reader, first_page, byte_limit, kept);
+  };
+  auto write = [this, completion = std::move(completion)](Result<RollbackScan> scan) mutable {
+    if (!scan || scan->values.empty()) {
+      completion(scan.map([](const RollbackScan& unchanged) { return unchanged.next_page; }));
+      return;
+    }
+    auto fill = [values = std::move(scan->values)](KeyValueStore::Batch& batch,
+                                                   DirectoryCache& /*cache*/) {
+      for (const auto& [key, value] : values) {
+        batch.put(key, value);
+      }
+    };
+    run_write(std::move(fill), [next_page = scan->next_page, completion = std::move(completion)](
+                                   const Result<void>& result) mutable {
+      completion(result.map([&] { return next_page; }));
+    });
+  };
+  run_query<RollbackScan>(read, std::move(write));
+}
+
 void PageDatabase::read_page(PageId page, const Snapshot& snapshot, std::string buffered,
                              Completion<MaterializedPage> completion) {
   if (damage_.find_first({page, page})) {

@@ -57,6 +57,11 @@ class PageDatabase {
 
   void scan_origins(PageId first_page, std::size_t byte_limit, Completion<OriginScan> completion);
 
+  // Stores the result of scan_for_rollback, and returns its next_page. Requires that nothing else
+  // writes.
+  void roll_back_pages(PageId first_page, std::size_t byte_limit, const Snapshot& kept,
+                       Completion<std::optional<PageId>> completion);
+
   // Returns the page as of a closed snapshot, whose records are all stored or in the history
   // `buffered`. Fails with kDataCorrupted if the page is damaged or its redo does not apply.
   void read_page(PageId page, const Snapshot& snapshot, std::string buffered,

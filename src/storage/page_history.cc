@@ -179,6 +179,17 @@ bool needs_new_image(PageVersion version) {
   return version % kVersionsPerImage == 0;
 }
 
+Result<std::string> select_revisions(std::string_view history, const Snapshot& snapshot) {
+  Result<MaterializedPage> page = materialize_page(history, snapshot);
+  // Damage is left for a reader to detect.
+  if (!page && page.error()->code == ErrorCode::kSnapshotTooOld) TRY(std::move(page));
+  std::string selected;
+  const bool is_valid = for_each_revision(history, [&](const PageRevision& revision) {
+    if (snapshot.includes(revision.origin)) encode_to(selected, revision);
+  });
+  return is_valid ? selected : std::string(history);
+}
+
 bool has_changed_since(std::string_view history, const Snapshot& snapshot) {
   bool has_changed = false;
   const bool is_valid = for_each_revision(history, [&](const PageRevision& revision) {

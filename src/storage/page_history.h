@@ -58,6 +58,10 @@ std::string compact_histories(std::span<const std::string_view> histories,
 // of a busy page would grow with the size of the database.
 bool needs_new_image(PageVersion version);
 
+// Returns the revisions of history that the closed snapshot includes. Fails with kSnapshotTooOld if
+// its version has been collected.
+Result<std::string> select_revisions(std::string_view history, const Snapshot& snapshot);
+
 // Returns whether history has a revision outside the closed snapshot, or is damaged.
 bool has_changed_since(std::string_view history, const Snapshot& snapshot);
 

@@ -71,6 +71,17 @@ Result<VersionRuns> read_listed_runs(KeyValueStore::Reader& reader, DirectoryCac
   return runs;
 }
 
+// Returns the encoded bucket without the versions of page from first_version on.
+std::string unlist_versions(std::string_view bucket, PageId page, PageVersion first_version) {
+  VersionRuns runs;
+  decode_bucket(get_bucket(page).first, bucket, runs);
+  for (VersionRun& run : runs) {
+    if (run.page == page) run.last = std::min(run.last, first_version - 1);
+  }
+  std::erase_if(runs, [](const VersionRun& run) { return run.last < run.first; });
+  return encode_bucket(runs);
+}
+
 }  // namespace
 
 // Here and below the directory is read first, so that a concurrent write cannot make it newer than
@@ -121,6 +132,28 @@ Result<OriginScan> scan_page_origins(KeyValueStore::Reader& reader, PageId first
       const auto [slot, index] = revision.origin;
       scan.origins[slot] = std::max(scan.origins[slot], index);
     });
+  }
+  if (histories.is_partial) scan.next_page = get_next_page(histories.values.rbegin()->first);
+  return scan;
+}
+
+Result<RollbackScan> scan_for_rollback(KeyValueStore::Reader& reader, PageId first_page,
+                                       std::size_t byte_limit, const Snapshot& kept) {
+  const StoredValues histories =
+      TRY(scan_values(reader, KeyKind::kPage, {first_page, kLastPage}, byte_limit));
+  RollbackScan scan;
+  for (const auto& [page, history] : histories.values) {
+    PageVersion first_discarded = std::numeric_limits<PageVersion>::max();
+    for_each_revision(history, [&](const PageRevision& revision) {
+      if (!kept.includes(revision.origin))
+        first_discarded = std::min(first_discarded, revision.version);
+    });
+    if (first_discarded == std::numeric_limits<PageVersion>::max()) continue;
+    scan.values[make_store_key(KeyKind::kPage, page)] = TRY(select_revisions(history, kept));
+    const auto [bucket, is_new] =
+        scan.values.try_emplace(make_store_key(KeyKind::kBucket, get_bucket(page).first));
+    if (is_new) bucket->second = TRY(reader.read(bucket->first));
+    bucket->second = unlist_versions(bucket->second, page, first_discarded);
   }
   if (histories.is_partial) scan.next_page = get_next_page(histories.values.rbegin()->first);
   return scan;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 // Reads of the page store that check its answers against the version directory (D1). They run on
 // the store's threads.
 
@@ -42,5 +44,17 @@ Result<std::optional<std::string>> read_checked_history(KeyValueStore::Reader& r
                                                         DirectoryCache& cache, PageId page,
                                                         std::string_view buffered,
                                                         const Snapshot& held);
+
+struct RollbackScan {
+  // The new values of the keys that change.
+  std::map<std::string, std::string> values;
+  // Absent after the last page.
+  std::optional<PageId> next_page;
+};
+
+// Computes the first pages from first_page on, and their directory, without the revisions outside
+// the closed snapshot `kept`. Fails with kSnapshotTooOld if a page's version has been collected.
+Result<RollbackScan> scan_for_rollback(KeyValueStore::Reader& reader, PageId first_page,
+                                       std::size_t byte_limit, const Snapshot& kept);
 
 }  // namespace quorate

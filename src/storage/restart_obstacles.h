@@ -16,9 +16,14 @@ struct RestartObstacles {
   bool lacks_intact_disks = false;
   // No replica holds this entry (E1).
   std::optional<AppliedEntry> lost_entry;
+  // Those of missing_nodes that have other forced restarts (R6), or conflicting logs (E4).
+  NodeSet foreign_nodes;
+  NodeSet conflicting_nodes;
 
   // Returns whether the fault limit was exceeded, so that waiting does not help.
-  [[nodiscard]] bool shows_loss() const { return lacks_intact_disks || lost_entry; }
+  [[nodiscard]] bool shows_loss() const {
+    return lacks_intact_disks || lost_entry || conflicting_nodes.any();
+  }
 
   // Returns an empty string if there is no obstacle.
   [[nodiscard]] std::string format_description(const Membership& membership) const;

@@ -34,7 +34,7 @@ SegmentReplica::SegmentReplica(NodeContext& context, const StorageOptions& optio
       scrubber_(context, database, options.scrub_bytes),
       origin_scanner_(database, context.get_history_guard()),
       reclaimer_(database, [this](SegmentId segment) { return is_obsolete(segment); }),
-      retention_(context, options.silent_writer_timeout),
+      retention_(context, options.silent_writer_timeout, options.checkpoint_interval),
       ranking_(context),
       prober_(context, ranking_, [this](const SyncTargets& targets) { handle_targets(targets); }),
       fetcher_(context, ranking_, *this),
@@ -140,8 +140,8 @@ void SegmentReplica::tick() {
   if (is_gossip_tick()) context_.send(context_.get_placement().get_storage_nodes(), make_report());
   if (!context_.is_heartbeat_tick()) return;
   reclaimer_.start_step();
-  scrubber_.start_step();
-  if (std::optional<RetainedSnapshots> retained = retention_.find_retained_snapshots()) {
+  if (is_history_confirmed()) scrubber_.start_step();
+  if (std::optional<RetainedSnapshots> retained = retention_.take_due_snapshots(get_applied())) {
     database_.set_retained_snapshots(std::move(*retained));
   }
 }
@@ -204,6 +204,11 @@ void SegmentReplica::handle(NodeId /*sender*/, const AbortNotice& notice) {
 void SegmentReplica::handle(NodeId /*sender*/, const CommitNotice& notice) {
   const LogIndex applied_index = applied_.at(notice.slot).position.index;
   if (notice.position.index <= applied_index || pages_.is_full()) return;
+  // E4: the fetcher checks that the entries of another epoch continue the applied ones.
+  if (!is_in_epoch(notice.slot, notice.position.epoch, notice.low_water_mark)) {
+    fetcher_.fetch_entries_through(notice.slot, notice.position);
+    return;
+  }
   absl::InlinedVector<const AttemptRecords*, 64> attempts;
   for (const AttemptSequence sequence : notice.sequences) {
     if (const auto* attempt = votes_.find_attempt(notice.slot, notice.position.epoch, sequence)) {
@@ -281,7 +286,8 @@ void SegmentReplica::serve_waiting_reads() {
 }
 
 void SegmentReplica::serve_read(NodeId requester, const PageRequest& request) {
-  if (!inventory_.is_complete(get_segment(request.page)) || running_read_count_ == kMaxReadCount) {
+  if (!inventory_.is_complete(get_segment(request.page)) || !is_history_confirmed() ||
+      running_read_count_ == kMaxReadCount) {
     context_.send(requester, PageReply{.nonce = request.nonce});
     return;
   }

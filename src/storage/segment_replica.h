@@ -59,7 +59,9 @@ class SegmentReplica final : private LogConsumer {
   void handle(NodeId /*sender*/, const CheckpointRequest& request) {
     requested_checkpoint_.unite(request.entries);
   }
-  void handle(NodeId sender, const CopyPagesRequest& request) { copier_.handle(sender, request); }
+  void handle(NodeId sender, const CopyPagesRequest& request) {
+    if (is_history_confirmed()) copier_.handle(sender, request);
+  }
   void handle(NodeId /*sender*/, CopyPagesReply reply) {
     copier_.handle(reply);
     repairer_.handle(reply);
@@ -78,10 +80,15 @@ class SegmentReplica final : private LogConsumer {
   [[nodiscard]] LogPosition get_received(Slot slot) const override {
     return applied_.at(slot).position;
   }
+  [[nodiscard]] AttemptSequence get_low_water_mark(Slot slot) const override {
+    return applied_.at(slot).low_water_mark;
+  }
   [[nodiscard]] bool needs_history() const override { return true; }
   void receive_entry(Slot slot, LogEntry entry) override;
   void skip_through(Slot slot, const EntryHeader& header) override;
 
+  // Returns whether a sync_logs round has shown that the page store has the logs' history (E4).
+  [[nodiscard]] bool is_history_confirmed() const { return previous_targets_.has_value(); }
   void handle_targets(const SyncTargets& targets);
   void apply_attempt(Slot slot, LogPosition position, const AttemptRecords& attempt);
   void advance(Slot slot, const LogProgress& progress);

@@ -77,4 +77,17 @@ std::optional<RetainedSnapshots> SnapshotRetention::find_retained_snapshots() co
   return retained;
 }
 
+std::optional<RetainedSnapshots> SnapshotRetention::take_due_snapshots(const Snapshot& applied) {
+  std::optional<RetainedSnapshots> current = find_retained_snapshots();
+  if (!current) delayed_snapshots_.reset();
+  // The hold of an older snapshot takes effect at once.
+  const bool has_older_snapshot =
+      current && delayed_snapshots_ && !current->horizon.includes(delayed_snapshots_->horizon);
+  if (!has_older_snapshot && context_.get_time() < due_time_) return std::nullopt;
+  due_time_ = context_.get_time() + collection_delay_;
+  std::optional<RetainedSnapshots> due = std::exchange(delayed_snapshots_, current);
+  if (has_older_snapshot) return current;
+  return due && applied.includes(due->horizon) ? std::move(due) : std::nullopt;
+}
+
 }  // namespace quorate

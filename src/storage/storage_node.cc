@@ -54,9 +54,13 @@ void StorageNode::handle_membership_change() {
 }
 
 void StorageNode::start_segments() {
-  if (segments_ || !database_.is_open()) return;
+  if (segments_ || is_rolling_back_ || !database_.is_open()) return;
   if (get_placement().get_version() == 0) {
     if (is_wal_lost()) spdlog::error("the WAL is lost: only the page store has data");
+    return;
+  }
+  if (needs_page_rollback()) {
+    start_page_rollback();
     return;
   }
   const LogPositions checkpointed = get_positions(database_.get_checkpoint().logs);
@@ -66,19 +70,20 @@ void StorageNode::start_segments() {
 }
 
 void StorageNode::tick() {
-  logs_.tick();
+  logs_.tick(database_.get_checkpoint());
   if (segments_) segments_->tick();
   if (!context_.is_heartbeat_tick()) return;
   StorageStatus status = get_status();
-  context_.send_status({.info = context_.get_info(),
-                        .is_ready = status.is_ready,
-                        .is_disk_stalled = status.is_disk_stalled,
-                        .free_space = free_space_,
-                        .incomplete_segments = std::move(status.incomplete_segments),
-                        .is_voting = status.is_voting,
-                        .is_serving_pages = status.is_serving_pages,
-                        .accepts_appends = logs_.has_log_capacity() &&
-                                           !is_stalled(logs_.get_wal().get_write_start_time())});
+  context_.send_status(
+      {.info = context_.get_info(),
+       .is_ready = status.is_ready,
+       .is_disk_stalled = status.is_disk_stalled || !status.page_store_error.empty(),
+       .free_space = free_space_,
+       .incomplete_segments = std::move(status.incomplete_segments),
+       .is_voting = status.is_voting,
+       .is_serving_pages = status.is_serving_pages,
+       .accepts_appends =
+           logs_.has_log_capacity() && !is_stalled(logs_.get_wal().get_write_start_time())});
 }
 
 bool StorageNode::is_wal_lost() const {
@@ -98,6 +103,7 @@ StorageStatus StorageNode::get_status() const {
                        .damaged_range_count = database_.get_damage().get_range_count(),
                        .page_store_error = database_.get_open_error(),
                        .is_wal_lost = is_wal_lost(),
+                       .is_rolling_back = is_rolling_back_,
                        .halt = context_.get_history_guard().get_halt()};
   if (segments_) {
     status.are_logs_active = logs_.is_active();
@@ -123,22 +129,77 @@ std::optional<LogPositions> StorageNode::get_stored_positions() const {
   return stored;
 }
 
-std::optional<DiskSummary> StorageNode::get_disk_summary() const {
+bool StorageNode::has_active_log() const {
+  return std::ranges::any_of(logs_.get_durable_positions(),
+                             [](const auto& position) { return position.has_value(); });
+}
+
+std::optional<DiskSummary> StorageNode::get_disk_summary(const Snapshot& available) const {
   const std::optional<LogPositions> held = context_.get_history_guard().get_held_positions();
   if (!held) return std::nullopt;
-  return DiskSummary{.logs = logs_.get_summaries(),
+  return DiskSummary{.logs = logs_.get_summaries(available),
                      .held_positions = *held,
+                     .checkpoint = database_.get_checkpoint(),
                      .forced_restarts = context_.get_history_guard().get_forced_restarts()};
 }
 
-Result<void> StorageNode::force_restart(const ForcedRestartList& list) {
-  if (list.restarts.empty() || !segments_ ||
-      !context_.get_history_guard().adopt_forced_restarts(list)) {
+Result<void> StorageNode::force_restart(const ForcedRestartPlan& plan) {
+  HistoryGuard& guard = context_.get_history_guard();
+  const std::vector<ForcedRestart>& restarts = plan.list.restarts;
+  const auto adopt_plan = [&] {
+    // An entry that has arrived since the planning may be acknowledged, so it must not be erased.
+    const std::optional<LogPositions> held = guard.get_held_positions();
+    return segments_ && held &&
+           std::ranges::equal(*held, plan.held_positions, std::ranges::less_equal()) &&
+           !logs_.has_discarded_base(restarts.back()) &&
+           guard.adopt_forced_restarts(plan.list, /*erases_entries=*/true);
+  };
+  if (restarts.empty() || (restarts != guard.get_forced_restarts().restarts && !adopt_plan())) {
     return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                       "the node's state has changed since the restart was planned");
   }
-  logs_.exclude_nodes(list.restarts.back().excluded_nodes);
+  logs_.exclude_nodes(restarts.back().excluded_nodes);
   return {};
+}
+
+void StorageNode::handle_forced_restart() {
+  HistoryGuard& guard = context_.get_history_guard();
+  const bool has_discarded_entries = guard.get_forced_restarts().restarts.back().discards_any_entry(
+      guard.get_held_positions().value_or(LogPositions()));
+  logs_.handle_forced_restart();
+  if (!has_discarded_entries) return;
+  guard.halt(HaltCause::kFenced, "erasing the entries that the forced restart has discarded");
+  logs_.run_when_durable([&guard] {
+    guard.halt(HaltCause::kStaleProcess,
+               "the process holds entries that a forced restart has discarded");
+  });
+}
+
+bool StorageNode::needs_page_rollback() const {
+  const auto& restarts = context_.get_history_guard().get_forced_restarts().restarts;
+  const LogPositions checkpointed = get_positions(database_.get_checkpoint().logs);
+  const auto restart = std::ranges::find_if(restarts, [&](const ForcedRestart& candidate) {
+    return candidate.discards_any_entry(checkpointed);
+  });
+  return restarts.end() - restart == 1 &&
+         std::ranges::count(restart->excluded_nodes, context_.get_self()) == 0 &&
+         std::ranges::max(logs_.get_last_positions()).epoch < restart->boundary_epoch;
+}
+
+void StorageNode::start_page_rollback() {
+  HistoryGuard& guard = context_.get_history_guard();
+  const auto finish = [this, &guard](const Result<void>& result) {
+    if (result) {
+      is_rolling_back_ = false;
+      start_segments();
+      return;
+    }
+    guard.halt(HaltCause::kFenced,
+               "fenced: a page version that a forced restart has kept is already collected");
+  };
+  is_rolling_back_ = true;
+  rollback_.emplace(context_.get_loop(), database_, guard.get_forced_restarts().restarts.back(),
+                    finish);
 }
 
 void StorageNode::handle_disconnect(NodeId peer) {
@@ -182,9 +243,16 @@ void StorageNode::dispatch(NodeId sender, T& message) {
 
 void StorageNode::dispatch(NodeId sender, SyncRequest& request) {
   if (request.applied) logs_.record_applied(sender, *request.applied);
+  const auto last_positions = logs_.get_durable_positions();
+  for (const Slot slot : logs_.find_conflicts(request.received)) {
+    // A replica that is not active may itself be the one with another history.
+    if (!last_positions.at(slot)) continue;
+    const EpochRange& lost = request.received[slot].epochs.back();
+    context_.get_history_guard().report_lost_entry({sender, slot, {lost.epoch, lost.last_index}});
+  }
   context_.send(sender, SyncReply{.nonce = request.nonce,
                                   .is_serving_pages = segments_ && segments_->is_serving_pages(),
-                                  .last_positions = logs_.get_durable_positions()});
+                                  .last_positions = last_positions});
 }
 
 }  // namespace quorate

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "storage/log_store.h"
+#include "storage/page_rollback.h"
 #include "storage/segment_replica.h"
 
 namespace quorate {
@@ -30,6 +31,8 @@ struct StorageStatus {
   std::string page_store_error;
   // The page store has been used, but neither the WAL nor a peer has supplied a membership.
   bool is_wal_lost = false;
+  // See PageRollback.
+  bool is_rolling_back = false;
   // Every log replica has completed its restart.
   bool are_logs_active = false;
   RestartObstacles restart_obstacles;
@@ -61,17 +64,31 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
     return context_.get_history_guard();
   }
 
-  // Returns nothing until the page store is open.
-  [[nodiscard]] std::optional<DiskSummary> get_disk_summary() const;
-  // R5: restarts the logs without the nodes that the last element of list excludes.
-  Result<void> force_restart(const ForcedRestartList& list);
+  // Returns nothing until the page store is open. See LogSummary for available.
+  [[nodiscard]] std::optional<DiskSummary> get_disk_summary(const Snapshot& available) const;
+  // R5: restarts the logs without the nodes that the last element of plan.list excludes. A node
+  // that
+  // holds entries which that discards erases them, and then needs a new process and this call
+  // again.
+  Result<void> force_restart(const ForcedRestartPlan& plan);
 
  private:
   void handle_message(NodeId sender, std::string_view encoded) override;
   void handle_disconnect(NodeId peer) override;
   void handle_long_transfer(NodeId peer) override { logs_.handle_long_transfer(peer); }
   [[nodiscard]] std::optional<LogPositions> get_stored_positions() const override;
-  void handle_forced_restart() override { logs_.handle_forced_restart(); }
+  [[nodiscard]] LogHistories get_log_histories(std::size_t chosen_epoch_count) const override {
+    return logs_.get_histories(chosen_epoch_count);
+  }
+  [[nodiscard]] bool has_conflict(const LogHistories& histories) const override {
+    return !logs_.find_conflicts(histories).empty();
+  }
+  [[nodiscard]] bool has_active_log() const override;
+  void handle_forced_restart() override;
+  // Returns whether this node took part in the latest forced restart, and has yet to erase the page
+  // versions that it has discarded.
+  [[nodiscard]] bool needs_page_rollback() const;
+  void start_page_rollback();
   void handle_membership_change();
   void start_segments();
   void tick();
@@ -90,7 +107,9 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   LogStore logs_;
   PageDatabase database_;
   FreeSpace free_space_ = FreeSpace::kAmple;
-  // Absent until database_ has opened and there is a membership.
+  std::optional<PageRollback> rollback_;
+  bool is_rolling_back_ = false;
+  // Absent until database_ has opened, there is a membership, and any rollback has finished.
   std::optional<SegmentReplica> segments_;
 };
 

@@ -9,9 +9,9 @@ constexpr std::size_t kMaxQueuedBytesPerLog = std::size_t{64} << 20U;
 
 }  // namespace
 
-LogPosition LogApplier::get_received(Slot slot) const {
+const EntryHeader& LogApplier::get_received_header(Slot slot) const {
   const Log& log = logs_.at(slot);
-  return log.queue.empty() ? log.applied.position : log.queue.back().header.position;
+  return log.queue.empty() ? log.applied : log.queue.back().header;
 }
 
 void LogApplier::offer_entry(Slot slot, LogEntry entry) {

@@ -50,7 +50,13 @@ class LogApplier final : public LogConsumer {
     LogIndex offered_index = 0;
   };
 
-  [[nodiscard]] LogPosition get_received(Slot slot) const override;
+  [[nodiscard]] const EntryHeader& get_received_header(Slot slot) const;
+  [[nodiscard]] LogPosition get_received(Slot slot) const override {
+    return get_received_header(slot).position;
+  }
+  [[nodiscard]] AttemptSequence get_low_water_mark(Slot slot) const override {
+    return get_received_header(slot).low_water_mark;
+  }
   [[nodiscard]] LogIndex get_delivered_index(Slot slot) const override {
     return logs_.at(slot).offered_index;
   }

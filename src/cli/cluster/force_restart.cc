@@ -31,12 +31,7 @@ Result<std::vector<NodeConfig>> select_participants(const ClusterConfig& config,
     }
     std::erase(nodes, excluded);
   }
-  if (nodes.size() < kQuorum) {
-    return make_restart_refusal(fmt::format(
-        "{} storage nodes remain, and {} are required. Start lost nodes with empty directories "
-        "first",
-        nodes.size(), kQuorum));
-  }
+  if (nodes.size() < kQuorum) return make_quorum_refusal(nodes.size(), "storage nodes");
   return nodes;
 }
 
@@ -77,7 +72,12 @@ Result<void> check_participant(const Participant& participant,
   const auto& [node, report] = participant;
   if (report.is_fenced) return make_restart_refusal(fmt::format("{} is fenced", node.name));
   for (const Participant& peer : participants) {
-    if (std::ranges::count(report.awaited_nodes, peer.node.id) > 0 && !may_withhold_replies(peer)) {
+    // R6: nodes with different forced restarts drop each other's messages.
+    const bool has_other_restarts =
+        report.disk && peer.report.disk &&
+        report.disk->forced_restarts.restarts != peer.report.disk->forced_restarts.restarts;
+    if (std::ranges::count(report.awaited_nodes, peer.node.id) > 0 && !may_withhold_replies(peer) &&
+        !has_other_restarts) {
       return make_restart_refusal(fmt::format("{} does not reach {}", node.name, peer.node.name));
     }
     if (report.membership != peer.report.membership) {
@@ -89,8 +89,8 @@ Result<void> check_participant(const Participant& participant,
   return {};
 }
 
-Result<ForcedRestartList> plan_restart(const std::vector<Participant>& participants) {
-  std::map<NodeId, DiskSummary> disks;
+Result<DiskSummaries> collect_disks(const std::vector<Participant>& participants) {
+  DiskSummaries disks;
   bool is_blocked = false;
   for (const Participant& participant : participants) {
     const auto& [node, report] = participant;
@@ -102,14 +102,35 @@ Result<ForcedRestartList> plan_restart(const std::vector<Participant>& participa
     is_blocked |= report.shows_loss || !report.awaited_nodes.empty();
   }
   if (!is_blocked) return make_restart_refusal("none of the remaining nodes is waiting for one");
+  return disks;
+}
+
+Result<ForcedRestartPlan> plan_restart(const ClusterConfig& config,
+                                       const std::vector<NodeConfig>& nodes) {
+  ControlRequest request{.describes_disk = true};
+  std::vector<Participant> participants = TRY(call_participants(config, nodes, request));
+  request.available_entries = find_available_entries(TRY(collect_disks(participants)));
+  participants = TRY(call_participants(config, nodes, request));
+  const DiskSummaries disks = TRY(collect_disks(participants));
+  if (find_available_entries(disks) != request.available_entries) {
+    return make_restart_refusal("the logs of the remaining nodes are still growing");
+  }
   return plan_forced_restart(participants.front().report.membership, disks, std::random_device()());
 }
 
-void print_warning(const ForceRestartOptions& options, const ForcedRestart& restart) {
+void print_warning(const ForceRestartOptions& options, const ForcedRestartPlan& plan) {
   fmt::print(stderr, "WARNING: a forced restart can lose acknowledged commits.\n");
+  const ForcedRestart& restart = plan.list.restarts.back();
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    if (const LogIndex index = restart.last_positions.at(slot).index; index > 0) {
-      fmt::print(stderr, "  log {} is kept through entry {}\n", slot, index);
+    const LogPosition held = plan.held_positions.at(slot);
+    if (held.index == 0) continue;
+    fmt::print(stderr, "  log {} is kept through entry {}\n", slot,
+               restart.last_positions.at(slot).index);
+    if (restart.discards_entry(slot, held)) {
+      fmt::print(stderr,
+                 "    its entries through {} are ERASED from the remaining disks, because the logs "
+                 "lack them or their dependencies\n",
+                 held.index);
     }
   }
   fmt::print(stderr,
@@ -124,24 +145,28 @@ void print_warning(const ForceRestartOptions& options, const ForcedRestart& rest
              fmt::join(options.excluded_names, ", "));
 }
 
-Result<void> wait_for_markers(const ClusterConfig& config, const std::vector<NodeConfig>& nodes,
-                              Epoch boundary_epoch) {
-  const auto has_markers = [&](const Participant& participant) {
-    const std::optional<DiskSummary>& disk = participant.report.disk;
-    return disk && std::ranges::all_of(disk->logs, [&](const LogSummary& log) {
-             return log.last_header.position.epoch > boundary_epoch;
-           });
+// Repeats the plan, because a node that erases entries starts a new process.
+Result<void> check_markers(const ClusterConfig& config, const std::vector<NodeConfig>& nodes,
+                           const ForcedRestartPlan& plan) {
+  const auto has_marker = [&](const LogSummary& log) {
+    return log.last.epoch > plan.list.restarts.back().boundary_epoch;
   };
+  for (const auto& [node, report] :
+       TRY(call_participants(config, nodes, {.describes_disk = true, .forced_restart = plan}))) {
+    if (report.disk && !report.is_fenced && std::ranges::all_of(report.disk->logs, has_marker))
+      continue;
+    return make_error(ErrorCode::kUnavailable, "the logs of {} have not restarted after {} s: {}",
+                      node.name, kRestartTimeout / std::chrono::seconds(1), report.detail);
+  }
+  return {};
+}
+
+Result<void> wait_for_markers(const ClusterConfig& config, const std::vector<NodeConfig>& nodes,
+                              const ForcedRestartPlan& plan) {
   const auto deadline = std::chrono::steady_clock::now() + kRestartTimeout;
   for (;; std::this_thread::sleep_for(kPollInterval)) {
-    const auto participants = TRY(call_participants(config, nodes, {.describes_disk = true}));
-    const auto pending = std::ranges::find_if_not(participants, has_markers);
-    if (pending == participants.end()) return {};
-    if (std::chrono::steady_clock::now() > deadline) {
-      return make_error(ErrorCode::kUnavailable, "the logs of {} have not restarted after {} s: {}",
-                        pending->node.name, kRestartTimeout / std::chrono::seconds(1),
-                        pending->report.detail);
-    }
+    Result<void> result = check_markers(config, nodes, plan);
+    if (result || std::chrono::steady_clock::now() > deadline) return result;
   }
 }
 
@@ -149,15 +174,14 @@ Result<void> wait_for_markers(const ClusterConfig& config, const std::vector<Nod
 
 Result<void> force_restart(const ClusterConfig& config, const ForceRestartOptions& options) {
   const std::vector<NodeConfig> nodes = TRY(select_participants(config, options));
-  const auto participants = TRY(call_participants(config, nodes, {.describes_disk = true}));
-  const ForcedRestartList list = TRY(plan_restart(participants));
-  print_warning(options, list.restarts.back());
+  const ForcedRestartPlan plan = TRY(plan_restart(config, nodes));
+  print_warning(options, plan);
   if (!options.accepts_data_loss) {
     return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                       "nothing was changed; add --accept-data-loss to continue");
   }
-  TRY(call_participants(config, nodes, {.forced_restarts = list}));
-  TRY(wait_for_markers(config, nodes, list.restarts.back().boundary_epoch));
+  TRY(call_participants(config, nodes, {.forced_restart = plan}));
+  TRY(wait_for_markers(config, nodes, plan));
   fmt::print("the commit logs have restarted\n");
   return {};
 }

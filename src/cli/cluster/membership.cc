@@ -1,6 +1,8 @@
 #include "cli/cluster/membership.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <ctime>
@@ -9,6 +11,7 @@
 #include "cli/cluster/init.h"
 #include "cli/cluster/status.h"
 #include "node/cluster_file.h"
+#include "runtime/file.h"
 
 namespace quorate {
 namespace {
@@ -72,8 +75,81 @@ std::uint8_t find_smallest_zone(const std::vector<NodeConfig>& nodes) {
   return std::ranges::min_element(node_counts) - node_counts.begin();
 }
 
-}  // namespace
+Failure make_outdated_error(NodeId node, std::string_view change) {
+  return make_error(ErrorCode::kConfigFileError,
+                    "the cluster file is outdated: it does not show that the node with id {} was "
+                    "{}. Use the file that the last command has written",
+                    get_node_index(node), change);
+}
 
+// The running nodes would disconnect the nodes that a published file omits or has at an old
+// address.
+Result<void> check_is_current(const ClusterConfig& config, const ClusterStatus& status) {
+  const auto is_removed = [&](NodeId id) { return std::ranges::count(config.removed_ids, id) > 0; };
+  const auto is_omitted = [&](NodeId id) {
+    // Release 0.1.0 removed a drained node without adding it to removed_ids.
+    const Member* const member = status.membership.find_member(id);
+    const bool is_drained =
+        member != nullptr && member->is_draining && status.membership.count_groups(id) == 0;
+    return std::ranges::count(config.nodes, id, &NodeConfig::id) == 0 && !is_removed(id) &&
+           !is_drained;
+  };
+  for (const Member& member : status.membership.members) {
+    if (is_omitted(member.info.id)) return make_outdated_error(member.info.id, "added");
+  }
+  for (const NodeStatus& reporter : status.nodes) {
+    for (const KnownNode& known : reporter.known_nodes) {
+      const auto listed = std::ranges::find(config.nodes, known.id, &NodeConfig::id);
+      if (known.is_removed && !is_removed(known.id))
+        return make_outdated_error(known.id, "removed");
+      if (listed != config.nodes.end() && listed->generation < known.generation) {
+        return make_outdated_error(known.id, fmt::format("given generation {}", known.generation));
+      }
+      if (known.id >= get_node_id(NodeRole::kStorage, 0) && is_omitted(known.id)) {
+        return make_outdated_error(known.id, "added");
+      }
+    }
+  }
+  return {};
+}
+
+// A cluster file that is current, and that no other command changes while this object exists.
+struct LockedClusterFile {
+  FileDescriptor lock;
+  ClusterConfig config;
+  ClusterStatus status;
+};
+
+Result<LockedClusterFile> lock_cluster_file(const std::filesystem::path& path) {
+  // The lock is on the directory, because each change replaces the file.
+  const std::filesystem::path directory = (std::filesystem::current_path() / path).parent_path();
+  FileDescriptor lock = TRY(open_file(directory, O_RDONLY | O_DIRECTORY));
+  if (flock(lock.get_number(), LOCK_EX) != 0) return make_file_error("lock", directory);
+  ClusterConfig config = TRY(load_cluster_file(path));
+  ClusterStatus status = TRY(query_nodes(config));
+  TRY(check_is_current(config, status));
+  return LockedClusterFile{std::move(lock), std::move(config), std::move(status)};
+}
+
+Result<ClusterConfig> omit_node(ClusterConfig config, const NodeConfig& node) {
+  if (std::erase_if(config.nodes, [&](const NodeConfig& other) { return other.id == node.id; }) >
+          0 &&
+      node.role == NodeRole::kStorage) {
+    config.removed_ids.push_back(node.id);
+  }
+  if (const Result<void> result = validate_cluster_config(config); !result) {
+    return make_error(result.error()->code, "without {}: {}", node.name, result.error()->message);
+  }
+  return config;
+}
+
+// Removes a writer that is down from the membership.
+Result<void> remove_writer(const ClusterConfig& config, const NodeConfig& writer) {
+  TRY(check_is_down(TRY(query_nodes(config)), writer));
+  return commit_change(config, {MembershipChange::Kind::kRemoveWriter, writer.id});
+}
+
+// Rewrites the cluster file, issues certificates, and gives the running nodes the new addresses.
 Result<void> publish_nodes(const ClusterConfig& config, const std::filesystem::path& cluster_file,
                            std::span<const NodeConfig> uncertified_nodes) {
   TRY(update_cluster_file(config, cluster_file, uncertified_nodes));
@@ -88,9 +164,11 @@ Result<void> publish_nodes(const ClusterConfig& config, const std::filesystem::p
   return {};
 }
 
+}  // namespace
+
 Result<NodeConfig> add_node(const std::filesystem::path& cluster_file, const NewNode& request) {
-  ClusterConfig config = TRY(load_cluster_file(cluster_file));
-  const Membership membership = TRY(get_membership(TRY(query_nodes(config))));
+  auto [lock, config, status] = TRY(lock_cluster_file(cluster_file));
+  const Membership membership = TRY(get_membership(status));
   NodeConfig node = make_node_config(
       request.role, TRY(find_free_index(config, membership, request.role)), request.host);
   node.zone = request.zone.value_or(find_smallest_zone(get_nodes(config, request.role)));
@@ -126,16 +204,29 @@ Result<void> drain_node(const ClusterConfig& config, const NodeConfig& node) {
   }
 }
 
-Result<void> remove_writer(const ClusterConfig& config, const NodeConfig& writer) {
-  TRY(check_is_down(TRY(query_nodes(config)), writer));
-  return commit_change(config, {MembershipChange::Kind::kRemoveWriter, writer.id});
+Result<NodeConfig> remove_node(const std::filesystem::path& cluster_file, const std::string& name,
+                               absl::FunctionRef<Result<void>(const NodeConfig&)> stop_node) {
+  LockedClusterFile file = TRY(lock_cluster_file(cluster_file));
+  NodeConfig node = TRY(find_node(file.config, name));
+  TRY(omit_node(file.config, node));
+  // A drain can take hours, and may need other commands to finish.
+  file.lock = FileDescriptor();
+  const bool is_member = TRY(get_membership(file.status)).find_member(node.id) != nullptr;
+  if (node.role == NodeRole::kStorage && (is_member || !check_is_down(file.status, node))) {
+    TRY(drain_node(file.config, node));
+  }
+  TRY(stop_node(node));
+  if (node.role == NodeRole::kWriter) TRY(remove_writer(file.config, node));
+  file = TRY(lock_cluster_file(cluster_file));
+  TRY(publish_nodes(TRY(omit_node(file.config, node)), cluster_file, {}));
+  return node;
 }
 
 Result<void> move_node(const std::filesystem::path& cluster_file, const std::string& name,
                        const std::string& host) {
-  ClusterConfig config = TRY(load_cluster_file(cluster_file));
+  auto [lock, config, status] = TRY(lock_cluster_file(cluster_file));
   NodeConfig node = TRY(find_node(config, name));
-  TRY(check_is_down(TRY(query_nodes(config)), node));
+  TRY(check_is_down(status, node));
   const auto position = std::ranges::find(config.nodes, node);
   node.address.host = host;
   node.generation = get_next_generation(node);

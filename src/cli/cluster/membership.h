@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -17,10 +19,6 @@ struct NewNode {
   std::optional<std::uint8_t> zone;
 };
 
-// Rewrites the cluster file, issues certificates, and gives the running nodes the new addresses.
-Result<void> publish_nodes(const ClusterConfig& config, const std::filesystem::path& cluster_file,
-                           std::span<const NodeConfig> uncertified_nodes);
-
 // Adds a node to the cluster file and issues its certificate. It joins once it is started.
 Result<NodeConfig> add_node(const std::filesystem::path& cluster_file, const NewNode& request);
 
@@ -31,8 +29,10 @@ Result<void> set_node_draining(const ClusterConfig& config, const NodeConfig& no
 // Drains a storage node, and prints the progress until it holds no replica.
 Result<void> drain_node(const ClusterConfig& config, const NodeConfig& node);
 
-// Removes a writer that is down from the membership.
-Result<void> remove_writer(const ClusterConfig& config, const NodeConfig& writer);
+// Drains a storage node, calls stop_node, and removes the node from the membership if it is a
+// writer, and from the cluster file.
+Result<NodeConfig> remove_node(const std::filesystem::path& cluster_file, const std::string& name,
+                               absl::FunctionRef<Result<void>(const NodeConfig&)> stop_node);
 
 // Gives a node that is down another host and certificate. Needs no quorum. The caller attests that
 // its process is dead.

@@ -111,25 +111,45 @@ Json convert_node_status(const NodeStatus& status, const Membership& membership)
   return json;
 }
 
-}  // namespace
-
-Result<ClusterStatus> query_nodes(const ClusterConfig& config) {
+Result<std::vector<Result<NodeReport>>> collect_reports(const ClusterConfig& config) {
   std::vector<ControlCall> calls;
   calls.reserve(config.nodes.size());
   for (const NodeConfig& node : config.nodes) {
     calls.push_back({.node = node});
   }
-  const std::vector<Result<NodeReport>> reports = TRY(call_nodes(config, calls, kStatusTimeout));
+  return call_nodes(config, calls, kStatusTimeout);
+}
+
+ClusterStatus summarize_reports(const ClusterConfig& config,
+                                const std::vector<Result<NodeReport>>& reports) {
   ClusterStatus status{.membership = {.segment_count = config.segment_count}};
   for (std::size_t index = 0; index < reports.size(); ++index) {
     const Result<NodeReport>& report = reports[index];
     status.nodes.push_back(create_node_status(config, config.nodes[index], report));
-    if (report && report->membership.version > status.membership.version) {
+    // A forced restart may have discarded the membership of a fenced node.
+    if (report && !report->is_fenced && report->membership.version > status.membership.version) {
       status.membership = report->membership;
     }
   }
   count_segments(status);
   return status;
+}
+
+// A node that was started by hand holds no lock, and the directory of a running one may be renamed.
+bool is_own_report(const ClusterDirectory& directory, const NodeConfig& node,
+                   const NodeReport& report) {
+  std::error_code ignored_error;
+  return directory.find_process(node) == report.pid ||
+         std::filesystem::equivalent(directory.get_cluster_file(), report.cluster_file,
+                                     ignored_error) ||
+         std::filesystem::equivalent(directory.get_data_directory(node), report.data_directory,
+                                     ignored_error);
+}
+
+}  // namespace
+
+Result<ClusterStatus> query_nodes(const ClusterConfig& config) {
+  return summarize_reports(config, TRY(collect_reports(config)));
 }
 
 Result<Membership> get_membership(const ClusterStatus& status) {
@@ -139,13 +159,34 @@ Result<Membership> get_membership(const ClusterStatus& status) {
 
 Result<ClusterStatus> get_cluster_status(const std::filesystem::path& data_directory) {
   const ClusterDirectory directory(data_directory);
-  ClusterStatus status = TRY(query_nodes(TRY(directory.load_config())));
+  const ClusterConfig config = TRY(directory.load_config());
+  std::vector<Result<NodeReport>> reports = TRY(collect_reports(config));
+  NodeSet taken_nodes;
+  for (std::size_t index = 0; index < reports.size(); ++index) {
+    const NodeConfig& node = config.nodes[index];
+    if (!reports[index] || is_own_report(directory, node, *reports[index])) continue;
+    taken_nodes.set(get_node_index(node.id));
+    reports[index] =
+        make_error(ErrorCode::kUnavailable, "its address is in use by process {} of {}",
+                   reports[index]->pid, reports[index]->cluster_file);
+  }
+  ClusterStatus status = summarize_reports(config, reports);
   for (NodeStatus& node : status.nodes) {
     node.pid = directory.find_process(node.node);
     node.data_directory = directory.get_data_directory(node.node);
-    if (!node.pid && node.state == NodeState::kDown) node.detail = "not running";
+    node.is_address_taken = taken_nodes.test(get_node_index(node.node.id));
+    if (!node.pid && node.state == NodeState::kDown && !node.is_address_taken)
+      node.detail = "not running";
   }
   return status;
+}
+
+Result<void> check_addresses_are_own(const std::filesystem::path& data_directory) {
+  const ClusterStatus status = TRY(get_cluster_status(data_directory));
+  const auto taken = std::ranges::find_if(status.nodes, &NodeStatus::is_address_taken);
+  if (taken == status.nodes.end()) return {};
+  return make_error(ErrorCode::kObjectNotInPrerequisiteState, "{}: {}", taken->node.name,
+                    taken->detail);
 }
 
 Result<ClusterStatus> get_remote_cluster_status(const std::filesystem::path& cluster_file) {

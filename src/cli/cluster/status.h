@@ -23,11 +23,14 @@ struct NodeStatus {
   std::vector<std::string> awaited_names;
   // See NodeReport.
   bool shows_loss = false;
+  std::vector<KnownNode> known_nodes;
   // Empty for a storage node.
   std::string dsn;
   // For a local cluster only.
   std::optional<pid_t> pid;
   std::optional<std::filesystem::path> data_directory;
+  // A process of another directory answers at the address of the node.
+  bool is_address_taken = false;
 };
 
 struct ClusterStatus {
@@ -42,6 +45,10 @@ struct ClusterStatus {
 Result<ClusterStatus> query_nodes(const ClusterConfig& config);
 Result<ClusterStatus> get_cluster_status(const std::filesystem::path& data_directory);
 Result<ClusterStatus> get_remote_cluster_status(const std::filesystem::path& cluster_file);
+
+// Fails if the nodes of another directory, such as the original of a copy, run at the addresses of
+// the local cluster.
+Result<void> check_addresses_are_own(const std::filesystem::path& data_directory);
 
 // Fails if no node has reported a membership.
 Result<Membership> get_membership(const ClusterStatus& status);

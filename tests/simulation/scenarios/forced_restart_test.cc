@@ -1,5 +1,7 @@
 // An operator's restart without absent replicas (R5, R6).
 
+#include "tests/simulation/cluster/forced_restart.h"
+
 #include <gmock/gmock.h>
 
 #include "tests/simulation/scenarios/log_scenario.h"
@@ -9,27 +11,6 @@ namespace quorate::simulation {
 namespace {
 
 using testing::HasSubstr;
-
-Result<ForcedRestartList> plan_restart(SimulatedCluster& cluster, const Nodes& participants) {
-  std::map<NodeId, DiskSummary> disks;
-  for (const NodeId node : participants) {
-    disks[node] =
-        cluster.find_storage(node)->storage_node.get_disk_summary().value_or(DiskSummary());
-  }
-  return plan_forced_restart(cluster.get_placement().get_membership(), disks,
-                             cluster.find_process(participants.front())->loop.generate_random());
-}
-
-// Returns the error's message, or an empty string.
-std::string force_restart(SimulatedCluster& cluster, const Nodes& participants) {
-  const Result<ForcedRestartList> list = plan_restart(cluster, participants);
-  if (!list) return list.error()->message;
-  for (const NodeId node : participants) {
-    const Result<void> result = cluster.find_storage(node)->storage_node.force_restart(*list);
-    if (!result) return result.error()->message;
-  }
-  return "";
-}
 
 class ForcedRestartTest : public LogScenario {
  protected:
@@ -187,7 +168,7 @@ TEST_F(ForcedRestartTest, OfTwoConcurrentOrdersNeitherSucceedsAndAThirdDoes) {
   EXPECT_EQ(increment_through_new_writer(), 2);
 }
 
-TEST_F(ForcedRestartTest, EntryThatDependsOnALostOneIsRefused) {
+TEST_F(ForcedRestartTest, EntryThatDependsOnALostOneIsDiscarded) {
   const NodeId holder = get_storage_id(5);
   const Nodes uninformed = select_storage({4, 5});
   commit(kWriterA, plan_increment({kX}));
@@ -207,15 +188,9 @@ TEST_F(ForcedRestartTest, EntryThatDependsOnALostOneIsRefused) {
   restore_images(old_images);
   restart(remaining_);
   run_for(1s);
-  EXPECT_THAT(force_restart(get_cluster(), remaining_),
-              HasSubstr("which no remaining replica holds"));
-
-  restore_images(old_images);
-  wipe({holder});
-  restart(remaining_);
-  run_for(1s);
   ASSERT_EQ(force_restart(get_cluster(), remaining_), "");
   EXPECT_EQ(increment_through_new_writer(), 2);
+  EXPECT_EQ(read_from_replica(holder, kX), 2);
 }
 
 TEST_F(ForcedRestartTest, OneIntactDiskIsSalvaged) {

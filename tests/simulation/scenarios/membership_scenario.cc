@@ -63,7 +63,7 @@ void MembershipScenario::publish(const Nodes& nodes) {
   for (Member& member : membership_.members) {
     member.is_draining = !member.info.slot && membership_.count_groups(member.info.id) == 0;
   }
-  Packet notice{Placement(membership_).get_id(), MembershipNotice{membership_}};
+  Packet notice{Placement(membership_).get_id(), MembershipNotice{.membership = membership_}};
   for (const NodeId node : nodes) {
     if (const StorageProcess* const process = get_cluster().find_storage(node)) {
       notice.history_id = process->storage_node.get_history_guard().get_history_id();

@@ -122,7 +122,7 @@ TEST_F(RestartTest, DamageInTheLastFramesOfThreeWalsLosesNothing) {
   expect_refusal();
   const auto get_last_index = [&](std::size_t node_index) {
     const StorageNode& node = get_cluster().find_storage(get_storage_id(node_index))->storage_node;
-    return node.get_disk_summary().value_or(DiskSummary()).held_positions.front().index;
+    return node.get_disk_summary({}).value_or(DiskSummary()).held_positions.front().index;
   };
   const LogIndex rolled_back_index = get_last_index(0);
 

@@ -145,14 +145,13 @@ class MissedCommitTest : public Scenario {
     EXPECT_EQ(run(kWriterB, make_interactive(plan_increment({kX}))), Outcome::kFailed);
   }
 
-  RuleId no_fetches_{};
-  RuleId no_writer_fetches_{};
-
- private:
   void adjust_options(ClusterOptions& options) override {
     options.storage.checkpoint_interval = 20ms;
     options.storage.log_retention_bytes = 1;
   }
+
+  RuleId no_fetches_{};
+  RuleId no_writer_fetches_{};
 };
 
 TEST_F(MissedCommitTest, WipedReplicasDoNotVoteBeforeApplyingTheLogs) {
@@ -176,7 +175,15 @@ TEST_F(MissedCommitTest, WriterThatSkipsTheCommitAbortsItsAttempt) {
   EXPECT_EQ(wait_for_outcome(stale), Outcome::kFailed);
 }
 
-TEST_F(MissedCommitTest, ReplicasThatSkipTheCommitRejectSnapshotsWithoutIt) {
+class MissedCommitWithFullLogsTest : public MissedCommitTest {
+  // Only then does a node drop entries that it has not checkpointed itself.
+  void adjust_options(ClusterOptions& options) override {
+    MissedCommitTest::adjust_options(options);
+    options.storage.max_log_bytes = 2;
+  }
+};
+
+TEST_F(MissedCommitWithFullLogsTest, ReplicasThatSkipTheCommitRejectSnapshotsWithoutIt) {
   drop<CopyPagesReply>(kAnyNode, kAnyNode);
   run_for(250ms);
   for (const NodeId node : get_cluster().get_storage_nodes()) {

@@ -1,0 +1,35 @@
+# ADMIN-5: A newer disk was merged into a rolled-back cluster
+
+## Found by
+
+An independent model tester, report `recovery`.
+
+## Symptom
+
+After a return to copies of every disk, one original disk at a full restart mixed both histories on all six
+replicas.
+
+## Cause
+
+Logs were compared by position. Two histories that continue the same copies use the same epochs and indexes.
+
+## Fix
+
+Rule E4. Each epoch has a random id in the high bits of its attempt sequences, so entries, commit notices and
+checkpoints carry it in their existing formats. Replicas keep the ids and index ranges of 256 epochs. Restart
+messages and the membership notices of a restarting node carry those of all its logs, and are dropped on a
+conflict in any: a check per log would still copy a log that only the other history had continued. A node
+serves no entries or pages before such a comparison.
+
+Two ids are equal with probability 1 in 65,534. A disk that is over 256 epochs ahead is not recognized, and
+neither is the membership of one that shares no log with its peer.
+
+## Cost
+
+Wire protocol 3, so the upgrade needs a full stop. One new WAL record. An attempt sequence takes up to 10
+bytes instead of about 3. The effect on throughput is unmeasured.
+
+## Test
+
+`RestartedHistoryTest.ColdStartChangesNoIntactDisk` and `ForeignDiskTest`. The simulator found no false
+conflict in 4,000 seeds.

@@ -1,0 +1,28 @@
+# ADMIN-6: One disk from a salvage elsewhere imposed its commits or fenced every node
+
+## Found by
+
+An independent model tester, report `recovery`.
+
+## Symptom
+
+Five intact nodes adopted a forced restart that nobody had run on them, or all became `fenced`.
+
+## Cause
+
+A node heeded any longer list of forced restarts from one peer.
+
+## Fix
+
+R6 now requires that the peer has an active log replica, or that four replicas of a log have sent the list. Up
+to three foreign disks achieve neither. An empty disk still adopts any list. `force-restart` refuses disks of
+different histories, and `cluster status` names them.
+
+## Cost
+
+A full restart waits for an operator if only three replicas have a forced restart and another has a disk from
+before it.
+
+## Test
+
+`ForeignDiskTest.SalvagedDiskDoesNotImposeItsCommits` and `SalvagedDiskHaltsNoNodeOfAWorkingCluster`.

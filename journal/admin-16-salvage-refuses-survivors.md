@@ -1,0 +1,33 @@
+# ADMIN-16: Salvage refused intact survivors
+
+## Found by
+
+An independent model tester, report `operations`.
+
+## Symptom
+
+`force-restart` refused for good, and advised emptying the only copy.
+
+## Cause
+
+It kept every log through its last entry, although a survivor can hold an entry without its dependencies, in
+its WAL and in its pages.
+
+## Fix
+
+R5 keeps the latest closed snapshot. A participant erases the later entries, starts a new process, and erases
+their page versions (`PageRollback`). It erases nothing that arrived after the planning. So that this is
+possible, a node keeps the entries after its checkpoint's closed snapshot, and collects page versions one
+checkpoint interval late and only up to what it has applied.
+
+If survivors stopped many seconds apart, the later one may have collected a kept version. It is then fenced.
+If a log was truncated past the snapshot, the command refuses and says to keep the directory.
+
+## Cost
+
+Page histories hold 3 to 6 s more of versions. Unmeasured.
+
+## Test
+
+`RandomSalvageTest`, `ForcedRestartTest.EntryThatDependsOnALostOneIsDiscarded` and
+`tests/regressions/salvage_refuses_intact_survivors.py`.

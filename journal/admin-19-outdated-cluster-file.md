@@ -1,0 +1,26 @@
+# ADMIN-19: `add-node` with an old cluster file stopped all writes
+
+## Found by
+
+An independent model tester, report `operations`.
+
+## Symptom
+
+The running nodes refused three storage nodes as removed.
+
+## Cause
+
+The command published the file's nodes without comparing them with the cluster's.
+
+## Fix
+
+`add-node`, `remove-node` and `move-node` refuse a file that lacks a member, or an addition, removal or
+generation that a running node knows.
+
+## Cost
+
+None.
+
+## Test
+
+`tests/regressions/add_node_with_old_cluster_file_stops_writes.py`.

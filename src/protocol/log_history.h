@@ -1,0 +1,57 @@
+#pragma once
+
+// Tells apart two histories of a log that have entries at the same positions, as after a rollback
+// of more than three disks (E4).
+
+#include <limits>
+#include <vector>
+
+#include "protocol/log_entry.h"
+
+namespace quorate {
+
+// Drawn at random by the owner of an epoch. It forms the high bits of the epoch's attempt
+// sequences, so every low-water mark shows it. Zero in an epoch from before protocol 3.
+using EpochId = std::uint16_t;
+
+// The low-water mark of an ended epoch whose id is unknown.
+inline constexpr AttemptSequence kEndedEpochSequence = std::numeric_limits<AttemptSequence>::max();
+
+[[nodiscard]] EpochId get_epoch_id(AttemptSequence sequence);
+// Returns the low-water mark of a new epoch's marker.
+[[nodiscard]] AttemptSequence make_first_sequence(std::uint64_t random_number);
+
+// The entries first_index to last_index have this epoch. It may have further ones.
+struct EpochRange {
+  Epoch epoch = 0;
+  EpochId id = 0;
+  LogIndex first_index = 0;
+  LogIndex last_index = 0;
+};
+
+// What one node knows about the epochs of one log.
+struct LogHistory {
+  // In ascending order.
+  std::vector<EpochRange> epochs;
+  // Later entries may still be replaced.
+  LogIndex chosen_index = 0;
+
+  // Returns whether the two give an epoch different ids, or a chosen entry different epochs. That
+  // is impossible within the fault limit.
+  [[nodiscard]] bool conflicts_with(const LogHistory& other) const;
+
+  // Returns the last chosen_epoch_count epochs that have a chosen entry, and the later ones.
+  [[nodiscard]] LogHistory get_suffix(std::size_t chosen_epoch_count) const;
+
+  // Makes header the last entry, and forgets the oldest epoch if there are too many.
+  void append_entry(const EntryHeader& header);
+  void erase_entries_after(LogIndex index);
+};
+
+// Indexed by slot, or empty.
+using LogHistories = std::vector<LogHistory>;
+
+// Returns the history that one chosen entry proves.
+[[nodiscard]] LogHistory make_entry_history(LogPosition position, AttemptSequence low_water_mark);
+
+}  // namespace quorate

@@ -1,0 +1,43 @@
+#include "protocol/log_history.h"
+
+#include <gtest/gtest.h>
+
+namespace quorate {
+namespace {
+
+LogHistory make_history(std::initializer_list<Epoch> epochs, LogIndex chosen_index,
+                        std::uint64_t random_number = 0) {
+  LogHistory history;
+  LogIndex index = 0;
+  for (const Epoch epoch : epochs) {
+    history.append_entry(
+        {.position = {epoch, ++index}, .low_water_mark = make_first_sequence(random_number)});
+  }
+  history.chosen_index = chosen_index;
+  return history;
+}
+
+TEST(LogHistoryTest, PrefixAndUnchosenEntriesDoNotConflict) {
+  const LogHistory history = make_history({1, 1, 3, 3}, 4);
+  EXPECT_FALSE(history.conflicts_with(make_history({1}, 1)));
+  EXPECT_FALSE(history.conflicts_with(make_history({1, 1, 1, 2}, 2)));
+}
+
+TEST(LogHistoryTest, ChosenEntryWithTwoEpochsConflicts) {
+  const LogHistory longer = make_history({1, 1, 1, 1, 3}, 5);
+  const LogHistory shorter = make_history({1, 2}, 2).get_suffix(1);
+  EXPECT_TRUE(longer.conflicts_with(shorter));
+  EXPECT_TRUE(shorter.conflicts_with(longer));
+}
+
+TEST(LogHistoryTest, EpochWithTwoIdsConflicts) {
+  EXPECT_TRUE(make_history({1, 1}, 2, 7).conflicts_with(make_history({1}, 0, 8)));
+}
+
+TEST(LogHistoryTest, EntryOfAnEndedEpochProvesNothing) {
+  EXPECT_FALSE(
+      make_history({1}, 1).conflicts_with(make_entry_history({1, 1}, kEndedEpochSequence)));
+}
+
+}  // namespace
+}  // namespace quorate

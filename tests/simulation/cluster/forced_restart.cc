@@ -1,0 +1,48 @@
+#include "tests/simulation/cluster/forced_restart.h"
+
+namespace quorate::simulation {
+namespace {
+
+DiskSummaries collect_disks(SimulatedCluster& cluster, const std::vector<NodeId>& participants,
+                            const Snapshot& available) {
+  DiskSummaries disks;
+  for (const NodeId node : participants) {
+    disks[node] = cluster.find_storage(node)->storage_node.get_disk_summary(available).value_or(
+        DiskSummary());
+  }
+  return disks;
+}
+
+Result<void> execute_restart(SimulatedCluster& cluster, const std::vector<NodeId>& participants) {
+  const ForcedRestartPlan plan = TRY(plan_restart(cluster, participants));
+  for (const NodeId node : participants) {
+    TRY(cluster.find_storage(node)->storage_node.force_restart(plan));
+  }
+  for (const NodeId node : participants) {
+    const HistoryGuard& guard = cluster.find_storage(node)->storage_node.get_history_guard();
+    if (!guard.get_halt()) continue;
+    CHECK(cluster.get_scheduler().run_until(
+        [&] { return guard.is_halted_by(HaltCause::kStaleProcess); }, std::chrono::seconds(10)));
+    cluster.crash_node(node);
+    cluster.start_node(node);
+    TRY(cluster.find_storage(node)->storage_node.force_restart(plan));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<ForcedRestartPlan> plan_restart(SimulatedCluster& cluster,
+                                       const std::vector<NodeId>& participants) {
+  const Snapshot available = find_available_entries(collect_disks(cluster, participants, {}));
+  return plan_forced_restart(cluster.get_placement().get_membership(),
+                             collect_disks(cluster, participants, available),
+                             cluster.find_process(participants.front())->loop.generate_random());
+}
+
+std::string force_restart(SimulatedCluster& cluster, const std::vector<NodeId>& participants) {
+  const Result<void> result = execute_restart(cluster, participants);
+  return result ? "" : result.error()->message;
+}
+
+}  // namespace quorate::simulation

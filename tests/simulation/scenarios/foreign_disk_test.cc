@@ -1,0 +1,150 @@
+// One disk from another history of the volume, beside five intact ones (E4, R6).
+
+#include <gmock/gmock.h>
+
+#include "tests/simulation/cluster/forced_restart.h"
+#include "tests/simulation/scenarios/log_scenario.h"
+
+namespace quorate::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr NodeId kForeignNode = get_storage_id(5);
+
+class ForeignDiskTest : public LogScenario {
+ protected:
+  void SetUp() override {
+    LogScenario::SetUp();
+    increment(kWriterA, 1);
+    disable_history_checks();
+    stop_cluster();
+    common_images_ = save_images(get_cluster().get_storage_nodes());
+  }
+
+  void increment(NodeId writer, int commit_count) {
+    for (int count = 0; count < commit_count; ++count) {
+      commit(writer, plan_increment({kX}));
+    }
+    run_for(1s);
+  }
+
+  void stop_cluster() {
+    crash(get_cluster().get_all_nodes(), CrashKind::kPowerLoss);
+    run_for(100ms);
+  }
+
+  void start_cluster() {
+    restart(get_cluster().get_storage_nodes());
+    run_for(2s);
+    restart({kWriterA});
+    run_for(1s);
+  }
+
+  // Keeps the disk of kForeignNode, and returns every disk to the state after SetUp.
+  void abandon_history() {
+    stop_cluster();
+    foreign_image_ = save_images({kForeignNode});
+    restore_images(common_images_);
+  }
+
+  void create_restarted_history(int epoch_count) {
+    start_cluster();
+    for (int count = 0; count < epoch_count; ++count) {
+      if (count > 0) restart({kWriterA});
+      increment(kWriterA, 5);
+    }
+  }
+
+  void create_salvaged_history() {
+    wipe(get_other_storage({kForeignNode}));
+    start_cluster();
+    ASSERT_EQ(force_restart(get_cluster(), get_cluster().get_storage_nodes()), "");
+    increment(kWriterA, 10);
+    abandon_history();
+  }
+
+  void start_foreign_node() {
+    restore_images(foreign_image_);
+    restart({kForeignNode});
+    run_for(2s);
+  }
+
+  // Also checks that the other disks keep expected_number.
+  void expect_refused_cold_start(std::int64_t expected_number) {
+    stop_cluster();
+    restore_images(foreign_image_);
+    start_cluster();
+    expect_refusal();
+    EXPECT_THAT(force_restart(get_cluster(), get_cluster().get_storage_nodes()),
+                HasSubstr("different histories"));
+    stop_cluster();
+    wipe({kForeignNode});
+    start_cluster();
+    EXPECT_EQ(read_number(kWriterA, kX), expected_number);
+  }
+
+ private:
+  DeviceImages common_images_;
+  DeviceImages foreign_image_;
+};
+
+// The parameters are the epoch count of the foreign history, and the commit count of the own one.
+class RestartedHistoryTest : public ForeignDiskTest,
+                             public testing::WithParamInterface<std::tuple<int, int>> {
+ protected:
+  void SetUp() override {
+    ForeignDiskTest::SetUp();
+    create_restarted_history(std::get<0>(GetParam()));
+    abandon_history();
+    start_cluster();
+    increment(kWriterA, std::get<1>(GetParam()));
+  }
+};
+
+TEST_P(RestartedHistoryTest, ColdStartChangesNoIntactDisk) {
+  expect_refused_cold_start(1 + std::get<1>(GetParam()));
+}
+
+TEST_P(RestartedHistoryTest, RunningClusterReportsTheLoss) {
+  start_foreign_node();
+  expect_refusal();
+  EXPECT_THAT(get_halt_description(get_storage_id(0)), HasSubstr("which node5 has applied"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Lengths, RestartedHistoryTest,
+                         testing::Combine(testing::Values(1, 4), testing::Values(2, 5, 40)));
+
+TEST_F(ForeignDiskTest, LogThatOnlyTheForeignHistoryHasContinuedIsNotCopied) {
+  start_cluster();
+  stop_cluster();
+  const DeviceImages images_with_closed_log = save_images(get_cluster().get_storage_nodes());
+  create_restarted_history(1);
+  restart({kWriterB});
+  increment(kWriterB, 5);
+  abandon_history();
+  restore_images(images_with_closed_log);
+  start_cluster();
+  increment(kWriterA, 2);
+  expect_refused_cold_start(3);
+}
+
+TEST_F(ForeignDiskTest, SalvagedDiskDoesNotImposeItsCommits) {
+  create_salvaged_history();
+  expect_refused_cold_start(1);
+}
+
+TEST_F(ForeignDiskTest, SalvagedDiskHaltsNoNodeOfAWorkingCluster) {
+  create_salvaged_history();
+  start_cluster();
+  increment(kWriterA, 1);
+  start_foreign_node();
+  restart({kWriterB});
+  run_for(1s);
+  EXPECT_EQ(read_number(kWriterA, kX), 2);
+  EXPECT_EQ(read_number(kWriterB, kX), 2);
+  EXPECT_EQ(get_obstacles(kForeignNode).foreign_nodes.count(), kReplicaCount - 1);
+}
+
+}  // namespace
+}  // namespace quorate::simulation

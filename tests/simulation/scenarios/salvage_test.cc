@@ -1,0 +1,116 @@
+// Forced restarts from one surviving replica of each log and segment (R5).
+
+#include <gmock/gmock.h>
+
+#include "tests/simulation/cluster/forced_restart.h"
+#include "tests/simulation/scenarios/log_scenario.h"
+
+namespace quorate::simulation {
+namespace {
+
+constexpr NodeId kSurvivor = get_storage_id(0);
+
+class SalvageScenario : public LogScenario {
+ protected:
+  // Returns the error's message, or an empty string.
+  std::string salvage_volume(const Nodes& survivors) {
+    disable_history_checks();
+    wipe(get_other_storage(survivors));
+    run_for(100ms);
+    restart(get_cluster().get_storage_nodes());
+    run_for(2s);
+    return force_restart(get_cluster(), get_cluster().get_storage_nodes());
+  }
+};
+
+// The parameter is a seed.
+class RandomSalvageTest : public SalvageScenario, public testing::WithParamInterface<int> {
+ protected:
+  void adjust_options(ClusterOptions& options) override {
+    options.seed = GetParam();
+    options.storage_node_count = GetParam() % 2 == 0 ? 6 : 9;
+    options.segment_count = 2;
+    options.storage.checkpoint_interval = 1s;
+  }
+
+  // Returns the number of commits, each of which increments both kX and kY.
+  int commit_for(Duration duration) {
+    int commit_count = 0;
+    for (const Time end = get_time() + duration; get_time() < end; ++commit_count) {
+      commit(random_.draw_element(get_cluster().get_writers()), plan_increment({kX, kY}));
+      run_for(random_.draw_duration(1ms, 50ms));
+    }
+    return commit_count;
+  }
+
+  Random random_{static_cast<std::uint64_t>(GetParam())};
+};
+
+TEST_P(RandomSalvageTest, SurvivorsReturnToTheLatestClosedSnapshot) {
+  const int received_count = commit_for(random_.draw_duration(1s, 5s));
+  run_for(50ms);
+  const bool has_one_survivor = get_cluster().get_storage_nodes().size() == kReplicaCount;
+  const std::vector<RuleId> rules =
+      has_one_survivor
+          ? std::vector{drop({kWriterA}, {kSurvivor}), drop<CopyLogReply>(kAnyNode, {kSurvivor})}
+          : isolate({kSurvivor});
+  const int later_count = commit_for(random_.draw_duration(100ms, 900ms));
+  crash(get_cluster().get_all_nodes(), CrashKind::kPowerLoss);
+  remove_rules(rules);
+  ASSERT_EQ(salvage_volume(has_one_survivor ? Nodes{kSurvivor} : select_storage({0, 6})), "");
+
+  restart(get_cluster().get_writers());
+  wait_until_ready(get_cluster().get_storage_nodes());
+  wait_until_ready(get_cluster().get_writers());
+  const std::int64_t kept_count = read_number(kWriterA, kX).value_or(-1);
+  EXPECT_GE(kept_count, received_count);
+  EXPECT_LE(kept_count, received_count + later_count);
+  // Other redo than the discarded one now makes the same page versions.
+  commit(kWriterB, plan_increment({kX}));
+  const std::int64_t expected_count = kept_count + commit_for(2s);
+  for (const auto& [id, segment] : {std::pair(kX, 0), std::pair(kY, 1)}) {
+    for (const NodeId replica : get_cluster().get_placement().get_segment_replicas(segment)) {
+      EXPECT_EQ(read_from_replica(replica, id), expected_count + (id == kX ? 1 : 0));
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomSalvageTest, testing::Range(0, 24));
+
+class TruncatedSalvageTest : public SalvageScenario {
+ protected:
+  void adjust_options(ClusterOptions& options) override {
+    options.storage.wal_file_bytes = kDiskBlockBytes;
+    options.storage.log_retention_bytes = 1;
+  }
+
+  void commit_past_checkpoints() {
+    for (int count = 0; count < kCommitCount; ++count) {
+      commit(kWriterA, plan_increment({kX}));
+      run_for(500ms);
+    }
+    crash(get_cluster().get_all_nodes(), CrashKind::kPowerLoss);
+  }
+
+  static constexpr int kCommitCount = 4;
+};
+
+TEST_F(TruncatedSalvageTest, WalContinuesALaggingPageStore) {
+  const std::vector<RuleId> rules = {drop<VoteRequest>(kAnyNode, {kSurvivor}),
+                                     drop<FetchReply>(kAnyNode, {kSurvivor})};
+  commit_past_checkpoints();
+  remove_rules(rules);
+  ASSERT_EQ(salvage_volume({kSurvivor}), "");
+  restart({kWriterA});
+  wait_until_ready({kWriterA});
+  EXPECT_EQ(read_number(kWriterA, kX), kCommitCount);
+}
+
+TEST_F(TruncatedSalvageTest, SegmentWithoutPagesIsRefused) {
+  commit_past_checkpoints();
+  get_cluster().get_device(kSurvivor).image.store_entries.clear();
+  EXPECT_THAT(salvage_volume({kSurvivor}), testing::HasSubstr("no remaining replica of segment 0"));
+}
+
+}  // namespace
+}  // namespace quorate::simulation
