@@ -273,7 +273,7 @@ Result<void> update_cluster_file(ClusterConfig config, const std::filesystem::pa
         std::filesystem::absolute(path, error).parent_path());
     if (!relative.empty() && *relative.begin() != "..") config.tls_directory = relative;
   }
-  return replace_file(path, format_cluster_file(config));
+  return replace_file_contents(path, format_cluster_file(config));
 }
 
 }  // namespace quorate
