@@ -53,11 +53,12 @@ template <typename Schema>
 
 class Catalog;
 
-// The new indexes and constraints of a transaction that is committing (sql/ddl/schema_proposal.h).
+// The schema changes of a transaction that is committing (sql/ddl/schema_proposal.h).
 struct SchemaProposal {
   std::string id;
   // The affected tables with their new columns. Their constraints, NOT NULL included, are only the
-  // new ones, and their new indexes are those that are not readable.
+  // new ones, and their new indexes are those that are not readable. A table without
+  // additions has its old columns.
   std::shared_ptr<const Catalog> catalog;
 };
 

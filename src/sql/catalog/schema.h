@@ -116,6 +116,10 @@ enum class ReferentialAction : std::uint8_t {
   kSetDefault
 };
 
+constexpr bool changes_rows(ReferentialAction action) {
+  return action != ReferentialAction::kNoAction && action != ReferentialAction::kRestrict;
+}
+
 // When a constraint is checked, unless SET CONSTRAINTS says otherwise.
 enum class ConstraintTiming : std::uint8_t {
   kNotDeferrable,

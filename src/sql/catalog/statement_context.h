@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <array>
 #include <cstdint>
@@ -11,6 +9,7 @@
 
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/row_lock.h"
+#include "sql/catalog/used_trees.h"
 #include "sql/catalog/written_rows.h"
 #include "sql/spill/memory_account.h"
 #include "txn/transaction.h"
@@ -92,13 +91,6 @@ class StatementContext {
     return catalog->resolve_relation(namespace_name, name, get_search_path());
   }
 
-  [[nodiscard]] bool has_used_tree(TreeId tree) const {
-    return std::ranges::count(used_trees, tree) > 0;
-  }
-  void record_tree_use(TreeId tree) {
-    if (!has_used_tree(tree)) used_trees.push_back(tree);
-  }
-
   Transaction* transaction = nullptr;
   // The catalog that the statement was planned with.
   const Catalog* catalog = nullptr;
@@ -112,6 +104,9 @@ class StatementContext {
   // One transaction of an online schema change reads this many rows, which keeps its snapshot
   // recent.
   std::size_t rows_per_scan_step = 16384;
+  // A commit locks at most about this many leaves, and freezes the tables that exceed that (see
+  // sql/ddl/schema_proposal.h).
+  std::size_t max_locked_leaf_count = 32768;
 
   // Table reads use at least this mode.
   ReadMode minimum_read_mode = ReadMode::kSnapshot;
@@ -124,8 +119,7 @@ class StatementContext {
   // See StoredSqlScope.
   bool is_binding_stored_sql = false;
   WrittenRows written_rows;
-  // The clustered trees that the transaction has written, and the secondary ones that it has read.
-  absl::InlinedVector<TreeId, 8> used_trees;
+  UsedTrees used_trees;
 };
 
 // Makes context resolve names by kStoredSearchPath for as long as it lives.

@@ -16,6 +16,8 @@ inline constexpr TreeId kProposalTree = get_system_tree(3);
 inline constexpr TreeId kProposalOutcomeTree = get_system_tree(4);
 // See sql/catalog/catalog_store.h.
 inline constexpr TreeId kCatalogChangeTree = get_system_tree(5);
+// Always empty. See sql/ddl/schema_proposal.h.
+inline constexpr TreeId kDropGuardTree = get_system_tree(6);
 
 // The system trees from this index on record the outcomes of transactions.
 inline constexpr std::uint64_t kFirstOutcomeTreeIndex = 1024;

@@ -8,12 +8,17 @@
 namespace quorate {
 namespace {
 
-// Returns the definition of an object with its options, or nothing if it does not exist.
+// Returns the definition of an object with its options and proposals, or nothing if it does not
+// exist.
 std::string encode_object(const Catalog& catalog, ObjectId id) {
   std::string encoding;
   if (const CatalogObject* object = catalog.find_any_object(id)) encode_to(encoding, *object);
   for (const ObjectOption* option : catalog.list_options({id})) {
     encode_to(encoding, *option);
+  }
+  // The replay uses the old catalog, so it would neither maintain nor veto a newer proposal.
+  for (const SchemaProposal& proposal : catalog.get_proposals()) {
+    if (proposal.catalog->find_object<TableSchema>(id) != nullptr) encoding += proposal.id;
   }
   return encoding;
 }

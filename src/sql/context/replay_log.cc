@@ -38,10 +38,7 @@ std::shared_ptr<ResultDigest> ReplayLog::record_query(
 
 bool ReplayLog::is_applicable(const SessionContext& context, const Catalog& old_catalog) const {
   if (context.catalog == &old_catalog) return true;
-  // The replay uses old_catalog, so it would neither maintain nor veto a newer proposal.
-  return std::ranges::equal(old_catalog.get_proposals(), context.catalog->get_proposals(), {},
-                            &SchemaProposal::id, &SchemaProposal::id) &&
-         have_same_dependencies(old_catalog, *context.catalog, context.role_id, relation_ids_);
+  return have_same_dependencies(old_catalog, *context.catalog, context.role_id, relation_ids_);
 }
 
 }  // namespace quorate

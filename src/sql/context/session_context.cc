@@ -27,6 +27,7 @@ SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sin
   superuser_name = options.superuser_name;
   database_name = options.database_name;
   rows_per_scan_step = options.rows_per_scan_step.value_or(rows_per_scan_step);
+  max_locked_leaf_count = options.max_locked_leaf_count.value_or(max_locked_leaf_count);
   writer_slot = shared.transaction_manager.get_writer_epoch().slot;
   evaluation.read_clock = [this] { return read_clock(); };
   evaluation.random = {.seed_high = shared.loop.generate_random(),

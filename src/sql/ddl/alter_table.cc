@@ -151,8 +151,7 @@ class TableAlteration {
     column.identity = IdentityKind::kNone;
     column.default_sql.clear();
     TRY(editor_.put_object(table_));
-    return drop_objects(
-        editor_, {.kind = ast::ObjectKind::kSequence, .names = {{.name = (*sequence)->name}}});
+    return drop_unused_relation(editor_, (*sequence)->id);
   }
 
   Result<void> operator()(const ast::RenameColumn& action) {

@@ -161,6 +161,7 @@ Result<void> CatalogEditor::write_object(ObjectId id, std::shared_ptr<const Cata
   transaction.mark_schema_change(kCatalogTree);
   if (const auto* old_table = get_catalog().find_object<TableSchema>(id)) {
     transaction.mark_schema_change(old_table->get_clustered_index().tree);
+    context_->used_trees.record_alteration(id);
   }
 
   auto catalog = std::make_shared<Catalog>(get_catalog());

@@ -243,6 +243,11 @@ Result<void> add_definition(CatalogEditor& editor, TableSchema table,
     foreign_key.name =
         editor.generate_name(table, fmt::format("{}", fmt::join(definition.columns, "_")), "fkey");
   }
+  // Dropping the key after a failed validation could not undo what its actions have done to rows.
+  if (existing_rows == ExistingRows::kOnline &&
+      (changes_rows(foreign_key.on_delete) || changes_rows(foreign_key.on_update))) {
+    existing_rows = ExistingRows::kUnlocked;
+  }
   table.foreign_keys.push_back(std::move(foreign_key));
   propagate_foreign_key(editor, {table.id, id}, parent);
   return put_new_constraint(editor, std::move(table), id, definition.skips_validation,

@@ -266,6 +266,10 @@ Result<void> drop_objects(CatalogEditor& editor, const ast::DropObjects& stateme
   return {};
 }
 
+Result<void> drop_unused_relation(CatalogEditor& editor, ObjectId id) {
+  return ObjectDropper(editor, /*cascades=*/false, {id}).drop_relation(id);
+}
+
 Result<void> drop_relations_with_dependents(CatalogEditor& editor, std::span<const ObjectId> ids) {
   ObjectDropper dropper(editor, /*cascades=*/true, {ids.begin(), ids.end()});
   for (const ObjectId id : ids) {

@@ -9,6 +9,9 @@ namespace quorate {
 
 Result<void> drop_objects(CatalogEditor& editor, const ast::DropObjects& statement);
 
+// Removes a table, view or sequence without cascading.
+Result<void> drop_unused_relation(CatalogEditor& editor, ObjectId id);
+
 // Takes the ids of tables, views and sequences.
 Result<void> drop_relations_with_dependents(CatalogEditor& editor, std::span<const ObjectId> ids);
 

@@ -66,11 +66,7 @@ class ConstraintTask {
       copy.constraint_.id = TRY(add_index_copy(editor, table, constraint_.id));
       return {};
     }));
-    return copy.drop_on_failure(copy.build_index().and_then([&] {
-      return copy.run_step([&](CatalogEditor& editor, TableSchema& table) {
-        return adopt_index_copy(editor, table, constraint_.id, copy.constraint_.id);
-      });
-    }));
+    return copy.drop_on_failure(copy.replace_index(constraint_.id));
   }
 
   // Checks the existing rows. A rewrite changes rows without checking an incomplete constraint, so
@@ -106,9 +102,7 @@ class ConstraintTask {
     // Neither a cancellation nor a timeout of the statement reaches this runner.
     const std::unique_ptr<TransactionRunner> runner = manager_.create_runner();
     ConstraintTask cleanup(constraint_, manager_, *runner, catalogs_, context_);
-    const Result<void> dropped = cleanup.run_step([&](CatalogEditor& editor, TableSchema&) {
-      return drop_constraint(editor, constraint_, /*cascades=*/false);
-    });
+    const Result<void> dropped = cleanup.drop_incomplete_object();
     if (!dropped && dropped.error()->code != ErrorCode::kObjectNotInPrerequisiteState) {
       // The original error would tell the client that nothing was committed.
       return make_error(ErrorCode::kOutcomeUnknown,
@@ -126,6 +120,24 @@ class ConstraintTask {
   }
 
  private:
+  // The copy takes the old tree, which so stays maintained until no writer reads it.
+  Result<void> replace_index(ObjectId index_id) {
+    TRY(build_index());
+    TRY(run_step([&](CatalogEditor& editor, TableSchema& table) {
+      return adopt_index_copy(editor, table, index_id, constraint_.id);
+    }));
+    return drop_incomplete_object();
+  }
+
+  // An index that a concurrent REINDEX has completed is in use, and stays.
+  Result<void> drop_incomplete_object() {
+    return run_step([&](CatalogEditor& editor, TableSchema& table) -> Result<void> {
+      const IndexSchema* index = table.find_index(constraint_.id);
+      if (index != nullptr && index->is_readable) return {};
+      return drop_constraint(editor, constraint_, /*cascades=*/false);
+    });
+  }
+
   Result<void> mark_complete(CatalogEditor& editor, TableSchema& table) const {
     *find_completion_flag(table, constraint_.id) = true;
     return editor.put_object(table);

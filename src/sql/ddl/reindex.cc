@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "sql/ddl/constraints.h"
-#include "sql/ddl/drop.h"
 #include "sql/ddl/index_build.h"
 #include "sql/ddl/table_verification.h"
+#include "txn/conflict_error.h"
 
 namespace quorate {
 namespace {
@@ -62,15 +62,19 @@ Result<ObjectId> add_index_copy(CatalogEditor& editor, TableSchema table, Object
 
 Result<void> adopt_index_copy(CatalogEditor& editor, TableSchema table, ObjectId index_id,
                               ObjectId copy_id) {
-  const ObjectId table_id = table.id;
-  // The original keeps its id, to which foreign keys refer. It may have been dropped meanwhile.
-  const auto index = std::ranges::find(table.indexes, index_id, &IndexSchema::id);
-  if (index != table.indexes.end()) {
-    std::swap(index->tree, std::ranges::find(table.indexes, copy_id, &IndexSchema::id)->tree);
-    index->is_maintained = index->is_readable = true;
-    TRY(editor.put_object(std::move(table)));
+  // The original keeps its id, to which foreign keys refer. Meanwhile, it may have been dropped, or
+  // have become the primary key, whose tree holds the rows.
+  const std::span<IndexSchema> indexes = std::span(table.indexes).subspan(1);
+  const auto index = std::ranges::find(indexes, index_id, &IndexSchema::id);
+  const auto copy = std::ranges::find(indexes, copy_id, &IndexSchema::id);
+  if (copy == indexes.end() || copy->is_readable) {
+    return make_conflict_error("a concurrent schema change of the copy of an index");
   }
-  return drop_constraint(editor, {table_id, copy_id}, /*cascades=*/false);
+  if (index == indexes.end()) return {};
+  editor.get_transaction().mark_schema_change(index->tree);
+  std::swap(index->tree, copy->tree);
+  index->is_maintained = index->is_readable = true;
+  return editor.put_object(std::move(table));
 }
 
 }  // namespace quorate

@@ -84,10 +84,19 @@ Result<const SequenceSchema*> find_default_sequence(const Catalog& catalog,
   return get_relation_as<SequenceSchema>(TRY(resolve_relation_text(catalog, *names.front())));
 }
 
-Result<bool> names_relation(const Catalog& catalog, std::string_view sql, ObjectId relation_id) {
-  if (sql.empty()) return false;
+Result<std::vector<ObjectId>> list_named_relations(const Catalog& catalog, std::string_view sql) {
+  std::vector<ObjectId> ids;
+  if (sql.empty()) return ids;
   ast::Expression root = TRY(parse_expression(sql));
-  return !find_references(catalog, root, relation_id).empty();
+  for (const std::string* name : find_relation_names(root)) {
+    if (const Result<Relation> relation = resolve_relation_text(catalog, *name))
+      ids.push_back(get_relation_id(*relation));
+  }
+  return ids;
+}
+
+Result<bool> names_relation(const Catalog& catalog, std::string_view sql, ObjectId relation_id) {
+  return std::ranges::count(TRY(list_named_relations(catalog, sql)), relation_id) > 0;
 }
 
 Result<void> rename_relation(CatalogEditor& editor, const Relation& relation,

@@ -24,4 +24,7 @@ Result<bool> names_relation(const Catalog& catalog, std::string_view sql, Object
 Result<void> rename_relation(CatalogEditor& editor, const Relation& relation,
                              const std::string& new_name);
 
+// Returns the existing relations that the literals of the stored expression sql name.
+Result<std::vector<ObjectId>> list_named_relations(const Catalog& catalog, std::string_view sql);
+
 }  // namespace quorate

@@ -5,12 +5,16 @@
 #include <algorithm>
 #include <list>
 #include <map>
+#include <set>
 
+#include "base/check.h"
 #include "sql/catalog/system_trees.h"
 #include "sql/ddl/catalog_editor.h"
 #include "sql/ddl/index_build.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_additions.h"
+#include "sql/ddl/table_lock.h"
+#include "sql/ddl/table_removals.h"
 #include "sql/ddl/table_scan.h"
 #include "sql/table/constraint_violation.h"
 #include "sql/table/foreign_key.h"
@@ -29,7 +33,24 @@ class Proposer {
         transaction_(*context.transaction),
         old_catalog_(schema.old_catalog),
         catalog_(schema.catalog),
-        runner_(runner) {}
+        runner_(runner),
+        is_interactive_(schema.is_interactive) {}
+
+  // A concurrent write is ordered before the transaction, which may then discard it. That order is
+  // wrong if the transaction has read the table without the write, or if its client already knew
+  // that the name refers to new storage. A read of a private index conflicts with no write.
+  Result<void> add_removals(const TableSchema& old_table) {
+    const UsedTrees& uses = context_.used_trees;
+    const auto [trees, discards_data, reuses_name] =
+        find_removals(old_catalog_, old_table, *catalog_);
+    if (!trees.empty()) add_committed_table(old_table);
+    dropped_trees_.insert(dropped_trees_.end(), trees.begin(), trees.end());
+    const bool loses_writes = uses.has_read(old_table)
+                                  ? discards_data || reuses_name
+                                  : discards_data && reuses_name && is_interactive_;
+    if (!loses_writes && !uses.has_read_other_index(old_table)) return {};
+    return exclude_concurrent_writes(old_table);
+  }
 
   // Either adds the additions of table to the proposal, or locks the table.
   Result<void> add_table(const TableSchema& table) {
@@ -39,8 +60,7 @@ class Proposer {
     if (!is_shared || has_written(table)) TRY(lock_parents(table, additions.keys_on_new_columns));
     if (!is_shared) return lock_parents(table, keys);
     if (!can_propose(additions.table)) {
-      TRY(validate_table(context_, remove_row_constraints(table), ReadMode::kExclusive,
-                         ReadMode::kExclusive));
+      TRY(exclude_concurrent_writes(*old_catalog_.find_object<TableSchema>(table.id)));
       return lock_parents(table, keys);
     }
     std::erase_if(keys, [&](const ForeignKey& key) {
@@ -56,7 +76,10 @@ class Proposer {
   }
 
   Result<void> run_proposal(std::vector<std::string>& proposal_ids) {
+    tables_.merge(committed_tables_);
     if (tables_.empty()) return {};
+    // The adoption exempts the transaction from C1, so only the catalog header orders it.
+    CHECK(has_changed_catalog(), "a transaction without a catalog change has a schema proposal");
     const UniqueId id = context_.generate_unique_id();
     id_ = proposal_ids.emplace_back(id.begin(), id.end());
     for (auto& [table_id, table] : tables_) {
@@ -73,8 +96,14 @@ class Proposer {
     for (const auto& entry : tables_) {
       TRY(run_step([&] { return validate_current_rows(entry.second); }));
     }
+    for (const auto& entry : frozen_tables_) {
+      const TreeId tree = entry.second->get_clustered_index().tree;
+      TRY(run_step([&] { return lock_changed_rows(transaction_, *context_.transaction, tree); }));
+    }
     return adopt_proposal();
   }
+
+  [[nodiscard]] bool has_changed_catalog() const { return catalog_.get() != &old_catalog_; }
 
  private:
   struct ProposedIndex {
@@ -89,7 +118,27 @@ class Proposer {
   };
 
   [[nodiscard]] bool has_written(const TableSchema& table) const {
-    return context_.has_used_tree(table.get_clustered_index().tree);
+    return context_.used_trees.has_written(table);
+  }
+
+  void add_committed_table(const TableSchema& old_table) {
+    TableSchema table = remove_row_constraints(old_table);
+    table.indexes.resize(1);
+    committed_tables_.try_emplace(old_table.id, std::move(table));
+  }
+
+  // Locks or freezes the table.
+  Result<void> exclude_concurrent_writes(const TableSchema& old_table) {
+    const TreeId tree = old_table.get_clustered_index().tree;
+    if (!exclusive_trees_.insert(tree).second) return {};
+    const double leaf_count = locked_leaf_count_ + TRY(transaction_.estimate_leaf_count(tree, {}));
+    if (leaf_count > static_cast<double>(context_.max_locked_leaf_count) && has_changed_catalog()) {
+      add_committed_table(old_table);
+      frozen_tables_.emplace(old_table.id, &old_table);
+      return {};
+    }
+    locked_leaf_count_ = leaf_count;
+    return lock_all_rows(transaction_, tree);
   }
 
   // Returns the objects, other than relations, that binding an expression can need.
@@ -107,8 +156,7 @@ class Proposer {
     return objects;
   }
 
-  // A proposed index or foreign key knows only committed rows, and a read of the private tree of an
-  // index conflicts with no concurrent write.
+  // A proposed index or foreign key knows only committed rows.
   bool can_propose(TableSchema table) {
     for (const ForeignKey& key : table.foreign_keys) {
       const IndexReference parent = get_parent_index(*catalog_, key);
@@ -124,8 +172,8 @@ class Proposer {
     const Catalog types(catalog_->get_system_objects(), make_object_map(list_types_and_options()));
     const ContextScope scope(context_, transaction_, types);
     for (IndexSchema& index : table.indexes) {
-      if (!index.is_readable && (has_written(table) || context_.has_used_tree(index.tree) ||
-                                 !analyze_index_expressions(context_, table, index))) {
+      if (!index.is_readable &&
+          (has_written(table) || !analyze_index_expressions(context_, table, index))) {
         return false;
       }
     }
@@ -173,6 +221,15 @@ class Proposer {
       });
       proposal.objects.emplace_back(std::move(table));
     }
+    for (const auto& [id, table] : frozen_tables_) {
+      // No other object of the proposal has the id of an index.
+      proposal.objects.emplace_back(ObjectOption{.id = table->get_clustered_index().id,
+                                                 .name = std::string(kFrozenOptionName),
+                                                 .owner = {id}});
+    }
+    for (const TreeId tree : dropped_trees_) {
+      transaction.mark_schema_change(tree);
+    }
     std::vector<StoredProposal> proposals = TRY(read_proposals(transaction));
     proposals.push_back(std::move(proposal));
     return write_proposals(transaction, proposals);
@@ -206,6 +263,8 @@ class Proposer {
     for (const auto& [id, table] : tables_) {
       transaction_.mark_schema_change(table.get_clustered_index().tree);
     }
+    if (!dropped_trees_.empty())
+      TRY(transaction_.contains(kDropGuardTree, "", ReadMode::kExclusive));
     return decide_proposal(transaction_, id_, ProposalOutcome::kCommitted);
   }
 
@@ -214,10 +273,18 @@ class Proposer {
   const Catalog& old_catalog_;
   std::shared_ptr<const Catalog> catalog_;
   TransactionRunner& runner_;
+  bool is_interactive_;
   std::string id_;
   // In the form of SchemaProposal::catalog.
   std::map<ObjectId, TableSchema> tables_;
   std::list<ProposedIndex> indexes_;
+  // The tables that are frozen or lose a tree. A definition in tables_ takes precedence.
+  std::map<ObjectId, TableSchema> committed_tables_;
+  std::vector<TreeId> dropped_trees_;
+  std::map<ObjectId, const TableSchema*> frozen_tables_;
+  // The clustered trees of the locked and the frozen tables.
+  std::set<TreeId> exclusive_trees_;
+  double locked_leaf_count_ = 0;
 };
 
 Result<void> erase_stored_proposals(Transaction& transaction, std::span<const std::string> ids) {
@@ -247,16 +314,34 @@ Result<void> erase_stored_proposals(Transaction& transaction, std::span<const st
 Result<void> cover_concurrent_writes(StatementContext& context, const UncommittedSchema& schema,
                                      TransactionRunner& runner,
                                      std::vector<std::string>& proposal_ids) {
+  if (context.used_trees.get_altered_table_ids().empty()) return {};
   Proposer proposer(context, schema, runner);
-  for (const TableSchema* table : schema.catalog->list_objects<TableSchema>()) {
-    if (std::ranges::count(schema.unlocked_table_ids, table->id) == 0) continue;
-    TRY(proposer.add_table(*table));
+  for (const ObjectId id : context.used_trees.get_altered_table_ids()) {
+    if (const auto* old_table = schema.old_catalog.find_object<TableSchema>(id))
+      TRY(proposer.add_removals(*old_table));
+  }
+  for (const ObjectId id :
+       std::set(schema.unlocked_table_ids.begin(), schema.unlocked_table_ids.end())) {
+    const auto* table = schema.catalog->find_object<TableSchema>(id);
+    if (table != nullptr && proposer.has_changed_catalog()) TRY(proposer.add_table(*table));
   }
   Result<void> result = proposer.run_proposal(proposal_ids);
   if (result || result.error()->code != kProposalLost) return result;
   // The commit now conflicts with the veto or with the other schema change, so the runner reports
   // the conflict, or executes a one-shot transaction again.
   return decide_proposal(*context.transaction, proposal_ids.back(), ProposalOutcome::kCommitted);
+}
+
+Result<void> validate_drop_guard(StatementContext& context, const Catalog& snapshot_catalog) {
+  const auto is_used = [&](const TableSchema* table) {
+    return context.used_trees.has_written(*table) || context.used_trees.has_read(*table);
+  };
+  for (const SchemaProposal& proposal : snapshot_catalog.get_proposals()) {
+    if (std::ranges::none_of(proposal.catalog->list_objects<TableSchema>(), is_used)) continue;
+    TRY(context.transaction->contains(kDropGuardTree, "", ReadMode::kValidated));
+    break;
+  }
+  return {};
 }
 
 void erase_proposals(TransactionManager& manager, std::span<const std::string> ids) {

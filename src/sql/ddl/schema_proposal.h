@@ -12,6 +12,14 @@
 // A write that violates a proposal succeeds, and stores the outcome kVetoed. Both outcomes have one
 // key, so at most one of the two transactions commits. Any committed schema change ends all
 // proposals. Clients therefore never see a proposal, even if its writer dies.
+//
+// A proposal has two more uses:
+//
+//   - Dropping a tree writes none of its leaves, so a writer that has not applied the drop would
+//     still win votes on them. The proposal therefore lists the table. While it does, every commit
+//     that used the table validates kDropGuardTree, which the dropping transaction locks.
+//   - A table that is too large to lock is frozen: every write vetoes the proposal, and step 2
+//     locks only the rows that differ from those of the transaction.
 
 #include <memory>
 #include <span>
@@ -29,14 +37,21 @@ struct UncommittedSchema {
   std::shared_ptr<const Catalog> catalog;
   // The DdlResult::unlocked_table_ids of its statements.
   std::span<const ObjectId> unlocked_table_ids;
+  // The client has received the results of its statements.
+  bool is_interactive = false;
 };
 
 // Ensures that context.transaction commits only if its new indexes and constraints cover the rows
-// of concurrent transactions. Where a proposal cannot do that, locks the table. runner must have no
-// open transaction. Appends to proposal_ids, also on failure.
+// of concurrent transactions, and if it neither loses their writes nor hides writes from them.
+// Where a proposal cannot do that, locks the table. runner must have no open transaction. Appends
+// to proposal_ids, also on failure.
 Result<void> cover_concurrent_writes(StatementContext& context, const UncommittedSchema& schema,
                                      TransactionRunner& runner,
                                      std::vector<std::string>& proposal_ids);
+
+// Makes context.transaction conflict with the proposed drops of the trees that it has used. Call
+// before a commit with writes or validated reads. snapshot_catalog is the committed catalog.
+Result<void> validate_drop_guard(StatementContext& context, const Catalog& snapshot_catalog);
 
 // Removes the given proposals, whose transaction has ended, and those that no longer apply. After a
 // failure, which is only logged, the next schema change removes them.

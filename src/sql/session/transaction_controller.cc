@@ -390,11 +390,15 @@ Result<void> TransactionController::prepare_commit() {
   TRY(state_.sequence_log.check_assignments_are_repeated(*context_.catalog));
   if (!state_.execution.deferred_checks.empty())
     TRY(run_deferred_checks(context_, /*is_commit=*/true));
-  if (const ExecutionState& execution = state_.execution; !execution.unlocked_table_ids.empty()) {
-    TRY(cover_concurrent_writes(
-        context_,
-        {*execution.snapshot_catalog, context_.get_catalog(), execution.unlocked_table_ids},
-        *context_.independent_runner, state_.proposal_ids));
+  const ExecutionState& execution = state_.execution;
+  const bool is_replay = execution.kind == ExecutionKind::kReplay;
+  if (execution.has_writing_statement || is_replay || context_.settings.is_serializable())
+    TRY(validate_drop_guard(context_, *execution.snapshot_catalog));
+  if (!is_replay) {
+    TRY(cover_concurrent_writes(context_,
+                                {*execution.snapshot_catalog, context_.get_catalog(),
+                                 execution.unlocked_table_ids, is_interactive()},
+                                *context_.independent_runner, state_.proposal_ids));
   }
   if (context_.settings.get_values().waits_for_remote_apply &&
       state_.execution.has_writing_statement) {

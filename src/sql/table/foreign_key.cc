@@ -85,6 +85,7 @@ Result<bool> has_parent_row(StatementContext& context, const ForeignKey& foreign
   for (std::size_t position = 0; position < key.size(); ++position) {
     append_key_column(*parent, index->columns[position], key[position], encoded_key);
   }
+  context.used_trees.record_read(*parent, *index);
   return context.transaction->contains(index->tree, encoded_key, mode);
 }
 

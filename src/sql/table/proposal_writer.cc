@@ -52,6 +52,7 @@ Result<bool> has_children(StatementContext& context, ForeignKeyReference constra
 ProposalWriter::ProposalWriter(const SchemaProposal& proposal, const TableSchema& table)
     : proposal_(&proposal),
       table_(&table),
+      is_frozen_(proposal.catalog->find_option({table.id}, kFrozenOptionName) != nullptr),
       old_values_(table.columns.size()),
       new_values_(table.columns.size()) {
   for (const IndexSchema& index : table.indexes) {
@@ -89,6 +90,7 @@ Result<void> ProposalWriter::apply_change(StatementContext& context, std::string
 
 Result<bool> ProposalWriter::try_change(StatementContext& context, std::string_view old_key,
                                         StoredRow new_row) {
+  if (is_frozen_) return false;
   TRY(bind_constraints(context));
   if (!new_row.key.empty()) {
     TRY(decoder_->decode_row(context, new_row, new_values_));

@@ -39,6 +39,7 @@ class ProposalWriter {
 
   const SchemaProposal* proposal_;
   const TableSchema* table_;
+  bool is_frozen_;
   std::vector<ProposedIndex> indexes_;
   // Both are set at the first use.
   std::unique_ptr<RowDecoder> decoder_;

@@ -101,7 +101,7 @@ void TableReader::open(StatementContext& context, const IndexRange& range, ScanD
                        ReadMode mode) {
   close();
   context_ = &context;
-  if (!index_->is_clustered()) context.record_tree_use(index_->tree);
+  context.used_trees.record_read(*table_, *index_);
   mode_ = mode == ReadMode::kUntracked ? mode : std::max(mode, context.minimum_read_mode);
   // Locking a row means reading its own leaf, even if the index has every needed column.
   is_index_only_ = covering_index_ && mode_ == ReadMode::kSnapshot;

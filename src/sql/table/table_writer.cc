@@ -115,6 +115,7 @@ void TableWriter::expect_changes(const TableSchema& other_table, const ColumnMas
 }
 
 Result<void> TableWriter::insert_row(StatementContext& context, std::span<const Value> row) {
+  context.used_trees.record_write(*table_);
   TRY(store_row(context, row));
   TRY(finish_change(context, {}, {row_key_, row_value_}));
   return record_child_write(context, *table_,
@@ -209,6 +210,7 @@ Result<void> TableWriter::delete_row(StatementContext& context, StoredRow old_ro
 }
 
 Result<void> TableWriter::begin_change(StatementContext& context, StoredRow old_row) {
+  context.used_trees.record_write(*table_);
   for (ProposalWriter& writer : proposal_writers_) {
     TRY(writer.read_old_row(context, old_row));
   }
@@ -217,7 +219,6 @@ Result<void> TableWriter::begin_change(StatementContext& context, StoredRow old_
 
 Result<void> TableWriter::finish_change(StatementContext& context, std::string_view old_key,
                                         StoredRow new_row) {
-  context.record_tree_use(table_->get_clustered_index().tree);
   for (ProposalWriter& writer : proposal_writers_) {
     TRY(writer.apply_change(context, old_key, new_row));
   }
@@ -230,6 +231,7 @@ Result<std::optional<StoredRow>> TableWriter::find_conflicting_row(StatementCont
   const IndexEncoder::KeyKind kind =
       TRY(get_encoder(index).encode_key(context, row, conflicting_key_));
   if (kind != IndexEncoder::KeyKind::kNotNull) return std::nullopt;
+  context.used_trees.record_read(*table_, index);
   Transaction& transaction = *context.transaction;
   std::optional<std::string_view> value =
       TRY(transaction.get(index.tree, conflicting_key_, ReadMode::kSnapshot));

@@ -1,0 +1,33 @@
+#include "sql/ddl/table_removals.h"
+
+#include <algorithm>
+
+namespace quorate {
+
+TableRemovals find_removals(const Catalog& old_catalog, const TableSchema& old_table,
+                            const Catalog& catalog) {
+  const auto* table = catalog.find_object<TableSchema>(old_table.id);
+  const auto has_tree = [&](TreeId tree) {
+    return table != nullptr && std::ranges::count(table->indexes, tree, &IndexSchema::tree) > 0;
+  };
+  TableRemovals removals;
+  for (const IndexSchema& index : old_table.indexes) {
+    if (index.is_maintained && !has_tree(index.tree)) removals.dropped_trees.push_back(index.tree);
+  }
+  const std::optional<Relation> successor =
+      catalog.find_relation(old_catalog.get_namespace_of(old_table.id), old_table.name);
+  if (table == nullptr || !has_tree(old_table.get_clustered_index().tree)) {
+    removals.discards_data = true;
+    removals.reuses_name = table != nullptr || successor;
+    return removals;
+  }
+  removals.reuses_name = successor && get_relation_id(*successor) != table->id;
+  for (const ColumnSchema& column : old_table.columns) {
+    removals.discards_data |= std::ranges::count(table->columns, column.id, &ColumnSchema::id) == 0;
+    const std::optional<std::uint16_t> column_index = table->find_column(column.name);
+    removals.reuses_name |= column_index && table->columns[*column_index].id != column.id;
+  }
+  return removals;
+}
+
+}  // namespace quorate

@@ -1,0 +1,24 @@
+#pragma once
+
+// Finds what a transaction removes from a committed table.
+
+#include <vector>
+
+#include "sql/catalog/catalog.h"
+
+namespace quorate {
+
+struct TableRemovals {
+  // Those of the clustered index and of the maintained secondary ones.
+  std::vector<TreeId> dropped_trees;
+  // The stored rows, or one of their columns, are no longer part of any table.
+  bool discards_data = false;
+  // The name of the table, or of one of its columns, now refers to other stored data.
+  bool reuses_name = false;
+};
+
+// old_table is in old_catalog, and catalog has the changes of the transaction.
+[[nodiscard]] TableRemovals find_removals(const Catalog& old_catalog, const TableSchema& old_table,
+                                          const Catalog& catalog);
+
+}  // namespace quorate

@@ -1,0 +1,227 @@
+// Runs writes beside transactions that discard rows, columns or indexes.
+
+#include <array>
+
+#include "tests/sql/session/session_fixture.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::string_view kCopyAndTruncate =
+    "INSERT INTO archive SELECT * FROM inbox; TRUNCATE inbox";
+
+constexpr auto kCopyingMigrations = std::to_array<std::string_view>({
+    kCopyAndTruncate,
+    "ALTER TABLE inbox RENAME TO spare; CREATE TABLE inbox (id int PRIMARY KEY, amount bigint);"
+    "INSERT INTO inbox SELECT * FROM spare; DROP TABLE spare",
+    "ALTER TABLE inbox RENAME TO spare; CREATE TABLE inbox AS SELECT * FROM spare",
+    "CREATE TABLE spare AS SELECT * FROM inbox; DROP TABLE inbox;"
+    "ALTER TABLE spare RENAME TO inbox",
+    "ALTER TABLE inbox ADD total bigint; UPDATE inbox SET total = amount WHERE amount IS NOT NULL;"
+    "ALTER TABLE inbox DROP amount; ALTER TABLE inbox RENAME total TO amount",
+    "ALTER TABLE inbox RENAME amount TO old_amount; ALTER TABLE inbox ADD amount bigint;"
+    "UPDATE inbox SET amount = old_amount WHERE old_amount IS NOT NULL",
+});
+
+class TableRemovalTest : public SessionFixture {
+ protected:
+  TableRemovalTest() { create_tables(); }
+
+  void create_tables() {
+    session_.run_statements(
+        "DROP TABLE IF EXISTS inbox, archive, spare, depot;"
+        "CREATE TABLE depot (id int PRIMARY KEY); INSERT INTO depot VALUES (1), (42);"
+        "CREATE TABLE archive (id int PRIMARY KEY, amount int);"
+        "CREATE TABLE inbox (id int PRIMARY KEY, amount int);"
+        "INSERT INTO inbox SELECT i, nullif(1 / i, 0) FROM generate_series(1, 1500) i");
+  }
+
+  Transcript select_total() {
+    return peer_.select_rows(
+        "SELECT sum(amount) FROM (SELECT id, amount FROM inbox UNION ALL TABLE archive) t");
+  }
+
+  void expect_consistent_tables() {
+    EXPECT_THAT(peer_.select_rows("SELECT quorate_verify_tables()"), has_responses("{}"));
+  }
+};
+
+// The parameter is max_locked_leaf_count, so that the table is either locked or frozen.
+class TableExclusionTest : public TableRemovalTest,
+                           public testing::WithParamInterface<std::size_t> {
+ protected:
+  std::unique_ptr<TestSession> migrator_ =
+      TestSession::connect(database_, {.user_name = "quorate", .max_locked_leaf_count = GetParam()})
+          .value();
+};
+
+INSTANTIATE_TEST_SUITE_P(LeafLimits, TableExclusionTest, testing::Values(1, 1000));
+
+TEST_P(TableExclusionTest, OpenMigrationLosesToAnAcknowledgedWrite) {
+  std::vector<std::string_view> migrations = {
+      "TRUNCATE inbox", "DROP TABLE inbox; CREATE TABLE inbox (id int, amount int)",
+      "ALTER TABLE inbox DROP amount, ADD amount bigint"};
+  migrations.insert(migrations.end(), kCopyingMigrations.begin(), kCopyingMigrations.end());
+  for (const std::string_view migration : migrations) {
+    create_tables();
+    for (const auto& [isolation, write] : std::to_array<std::array<std::string_view, 2>>({
+             {"READ COMMITTED", "INSERT INTO inbox VALUES (9999, 42)"},
+             {"REPEATABLE READ", "UPDATE inbox SET amount = 42 WHERE id = 1400"},
+             {"SERIALIZABLE", "DELETE FROM inbox WHERE id = 9999"},
+         })) {
+      SCOPED_TRACE(fmt::format("{}: {}", isolation, migration));
+      migrator_->run_statements(fmt::format("BEGIN ISOLATION LEVEL {}; {}", isolation, migration));
+      peer_.run_statements(write);
+      ASSERT_THAT(migrator_->execute_query("COMMIT"), has_responses("ERROR 40001"));
+    }
+    migrator_->run_statements(fmt::format("BEGIN; {}", migration));
+    EXPECT_THAT(migrator_->execute_query("COMMIT"), has_responses("COMMIT")) << migration;
+  }
+}
+
+TEST_P(TableExclusionTest, OneShotMigrationKeepsAWriteBeforeAnyOfItsCommits) {
+  // Otherwise the votes that confirm the reads of a small table would detect the write.
+  migrator_->run_statements("SET quorate.read_consistency = strong");
+  for (const std::string_view migration : kCopyingMigrations) {
+    for (int skipped_count = 0;; ++skipped_count) {
+      SCOPED_TRACE(fmt::format("commit {} of {}", skipped_count, migration));
+      create_tables();
+      run_before_commit(
+          [this] { peer_.run_statements("INSERT INTO inbox (id, amount) VALUES (9999, 42)"); },
+          skipped_count);
+      migrator_->run_statements(migration);
+      if (std::exchange(writer_.before_commit, nullptr) && skipped_count > 0) break;
+      ASSERT_THAT(select_total(), has_responses("43"));
+    }
+  }
+}
+
+TEST_P(TableExclusionTest, TemporaryIndexDoesNotHideAConcurrentChild) {
+  session_.run_statements("ALTER TABLE inbox ADD FOREIGN KEY (amount) REFERENCES depot");
+  for (const std::string_view removal : {"DROP INDEX by_amount", "REINDEX INDEX by_amount"}) {
+    migrator_->run_statements(
+        "BEGIN; CREATE INDEX by_amount ON inbox (amount); DELETE FROM depot WHERE id = 42");
+    migrator_->run_statements(removal);
+    peer_.run_statements("INSERT INTO inbox VALUES (9999, 42)");
+    ASSERT_THAT(migrator_->execute_query("COMMIT"), has_responses("ERROR 40001")) << removal;
+    peer_.run_statements("DELETE FROM inbox WHERE id = 9999");
+  }
+}
+
+TEST_P(TableExclusionTest, SerializableReadThroughARolledBackIndexIsValidated) {
+  migrator_->run_statements(
+      "BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT search; CREATE INDEX ON inbox (amount);"
+      "SELECT id FROM inbox WHERE amount = 42; ROLLBACK TO search;"
+      "INSERT INTO archive VALUES (0, 42)");
+  peer_.run_statements("INSERT INTO inbox VALUES (9999, 42)");
+  EXPECT_THAT(migrator_->execute_query("COMMIT"), has_responses("ERROR 40001"));
+}
+
+TEST_F(TableRemovalTest, BareRemovalCommitsDespiteAWriteBeforeEachCommit) {
+  for (const auto& [first, last] : std::to_array<std::array<std::string_view, 2>>({
+           {"SELECT", "TRUNCATE inbox"},
+           {"SELECT", "DROP TABLE inbox"},
+           {"BEGIN; DROP TABLE inbox", "COMMIT"},
+           {"BEGIN; TABLE archive; ALTER TABLE inbox DROP amount", "COMMIT"},
+           {"BEGIN; ALTER TABLE inbox RENAME TO spare; CREATE TABLE inbox (id int)", "COMMIT"},
+       })) {
+    create_tables();
+    session_.run_statements(first);
+    writer_.before_commit = [this] {
+      peer_.execute_query("INSERT INTO inbox SELECT max(id) + 1 FROM inbox");
+    };
+    EXPECT_THAT(session_.execute_query(last).back(), testing::Not(testing::StartsWith("ERROR")))
+        << first << "; " << last << ": " << session_.last_error.message;
+    writer_.before_commit = nullptr;
+  }
+}
+
+TEST_F(TableRemovalTest, UnrelatedTransactionSurvivesADrop) {
+  // So many reads end the buffering, after which conflicts are by page.
+  run_before_commit(
+      [this] {
+        peer_.run_statements("BEGIN; INSERT INTO archive SELECT generate_series(1, 70000)");
+      },
+      /*skipped_count=*/1);
+  session_.run_statements("DROP TABLE inbox");
+  EXPECT_THAT(peer_.execute_query("COMMIT"), has_responses("COMMIT"));
+}
+
+TEST_F(TableRemovalTest, RolledBackSchemaChangeDoesNotExemptRowsFromANewCheck) {
+  // The removal of proposals after the ALTER TABLE would veto the block, but it can come too late.
+  peer_writer_.before_commit = [this] {
+    peer_writer_.fails_next_commit =
+        !TestSession(peer_database_)
+             .select_rows("SELECT 1 FROM pg_constraint WHERE contype = 'c' AND convalidated")
+             .empty();
+  };
+  for (int skipped_count = 0;; ++skipped_count) {
+    create_tables();
+    session_.run_statements(
+        "BEGIN; SAVEPOINT undone; CREATE INDEX ON inbox (amount); ROLLBACK TO undone;"
+        "INSERT INTO inbox VALUES (9999, -1)");
+    run_before_commit([this] { peer_.execute_query("ALTER TABLE inbox ADD CHECK (amount > 0)"); },
+                      skipped_count);
+    session_.execute_query("COMMIT");
+    if (std::exchange(writer_.before_commit, nullptr)) break;
+    expect_consistent_tables();
+  }
+}
+
+TEST_F(TableRemovalTest, OnlineReindexKeepsTheRowsOfANewPrimaryKey) {
+  for (const std::string_view name : {"by_id", "by_id_ccnew"}) {
+    for (int skipped_count = 0;; ++skipped_count) {
+      SCOPED_TRACE(fmt::format("{} before commit {}", name, skipped_count));
+      session_.run_statements(
+          "DROP TABLE IF EXISTS spare; CREATE TABLE spare AS TABLE inbox;"
+          "CREATE UNIQUE INDEX by_id ON spare (id)");
+      run_before_commit(
+          [&] {
+            peer_.execute_query(fmt::format("REINDEX INDEX {}", name));
+            peer_.execute_query(
+                fmt::format("ALTER TABLE spare ADD PRIMARY KEY USING INDEX {}", name));
+          },
+          skipped_count);
+      session_.execute_query("REINDEX TABLE spare");
+      if (std::exchange(writer_.before_commit, nullptr)) break;
+      ASSERT_THAT(peer_.execute_query("SELECT count(*), sum(amount) FROM spare"),
+                  has_responses("1500|1", "SELECT 1"));
+      expect_consistent_tables();
+    }
+  }
+}
+
+TEST_F(TableRemovalTest, ForeignKeyThatFailsPerformsNoAction) {
+  for (const auto& [action, write] : std::to_array<std::array<std::string_view, 2>>({
+           {"DELETE CASCADE", "DELETE FROM depot WHERE id = 1"},
+           {"DELETE SET NULL", "DELETE FROM depot WHERE id = 1"},
+           {"UPDATE CASCADE", "UPDATE depot SET id = 2 WHERE id = 1"},
+       })) {
+    create_tables();
+    session_.run_statements("INSERT INTO inbox VALUES (9999, 404)");
+    // The scan is in progress, whether or not a commit has preceded it.
+    int check_count = 0;
+    writer_.on_interrupt_check = [&, sql = write] {
+      if (++check_count == 2000) peer_.run_statements(sql);
+    };
+    EXPECT_THAT(session_.execute_query(fmt::format(
+                    "ALTER TABLE inbox ADD FOREIGN KEY (amount) REFERENCES depot ON {}", action)),
+                has_responses("ERROR 23503"));
+    writer_.on_interrupt_check = nullptr;
+    EXPECT_GE(check_count, 2000);
+    EXPECT_THAT(select_total(), has_responses("405")) << action;
+  }
+}
+
+TEST_F(TableRemovalTest, DropIdentityDropsTheSequenceOfItsOwnSchema) {
+  session_.run_statements(
+      "CREATE SCHEMA billing; CREATE SEQUENCE invoice_id_seq;"
+      "CREATE TABLE billing.invoice (id int GENERATED ALWAYS AS IDENTITY);"
+      "ALTER TABLE billing.invoice ALTER id DROP IDENTITY");
+  EXPECT_THAT(session_.select_rows("SELECT to_regclass('public.invoice_id_seq'),"
+                                   "to_regclass('billing.invoice_id_seq')"),
+              has_responses("invoice_id_seq|NULL"));
+}
+
+}  // namespace
+}  // namespace quorate
