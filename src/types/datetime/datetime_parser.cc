@@ -289,9 +289,8 @@ class DatetimeParser {
       TRY(require(!is_before_christ_));
       return *date_;
     }
-    if (is_year_first_ || date_numbers_.front().size() > 2) {
-      return build_ordered_date(DateOrder::kYearFirst);
-    }
+    if (date_numbers_.front().size() > 2) return build_ordered_date(DateOrder::kYearFirst);
+    if (is_year_first_) return build_compact_date();
     ++context_.session_dependent_input_count;
     if (month_) {
       const bool is_year_first =
@@ -300,16 +299,38 @@ class DatetimeParser {
     }
     Result<std::int64_t> date = build_ordered_date(context_.date_order);
     if (date && context_.date_order == DateOrder::kDefault && context_.rejects_ambiguous_dates &&
-        (build_ordered_date(DateOrder::kDayFirst).value_or(*date) != *date ||
-         build_ordered_date(DateOrder::kYearFirst).value_or(*date) != *date)) {
-      date = make_error(ErrorCode::kInvalidDatetimeFormat,
-                        "the order of day, month and year is ambiguous in \"{}\"", text_);
+        has_other_reading(*date)) {
+      date = make_ambiguity_error();
     }
     if (!date) {
       date.error()->hint =
           "Choose the order with SET DateStyle = DMY, MDY or YMD, or write dates as YYYY-MM-DD.";
     }
     return date;
+  }
+
+  // As in PostgreSQL, six digits start with the year whatever the order of the session.
+  [[nodiscard]] Result<std::int64_t> build_compact_date() const {
+    const std::int64_t date = TRY(build_ordered_date(DateOrder::kYearFirst));
+    if (!context_.rejects_ambiguous_dates || context_.date_order == DateOrder::kYearFirst ||
+        !has_other_reading(date)) {
+      return date;
+    }
+    Failure failure = make_ambiguity_error();
+    failure.value()->hint = "For YYMMDD, run SET DateStyle = YMD. Other orders need separators.";
+    return failure;
+  }
+
+  [[nodiscard]] bool has_other_reading(std::int64_t date) const {
+    using enum DateOrder;
+    return std::ranges::any_of(
+        std::array{kMonthFirst, kDayFirst, kYearFirst},
+        [&](DateOrder order) { return build_ordered_date(order).value_or(date) != date; });
+  }
+
+  [[nodiscard]] Failure make_ambiguity_error() const {
+    return make_error(ErrorCode::kInvalidDatetimeFormat,
+                      "the order of day, month and year is ambiguous in \"{}\"", text_);
   }
 
   [[nodiscard]] Result<std::int64_t> build_ordered_date(DateOrder order) const {
