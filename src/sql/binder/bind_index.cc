@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/binder/binder.h"
+#include "sql/plan/implication.h"
 
 namespace quorate::binder {
 namespace {
@@ -44,7 +45,9 @@ Result<plan::BoundIndex> bind_conflict_target(StatementContext& context, const T
 bool matches_target(const plan::BoundIndex& index, const plan::BoundIndex& target) {
   return includes_expressions(index.keys, target.keys) &&
          includes_expressions(target.keys, index.keys) &&
-         includes_expressions(target.predicate, index.predicate);
+         std::ranges::all_of(index.predicate, [&](const Expression& required) {
+           return implies_condition(target.predicate, required);
+         });
 }
 
 }  // namespace

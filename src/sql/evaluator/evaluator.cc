@@ -22,9 +22,8 @@ Truth get_truth(const Value& value) {
 
 Truth apply_comparison(plan::Comparison comparison, const Value& left, const Value& right) {
   if (left.is_null() || right.is_null()) return Truth::kNull;
-  const std::weak_ordering order = compare_values(comparison.type, left, right);
-  const unsigned ordering_bit = 1U << (1 + int{std::is_gt(order)} - int{std::is_lt(order)});
-  return make_truth((static_cast<unsigned>(comparison.comparison) & ordering_bit) != 0);
+  return make_truth(
+      satisfies_operator(comparison.comparison, compare_values(comparison.type, left, right)));
 }
 
 // Evaluates the two operands of expression, copying neither if it is already stored.

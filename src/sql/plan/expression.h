@@ -69,6 +69,12 @@ enum class ComparisonOperator : std::uint8_t {
   kGreaterOrEqual = 6,
 };
 
+[[nodiscard]] inline bool satisfies_operator(ComparisonOperator comparison,
+                                             std::weak_ordering order) {
+  const unsigned ordering_bit = 1U << (1 + int{std::is_gt(order)} - int{std::is_lt(order)});
+  return (static_cast<unsigned>(comparison) & ordering_bit) != 0;
+}
+
 // Returns the operator that gives the same result for swapped operands.
 [[nodiscard]] ComparisonOperator commute_operator(ComparisonOperator comparison);
 [[nodiscard]] std::string_view get_operator_name(ComparisonOperator comparison);
