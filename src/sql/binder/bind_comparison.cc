@@ -34,6 +34,13 @@ Result<Expression> compare_copies(StatementState& state, std::string_view operat
                                   const Expression& left, const Expression& right) {
   Expression left_copy = TRY(state.copy_expression(left));
   Expression right_copy = TRY(state.copy_expression(right));
+  // The comparison of an earlier copy can have inferred the type of a parameter.
+  for (Expression* operand : {&left_copy, &right_copy}) {
+    const auto* parameter = operand->get_if<plan::ParameterReference>();
+    if (parameter != nullptr && !parameter->is_literal && operand->type.id == TypeId::kUnknown) {
+      operand->type = state.plan.parameter_types[parameter->index];
+    }
+  }
   return make_operator(state, operator_name, std::move(left_copy), std::move(right_copy));
 }
 

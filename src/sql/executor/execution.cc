@@ -52,6 +52,7 @@ class Execution::State {
     buffered_rows_.clear();
     next_buffered_row_ = 0;
     frame_.reset();
+    if (std::exchange(frame_.has_large_buffers, false)) reader_.reset();
     frame_.context = nullptr;
   }
 

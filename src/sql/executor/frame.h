@@ -59,6 +59,8 @@ class Frame final : public ExpressionFrame {
   MemoryAccount memory{memory_limits};
   // Of all rows that table scans have read, in the unit of ScanEstimate.
   double scan_cost = 0;
+  // The operators have buffers that are too large to keep for the next run.
+  bool has_large_buffers = false;
   // Set for EXPLAIN ANALYZE.
   std::unique_ptr<PlanStatistics> statistics;
 

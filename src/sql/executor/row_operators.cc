@@ -109,6 +109,11 @@ class AppendOperator final : public Operator {
 
   Result<bool> advance() override {
     while (!TRY(get_input(input_index_).advance())) {
+      // Otherwise a finished input keeps its hash tables for a restart.
+      if (const MemoryAccount& memory = get_frame().memory;
+          memory.get_used_bytes() > memory.get_spill_threshold()) {
+        get_input(input_index_).close();
+      }
       if (++input_index_ == get_input_count()) return false;
       TRY(get_input(input_index_).open());
       if (row_limit_) get_input(input_index_).limit_rows(*row_limit_);

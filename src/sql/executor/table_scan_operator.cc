@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <functional>
 #include <limits>
 
 #include "sql/evaluator/evaluator.h"
@@ -10,11 +11,15 @@
 namespace quorate::executor {
 namespace {
 
+// Beyond this, a scan with several lists reads the index to learn which combinations can match.
+constexpr double kMaxEnumeratedCombinationCount = 10'000;
+
 // The values that a scan searches for in one index column.
 class SearchList {
  public:
   SearchList(const plan::TableScan& scan, std::size_t position)
-      : position_(position),
+      : scan_(scan),
+        position_(position),
         type_(scan.table->get_key_column(scan.index->columns[position]).type.id),
         is_descending_(scan.index->columns[position].is_descending !=
                        (scan.direction == ScanDirection::kBackward)) {}
@@ -25,10 +30,8 @@ class SearchList {
     const Value array = std::move(prefix[position_]);
     const Row elements = array.is_null() ? Row() : array.get_array();
     elements_.assign(elements.begin(), elements.end());
-    const auto order = is_descending_ ? std::weak_ordering::greater : std::weak_ordering::less;
-    std::ranges::sort(elements_, [&](const Value& left, const Value& right) {
-      return compare_values(type_, left, right) == order;
-    });
+    std::erase_if(elements_, std::mem_fn(&Value::is_null));
+    std::ranges::sort(elements_, std::bind_front(&SearchList::is_before, this));
     const auto duplicates =
         std::ranges::unique(elements_, [&](const Value& left, const Value& right) {
           return std::is_eq(compare_values(type_, left, right));
@@ -46,10 +49,38 @@ class SearchList {
     return index_ != 0;
   }
 
+  // Skips the elements that precede the next index entry with the values that prefix has before
+  // this column. Returns false if it has wrapped around to the first.
+  Result<bool> skip_absent_elements(StatementContext& context, std::uint32_t null_positions,
+                                    ReadMode mode, std::span<Value> prefix) {
+    const IndexColumn& column = scan_.index->columns[position_];
+    if (column.expression) return true;
+    IndexRange range{.prefix = prefix.first(position_), .null_positions = null_positions};
+    (is_descending_ ? range.upper : range.lower) = IndexBound{.values = {elements_[index_]}};
+    ColumnMask columns(scan_.table->columns.size());
+    columns[column.column_index] = true;
+    std::vector<Value> row(columns.size());
+    TableReader reader(*scan_.table, *scan_.index, columns, /*needs_stored_row=*/false);
+    reader.open(context, range, scan_.direction, mode);
+    const auto next = TRY(reader.read_row(row))
+                          ? std::ranges::lower_bound(elements_, row[column.column_index],
+                                                     std::bind_front(&SearchList::is_before, this))
+                          : elements_.end();
+    index_ = (next - elements_.begin()) % elements_.size();
+    prefix[position_] = elements_[index_];
+    return next != elements_.end();
+  }
+
   [[nodiscard]] std::size_t get_size() const { return elements_.size(); }
   void clear() { clear_and_trim(elements_); }
 
  private:
+  [[nodiscard]] bool is_before(const Value& left, const Value& right) const {
+    const std::weak_ordering order = compare_values(type_, left, right);
+    return is_descending_ ? std::is_gt(order) : std::is_lt(order);
+  }
+
+  const plan::TableScan& scan_;
   std::size_t position_;
   TypeId type_;
   bool is_descending_;
@@ -131,7 +162,7 @@ class TableScanOperator final : public Operator {
       if (remaining_row_count_-- == 0) return false;
       get_frame().scan_cost += row_cost_;
       while (!TRY(reader_.read_row(row_))) {
-        if (!store_next_prefix()) return false;
+        if (!(skips_prefixes_ ? TRY(skip_to_next_prefix()) : store_next_prefix())) return false;
         TRY(get_frame().check_for_interrupt());
         open_reader();
       }
@@ -205,9 +236,12 @@ class TableScanOperator final : public Operator {
     range_.prefix = prefix_;
     TRY(evaluate_bound(scan_.lower, range_.lower));
     TRY(evaluate_bound(scan_.upper, range_.upper));
+    double combination_count = 1;
     for (SearchList& list : lists_) {
       list.load_array(prefix_);
+      combination_count *= static_cast<double>(list.get_size());
     }
+    skips_prefixes_ = lists_.size() > 1 && combination_count > kMaxEnumeratedCombinationCount;
     return {};
   }
 
@@ -218,11 +252,29 @@ class TableScanOperator final : public Operator {
     return evaluate_row(get_frame(), bound->values, result->values);
   }
 
-  void open_reader() {
-    StatementContext& context = *get_frame().context;
+  [[nodiscard]] ReadMode get_read_mode() const {
     const bool skips_rows = scan_.skips_locked_rows && !scan_.is_point_lookup();
-    reader_.open(context, range_, scan_.direction,
-                 skips_rows ? context.get_skipping_read_mode() : ReadMode::kSnapshot);
+    return skips_rows ? get_frame().context->get_skipping_read_mode() : ReadMode::kSnapshot;
+  }
+
+  void open_reader() {
+    reader_.open(*get_frame().context, range_, scan_.direction, get_read_mode());
+  }
+
+  // Like store_next_prefix, but omits most combinations that the index does not have.
+  Result<bool> skip_to_next_prefix() {
+    // The lists before list_index are at their first element.
+    bool must_advance = true;
+    for (std::size_t list_index = 0; list_index < lists_.size();) {
+      TRY(get_frame().check_for_interrupt());
+      SearchList& list = lists_[list_index];
+      must_advance = (must_advance && !list.store_next_element(prefix_)) ||
+                     !TRY(list.skip_absent_elements(*get_frame().context, range_.null_positions,
+                                                    get_read_mode(), prefix_));
+      if (!must_advance && list_index == 0) return true;
+      list_index = must_advance ? list_index + 1 : list_index - 1;
+    }
+    return false;
   }
 
   // Moves to the next combination of list elements. Returns false after the last.
@@ -245,6 +297,7 @@ class TableScanOperator final : public Operator {
   std::size_t remaining_row_count_ = 0;
   // The list of the last index column, which varies fastest, comes first.
   std::vector<SearchList> lists_;
+  bool skips_prefixes_ = false;
 };
 
 }  // namespace

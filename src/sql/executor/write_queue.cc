@@ -10,6 +10,7 @@ namespace {
 using Kind = plan::Modify::Kind;
 
 constexpr std::size_t kHeaderWidth = 3;
+constexpr std::size_t kMaxRetainedRowBytes = std::size_t{32} << 10U;
 
 std::array<Value, 2> make_written_key(ObjectId owner_id, std::string_view key) {
   return {Value::from_integer(owner_id), Value::from_string(key)};
@@ -74,6 +75,7 @@ void WriteQueue::register_modify(const plan::Modify& other) {
 }
 
 Result<bool> WriteQueue::write_row(Kind kind, StoredRow old_row, Row new_row) {
+  frame_.has_large_buffers |= get_memory_size(new_row) > kMaxRetainedRowBytes;
   if (modify_.is_deferred && kind != Kind::kInsert &&
       !TRY(add_written_key(frame_, modify_.table->id, old_row.key))) {
     // As in PostgreSQL, even an update that has no effect must satisfy NOT NULL.

@@ -111,6 +111,14 @@ void limit_union_branches(const plan::Limit& limit, Node& input) {
   }
 }
 
+// An uncorrelated subquery without operands is a constant after its first run.
+bool has_costly_subquery(const Expression& expression) {
+  return contains_expression(expression, [](const Expression& part) {
+    const auto* subquery = part.get_if<plan::SubqueryReference>();
+    return subquery != nullptr && !(subquery->outer_slots.empty() && part.operands.empty());
+  });
+}
+
 void share_subqueries(Expression& expression) {
   if (auto* subquery = std::get_if<plan::SubqueryReference>(&expression.node)) {
     subquery->is_shared = true;
@@ -388,7 +396,7 @@ PlannedNode add_planned_filter(PlannedNode input, std::vector<Expression> conjun
     return !plan::has_intersection(get_read_slots(conjunct), input_slots) && !is_volatile(conjunct);
   });
   // The cheap conditions come first.
-  std::vector<Expression> subquery_conjuncts = take_elements(conjuncts, plan::has_subquery);
+  std::vector<Expression> subquery_conjuncts = take_elements(conjuncts, has_costly_subquery);
   filter.conjuncts = std::move(conjuncts);
   append_elements(std::move(subquery_conjuncts), filter.conjuncts);
   input.node = make_node(std::move(filter), std::move(input.node));

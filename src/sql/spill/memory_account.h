@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <limits>
+#include <numeric>
 #include <span>
 
 #include "base/result.h"
@@ -77,8 +78,13 @@ class MemoryAccount {
     return std::min(limits_.spill_threshold_bytes, root_.pool_threshold_bytes_);
   }
 
-  // Returns what any account may hold without spilling, however much the others hold.
-  [[nodiscard]] std::size_t get_guaranteed_bytes() const { return get_spill_threshold() / 8; }
+  // Returns what any account may hold without spilling, however much the others hold. It is less
+  // once the statement is halfway from its spill threshold to its limit.
+  [[nodiscard]] std::size_t get_guaranteed_bytes() const {
+    const bool is_near_limit =
+        root_.used_bytes_ > std::midpoint(get_spill_threshold(), limits_.max_bytes);
+    return get_spill_threshold() / (is_near_limit ? 256 : 8);
+  }
 
   // Returns whether the owner of this account must stop growing in memory.
   [[nodiscard]] bool is_full() const {

@@ -315,5 +315,15 @@ TEST_F(PlanShapeTest, BranchesOfAUnionShareOnePlanOfASubquery) {
             kReferenceCount);
 }
 
+TEST_F(PlanShapeTest, TwoListsSkipTheCombinationsThatTheIndexLacks) {
+  database_.query_column("INSERT INTO parcel SELECT n, n FROM generate_series(1, 1000) n");
+  // Searching for each of the 10^10 combinations would exceed the timeout of the test.
+  const std::string sql =
+      "SELECT count(*) FROM parcel WHERE region IN (SELECT generate_series(1, 100000)) "
+      "AND id IN (SELECT generate_series(1, 100000))";
+  EXPECT_EQ(explain(sql).find("Filter"), std::string::npos);
+  EXPECT_EQ(database_.query_column(sql).at(0), "1000");
+}
+
 }  // namespace
 }  // namespace quorate

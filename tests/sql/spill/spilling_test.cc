@@ -132,5 +132,22 @@ TEST_F(SpillingTest, NewPrimaryKeySortsTheRowsThatAreOutOfOrder) {
             database_.execute("SELECT id, label FROM items").rows);
 }
 
+TEST_F(SpillingTest, ManyStepsStayWithinTheLimitOfAStatement) {
+  // At the default work_mem, each step has 6 MB, and all of them together exceed the limit.
+  constexpr int kStepCount = 110;
+  database_.query_column("CREATE VIEW wide AS SELECT id || repeat('x', 1500) AS text FROM items");
+  std::string branches = "SELECT 4000";
+  std::string columns = "SELECT 4000";
+  for (int index = 0; index < kStepCount; ++index) {
+    branches += " UNION ALL SELECT count(DISTINCT text) FROM wide";
+    columns += fmt::format(", count(DISTINCT text || {})", index);
+  }
+  EXPECT_THAT(
+      database_.execute(branches).rows,
+      testing::AllOf(testing::SizeIs(kStepCount + 1), testing::Each(testing::ElementsAre("4000"))));
+  EXPECT_THAT(database_.execute(columns + " FROM wide").rows,
+              testing::ElementsAre(testing::Each("4000")));
+}
+
 }  // namespace
 }  // namespace quorate

@@ -1,0 +1,10 @@
+CREATE TABLE property (id int PRIMARY KEY, kind int, value text, start_date date, body jsonb);
+INSERT INTO property VALUES (1, 1, '7', '2020-01-01', '[1]'), (2, 2, 'red', NULL, '[1]'),
+  (3, 2, 'red ', NULL, '[1]');
+
+-- A guard with an uncorrelated scalar subquery stays ahead of the cast that it guards.
+SELECT id FROM property WHERE kind = (SELECT min(kind) FROM property) AND value::int > 5;
+
+-- The first comparison of BETWEEN determines the type of a parameter.
+-- describe
+SELECT id FROM property WHERE $1 BETWEEN start_date AND coalesce(start_date, now());
