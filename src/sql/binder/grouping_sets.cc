@@ -100,18 +100,29 @@ Result<ExpandedGroups> expand_grouping_sets(StatementState& state, Node input,
     aggregation.keys.push_back({call.slot, TypeId::kInt4});
   }
   ExpandedGroups result;
+  std::vector<plan::Assignment> volatile_keys;
   std::vector<plan::Assignment> masked_keys;
   for (const Expression* key : keys) {
+    Expression value = *key;
+    // It has one value for all the copies of an input row.
+    if (const std::size_t first_index = std::ranges::find(keys, key) - keys.begin();
+        first_index < masked_keys.size()) {
+      value = masked_keys[first_index].value.operands[1];
+    } else if (is_volatile(value)) {
+      volatile_keys.push_back({state.allocate_slots(), std::move(value)});
+      value = make_expression(plan::SlotReference{volatile_keys.back().slot}, key->type);
+    }
     const Slot slot = state.allocate_slots();
     Expression is_in_set =
         table.add_column(state.allocate_slots(), kBooleanType,
                          [&](const Set& set) { return has_key(set, keys, key); });
     masked_keys.push_back(
         {slot, make_expression(plan::Construct::kCase, key->type, std::move(is_in_set),
-                               Expression(*key), make_expression(plan::Constant{}, key->type))});
+                               std::move(value), make_expression(plan::Constant{}, key->type))});
     aggregation.keys.push_back({slot, key->type.id});
     result.key_slots.push_back(slot);
   }
+  input = add_projection(std::move(input), std::move(volatile_keys));
   result.input = add_projection(join_sets(state, std::move(input), table, aggregation.calls),
                                 std::move(masked_keys));
   return result;

@@ -26,6 +26,25 @@ bool can_rescan_row(const plan::TableScan& scan, const std::vector<bool>& column
          (changes_key(*scan.index) || changes_key(scan.table->get_clustered_index()));
 }
 
+// Returns whether a stable function can change its result while the bound plan runs.
+bool changes_settings(const Plan& plan) {
+  bool has_call = false;
+  const auto inspect_expression = [&](const plan::Expression& expression) {
+    has_call |= contains_expression(expression, [](const plan::Expression& part) {
+      const auto* call = part.get_if<plan::SystemCall>();
+      return call != nullptr && call->function->name == "set_config";
+    });
+  };
+  const auto inspect_query = [&](const plan::Query& query) {
+    std::ranges::for_each(query.outputs, inspect_expression);
+    visit_nodes(query.root, [&](const Node& node) { visit_expressions(node, inspect_expression); });
+  };
+  inspect_query(plan.query);
+  std::ranges::for_each(plan.subqueries, inspect_query);
+  std::ranges::for_each(plan.common_tables, inspect_query, &plan::CommonTable::query);
+  return has_call;
+}
+
 // Plans the queries that a bound statement can reach.
 class StatementPlanner {
  public:
@@ -67,7 +86,7 @@ class StatementPlanner {
   void plan_one_query(plan::Query& query) {
     query.root = planner::optimize_tree(plan_, std::move(query.root)).node;
     planner::prune_columns(query);
-    planner::cache_invariant_expressions(query, plan_.cached_value_count);
+    if (!changes_settings_) planner::cache_invariant_expressions(query, plan_.cached_value_count);
     for (const plan::Expression& output : query.outputs) {
       queue_subqueries(output);
     }
@@ -127,6 +146,7 @@ class StatementPlanner {
   }
 
   Plan& plan_;
+  const bool changes_settings_ = changes_settings(plan_);
   absl::InlinedVector<plan::Query*, 4> queries_;
   std::vector<bool> is_subquery_queued_;
   std::vector<bool> is_common_table_queued_;

@@ -42,3 +42,12 @@ SELECT count(*) FROM (SELECT nextval('number') FROM crate OFFSET 10) AS skipped;
 SELECT nextval('number') FROM crate LIMIT 0 OFFSET 2;
 SELECT nextval('number') FROM crate UNION ALL SELECT 0 OFFSET 3;
 SELECT nextval('number');
+
+-- A key has one value for a row, in all grouping sets.
+SELECT nextval('number') AS key, shelf, count(*) FROM crate GROUP BY ROLLUP (key, shelf)
+  ORDER BY 1, 2;
+
+-- Each row sees the set_config of the rows before it.
+SET app.total = 0;
+SELECT * FROM (SELECT set_config('app.total', (current_setting('app.total')::int + id)::text, false)
+  FROM crate) AS totals;
