@@ -61,6 +61,7 @@ add_subdirectory(cluster)
 add_subdirectory(compatibility)
 add_subdirectory(promises)
 add_subdirectory(regressions)
+add_subdirectory(known_issues)
 add_subdirectory(simulation)
 
 add_test(NAME model COMMAND ${PROJECT_SOURCE_DIR}/model/check)

@@ -1,0 +1,8 @@
+# Each script shows one of the README's known issues, and is an expected failure: it must report its
+# bug. Once that is fixed, the script moves to tests/regressions.
+file(GLOB scripts CONFIGURE_DEPENDS *.py)
+foreach(script IN LISTS scripts)
+  add_reproduction_test(${script} expected_failure)
+  get_filename_component(name ${script} NAME_WE)
+  set_tests_properties(expected_failure.${name} PROPERTIES PASS_REGULAR_EXPRESSION "(^|\n)BUG: ")
+endforeach()
