@@ -116,10 +116,12 @@ std::filesystem::path Repository::get_page_file_path(BackupNumber backup, PageId
 
 Result<std::optional<FileDescriptor>> Repository::try_lock_archive() const {
   TRY(ensure_directory(path_));
+  TRY(check_directory_owner(path_));
   return try_lock_file(path_ / kArchiveLockName);
 }
 
 Result<FileDescriptor> Repository::lock_backups() const {
+  TRY(check_directory_owner(path_));
   std::optional<FileDescriptor> lock = TRY(try_lock_file(path_ / kBackupLockName));
   if (lock) return std::move(*lock);
   return make_error(ErrorCode::kObjectInUse, "another process is backing up to or pruning {}",

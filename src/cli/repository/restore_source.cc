@@ -15,7 +15,7 @@ void add_unrecorded_gap(const Repository& repository, const ArchiveState& start,
 }
 
 Result<void> check_coverage(const ArchiveState& state, const RestoreSource& source) {
-  const UnixTime end_time = source.end.complete_time;
+  const UnixTime end_time = source.end.complete_time - source.point.archiver_lead;
   const bool has_gap = has_gap_since(source.chain.back().manifest.start.archive, state);
   if (source.time ? *source.time <= end_time : !has_gap) return {};
   return make_error(ErrorCode::kObjectNotInPrerequisiteState,
@@ -56,6 +56,8 @@ Result<RestoreSource> select_restore_source(const Repository& repository,
                                   source.chain.front().number, *number, state.volume.cluster_id,
                                   format_unix_time(time.value_or(source.end.complete_time))));
   source.point = TRY(find_restore_point(repository, last, source.end, time));
+  // A backup's own time stays restorable, or a gap right after it would leave none.
+  if (time > last.consistent_time) TRY(check_coverage(state, source));
   if (source.point.last_commit_time > 0) {
     progress.print_line("the last commit is of " + format_unix_time(source.point.last_commit_time));
   }
@@ -64,6 +66,10 @@ Result<RestoreSource> select_restore_source(const Repository& repository,
         fmt::format("the writers' clocks differ: some commits from {} on are omitted, because they "
                     "follow commits with later times",
                     format_unix_time(*source.point.first_blocked_time)));
+  }
+  if (source.point.limit.clamps_commit_times && !source.point.first_blocked_time) {
+    progress.print_line(
+        "a writer's clock was far ahead: its commits count as 10 s later than they were archived");
   }
   if (source.point.omits_archived_commit) {
     progress.print_line(

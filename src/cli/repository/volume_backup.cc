@@ -49,7 +49,13 @@ class VolumeBackup {
     ArchiveState state = TRY(wait_for_archive(copy_end_time, manifest.required));
     TRY(check_for_gap(job.start, state));
     const RestorePoint point = TRY(find_restore_point(repository_, manifest, state.end, {}));
-    manifest.consistent_time = std::max(copy_end_time, point.last_commit_time);
+    manifest.consistent_time = std::max(copy_end_time, get_last_commit_time(job.start, point));
+    if (Duration(manifest.consistent_time - get_unix_time()) > kArchiveTimeout) {
+      return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                        "the backup contains a commit of {}, which is over {} s ahead of this "
+                        "machine's clock: correct the clocks and repeat the command",
+                        format_unix_time(manifest.consistent_time), kArchiveTimeout.count());
+    }
     state = TRY(wait_for_archive(manifest.consistent_time, manifest.required));
     TRY(check_for_gap(job.start, state));
     TRY(repository_.write_file(lock_, repository_.get_end_path(number), state));
@@ -75,8 +81,7 @@ class VolumeBackup {
       start.since = get_closure(TRY(chain).back().manifest.start.archive.last_headers);
     }
     if (interrupted && interrupted->since == start.since &&
-        check_for_gap(*interrupted, start.archive) &&
-        find_restore_point(repository_, {.start = *interrupted}, start.archive.end, {})) {
+        can_resume(*interrupted, start.archive)) {
       progress_.print_line(fmt::format("resuming backup {}", number));
       return interrupted;
     }
@@ -86,6 +91,20 @@ class VolumeBackup {
     progress_.print_line(
         fmt::format("starting {} backup {}", is_full ? "full" : "incremental", number));
     return start;
+  }
+
+  // A gap, a damaged log file or a commit time in the future would make every attempt fail.
+  [[nodiscard]] bool can_resume(const BackupStart& start, const ArchiveState& state) const {
+    if (has_gap_since(start.archive, state)) return false;
+    const Result<RestorePoint> point =
+        find_restore_point(repository_, {.start = start}, state.end, {});
+    return point && get_last_commit_time(start, *point) <
+                        get_unix_time() + Duration(kArchiveTimeout).count();
+  }
+
+  [[nodiscard]] UnixTime get_last_commit_time(const BackupStart& start,
+                                              const RestorePoint& point) const {
+    return std::max(point.last_commit_time, find_last_commit_time(repository_, start.archive));
   }
 
   Result<BackupManifest> copy_pages(BackupJob& job) {
@@ -164,8 +183,9 @@ class VolumeBackup {
 Result<void> back_up_volume(const std::filesystem::path& cluster_file, const Repository& repository,
                             const VolumeBackupOptions& options) {
   const std::unique_ptr<VolumeClient> client = TRY(VolumeClient::create(cluster_file));
-  TRY(ensure_directory(repository.get_backup_path(1).parent_path()));
+  TRY(ensure_directory(repository.get_path()));
   const FileDescriptor lock = TRY(repository.lock_backups());
+  TRY(ensure_directory(repository.get_backup_path(1).parent_path()));
   std::stop_source stop;
   std::future<Result<void>> archiver = std::async(std::launch::async, [&] {
     Result<void> result = archive_logs(cluster_file, repository, stop.get_token());

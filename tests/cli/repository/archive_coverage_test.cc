@@ -99,6 +99,30 @@ TEST_F(ArchiveCoverageTest, StatusListsNoTimesForABackupWithAMissingFile) {
   }
 }
 
+class ArchiverClockTest : public RepositoryFixture {
+ protected:
+  // Archives a commit in each of the seconds 101 to 160.
+  void archive_commits(UnixTime archiver_offset) {
+    write_backup(100 * kSecond + archiver_offset, /*is_full=*/true);
+    for (UnixTime time = 101 * kSecond; time <= 160 * kSecond; time += kSecond) {
+      add_entry(0, time);
+      write_log_file(time + archiver_offset);
+    }
+  }
+};
+
+TEST_F(ArchiverClockTest, ClockBehindAddsNoLaterCommit) {
+  archive_commits(-15 * kSecond);
+  EXPECT_EQ(describe_restore(130 * kSecond), "backups 1-1, entries 30 0 0");
+}
+
+TEST_F(ArchiverClockTest, ClockAheadOmitsNoCommit) {
+  archive_commits(15 * kSecond);
+  EXPECT_EQ(describe_restore(130 * kSecond), "backups 1-1, entries 30 0 0");
+  EXPECT_EQ(describe_restore(160 * kSecond), "backups 1-1, entries 60 0 0");
+  EXPECT_THAT(describe_restore(161 * kSecond), HasSubstr("may lack commits"));
+}
+
 TEST_F(ArchiveCoverageTest, LockOfAMovedRepositoryAllowsNoWrite) {
   const Repository repository(directory_.get_path() / "repository");
   const FileDescriptor lock = repository.try_lock_archive().value().value();
