@@ -60,6 +60,8 @@ struct EvaluationContext {
   IntervalStyle interval_style = IntervalStyle::kPostgres;
   // Under DateOrder::kDefault, makes it an error if another order reads a date differently.
   bool rejects_ambiguous_dates = false;
+  // Is false for a restore, because earlier releases stored json values of any depth.
+  bool limits_json_depth = true;
   // Incremented by each date or time input whose value depends on the clock, time_zone or
   // date_order.
   mutable std::uint64_t session_dependent_input_count = 0;

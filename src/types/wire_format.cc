@@ -82,8 +82,11 @@ Result<Value> parse_valid_text(Type type, std::string_view text, const Evaluatio
       return parse_function_signature(text);
     case kChar:
       return Value::from_string(TRY(parse_char(text)));
-    case kBytea:
-      return Value::from_string(TRY(parse_bytea(text)));
+    case kBytea: {
+      const std::string bytes = TRY(parse_bytea(text));
+      TRY(check_value_size(bytes.size()));
+      return Value::from_string(bytes);
+    }
     case kUuid:
       return Value::from_string(TRY(parse_uuid(text)));
     case kDate:
@@ -94,7 +97,7 @@ Result<Value> parse_valid_text(Type type, std::string_view text, const Evaluatio
     case kInterval:
       return Value::from_interval(TRY(parse_interval(text, type.typmod)));
     case kJson:
-      TRY(validate_json(text));
+      TRY(validate_json(text, context.limits_json_depth));
       return Value::from_string(text);
     case kJsonb:
       TRY(validate_json(text));
@@ -145,7 +148,9 @@ Result<Value> apply_input_typmod(Type type, Result<Value> value) {
 }  // namespace
 
 Result<Value> parse_text(Type type, std::string_view text, const EvaluationContext& context) {
-  TRY(check_value_size(text.size()));
+  // These types check the size of the value, which is smaller than its text.
+  const bool is_encoded = type.id == kBytea || is_array_type(type.id);
+  TRY(is_encoded ? check_row_size(text.size()) : check_value_size(text.size()));
   TRY(validate_utf8(text));
   return apply_input_typmod(type, parse_valid_text(type, text, context));
 }

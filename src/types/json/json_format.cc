@@ -1,5 +1,7 @@
 #include "types/json/json_format.h"
 
+#include <re2/re2.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <tuple>
@@ -34,6 +36,8 @@ Failure make_json_syntax_error(std::string detail) {
 // Checks the input without building a tree.
 class JsonValidator final : public nlohmann::json_sax<nlohmann::json> {
  public:
+  explicit JsonValidator(bool limits_depth) : limits_depth_(limits_depth) {}
+
   Result<void> take_status() { return std::move(status_); }
 
   bool null() override { return accept_scalar(); }
@@ -58,7 +62,8 @@ class JsonValidator final : public nlohmann::json_sax<nlohmann::json> {
 
   bool start_array(std::size_t /*size*/) override {
     yield_if_slice_expired();
-    status_ = check_depth(++depth_);
+    ++depth_;
+    if (limits_depth_) status_ = check_depth(depth_);
     return status_.has_value();
   }
 
@@ -83,9 +88,37 @@ class JsonValidator final : public nlohmann::json_sax<nlohmann::json> {
     return true;
   }
 
+  bool limits_depth_;
   std::size_t depth_ = 0;
   Result<void> status_;
 };
+
+Result<void> run_validator(std::string_view text, bool limits_depth) {
+  JsonValidator validator(limits_depth);
+  nlohmann::json::sax_parse(text, &validator);
+  return validator.take_status();
+}
+
+// Replaces each valid number by a zero that is padded with spaces. An invalid one stays invalid.
+std::string replace_numbers(std::string text) {
+  static const RE2 kNumber(R"(-?(0|[1-9]\d*)(\.\d+)?([eE][-+]?\d+)?)");
+  bool is_in_string = false;
+  for (std::size_t offset = 0; offset < text.size(); ++offset) {
+    if (text[offset] == '"') {
+      is_in_string = !is_in_string;
+    } else if (is_in_string) {
+      if (text[offset] == '\\') ++offset;
+    } else if (text[offset] == '-' || is_digit(text[offset])) {
+      yield_if_slice_expired();
+      const std::size_t size =
+          std::min(text.find_first_not_of("0123456789.eE+-", offset), text.size()) - offset;
+      const bool is_valid = RE2::FullMatch(std::string_view(text).substr(offset, size), kNumber);
+      text.replace(offset, size, size, ' ')[offset] = is_valid ? '0' : '?';
+      offset += size - 1;
+    }
+  }
+  return text;
+}
 
 // Of members with equal keys, the last one remains.
 std::vector<JsonMember> get_canonical_members(JsonView object) {
@@ -145,12 +178,13 @@ std::string format_scalar(TypeId type, const Value& value, const EvaluationConte
 
 }  // namespace
 
-Result<void> validate_json(std::string_view text) {
+Result<void> validate_json(std::string_view text, bool limits_depth) {
   // The library would skip it, and JsonView would not.
   if (text.starts_with("\xEF\xBB\xBF")) return make_json_syntax_error("Found a byte-order mark.");
-  JsonValidator validator;
-  nlohmann::json::sax_parse(text, &validator);
-  return validator.take_status();
+  Result<void> result = run_validator(text, limits_depth);
+  if (result || result.error()->code != ErrorCode::kNumericValueOutOfRange) return result;
+  // The library stops at a number beyond the range of a double.
+  return run_validator(replace_numbers(std::string(text)), limits_depth);
 }
 
 Result<void> check_json_depth(std::string_view text) {

@@ -11,7 +11,7 @@
 namespace quorate {
 
 // Requires valid UTF-8.
-Result<void> validate_json(std::string_view text);
+Result<void> validate_json(std::string_view text, bool limits_depth = true);
 
 // Fails if text, which must be valid JSON, has more than kMaxJsonDepth levels.
 Result<void> check_json_depth(std::string_view text);
