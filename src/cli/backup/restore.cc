@@ -1,5 +1,6 @@
 #include "cli/backup/restore.h"
 
+#include <algorithm>
 #include <atomic>
 #include <mutex>
 
@@ -63,6 +64,24 @@ class RestoreJob {
     return make_error(
         ErrorCode::kObjectNotInPrerequisiteState,
         "the target database is not empty: it has tables, views, sequences, types or roles");
+  }
+
+  Result<void> check_role_names(const RestorePlan& plan) {
+    const std::string superuser =
+        TRY(connections_.front().execute("SELECT quote_ident(current_user)")).at(0).at(0);
+    const auto stage = std::ranges::find(plan.stages, "roles", &RestoreStage::name);
+    if (stage == plan.stages.end()) return {};
+    for (BackupPosition position : stage->tasks.front()) {
+      const std::optional<BackupStep> step = TRY(reader_.read_step(position));
+      if (step && step->statement.starts_with(fmt::format("CREATE ROLE {} ", superuser))) {
+        return make_error(
+            ErrorCode::kDuplicateObject,
+            "the backup has a role {}, which is the target's sql_user: change sql_user in the "
+            "target's cluster file, restart it and repeat the command",
+            superuser);
+      }
+    }
+    return {};
   }
 
   // A backup without a locale is older than the choice, and its indexes assume the locale "C".
@@ -137,6 +156,7 @@ Result<void> restore_backup(const BackupReader& reader, const RestorePlan& plan,
                             const std::vector<std::string>& dsns, ProgressPrinter& progress) {
   RestoreJob job(reader, progress);
   TRY(job.connect(dsns));
+  TRY(job.check_role_names(plan));
   TRY(job.set_missing_locale(plan));
   for (const RestoreStage& stage : plan.stages) {
     TRY(job.run_stage(stage));
