@@ -42,7 +42,12 @@ struct ArchiveHold {
 
 struct DescribeVolumeRequest {
   std::optional<ArchiveHold> hold;
+  // Chosen entries that the sender has read earlier.
+  LogHeaders known_entries;
 };
+
+// Whether an entry belongs to the history of a log (B6).
+enum class HistoryMatch : std::uint8_t { kUnknown, kSame, kOther };
 
 struct RetainedLog {
   // The node has the entries after this one.
@@ -50,6 +55,8 @@ struct RetainedLog {
   EntryHeader last_chosen;
   // As in SyncReply.
   std::optional<LogPosition> last_durable;
+  // Of the known entry of the request.
+  HistoryMatch match = HistoryMatch::kUnknown;
 };
 
 struct VolumeDescription {
@@ -58,10 +65,10 @@ struct VolumeDescription {
   std::array<std::optional<RetainedLog>, kSlotCount> logs;
 };
 
-// Asks for the first chosen entries after each position that is set.
+// Asks for the first chosen entries after each one that is set.
 struct ReadLogsRequest {
   std::uint32_t history_id = 0;
-  std::array<std::optional<LogPosition>, kSlotCount> previous;
+  std::array<std::optional<EntryHeader>, kSlotCount> previous;
 };
 
 using EntriesBySlot = std::array<std::vector<LogEntry>, kSlotCount>;

@@ -32,6 +32,18 @@ Result<ReadPagesReply> create_pages_reply(PageScan scan, const Snapshot& since) 
   return ReadPagesReply{PageBlock::compress_value(pages), scan.range.last, scan.byte_count};
 }
 
+HistoryMatch match_history(const CommitLog& log, const EntryHeader& entry) {
+  const LogHistory& history = log.get_history();
+  if (history.conflicts_with(make_entry_history(entry.position, entry.low_water_mark))) {
+    return HistoryMatch::kOther;
+  }
+  const auto [epoch, index] = entry.position;
+  const auto range = std::ranges::find(history.epochs, epoch, &EpochRange::epoch);
+  const bool is_chosen =
+      range != history.epochs.end() && index <= std::min(range->last_index, history.chosen_index);
+  return is_chosen || index == 0 ? HistoryMatch::kSame : HistoryMatch::kUnknown;
+}
+
 }  // namespace
 
 void BackupSource::start() {
@@ -103,7 +115,8 @@ Result<BackupReply> BackupSource::create_reply(const DescribeVolumeRequest& requ
     if (log == nullptr) continue;
     description.logs.at(slot) = {.base_index = log->get_base().position.index,
                                  .last_chosen = log->get_header(log->get_chosen().index),
-                                 .last_durable = durable_positions.at(slot)};
+                                 .last_durable = durable_positions.at(slot),
+                                 .match = match_history(*log, request.known_entries.at(slot))};
   }
   return description;
 }
@@ -114,14 +127,15 @@ Result<BackupReply> BackupSource::create_reply(const ReadLogsRequest& request) {
   std::size_t byte_count = 0;
   for (Slot slot = 0; slot < kSlotCount && byte_count < kEntryBytesPerReply; ++slot) {
     const CommitLog* const log = node_.get_logs().find_entries(slot);
-    const std::optional<LogPosition>& previous = request.previous.at(slot);
+    const std::optional<EntryHeader>& previous = request.previous.at(slot);
     if (!previous) continue;
-    if (log == nullptr || !log->contains(*previous)) {
+    if (log == nullptr || !log->contains(previous->position) ||
+        match_history(*log, *previous) == HistoryMatch::kOther) {
       return make_error(ErrorCode::kUnavailable, "log {} has no entry {} of epoch {}", slot,
-                        previous->index, previous->epoch);
+                        previous->position.index, previous->position.epoch);
     }
-    byte_count += log->measure_entries(previous->index, kEntryBytesPerLog, false);
-    entries.at(slot) = log->read_entries(previous->index, kEntryBytesPerLog, false);
+    byte_count += log->measure_entries(previous->position.index, kEntryBytesPerLog, false);
+    entries.at(slot) = log->read_entries(previous->position.index, kEntryBytesPerLog, false);
   }
   return entries;
 }

@@ -64,8 +64,8 @@ class Archiver {
  private:
   Result<void> run_round() {
     const Clock::time_point end_time = Clock::now() + kPollInterval;
-    Result<VolumeStatus> status =
-        client_.query_status(ArchiveHold{state_.volume.archive_id, durable_entries_});
+    Result<VolumeStatus> status = client_.query_status(
+        ArchiveHold{state_.volume.archive_id, durable_entries_}, buffer_.get_received());
     if (status) {
       TRY(follow_status(*status));
       const Clock::time_point read_deadline = Clock::now() + kFileInterval / 2;
@@ -108,7 +108,8 @@ class Archiver {
     bool lacks_source = false;
     for (Slot slot = 0; slot < kSlotCount; ++slot) {
       const LogPosition received = get_received(slot);
-      if (!status.targets.at(slot).can_extend(received)) {
+      if (!status.targets.at(slot).can_extend(received) ||
+          status.get_match(slot) == HistoryMatch::kOther) {
         return make_history_error(fmt::format("lacks entry {} of log {}", received.index, slot));
       }
       const auto has_dropped_next = [&](const DescribedNode& node) {
@@ -179,7 +180,7 @@ class Archiver {
       if (sources.empty()) continue;
       ReadLogsRequest& request = requests[sources[(read_count_ + slot) % sources.size()]];
       request.history_id = state_.volume.history_id;
-      request.previous.at(slot) = get_received(slot);
+      request.previous.at(slot) = buffer_.get_received().at(slot);
     }
     if (requests.empty()) return false;
     ++read_count_;

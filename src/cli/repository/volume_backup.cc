@@ -78,7 +78,8 @@ class VolumeBackup {
     if (!is_full) {
       Result<BackupChain> chain = load_backup_chain(repository_, start.archive.volume, number - 1);
       if (!chain) chain.error()->message += "; take a backup with --full";
-      start.since = get_closure(TRY(chain).back().manifest.start.archive.last_headers);
+      const LogHeaders previous = TRY(chain).back().manifest.start.archive.last_headers;
+      if (TRY(is_in_history(previous))) start.since = get_closure(previous);
     }
     if (interrupted && interrupted->since == start.since &&
         can_resume(*interrupted, start.archive)) {
@@ -89,8 +90,24 @@ class VolumeBackup {
     TRY(remove_directory(repository_.get_backup_path(number)));
     TRY(repository_.write_file(lock_, repository_.get_start_path(number), start));
     progress_.print_line(
-        fmt::format("starting {} backup {}", is_full ? "full" : "incremental", number));
+        fmt::format("starting {} backup {}", start.since ? "incremental" : "full", number));
     return start;
+  }
+
+  // B2: the nodes remember a limited number of epochs.
+  Result<bool> is_in_history(const LogHeaders& entries) {
+    Result<VolumeStatus> status = client_.query_status(std::nullopt, entries);
+    for (const auto deadline = Clock::now() + kArchiveTimeout;
+         !status && Clock::now() < deadline;) {
+      TRY(check_for_stop(stop_));
+      client_.get_control().sleep_for(kPollInterval);
+      status = client_.query_status(std::nullopt, entries);
+    }
+    if (!status) return Failure(status.error());
+    for (Slot slot = 0; slot < kSlotCount; ++slot) {
+      if (status->get_match(slot) != HistoryMatch::kSame) return false;
+    }
+    return true;
   }
 
   // A gap, a damaged log file or a commit time in the future would make every attempt fail.

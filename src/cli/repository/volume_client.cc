@@ -27,6 +27,17 @@ Result<LogPosition> find_target(const std::vector<DescribedNode>& nodes, Slot sl
 
 }  // namespace
 
+HistoryMatch VolumeStatus::get_match(Slot slot) const {
+  HistoryMatch match = HistoryMatch::kUnknown;
+  for (const DescribedNode& node : nodes) {
+    const std::optional<RetainedLog>& log = node.description.logs.at(slot);
+    if (log && log->match != HistoryMatch::kUnknown && match != HistoryMatch::kSame) {
+      match = log->match;
+    }
+  }
+  return match;
+}
+
 Result<std::unique_ptr<VolumeClient>> VolumeClient::create(
     const std::filesystem::path& cluster_file) {
   const ClusterConfig config = TRY(load_cluster_file(cluster_file));
@@ -45,7 +56,8 @@ Result<void> VolumeClient::reload_config() {
   return {};
 }
 
-Result<VolumeStatus> VolumeClient::query_status(const std::optional<ArchiveHold>& hold) {
+Result<VolumeStatus> VolumeClient::query_status(const std::optional<ArchiveHold>& hold,
+                                                const LogHeaders& known_entries) {
   std::string last_error;
   if (const auto now = std::chrono::steady_clock::now(); now >= next_reload_time_) {
     next_reload_time_ = now + kReloadInterval;
@@ -54,7 +66,7 @@ Result<VolumeStatus> VolumeClient::query_status(const std::optional<ArchiveHold>
   }
   std::vector<ControlCall> calls;
   for (const NodeConfig& node : get_nodes(config_, NodeRole::kStorage)) {
-    calls.push_back({node, {.backup = DescribeVolumeRequest{hold}}});
+    calls.push_back({node, {.backup = DescribeVolumeRequest{hold, known_entries}}});
   }
   VolumeStatus status{.start_time = get_unix_time()};
   std::vector<Result<NodeReport>> reports = control_.call_nodes(calls, kStatusTimeout);

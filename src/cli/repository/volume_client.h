@@ -18,6 +18,9 @@ struct VolumeStatus {
   LogPositions targets;
   std::vector<DescribedNode> nodes;
   bool has_every_node = false;
+
+  // Returns kSame if any node does for that log, or else kOther if any node does.
+  [[nodiscard]] HistoryMatch get_match(Slot slot) const;
 };
 
 // Calls the storage nodes of a cluster file, which it reloads to follow new nodes and certificates.
@@ -34,7 +37,8 @@ class VolumeClient {
   [[nodiscard]] ControlClient& get_control() { return control_; }
 
   // Fails with kUnavailable without a quorum.
-  Result<VolumeStatus> query_status(const std::optional<ArchiveHold>& hold);
+  Result<VolumeStatus> query_status(const std::optional<ArchiveHold>& hold,
+                                    const LogHeaders& known_entries = {});
 
   // Fails unless volume is this cluster's.
   [[nodiscard]] Result<void> check_volume(const VolumeIdentity& volume) const;
