@@ -136,6 +136,30 @@ TEST_P(ReleasedRepositoryTest, AcceptsABackupOfTheUpgradedCluster) {
 
 INSTANTIATE_TEST_SUITE_P(Releases, ReleasedRepositoryTest, testing::Values("9e4685c"));
 
+using ReleasedViewTest = UpgradeTest;
+
+// See views.sql.
+TEST_P(ReleasedViewTest, KeepsItsColumnsAlsoInABackup) {
+  ASSERT_NO_FATAL_FAILURE(start_released_cluster("views_cluster.tar.xz"));
+  const std::string dsn = cluster_.get_dsn(0);
+  SqlClient client(dsn);
+  const auto expect_rows = [&] {
+    EXPECT_EQ(client.execute("SELECT min(column_name) FROM parcel_columns"), "delivered_on");
+    EXPECT_EQ(client.execute("TABLE parcel_roles"), "quorate|own");
+    EXPECT_EQ(client.execute("TABLE deliveries"), "1|2024-02-29 00:00:00");
+  };
+  expect_rows();
+  client.execute_checked("ALTER TABLE parcels ADD note text; ALTER TABLE parcels DROP note");
+  EXPECT_TRUE(run_to_success({"pg_dump", "--schema-only", dsn}));
+  const std::filesystem::path backup_file = cluster_.get_directory() / "backup";
+  ASSERT_TRUE(is_success(run_quorate({"backup", "--dsn", dsn, "--output", backup_file})));
+  client.execute_checked("DROP TABLE parcels CASCADE; DROP VIEW parcel_columns");
+  ASSERT_TRUE(is_success(run_quorate({"restore", "--dsn", dsn, "--input", backup_file})));
+  expect_rows();
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, ReleasedViewTest, testing::Values("0.1.0"));
+
 using DamagedTableTest = UpgradeTest;
 
 // See damaged.sql.

@@ -8,6 +8,7 @@
 #include "sql/binder/bind_subquery.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/coercion.h"
+#include "sql/binder/column_tracing.h"
 #include "sql/parser/literal_scanner.h"
 #include "types/enum_type.h"
 #include "types/wire_format.h"
@@ -32,7 +33,10 @@ Result<Expression> bind_number(const std::string& text, const EvaluationContext&
 class ExpressionBinder {
  public:
   ExpressionBinder(const Clause& clause, const ast::Expression& expression)
-      : clause_(clause), state_(clause.state), operands_(expression.operands) {}
+      : clause_(clause),
+        state_(clause.state),
+        operands_(expression.operands),
+        position_(expression.position) {}
 
   Result<Expression> operator()(const ast::Literal& literal) const {
     switch (literal.kind) {
@@ -54,6 +58,7 @@ class ExpressionBinder {
     const ScopeColumn& column = *TRY(resolve_column(clause_.scope, reference));
     if (!column.fields.empty()) return make_unsupported_error("a value of type record");
     state_.record_reference(reference, column.slot);
+    trace_column_reference(state_, clause_.scope, position_, {&column, 1});
     return column.make_reference();
   }
 
@@ -311,6 +316,7 @@ class ExpressionBinder {
   const Clause& clause_;
   StatementState& state_;
   std::span<const ast::Expression> operands_;
+  int position_;
 };
 
 }  // namespace
@@ -379,6 +385,7 @@ Result<std::vector<ScopeColumn>> bind_columns(const Clause& clause,
     const ScopeColumn& column = *TRY(resolve_column(clause.scope, *reference));
     clause.state.record_reference(*reference,
                                   column.fields.empty() ? column.slot : column.fields[0].slot);
+    trace_column_reference(clause.state, clause.scope, expression.position, {&column, 1});
     return column.fields.empty() ? std::vector{column} : column.fields;
   }
   const auto* call = std::get_if<ast::FunctionCall>(&expression.node);

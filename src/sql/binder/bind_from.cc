@@ -8,6 +8,7 @@
 #include "sql/binder/coercion.h"
 #include "sql/binder/collation.h"
 #include "sql/binder/column_name.h"
+#include "sql/binder/view_upgrade.h"
 #include "sql/parser/parser.h"
 
 namespace quorate::binder {
@@ -225,6 +226,12 @@ class FromBinder {
       column.slot = state_.allocate_slots();
       assignments.push_back({column.slot, std::move(call)});
     }
+    if (state_.trace != nullptr && state_.trace->hides_added_system_columns &&
+        state_.current_view == nullptr) {
+      std::erase_if(scope_table.columns, [&](const ScopeColumn& column) {
+        return is_added_system_column(table.name, column.name);
+      });
+    }
     return make_single_table(
         add_projection(make_node(plan::VirtualScan{&table, first_slot}), std::move(assignments)),
         std::move(scope_table), first_slot);
@@ -259,14 +266,32 @@ class FromBinder {
     return result;
   }
 
-  Result<BoundFrom> bind_view(const ViewSchema& view, const std::string& name) {
-    state_.record_access(view.id, QueryCommand::kSelect);
-    if (find_row_lock(lock_request_, name)) state_.record_access(view.id, QueryCommand::kUpdate);
-    const ast::QueryPointer query = TRY(parse_query(view.sql));
+  static bool has_view_columns(const BoundFrom& query, const ViewSchema& view) {
+    return std::ranges::equal(query.tables[0].columns, view.columns, {}, &ScopeColumn::type,
+                              &ColumnSchema::type);
+  }
+
+  Result<BoundFrom> bind_view_query(const ViewSchema& view, std::string_view sql,
+                                    const std::string& name) {
+    const ast::QueryPointer query = TRY(parse_query(sql));
     const StoredSqlScope stored_sql(state_.context);
     const ViewSchema* outer_view = std::exchange(state_.current_view, &view);
     Result<BoundFrom> result = bind_derived_table(*query, Scope(), name);
     state_.current_view = outer_view;
+    return result;
+  }
+
+  Result<BoundFrom> bind_view(const ViewSchema& view, const std::string& name) {
+    state_.record_access(view.id, QueryCommand::kSelect);
+    if (find_row_lock(lock_request_, name)) state_.record_access(view.id, QueryCommand::kUpdate);
+    // A failed binding cannot be repeated, and a new system column can make a name ambiguous.
+    const bool needs_test =
+        may_read_system_table(view) && (state_.trace == nullptr || !state_.trace->is_upgrade_test);
+    Result<BoundFrom> result =
+        bind_view_query(view, needs_test ? upgrade_view_sql(state_.context, view) : view.sql, name);
+    if (result && !has_view_columns(*result, view)) {
+      result = bind_view_query(view, upgrade_view_sql(state_.context, view), name);
+    }
     if (!result) {
       // The position is in the text of the view.
       result.error()->position = 0;
@@ -275,7 +300,7 @@ class FromBinder {
     if (name == view.name)
       result->tables[0].namespace_name = state_.context.catalog->get_namespace_of(view.id);
     std::vector<ScopeColumn>& columns = result->tables[0].columns;
-    if (!std::ranges::equal(columns, view.columns, {}, &ScopeColumn::type, &ColumnSchema::type)) {
+    if (!has_view_columns(*result, view)) {
       return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                         "the columns of view \"{}\" have changed since it was created", view.name);
     }

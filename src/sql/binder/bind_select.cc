@@ -7,6 +7,7 @@
 #include "sql/binder/binder.h"
 #include "sql/binder/coercion.h"
 #include "sql/binder/column_name.h"
+#include "sql/binder/column_tracing.h"
 #include "sql/binder/grouping.h"
 #include "sql/binder/grouping_sets.h"
 #include "sql/plan/vector_operations.h"
@@ -31,7 +32,9 @@ Result<void> append_select_item(const Clause& clause, const ast::SelectItem& ite
   const ast::Expression& expression = item.expression;
   const auto* reference = std::get_if<ast::ColumnReference>(&expression.node);
   if (reference != nullptr && reference->column.empty()) {
-    for (ScopeColumn& column : TRY(expand_star(clause.scope, *reference))) {
+    std::vector<ScopeColumn> columns = TRY(expand_star(clause.scope, *reference));
+    trace_column_reference(clause.state, clause.scope, expression.position, columns);
+    for (ScopeColumn& column : columns) {
       clause.state.record_column_use(column.slot);
       outputs.push_back(make_output_column(std::move(column), expression.position));
     }

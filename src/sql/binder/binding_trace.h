@@ -34,6 +34,11 @@ struct BindingTrace {
     bool is_qualified = false;
   };
 
+  // An input: outside views, system tables have only their columns of release 0.1.0.
+  bool hides_added_system_columns = false;
+  // An input: upgrade_view_sql is testing the query, and need not test its views in advance.
+  bool is_upgrade_test = false;
+
   std::vector<RelationName> relation_names;
   // By position, the namespaces of those relations, and of enumerated types outside such views.
   std::map<int, std::string> namespace_names;
@@ -41,6 +46,9 @@ struct BindingTrace {
   std::vector<Table> tables;
   // The column that each name, wildcard and positional alias stands for, in binding order.
   std::vector<plan::Slot> used_slots;
+  // By position, the qualified names of the columns that each name and wildcard outside such views
+  // stands for.
+  std::map<int, std::string> column_references;
   // The relations that regclass literals name, and the enumerated types that casts name.
   std::vector<ObjectId> named_objects;
   // The column names that whole-row references turn into JSON keys.

@@ -7,7 +7,8 @@
 #include <map>
 #include <set>
 
-#include "base/check.h"
+#include "sql/binder/view_upgrade.h"
+#include "sql/builtins/restore_order.h"
 #include "sql/catalog/column_collation.h"
 #include "sql/catalog/database_locale.h"
 #include "sql/catalog/object_names.h"
@@ -19,6 +20,8 @@
 #include "sql/system/definitions.h"
 #include "sql/system/table_builder.h"
 #include "types/enum_type.h"
+#include "types/storage_encoding.h"
+#include "types/wire_format.h"
 
 namespace quorate {
 namespace {
@@ -82,9 +85,9 @@ class ScriptBuilder {
     stage_ = "rows";
     add_rows(/*with_relation_names=*/false);
     stage_ = "indexes";
-    add_indexes();
+    TRY(add_indexes());
     stage_ = "views";
-    add_views();
+    TRY(add_views());
     stage_ = "rows";
     add_rows(/*with_relation_names=*/true);
     stage_ = "constraints";
@@ -185,11 +188,13 @@ class ScriptBuilder {
       TRY(add_table(*table));
     }
     for (const SequenceSchema* sequence : list_schemas<SequenceSchema>(context_)) {
+      if (identity_sequence_ids_.contains(sequence->id)) continue;
+      add_step(fmt::format("CREATE SEQUENCE {} {}", format_object_name(sequence->id),
+                           format_sequence_options(catalog_, *sequence)));
+    }
+    TRY(add_early_definitions());
+    for (const SequenceSchema* sequence : list_schemas<SequenceSchema>(context_)) {
       const std::string name = format_object_name(sequence->id);
-      if (!identity_sequence_ids_.contains(sequence->id)) {
-        add_step(fmt::format("CREATE SEQUENCE {} {}", name,
-                             format_sequence_options(catalog_, *sequence)));
-      }
       const SequencePosition position = TRY(context_.sequences.read_position(*sequence));
       add_step(fmt::format("SELECT setval({}, {}, {})", quote_literal(name), position.last_value,
                            position.is_called));
@@ -203,28 +208,87 @@ class ScriptBuilder {
     return {};
   }
 
+  // Adds the rest of the tables, and the relations that indexes name.
+  Result<void> add_early_definitions() {
+    for (const TableSchema* table : tables_) {
+      if (order_.get_initial_column_count(*table) == table->columns.size()) continue;
+      TRY(add_definitions({table->id, table->columns.size() - 1}));
+      const IndexSchema& index = table->get_clustered_index();
+      if (index.is_constraint() && !order_.has_initial_primary_key(*table)) {
+        TRY(add_definitions({index.id}));
+      }
+    }
+    for (const auto [table, index] : list_indexes(context_)) {
+      if (index->is_clustered() || !index->is_readable) continue;
+      for (const Definition prerequisite : order_.list_prerequisites({index->id})) {
+        TRY(add_definitions(prerequisite));
+      }
+    }
+    return {};
+  }
+
+  // The steps of different values of step_table run concurrently.
+  Result<void> add_definitions(Definition target, const TableSchema* step_table = nullptr) {
+    for (const auto [id, column_index] : order_.take_definitions(target)) {
+      if (const auto* table = catalog_.find_object<TableSchema>(id)) {
+        TRY(add_column(*table, table->columns[column_index]));
+      } else if (const auto* view = catalog_.find_object<ViewSchema>(id)) {
+        add_step(format_view(*view));
+      } else {
+        add_step(format_index(order_.get_index(id)), step_table);
+      }
+    }
+    return {};
+  }
+
+  [[nodiscard]] std::string format_column(const TableSchema& table,
+                                          const ColumnSchema& column) const {
+    std::string sql = fmt::format("{} {}", quote_identifier(column.name),
+                                  format_type(catalog_, column.type, /*is_qualified=*/true));
+    if (has_c_collation(catalog_, table.id, column)) sql += R"( COLLATE "C")";
+    if (column.is_generated()) {
+      sql += fmt::format(" GENERATED ALWAYS AS ({}) STORED", column.generation_sql);
+    }
+    return column.is_not_null ? sql + " NOT NULL" : sql;
+  }
+
+  Result<void> add_column(const TableSchema& table, const ColumnSchema& column) {
+    const std::string addition =
+        format_alteration(table, "ADD COLUMN " + format_column(table, column));
+    const std::string identity = TRY(format_identity(column));
+    // The relation of a regclass value may not exist yet.
+    if (!column.initial_value || get_scalar_type(column.type.id) == TypeId::kRegclass) {
+      add_step(addition + identity);
+      return {};
+    }
+    std::string_view encoding = *column.initial_value;
+    const Value value = TRY(read_stored(column.type, encoding));
+    add_step(fmt::format("{} DEFAULT {}", addition,
+                         quote_literal(format_value(column.type.id, value, context_.evaluation))));
+    const std::string change = format_alteration(table, "ALTER " + quote_identifier(column.name));
+    add_step(change + " DROP DEFAULT");
+    if (!identity.empty()) add_step(fmt::format("{} ADD{}", change, identity));
+    return {};
+  }
+
   Result<void> add_table(const TableSchema& table) {
     std::vector<std::string> elements;
     for (const ColumnSchema& column : table.columns) {
-      std::string& element = elements.emplace_back(
-          fmt::format("{} {}", quote_identifier(column.name),
-                      format_type(catalog_, column.type, /*is_qualified=*/true)));
-      if (has_c_collation(catalog_, table.id, column)) element += R"( COLLATE "C")";
-      if (column.is_generated()) {
-        element += fmt::format(" GENERATED ALWAYS AS ({}) STORED", column.generation_sql);
-      }
-      if (column.is_not_null) element += " NOT NULL";
-      if (column.identity != IdentityKind::kNone) element += TRY(format_identity(column));
+      const std::string identity = TRY(format_identity(column));
+      elements.push_back(format_column(table, column) + identity);
     }
-    if (const IndexSchema& index = table.get_clustered_index(); index.is_constraint()) {
-      elements.push_back(format_constraint(constraints_.at(index.id)));
+    elements.resize(order_.get_initial_column_count(table));
+    if (order_.has_initial_primary_key(table)) {
+      elements.push_back(format_constraint(constraints_.at(table.get_clustered_index().id)));
     }
     add_step(fmt::format("CREATE TABLE {} ({})", format_object_name(table.id),
                          fmt::join(elements, ", ")));
     return {};
   }
 
+  // Also adds the sequence to identity_sequence_ids_.
   Result<std::string> format_identity(const ColumnSchema& column) {
+    if (column.identity == IdentityKind::kNone) return std::string();
     const SequenceSchema* sequence = TRY(find_default_sequence(catalog_, column));
     if (sequence == nullptr) {
       return make_error(ErrorCode::kUndefinedObject, R"(identity column "{}" has no sequence)",
@@ -244,32 +308,25 @@ class ScriptBuilder {
   }
 
   // An incomplete index is omitted: its rows may not even be unique.
-  void add_indexes() {
+  Result<void> add_indexes() {
     for (const auto [table, index] : list_indexes(context_)) {
-      if (index->is_clustered() || !index->is_readable) continue;
-      add_step(
-          index->is_constraint()
-              ? format_alteration(*table, "ADD " + format_constraint(constraints_.at(index->id)))
-              : format_index_definition({table, index}, format_object_name(table->id)),
-          table);
+      if (!index->is_clustered() && index->is_readable) TRY(add_definitions({index->id}, table));
     }
+    return {};
   }
 
-  // CREATE OR REPLACE can make a view depend on a newer one, so the order of ids is not enough.
-  void add_views() {
-    std::map<ObjectId, const ViewSchema*> pending_views;
+  [[nodiscard]] std::string format_index(IndexReference reference) const {
+    const auto [table, index] = reference;
+    return index->is_constraint()
+               ? format_alteration(*table, "ADD " + format_constraint(constraints_.at(index->id)))
+               : format_index_definition(reference, format_object_name(table->id));
+  }
+
+  Result<void> add_views() {
     for (const ViewSchema* view : list_schemas<ViewSchema>(context_)) {
-      pending_views.emplace(view->id, view);
+      TRY(add_definitions({view->id}));
     }
-    const auto is_pending = [&](ObjectId id) { return pending_views.contains(id); };
-    while (!pending_views.empty()) {
-      const auto next = std::ranges::find_if(pending_views, [&](const auto& entry) {
-        return std::ranges::none_of(entry.second->dependencies, is_pending);
-      });
-      CHECK(next != pending_views.end());
-      add_step(format_view(*next->second));
-      pending_views.erase(next);
-    }
+    return {};
   }
 
   [[nodiscard]] std::string format_view(const ViewSchema& view) const {
@@ -292,7 +349,7 @@ class ScriptBuilder {
     std::string sql = "CREATE VIEW " + format_object_name(view.id);
     if (!names.empty()) sql += fmt::format(" ({})", fmt::join(names, ", "));
     if (!options.empty()) sql += fmt::format(" WITH ({})", fmt::join(options, ", "));
-    return fmt::format("{} AS {}", sql, view.sql);
+    return fmt::format("{} AS {}", sql, upgrade_view_sql(context_, view));
   }
 
   void add_defaults() {
@@ -374,6 +431,7 @@ class ScriptBuilder {
   SessionContext& context_;
   const Catalog& catalog_;
   const std::vector<const TableSchema*> tables_;
+  RestoreOrder order_{catalog_};
   std::map<ObjectId, ConstraintEntry> constraints_;
   std::set<ObjectId> identity_sequence_ids_;
   std::string_view stage_;

@@ -96,6 +96,36 @@ std::string qualify_names(std::string_view statement,
   return result.append(statement.substr(copied_size));
 }
 
+std::string replace_column_references(std::string_view statement,
+                                      const std::map<int, std::string>& replacements) {
+  std::vector<Token> tokens;
+  call_in_background_if(statement.size() > kMaxForegroundTextBytes,
+                        [&] { tokens = scan_tokens(statement); });
+  std::string result;
+  const char* copied_end = statement.data();
+  for (std::size_t index = 0; index < tokens.size(); ++index) {
+    const char* const start = tokens[index].text.data();
+    const auto entry = replacements.find(static_cast<int>(start - statement.data()) + 1);
+    if (entry == replacements.end()) continue;
+    while (index + 2 < tokens.size() && tokens[index + 1].text == ".") {
+      index += 2;
+    }
+    // A wildcard needs no space between it and a keyword.
+    result.append(copied_end, start).append(" " + entry->second + " ");
+    copied_end = tokens[index].text.end();
+  }
+  return result.append(copied_end, statement.end());
+}
+
+bool ends_with_first_group(std::string_view expression) {
+  int depth = 0;
+  for (const auto& [kind, text] : scan_tokens(expression)) {
+    if (text == "(") ++depth;
+    if (text == ")" && --depth == 0) return text.end() == expression.end();
+  }
+  return false;
+}
+
 std::string get_command_name(std::string_view statement) {
   std::string name;
   for (const Token& token : scan_tokens(statement)) {

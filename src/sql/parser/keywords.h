@@ -28,6 +28,14 @@ struct SplitText {
 [[nodiscard]] std::string qualify_names(std::string_view statement,
                                         const std::map<int, std::string>& namespace_names);
 
+// Returns statement with other text for each column reference or wildcard, including its
+// qualifiers, whose position is a key of replacements.
+[[nodiscard]] std::string replace_column_references(std::string_view statement,
+                                                    const std::map<int, std::string>& replacements);
+
+// Returns whether the last token of expression closes its first parenthesis.
+[[nodiscard]] bool ends_with_first_group(std::string_view expression);
+
 // Returns the first keywords of statement in upper case, such as "CREATE TRIGGER".
 [[nodiscard]] std::string get_command_name(std::string_view statement);
 

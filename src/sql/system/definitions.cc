@@ -9,6 +9,7 @@
 
 #include "sql/catalog/object_names.h"
 #include "sql/parser/format.h"
+#include "sql/parser/keywords.h"
 
 namespace quorate {
 namespace {
@@ -55,8 +56,17 @@ std::string format_index_key(const TableSchema& table, const IndexColumn& column
   if (!column.expression) return quote_identifier(table.columns[column.column_index].name);
   // Only a function call is valid without parentheses of its own.
   const std::string& sql = column.expression->sql;
-  const bool is_call = sql.starts_with(column.expression->result.name + "(") && sql.ends_with(')');
+  const bool is_call =
+      sql.starts_with(column.expression->result.name + "(") && ends_with_first_group(sql);
   return is_call ? sql : fmt::format("({})", sql);
+}
+
+std::vector<std::string_view> list_index_expressions(const IndexSchema& index) {
+  std::vector<std::string_view> expressions = {index.predicate_sql};
+  for (const IndexColumn& column : index.columns) {
+    if (column.expression) expressions.emplace_back(column.expression->sql);
+  }
+  return expressions;
 }
 
 std::string format_index_definition(IndexReference index, std::string_view table_name) {

@@ -44,4 +44,7 @@ std::optional<std::vector<std::string>> format_access_list(const StatementContex
 // Like format_declared_type, but with the name of an enumerated type.
 [[nodiscard]] std::string format_type(const Catalog& catalog, Type type, bool is_qualified);
 
+// Returns the SQL of the predicate, which can be empty, and of the key expressions.
+[[nodiscard]] std::vector<std::string_view> list_index_expressions(const IndexSchema& index);
+
 }  // namespace quorate

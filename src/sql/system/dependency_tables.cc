@@ -5,6 +5,7 @@
 
 #include "sql/ddl/relation_references.h"
 #include "sql/system/catalog_listing.h"
+#include "sql/system/definitions.h"
 #include "sql/system/system_catalog.h"
 #include "sql/system/table_builder.h"
 
@@ -31,20 +32,32 @@ struct Dependency {
 
 using Dependencies = std::vector<Dependency>;
 
+void add_named_relations(const Catalog& catalog, ObjectId class_id, ObjectId id,
+                         std::string_view sql, Dependencies& entries) {
+  for (const ObjectId relation_id :
+       list_named_relations(catalog, sql).value_or(std::vector<ObjectId>())) {
+    entries.push_back({class_id, id, kPgClassId, relation_id});
+  }
+}
+
 void add_sequence_dependencies(const StatementContext& context, Dependencies& entries) {
   for (const auto [sequence, column] : list_owned_sequences(context)) {
+    // An identity column can still own the sequence that it had as a serial one.
+    const bool is_identity =
+        column->identity != IdentityKind::kNone &&
+        find_default_sequence(*context.catalog, *column).value_or(nullptr) == sequence;
     entries.push_back({kPgClassId, sequence->id, kPgClassId, sequence->owner_table_id,
-                       column->identity == IdentityKind::kNone ? kAutomatic : kInternal,
-                       get_attribute_number(*column)});
+                       is_identity ? kInternal : kAutomatic, get_attribute_number(*column)});
   }
   for (const DefaultEntry& entry : list_defaults(context)) {
+    // pg_dump cannot separate a generation expression from its table.
+    add_named_relations(*context.catalog, kPgClassId, entry.relation.id,
+                        entry.column->generation_sql, entries);
     if (entry.column->is_generated()) continue;
     entries.push_back({kPgAttrdefId, entry.number, kPgClassId, entry.relation.id, kAutomatic,
                        entry.attribute_number});
-    const SequenceSchema* sequence =
-        find_default_sequence(*context.catalog, *entry.column).value_or(nullptr);
-    if (sequence != nullptr)
-      entries.push_back({kPgAttrdefId, entry.number, kPgClassId, sequence->id});
+    add_named_relations(*context.catalog, kPgAttrdefId, entry.number, entry.column->default_sql,
+                        entries);
   }
 }
 
@@ -53,10 +66,17 @@ void add_table_part_dependencies(const StatementContext& context, Dependencies& 
     entries.push_back(index->is_constraint()
                           ? Dependency{kPgClassId, index->id, kPgConstraintId, index->id, kInternal}
                           : Dependency{kPgClassId, index->id, kPgClassId, table->id, kAutomatic});
+    for (const std::string_view sql : list_index_expressions(*index)) {
+      add_named_relations(*context.catalog, kPgClassId, index->id, sql, entries);
+    }
   }
   for (const ConstraintEntry& constraint : list_constraints(context)) {
     entries.push_back(
         {kPgConstraintId, constraint.id, kPgClassId, constraint.table->id, kAutomatic});
+    if (constraint.check != nullptr) {
+      add_named_relations(*context.catalog, kPgConstraintId, constraint.id, constraint.check->sql,
+                          entries);
+    }
     if (constraint.foreign_key == nullptr) continue;
     entries.push_back({kPgConstraintId, constraint.id, kPgClassId, constraint.index.table->id});
     entries.push_back({kPgConstraintId, constraint.id, kPgClassId, constraint.index.index->id});

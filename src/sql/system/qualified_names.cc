@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/view_upgrade.h"
 #include "sql/catalog/object_names.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/parser/format.h"
@@ -126,21 +127,31 @@ Result<std::string> format_visible_expression(const StatementContext& context,
 
 Result<std::string> format_view_query(StatementContext& context, const ViewSchema& view) {
   const StoredSqlScope scope(context);
-  TracedQuery query = TRY(trace_view_query(context, view.sql, &view));
+  std::string sql = upgrade_view_sql(context, view);
+  TracedQuery query = TRY(trace_view_query(context, sql, &view));
   std::map<int, std::string> literals;
   for (const auto& [position, literal] : query.trace.literals) {
     if (literal.relation_id == 0) continue;
     literals[position] = format_relation_id(*context.catalog, literal.relation_id);
   }
-  std::string sql = replace_string_literals(view.sql, literals);
+  sql = replace_string_literals(sql, literals);
   // The text can end in a comment.
   if (sql.find("--") != std::string::npos) sql += '\n';
   query = TRY(trace_view_query(context, sql, &view));
 
   std::map<ObjectId, std::string> old_relations;
-  const Result<TracedQuery> current = trace_view_query(context, sql, nullptr);
-  if (!current || current->trace.used_slots != query.trace.used_slots) {
-    old_relations = TRY(format_old_relations(*context.catalog, view, query.trace));
+  const auto has_same_meaning = [&](std::string_view text) {
+    const Result<TracedQuery> current = trace_view_query(context, text, nullptr);
+    return current && current->trace.used_slots == query.trace.used_slots;
+  };
+  if (!has_same_meaning(sql)) {
+    if (std::string expanded = replace_column_references(sql, query.trace.column_references);
+        has_same_meaning(expanded)) {
+      sql = std::move(expanded);
+      query = TRY(trace_view_query(context, sql, &view));
+    } else {
+      old_relations = TRY(format_old_relations(*context.catalog, view, query.trace));
+    }
   }
   for (const BindingTrace::RelationName& name : query.trace.relation_names) {
     if (name.id < kFirstUserObjectId || old_relations.contains(name.id)) {
@@ -156,8 +167,14 @@ Result<std::string> format_view_query(StatementContext& context, const ViewSchem
   for (const auto& [id, definition] : old_relations) {
     with_clause += fmt::format("{} {}\n", with_clause.empty() ? "WITH" : ",", definition);
   }
-  return fmt::format("{}SELECT * FROM ({}) AS {} ({})", with_clause, sql,
-                     quote_identifier(view.name), format_column_names(view.columns));
+  sql = fmt::format("{}SELECT * FROM ({}) AS {} ({})", with_clause, sql,
+                    quote_identifier(view.name), format_column_names(view.columns));
+  // GROUP BY cannot rely on the primary key of a table that a common table has replaced.
+  if (trace_view_query(context, sql, nullptr)) return sql;
+  return make_error(
+      ErrorCode::kFeatureNotSupported,
+      R"(dumping view "{}", whose meaning a new column would change, is not supported: recreate it)",
+      view.name);
 }
 
 }  // namespace quorate

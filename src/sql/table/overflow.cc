@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <deque>
+#include <ranges>
 #include <vector>
 
 #include "base/codec.h"
@@ -53,6 +54,25 @@ Result<void> prefetch_chunks(Transaction& transaction, TreeId tree,
   return transaction.prefetch_keys(tree, std::vector<std::string_view>(keys.begin(), keys.end()));
 }
 
+// Omits the last fields that a reader takes from their columns' initial values anyway. A row that
+// has become too large only by ADD COLUMN can then be stored again.
+void remove_initial_fields(const TableSchema& table, std::vector<Field>& fields) {
+  for (const ColumnSchema& column : std::views::reverse(table.columns)) {
+    if (column.id >= fields.size()) continue;
+    const Field field = fields[column.id];
+    if (field.is_overflow || field.payload != get_initial_field(column).payload) return;
+    if (column.initial_value) fields.resize(column.id);
+  }
+}
+
+std::string encode_fields(const std::vector<Field>& fields) {
+  std::string encoding;
+  for (const Field& field : fields) {
+    append_field(field, encoding);
+  }
+  return encoding;
+}
+
 }  // namespace
 
 Result<void> move_fields_to_overflow(StatementContext& context, const TableSchema& table,
@@ -62,6 +82,8 @@ Result<void> move_fields_to_overflow(StatementContext& context, const TableSchem
   for (std::string_view remaining = original; !remaining.empty();) {
     parsed_fields.push_back(TRY(read_field(remaining)));
   }
+  remove_initial_fields(table, parsed_fields);
+  fields = encode_fields(parsed_fields);
   std::deque<std::string> references;
   while (fields.size() > max_size) {
     const auto largest = std::ranges::max_element(
@@ -73,10 +95,7 @@ Result<void> move_fields_to_overflow(StatementContext& context, const TableSchem
     }
     references.push_back(TRY(write_overflow_value(context, table, largest->payload)));
     *largest = {.payload = references.back(), .is_overflow = true};
-    fields.clear();
-    for (const Field& field : parsed_fields) {
-      append_field(field, fields);
-    }
+    fields = encode_fields(parsed_fields);
   }
   return {};
 }

@@ -1,0 +1,103 @@
+#include "sql/binder/view_upgrade.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <fmt/format.h>
+
+#include "sql/binder/binder.h"
+#include "sql/parser/format.h"
+#include "sql/parser/keywords.h"
+#include "sql/parser/parser.h"
+
+namespace quorate {
+namespace {
+
+// The columns that the system tables of release 0.1.0 have gained since.
+constexpr auto kAddedColumns =
+    std::to_array<std::string_view>({"columns.numeric_precision_radix",
+                                     "constraint_column_usage.constraint_catalog",
+                                     "key_column_usage.table_catalog",
+                                     "referential_constraints.unique_constraint_catalog",
+                                     "table_constraints.table_catalog",
+                                     "pg_am.amhandler",
+                                     "pg_attrdef.oid",
+                                     "pg_attribute.attalign",
+                                     "pg_attribute.atthasmissing",
+                                     "pg_attribute.attmissingval",
+                                     "pg_class.relfrozenxid",
+                                     "pg_class.relminmxid",
+                                     "pg_collation.collowner",
+                                     "pg_collation.collencoding",
+                                     "pg_database.datfrozenxid",
+                                     "pg_database.datminmxid",
+                                     "pg_database.dattablespace",
+                                     "pg_database.datcollversion",
+                                     "pg_extension.extrelocatable",
+                                     "pg_extension.extconfig",
+                                     "pg_extension.extcondition",
+                                     "pg_opclass.opcmethod",
+                                     "pg_opclass.opcnamespace",
+                                     "pg_opclass.opcowner",
+                                     "pg_partitioned_table.partclass",
+                                     "pg_publication.pubowner",
+                                     "pg_publication.pubinsert",
+                                     "pg_publication.pubupdate",
+                                     "pg_publication.pubdelete",
+                                     "pg_publication.pubtruncate",
+                                     "pg_publication.pubviaroot",
+                                     "pg_roles.rolconfig",
+                                     "pg_statistic_ext.stxowner",
+                                     "pg_trigger.tgfoid",
+                                     "pg_type.typstorage"});
+
+Result<std::vector<ResultColumn>> bind_columns(StatementContext& context, std::string_view sql,
+                                               const ViewSchema& view, BindingTrace& trace) {
+  const ast::QueryPointer query = TRY(parse_query(sql));
+  return TRY(bind_statement(*query, context, {}, &trace, &view)).columns;
+}
+
+// In release 0.1.0, NULLIF of two time types had their common type.
+std::string cast_columns(std::string_view sql, std::span<const ResultColumn> columns,
+                         const ViewSchema& view) {
+  if (std::ranges::equal(columns, view.columns, {}, &ResultColumn::type, &ColumnSchema::type)) {
+    return std::string(sql);
+  }
+  std::vector<std::string> names;
+  std::vector<std::string> items;
+  for (std::size_t index = 0; index < columns.size(); ++index) {
+    const ColumnSchema& column = view.columns[index];
+    names.push_back(quote_identifier(column.name));
+    items.push_back(names.back());
+    if (columns[index].type != column.type)
+      items.back() += "::" + format_declared_type(column.type);
+  }
+  return fmt::format("SELECT {} FROM ({}\n) AS {} ({})", fmt::join(items, ", "), sql,
+                     quote_identifier(view.name), fmt::join(names, ", "));
+}
+
+}  // namespace
+
+std::string upgrade_view_sql(StatementContext& context, const ViewSchema& view) {
+  const StoredSqlScope scope(context);
+  std::string sql = view.sql;
+  BindingTrace trace{.is_upgrade_test = true};
+  Result<std::vector<ResultColumn>> columns = bind_columns(context, sql, view, trace);
+  if (!columns || columns->size() != view.columns.size()) {
+    trace = {.hides_added_system_columns = true, .is_upgrade_test = true};
+    columns = bind_columns(context, sql, view, trace);
+    if (!columns || columns->size() != view.columns.size()) return sql;
+    sql = replace_column_references(sql, trace.column_references);
+  }
+  return cast_columns(sql, *columns, view);
+}
+
+bool may_read_system_table(const ViewSchema& view) {
+  const std::string sql = absl::AsciiStrToLower(view.sql);
+  return absl::StrContains(sql, "pg_") || absl::StrContains(sql, "information_schema");
+}
+
+bool is_added_system_column(std::string_view table_name, std::string_view column_name) {
+  return std::ranges::count(kAddedColumns, fmt::format("{}.{}", table_name, column_name)) > 0;
+}
+
+}  // namespace quorate

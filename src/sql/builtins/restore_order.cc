@@ -1,0 +1,132 @@
+#include "sql/builtins/restore_order.h"
+
+#include "sql/ddl/relation_references.h"
+#include "sql/system/definitions.h"
+
+namespace quorate {
+namespace {
+
+// This many overflow references fit beside the largest key. A wider row may fit only if it omits
+// the initial values of added columns.
+constexpr std::size_t kMaxNarrowColumnCount = 29;
+
+std::vector<ObjectId> list_relation_ids(const Catalog& catalog, std::string_view sql) {
+  return list_named_relations(catalog, sql).value_or(std::vector<ObjectId>());
+}
+
+// Returns the index of the last column that index reads, plus one.
+std::size_t count_required_columns(const IndexSchema& index) {
+  std::size_t count = 0;
+  for (const IndexColumn& column : index.columns) {
+    if (!column.expression) count = std::max<std::size_t>(count, column.column_index + 1);
+  }
+  for (const std::size_t column_index : index.expression_inputs) {
+    count = std::max(count, column_index + 1);
+  }
+  return count;
+}
+
+}  // namespace
+
+RestoreOrder::RestoreOrder(const Catalog& catalog) : catalog_(catalog) {
+  for (const TableSchema* table : catalog.list_objects<TableSchema>()) {
+    const auto first_added = std::ranges::find_if(table->columns, [&](const ColumnSchema& column) {
+      return (column.initial_value && table->columns.size() > kMaxNarrowColumnCount) ||
+             !list_relation_ids(catalog, column.generation_sql).empty();
+    });
+    const std::size_t initial_count = first_added - table->columns.begin();
+    initial_column_counts_[table->id] = initial_count;
+    for (std::size_t index = initial_count; index < table->columns.size(); ++index) {
+      if (table->columns[index].identity == IdentityKind::kNone) continue;
+      if (const auto* sequence =
+              find_default_sequence(catalog, table->columns[index]).value_or(nullptr)) {
+        identity_columns_[sequence->id] = {table->id, index};
+      }
+    }
+    for (const IndexSchema& index : table->indexes) {
+      if (index.is_clustered() ? index.is_constraint() && !has_initial_primary_key(*table)
+                               : index.is_readable) {
+        indexes_[index.id] = {table, &index};
+      }
+    }
+  }
+}
+
+bool RestoreOrder::has_initial_primary_key(const TableSchema& table) const {
+  const IndexSchema& index = table.get_clustered_index();
+  return index.is_constraint() && count_required_columns(index) <= get_initial_column_count(table);
+}
+
+std::vector<Definition> RestoreOrder::take_definitions(Definition target) {
+  std::vector<Definition> result;
+  // Each element has the prerequisites that remain to be visited.
+  std::vector<std::pair<Definition, std::vector<Definition>>> stack;
+  const auto visit_definition = [&](Definition definition) {
+    if (visited_.insert(definition).second) {
+      stack.emplace_back(definition, list_prerequisites(definition));
+    }
+  };
+  visit_definition(target);
+  while (!stack.empty()) {
+    auto& [definition, prerequisites] = stack.back();
+    if (prerequisites.empty()) {
+      result.push_back(definition);
+      stack.pop_back();
+    } else {
+      const Definition prerequisite = prerequisites.back();
+      prerequisites.pop_back();
+      visit_definition(prerequisite);
+    }
+  }
+  return result;
+}
+
+std::vector<Definition> RestoreOrder::list_prerequisites(Definition definition) const {
+  std::vector<Definition> result;
+  if (const auto* table = catalog_.find_object<TableSchema>(definition.relation_id)) {
+    add_columns(*table, definition.column_index, result);
+    add_named_relations(table->columns[definition.column_index].generation_sql, result);
+  } else if (const auto* view = catalog_.find_object<ViewSchema>(definition.relation_id)) {
+    for (std::size_t index = 0; index < view->dependencies.size(); ++index) {
+      add_relation(view->dependencies[index], result);
+      const auto* source = catalog_.find_object<TableSchema>(view->dependencies[index]);
+      if (source == nullptr) continue;
+      const auto first_hidden = std::ranges::lower_bound(
+          source->columns, view->column_id_limits[index], {}, &ColumnSchema::id);
+      add_columns(*source, first_hidden - source->columns.begin(), result);
+    }
+  } else {
+    const IndexReference index = get_index(definition.relation_id);
+    add_columns(*index.table, count_required_columns(*index.index), result);
+    for (const std::string_view sql : list_index_expressions(*index.index)) {
+      add_named_relations(sql, result);
+    }
+  }
+  return result;
+}
+
+void RestoreOrder::add_relation(ObjectId id, std::vector<Definition>& definitions) const {
+  if (indexes_.contains(id) || catalog_.find_object<ViewSchema>(id) != nullptr) {
+    definitions.push_back({id});
+  } else if (identity_columns_.contains(id)) {
+    definitions.push_back(identity_columns_.at(id));
+  }
+}
+
+void RestoreOrder::add_named_relations(std::string_view sql,
+                                       std::vector<Definition>& definitions) const {
+  for (const ObjectId id : list_relation_ids(catalog_, sql)) {
+    add_relation(id, definitions);
+  }
+}
+
+// The primary key follows its columns at once, because adding it discards the initial values.
+void RestoreOrder::add_columns(const TableSchema& table, std::size_t count,
+                               std::vector<Definition>& definitions) const {
+  if (count <= get_initial_column_count(table)) return;
+  const IndexSchema& primary_key = table.get_clustered_index();
+  if (count >= count_required_columns(primary_key)) add_relation(primary_key.id, definitions);
+  definitions.push_back({table.id, count - 1});
+}
+
+}  // namespace quorate
