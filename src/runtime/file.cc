@@ -137,8 +137,14 @@ Result<void> sync_parent_directory(const std::filesystem::path& path) {
   return {};
 }
 
+Result<bool> probe_path(const std::filesystem::path& path) {
+  if (access(path.c_str(), F_OK) == 0) return true;
+  if (errno == ENOENT || errno == ENOTDIR) return false;
+  return make_file_error("access", path);
+}
+
 bool is_existing_path(const std::filesystem::path& path) {
-  return access(path.c_str(), F_OK) == 0;
+  return probe_path(path).value_or(false);
 }
 
 Result<std::optional<FileDescriptor>> try_lock_file(const std::filesystem::path& path) {

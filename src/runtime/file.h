@@ -68,6 +68,9 @@ Result<void> ensure_directory(const std::filesystem::path& path);
 // Makes the creation or removal of path durable.
 Result<void> sync_parent_directory(const std::filesystem::path& path);
 
+// Fails if the existence of path cannot be determined.
+Result<bool> probe_path(const std::filesystem::path& path);
+
 // Returns false also if the existence of path cannot be determined.
 [[nodiscard]] bool is_existing_path(const std::filesystem::path& path);
 

@@ -149,13 +149,13 @@ Result<void> Repository::write_file(const FileDescriptor& lock, const std::files
 }
 
 Result<std::optional<ArchiveState>> Repository::find_state() const {
-  if (!is_existing_path(get_state_path())) return find_newest_state();
+  if (!TRY(probe_path(get_state_path()))) return find_newest_state();
   return TRY(read_record<ArchiveState>(get_state_path()));
 }
 
 Result<std::optional<ArchiveState>> Repository::find_newest_state() const {
   std::optional<ArchiveState> newest;
-  if (is_existing_path(get_state_path())) newest = TRY(read_record<ArchiveState>(get_state_path()));
+  if (TRY(probe_path(get_state_path()))) newest = TRY(read_record<ArchiveState>(get_state_path()));
   Result<std::optional<ArchiveState>> logged = find_logged_state();
   if (!logged && !newest) return logged;
   if (const std::optional<ArchiveState> copy = logged.value_or(std::nullopt)) {
@@ -213,9 +213,10 @@ Result<std::vector<BackupNumber>> Repository::list_backups() const {
 }
 
 Result<std::vector<BackupNumber>> Repository::list_complete_backups() const {
-  std::vector<BackupNumber> backups = TRY(list_backups());
-  std::erase_if(backups,
-                [&](BackupNumber backup) { return !is_existing_path(get_manifest_path(backup)); });
+  std::vector<BackupNumber> backups;
+  for (const BackupNumber backup : TRY(list_backups())) {
+    if (TRY(probe_path(get_manifest_path(backup)))) backups.push_back(backup);
+  }
   return backups;
 }
 

@@ -123,6 +123,14 @@ TEST_F(ArchiverClockTest, ClockAheadOmitsNoCommit) {
   EXPECT_THAT(describe_restore(161 * kSecond), HasSubstr("may lack commits"));
 }
 
+TEST_F(ArchiveCoverageTest, InaccessibleManifestDoesNotMakeABackupUnfinished) {
+  write_backup(10, /*is_full=*/true);
+  const std::filesystem::path path = repository_.get_manifest_path(1);
+  std::filesystem::remove(path);
+  std::filesystem::create_symlink(path, path);
+  EXPECT_FALSE(repository_.list_complete_backups());
+}
+
 TEST_F(ArchiveCoverageTest, LockOfAMovedRepositoryAllowsNoWrite) {
   const Repository repository(directory_.get_path() / "repository");
   const FileDescriptor lock = repository.try_lock_archive().value().value();
