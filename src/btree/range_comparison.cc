@@ -12,14 +12,23 @@ bool is_relinked_once(const PageHandle& before, const PageHandle& after) {
           after.image->get_right_sibling() != before.image->get_right_sibling());
 }
 
+// Requires is_relinked_once. Only a background transaction merges, and it writes no entry.
+bool is_merged(const Page& before, const Page& after) {
+  return is_freed(after) || (after.is_leaf() && before.get_right_sibling() != PageId::kNone &&
+                             (after.get_right_sibling() == PageId::kNone ||
+                              after.get_high_key() > before.get_high_key()));
+}
+
 }  // namespace
 
-Result<std::optional<std::string>> find_first_difference(TreeReader& left, TreeReader& right,
-                                                         TreeId tree, const KeyRange& range) {
+Result<std::optional<std::string>> find_first_difference(
+    TreeReader& left, TreeReader& right, TreeId tree, const KeyRange& range,
+    absl::FunctionRef<Result<void>()> check_for_interrupt) {
   const auto ignore_leaf = [](const PageHandle&) {};
   TreeCursor left_cursor(left, tree, range, ScanDirection::kForward);
   TreeCursor right_cursor(right, tree, range, ScanDirection::kForward);
   while (true) {
+    TRY(check_for_interrupt());
     const bool has_left = TRY(left_cursor.advance(ignore_leaf));
     const bool has_right = TRY(right_cursor.advance(ignore_leaf));
     if (!has_left && !has_right) return std::nullopt;
@@ -33,12 +42,13 @@ Result<std::optional<std::string>> find_first_difference(TreeReader& left, TreeR
 }
 
 // A lock, or a write that another one undoes, changes the version of a leaf but not its entries. So
-// the entries must be equal, and a change of links must explain each version.
+// the entries must be equal, and a merge or a pure split must explain each version.
 Result<bool> is_only_restructured(TreeReader& older, TreeReader& newer, TreeId tree, PageId leaf) {
   const PageHandle before = TRY(older.read_page(leaf));
   const PageHandle after = TRY(newer.read_page(leaf));
   if (after.version == before.version) return true;
   if (!is_relinked_once(before, after)) return false;
+  if (!after.image->has_pure_split_mark() && !is_merged(*before.image, *after.image)) return false;
 
   KeyRange range;
   if (before.image->get_right_sibling() != PageId::kNone) range.end = before.image->get_high_key();
@@ -57,7 +67,7 @@ Result<bool> is_only_restructured(TreeReader& older, TreeReader& newer, TreeId t
       part = TRY(newer.read_page(next));
     }
   }
-  return !TRY(find_first_difference(older, newer, tree, range));
+  return !TRY(find_first_difference(older, newer, tree, range, [] { return Result<void>(); }));
 }
 
 }  // namespace quorate

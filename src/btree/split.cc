@@ -106,6 +106,16 @@ void split_page(PageSource& source, TreeId tree, PageHandle page, SplitPoint poi
       {.tree = tree, .level = level, .key = std::move(point.separator), .page = right});
 }
 
+// Returns false if no entry is below key, or the left page would have no room for it.
+bool try_split_leaf(PageSource& source, TreeId tree, EntryPosition position, std::string_view key) {
+  auto& [leaf, index] = position;
+  if (index == 0 || count_bytes_below(*leaf.image, index) + key.size() > Page::kCapacity) {
+    return false;
+  }
+  split_page(source, tree, std::move(leaf), {index, std::string(key)});
+  return true;
+}
+
 }  // namespace
 
 void split_for_insertion(PageSource& source, TreeId tree, PageHandle page, std::string_view key) {
@@ -119,9 +129,24 @@ void split_for_insertion(PageSource& source, TreeId tree, PageHandle page, std::
 }
 
 Result<void> split_at_key(PageSource& source, TreeId tree, std::string_view key) {
-  auto [leaf, index] = TRY(find_position(source, tree, key));
-  if (index == 0 || count_bytes_below(*leaf.image, index) + key.size() > Page::kCapacity) return {};
-  split_page(source, tree, std::move(leaf), {index, std::string(key)});
+  EntryPosition position = TRY(find_position(source, tree, key));
+  const PageId leaf = position.page.id;
+  if (!try_split_leaf(source, tree, std::move(position), key)) return {};
+  PageEditor editor = source.edit_page(TRY(source.read_page(leaf)));
+  const Page& image = editor.get_page();
+  editor.apply(TruncatePage{.entry_count = static_cast<std::uint16_t>(image.get_entry_count()),
+                            .right_sibling = image.get_right_sibling(),
+                            .high_key = image.get_high_key()});
+  return {};
+}
+
+Result<void> split_around_key(PageSource& source, TreeId tree, std::string_view key) {
+  try_split_leaf(source, tree, TRY(find_position(source, tree, key)), key);
+  std::string end_key = get_next_key(key);
+  EntryPosition end = TRY(find_position(source, tree, end_key));
+  if (end.index == end.page.image->get_entry_count()) return {};
+  if (end_key.size() > kMaxKeyBytes) end_key = end.page.image->get_key(end.index);
+  try_split_leaf(source, tree, std::move(end), end_key);
   return {};
 }
 

@@ -31,6 +31,7 @@ Page::Page(const Page& other)
       newest_index_(other.newest_index_),
       level_(other.level_),
       prefix_bytes_(other.prefix_bytes_),
+      has_pure_split_mark_(other.has_pure_split_mark_),
       right_sibling_(other.right_sibling_),
       heap_(other.heap_),
       prefix_(other.prefix_) {
@@ -125,6 +126,7 @@ void Page::replace_heap(std::size_t allocation_bytes, std::string_view high_key)
 void Page::format(std::uint8_t level, PageId right_sibling, std::string_view high_key) {
   level_ = level;
   truncate(0, right_sibling, high_key);
+  has_pure_split_mark_ = false;
 }
 
 void Page::insert_entry(std::size_t index, std::string_view key, std::string_view value) {
@@ -168,6 +170,7 @@ void Page::patch_value(std::size_t index, std::size_t offset, std::string_view b
 }
 
 void Page::truncate(std::size_t entry_count, PageId right_sibling, std::string_view high_key) {
+  has_pure_split_mark_ = right_sibling == right_sibling_;
   right_sibling_ = right_sibling;
   slots_.resize(entry_count);
   replace_heap(kHeapBytes, high_key);

@@ -86,6 +86,11 @@ class Page : public boost::intrusive_ref_counter<Page, PageReferenceCounter> {
   // Returns whether the entry is likely the most recent insertion. A hint for choosing splits.
   [[nodiscard]] bool is_newest_entry(std::size_t index) const { return index == newest_index_; }
 
+  // Returns true if the last change of the link was a split by a transaction that wrote and locked
+  // no entry. The redo of that split marks it by repeating the new link. A page image omits the
+  // mark.
+  [[nodiscard]] bool has_pure_split_mark() const { return has_pure_split_mark_; }
+
   // The mutators require valid indexes and enough free bytes. Only the arguments of insert_entry
   // may point into this page. They invalidate its keys and values. Call them through apply_redo.
 
@@ -150,6 +155,7 @@ class Page : public boost::intrusive_ref_counter<Page, PageReferenceCounter> {
   std::uint16_t newest_index_ = kNoIndex;
   std::uint8_t level_ = 0;
   std::uint8_t prefix_bytes_ = 0;
+  bool has_pure_split_mark_ = false;
   PageId right_sibling_ = PageId::kNone;
   boost::intrusive_ptr<CellHeap> heap_ = CellHeap::create(sizeof(CellHeap));
   // Every key starts with the first prefix_bytes_ of this.

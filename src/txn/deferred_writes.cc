@@ -5,9 +5,6 @@
 namespace quorate {
 namespace {
 
-constexpr std::size_t kImmediateWriteCount = 32;
-// Sorting this much takes a few milliseconds, without a yield.
-constexpr std::size_t kMaxBatchBytes = std::size_t{4} << 20U;
 // Each savepoint may retain a batch.
 constexpr std::size_t kMaxSavepointCount = 8;
 // The lists of trees are searched linearly.
@@ -17,7 +14,7 @@ constexpr std::size_t kMaxTreeCount = 64;
 
 bool DeferredWrites::try_defer(TreeId tree, std::string_view key,
                                std::optional<std::string_view> value) {
-  if (++call_count_ <= kImmediateWriteCount || savepoints_.size() > kMaxSavepointCount)
+  if (++call_count_ <= limits_.immediate_write_count || savepoints_.size() > kMaxSavepointCount)
     return false;
   if (!has_writes(tree)) {
     if (excluded_trees_.size() > kMaxTreeCount || std::ranges::count(excluded_trees_, tree) > 0) {
@@ -31,14 +28,19 @@ bool DeferredWrites::try_defer(TreeId tree, std::string_view key,
 }
 
 bool DeferredWrites::is_full() const {
-  return batch_ &&
-         (batch_->writes.get_bytes() >= kMaxBatchBytes || batch_->trees.size() >= kMaxTreeCount);
+  return batch_ && (batch_->writes.get_bytes() >= limits_.max_deferred_write_bytes ||
+                    batch_->trees.size() >= kMaxTreeCount);
 }
 
 std::shared_ptr<const RowBuffer> DeferredWrites::take_writes() {
   const std::shared_ptr<Batch> batch = std::exchange(batch_, nullptr);
   CHECK(batch);
   return {batch, &batch->writes};
+}
+
+void DeferredWrites::discard_writes() {
+  batch_.reset();
+  savepoints_.clear();
 }
 
 void DeferredWrites::create_savepoint() {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "txn/row_buffer.h"
+#include "txn/transaction_limits.h"
 
 namespace quorate {
 
@@ -15,6 +16,8 @@ namespace quorate {
 // uncached leaves overlap. See journal/bulk-loading.md.
 class DeferredWrites {
  public:
+  explicit DeferredWrites(const TransactionLimits& limits) : limits_(limits) {}
+
   // Returns false if the caller must write the entry itself: it is one of the first few, or its
   // tree is also being read.
   bool try_defer(TreeId tree, std::string_view key, std::optional<std::string_view> value);
@@ -30,6 +33,9 @@ class DeferredWrites {
 
   // Removes and returns all writes. Requires that there are some.
   std::shared_ptr<const RowBuffer> take_writes();
+
+  // Removes all writes and savepoints.
+  void discard_writes();
 
   // A rollback restores the writes that were deferred at the savepoint, even if they were taken
   // since. The ids are those of WriteBuffer.
@@ -48,6 +54,7 @@ class DeferredWrites {
     std::size_t write_count = 0;
   };
 
+  const TransactionLimits& limits_;
   std::size_t call_count_ = 0;
   std::shared_ptr<Batch> batch_;
   std::vector<TreeId> excluded_trees_;

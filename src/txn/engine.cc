@@ -8,7 +8,9 @@ Engine::Engine(const Topology& topology, Slot slot, EngineOptions options, Event
               std::move(options.monitor)),
       services_(writer_, options.spill_page_count),
       maintainer_(services_, options.merge_delay),
-      membership_controller_(services_, options.membership) {}
+      membership_controller_(services_, options.membership) {
+  services_.limits = options.limits;
+}
 
 void Engine::start() {
   const MonitorScope lock = writer_.acquire_lock();

@@ -12,6 +12,7 @@ struct EngineOptions {
   Duration merge_delay = std::chrono::seconds(10);
   // A transaction commits the pages that it has allocated whenever it has buffered this many more.
   std::size_t spill_page_count = 2048;
+  TransactionLimits limits;
   MembershipOptions membership;
   Monitor::Options monitor;
 };

@@ -39,8 +39,8 @@ Result<bool> FreshnessCheck::confirm_leaves() {
     const CommittedPage* const page = reader.find_at(read.page, *point->snapshot);
     return page != nullptr && page->version <= read.version;
   };
-  if (!view_.get_predecessors().empty() || point->schema_version != schema_version_ ||
-      !std::ranges::all_of(reads_, is_unchanged)) {
+  if (view_.has_fixed_snapshot() || !view_.get_predecessors().empty() ||
+      point->schema_version != schema_version_ || !std::ranges::all_of(reads_, is_unchanged)) {
     state_ = State::kLeavesChanged;
     reads_.clear();
     return false;

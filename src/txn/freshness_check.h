@@ -30,7 +30,9 @@ class FreshnessCheck {
   [[nodiscard]] std::span<const LeafRead> get_unconfirmed_reads() const { return reads_; }
 
   // Returns whether a round trip now costs less than votes on all the leaves.
-  [[nodiscard]] bool is_overfull() const { return reads_.size() > kMaxReadCount; }
+  [[nodiscard]] bool is_overfull() const {
+    return reads_.size() > services_.limits.max_unconfirmed_leaf_count;
+  }
 
   // The earlier the point is requested, the fewer concurrent commits count as missed.
   void request_sync_point();
@@ -46,8 +48,6 @@ class FreshnessCheck {
 
  private:
   enum class State : std::uint8_t { kRecording, kFresh, kLeavesChanged };
-
-  static constexpr std::size_t kMaxReadCount = 256;
 
   TransactionServices& services_;
   ClientFiber& fiber_;

@@ -10,9 +10,12 @@ bool KeyRead::has_same_leaves(ReadView& later_view) const {
          std::ranges::all_of(leaves, [&](PageRead leaf) { return later_view.has_version(leaf); });
 }
 
-Result<std::optional<std::string>> KeyRead::find_changed_key(ReadView& view,
-                                                             ReadView& later_view) const {
-  if (kind == Kind::kRange) return find_first_difference(view, later_view, tree, range);
+Result<std::optional<std::string>> KeyRead::find_changed_key(ReadView& view, ReadView& later_view,
+                                                             Transaction& transaction) const {
+  if (kind == Kind::kRange) {
+    return find_first_difference(view, later_view, tree, range,
+                                 [&] { return transaction.check_for_interrupt(); });
+  }
   const std::string& key = range.begin;
   const ReadView::PointRead first_read(view, key);
   const ReadView::PointRead later_read(later_view, key);
@@ -25,6 +28,18 @@ Result<std::optional<std::string>> KeyRead::find_changed_key(ReadView& view,
     return key;
   }
   return std::nullopt;
+}
+
+Result<bool> KeyRead::has_missed_entry(ReadView& view, ReadView& later_view,
+                                       Transaction& transaction,
+                                       absl::FunctionRef<bool(std::string_view)> is_exempt) const {
+  KeyRead remainder{.tree = tree, .kind = kind, .range = range};
+  while (const auto key = TRY(remainder.find_changed_key(view, later_view, transaction))) {
+    if (!is_exempt(*key) && TRY(find_position(later_view, tree, *key)).has_key(*key)) return true;
+    if (kind != Kind::kRange) break;
+    remainder.range.begin = get_next_key(*key);
+  }
+  return false;
 }
 
 Result<void> KeyRead::repeat_in(Transaction& target) const {

@@ -37,7 +37,14 @@ struct KeyRead {
   [[nodiscard]] bool has_same_leaves(ReadView& later_view) const;
 
   // Returns a key for which later_view gives another result than view, in which the read was made.
-  Result<std::optional<std::string>> find_changed_key(ReadView& view, ReadView& later_view) const;
+  // Yields through transaction.
+  Result<std::optional<std::string>> find_changed_key(ReadView& view, ReadView& later_view,
+                                                      Transaction& transaction) const;
+
+  // Returns whether later_view has an entry for such a key, other than those for which is_exempt
+  // holds.
+  Result<bool> has_missed_entry(ReadView& view, ReadView& later_view, Transaction& transaction,
+                                absl::FunctionRef<bool(std::string_view)> is_exempt) const;
 
   // Makes target validate or lock the leaves that hold the keys now.
   Result<void> repeat_in(Transaction& target) const;

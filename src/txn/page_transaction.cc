@@ -14,10 +14,13 @@ namespace {
 // allocated are spilled.
 constexpr std::size_t kMaxPageCount = 262'144;
 constexpr std::size_t kMaxRedoBytes = std::size_t{96} << 20U;
-// Beyond these, reads that precede a transaction's first lock remain snapshot reads.
-constexpr std::size_t kMaxLaterReadCount = 4096;
 // The leaves of one step stay in the processor's cache between their prefetch and their use.
 constexpr std::size_t kSortedWritesPerStep = 64;
+
+Failure make_page_limit_error() {
+  return make_error(ErrorCode::kProgramLimitExceeded,
+                    "transaction writes or validates more than {} pages", kMaxPageCount);
+}
 
 }  // namespace
 
@@ -31,10 +34,7 @@ class PageTransaction::RangeCursor final : public Cursor {
         cursor_(transaction, tree, std::move(range), direction) {}
 
   Result<bool> advance() override {
-    if (mode_ == ReadMode::kUntracked && transaction_.freshness_.can_move_view()) [[unlikely]] {
-      TRY(transaction_.confirm_leaves());
-    }
-    TRY(transaction_.begin_operation(tree_));
+    TRY(transaction_.begin_read(tree_, mode_));
     return cursor_.advance(
         [this](const PageHandle& leaf) { transaction_.observe_leaf(tree_, leaf, mode_); });
   }
@@ -60,6 +60,7 @@ PageTransaction::PageTransaction(TransactionServices& services, ClientFiber& fib
       start_(start.state->start),
       pins_(writer_.get_reader().create_pins(*start.state)),
       view_(writer_.get_reader(), fiber, visibility, std::move(start)),
+      deferred_(services.limits),
       spiller_(writer_, fiber, view_, buffer_, services.spills),
       freshness_(services, fiber, view_, options.requires_current_data && !options.is_strong) {
   if (visibility == Visibility::kCommitted && options.includes_pending_commits) {
@@ -82,6 +83,9 @@ Result<void> PageTransaction::check_for_interrupt() {
 }
 
 Result<void> PageTransaction::begin_operation(TreeId tree, std::optional<std::string_view> key) {
+  if (!unposted_splits_.empty()) [[unlikely]] {
+    return make_error(ErrorCode::kInternalError, "a failed write was not rolled back");
+  }
   if (rebaser_) key ? rebaser_->record_key(tree, *key) : rebaser_->exclude_tree(tree);
   if (deferred_.has_writes(tree)) [[unlikely]] {
     deferred_.exclude_tree(tree);
@@ -89,14 +93,20 @@ Result<void> PageTransaction::begin_operation(TreeId tree, std::optional<std::st
   }
   tree_ = tree;
   ++operation_count_;
-  if (buffer_.get_page_count() > kMaxPageCount) {
-    return make_error(ErrorCode::kProgramLimitExceeded,
-                      "transaction writes or validates more than {} pages", kMaxPageCount);
-  }
+  if (buffer_.get_page_count() > kMaxPageCount) return make_page_limit_error();
   if (freshness_.is_overfull()) [[unlikely]] {
     TRY(confirm_leaves());
   }
   return check_for_interrupt();
+}
+
+Result<void> PageTransaction::begin_read(TreeId tree, ReadMode mode,
+                                         std::optional<std::string_view> key) {
+  if (mode < ReadMode::kSnapshot) [[unlikely]] {
+    if (freshness_.can_move_view()) TRY(confirm_leaves());
+    view_.fix_snapshot();
+  }
+  return begin_operation(tree, key);
 }
 
 Result<void> PageTransaction::confirm_leaves() {
@@ -107,11 +117,13 @@ Result<void> PageTransaction::confirm_leaves() {
 }
 
 Result<void> PageTransaction::begin_statement(StatementKind kind) {
-  has_locked_rows_ |=
+  const bool locks_rows =
       kind == StatementKind::kLocking || (kind == StatementKind::kWrite && is_read_committed_);
+  if (locks_rows && later_reads_.size() > kMaxPageCount) return make_page_limit_error();
+  has_locked_rows_ |= locks_rows;
   if (++statement_count_ > 1 && has_locked_rows_ && !std::exchange(validates_all_reads_, true)) {
-    for (const LeafRead& read : std::exchange(later_reads_, {})) {
-      record_read(read, ReadMode::kValidated);
+    for (const auto& [page, read] : std::exchange(later_reads_, {})) {
+      buffer_.validate_page(read);
     }
   }
   return {};
@@ -119,7 +131,7 @@ Result<void> PageTransaction::begin_statement(StatementKind kind) {
 
 Result<std::optional<std::string_view>> PageTransaction::get(TreeId tree, std::string_view key,
                                                              ReadMode mode) {
-  TRY(begin_operation(tree, key));
+  TRY(begin_read(tree, mode, key));
   EntryPosition position = TRY(find_position(*this, tree, key));
   observe_leaf(tree, position.page, mode);
   if (!position.has_key(key)) return std::nullopt;
@@ -168,12 +180,9 @@ Result<bool> PageTransaction::erase(TreeId tree, std::string_view key) {
 Result<void> PageTransaction::write_derived(TreeId tree, std::string_view key,
                                             std::optional<std::string_view> value) {
   if (value) TRY(check_entry_size(key, *value));
-  if (!deferred_.try_defer(tree, key, value)) return write_entry(tree, key, value);
-  return deferred_.is_full() ? apply_deferred_writes() : check_for_interrupt();
-}
-
-Result<void> PageTransaction::write_entry(TreeId tree, std::string_view key,
-                                          std::optional<std::string_view> value) {
+  if (deferred_.try_defer(tree, key, value)) {
+    return deferred_.is_full() ? apply_deferred_writes() : check_for_interrupt();
+  }
   if (value) return put(tree, key, *value);
   TRY(erase(tree, key));
   return {};
@@ -183,10 +192,13 @@ Result<void> PageTransaction::apply_deferred_writes() {
   if (deferred_.is_empty()) return {};
   PROBE("txn.applied_deferred_writes");
   const std::shared_ptr<const RowBuffer> writes = deferred_.take_writes();
-  return apply_sorted_writes(writes->list_last_writes());
+  return apply_sorted_writes(writes->list_last_writes(),
+                             [](const RowBuffer::Write&) { return Result<void>(); });
 }
 
-Result<void> PageTransaction::apply_sorted_writes(std::span<const RowBuffer::Write* const> writes) {
+Result<void> PageTransaction::apply_sorted_writes(
+    std::span<const RowBuffer::Write* const> writes,
+    absl::FunctionRef<Result<void>(const RowBuffer::Write&)> handle_absent_key) {
   // A Rebaser needs one operation per key.
   const bool is_rebasable = rebaser_ && writes.size() < kSortedWritesPerStep;
   absl::InlinedVector<std::string_view, kSortedWritesPerStep> keys;
@@ -195,8 +207,10 @@ Result<void> PageTransaction::apply_sorted_writes(std::span<const RowBuffer::Wri
     const RowBuffer::Write& write = *writes[index];
     const bool is_last_of_tree =
         index + 1 == writes.size() || writes[index + 1]->tree != write.tree;
-    if (is_rebasable || !write.value || (is_last_of_tree && keys.empty())) {
-      TRY(write_entry(write.tree, write.key, write.value));
+    if (!write.value) {
+      if (!TRY(erase(write.tree, write.key))) TRY(handle_absent_key(write));
+    } else if (is_rebasable || (is_last_of_tree && keys.empty())) {
+      TRY(put(write.tree, write.key, *write.value));
     } else {
       keys.push_back(write.key);
       values.push_back(*write.value);
@@ -233,6 +247,18 @@ SavepointId PageTransaction::create_savepoint() {
 void PageTransaction::roll_back_to(SavepointId savepoint) {
   deferred_.roll_back_to(savepoint);
   buffer_.roll_back_to(savepoint);
+  finish_rollback();
+}
+
+void PageTransaction::discard_writes() {
+  deferred_.discard_writes();
+  buffer_.discard_writes();
+  finish_rollback();
+}
+
+// Both may refer to pages that have left their trees.
+void PageTransaction::finish_rollback() {
+  unposted_splits_.clear();
   clear_leaf_hints();
 }
 
@@ -252,7 +278,7 @@ void PageTransaction::observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode
   if (mode == ReadMode::kUntracked) return;
   const LeafRead read{tree, leaf.id, leaf.version};
   if (observer_ != nullptr) observer_->handle_leaf(read);
-  if (spiller_.is_private(leaf.id)) return;
+  if (mode == ReadMode::kSkipping || spiller_.is_private(leaf.id)) return;
   if (rebaser_) rebaser_->record_leaf({leaf.id, leaf.version});
   if (mode == ReadMode::kExclusive) add_to_write_set(tree, leaf);
   record_read(read, mode);
@@ -261,9 +287,9 @@ void PageTransaction::observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode
 void PageTransaction::record_read(const LeafRead& read, ReadMode mode) {
   if (mode == ReadMode::kValidated || validates_all_reads_) {
     if (buffer_.validate_page(read)) pins_.pin_page(read.page);
-  } else if (statement_count_ > 1 && later_reads_.size() < kMaxLaterReadCount &&
-             (later_reads_.empty() || later_reads_.back().page != read.page)) {
-    later_reads_.push_back(read);
+  } else if (statement_count_ > 1 && later_reads_.size() <= kMaxPageCount &&
+             later_reads_.try_emplace(read.page, read).second) {
+    pins_.pin_page(read.page);
   }
   freshness_.record_read(read);
 }
@@ -345,7 +371,9 @@ void PageTransaction::report_empty_leaf(TreeId tree, PageId leaf, std::string_vi
   maintenance_.count_empty_leaf_scan(leaf, {tree, std::string(key)});
 }
 
+// The root of a private tree may be spilled, so a merge could reach its pages.
 void PageTransaction::report_underfull_leaf(TreeId tree, PageId leaf, std::string_view key) {
+  if (spiller_.is_private(tree)) return;
   const MonitorScope lock = writer_.acquire_lock();
   maintenance_.add_underfull_leaf(leaf, {tree, std::string(key)}, writer_.get_context().get_time());
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "btree/tree_size.h"
 #include "txn/deferred_writes.h"
 #include "txn/freshness_check.h"
@@ -90,7 +92,10 @@ class PageTransaction final : public Transaction, private PageSource {
   Result<void> check_for_interrupt() override;
 
   // Like write_derived for each of writes, which are ordered by tree and key, but defers none.
-  Result<void> apply_sorted_writes(std::span<const RowBuffer::Write* const> writes);
+  // Calls handle_absent_key for each erase that finds no entry.
+  Result<void> apply_sorted_writes(
+      std::span<const RowBuffer::Write* const> writes,
+      absl::FunctionRef<Result<void>(const RowBuffer::Write&)> handle_absent_key);
 
   // Confirms the leaves read so far (W10), or restarts a one-shot execution. Requires
   // FreshnessCheck::can_move_view.
@@ -123,12 +128,19 @@ class PageTransaction final : public Transaction, private PageSource {
   void make_interactive(LeafObserver& observer) { observer_ = &observer; }
 
   // Subjects this execution to the schema changes and recoveries since the start of original, whose
-  // writes it repeats.
-  void inherit_start(const PageTransaction& original) { start_ = original.start_; }
+  // writes it repeats. They are checked in get_view, which therefore keeps its snapshot.
+  void inherit_start(const PageTransaction& original) {
+    start_ = original.start_;
+    view_.fix_snapshot();
+  }
+
+  // Removes all writes, locks and savepoints.
+  void discard_writes();
 
   [[nodiscard]] bool has_writer_recovered() const {
     return writer_.get_reader().get_recovery_count() != start_.recovery_count;
   }
+  [[nodiscard]] bool has_locked_rows() const { return has_locked_rows_; }
   [[nodiscard]] bool validates_all_reads() const { return validates_all_reads_; }
 
   [[nodiscard]] ReadView& get_view() { return view_; }
@@ -177,9 +189,10 @@ class PageTransaction final : public Transaction, private PageSource {
 
   // key is absent for an operation that uses more than one entry.
   Result<void> begin_operation(TreeId tree, std::optional<std::string_view> key = std::nullopt);
-  Result<void> write_entry(TreeId tree, std::string_view key,
-                           std::optional<std::string_view> value);
+  Result<void> begin_read(TreeId tree, ReadMode mode,
+                          std::optional<std::string_view> key = std::nullopt);
   Result<void> finish_write();
+  void finish_rollback();
   void observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode mode);
   void record_read(const LeafRead& read, ReadMode mode);
   Result<void> observe_key(TreeId tree, std::string_view key);
@@ -203,7 +216,7 @@ class PageTransaction final : public Transaction, private PageSource {
   std::size_t statement_count_ = 0;
   bool has_locked_rows_ = false;
   // Of the statements after the first, to be validated if the transaction goes on to lock rows.
-  absl::InlinedVector<LeafRead, 4> later_reads_;
+  absl::flat_hash_map<PageId, LeafRead> later_reads_;
 
   // The tree of the running operation.
   TreeId tree_ = PageId::kNone;

@@ -28,6 +28,9 @@ class ReadLog::LoggingCursor final : public Cursor {
   }
 
   Result<bool> advance() override {
+    if (log_.is_full()) [[unlikely]] {
+      TRY(log_.handle_overflow_());
+    }
     if (!is_logged()) [[unlikely]] {
       add_to_log();
     }
@@ -70,6 +73,7 @@ std::unique_ptr<Cursor> ReadLog::log_cursor(std::unique_ptr<Cursor> cursor, KeyR
 void ReadLog::drop_reads() {
   dropped_count_ = get_next_number();
   reads_.clear();
+  leaf_count_ = 0;
   end_read();
 }
 
@@ -78,6 +82,7 @@ void ReadLog::handle_leaf(const LeafRead& read) {
   auto& leaves = get_reads_from(*current_number_).front().leaves;
   if (leaves.empty() || leaves.back().page != read.page) {
     leaves.push_back({read.page, read.version});
+    ++leaf_count_;
   }
 }
 

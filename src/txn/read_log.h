@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -11,8 +12,14 @@ namespace quorate {
 // What a transaction has read, by key. Reads are numbered from its start, including dropped ones.
 class ReadLog final : public PageTransaction::LeafObserver {
  public:
+  // A cursor calls handle_overflow, which must drop the reads or fail, while is_full holds.
+  ReadLog(std::size_t max_read_count, std::function<Result<void>()> handle_overflow)
+      : max_read_count_(max_read_count), handle_overflow_(std::move(handle_overflow)) {}
+
   [[nodiscard]] std::uint64_t get_next_number() const { return dropped_count_ + reads_.size(); }
-  [[nodiscard]] std::size_t get_size() const { return reads_.size(); }
+  [[nodiscard]] bool is_full() const {
+    return std::max(reads_.size(), leaf_count_ / kLeavesPerRead) >= max_read_count_;
+  }
 
   std::span<KeyRead> get_reads_from(std::uint64_t number) {
     return std::span(reads_).subspan(number - std::min(number, dropped_count_));
@@ -33,9 +40,15 @@ class ReadLog final : public PageTransaction::LeafObserver {
  private:
   class LoggingCursor;
 
+  // This many leaves of range reads count as one read.
+  static constexpr std::size_t kLeavesPerRead = 16;
+
   void handle_leaf(const LeafRead& read) override;
 
+  std::size_t max_read_count_;
+  std::function<Result<void>()> handle_overflow_;
   std::vector<KeyRead> reads_;
+  std::size_t leaf_count_ = 0;
   std::uint64_t dropped_count_ = 0;
   std::optional<std::uint64_t> current_number_;
 };

@@ -29,7 +29,7 @@ ReadView::ReadView(PageReader& reader, ClientFiber& fiber, Visibility visibility
       may_speculate_(visibility != Visibility::kCommitted && start_.state->has_speculations) {}
 
 void ReadView::move_to(SyncPointRef point) {
-  CHECK(predecessors_.empty());
+  CHECK(predecessors_.empty() && !has_fixed_snapshot_);
   sync_point_ = std::move(point);
   snapshot_ = sync_point_->snapshot.get();
   visibility_ = Visibility::kCommitted;

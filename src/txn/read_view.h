@@ -55,6 +55,10 @@ class ReadView final : public TreeReader {
   // Continues at the snapshot of point, whose round is complete. Requires no predecessors.
   void move_to(SyncPointRef point);
 
+  // Declares that pages are read without a record, so that move_to could not be justified.
+  void fix_snapshot() { has_fixed_snapshot_ = true; }
+  [[nodiscard]] bool has_fixed_snapshot() const { return has_fixed_snapshot_; }
+
   // Makes a read pass over the attempts that were submitted since the start, if the version of the
   // start is still there. The execution then has to be rebased if it writes that page.
   void ignore_later_attempts() { max_change_count_ = start_.undecided_change_count; }
@@ -116,6 +120,7 @@ class ReadView final : public TreeReader {
   std::uint64_t max_change_count_ = UINT64_MAX;
   std::vector<PageRead> leaf_reads_;
   bool needs_restart_ = false;
+  bool has_fixed_snapshot_ = false;
   absl::InlinedVector<AttemptRef, 2> predecessors_;
   IncludedCommits included_commits_;
   std::optional<std::string_view> point_key_;

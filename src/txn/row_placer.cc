@@ -14,8 +14,8 @@ namespace {
 using enum KeyRead::LeafConflict;
 
 constexpr std::size_t kMaxReportedLeafCount = 32;
-// A placement of up to this many reads and writes takes a few milliseconds.
-constexpr std::size_t kMaxAtomicOperationCount = 32'768;
+// Scanning a leaf takes about as long as this many reads or writes of one key.
+constexpr std::size_t kOperationsPerLeaf = 32;
 
 // A key that is inserted and erased again changes no leaf, so its absence needs a vote of its own.
 bool writes_leaf(const KeyRead& read, const RowBuffer& writes) {
@@ -27,19 +27,19 @@ bool writes_leaf(const KeyRead& read, const RowBuffer& writes) {
 // Separates a row from those that concurrent transactions have written, so that they share no page.
 Result<void> isolate_row(const KeyRead& read, PageTransaction& target) {
   if (read.has_same_leaves(target.get_view())) return {};
-  return target.restructure(read.tree, [&](PageSource& source) -> Result<void> {
-    const std::string& key = read.range.begin;
-    TRY(split_at_key(source, read.tree, key));
-    const EntryPosition position = TRY(find_position(source, read.tree, get_next_key(key)));
-    if (position.index == position.page.image->get_entry_count()) return {};
-    return split_at_key(source, read.tree, get_next_key(key));
+  return target.restructure(read.tree, [&](PageSource& source) {
+    return split_around_key(source, read.tree, read.range.begin);
   });
 }
 
 }  // namespace
 
 bool RowPlacer::is_atomic() const {
-  return transaction_.get_reads().size() + writes_.size() <= kMaxAtomicOperationCount;
+  std::size_t operation_count = writes_.size();
+  for (const KeyRead& read : transaction_.get_reads()) {
+    operation_count += read.leaves.size() > 1 ? read.leaves.size() * kOperationsPerLeaf : 1;
+  }
+  return operation_count <= services_.limits.max_atomic_operation_count;
 }
 
 Result<void> RowPlacer::load_leaves() {
@@ -73,9 +73,14 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
     write = std::ranges::upper_bound(write, writes_.end(), tree, {}, &RowBuffer::Write::tree);
   }
   const bool is_replayed = transaction_.get_options().is_replayed;
-  const bool compares_all_reads = is_replayed && has_changed_leaf(target.get_view());
   for (const KeyRead& read : reads) {
-    if (!is_replayed && read.on_leaf_conflict == kFail) TRY(check_leaves(read, target.get_view()));
+    if (is_replayed || read.on_leaf_conflict != kFail) continue;
+    TRY(target.check_for_interrupt());
+    TRY(check_leaves(read, target.get_view()));
+  }
+  const bool compares_all_reads = has_unchecked_leaf(target.get_view());
+  for (const KeyRead& read : reads) {
+    if (read.mode < ReadMode::kSnapshot) continue;
     if (compares_all_reads || read.mode > ReadMode::kSnapshot) TRY(check_keys(read, target));
   }
   TRY(confirm_plain_reads(target));
@@ -85,7 +90,17 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
     if (!is_replayed && read.on_leaf_conflict == kIsolate) TRY(isolate_row(read, target));
   }
   if (Rebaser* const rebaser = target.find_rebaser()) record_reads(*rebaser);
-  return target.apply_sorted_writes(writes_);
+  return target.apply_sorted_writes(writes_, [&](const RowBuffer::Write& write) {
+    return check_absent_key(write, target.get_view());
+  });
+}
+
+// The checks of its row should already have failed the erase of an entry that another transaction
+// has removed.
+Result<void> RowPlacer::check_absent_key(const RowBuffer::Write& write, ReadView& new_view) {
+  const ReadView::PointRead point_read(view_, write.key);
+  if (!TRY(find_position(view_, write.tree, write.key)).has_key(write.key)) return {};
+  return record_conflict(write.tree, TRY(find_position(new_view, write.tree, write.key)).page.id);
 }
 
 // These reads were checked in the view of the placement, not through its operations. Writing an
@@ -93,6 +108,7 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
 void RowPlacer::record_reads(Rebaser& rebaser) const {
   const bool is_replayed = transaction_.get_options().is_replayed;
   for (const KeyRead& read : transaction_.get_reads()) {
+    if (read.mode < ReadMode::kSnapshot) continue;
     const bool is_written =
         read.kind != KeyRead::Kind::kRange &&
         transaction_.get_writes().find_write(read.tree, read.range.begin) != nullptr;
@@ -104,9 +120,13 @@ void RowPlacer::record_reads(Rebaser& rebaser) const {
   }
 }
 
-bool RowPlacer::has_changed_leaf(ReadView& new_view) const {
+// Equal values do not show that no other transaction has written or locked a row. It may have moved
+// the row's index entry, or added one to a new index.
+bool RowPlacer::has_unchecked_leaf(ReadView& new_view) const {
+  const bool is_replayed = transaction_.get_options().is_replayed;
   return std::ranges::any_of(transaction_.get_reads(), [&](const KeyRead& read) {
-    return read.on_leaf_conflict != kIgnore && !read.has_same_leaves(new_view);
+    return (is_replayed ? read.on_leaf_conflict != kIgnore : read.on_leaf_conflict == kIsolate) &&
+           !read.has_same_leaves(new_view);
   });
 }
 
@@ -147,16 +167,12 @@ Result<void> RowPlacer::move_generated_key(const KeyRead& read, PageTransaction&
   });
 }
 
-Result<void> RowPlacer::compare_keys(const KeyRead& read, ReadView& new_view) {
-  if (const std::optional<std::string> key = TRY(find_changed_key(read, new_view))) {
-    PROBE("txn.validated_key_changed");
-    return record_conflict(read.tree, TRY(find_position(new_view, read.tree, *key)).page.id);
-  }
-  return {};
-}
-
 Result<void> RowPlacer::check_keys(const KeyRead& read, PageTransaction& target) {
-  TRY(compare_keys(read, target.get_view()));
+  if (const std::optional<std::string> key = TRY(find_changed_key(read, target))) {
+    PROBE("txn.validated_key_changed");
+    return record_conflict(read.tree,
+                           TRY(find_position(target.get_view(), read.tree, *key)).page.id);
+  }
   if (read.mode == ReadMode::kSnapshot || writes_leaf(read, transaction_.get_writes())) return {};
   return read.repeat_in(target);
 }
@@ -168,8 +184,7 @@ Result<void> RowPlacer::confirm_plain_reads(PageTransaction& target) {
   for (const KeyRead& read : transaction_.get_reads()) {
     if (!freshness.is_unconfirmed()) break;
     if (read.mode != ReadMode::kSnapshot) continue;
-    const bool is_changed =
-        freshness.has_sync_point() || TRY(find_changed_key(read, target.get_view()));
+    const bool is_changed = freshness.has_sync_point() || TRY(find_changed_key(read, target));
     TRY(is_changed ? transaction_.confirm_execution() : read.repeat_in(target));
   }
   if (!freshness.is_unconfirmed()) target.get_freshness().set_fresh();
@@ -177,10 +192,12 @@ Result<void> RowPlacer::confirm_plain_reads(PageTransaction& target) {
 }
 
 Result<std::optional<std::string>> RowPlacer::find_changed_key(const KeyRead& read,
-                                                               ReadView& new_view) {
+                                                               PageTransaction& target) {
+  ReadView& new_view = target.get_view();
+  TRY(target.check_for_interrupt());
   TRY(check_schema(read.tree));
   if (read.has_same_leaves(new_view)) return std::nullopt;
-  return read.find_changed_key(view_, new_view);
+  return read.find_changed_key(view_, new_view, target);
 }
 
 Failure RowPlacer::record_conflict(TreeId tree, PageId page) {

@@ -43,15 +43,15 @@ class RowPlacer {
   void report_lost_leaves();
 
  private:
-  [[nodiscard]] bool has_changed_leaf(ReadView& new_view) const;
+  [[nodiscard]] bool has_unchecked_leaf(ReadView& new_view) const;
   void record_reads(Rebaser& rebaser) const;
   Result<void> check_schema(TreeId tree);
   Result<void> check_leaves(const KeyRead& read, ReadView& new_view);
   Result<void> move_generated_key(const KeyRead& read, PageTransaction& target);
-  Result<void> compare_keys(const KeyRead& read, ReadView& new_view);
+  Result<void> check_absent_key(const RowBuffer::Write& write, ReadView& new_view);
   Result<void> check_keys(const KeyRead& read, PageTransaction& target);
   Result<void> confirm_plain_reads(PageTransaction& target);
-  Result<std::optional<std::string>> find_changed_key(const KeyRead& read, ReadView& new_view);
+  Result<std::optional<std::string>> find_changed_key(const KeyRead& read, PageTransaction& target);
   Failure record_conflict(TreeId tree, PageId page);
   Failure record_conflict(AbortCause cause);
 

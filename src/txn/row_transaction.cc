@@ -1,6 +1,9 @@
 #include "txn/row_transaction.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/probe.h"
+#include "btree/search.h"
 #include "btree/update.h"
 #include "txn/conflict_error.h"
 
@@ -9,13 +12,6 @@ namespace {
 
 using enum KeyRead::LeafConflict;
 
-// A transaction stops buffering beyond these limits.
-constexpr std::size_t kMaxReadCount = 65'536;
-constexpr std::size_t kMaxWriteBytes = std::size_t{16} << 20U;
-
-// A transaction that polls for another's commit learns within this time that it cannot see it.
-constexpr Duration kConfirmationInterval = std::chrono::milliseconds(500);
-
 }  // namespace
 
 RowTransaction::RowTransaction(TransactionServices& services, ClientFiber& fiber,
@@ -23,6 +19,7 @@ RowTransaction::RowTransaction(TransactionServices& services, ClientFiber& fiber
     : services_(services),
       fiber_(fiber),
       options_(options),
+      reads_(services.limits.max_logged_read_count, [this] { return confirm_and_drop_reads(); }),
       is_buffering_(options.requires_current_data) {
   take_snapshot(options.is_strong);
 }
@@ -41,8 +38,6 @@ void RowTransaction::take_snapshot(bool is_strong) {
 // The reads of a statement that does not write are not confirmed later, so it synchronizes first.
 Result<void> RowTransaction::renew_snapshot(StatementKind kind) {
   const MonitorScope lock = services_.writer.acquire_lock();
-  const bool is_unconfirmed = pages_->get_freshness().is_unconfirmed();
-  if (statement_count_ == 0 && (kind != StatementKind::kRead || !is_unconfirmed)) return {};
   const bool is_strong = kind == StatementKind::kRead || options_.is_strong;
   if (is_strong) TRY(fiber_.synchronize());
   TRY(fiber_.wait_until_available());
@@ -50,18 +45,23 @@ Result<void> RowTransaction::renew_snapshot(StatementKind kind) {
   reads_.drop_reads();
   statement_count_ = 0;
   take_snapshot(is_strong);
-  for (std::size_t count = 0; has_page_savepoints() && count < savepoints_.size(); ++count) {
+  for (std::size_t count = 0; !is_buffering_ && count < savepoints_.size(); ++count) {
     pages_->create_savepoint();
   }
   return {};
 }
 
 Result<void> RowTransaction::begin_statement(StatementKind kind) {
+  if (statement_point_) {
+    TRY(confirm_skipping_reads());
+    if (is_stale_) return make_stale_error();
+  }
   if (options_.is_read_committed) {
     const MonotonicTime now = services_.writer.get_context().get_time();
     if (!has_tried_to_write_ && !pages_->has_pages()) {
       TRY(renew_snapshot(kind));
-    } else if (statement_count_ > 1 && now - last_confirmation_time_ > kConfirmationInterval) {
+    } else if (statement_count_ > 1 &&
+               now - last_confirmation_time_ > services_.limits.confirmation_interval) {
       TRY(confirm_statement());
     }
   }
@@ -69,20 +69,20 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
   if (++statement_count_ == 2 && !options_.is_serializable) {
     first_read_of_second_statement_ = first_read_of_statement_;
   }
+  follows_lock_ = pages_->has_locked_rows();
   has_tried_to_write_ |= kind != StatementKind::kRead;
   return pages_->begin_statement(kind);
 }
 
 Result<void> RowTransaction::confirm_statement() {
   const MonitorScope lock = services_.writer.acquire_lock();
+  TRY(confirm_reads(first_read_of_statement_));
   if (statement_count_ > 1 && pages_->validates_all_reads() && !options_.is_serializable) {
     // In PostgreSQL, this statement would have had a snapshot of its own.
     last_confirmation_time_ = services_.writer.get_context().get_time();
     const SyncPointRef point = services_.sync_points.request_point();
     TRY(fiber_.wait_for_round(point->round));
-    TRY(compare_reads(first_read_of_statement_, point));
-  } else {
-    TRY(confirm_reads(first_read_of_statement_));
+    TRY(compare_reads(first_read_of_statement_, point, ReadMode::kSnapshot));
   }
   if (is_stale_) return make_stale_error();
   return {};
@@ -100,7 +100,7 @@ Result<void> RowTransaction::finish_execution() {
   TRY(pages_->apply_deferred_writes());
   if (pages_->validates_all_reads()) {
     for (KeyRead& read : reads_.get_reads_from(first_read_of_second_statement_)) {
-      read.mode = std::max(read.mode, ReadMode::kValidated);
+      if (read.mode == ReadMode::kSnapshot) read.mode = ReadMode::kValidated;
     }
   }
   for (KeyRead& read : isolated_keys_.empty() ? std::span<KeyRead>() : reads_.get_reads_from(0)) {
@@ -111,7 +111,7 @@ Result<void> RowTransaction::finish_execution() {
   }
   if (!has_tried_to_write_ && !has_buffered_work() && !pages_->has_pages()) return {};
   const FreshnessCheck& freshness = pages_->get_freshness();
-  const bool can_vote = has_buffered_work() && freshness.has_all_reads();
+  const bool can_vote = has_buffered_work() && freshness.has_all_reads() && !statement_point_;
   if (can_vote && !is_stale_ && !freshness.has_sync_point()) return {};
   return confirm_execution();
 }
@@ -124,24 +124,49 @@ Result<void> RowTransaction::confirm_execution() {
 }
 
 Result<void> RowTransaction::confirm_reads(std::uint64_t first_number) {
+  TRY(confirm_skipping_reads());
   FreshnessCheck& freshness = pages_->get_freshness();
   if (!freshness.is_unconfirmed()) return {};
   const MonitorScope lock = services_.writer.acquire_lock();
-  return compare_reads(first_number, TRY(freshness.wait_for_sync_point()));
+  return compare_reads(first_number, TRY(freshness.wait_for_sync_point()), ReadMode::kSkipping);
 }
 
-Result<void> RowTransaction::compare_reads(std::uint64_t first_number, const SyncPointRef& point) {
+Result<void> RowTransaction::confirm_skipping_reads() {
+  if (!statement_point_) return {};
+  const MonitorScope lock = services_.writer.acquire_lock();
+  TRY(fiber_.wait_for_round(statement_point_->round));
+  TRY(compare_reads(first_read_of_statement_, statement_point_, ReadMode::kSkipping,
+                    ReadMode::kSkipping));
+  statement_point_.reset();
+  return {};
+}
+
+Result<void> RowTransaction::compare_reads(std::uint64_t first_number, const SyncPointRef& point,
+                                           ReadMode min_mode, ReadMode max_mode) {
   ReadView& view = pages_->get_view();
   ReadView later_view(services_.writer, fiber_, Visibility::kCommitted);
   later_view.include_commits_of(view);
   later_view.move_to(point);
-  for (const KeyRead& read : reads_.get_reads_from(first_number)) {
+  const SchemaTracker& schema = services_.writer.get_pipeline().get_schema();
+  const std::span<const KeyRead> reads = reads_.get_reads_from(first_number);
+  absl::flat_hash_set<std::pair<TreeId, std::string_view>> untracked_keys;
+  for (const KeyRead& read : reads) {
+    if (read.mode == ReadMode::kUntracked) untracked_keys.emplace(read.tree, read.range.begin);
+  }
+  for (const KeyRead& read : reads) {
+    // The committed pages of a tree that this transaction has created are its own spills.
+    if (read.mode < min_mode || read.mode > max_mode || pages_->has_allocated(read.tree)) continue;
+    TRY(check_for_interrupt());
+    // The leaves of a dropped tree do not show later writes, and may have been freed.
+    is_stale_ |= point->schema_version != get_schema_version() &&
+                 schema.has_changed_since(read.tree, get_schema_version());
     if (is_stale_ || read.has_same_leaves(later_view)) continue;
-    // A tree whose definition has changed may have been freed.
-    is_stale_ = services_.writer.get_pipeline().get_schema().has_changed_since(
-                    read.tree, get_schema_version()) &&
-                point->schema_version != get_schema_version();
-    if (!is_stale_) is_stale_ = TRY(read.find_changed_key(view, later_view)).has_value();
+    const auto is_untracked = [&](std::string_view key) {
+      return untracked_keys.contains({read.tree, key});
+    };
+    is_stale_ = read.mode == ReadMode::kSkipping
+                    ? TRY(read.has_missed_entry(view, later_view, *this, is_untracked))
+                    : TRY(read.find_changed_key(view, later_view, *this)).has_value();
   }
   return {};
 }
@@ -156,10 +181,16 @@ Failure RowTransaction::make_stale_error() {
 
 // --- Reads ---
 
-bool RowTransaction::is_logging(ReadMode mode) {
-  return options_.requires_current_data && mode != ReadMode::kUntracked &&
+bool RowTransaction::is_logging() {
+  return options_.requires_current_data &&
          (is_buffering_ || pages_->get_freshness().is_unconfirmed() ||
           pages_->validates_all_reads());
+}
+
+void RowTransaction::request_statement_point(ReadMode mode) {
+  if (mode != ReadMode::kSkipping || !follows_lock_ || statement_point_) return;
+  const MonitorScope lock = services_.writer.acquire_lock();
+  statement_point_ = services_.sync_points.request_point();
 }
 
 // Another transaction's lock on a row shows only in the version of its leaf.
@@ -180,7 +211,10 @@ Result<std::optional<std::string_view>> RowTransaction::read_key(KeyRead read,
     return write->value;
   }
   reads_.end_read();
-  if (is_logging(mode)) reads_.add_read(std::move(read)).range.begin = key;
+  if (is_logging()) {
+    request_statement_point(mode);
+    reads_.add_read(std::move(read)).range.begin = key;
+  }
   const ReadView::PointRead point_read(pages_->get_view(),
                                        needs_leaf ? std::nullopt : std::optional(key));
   return pages_->get(tree, key, get_page_mode(mode));
@@ -199,15 +233,25 @@ Result<bool> RowTransaction::contains(TreeId tree, std::string_view key, ReadMod
 
 std::unique_ptr<Cursor> RowTransaction::scan(TreeId tree, KeyRange range, ScanDirection direction,
                                              ReadMode mode) {
-  if (!is_buffering_ && !is_logging(mode)) {
+  const bool is_logged = mode != ReadMode::kUntracked && is_logging();
+  if (!is_buffering_ && !is_logged) {
     return pages_->scan(tree, std::move(range), direction, mode);
   }
   std::unique_ptr<Cursor> cursor = pages_->scan(tree, range, direction, get_page_mode(mode));
   if (is_buffering_) cursor = writes_.overlay_cursor(std::move(cursor), tree, range, direction);
-  if (!is_logging(mode)) return cursor;
+  if (!is_logged) return cursor;
+  request_statement_point(mode);
   KeyRead read = make_read(tree, KeyRead::Kind::kRange, mode);
   read.range = std::move(range);
   return reads_.log_cursor(std::move(cursor), std::move(read), direction);
+}
+
+Result<bool> RowTransaction::may_have_written(TreeId tree, std::string_view key) {
+  if (is_buffering_) return writes_.find_write(tree, key) != nullptr;
+  if (pages_->has_allocated(tree)) return true;
+  const std::optional<std::string_view> value = TRY(pages_->get(tree, key, ReadMode::kUntracked));
+  const PageRef leaf = TRY(find_position(pages_->get_view(), tree, key)).page.image;
+  return value != find_value(*leaf, key);
 }
 
 // --- Writes ---
@@ -248,7 +292,7 @@ Result<bool> RowTransaction::insert_key(TreeId tree, std::string_view key, std::
                                         KeyRead::LeafConflict on_leaf_conflict) {
   // This saves a bulk load the second search for each key. No other transaction can change a tree
   // that this one has created.
-  if (status_ && (!is_logging(ReadMode::kSnapshot) || pages_->has_allocated(tree))) {
+  if (!is_logging() || pages_->has_allocated(tree)) {
     reads_.end_read();
     return pages_->insert(tree, key, value);
   }
@@ -297,20 +341,27 @@ void RowTransaction::mark_schema_change(TreeId tree) {
 }
 
 Result<void> RowTransaction::enforce_limits() {
-  if (is_buffering_ && (writes_.get_bytes() > kMaxWriteBytes || !altered_trees_.empty()))
+  if (is_buffering_ &&
+      (writes_.get_bytes() > services_.limits.max_buffered_write_bytes || !altered_trees_.empty()))
     TRY(stop_buffering());
-  if (reads_.get_size() >= kMaxReadCount) {
-    TRY(stop_buffering());
-    TRY(confirm_reads(0));
-    reads_.drop_reads();
-  }
-  return status_;
+  return reads_.is_full() ? confirm_and_drop_reads() : Result<void>();
+}
+
+// From here on, the commit validates the leaves of these reads instead of their keys.
+Result<void> RowTransaction::confirm_and_drop_reads() {
+  TRY(stop_buffering());
+  TRY(confirm_reads(0));
+  reads_.drop_reads();
+  return {};
 }
 
 Result<void> RowTransaction::stop_buffering() {
   reads_.end_read();
-  if (std::exchange(is_buffering_, false)) status_ = move_to_pages();
-  return status_;
+  if (!is_buffering_) return {};
+  Result<void> result = move_to_pages();
+  is_buffering_ = !result;
+  if (!result) pages_->discard_writes();
+  return result;
 }
 
 // Open cursors still refer to the buffered writes, so those are kept.
@@ -340,19 +391,23 @@ Result<void> RowTransaction::move_to_pages() {
 // --- Savepoints ---
 
 SavepointId RowTransaction::create_savepoint() {
-  if (has_page_savepoints()) pages_->create_savepoint();
-  savepoints_.push_back(
-      {reads_.get_next_number(), writes_.get_write_count(), altered_trees_.size()});
+  if (!is_buffering_) pages_->create_savepoint();
+  savepoints_.push_back({reads_.get_next_number(), writes_.get_write_count(), altered_trees_.size(),
+                         isolated_keys_.size()});
   return SavepointId{savepoints_.size() - 1};
 }
 
 // The reads stay, because the client may have seen their results. Only their locks are released.
 void RowTransaction::roll_back_to(SavepointId savepoint) {
-  if (has_page_savepoints()) pages_->roll_back_to(savepoint);
+  if (!is_buffering_) pages_->roll_back_to(savepoint);
   savepoints_.resize(static_cast<std::size_t>(savepoint) + 1);
   Savepoint& target = savepoints_.back();
   writes_.roll_back_to(target.write_count);
   altered_trees_.resize(target.altered_tree_count);
+  if (isolated_keys_.size() > target.isolated_key_count) {
+    absl::erase_if(isolated_keys_,
+                   [&](const auto& entry) { return entry.second >= target.isolated_key_count; });
+  }
   for (KeyRead& read : reads_.get_reads_from(target.first_read_number)) {
     if (read.mode == ReadMode::kExclusive) read.mode = ReadMode::kSnapshot;
     read.on_leaf_conflict = kIgnore;
@@ -362,7 +417,7 @@ void RowTransaction::roll_back_to(SavepointId savepoint) {
 }
 
 void RowTransaction::release_savepoint(SavepointId savepoint) {
-  if (has_page_savepoints()) pages_->release_savepoint(savepoint);
+  if (!is_buffering_) pages_->release_savepoint(savepoint);
   savepoints_.resize(static_cast<std::size_t>(savepoint));
 }
 

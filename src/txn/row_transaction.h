@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 
 #include <memory>
 
@@ -42,12 +42,10 @@ class RowTransaction final : public Transaction {
   Result<void> write_derived(TreeId tree, std::string_view key,
                              std::optional<std::string_view> value) override;
   void isolate_key(TreeId tree, std::string_view key) override {
-    isolated_keys_.emplace(tree, key);
+    isolated_keys_.try_emplace({tree, std::string(key)}, isolated_keys_.size());
   }
   void enforce_leaf_conflicts() override { options_.is_replayed = false; }
-  [[nodiscard]] bool may_have_written(TreeId tree, std::string_view key) const override {
-    return is_buffering_ ? writes_.find_write(tree, key) != nullptr : pages_->has_pages();
-  }
+  Result<bool> may_have_written(TreeId tree, std::string_view key) override;
   Result<TreeId> create_tree() override;
   Result<void> drop_tree(TreeId tree) override;
   SavepointId create_savepoint() override;
@@ -80,12 +78,15 @@ class RowTransaction final : public Transaction {
     std::uint64_t first_read_number = 0;
     std::size_t write_count = 0;
     std::size_t altered_tree_count = 0;
+    std::size_t isolated_key_count = 0;
   };
 
   void take_snapshot(bool is_strong);
   Result<void> renew_snapshot(StatementKind kind);
 
-  [[nodiscard]] bool is_logging(ReadMode mode);
+  [[nodiscard]] bool is_logging();
+  // Call before each read that is logged.
+  void request_statement_point(ReadMode mode);
   // While the transaction buffers, RowPlacer locks and validates.
   [[nodiscard]] ReadMode get_page_mode(ReadMode mode) const {
     return is_buffering_ ? std::min(mode, ReadMode::kSnapshot) : mode;
@@ -102,12 +103,16 @@ class RowTransaction final : public Transaction {
 
   // Call before each operation.
   Result<void> enforce_limits();
+  Result<void> confirm_and_drop_reads();
+  // After a failure, the transaction still buffers.
   Result<void> stop_buffering();
   Result<void> move_to_pages();
-  [[nodiscard]] bool has_page_savepoints() const { return !is_buffering_ && status_; }
 
-  // Sets is_stale_ if a read from first_number on gives another result at point.
-  Result<void> compare_reads(std::uint64_t first_number, const SyncPointRef& point);
+  // Sets is_stale_ if a read from first_number on, with a mode from min_mode to max_mode, gives
+  // another result at point.
+  Result<void> compare_reads(std::uint64_t first_number, const SyncPointRef& point,
+                             ReadMode min_mode, ReadMode max_mode = ReadMode::kExclusive);
+  Result<void> confirm_skipping_reads();
   Result<void> confirm_reads(std::uint64_t first_number);
   Failure make_stale_error();
 
@@ -120,18 +125,21 @@ class RowTransaction final : public Transaction {
   RowBuffer writes_;
   std::vector<TreeId> altered_trees_;
   bool is_buffering_;
-  // Set if stop_buffering has failed halfway.
-  Result<void> status_;
   std::vector<Savepoint> savepoints_;
 
   // Since the snapshot was taken.
   std::size_t statement_count_ = 0;
   std::uint64_t first_read_of_statement_ = 0;
   std::uint64_t first_read_of_second_statement_ = 0;
+  // An earlier statement has locked rows, so in PostgreSQL this one would have a newer snapshot.
+  bool follows_lock_ = false;
+  // Set while the kSkipping reads of such a statement are unconfirmed.
+  SyncPointRef statement_point_;
   MonotonicTime last_confirmation_time_;
   bool has_tried_to_write_ = false;
   bool is_stale_ = false;
-  absl::btree_set<std::pair<TreeId, std::string>> isolated_keys_;
+  // The value is the number of keys that were isolated earlier.
+  absl::btree_map<TreeKey, std::size_t> isolated_keys_;
 };
 
 }  // namespace quorate

@@ -31,8 +31,13 @@ class Cursor {
 
 enum class ReadMode : std::uint8_t {
   // Reads the snapshot, but the commit never depends on the result: the caller accounts for
-  // concurrent writes itself. Once such a scan has started, every read sees the same snapshot.
+  // concurrent writes itself. Once such a read has started, every read sees the same snapshot.
   kUntracked,
+  // The search of SKIP LOCKED. Like kUntracked, but an interactive transaction fails if it misses
+  // an
+  // entry that was stored before its snapshot was requested or, once it has locked a row, before
+  // the statement. Keys that the statement also gets with kUntracked are exempt.
+  kSkipping,
   // Reads the snapshot. Under SERIALIZABLE this is the same as kValidated.
   kSnapshot,
   // The commit fails if what was read has changed since the snapshot. Validated readers do not
@@ -122,9 +127,7 @@ class Transaction {
   // A conflict on a table leaf is then not resolved by comparing rows.
   virtual void enforce_leaf_conflicts() {}
   // Returns false only if a read of key gives the value of the snapshot.
-  [[nodiscard]] virtual bool may_have_written(TreeId /*tree*/, std::string_view /*key*/) const {
-    return true;
-  }
+  virtual Result<bool> may_have_written(TreeId /*tree*/, std::string_view /*key*/) { return true; }
 
   virtual Result<TreeId> create_tree() = 0;
 

@@ -6,6 +6,7 @@
 #include "txn/spill_registry.h"
 #include "txn/sync_points.h"
 #include "txn/sync_policy.h"
+#include "txn/transaction_limits.h"
 
 namespace quorate {
 
@@ -20,6 +21,7 @@ struct TransactionServices {
         conflicts(page_writer, maintenance) {}
 
   Writer& writer;
+  TransactionLimits limits;
   SpillRegistry spills;
   PendingCommits pending_commits;
   SyncPoints sync_points;

@@ -76,22 +76,41 @@ void WriteBuffer::roll_back_to(SavepointId savepoint) {
   const Savepoint& target = savepoints_.back();
   for (; undo_log_.size() > target.undo_count; undo_log_.pop_back()) {
     UndoRecord& record = undo_log_.back();
-    const auto page = pages_.find(record.page);
     if (record.previous) {
+      const auto page = pages_.find(record.page);
       record.previous->was_read |= page != pages_.end() && page->second.was_read;
       pages_[record.page] = std::move(*record.previous);
-    } else if (page != pages_.end() && page->second.was_read && !page->second.access.is_private) {
-      PageAccess& access = page->second.access;
-      page->second = {.access = make_read(access.page, access.tree, access.base_version),
-                      .was_read = true};
     } else {
-      pages_.erase(record.page);
+      discard_write(record.page);
     }
   }
   for (; splits_.size() > target.split_count; splits_.pop_back()) {
     shortcuts_.erase(splits_.back());
   }
   altered_trees_.resize(target.altered_tree_count);
+}
+
+void WriteBuffer::discard_write(PageId page) {
+  const auto entry = pages_.find(page);
+  if (entry == pages_.end()) return;
+  const PageAccess& access = entry->second.access;
+  if (entry->second.was_read && !access.is_private) {
+    entry->second = {.access = make_read(page, access.tree, access.base_version), .was_read = true};
+  } else {
+    pages_.erase(entry);
+  }
+}
+
+void WriteBuffer::discard_writes() {
+  ++generation_;
+  for (auto entry = pages_.begin(); entry != pages_.end();) {
+    discard_write((entry++)->first);
+  }
+  splits_.clear();
+  shortcuts_.clear();
+  altered_trees_.clear();
+  undo_log_.clear();
+  savepoints_.clear();
 }
 
 void WriteBuffer::release_savepoint(SavepointId savepoint) {

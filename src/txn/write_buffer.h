@@ -49,6 +49,8 @@ class WriteBuffer {
   SavepointId create_savepoint();
   void roll_back_to(SavepointId savepoint);
   void release_savepoint(SavepointId savepoint);
+  // Like a rollback to the start of the transaction, which also removes the savepoints.
+  void discard_writes();
 
   // Increases with each savepoint and rollback.
   [[nodiscard]] std::uint64_t get_savepoint_generation() const { return generation_; }
@@ -81,6 +83,8 @@ class WriteBuffer {
     std::size_t altered_tree_count = 0;
   };
 
+  // Removes page, unless it still has to be validated.
+  void discard_write(PageId page);
   static PageAccess finish_page(BufferedPage& page);
 
   // Returns the pages for which is_selected holds, in page order.

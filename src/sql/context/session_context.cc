@@ -88,7 +88,7 @@ ReadMode SessionContext::get_skipping_read_mode() const {
                           evaluation.statement_timestamp - evaluation.transaction_timestamp >
                               kMaxUntrackedPollMicroseconds;
   return is_one_shot() || is_polling || settings.is_serializable() ? ReadMode::kSnapshot
-                                                                   : ReadMode::kUntracked;
+                                                                   : ReadMode::kSkipping;
 }
 
 SessionLocks& SessionContext::get_locks() {

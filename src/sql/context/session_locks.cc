@@ -105,7 +105,7 @@ Result<RowLockOutcome> SessionLocks::try_lock_row(const TableSchema& table,
   const TreeId tree = table.get_clustered_index().tree;
   const std::optional<std::string> row_value(
       TRY(transaction.get(tree, row_key, ReadMode::kUntracked)));
-  const bool is_own_version = transaction.may_have_written(tree, row_key);
+  const bool is_own_version = TRY(transaction.may_have_written(tree, row_key));
   bool is_unchanged = true;
   const auto compare_row = [&](Transaction& newer) -> Result<bool> {
     is_unchanged =

@@ -102,7 +102,7 @@ void TableReader::open(StatementContext& context, const IndexRange& range, ScanD
   close();
   context_ = &context;
   context.used_trees.record_read(*table_, *index_);
-  mode_ = mode == ReadMode::kUntracked ? mode : std::max(mode, context.minimum_read_mode);
+  mode_ = mode < ReadMode::kSnapshot ? mode : std::max(mode, context.minimum_read_mode);
   // Locking a row means reading its own leaf, even if the index has every needed column.
   is_index_only_ = covering_index_ && mode_ == ReadMode::kSnapshot;
   if (compares_with_null(range)) return;

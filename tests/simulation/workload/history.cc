@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::size_t kIdBytes = kMinValueBytes / 2;
 constexpr std::array kOutcomeNames = {"unknown", "committed", "rolled back", "failed"};
-constexpr std::array kReadModeNames = {"untracked", "read", "validated", "exclusive"};
+constexpr std::array kReadModeNames = {"untracked", "skipping", "read", "validated", "exclusive"};
 
 }  // namespace
 

@@ -94,8 +94,8 @@ class BlockingTransaction final : public Transaction {
 
   void enforce_leaf_conflicts() override { target_.enforce_leaf_conflicts(); }
   void isolate_key(TreeId tree, std::string_view key) override { target_.isolate_key(tree, key); }
-  [[nodiscard]] bool may_have_written(TreeId tree, std::string_view key) const override {
-    return target_.may_have_written(tree, key);
+  Result<bool> may_have_written(TreeId tree, std::string_view key) override {
+    return caller_.run_call([&] { return target_.may_have_written(tree, key); });
   }
 
   Result<TreeId> create_tree() override {
