@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "sql/catalog/object_names.h"
+#include "sql/context/changed_result_type.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -39,6 +40,9 @@ void add_report(MessageWriter& writer, Severity severity, const ErrorFields& rep
     }
     append_field('c', report.column_name, output);
     append_field('n', report.constraint_name, output);
+    if (report.message == kChangedResultTypeMessage) {
+      append_field('R', kChangedResultTypeRoutine, output);
+    }
     output.push_back('\0');
   });
 }

@@ -11,6 +11,7 @@
 #include "sql/binder/grouping.h"
 #include "sql/binder/grouping_sets.h"
 #include "sql/plan/vector_operations.h"
+#include "types/key_encoding.h"
 
 namespace quorate::binder {
 namespace {
@@ -155,7 +156,9 @@ class SelectBinder {
     const Slot next_slot = state_.get_next_slot();
     Expression value = TRY(bind_key(clause, key));
     for (std::size_t index = 0; index < targets_.size(); ++index) {
+      // A cast that leaves the value unchanged can still change how it compares.
       if (targets_[index].fields.empty() &&
+          have_same_key_encoding(targets_[index].value.type.id, value.type.id) &&
           calls_.is_same_expression(targets_[index].value, value)) {
         calls_.remove_calls_since(next_slot);
         TRY(check_key(index));

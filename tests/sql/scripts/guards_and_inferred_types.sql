@@ -8,3 +8,7 @@ SELECT id FROM property WHERE kind = (SELECT min(kind) FROM property) AND value:
 -- The first comparison of BETWEEN determines the type of a parameter.
 -- describe
 SELECT id FROM property WHERE $1 BETWEEN start_date AND coalesce(start_date, now());
+
+-- A key is not the same as its cast to a type that compares differently.
+SELECT body::json FROM property AS p GROUP BY p.body;
+SELECT value::bpchar, count(*) FROM property AS p GROUP BY p.value;
