@@ -18,6 +18,7 @@ restored.
 
 A writer's wall clock is a hybrid clock: it advances to the commit time of each applied entry (B8).
 Commit times and `clock_timestamp()` both use it.
+Storage nodes also relay the fastest writer's time in `sync_logs`.
 
 Including the later dependencies in the restore was rejected: with a time from the fast writer, that
 restores the mistake that the operator wants to omit.
@@ -25,6 +26,7 @@ restores the mistake that the operator wants to omit.
 What remains: a lead above 10 s is not followed, because one wrong clock would otherwise change
 `now()` everywhere, and archives of earlier releases keep their times. One time then names two
 instants, so no choice is right for both writers. The restore reports the omission.
+It then exits with 1 (`tests/known_issues/restore_with_clocks_over_10_s_apart.py`).
 
 ## Cost
 

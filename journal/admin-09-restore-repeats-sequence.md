@@ -19,9 +19,10 @@ The archiver releases entries only up to a commit time through which it has all 
 to the end omits the files of an unfinished catch-up. Cutting at the archiver's own time was
 rejected, because writers' clocks that are ahead would then lose commits.
 
-What remains: if the inserting writer's clock is behind by more than the time between the two
-commits, and it has not applied the reservation, a restore that ends between their times still
-separates them.
+With skewed writer clocks, a restore by time also separated the two commits. Following applied
+entries (ADMIN-8) was not enough, because they arrive late. Storage nodes now relay the fastest
+writer's time, so clocks differ by about one round trip, less than two consecutive commits take.
+Clocks over 10 s apart, and the 200 ms after a clock step, are not covered.
 
 ## Cost
 
@@ -30,5 +31,6 @@ does not advance.
 
 ## Test
 
+`tests/regressions/restore_with_clock_skew_repeats_sequence_value.py`,
 `ArchiveCoverageTest.OmitsTheFilesOfAnUnfinishedCatchUp`, `ArchiveBufferTest`,
 `tests/regressions/restores_match_client_record_under_faults.py`.

@@ -109,12 +109,16 @@ Result<void> restore_from_repository(RestoreOptions options) {
   ProgressPrinter progress;
   const RestoreSource source =
       TRY(select_restore_source(Repository(options.repository), options.time, progress));
-  if (options.is_verify_only) return verify_page_files(source.repository, source.chain, progress);
-  if (!options.target.is_local()) {
-    return restore_volume(source, TRY(options.target.load_config()), progress);
+  if (options.is_verify_only) {
+    TRY(verify_page_files(source.repository, source.chain, progress));
+  } else if (options.target.is_local()) {
+    options.new_cluster.data_directory = options.target.data_directory;
+    TRY(restore_local_cluster(source, options.new_cluster, progress));
+  } else {
+    TRY(restore_volume(source, TRY(options.target.load_config()), progress));
   }
-  options.new_cluster.data_directory = options.target.data_directory;
-  return restore_local_cluster(source, options.new_cluster, progress);
+  // This comes last, because no other restore may come closer to that time.
+  return check_no_commit_omitted(source);
 }
 
 Result<void> execute_backup(const BackupOptions& options) {

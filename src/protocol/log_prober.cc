@@ -29,6 +29,9 @@ void LogProber::start_round() {
   SyncRequest request{.nonce = nonce_offset_ + next_round_++,
                       .sender = context_.get_process(),
                       .tick_count = context_.get_tick_count()};
+  if (context_.get_info().slot) {
+    request.wall_time = context_.get_loop().get_wall_time().time_since_epoch().count();
+  }
   if (request.tick_count >= quorum_expiry_tick_) request.applied = rounds_.back().received;
   if (context_.get_time() >= next_check_time_) {
     request.received = context_.get_history_guard().get_received_histories();
@@ -38,6 +41,7 @@ void LogProber::start_round() {
 }
 
 void LogProber::handle(NodeId sender, const SyncReply& reply) {
+  context_.get_loop().advance_wall_time(WallTime(Duration(reply.wall_time)));
   const std::uint64_t number = reply.nonce - nonce_offset_;
   if (number >= next_round_ || next_round_ - number > rounds_.size()) return;
   Round& round = rounds_[rounds_.size() - (next_round_ - number)];

@@ -303,6 +303,8 @@ struct SyncRequest {
   std::uint64_t tick_count = 0;
   // The last entries that the sender has received, unless a recent round has checked them (E4).
   LogHistories received;
+  // In microseconds since 1970 on a writer's clock, or 0 from a storage node.
+  std::int64_t wall_time = 0;
 };
 
 struct SyncReply {
@@ -310,6 +312,8 @@ struct SyncReply {
   bool is_serving_pages = false;
   // Set for each log of which the sender is an active replica.
   std::array<std::optional<LogPosition>, kSlotCount> last_positions;
+  // The time on the fastest writer's clock, or 0 for a storage node. See B8 of backup-format.md.
+  std::int64_t wall_time = 0;
 };
 
 // --- Pages ---

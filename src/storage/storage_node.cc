@@ -241,6 +241,14 @@ void StorageNode::dispatch(NodeId sender, T& message) {
   }
 }
 
+std::int64_t StorageNode::exchange_writer_time(std::int64_t microseconds) {
+  if (microseconds == 0) return 0;
+  const WallTime time{Duration(microseconds)};
+  const MonotonicTime now = context_.get_time();
+  writer_clock_.advance_to(time, time, now);
+  return writer_clock_.get_time(time, now).time_since_epoch().count();
+}
+
 void StorageNode::dispatch(NodeId sender, SyncRequest& request) {
   if (request.applied) logs_.record_applied(sender, *request.applied);
   const auto last_positions = logs_.get_durable_positions();
@@ -252,7 +260,8 @@ void StorageNode::dispatch(NodeId sender, SyncRequest& request) {
   }
   context_.send(sender, SyncReply{.nonce = request.nonce,
                                   .is_serving_pages = segments_ && segments_->is_serving_pages(),
-                                  .last_positions = last_positions});
+                                  .last_positions = last_positions,
+                                  .wall_time = exchange_writer_time(request.wall_time)});
 }
 
 }  // namespace quorate

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "runtime/hybrid_clock.h"
 #include "storage/log_store.h"
 #include "storage/page_rollback.h"
 #include "storage/segment_replica.h"
@@ -98,11 +99,14 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   template <typename T>
   void dispatch(NodeId sender, T& message);
   void dispatch(NodeId sender, SyncRequest& request);
+  // Records the wall time of one writer, and returns that of the fastest.
+  std::int64_t exchange_writer_time(std::int64_t microseconds);
 
   Topology topology_;
   StorageOptions options_;
   Network& network_;
   NodeContext context_;
+  HybridClock writer_clock_;
   ClusterProgress progress_;
   LogStore logs_;
   PageDatabase database_;

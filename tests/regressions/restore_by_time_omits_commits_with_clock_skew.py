@@ -1,56 +1,20 @@
 """BAK1 (known bug 6): a restore by time omits earlier commits if another writer's clock is ahead.
 
-writer-2 runs with a preloaded library, built with `cc`, that adds 2 s to CLOCK_REALTIME of that
-    process.
+The clock of writer-2 is 2 s ahead.
 The time is taken from writer-1, and only commits of writer-1 are checked. --control adds 0 s.
 """
 import argparse
-import os
-import signal
-import subprocess
 import time
 
-from harness import BugFound, run_reproduction, start_cluster, wait_until
+from harness import BugFound, run_reproduction, start_cluster
+from support.clock import restart_with_clock_offset
 from support.repository import restore_cluster
-
-LIBRARY_SOURCE = """
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-int clock_gettime(clockid_t clock_id, struct timespec* value) {
-  const int result = syscall(SYS_clock_gettime, clock_id, value);
-  if (result == 0 && clock_id == CLOCK_REALTIME) value->tv_sec += OFFSET_SECONDS;
-  return result;
-}
-"""
 
 
 def reproduce_bug(options: argparse.Namespace) -> None:
-    repository, library = (
-        options.scratch_directory / "repository",
-        options.scratch_directory / "clock_offset.so",
-    )
-    subprocess.run(
-        [
-            "cc",
-            "-shared",
-            "-fPIC",
-            f"-DOFFSET_SECONDS={0 if options.control else 2}",
-            "-xc",
-            "-",
-            "-o",
-            library,
-        ],
-        input=LIBRARY_SOURCE,
-        text=True,
-        check=True,
-    )
+    repository = options.scratch_directory / "repository"
     with start_cluster(options, "--writers", 2) as source:
-        source.signal_nodes(signal.SIGKILL, "writer-2")
-        wait_until(lambda: not source.get_nodes()["writer-2"]["pid"], 10)
-        os.environ["LD_PRELOAD"] = str(library)
-        source.start_nodes()
-        del os.environ["LD_PRELOAD"]
+        restart_with_clock_offset(source, "writer-2", 0 if options.control else 2)
         connections = [source.open_connection(0), source.open_connection(1)]
         connections[0].execute("CREATE TABLE events_1 (id int); CREATE TABLE events_2 (id int)")
         source.run_cli("backup", "--repository", repository)

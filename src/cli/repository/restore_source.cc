@@ -61,12 +61,6 @@ Result<RestoreSource> select_restore_source(const Repository& repository,
   if (source.point.last_commit_time > 0) {
     progress.print_line("the last commit is of " + format_unix_time(source.point.last_commit_time));
   }
-  if (time && source.point.first_blocked_time) {
-    progress.print_line(
-        fmt::format("the writers' clocks differ: some commits from {} on are omitted, because they "
-                    "follow commits with later times",
-                    format_unix_time(*source.point.first_blocked_time)));
-  }
   if (source.point.limit.clamps_commit_times && !source.point.first_blocked_time) {
     progress.print_line(
         "a writer's clock was far ahead: its commits count as 10 s later than they were archived");
@@ -77,6 +71,15 @@ Result<RestoreSource> select_restore_source(const Repository& repository,
         "clocks, as clock_timestamp() shows it");
   }
   return source;
+}
+
+Result<void> check_no_commit_omitted(const RestoreSource& source) {
+  if (!source.time || !source.point.first_blocked_time) return {};
+  return make_error(
+      ErrorCode::kObjectNotInPrerequisiteState,
+      "the writers' clocks differed: the result is consistent, but omits some commits from {} on, "
+      "because they follow commits with later times. A later --to-time includes them",
+      format_unix_time(*source.point.first_blocked_time));
 }
 
 }  // namespace quorate

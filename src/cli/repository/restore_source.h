@@ -22,4 +22,7 @@ Result<RestoreSource> select_restore_source(const Repository& repository,
                                             std::optional<UnixTime> time,
                                             ProgressPrinter& progress);
 
+// Fails if the restore point lacks a commit whose time is not after the restore time.
+Result<void> check_no_commit_omitted(const RestoreSource& source);
+
 }  // namespace quorate
