@@ -195,8 +195,11 @@ Result<Value> apply_typmod(Type type, const Value& value, LengthOverflow overflo
     }
     case TypeId::kTime:
     case TypeId::kTimestamp:
-    case TypeId::kTimestampTz:
-      return Value::from_integer(round_microseconds(value.get_integer(), type.typmod));
+    case TypeId::kTimestampTz: {
+      const std::int64_t rounded = round_microseconds(value.get_integer(), type.typmod);
+      if (rounded != value.get_integer()) TRY(check_timestamp(rounded));
+      return Value::from_integer(rounded);
+    }
     case TypeId::kInterval:
       return Value::from_interval(apply_interval_typmod(value.get_interval(), type.typmod));
     default:

@@ -139,6 +139,10 @@ DEFINITIONS = {
             is_zone bool GENERATED ALWAYS AS (source = 'zones'::regclass) STORED);
         CREATE INDEX ON result ((lower(code)::varchar(9)));
         INSERT INTO result DEFAULT VALUES""",
+    "type_in_literal": """
+        CREATE TYPE stage AS ENUM ('new');
+        CREATE TABLE types (name regtype DEFAULT 'stage[]');
+        CREATE VIEW result AS SELECT 'stage'::regtype::text""",
     "grouped_view_after_add_column": """
         CREATE TABLE customers (id int PRIMARY KEY, "Name" text);
         CREATE TABLE orders (customer_id int, amount int);

@@ -28,6 +28,10 @@ TEST_F(BackupValuesTest, RestoresValuesWithLongTextForms) {
   EXPECT_EQ(client.execute(kSummaryQuery), expected);
 }
 
+TEST_F(BackupValuesTest, RoundsNoTimestampOutOfRange) {
+  EXPECT_EQ(connect_to(0).execute("SELECT '294276-12-31 23:59:59.9'::timestamp(0)"), "ERROR 22008");
+}
+
 // Earlier releases stored such values.
 TEST_F(BackupValuesTest, OnlyASuperuserCopiesJsonBeyondTheDepthLimit) {
   connect_to(0).execute_checked(

@@ -23,6 +23,8 @@ struct BindingTrace {
     Type type;
     // Set if the text needs the session to be read, as 'today' does: a spelling that does not.
     std::optional<std::string> absolute_text;
+    // The value of a regtype.
+    std::optional<TypeId> named_type;
     // The value of a regclass.
     ObjectId relation_id = 0;
   };

@@ -80,6 +80,7 @@ void trace_literal(StatementState& state, int position, Type type, const Value& 
   if (state.current_view != nullptr || position == 0) return;
   BindingTrace::Literal& literal = state.trace->literals[position] = {.type = type};
   if (type.id == TypeId::kRegclass) literal.relation_id = value.get_integer();
+  if (type.id == TypeId::kRegtype) literal.named_type = static_cast<TypeId>(value.get_integer());
   const bool depends_on_search_path =
       (type.id == TypeId::kRegclass || type.id == TypeId::kRegtype) &&
       !std::ranges::equal(state.context.get_search_path(), kStoredSearchPath);

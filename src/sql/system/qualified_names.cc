@@ -15,6 +15,7 @@
 #include "sql/parser/parser.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/definitions.h"
+#include "types/enum_type.h"
 
 namespace quorate {
 namespace {
@@ -115,9 +116,15 @@ Result<std::string> format_visible_expression(const StatementContext& context,
     if (cast == nullptr) return;
     if (cast->type.schema.empty() && !is_built_in_type_name(cast->type.name))
       cast->type.schema = kPublicNamespace;
-    if (cast->type.name != "regclass") return;
     auto* literal = std::get_if<ast::Literal>(&expression.operands[0].node);
     if (literal == nullptr) return;
+    if (cast->type.name == "regtype") {
+      if (const Result<TypeId> type =
+              resolve_enum_text(*context.catalog, literal->text, kStoredSearchPath)) {
+        literal->text = format_type(*context.catalog, {*type}, /*is_qualified=*/true);
+      }
+    }
+    if (cast->type.name != "regclass") return;
     if (const Result<Relation> relation = resolve_relation_text(*context.catalog, literal->text)) {
       literal->text = format_qualified_name(*context.catalog, *relation);
     }
@@ -131,6 +138,10 @@ Result<std::string> format_view_query(StatementContext& context, const ViewSchem
   TracedQuery query = TRY(trace_view_query(context, sql, &view));
   std::map<int, std::string> literals;
   for (const auto& [position, literal] : query.trace.literals) {
+    if (literal.named_type && is_enum_type(get_scalar_type(*literal.named_type))) {
+      literals[position] =
+          format_type(*context.catalog, {*literal.named_type}, /*is_qualified=*/true);
+    }
     if (literal.relation_id == 0) continue;
     literals[position] = format_relation_id(*context.catalog, literal.relation_id);
   }
