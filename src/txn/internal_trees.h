@@ -17,5 +17,8 @@ inline constexpr TreeId kMembershipTree{(std::uint64_t{1} << 32U) + 4};
 // See lock_table.h. The lock trees have consecutive ids.
 inline constexpr TreeId kFirstLockTree{(std::uint64_t{1} << 32U) + 1024};
 inline constexpr std::uint64_t kLockTreeCount = 64;
+// See key_markers.h. These have consecutive ids too.
+inline constexpr TreeId kFirstMarkerTree{(std::uint64_t{1} << 32U) + 4096};
+inline constexpr std::uint64_t kMarkerTreeCount = 4096;
 
 }  // namespace quorate

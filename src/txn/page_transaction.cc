@@ -4,6 +4,7 @@
 #include "btree/search.h"
 #include "btree/sorted_update.h"
 #include "btree/tree_cursor.h"
+#include "btree/tree_verification.h"
 #include "btree/update.h"
 #include "txn/dropped_trees.h"
 
@@ -232,6 +233,33 @@ Result<TreeId> PageTransaction::create_tree() {
   TRY(begin_operation(tree));
   edit_page(std::move(root)).apply(FormatPage());
   return tree;
+}
+
+Result<void> PageTransaction::verify_tree(TreeId tree) {
+  TRY(begin_operation(tree));
+  return verify_tree_structure(*this, tree,
+                               [&](const PageHandle&) { return check_for_interrupt(); });
+}
+
+Result<TreeId> PageTransaction::salvage_tree(TreeId tree) {
+  // The view must not move during the traversal.
+  if (freshness_.can_move_view()) TRY(confirm_leaves());
+  TRY(begin_operation(tree));
+  const TreeId copy = TRY(create_tree());
+  std::string low_key;
+  TRY(visit_reachable_leaves(*this, tree, [&](const PageHandle& leaf) -> Result<void> {
+    if (leaf.is_committed && leaf.version == 0) return {};
+    observe_leaf(tree, leaf, ReadMode::kExclusive);
+    for (std::size_t index = 0; index < leaf.image->get_entry_count(); ++index) {
+      const std::string_view key = leaf.image->get_key(index);
+      if (TRY(insert(copy, key, leaf.image->get_value(index)))) continue;
+      // Of two entries with one key, writes have changed the one that a search finds.
+      if (TRY(find_leaf_below(*this, tree, get_next_key(key), low_key)).id == leaf.id)
+        TRY(put(copy, key, leaf.image->get_value(index)));
+    }
+    return {};
+  }));
+  return copy;
 }
 
 Result<void> PageTransaction::drop_tree(TreeId tree) {

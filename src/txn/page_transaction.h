@@ -83,6 +83,8 @@ class PageTransaction final : public Transaction, private PageSource {
                              std::optional<std::string_view> value) override;
   void enforce_leaf_conflicts() override { rebaser_.reset(); }
   Result<TreeId> create_tree() override;
+  Result<void> verify_tree(TreeId tree) override;
+  Result<TreeId> salvage_tree(TreeId tree) override;
   Result<void> drop_tree(TreeId tree) override;
   SavepointId create_savepoint() override;
   void roll_back_to(SavepointId savepoint) override;

@@ -7,6 +7,7 @@
 #include "btree/search.h"
 #include "btree/split.h"
 #include "txn/conflict_error.h"
+#include "txn/key_markers.h"
 
 namespace quorate {
 namespace {
@@ -197,6 +198,10 @@ Result<std::optional<std::string>> RowPlacer::find_changed_key(const KeyRead& re
   TRY(target.check_for_interrupt());
   TRY(check_schema(read.tree));
   if (read.has_same_leaves(new_view)) return std::nullopt;
+  if (read.kind == KeyRead::Kind::kPresence && read.mode == ReadMode::kValidated &&
+      TRY(has_key_marker_changed(view_, new_view, read.tree, read.range.begin))) {
+    return read.range.begin;
+  }
   return read.find_changed_key(view_, new_view, target);
 }
 

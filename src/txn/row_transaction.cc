@@ -327,6 +327,11 @@ Result<TreeId> RowTransaction::create_tree() {
   return pages_->create_tree();
 }
 
+Result<TreeId> RowTransaction::salvage_tree(TreeId tree) {
+  TRY(stop_buffering());
+  return pages_->salvage_tree(tree);
+}
+
 Result<void> RowTransaction::drop_tree(TreeId tree) {
   TRY(stop_buffering());
   return pages_->drop_tree(tree);

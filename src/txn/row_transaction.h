@@ -47,6 +47,8 @@ class RowTransaction final : public Transaction {
   void enforce_leaf_conflicts() override { options_.is_replayed = false; }
   Result<bool> may_have_written(TreeId tree, std::string_view key) override;
   Result<TreeId> create_tree() override;
+  Result<void> verify_tree(TreeId tree) override { return pages_->verify_tree(tree); }
+  Result<TreeId> salvage_tree(TreeId tree) override;
   Result<void> drop_tree(TreeId tree) override;
   SavepointId create_savepoint() override;
   void roll_back_to(SavepointId savepoint) override;

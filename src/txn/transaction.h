@@ -131,6 +131,13 @@ class Transaction {
 
   virtual Result<TreeId> create_tree() = 0;
 
+  // Fails with kDataCorrupted if the links between the pages of tree are inconsistent. The commit
+  // does not depend on the result.
+  virtual Result<void> verify_tree(TreeId tree) = 0;
+  // Returns a new tree with every entry that a scan or a search of a damaged tree could find, and
+  // locks their leaves.
+  virtual Result<TreeId> salvage_tree(TreeId tree) = 0;
+
   // Declares that nothing refers to tree once this transaction commits. Its pages are then freed in
   // the background. Implies mark_schema_change.
   virtual Result<void> drop_tree(TreeId tree) = 0;

@@ -8,6 +8,7 @@
 #include <fstream>
 #include <vector>
 
+#include "base/checksum.h"
 #include "types/datetime/calendar.h"
 #include "types/datetime/datetime_format.h"
 #include "types/text.h"
@@ -243,6 +244,35 @@ std::int32_t TimeZone::get_offset_at(absl::Time time) const {
   const absl::TimeZone::CivilInfo info = rules_->At(time);
   return required_abbreviation_.empty() || required_abbreviation_ == info.zone_abbr ? info.offset
                                                                                     : fixed_offset_;
+}
+
+std::uint32_t TimeZone::compute_rule_checksum() const {
+  // Later transitions repeat the last rule.
+  constexpr int kLastYear = 2100;
+  absl::Time time = absl::FromCivil(absl::CivilYear(1), absl::UTCTimeZone());
+  std::int32_t offset = get_offset_at(time);
+  std::string changes = std::to_string(offset);
+  absl::TimeZone::CivilTransition transition;
+  while (rules_ && rules_->NextTransition(time, &transition) && transition.to.year() <= kLastYear) {
+    time = absl::FromCivil(transition.from, absl::UTCTimeZone()) -
+           absl::Seconds(rules_->At(time).offset);
+    if (get_offset_at(time) == offset) continue;
+    offset = get_offset_at(time);
+    changes += fmt::format(" {}:{}", absl::ToUnixSeconds(time), offset);
+  }
+  return compute_checksum(changes);
+}
+
+std::uint32_t TimeZone::compute_database_checksum() {
+  static const std::uint32_t kChecksum = [] {
+    std::uint32_t sum = 0;
+    for (const auto& entry : read_zone_names()) {
+      const TimeZone zone = find_by_name(entry.first).value_or(TimeZone());
+      sum += compute_checksum(entry.first + std::to_string(zone.compute_rule_checksum()));
+    }
+    return sum;
+  }();
+  return kChecksum;
 }
 
 std::string TimeZone::get_abbreviation(std::int64_t timestamp) const {

@@ -35,6 +35,11 @@ class TimeZone {
 
   [[nodiscard]] std::string get_abbreviation(std::int64_t timestamp) const;
 
+  // Both change if an update of the time zone database changes an offset. The rules are those that
+  // this process uses until it ends.
+  [[nodiscard]] std::uint32_t compute_rule_checksum() const;
+  static std::uint32_t compute_database_checksum();
+
  private:
   static Result<TimeZone> resolve_name(std::string_view name);
 

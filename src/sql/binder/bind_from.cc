@@ -8,6 +8,7 @@
 #include "sql/binder/coercion.h"
 #include "sql/binder/collation.h"
 #include "sql/binder/column_name.h"
+#include "sql/binder/index_time_zones.h"
 #include "sql/binder/view_upgrade.h"
 #include "sql/parser/parser.h"
 
@@ -20,7 +21,8 @@ std::optional<RowLock> find_row_lock(const LockRequest& request, std::string_vie
     if (clause.tables.empty() ||
         std::ranges::count(clause.tables, table_name, &ast::QualifiedName::name) != 0) {
       const RowLock other = lock.value_or(clause.lock);
-      lock = {std::max(other.mode, clause.lock.mode), std::max(other.policy, clause.lock.policy)};
+      lock = {std::max(other.mode, clause.lock.mode), std::max(other.policy, clause.lock.policy),
+              other.locks_keys || clause.lock.locks_keys};
     }
   }
   return lock;
@@ -307,7 +309,10 @@ class FromBinder {
     for (std::size_t index = 0; index < columns.size(); ++index) {
       columns[index].name = view.columns[index].name;
     }
+    const std::vector<ScopeColumn> all_columns = columns;
     hide_new_columns(view.id, view.columns, columns);
+    result->tables[0].later_columns.assign(all_columns.begin() + std::ssize(columns),
+                                           all_columns.end());
     result->tables[0].row_type = view.columns;
     if (can_hide_rows(result->root)) {
       result->root = make_node(plan::Project{.is_security_barrier = true}, std::move(result->root));
@@ -380,6 +385,7 @@ Result<BoundFrom> make_table_scan(StatementState& state, const TableSchema& tabl
   plan::TableScan scan{.table = &table, .first_slot = first_slot};
   for (const IndexSchema& index : table.indexes) {
     if (!index.is_readable || !index.has_expressions()) continue;
+    if (!TRY(has_current_time_zones(*state.context.catalog, table, index))) continue;
     scan.bound_indexes.push_back(TRY(bind_index(state.context, table, index, first_slot)));
   }
   state.allocate_slots(scan.get_value_slot() + 1 - scan.first_slot);

@@ -83,7 +83,9 @@ Result<std::vector<const IndexSchema*>> find_arbiters(StatementContext& context,
   const std::string& name = syntax.constraint_name;
   std::vector<const IndexSchema*> arbiters;
   for (const IndexSchema& index : table.indexes) {
-    if (!index.is_unique() || !index.is_readable) continue;
+    // An incomplete index already rejects duplicates, but no conflict target can name it.
+    const bool has_target = !name.empty() || !target.keys.empty();
+    if (!index.is_unique() || !(has_target ? index.is_readable : index.is_maintained)) continue;
     if (!name.empty() && (!index.is_constraint() || index.name != name)) continue;
     if (target.keys.empty() || matches_target(TRY(bind_index(context, table, index, 0)), target)) {
       arbiters.push_back(&index);

@@ -28,8 +28,10 @@ Result<Expression> make_missing_row_test(const ScopeTable& table) {
 
 Result<Expression> convert_row_to_json(StatementState& state, const ScopeTable& table) {
   std::vector<Expression> members;
-  for (std::size_t index = 0; index < table.columns.size(); ++index) {
-    const ScopeColumn& column = table.columns[index];
+  std::vector<ScopeColumn> columns = table.columns;
+  columns.insert(columns.end(), table.later_columns.begin(), table.later_columns.end());
+  for (std::size_t index = 0; index < columns.size(); ++index) {
+    const ScopeColumn& column = columns[index];
     const std::string& name = table.row_type.empty() ? column.name : table.row_type[index].name;
     if (!column.fields.empty()) return make_unsupported_error("a value of type record");
     state.record_column_use(column.slot);

@@ -35,6 +35,9 @@ struct ScopeTable {
   std::vector<ScopeColumn> columns;
   // Those that `*` omits.
   std::vector<ScopeColumn> system_columns{};
+  // Those that a view has gained since the creation of the view being bound. Only its whole row
+  // has them.
+  std::vector<ScopeColumn> later_columns{};
   // Set for a table or view without an alias.
   std::string_view namespace_name{};
   // Set for a stored table.

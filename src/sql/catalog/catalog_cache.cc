@@ -28,7 +28,9 @@ Result<std::shared_ptr<const Catalog>> CatalogCache::get_catalog(Transaction& tr
     sleep_fiber(kFullReadPollInterval);
     TRY(transaction.check_for_interrupt());
   }
-  const std::uint64_t change_count = TRY(read_catalog_header(transaction)).change_count;
+  // The transaction that happens to load a proposal must not conflict with the proposer's commit.
+  const std::uint64_t change_count =
+      TRY(read_catalog_header(transaction, ReadMode::kUntracked)).change_count;
   std::vector<SchemaProposal> proposals;
   for (StoredProposal& proposal : TRY(read_proposals(transaction))) {
     if (proposal.change_count != change_count) continue;

@@ -60,9 +60,9 @@ std::string make_change_key(std::uint64_t change_count) {
 
 }  // namespace
 
-Result<CatalogHeader> read_catalog_header(Transaction& transaction) {
+Result<CatalogHeader> read_catalog_header(Transaction& transaction, ReadMode mode) {
   const std::optional<std::string_view> encoding =
-      TRY(transaction.get(kCatalogTree, kHeaderKey, ReadMode::kSnapshot));
+      TRY(transaction.get(kCatalogTree, kHeaderKey, mode));
   if (!encoding) return CatalogHeader{};
   std::uint32_t format_version = 0;
   if (!Decoder(*encoding).read(format_version) || format_version != kCatalogFormatVersion) {

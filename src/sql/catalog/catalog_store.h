@@ -25,7 +25,8 @@ struct CatalogHeader {
   ObjectId next_object_id = kFirstUserObjectId;
 };
 
-Result<CatalogHeader> read_catalog_header(Transaction& transaction);
+Result<CatalogHeader> read_catalog_header(Transaction& transaction,
+                                          ReadMode mode = ReadMode::kSnapshot);
 Result<void> write_catalog_header(Transaction& transaction, const CatalogHeader& header);
 
 Result<Catalog::ObjectMap> read_catalog_objects(Transaction& transaction);
@@ -46,6 +47,7 @@ Result<std::optional<Catalog::ObjectMap>> read_catalog_changes(Transaction& tran
 
 // kProposalTree holds one list of these, in chunks as an object with id 0 would be.
 struct StoredProposal {
+  // A unique id, optionally followed by the WriterEpoch of the proposing transaction.
   std::string id;
   // The proposal applies only while the catalog header has this change_count.
   std::uint64_t change_count = 0;

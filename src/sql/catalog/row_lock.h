@@ -18,6 +18,8 @@ enum class RowLockPolicy : std::uint8_t {
 struct RowLock {
   ReadMode mode = ReadMode::kExclusive;
   RowLockPolicy policy = RowLockPolicy::kOptimistic;
+  // Set for FOR UPDATE, which also conflicts with the foreign key checks that find the row.
+  bool locks_keys = false;
 };
 
 enum class RowLockOutcome : std::uint8_t {

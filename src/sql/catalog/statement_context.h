@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/foreign_key_events.h"
 #include "sql/catalog/row_lock.h"
 #include "sql/catalog/used_trees.h"
 #include "sql/catalog/written_rows.h"
@@ -18,34 +19,8 @@
 
 namespace quorate {
 
-class TableWriter;
-
 // Distinct from every other in the volume. Consecutive ones of a session are adjacent in key order.
 using UniqueId = std::array<char, 13>;
-
-// A row change whose foreign key is enforced at the end of the statement.
-struct ForeignKeyEvent {
-  enum class Kind : std::uint8_t {
-    kChildWrite,
-    // An update that keeps the key of a child row which the transaction has already written.
-    kChildRewrite,
-    kParentDelete,
-    kParentUpdate,
-  };
-
-  Kind kind;
-  ForeignKeyReference constraint;
-  // The referenced values, in the order of the parent index; before the change for a parent.
-  std::vector<Value> key;
-  // The referenced values after a kParentUpdate.
-  std::vector<Value> new_key;
-  // The stored key of the child row that was written. If it is empty, every child row counts.
-  std::string child_row_key;
-  // Set for an update. It is only compared, to tell the parts of a statement apart.
-  const TableWriter* updater = nullptr;
-
-  [[nodiscard]] bool is_parent_change() const { return kind >= Kind::kParentDelete; }
-};
 
 // A row that FOR UPDATE or FOR SHARE has read.
 struct LockedRow {
@@ -111,7 +86,7 @@ class StatementContext {
   // Table reads use at least this mode.
   ReadMode minimum_read_mode = ReadMode::kSnapshot;
   // Filled by TableWriter and drained by the session.
-  std::vector<ForeignKeyEvent> foreign_key_events;
+  ForeignKeyEvents foreign_key_events;
   // Unless null, receives each row that a query locks.
   std::vector<LockedRow>* locked_rows = nullptr;
   // Set while the session drains them.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include "base/overloaded.h"
 #include "sql/ddl/column_type.h"
@@ -14,6 +13,7 @@
 #include "sql/ddl/table_scan.h"
 #include "sql/ddl/tables.h"
 #include "sql/ddl/views.h"
+#include "types/default_format_scope.h"
 #include "types/storage_encoding.h"
 
 namespace quorate {
@@ -23,13 +23,12 @@ namespace {
 class TableAlteration {
  public:
   // is_standalone says that the action is the whole transaction.
-  // converted_columns holds the ids of the columns whose type the statement has changed so far.
   TableAlteration(CatalogEditor& editor, ObjectId table_id, bool is_standalone,
-                  std::set<std::uint16_t>& converted_columns)
+                  std::span<const ast::SetColumnType* const> type_changes)
       : editor_(editor),
         context_(editor.get_context()),
         is_standalone_(is_standalone),
-        converted_columns_(converted_columns),
+        type_changes_(type_changes),
         old_table_(editor.get_table(table_id)),
         table_(old_table_) {}
 
@@ -126,7 +125,8 @@ class TableAlteration {
   }
 
   Result<void> operator()(const ast::SetColumnType& action) {
-    return change_column_type(editor_, old_table_, action, converted_columns_);
+    if (&action != type_changes_.front()) return {};
+    return change_column_types(editor_, old_table_, type_changes_);
   }
 
   Result<void> operator()(const ast::SetColumnIdentity& action) {
@@ -217,6 +217,7 @@ class TableAlteration {
   Result<void> fill_last_column() {
     ColumnSchema& column = table_.columns.back();
     if (column.is_generated()) {
+      const DefaultFormatScope default_formats(context_.evaluation);
       const RowExpression generation = TRY(bind_generation(context_, old_table_, column));
       return rewrite_table(context_, old_table_, table_,
                            [&](std::vector<Value>& row) -> Result<void> {
@@ -247,7 +248,8 @@ class TableAlteration {
   CatalogEditor& editor_;
   StatementContext& context_;
   bool is_standalone_;
-  std::set<std::uint16_t>& converted_columns_;
+  // All those of the statement.
+  std::span<const ast::SetColumnType* const> type_changes_;
   const TableSchema& old_table_;
   TableSchema table_;
 };
@@ -308,11 +310,13 @@ Result<void> alter_table(CatalogEditor& editor, const ast::AlterTable& statement
   const TableSchema* table = TRY(editor.resolve_table(statement.table, statement.if_exists));
   if (table == nullptr) return {};
   std::multimap<Pass, const ast::TableAction*> actions;
+  std::vector<const ast::SetColumnType*> type_changes;
   for (const ast::TableAction& action : statement.actions) {
     actions.emplace(get_pass(action), &action);
+    if (const auto* change = std::get_if<ast::SetColumnType>(&action))
+      type_changes.push_back(change);
     if (is_drop_postponed(statement, action)) actions.emplace(Pass::kLateDrop, &action);
   }
-  std::set<std::uint16_t> converted_columns;
   for (const auto& [pass, action] : actions) {
     if (pass == Pass::kDrop && is_drop_postponed(statement, *action)) {
       const auto& drop = std::get<ast::DropColumn>(*action);
@@ -322,7 +326,7 @@ Result<void> alter_table(CatalogEditor& editor, const ast::AlterTable& statement
       continue;
     }
     TRY(std::visit(
-        TableAlteration(editor, table->id, is_standalone && actions.size() == 1, converted_columns),
+        TableAlteration(editor, table->id, is_standalone && actions.size() == 1, type_changes),
         *action));
   }
   return {};

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "sql/binder/index_time_zones.h"
 #include "sql/catalog/system_trees.h"
 #include "types/utf8.h"
 
@@ -118,7 +119,27 @@ std::string CatalogEditor::generate_name(const TableSchema& table, std::string_v
 
 Result<void> CatalogEditor::put_object(CatalogObject object) {
   const ObjectId id = get_object_id(object);
-  return write_object(id, std::make_shared<const CatalogObject>(std::move(object)));
+  const auto* old_table = get_catalog().find_object<TableSchema>(id);
+  TRY(write_object(id, std::make_shared<const CatalogObject>(std::move(object))));
+  // A table is created without secondary indexes.
+  return old_table == nullptr ? Result<void>() : record_time_zones(*old_table, get_table(id));
+}
+
+Result<void> CatalogEditor::record_time_zones(const TableSchema& old_table,
+                                              const TableSchema& table) {
+  const auto lacks_tree = [](const TableSchema& other, const IndexSchema& index) {
+    return std::ranges::count(other.indexes, index.tree, &IndexSchema::tree) == 0;
+  };
+  for (const IndexSchema& index : old_table.indexes) {
+    if (lacks_tree(table, index))
+      TRY(set_option({table.id}, get_time_zone_option_name(index.tree), {}));
+  }
+  for (const IndexSchema& index : table.indexes) {
+    if (!lacks_tree(old_table, index)) continue;
+    TRY(set_option({table.id}, get_time_zone_option_name(index.tree),
+                   TRY(compute_time_zone_checksum(index))));
+  }
+  return {};
 }
 
 Result<void> CatalogEditor::erase_object(ObjectId id) {

@@ -83,6 +83,7 @@ class CatalogEditor {
 
   [[nodiscard]] bool is_name_used(ObjectId namespace_id, std::string_view name) const;
   Result<bool> check_name_in(ObjectId namespace_id, std::string_view name, bool if_not_exists);
+  Result<void> record_time_zones(const TableSchema& old_table, const TableSchema& table);
   Result<void> write_object(ObjectId id, std::shared_ptr<const CatalogObject> object);
 
   StatementContext* context_;

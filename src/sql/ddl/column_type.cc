@@ -63,35 +63,30 @@ Result<void> check_convertible(CatalogEditor& editor, const TableSchema& table,
                     column.name, table.name);
 }
 
-// In PostgreSQL, every USING clause of a statement sees the original row.
-Result<void> check_unconverted(const TableSchema& table, const RowExpression& conversion,
-                               const std::set<std::uint16_t>& converted_columns) {
-  for (const std::uint16_t column_index : conversion.get_column_indexes()) {
-    const ColumnSchema& column = table.columns[column_index];
-    if (!converted_columns.contains(column.id)) continue;
-    return make_error(ErrorCode::kFeatureNotSupported,
-                      R"(reading column "{}" after changing its type in the same ALTER TABLE )"
-                      "is not supported",
-                      column.name);
-  }
-  return {};
-}
+struct Conversion {
+  std::uint16_t column_index;
+  const ast::SetColumnType* action;
+  RowExpression expression;
+};
 
-// Checks the constraints that the new values of a column can violate.
+// Checks the constraints that the converted values can violate.
 Result<void> revalidate_constraints(StatementContext& context, const TableSchema& table,
-                                    std::uint16_t column_index) {
+                                    std::span<const Conversion> conversions) {
+  const auto is_converted = [&](std::uint16_t column_index) {
+    return std::ranges::count(conversions, column_index, &Conversion::column_index) > 0;
+  };
   const Catalog& catalog = *context.catalog;
   for (const CheckConstraint& check : table.checks) {
     if (check.is_validated) TRY(validate_rows(context, table, check.id, ReadMode::kExclusive));
   }
   std::vector<ForeignKeyReference> references;
   for (const ForeignKey& foreign_key : table.foreign_keys) {
-    if (std::ranges::count(foreign_key.column_indexes, column_index) == 0) continue;
+    if (std::ranges::none_of(foreign_key.column_indexes, is_converted)) continue;
     references.push_back({&table, &foreign_key});
   }
   for (const ForeignKeyReference& reference : catalog.get_referencing_keys(table.id)) {
     const IndexSchema& index = *get_parent_index(catalog, *reference.foreign_key).index;
-    if (std::ranges::count(index.get_column_indexes(), column_index) == 0) continue;
+    if (std::ranges::none_of(index.get_column_indexes(), is_converted)) continue;
     references.push_back(reference);
   }
   for (const auto& [child, foreign_key] : references) {
@@ -102,23 +97,19 @@ Result<void> revalidate_constraints(StatementContext& context, const TableSchema
   return {};
 }
 
-}  // namespace
-
-Result<void> change_column_type(CatalogEditor& editor, const TableSchema& old_table,
-                                const ast::SetColumnType& action,
-                                std::set<std::uint16_t>& converted_columns) {
+// Changes the definition of one column of table. Returns nullopt if its values stay as they are.
+Result<std::optional<Conversion>> define_conversion(CatalogEditor& editor,
+                                                    const TableSchema& old_table,
+                                                    const ast::SetColumnType& action,
+                                                    TableSchema& table) {
   StatementContext& context = editor.get_context();
   const std::uint16_t column_index = TRY(resolve_column(old_table, action.column));
   TRY(check_convertible(editor, old_table, column_index));
-  TableSchema table = old_table;
   ColumnSchema& column = table.columns[column_index];
   column.type = TRY(resolve_column_type(editor.get_context(), action.type));
   if (!column.default_sql.empty()) TRY(bind_default(context, column));
   for (std::string* sql : list_row_expressions(table)) {
     *sql = TRY(freeze_column_casts(context, old_table, *sql, column_index, column.type.id));
-  }
-  for (IndexSchema& index : table.indexes) {
-    TRY(resolve_key_types(context, table, index));
   }
   const ast::Expression syntax = action.conversion.value_or(
       ast::Expression{.node = ast::ColumnReference{.column = column.name}});
@@ -128,26 +119,54 @@ Result<void> change_column_type(CatalogEditor& editor, const TableSchema& old_ta
   const bool keeps_collation =
       has_c_collation(editor.get_catalog(), table.id, column) == action.has_c_collation;
   TRY(set_collation(editor, table, column, action.has_c_collation));
+  if (keeps_collation && is_widening(old_table.columns[column_index].type, column.type) &&
+      is_plain_conversion(action, syntax)) {
+    return std::nullopt;
+  }
+  return Conversion{column_index, &action, conversion};
+}
+
+}  // namespace
+
+Result<void> change_column_types(CatalogEditor& editor, const TableSchema& old_table,
+                                 std::span<const ast::SetColumnType* const> actions) {
+  StatementContext& context = editor.get_context();
+  TableSchema table = old_table;
+  std::vector<Conversion> conversions;
+  for (const ast::SetColumnType* action : actions) {
+    if (std::ranges::any_of(conversions, [&](const Conversion& earlier) {
+          return earlier.action->column == action->column;
+        })) {
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        R"(cannot alter type of column "{}" twice)", action->column);
+    }
+    if (auto conversion = TRY(define_conversion(editor, old_table, *action, table)))
+      conversions.push_back(std::move(*conversion));
+  }
+  for (IndexSchema& index : table.indexes) {
+    TRY(resolve_key_types(context, table, index));
+  }
   for (const CheckConstraint& check : table.checks) {
     TRY(bind_check(context, table, check.sql));
   }
-  if (keeps_collation && is_widening(old_table.columns[column_index].type, column.type) &&
-      is_plain_conversion(action, syntax)) {
-    return editor.put_object(std::move(table));
-  }
+  if (conversions.empty()) return editor.put_object(std::move(table));
 
-  TRY(check_unconverted(table, conversion, converted_columns));
-  converted_columns.insert(column.id);
+  std::vector<Value> old_row;
   TRY(rewrite_table(context, old_table, table, [&](std::vector<Value>& row) -> Result<void> {
-    row[column_index] = TRY(conversion.evaluate(context, row));
+    old_row = row;
+    for (const Conversion& conversion : conversions) {
+      row[conversion.column_index] = TRY(conversion.expression.evaluate(context, old_row));
+    }
     return {};
   }));
   TRY(editor.put_object(table));
-  if (column.identity != IdentityKind::kNone) {
+  for (const Conversion& conversion : conversions) {
+    const ColumnSchema& column = table.columns[conversion.column_index];
+    if (column.identity == IdentityKind::kNone) continue;
     const SequenceSchema& sequence = *TRY(find_default_sequence(editor.get_catalog(), column));
-    TRY(update_sequence(editor, sequence, {.type = action.type}));
+    TRY(update_sequence(editor, sequence, {.type = conversion.action->type}));
   }
-  return revalidate_constraints(context, table, column_index);
+  return revalidate_constraints(context, table, conversions);
 }
 
 }  // namespace quorate

@@ -1,16 +1,14 @@
 #pragma once
 
-#include <cstdint>
-#include <set>
+#include <span>
 
 #include "sql/ddl/catalog_editor.h"
 
 namespace quorate {
 
-// Rewrites the table, unless the new type stores every value of the old one unchanged.
-// converted_columns holds the ids of the columns that the statement has converted so far.
-Result<void> change_column_type(CatalogEditor& editor, const TableSchema& old_table,
-                                const ast::SetColumnType& action,
-                                std::set<std::uint16_t>& converted_columns);
+// Applies all the type changes of one statement. Rewrites the table once, unless each stored value
+// stays as it is. Every USING clause reads the original row.
+Result<void> change_column_types(CatalogEditor& editor, const TableSchema& old_table,
+                                 std::span<const ast::SetColumnType* const> actions);
 
 }  // namespace quorate

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
 #include "sql/binder/column_name.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/index_build.h"
+#include "sql/ddl/reindex.h"
 #include "sql/ddl/relation_references.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_scan.h"
@@ -254,6 +256,15 @@ Result<void> add_definition(CatalogEditor& editor, TableSchema table,
                             existing_rows);
 }
 
+Result<bool> has_definition(CatalogEditor& editor, TableSchema table, const IndexSchema& index,
+                            ast::IndexDefinition definition) {
+  definition.name.clear();
+  const IndexSchema other = TRY(define_index(editor, table, definition));
+  return other.kind == index.kind && other.is_sharded == index.is_sharded &&
+         other.predicate_sql == index.predicate_sql &&
+         encode(other.columns) == encode(index.columns);
+}
+
 }  // namespace
 
 Result<ExistingRows> choose_existing_rows(CatalogEditor& editor, const TableSchema& table,
@@ -361,9 +372,16 @@ Result<void> create_index(CatalogEditor& editor, const ast::CreateIndex& stateme
   }
   const TableSchema& table = *TRY(editor.resolve_table(statement.table));
   const std::string& name = statement.index.name;
-  // An online build whose writer died leaves an unreadable index, which a repetition replaces.
+  // The build of an incomplete index may be running, or its writer may have died. A repetition
+  // completes the index either way, and another definition replaces it.
   const auto existing = std::ranges::find(table.indexes, name, &IndexSchema::name);
   if (existing != table.indexes.end() && !existing->is_readable) {
+    if (TRY(has_definition(editor, table, *existing, statement.index))) {
+      const std::string schema(editor.get_catalog().get_namespace_of(table.id));
+      return reindex_relation(
+          editor, {.kind = ast::ObjectKind::kIndex, .name = {.schema = schema, .name = name}},
+          is_standalone);
+    }
     TRY(drop_constraint(editor, {table.id, existing->id}, /*cascades=*/false));
   }
   if (statement.if_not_exists &&

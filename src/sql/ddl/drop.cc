@@ -1,5 +1,7 @@
 #include "sql/ddl/drop.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <set>
 
@@ -11,6 +13,9 @@
 
 namespace quorate {
 namespace {
+
+// Bounds the recursion through indexes whose expressions name other relations.
+constexpr int kMaxDepth = 200;
 
 // Removes objects together with their dependents.
 class ObjectDropper {
@@ -28,15 +33,27 @@ class ObjectDropper {
     }
     const auto* view = catalog.find_object<ViewSchema>(id);
     if (view == nullptr) return {};
-    TRY(drop_dependents(id, "view " + view->name));
-    return editor_.erase_object(id);
+    return drop_views({&view, 1}, "");
   }
 
-  // description names the object that the views depend on.
+  // description names the object that the views depend on. A chain of views can be longer than the
+  // stack allows a recursion to be.
   Result<void> drop_views(std::span<const ViewSchema* const> views, std::string_view description) {
-    for (const ViewSchema* view : views) {
-      TRY(check_dependent(view->id, "view " + view->name, description));
-      TRY(drop_relation(view->id));
+    std::vector<std::pair<const ViewSchema*, std::string>> pending_views;
+    const auto add_views = [&](std::span<const ViewSchema* const> added, std::string_view cause) {
+      for (std::size_t index = added.size(); index-- > 0;) {
+        pending_views.emplace_back(added[index], cause);
+      }
+    };
+    for (add_views(views, description); !pending_views.empty();) {
+      const auto [view, cause] = std::move(pending_views.back());
+      pending_views.pop_back();
+      if (editor_.get_catalog().find_any_object(view->id) == nullptr) continue;
+      const std::string name = "view " + view->name;
+      TRY(check_dependent(view->id, name, cause));
+      TRY(drop_naming_expressions(view->id, name));
+      TRY(editor_.erase_object(view->id));
+      add_views(list_dependent_views(editor_.get_catalog(), view->id), name);
     }
     return {};
   }
@@ -131,6 +148,15 @@ class ObjectDropper {
   // Removes the views that use a relation, and the parts of tables that name it.
   Result<void> drop_dependents(ObjectId id, std::string_view description) {
     TRY(drop_views(list_dependent_views(editor_.get_catalog(), id), description));
+    return drop_naming_expressions(id, description);
+  }
+
+  Result<void> drop_naming_expressions(ObjectId id, std::string_view description) {
+    const absl::Cleanup leave_level = [this] { --depth_; };
+    if (++depth_ > kMaxDepth) {
+      return make_error(ErrorCode::kStatementTooComplex,
+                        "the drop cascades through a chain of more than {} indexes", kMaxDepth);
+    }
     for (const TableSchema* table : editor_.get_catalog().list_objects<TableSchema>()) {
       if (!targets_.contains(table->id)) TRY(drop_expressions(*table, id, description));
     }
@@ -180,6 +206,7 @@ class ObjectDropper {
   bool cascades_;
   std::set<ObjectId> targets_;
   std::set<ObjectId> dropped_index_ids_;
+  int depth_ = 0;
 };
 
 // Returns the foreign keys, CHECK constraints and indexes that use a column, in an order in which

@@ -14,6 +14,7 @@
 #include "sql/ddl/schema_proposal.h"
 #include "sql/ddl/table_scan.h"
 #include "sql/table/foreign_key.h"
+#include "txn/conflict_error.h"
 
 namespace quorate {
 namespace {
@@ -103,7 +104,7 @@ class ConstraintTask {
     const std::unique_ptr<TransactionRunner> runner = manager_.create_runner();
     ConstraintTask cleanup(constraint_, manager_, *runner, catalogs_, context_);
     const Result<void> dropped = cleanup.drop_incomplete_object();
-    if (!dropped && dropped.error()->code != ErrorCode::kObjectNotInPrerequisiteState) {
+    if (!dropped && !cleanup.is_missing_) {
       // The original error would tell the client that nothing was committed.
       return make_error(ErrorCode::kOutcomeUnknown,
                         "the index or constraint may remain, incomplete, after this failure: {}",
@@ -162,9 +163,9 @@ class ConstraintTask {
       const auto* stored_table = catalog->find_object<TableSchema>(constraint_.table_id);
       TableSchema table = stored_table == nullptr ? TableSchema() : *stored_table;
       if (find_completion_flag(table, constraint_.id) == nullptr) {
-        return make_error(ErrorCode::kObjectNotInPrerequisiteState,
-                          "the new index or constraint (OID {}) was dropped concurrently",
-                          constraint_.id);
+        is_missing_ = true;
+        return make_conflict_error(fmt::format(
+            "a concurrent drop of the index or constraint with OID {}", constraint_.id));
       }
       return step(*TRY(CatalogEditor::create(context_, catalog)), table);
     });
@@ -175,6 +176,8 @@ class ConstraintTask {
   TransactionRunner& runner_;
   CatalogCache& catalogs_;
   StatementContext& context_;
+  // A step has found that another statement has dropped the object.
+  bool is_missing_ = false;
 };
 
 }  // namespace

@@ -19,6 +19,23 @@ Result<void> erase_unreferenced_chunks(StatementContext& context, const TableSch
       });
 }
 
+// Replaces the trees of the rows and of the overflow values if they are damaged. Returns whether
+// one was.
+Result<bool> salvage_damaged_trees(CatalogEditor& editor, TableSchema& table) {
+  Transaction& transaction = editor.get_transaction();
+  bool is_salvaged = false;
+  for (TreeId* tree : {&table.indexes.front().tree, &table.overflow_tree}) {
+    const Result<void> result = transaction.verify_tree(*tree);
+    if (result) continue;
+    if (result.error()->code != ErrorCode::kDataCorrupted) return Failure(result.error());
+    editor.add_notice(ErrorCode::kDataCorrupted, R"(rebuilding a tree of table "{}": {})",
+                      table.name, result.error()->message);
+    TRY(transaction.drop_tree(std::exchange(*tree, TRY(transaction.salvage_tree(*tree)))));
+    is_salvaged = true;
+  }
+  return is_salvaged;
+}
+
 }  // namespace
 
 Result<void> reindex_relation(CatalogEditor& editor, const ast::Reindex& statement,
@@ -31,8 +48,12 @@ Result<void> reindex_relation(CatalogEditor& editor, const ast::Reindex& stateme
   TRY(check_kind(relation, statement.name.name, statement.kind));
   const auto* target = std::get_if<IndexReference>(&relation);
   TableSchema table = target != nullptr ? *target->table : *get_relation_as<TableSchema>(relation);
+  const bool is_salvaged = target == nullptr && TRY(salvage_damaged_trees(editor, table));
   if (target == nullptr) TRY(erase_unreferenced_chunks(editor.get_context(), table));
-  const ExistingRows existing_rows = TRY(choose_existing_rows(editor, table, is_standalone));
+  // Salvaged rows commit first, so that a duplicate key among them can then be corrected.
+  const ExistingRows existing_rows = is_salvaged && is_standalone
+                                         ? ExistingRows::kOnline
+                                         : TRY(choose_existing_rows(editor, table, is_standalone));
   for (IndexSchema& index : std::span(table.indexes).subspan(1)) {
     if (target != nullptr ? index.id != target->index->id : !index.is_readable) continue;
     if (existing_rows == ExistingRows::kOnline) {
@@ -67,8 +88,8 @@ Result<void> adopt_index_copy(CatalogEditor& editor, TableSchema table, ObjectId
   const std::span<IndexSchema> indexes = std::span(table.indexes).subspan(1);
   const auto index = std::ranges::find(indexes, index_id, &IndexSchema::id);
   const auto copy = std::ranges::find(indexes, copy_id, &IndexSchema::id);
-  if (copy == indexes.end() || copy->is_readable) {
-    return make_conflict_error("a concurrent schema change of the copy of an index");
+  if (copy == indexes.end() || copy->is_readable || table.find_index(index_id) == nullptr) {
+    return make_conflict_error("a concurrent schema change of the index or its copy");
   }
   if (index == indexes.end()) return {};
   editor.get_transaction().mark_schema_change(index->tree);

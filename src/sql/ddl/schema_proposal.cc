@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "base/codec.h"
 #include "sql/catalog/system_trees.h"
 #include "sql/ddl/catalog_editor.h"
 #include "sql/ddl/index_build.h"
@@ -75,13 +76,13 @@ class Proposer {
     return {};
   }
 
-  Result<void> run_proposal(std::vector<std::string>& proposal_ids) {
+  Result<void> run_proposal(WriterEpoch epoch, std::vector<std::string>& proposal_ids) {
     tables_.merge(committed_tables_);
     if (tables_.empty()) return {};
     // The adoption exempts the transaction from C1, so only the catalog header orders it.
     CHECK(has_changed_catalog(), "a transaction without a catalog change has a schema proposal");
     const UniqueId id = context_.generate_unique_id();
-    id_ = proposal_ids.emplace_back(id.begin(), id.end());
+    id_ = proposal_ids.emplace_back(std::string(id.begin(), id.end()) + encode(epoch));
     for (auto& [table_id, table] : tables_) {
       for (IndexSchema& index : table.indexes) {
         if (!index.is_readable) indexes_.emplace_back(context_, table, index);
@@ -312,7 +313,7 @@ Result<void> erase_stored_proposals(Transaction& transaction, std::span<const st
 }  // namespace
 
 Result<void> cover_concurrent_writes(StatementContext& context, const UncommittedSchema& schema,
-                                     TransactionRunner& runner,
+                                     const TransactionManager& manager, TransactionRunner& runner,
                                      std::vector<std::string>& proposal_ids) {
   if (context.used_trees.get_altered_table_ids().empty()) return {};
   Proposer proposer(context, schema, runner);
@@ -325,7 +326,7 @@ Result<void> cover_concurrent_writes(StatementContext& context, const Uncommitte
     const auto* table = schema.catalog->find_object<TableSchema>(id);
     if (table != nullptr && proposer.has_changed_catalog()) TRY(proposer.add_table(*table));
   }
-  Result<void> result = proposer.run_proposal(proposal_ids);
+  Result<void> result = proposer.run_proposal(manager.get_writer_epoch(), proposal_ids);
   if (result || result.error()->code != kProposalLost) return result;
   // The commit now conflicts with the veto or with the other schema change, so the runner reports
   // the conflict, or executes a one-shot transaction again.
@@ -342,6 +343,14 @@ Result<void> validate_drop_guard(StatementContext& context, const Catalog& snaps
     break;
   }
   return {};
+}
+
+void append_abandoned_proposals(const TransactionManager& manager, const Catalog& catalog,
+                                std::vector<std::string>& ids) {
+  for (const SchemaProposal& proposal : catalog.get_proposals()) {
+    const auto epoch = decode<WriterEpoch>(std::string_view(proposal.id).substr(sizeof(UniqueId)));
+    if (epoch && manager.has_ended(*epoch)) ids.push_back(proposal.id);
+  }
 }
 
 void erase_proposals(TransactionManager& manager, std::span<const std::string> ids) {

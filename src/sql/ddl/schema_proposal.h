@@ -46,12 +46,16 @@ struct UncommittedSchema {
 // Where a proposal cannot do that, locks the table. runner must have no open transaction. Appends
 // to proposal_ids, also on failure.
 Result<void> cover_concurrent_writes(StatementContext& context, const UncommittedSchema& schema,
-                                     TransactionRunner& runner,
+                                     const TransactionManager& manager, TransactionRunner& runner,
                                      std::vector<std::string>& proposal_ids);
 
 // Makes context.transaction conflict with the proposed drops of the trees that it has used. Call
 // before a commit with writes or validated reads. snapshot_catalog is the committed catalog.
 Result<void> validate_drop_guard(StatementContext& context, const Catalog& snapshot_catalog);
+
+// Appends the ids of the proposals of catalog whose writer has lost the epoch that published them.
+void append_abandoned_proposals(const TransactionManager& manager, const Catalog& catalog,
+                                std::vector<std::string>& ids);
 
 // Removes the given proposals, whose transaction has ended, and those that no longer apply. After a
 // failure, which is only logged, the next schema change removes them.

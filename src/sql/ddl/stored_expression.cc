@@ -1,5 +1,7 @@
 #include "sql/ddl/stored_expression.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 #include <vector>
@@ -7,10 +9,12 @@
 #include "sql/binder/binder.h"
 #include "sql/catalog/object_names.h"
 #include "sql/parser/format.h"
+#include "sql/parser/keywords.h"
 #include "sql/parser/parser.h"
 #include "types/array.h"
 #include "types/cast.h"
 #include "types/key_encoding.h"
+#include "types/wire_format.h"
 
 namespace quorate {
 namespace {
@@ -38,22 +42,28 @@ void wrap_in_cast(const Catalog& catalog, TypeId type, ast::Expression& expressi
 
 // Gives each string literal the type and value that it has now, so that neither a later change of
 // a column's type nor the time zone and clock of another session can reinterpret it.
-void freeze_literals(const Catalog& catalog, ast::Expression& expression, const BindingTrace& trace,
-                     bool is_cast = false) {
+Result<void> freeze_literals(StatementContext& context, ast::Expression& expression,
+                             const BindingTrace& trace, bool is_cast = false) {
   for (ast::Expression& operand : expression.operands) {
-    freeze_literals(catalog, operand, trace, std::holds_alternative<ast::Cast>(expression.node));
+    TRY(freeze_literals(context, operand, trace,
+                        std::holds_alternative<ast::Cast>(expression.node)));
   }
   auto* literal = std::get_if<ast::Literal>(&expression.node);
   const auto traced = trace.literals.find(expression.position);
   if (literal == nullptr || literal->kind != ast::Literal::Kind::kString ||
       traced == trace.literals.end()) {
-    return;
+    return {};
+  }
+  if (const auto constructor = TRY(expand_relation_array(context, traced->second))) {
+    expression = TRY(parse_expression(*constructor));
+    return {};
   }
   if (traced->second.absolute_text) literal->text = *traced->second.absolute_text;
   // The fields of an interval type take part in reading it, and the added cast would have none.
   const Type type = traced->second.type;
-  if (is_cast || (type.id == TypeId::kInterval && type.typmod != kNoTypmod)) return;
-  wrap_in_cast(catalog, type.id, expression);
+  if (is_cast || (type.id == TypeId::kInterval && type.typmod != kNoTypmod)) return {};
+  wrap_in_cast(*context.catalog, type.id, expression);
+  return {};
 }
 
 // Fails unless expression is valid in clause; see RowExpression::create.
@@ -68,7 +78,7 @@ Result<std::string> format_stored_expression(ast::Expression expression, Stateme
       cast->type.schema = get_stored_qualifier(trace.namespace_names[cast->type.position]);
     }
   });
-  freeze_literals(*context.catalog, expression, trace);
+  TRY(freeze_literals(context, expression, trace));
   std::string sql = TRY(format_expression(expression));
   // The added casts count against the nesting limit at each later use.
   TRY(parse_expression(sql));
@@ -135,6 +145,23 @@ void add_column_casts(const Catalog& catalog, const std::map<int, TypeId>& types
 }
 
 }  // namespace
+
+Result<std::optional<std::string>> expand_relation_array(StatementContext& context,
+                                                         const BindingTrace::Literal& literal) {
+  if (!is_array_type(literal.type.id) || get_element_type(literal.type.id) != TypeId::kRegclass ||
+      !literal.absolute_text) {
+    return std::nullopt;
+  }
+  const Value names =
+      TRY(parse_text({TypeId::kTextArray}, *literal.absolute_text, context.evaluation));
+  std::vector<std::string> elements;
+  for (const Value& name : names.get_array()) {
+    elements.push_back((name.is_null() ? "NULL" : quote_string_literal(name.get_string())) +
+                       "::regclass");
+  }
+  if (elements.empty()) return std::nullopt;
+  return fmt::format("(ARRAY[{}])", fmt::join(elements, ", "));
+}
 
 void visit_expressions(ast::Expression& expression,
                        absl::FunctionRef<void(ast::Expression&)> visit) {

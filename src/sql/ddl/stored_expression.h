@@ -7,9 +7,15 @@
 #include <string>
 #include <string_view>
 
+#include "sql/binder/binding_trace.h"
 #include "sql/evaluator/row_expression.h"
 
 namespace quorate {
+
+// For a regclass[] literal, returns an ARRAY constructor of regclass literals, each of which
+// follows its relation.
+Result<std::optional<std::string>> expand_relation_array(StatementContext& context,
+                                                         const BindingTrace::Literal& literal);
 
 // Calls visit for expression and each of its descendants.
 void visit_expressions(ast::Expression& expression,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "sql/binder/index_time_zones.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/plan/privileges.h"
 #include "sql/spill/record_sorter.h"
@@ -34,34 +35,19 @@ class TableVerifier {
         table_(table),
         decoder_(table, ColumnMask(table.columns.size(), true)),
         limits_(context.get_memory_limits(MemoryUse::kSchemaChange)),
-        row_(table.columns.size()) {
-    for (const IndexSchema& index : std::span(table.indexes).subspan(1)) {
-      if (!index.is_readable) continue;
-      std::string prefix;
-      append_key(TypeId::kInt8, Value::from_integer(std::ssize(indexes_)), {}, prefix);
-      indexes_.push_back({&index, IndexEncoder(table, index), std::move(prefix)});
-    }
-  }
+        row_(table.columns.size()) {}
 
   Result<std::vector<std::string>> list_problems() {
-    for (const CheckConstraint& check : table_.checks) {
-      if (!check.is_validated || !TRY(is_check_immutable(context_, table_, check.sql))) continue;
-      checks_.emplace_back(&check, TRY(bind_check(context_, table_, check.sql)));
+    const bool has_rows = TRY(verify_structure(table_.get_clustered_index().tree, "the rows"));
+    if (TRY(verify_structure(table_.overflow_tree, "the overflow values")) && has_rows) {
+      // A search that reaches a freed page, as of a damaged parent table, reports a dropped tree.
+      const Result<void> result = verify_contents();
+      if (!result && !is_damage(result.error()) &&
+          result.error()->code != ErrorCode::kUndefinedObject) {
+        return Failure(result.error());
+      }
+      if (!result) TRY(add_problem("the verification is incomplete: " + result.error()->message));
     }
-    const std::unique_ptr<Cursor> rows = scan_tree(context_, table_.get_clustered_index().tree);
-    while (TRY(rows->advance())) {
-      TRY(verify_row({rows->get_key(), rows->get_value()}));
-    }
-    TRY(sorter_.sort_records(*context_.transaction));
-    has_expected_entry_ = TRY(sorter_.advance());
-    for (const SecondaryIndex& index : indexes_) {
-      TRY(compare_entries(index));
-    }
-    TRY(count_chunk_references(context_, table_, [&](std::string_view, std::uint64_t count) {
-      if (count == 1) return Result<void>();
-      return add_problem(count == 0 ? "overflow chunks belong to no row"
-                                    : "overflow chunks belong to several rows");
-    }));
     std::vector<std::string> lines;
     lines.reserve(problems_.size());
     for (const auto& [description, problem] : problems_) {
@@ -83,6 +69,51 @@ class TableVerifier {
     std::uint64_t count = 0;
     std::string example;
   };
+
+  // Returns whether tree is intact.
+  Result<bool> verify_structure(TreeId tree, std::string_view contents) {
+    const Result<void> result = context_.transaction->verify_tree(tree);
+    if (result) return true;
+    if (!is_damage(result.error())) return Failure(result.error());
+    TRY(add_problem(
+        fmt::format("the tree of {} is damaged: {}", contents, result.error()->message)));
+    return false;
+  }
+
+  Result<void> add_index(const IndexSchema& index) {
+    const std::string description = fmt::format(R"(index "{}")", index.name);
+    if (!TRY(has_current_time_zones(*context_.catalog, table_, index)))
+      return add_problem(description + " was built with other time zone rules");
+    if (!TRY(verify_structure(index.tree, description))) return {};
+    std::string prefix;
+    append_key(TypeId::kInt8, Value::from_integer(std::ssize(indexes_)), {}, prefix);
+    indexes_.push_back({&index, IndexEncoder(table_, index), std::move(prefix)});
+    return {};
+  }
+
+  Result<void> verify_contents() {
+    for (const IndexSchema& index : std::span(table_.indexes).subspan(1)) {
+      if (index.is_readable) TRY(add_index(index));
+    }
+    for (const CheckConstraint& check : table_.checks) {
+      if (!check.is_validated || !TRY(is_check_immutable(context_, table_, check.sql))) continue;
+      checks_.emplace_back(&check, TRY(bind_check(context_, table_, check.sql)));
+    }
+    const std::unique_ptr<Cursor> rows = scan_tree(context_, table_.get_clustered_index().tree);
+    while (TRY(rows->advance())) {
+      TRY(verify_row({rows->get_key(), rows->get_value()}));
+    }
+    TRY(sorter_.sort_records(*context_.transaction));
+    has_expected_entry_ = TRY(sorter_.advance());
+    for (const SecondaryIndex& index : indexes_) {
+      TRY(compare_entries(index));
+    }
+    return count_chunk_references(context_, table_, [&](std::string_view, std::uint64_t count) {
+      if (count == 1) return Result<void>();
+      return add_problem(count == 0 ? "overflow chunks belong to no row"
+                                    : "overflow chunks belong to several rows");
+    });
+  }
 
   Result<void> add_problem(const std::string& description, std::string_view row_key = {}) {
     Problem& problem = problems_[description];

@@ -6,6 +6,7 @@
 
 #include "sql/binder/binder.h"
 #include "sql/catalog/object_names.h"
+#include "sql/ddl/stored_expression.h"
 #include "sql/parser/keywords.h"
 #include "sql/parser/parser.h"
 
@@ -85,12 +86,16 @@ std::string freeze_names(std::string_view sql, BindingTrace trace) {
 }
 
 // Makes literals such as 'today' mean the same to every later session.
-std::string freeze_literals(std::string_view sql, const BindingTrace& trace) {
-  std::map<int, std::string> values;
+Result<std::string> freeze_literals(StatementContext& context, std::string_view sql,
+                                    const BindingTrace& trace) {
+  std::map<int, std::string> replacements;
   for (const auto& [position, literal] : trace.literals) {
-    if (literal.absolute_text) values.emplace(position, *literal.absolute_text);
+    if (!literal.absolute_text) continue;
+    const std::optional<std::string> constructor = TRY(expand_relation_array(context, literal));
+    replacements.emplace(position,
+                         constructor.value_or(quote_string_literal(*literal.absolute_text)));
   }
-  return replace_string_literals(sql, values);
+  return replace_string_tokens(sql, replacements);
 }
 
 Result<ViewSchema> rename_in_literals(StatementContext& context, ViewSchema view,
@@ -134,8 +139,11 @@ Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement
   view.sql = freeze_names(statement.query_sql,
                           TRY(trace_query(editor.get_context(), statement.query_sql, &limits)));
   const BindingTrace trace = TRY(trace_query(editor.get_context(), view.sql, &limits));
-  view.sql = freeze_literals(view.sql, trace);
-  view.dependencies = trace.named_objects;
+  view.sql = TRY(freeze_literals(editor.get_context(), view.sql, trace));
+  {
+    const StoredSqlScope scope(editor.get_context());
+    view.dependencies = TRY(trace_query(editor.get_context(), view.sql, &limits)).named_objects;
+  }
   for (const RelationAccess& access : plan.accesses) {
     view.dependencies.push_back(access.id);
   }

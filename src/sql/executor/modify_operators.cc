@@ -3,6 +3,7 @@
 #include "sql/evaluator/evaluator.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/write_queue.h"
+#include "types/default_format_scope.h"
 
 namespace quorate::executor {
 namespace {
@@ -15,7 +16,17 @@ std::span<Value> get_row_slots(Frame& frame, const TableSchema& table, Slot firs
 
 // Evaluates the assignments and CHECK constraints of new_row, and returns its slots.
 Result<Row> compute_row(Frame& frame, const TableSchema& table, const plan::NewRow& new_row) {
-  TRY(evaluate_assignments(frame, new_row.assignments));
+  // The generated columns come last.
+  const auto generated =
+      std::ranges::find_if(new_row.assignments, [&](const plan::Assignment& assignment) {
+        const std::size_t index = assignment.slot - new_row.first_slot;
+        return index < table.columns.size() && table.columns[index].is_generated();
+      });
+  TRY(evaluate_assignments(frame, {new_row.assignments.begin(), generated}));
+  if (generated != new_row.assignments.end()) {
+    const DefaultFormatScope default_formats(frame.context->evaluation);
+    TRY(evaluate_assignments(frame, {generated, new_row.assignments.end()}));
+  }
   const Row row = get_row_slots(frame, table, new_row.first_slot);
   if (new_row.checks.empty()) return row;
   TRY(check_not_null(*frame.context, table, row));

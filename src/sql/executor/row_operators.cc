@@ -5,6 +5,7 @@
 #include "sql/evaluator/evaluator.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/write_queue.h"
+#include "sql/table/referenced_keys.h"
 #include "txn/conflict_error.h"
 
 namespace quorate::executor {
@@ -150,6 +151,8 @@ class LockOperator final : public Operator {
       const Value& key = get_frame().slots[locked.key_slot];
       TRY(get_frame().context->transaction->get(locked.table->get_clustered_index().tree,
                                                 key.get_string(), locked.lock.mode));
+      if (locked.lock.locks_keys)
+        TRY(lock_referenced_keys(*get_frame().context, *locked.table, key.get_string()));
       if (std::vector<LockedRow>* rows = get_frame().context->locked_rows) {
         rows->push_back({locked.table->get_clustered_index().tree, std::string(key.get_string())});
       }

@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <deque>
+#include <tuple>
 #include <utility>
 
 #include "sql/catalog/object_names.h"
@@ -132,28 +132,38 @@ Result<bool> perform_action(SessionContext& context, const ForeignKeyEvent& even
   return true;
 }
 
-using EventQueue = std::deque<ForeignKeyEvent>;
+// An event that is being handled, by indexes into the ForeignKeyEvents.
+struct EventPosition {
+  std::size_t first_index_of_group;
+  std::size_t index;
+};
 
-// Moves the events of one statement or action to the end of queue.
-void enqueue_events(SessionContext& context, EventQueue& queue) {
-  std::vector<ForeignKeyEvent> events = std::exchange(context.foreign_key_events, {});
-  for (auto first = events.begin(); first != events.end();) {
-    const auto last = std::find_if(first, events.end(), [&](const ForeignKeyEvent& event) {
-      return event.updater != first->updater;
-    });
-    // An UPDATE of a table that references itself can reach a row before the parent that was
-    // inserted earlier. The unchanged key of that row is still checked after the parent's action.
-    for (const bool is_rewrite : {false, true}) {
-      for (ForeignKeyEvent& event : std::span(first, last)) {
-        if ((event.kind == Kind::kChildRewrite) == is_rewrite) queue.push_back(std::move(event));
-      }
+// Events are handled in the order of this key. An UPDATE of a table that references itself can
+// reach a row before the parent that was inserted earlier. The unchanged key of that row is still
+// checked after the parent's action.
+auto get_sort_key(const ForeignKeyEvent& event, std::size_t index) {
+  return std::tuple(event.group, event.kind == Kind::kChildRewrite, index);
+}
+
+// Returns whether a later event checks a newer version of the child row of event.
+Result<bool> has_later_check(SessionContext& context, const ForeignKeyEvent& event,
+                             EventPosition position) {
+  ForeignKeyEvents& events = context.foreign_key_events;
+  for (std::size_t index = position.first_index_of_group; index < events.get_event_count();
+       ++index) {
+    TRY(context.transaction->check_for_interrupt());
+    const ForeignKeyEvent other = TRY(events.read_event(index));
+    if (get_sort_key(other, index) > get_sort_key(event, position.index) &&
+        other.constraint.foreign_key == event.constraint.foreign_key &&
+        other.child_row_key == event.child_row_key) {
+      return true;
     }
-    first = last;
   }
+  return false;
 }
 
 Result<void> check_or_defer_key(SessionContext& context, ForeignKeyEvent event,
-                                const EventQueue& later_events) {
+                                EventPosition position) {
   const TableSchema& table = *event.constraint.table;
   const ForeignKey* foreign_key = event.constraint.foreign_key;
   if (TRY(has_parent(context, event))) return {};
@@ -163,15 +173,30 @@ Result<void> check_or_defer_key(SessionContext& context, ForeignKeyEvent event,
          table.get_clustered_index().tree, std::move(event.child_row_key)});
     return {};
   }
-  const auto checks_newer_version = [&](const ForeignKeyEvent& later) {
-    return later.constraint.foreign_key == foreign_key &&
-           later.child_row_key == event.child_row_key;
-  };
-  if (!event.is_parent_change() && (!TRY(has_children(context, event)) ||
-                                    std::ranges::any_of(later_events, checks_newer_version))) {
+  if (!event.is_parent_change() &&
+      (!TRY(has_children(context, event)) || TRY(has_later_check(context, event, position)))) {
     return {};
   }
   return check_no_children(context, event);
+}
+
+// Handles the group of events that starts at first_index, and returns the index of the next.
+Result<std::size_t> handle_event_group(SessionContext& context, std::size_t first_index) {
+  ForeignKeyEvents& events = context.foreign_key_events;
+  const std::int64_t group = TRY(events.read_event(first_index)).group;
+  std::size_t index = 0;
+  for (const bool is_rewrite : {false, true}) {
+    for (index = first_index; index < events.get_event_count(); ++index) {
+      TRY(context.transaction->check_for_interrupt());
+      ForeignKeyEvent event = TRY(events.read_event(index));
+      if (event.group != group) break;
+      if ((event.kind == Kind::kChildRewrite) != is_rewrite) continue;
+      events.end_group();
+      if (TRY(perform_action(context, event))) continue;
+      TRY(check_or_defer_key(context, std::move(event), {first_index, index}));
+    }
+  }
+  return index;
 }
 
 // Makes reads validated until the result is destroyed.
@@ -192,18 +217,17 @@ std::optional<ForeignKeyReference> find_constraint(const Catalog& catalog,
 }  // namespace
 
 Result<void> enforce_foreign_keys(SessionContext& context) {
-  if (context.foreign_key_events.empty()) return {};
+  if (context.foreign_key_events.get_event_count() == 0) return {};
   const auto restore_mode = validate_reads(context);
   context.is_enforcing_foreign_keys = true;
-  const absl::Cleanup end_enforcement = [&] { context.is_enforcing_foreign_keys = false; };
+  const absl::Cleanup end_enforcement = [&] {
+    context.is_enforcing_foreign_keys = false;
+    context.foreign_key_events.clear();
+  };
   // Actions and checks run in the order of their events, as PostgreSQL's triggers do. An action
   // appends the events of its own changes, so a cascade of any depth needs no recursion.
-  EventQueue queue;
-  for (enqueue_events(context, queue); !queue.empty(); enqueue_events(context, queue)) {
-    ForeignKeyEvent event = std::move(queue.front());
-    queue.pop_front();
-    if (TRY(perform_action(context, event))) continue;
-    TRY(check_or_defer_key(context, std::move(event), queue));
+  for (std::size_t index = 0; index < context.foreign_key_events.get_event_count();) {
+    index = TRY(handle_event_group(context, index));
   }
   return {};
 }

@@ -110,6 +110,7 @@ Result<void> convert_with_clause(const WithClause* clause, ast::Query& query, in
 Result<ast::LockingClause> convert_locking_clause(const LockingClause& clause) {
   ast::LockingClause result;
   if (clause.strength < LCS_FORNOKEYUPDATE) result.lock.mode = ReadMode::kValidated;
+  result.lock.locks_keys = clause.strength == LCS_FORUPDATE;
   if (clause.waitPolicy == LockWaitSkip) result.lock.policy = RowLockPolicy::kSkipLocked;
   if (clause.waitPolicy == LockWaitError) result.lock.policy = RowLockPolicy::kNoWait;
   for (const RangeVar* relation : get_elements<RangeVar>(clause.lockedRels)) {

@@ -57,22 +57,47 @@ SplitText split_at_as_keyword(std::string_view statement) {
   return split;
 }
 
-std::string replace_string_literals(std::string_view statement,
-                                    const std::map<int, std::string>& values) {
+std::string quote_string_literal(std::string_view value) {
+  return "'" + absl::StrReplaceAll(std::string(value), {{"'", "''"}}) + "'";
+}
+
+std::string replace_string_tokens(std::string_view statement,
+                                  const std::map<int, std::string>& replacements) {
   std::string result;
   std::size_t copied_size = 0;
   std::vector<Token> tokens;
   call_in_background_if(statement.size() > kMaxForegroundTextBytes,
                         [&] { tokens = scan_tokens(statement); });
-  for (const auto& [kind, text] : tokens) {
-    const auto offset = static_cast<int>(text.data() - statement.data());
-    const auto value = values.find(offset + 1);
-    if (kind != PG_QUERY__TOKEN__SCONST || value == values.end()) continue;
-    result += statement.substr(copied_size, offset - copied_size);
-    result += "'" + absl::StrReplaceAll(value->second, {{"'", "''"}}) + "'";
-    copied_size = offset + text.size();
+  const auto get_offset = [&](std::size_t index) -> std::size_t {
+    return index < tokens.size() ? tokens[index].text.data() - statement.data() : statement.size();
+  };
+  for (std::size_t index = 0; index < tokens.size(); ++index) {
+    const auto& [kind, text] = tokens[index];
+    const auto replacement = replacements.find(static_cast<int>(get_offset(index)) + 1);
+    const bool is_unicode = kind == PG_QUERY__TOKEN__USCONST;
+    if ((kind != PG_QUERY__TOKEN__SCONST && !is_unicode) || replacement == replacements.end())
+      continue;
+    result += statement.substr(copied_size, get_offset(index) - copied_size);
+    result += replacement->second;
+    copied_size = get_offset(index) + text.size();
+    if (is_unicode) {
+      // The scanner does not report the end of this token, and a UESCAPE clause belongs to it.
+      const bool has_escape =
+          index + 1 < tokens.size() && tokens[index + 1].kind == PG_QUERY__TOKEN__UESCAPE;
+      copied_size = get_offset(index + (has_escape ? 3 : 1));
+      result += ' ';
+    }
   }
   return result.append(statement.substr(copied_size));
+}
+
+std::string replace_string_literals(std::string_view statement,
+                                    const std::map<int, std::string>& values) {
+  std::map<int, std::string> replacements;
+  for (const auto& [position, value] : values) {
+    replacements.emplace(position, quote_string_literal(value));
+  }
+  return replace_string_tokens(statement, replacements);
 }
 
 std::string qualify_names(std::string_view statement,

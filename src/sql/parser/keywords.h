@@ -18,6 +18,12 @@ struct SplitText {
 // Splits statement at its first AS keyword.
 [[nodiscard]] SplitText split_at_as_keyword(std::string_view statement);
 
+[[nodiscard]] std::string quote_string_literal(std::string_view value);
+
+// Like replace_string_literals, but each replacement is SQL.
+[[nodiscard]] std::string replace_string_tokens(std::string_view statement,
+                                                const std::map<int, std::string>& replacements);
+
 // Returns statement with other values in some string literals. Each key of values is the position
 // of a literal (see ast.h).
 [[nodiscard]] std::string replace_string_literals(std::string_view statement,

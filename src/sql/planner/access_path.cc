@@ -37,7 +37,7 @@ const plan::BoundIndex* find_bound_index(const TableScan& scan, const IndexSchem
 // Returns whether the index has an entry for every row that satisfies conjuncts.
 bool is_usable(const TableScan& scan, const IndexSchema& index, const ConjunctList& conjuncts) {
   const plan::BoundIndex* bound = find_bound_index(scan, index);
-  if (bound == nullptr) return index.is_readable;
+  if (bound == nullptr) return index.is_readable && !index.has_expressions();
   return std::ranges::all_of(bound->predicate, [&](const Expression& required) {
     return is_implied(required, conjuncts);
   });

@@ -398,7 +398,8 @@ Result<void> TransactionController::prepare_commit() {
     TRY(cover_concurrent_writes(context_,
                                 {*execution.snapshot_catalog, context_.get_catalog(),
                                  execution.unlocked_table_ids, is_interactive()},
-                                *context_.independent_runner, state_.proposal_ids));
+                                context_.shared.transaction_manager, *context_.independent_runner,
+                                state_.proposal_ids));
   }
   if (context_.settings.get_values().waits_for_remote_apply &&
       state_.execution.has_writing_statement) {
@@ -420,6 +421,10 @@ Result<void> TransactionController::finish_commit(Result<void> result) {
     context_.shared.metrics.record_commit(context_.shared.loop.get_time() - *start);
   }
   release_transaction_id(get_outcome(result));
+  if (state_.execution.has_writing_statement) {
+    append_abandoned_proposals(context_.shared.transaction_manager,
+                               *state_.execution.snapshot_catalog, state_.proposal_ids);
+  }
   if (!state_.proposal_ids.empty()) {
     erase_proposals(context_.shared.transaction_manager, std::exchange(state_.proposal_ids, {}));
   }

@@ -5,6 +5,7 @@
 #include "sql/catalog/object_names.h"
 #include "sql/table/constraint_violation.h"
 #include "sql/table/index_key.h"
+#include "sql/table/referenced_keys.h"
 #include "types/comparison.h"
 #include "types/storage_encoding.h"
 
@@ -61,6 +62,14 @@ std::optional<Kind> choose_child_check(StatementContext& context, const TableSch
   return std::nullopt;
 }
 
+std::string encode_parent_key(IndexReference parent, std::span<const Value> key) {
+  std::string encoded_key;
+  for (std::size_t position = 0; position < key.size(); ++position) {
+    append_key_column(*parent.table, parent.index->columns[position], key[position], encoded_key);
+  }
+  return encoded_key;
+}
+
 }  // namespace
 
 std::vector<Value> select_values(std::span<const Value> row,
@@ -81,12 +90,8 @@ IndexReference get_parent_index(const Catalog& catalog, const ForeignKey& foreig
 Result<bool> has_parent_row(StatementContext& context, const ForeignKey& foreign_key,
                             std::span<const Value> key, ReadMode mode) {
   const auto [parent, index] = get_parent_index(*context.catalog, foreign_key);
-  std::string encoded_key;
-  for (std::size_t position = 0; position < key.size(); ++position) {
-    append_key_column(*parent, index->columns[position], key[position], encoded_key);
-  }
   context.used_trees.record_read(*parent, *index);
-  return context.transaction->contains(index->tree, encoded_key, mode);
+  return context.transaction->contains(index->tree, encode_parent_key({parent, index}, key), mode);
 }
 
 Result<bool> is_orphan(StatementContext& context, const ForeignKey& foreign_key,
@@ -146,20 +151,21 @@ Result<void> record_child_write(StatementContext& context, const TableSchema& ta
     if (!can_lose_parent(context, write) && TRY(has_parent_row(context, foreign_key, key, mode))) {
       continue;
     }
-    context.foreign_key_events.push_back(
-        {.kind = *kind,
-         .constraint = {.table = &table, .foreign_key = &foreign_key},
-         .key = std::move(key),
-         .child_row_key = std::string(write.row_key)});
+    TRY(context.foreign_key_events.add_event(
+        context, {.kind = *kind,
+                  .constraint = {.table = &table, .foreign_key = &foreign_key},
+                  .key = std::move(key),
+                  .child_row_key = std::string(write.row_key)}));
     has_pending_check = true;
   }
   context.written_rows.add_row(table.id, write.row_key, has_pending_check);
   return {};
 }
 
-void record_parent_change(StatementContext& context,
-                          std::span<const ForeignKeyReference> referencing_keys,
-                          std::span<const Value> old_row, std::span<const Value> new_row) {
+Result<void> record_parent_change(StatementContext& context,
+                                  std::span<const ForeignKeyReference> referencing_keys,
+                                  std::span<const Value> old_row, std::span<const Value> new_row) {
+  const IndexSchema* invalidated_index = nullptr;
   for (const ForeignKeyReference& constraint : referencing_keys) {
     const auto [parent, index] = get_parent_index(*context.catalog, *constraint.foreign_key);
     const std::vector<std::uint16_t> column_indexes = index->get_column_indexes();
@@ -171,8 +177,11 @@ void record_parent_change(StatementContext& context,
       event.kind = Kind::kParentUpdate;
       event.new_key = select_values(new_row, column_indexes);
     }
-    context.foreign_key_events.push_back(std::move(event));
+    if (std::exchange(invalidated_index, index) != index)
+      TRY(invalidate_key_checks(context, *index, encode_parent_key({parent, index}, event.key)));
+    TRY(context.foreign_key_events.add_event(context, std::move(event)));
   }
+  return {};
 }
 
 }  // namespace quorate

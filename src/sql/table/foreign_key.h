@@ -61,8 +61,8 @@ Result<void> record_child_write(StatementContext& context, const TableSchema& ta
                                 const ChildWrite& write);
 
 // Handles the keys that refer to a row that was changed. new_row is empty for a delete.
-void record_parent_change(StatementContext& context,
-                          std::span<const ForeignKeyReference> referencing_keys,
-                          std::span<const Value> old_row, std::span<const Value> new_row);
+Result<void> record_parent_change(StatementContext& context,
+                                  std::span<const ForeignKeyReference> referencing_keys,
+                                  std::span<const Value> old_row, std::span<const Value> new_row);
 
 }  // namespace quorate

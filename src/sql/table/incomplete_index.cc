@@ -5,7 +5,6 @@
 #include "sql/table/index_shards.h"
 
 namespace quorate {
-namespace {
 
 // Locks the row, because a writer that does not maintain the index yet could give it key.
 Result<bool> does_row_have_key(StatementContext& context, const TableSchema& table,
@@ -18,8 +17,6 @@ Result<bool> does_row_have_key(StatementContext& context, const TableSchema& tab
   TRY(IndexEncoder(table, index).encode_key(context, *row, actual_key));
   return actual_key == key;
 }
-
-}  // namespace
 
 Result<bool> has_index_entry(StatementContext& context, const TableSchema& table,
                              const IndexSchema& index, std::string_view key,

@@ -12,6 +12,11 @@ Result<bool> has_index_entry(StatementContext& context, const TableSchema& table
                              const IndexSchema& index, std::string_view key,
                              std::string_view row_key);
 
+// Returns whether the row with row_key exists, and has key in the unique index.
+Result<bool> does_row_have_key(StatementContext& context, const TableSchema& table,
+                               const IndexSchema& index, const std::string& row_key,
+                               std::string_view key);
+
 // Stores entry, in place of a stale one with its key if there is one. Returns false, and stores
 // nothing, if another row has that key in a unique index.
 Result<bool> replace_index_entry(StatementContext& context, const TableSchema& table,

@@ -1,28 +1,17 @@
 #include "sql/table/index_encoder.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
 #include <utility>
 
+#include "sql/binder/index_time_zones.h"
 #include "sql/evaluator/row_expression.h"
 #include "sql/table/index_key.h"
+#include "types/default_format_scope.h"
 #include "types/wire_format.h"
 
 namespace quorate {
-namespace {
-
-// An index of release 0.1.0 can cast an interval to text, and its keys must not vary by session.
-Result<Value> evaluate_index_expression(const RowExpression& expression, StatementContext& context,
-                                        std::span<const Value> row) {
-  IntervalStyle& style = context.evaluation.interval_style;
-  const IntervalStyle session_style = std::exchange(style, IntervalStyle::kPostgres);
-  const absl::Cleanup restore_style = [&] { style = session_style; };
-  return expression.evaluate(context, row);
-}
-
-}  // namespace
 
 struct IndexEncoder::Expressions {
   std::optional<RowExpression> predicate;
@@ -31,6 +20,14 @@ struct IndexEncoder::Expressions {
 };
 
 Result<void> IndexEncoder::bind_expressions(StatementContext& context) {
+  if (!TRY(has_current_time_zones(*context.catalog, *table_, *index_))) {
+    return Failure(
+        Error({.code = ErrorCode::kObjectNotInPrerequisiteState,
+               .message = fmt::format(
+                   R"(index "{}" was built with other time zone rules than this writer has)",
+                   index_->name),
+               .hint = "Restart all writers with the same tzdata, and run REINDEX INDEX."}));
+  }
   const auto bind_sql = [&](std::string_view sql, Type type) -> Result<RowExpression> {
     return RowExpression::create_from_stored_sql(sql, context, table_, type, "an index");
   };
@@ -49,18 +46,17 @@ Result<void> IndexEncoder::bind_expressions(StatementContext& context) {
 
 Result<bool> IndexEncoder::compute_values(StatementContext& context, std::span<const Value> row,
                                           std::vector<Value>& values) {
+  const DefaultFormatScope default_formats(context.evaluation);
   if (has_expressions_ && !expressions_) TRY(bind_expressions(context));
   if (expressions_ && expressions_->predicate) {
-    const Value is_included =
-        TRY(evaluate_index_expression(*expressions_->predicate, context, row));
+    const Value is_included = TRY(expressions_->predicate->evaluate(context, row));
     if (is_included.is_null() || !is_included.get_bool()) return false;
   }
   values.clear();
   std::size_t expression_index = 0;
   for (const IndexColumn& column : index_->columns) {
     if (column.expression) {
-      values.push_back(
-          TRY(evaluate_index_expression(expressions_->keys[expression_index++], context, row)));
+      values.push_back(TRY(expressions_->keys[expression_index++].evaluate(context, row)));
     } else {
       values.push_back(row[column.column_index]);
     }

@@ -47,6 +47,13 @@ Result<bool> has_children(StatementContext& context, ForeignKeyReference constra
   return false;
 }
 
+// Returns whether error can result from evaluating a proposed expression for one row.
+bool is_expression_error(const Error& error) {
+  using enum ErrorCode;
+  return is_row_error(error) || error->code == kFeatureNotSupported ||
+         error->code == kProgramLimitExceeded || error->code == kStatementTooComplex;
+}
+
 }  // namespace
 
 ProposalWriter::ProposalWriter(const SchemaProposal& proposal, const TableSchema& table)
@@ -84,7 +91,7 @@ Result<void> ProposalWriter::apply_change(StatementContext& context, std::string
   const ContextScope scope(context, *context.transaction, *proposal_->catalog);
   const Result<bool> is_valid = try_change(context, old_key, new_row);
   if (is_valid.value_or(false)) return {};
-  if (!is_valid && !is_row_error(is_valid.error())) return Failure(is_valid.error());
+  if (!is_valid && !is_expression_error(is_valid.error())) return Failure(is_valid.error());
   return decide_proposal(*context.transaction, proposal_->id, ProposalOutcome::kVetoed);
 }
 

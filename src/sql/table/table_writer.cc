@@ -1,5 +1,7 @@
 #include "sql/table/table_writer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "sql/table/foreign_key.h"
@@ -185,14 +187,11 @@ Result<void> TableWriter::update_row(StatementContext& context, StoredRow old_ro
     return {};
   }
 
-  const std::size_t old_event_count = context.foreign_key_events.size();
-  record_parent_change(context, referencing_keys_, old_values_, new_values_);
-  TRY(record_child_write(context, *table_,
-                         {old_row.key, old_values_, row_key_, new_values_, can_lose_parent_}));
-  for (ForeignKeyEvent& event : std::span(context.foreign_key_events).subspan(old_event_count)) {
-    event.updater = this;
-  }
-  return {};
+  context.foreign_key_events.set_updater(this);
+  const absl::Cleanup reset_updater = [&] { context.foreign_key_events.set_updater(nullptr); };
+  TRY(record_parent_change(context, referencing_keys_, old_values_, new_values_));
+  return record_child_write(context, *table_,
+                            {old_row.key, old_values_, row_key_, new_values_, can_lose_parent_});
 }
 
 Result<void> TableWriter::delete_row(StatementContext& context, StoredRow old_row) {
@@ -205,7 +204,7 @@ Result<void> TableWriter::delete_row(StatementContext& context, StoredRow old_ro
   for (const IndexSchema& index : get_secondary_indexes(*table_)) {
     TRY(remove_from_index(context, index, old_row.key));
   }
-  record_parent_change(context, referencing_keys_, old_values_, {});
+  TRY(record_parent_change(context, referencing_keys_, old_values_, {}));
   return finish_change(context, old_row.key, {});
 }
 
@@ -236,7 +235,10 @@ Result<std::optional<StoredRow>> TableWriter::find_conflicting_row(StatementCont
   std::optional<std::string_view> value =
       TRY(transaction.get(index.tree, conflicting_key_, ReadMode::kSnapshot));
   if (value && !index.is_clustered()) {
-    conflicting_key_.assign(*value);
+    const std::string key = std::exchange(conflicting_key_, std::string(*value));
+    if (!index.is_readable &&
+        !TRY(does_row_have_key(context, *table_, index, conflicting_key_, key)))
+      return std::nullopt;
     value = TRY(
         transaction.get(table_->get_clustered_index().tree, conflicting_key_, ReadMode::kSnapshot));
   }

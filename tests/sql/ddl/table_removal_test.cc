@@ -3,6 +3,7 @@
 #include <array>
 
 #include "tests/sql/session/session_fixture.h"
+#include "tests/support/engine/test_volume.h"
 
 namespace quorate {
 namespace {
@@ -129,6 +130,8 @@ TEST_F(TableRemovalTest, BareRemovalCommitsDespiteAWriteBeforeEachCommit) {
     session_.run_statements(first);
     writer_.before_commit = [this] {
       peer_.execute_query("INSERT INTO inbox SELECT max(id) + 1 FROM inbox");
+      // The commit notice releases its votes.
+      writer_.get_volume().get_cluster().get_scheduler().run_for(std::chrono::milliseconds(10));
     };
     EXPECT_THAT(session_.execute_query(last).back(), testing::Not(testing::StartsWith("ERROR")))
         << first << "; " << last << ": " << session_.last_error.message;

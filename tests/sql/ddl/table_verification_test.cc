@@ -1,6 +1,10 @@
+#include "btree/search.h"
+#include "btree/update.h"
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/system_trees.h"
 #include "tests/sql/session/session_fixture.h"
+#include "tests/support/engine/blocking_transaction.h"
+#include "txn/page_transaction.h"
 
 namespace quorate {
 namespace {
@@ -57,8 +61,61 @@ class TableVerificationTest : public SessionFixture {
     store_definition(table_);
   }
 
+  // Posts the separator of a split that was rolled back, after the last key of the first leaf.
+  void link_page_outside_chain(TreeId tree) {
+    run_transaction([&](Transaction& transaction) {
+      auto& pages = dynamic_cast<PageTransaction&>(
+          dynamic_cast<BlockingTransaction&>(transaction).get_target());
+      return BlockingCaller(writer_.get_volume()).run_call([&] {
+        return pages.restructure(tree, [&](PageSource& source) -> Result<void> {
+          const PageRef leaf = TRY(find_position(source, tree, "")).page.image;
+          const PageHandle page = source.allocate_page();
+          source.edit_page(page).apply(FormatPage());
+          return post_separator(source,
+                                {.tree = tree,
+                                 .key = get_next_key(leaf->get_key(leaf->get_entry_count() - 1)),
+                                 .page = page.id});
+        });
+      });
+    });
+    writer_.get_volume().replicate_commits(/*slot=*/0);
+  }
+
+  void insert_even_ids() {
+    session_.run_statements(
+        "INSERT INTO t SELECT i, i, NULL, 1, repeat('x', 60000 / i) "
+        "FROM generate_series(4, 3000, 2) i");
+  }
+
   TableSchema table_;
 };
+
+TEST_F(TableVerificationTest, FindsAndRepairsAChildOutsideTheSiblingChain) {
+  insert_even_ids();
+  for (const auto& [tree, contents] : {std::pair(table_.indexes[1].tree, R"(index "t_code_key")"),
+                                       std::pair(table_.overflow_tree, "the overflow values"),
+                                       std::pair(table_.indexes[0].tree, "the rows")}) {
+    const Transcript expected_rows = peer_.select_rows("SELECT id, code, md5(body) FROM t");
+    link_page_outside_chain(tree);
+    EXPECT_THAT(list_problems(),
+                testing::ElementsAre(testing::ContainsRegex(fmt::format(
+                    "the tree of {} is damaged: .* outside the sibling chain", contents))));
+    session_.run_statements("REINDEX TABLE t");
+    EXPECT_THAT(list_problems(), IsEmpty());
+    EXPECT_EQ(peer_.select_rows("SELECT id, code, md5(body) FROM t"), expected_rows);
+  }
+}
+
+TEST_F(TableVerificationTest, RepairKeepsARowThatOnlyASearchFinds) {
+  insert_even_ids();
+  link_page_outside_chain(table_.get_clustered_index().tree);
+  session_.run_statements("INSERT INTO t (id, weight) SELECT generate_series(2999, 5, -2), 1");
+  const std::string_view count_rows = "SELECT count(coalesce(body, '')) FROM t";
+  ASSERT_NE(peer_.select_rows(count_rows), Transcript{"3000"});
+  session_.run_statements("REINDEX TABLE t");
+  EXPECT_THAT(peer_.select_rows(count_rows), has_responses("3000"));
+  EXPECT_THAT(list_problems(), IsEmpty());
+}
 
 TEST_F(TableVerificationTest, FindsMissingAndStaleIndexEntries) {
   run_unchecked("UPDATE t SET code = 7, weight = 2 WHERE id = 2; DELETE FROM t WHERE id = 3");

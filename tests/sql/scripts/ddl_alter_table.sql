@@ -150,5 +150,5 @@ ALTER TABLE passes ADD CONSTRAINT positive CHECK (b > 1), DROP CONSTRAINT positi
 ALTER TABLE passes ADD d int, DROP d;
 INSERT INTO passes VALUES (2, 1);
 
--- unsupported
+-- errors
 ALTER TABLE passes ALTER a TYPE bigint USING b, ALTER b TYPE bigint USING a;

@@ -63,6 +63,20 @@ class SpillingTest : public testing::Test {
   MemoryTemporaryStorage& storage_ = database_.get_temporary_storage();
 };
 
+TEST_F(SpillingTest, PendingReferentialActionsSpill) {
+  database_.query_column(R"(
+      CREATE TABLE parents (id int PRIMARY KEY);
+      CREATE TABLE children (id int PRIMARY KEY REFERENCES parents ON DELETE CASCADE);
+      INSERT INTO parents SELECT generate_series(1, 100);
+      INSERT INTO children TABLE parents)");
+  for (int count = 0; count < 40; ++count) {
+    database_.query_column("ALTER TABLE children ADD FOREIGN KEY (id) REFERENCES parents");
+  }
+  EXPECT_EQ(execute_with_limit("DELETE FROM parents WHERE id > 1", "64kB").error_message, "");
+  EXPECT_GT(storage_.written_bytes, 0);
+  EXPECT_THAT(database_.query_column("TABLE children"), testing::ElementsAre("1"));
+}
+
 TEST_F(SpillingTest, ResultsDoNotDependOnTheMemoryLimit) {
   for (const char* sql : kQueries) {
     SCOPED_TRACE(sql);

@@ -60,6 +60,14 @@ class BlockingTransaction final : public Transaction {
     return caller_.run_call([&] { return target_.estimate_leaf_count(tree, range); });
   }
 
+  Result<void> verify_tree(TreeId tree) override {
+    return run_operation([&] { return target_.verify_tree(tree); });
+  }
+
+  Result<TreeId> salvage_tree(TreeId tree) override {
+    return run_operation([&] { return target_.salvage_tree(tree); });
+  }
+
   Result<TreeSize> estimate_size(TreeId tree) override {
     return run_operation([&] { return target_.estimate_size(tree); });
   }

@@ -1,0 +1,37 @@
+#include "sql/table/referenced_keys.h"
+
+#include "sql/table/index_key.h"
+#include "sql/table/row_decoder.h"
+#include "txn/key_markers.h"
+
+namespace quorate {
+
+Result<void> invalidate_key_checks(StatementContext& context, const IndexSchema& index,
+                                   std::string_view key) {
+  const UniqueId id = context.generate_unique_id();
+  return change_key_marker(*context.transaction, index.tree, key, {id.data(), id.size()});
+}
+
+Result<void> lock_referenced_keys(StatementContext& context, const TableSchema& table,
+                                  std::string_view row_key) {
+  const auto references = context.catalog->get_referencing_keys(table.id);
+  for (const IndexSchema& index : table.indexes) {
+    const auto uses_index = [&](const ForeignKeyReference& reference) {
+      return reference.foreign_key->parent_index_id == index.id;
+    };
+    if (std::ranges::none_of(references, uses_index)) continue;
+    std::string key(row_key);
+    if (!index.is_clustered()) {
+      const auto row =
+          TRY(fetch_row(context, table, index.get_column_indexes(), row_key, ReadMode::kSnapshot));
+      const bool has_null = !row || encode_key_columns(table, index, *row, key);
+      if (has_null) continue;
+      // A check validates the leaf of the entry, not that of the row.
+      TRY(context.transaction->write_derived(index.tree, key, row_key));
+    }
+    TRY(invalidate_key_checks(context, index, key));
+  }
+  return {};
+}
+
+}  // namespace quorate

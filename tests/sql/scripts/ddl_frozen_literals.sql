@@ -1,0 +1,26 @@
+-- The elements of a regclass[] literal follow their relations.
+CREATE TABLE shipments (id int);
+CREATE TABLE "it's, odd" (id int);
+CREATE TABLE audit (source regclass, sources regclass[] DEFAULT '{shipments,NULL}');
+CREATE VIEW audited AS SELECT count(*) AS row_count FROM audit WHERE source = ANY ('{shipments}'::regclass[]);
+CREATE VIEW listed AS SELECT regclass_list::text FROM (SELECT '{shipments,"\"it''s, odd\""}'::regclass[] AS regclass_list) t;
+CREATE VIEW unicode_name AS SELECT U&'shipm\0065nts'::regclass::text AS name;
+ALTER TABLE shipments RENAME TO old_shipments;
+ALTER TABLE "it's, odd" RENAME TO plain;
+CREATE TABLE shipments (id int);
+INSERT INTO audit (source) VALUES ('old_shipments') RETURNING sources::text;
+TABLE audited;
+TABLE listed;
+TABLE unicode_name;
+
+-- A time literal with Unicode escapes is read once.
+SET TimeZone = 'Asia/Tokyo';
+CREATE VIEW start_times AS SELECT U&'2020-01-01'::timestamptz AS first_time, timestamptz U&'202!0031-01-01' UESCAPE '!' AS second_time;
+SET TimeZone = 'UTC';
+SELECT first_time::text, second_time::text FROM start_times;
+
+-- The whole row of a view has the columns that were added later, but a wildcard does not.
+CREATE VIEW rate AS SELECT 4 AS base;
+CREATE VIEW rate_json AS SELECT *, to_jsonb(rate) FROM rate;
+CREATE OR REPLACE VIEW rate AS SELECT 4 AS base, 9 AS surcharge;
+TABLE rate_json;

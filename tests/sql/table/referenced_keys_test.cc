@@ -1,0 +1,55 @@
+// Changes parent rows while an insert of a child is open.
+
+#include "tests/sql/session/session_fixture.h"
+
+namespace quorate {
+namespace {
+
+// The parameter is the referenced column.
+class ReferencedKeysTest : public SessionFixture,
+                           public testing::WithParamInterface<std::string_view> {
+ protected:
+  ReferencedKeysTest() {
+    session_.run_statements(fmt::format(
+        "CREATE TABLE account (id int PRIMARY KEY, code int UNIQUE, balance int);"
+        "INSERT INTO account VALUES (1, 1), (2, 2), (3, 3);"
+        "CREATE TABLE charge (account_key int REFERENCES account ({}) ON DELETE CASCADE)",
+        GetParam()));
+  }
+
+  Transcript commit_child_after(std::string_view sql) {
+    session_.run_statements("BEGIN; INSERT INTO charge VALUES (1)");
+    peer_.run_statements(sql);
+    return session_.execute_query("COMMIT");
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Indexes, ReferencedKeysTest, testing::Values("id", "code"));
+
+TEST_P(ReferencedKeysTest, OpenChildLosesToForUpdateOfItsParent) {
+  EXPECT_THAT(commit_child_after("SELECT FROM account WHERE id = 1 FOR UPDATE"),
+              has_responses("ERROR 40001"));
+  peer_.run_statements("BEGIN; SELECT FROM account WHERE id = 1 FOR UPDATE");
+  EXPECT_THAT(commit_child_after("COMMIT"), has_responses("ERROR 40001"));
+}
+
+TEST_P(ReferencedKeysTest, OpenChildLosesToTheReplacementOfItsParent) {
+  for (const std::string_view removal :
+       {"DELETE FROM account", "UPDATE account SET id = 9, code = 9"}) {
+    EXPECT_THAT(commit_child_after(
+                    fmt::format("{} WHERE id = 1; INSERT INTO account VALUES (1, 1)", removal)),
+                has_responses("ERROR 40001"));
+  }
+}
+
+TEST_P(ReferencedKeysTest, OpenChildCommitsWherePostgresWouldBlockNobody) {
+  for (const std::string_view sql :
+       {"SELECT FROM account WHERE id = 1 FOR NO KEY UPDATE", "UPDATE account SET balance = 5",
+        "SELECT FROM account WHERE id = 2 FOR UPDATE", "DELETE FROM account WHERE id = 3",
+        "INSERT INTO charge VALUES (1)"}) {
+    EXPECT_THAT(commit_child_after(sql), has_responses("COMMIT")) << sql;
+  }
+}
+
+}  // namespace
+}  // namespace quorate
