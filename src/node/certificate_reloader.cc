@@ -26,6 +26,7 @@ void CertificateReloader::handle_signal() const {
 Result<void> CertificateReloader::reload_contexts() const {
   const TlsContext for_nodes =
       TRY(load_tls_context(config_, node_name_, TlsPeerVerification::kRequired));
+  TRY(verify_own_certificate(for_nodes));
   const TlsContext for_clients =
       TRY(load_tls_context(config_, node_name_, TlsPeerVerification::kNone));
   replace_tls_context(node_context_, for_nodes);

@@ -9,7 +9,9 @@
 #include <algorithm>
 #include <csignal>
 #include <cstring>
+#include <ctime>
 #include <numeric>
+#include <utility>
 
 #include "base/codec.h"
 #include "node/certificate_reloader.h"
@@ -190,8 +192,12 @@ class NodeProcess {
   [[nodiscard]] NodeReport get_report() const {
     NodeReport report = service_->get_report();
     if (const TlsContext& tls = certificates_.get_client_context()) {
-      report.metrics.push_back(
-          {"certificate_expiry_timestamp_seconds", get_certificate_expiry(tls)});
+      const std::uint64_t expiry = get_certificate_expiry(tls);
+      report.metrics.push_back({"certificate_expiry_timestamp_seconds", expiry});
+      if (std::cmp_less(expiry, std::time(nullptr))) {
+        report.is_ready = false;
+        report.detail = "the node's certificate has expired";
+      }
     }
     if (const Result<void> admission = generations_.check_self(); !admission) {
       report.is_ready = false;

@@ -55,6 +55,21 @@ Result<TlsContext> load_tls_context(const TlsFiles& files, TlsPeerVerification v
   return context;
 }
 
+Result<void> verify_own_certificate(const TlsContext& context) {
+  SSL_CTX* const handle = context->native_handle();
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(handle, static_cast<void*>(&chain));
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> verification(
+      X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  if (X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(handle),
+                          SSL_CTX_get0_certificate(handle), chain) == 1 &&
+      X509_verify_cert(verification.get()) == 1) {
+    return {};
+  }
+  return make_error(ErrorCode::kConfigFileError, "the certificate is not valid under ca.crt: {}",
+                    X509_verify_cert_error_string(X509_STORE_CTX_get_error(verification.get())));
+}
+
 // A session holds its own reference to the SSL_CTX that created it.
 void replace_tls_context(const TlsContext& context, const TlsContext& replacement) {
   const MutexLock lock(replacement_mutex);

@@ -34,6 +34,10 @@ enum class TlsPeerVerification {
 
 Result<TlsContext> load_tls_context(const TlsFiles& files, TlsPeerVerification verification);
 
+// Fails unless the certificate of context, which requires peer verification, is currently valid
+// under the CA of context.
+Result<void> verify_own_certificate(const TlsContext& context);
+
 // Makes all holders of context use replacement for new sessions. Open sessions are unaffected.
 void replace_tls_context(const TlsContext& context, const TlsContext& replacement);
 
