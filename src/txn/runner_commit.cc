@@ -15,6 +15,8 @@ using std::chrono_literals::operator""ms;
 constexpr Priority kCascadeSeniority = Duration(250ms).count() * kSlotCount;
 constexpr Duration kSchemaChangeTimeout = 15'000ms;
 constexpr std::uint64_t kInterruptDelayTicks = 5;
+// The process exits 5 s after SIGTERM, and must have reported an unknown outcome by then.
+constexpr std::uint64_t kShutdownDelayTicks = 200;
 
 Failure make_unknown_outcome_error(std::string_view cause) {
   return make_error(ErrorCode::kOutcomeUnknown, "the outcome of the commit is unknown: {}", cause);
@@ -115,7 +117,11 @@ Result<void> Runner::wait_for_commit(const Attempt& attempt) {
     writer_.get_pipeline().abort_attempt(attempt, AbortCause::kInterrupted);
     return interrupt;
   }
-  fiber_.wait_until(attempt.get_waiters(), has_result);
+  if (!interrupt && interrupt.error()->code == ErrorCode::kAdminShutdown) {
+    fiber_.wait_for_outcome(attempt, kShutdownDelayTicks);
+  } else {
+    fiber_.wait_until(attempt.get_waiters(), has_result);
+  }
   if (attempt.is_committed() || attempt.is_aborted()) {
     return {};
   }
