@@ -250,7 +250,7 @@ Result<ClusterConfig> load_cluster_file(const std::filesystem::path& path) {
 
 Result<void> create_cluster_file(const ClusterConfig& config, const std::filesystem::path& path) {
   TRY(validate_cluster_config(config));
-  if (is_existing_path(path)) return make_file_error("create", path, EEXIST);
+  if (TRY(probe_path(path))) return make_file_error("create", path, EEXIST);
   TRY(ensure_directory(path.parent_path()));
   if (config.tls_directory) {
     std::vector<CertificateRequest> requests = get_certificate_requests(config.nodes);

@@ -28,7 +28,7 @@ Result<FileDescriptor> lock_directory(const std::filesystem::path& path) {
 Result<void> check_or_record_identity(const std::filesystem::path& path,
                                       const std::string& identity) {
   const std::filesystem::path identity_path = path / kIdentityFileName;
-  if (!is_existing_path(identity_path)) return replace_file(identity_path, identity + "\n");
+  if (!TRY(probe_path(identity_path))) return replace_file(identity_path, identity + "\n");
   const std::string contents = TRY(read_whole_file(identity_path));
   const absl::string_view recorded_identity = absl::StripAsciiWhitespace(contents);
   if (recorded_identity == identity) return {};
@@ -75,9 +75,10 @@ Result<DataDirectory> DataDirectory::open(const std::filesystem::path& path,
   directory.owner_name_ = fmt::format("{}{:08x}-{}", kOwnerPrefix,
                                       compute_checksum(config.cluster_id), get_node_index(node.id));
   if (node.role != NodeRole::kStorage) return directory;
+  const bool has_owners = TRY(probe_path(path / kOwnersFileName));
   // A restore deletes both subdirectories, so they are checked before it too.
   for (const auto& subdirectory : {directory.get_wal_path(), directory.get_pages_path()}) {
-    TRY(check_owner(subdirectory, directory.owner_name_, is_existing_path(path / kOwnersFileName)));
+    TRY(check_owner(subdirectory, directory.owner_name_, has_owners));
   }
   if (!awaits_restore(path)) TRY(directory.record_owners());
   return directory;
@@ -94,8 +95,8 @@ Result<void> DataDirectory::record_owners() {
 Result<void> DataDirectory::create_volume(const std::filesystem::path& path,
                                           VolumeContents contents) {
   const DataDirectory directory(path, TRY(lock_directory(path)));
-  if (is_existing_path(path / kIdentityFileName) || is_existing_path(directory.get_wal_path()) ||
-      is_existing_path(directory.get_pages_path())) {
+  if (TRY(probe_path(path / kIdentityFileName)) || TRY(probe_path(directory.get_wal_path())) ||
+      TRY(probe_path(directory.get_pages_path()))) {
     return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                       "cannot create a volume in {}: it already belongs to a cluster",
                       path.native());

@@ -37,7 +37,7 @@ void GenerationRegistry::attach_file(std::filesystem::path path) {
 }
 
 Result<void> GenerationRegistry::load_entries(const std::filesystem::path& path) {
-  if (!is_existing_path(path)) return {};
+  if (!TRY(probe_path(path))) return {};
   const std::string contents = TRY(read_whole_file(path));
   const StoredEntries stored = TRY(decode<StoredEntries>(contents));
   if (stored.format_version != kFormatVersion ||

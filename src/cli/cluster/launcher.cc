@@ -99,7 +99,7 @@ Result<void> check_fixed_options(const ClusterConfig& config, const ClusterStart
 Result<ClusterConfig> load_or_create_cluster(const ClusterDirectory& directory,
                                              const ClusterStartOptions& options,
                                              VolumeContents contents) {
-  if (!is_existing_path(directory.get_cluster_file())) {
+  if (!TRY(probe_path(directory.get_cluster_file()))) {
     TRY(ensure_directory(directory.get_path() / "run"));
     const auto lock = TRY(try_lock_file(directory.get_path() / "run" / "creation"));
     if (!lock) {
@@ -107,7 +107,7 @@ Result<ClusterConfig> load_or_create_cluster(const ClusterDirectory& directory,
                         "another process is creating a cluster in {}",
                         directory.get_path().native());
     }
-    if (!is_existing_path(directory.get_cluster_file())) {
+    if (!TRY(probe_path(directory.get_cluster_file()))) {
       TRY(create_cluster(directory, options, contents));
     }
   }
