@@ -1,0 +1,31 @@
+# ADMIN-32: Disks of removed nodes revive an old membership (open)
+
+## Found by
+
+An independent model tester, report `operations`.
+
+## Symptom
+
+Images of three removed nodes and three empty nodes, all with the old cluster file, serve old data.
+
+## Cause
+
+No disk, file or running process among them is newer than the images.
+
+## Fix
+
+None is possible without giving up a promise. Every input of these six processes equals that of a cluster
+which stopped when the images were taken and then lost three disks. That cluster must restart (R4), so this
+one does too. Requiring four intact disks would stop both, and four images would then do the same. Only a
+witness outside the cluster could tell them apart.
+
+The part that has evidence is handled: a node with the current cluster file or `generations` refuses the
+removed nodes, and commands now refuse an old file (ADMIN-19).
+
+## Cost
+
+None.
+
+## Test
+
+The script `known_2_removed_nodes_revive_old_membership` is expected to fail.

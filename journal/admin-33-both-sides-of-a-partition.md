@@ -1,0 +1,33 @@
+# ADMIN-33: `move-node` or `force-restart` on both sides of a partition gives two clusters (open)
+
+## Found by
+
+An independent model tester, report `operations`.
+
+## Symptom
+
+Both sides acknowledge commits.
+
+## Cause
+
+Each command accepts the operator's statement that the unreachable nodes are dead, and lets an empty disk
+stand for one.
+
+## Fix
+
+None is possible without giving up a promise. A side with three replicas receives the same messages as after
+the destruction of the other three, from which writes must resume. A side with two disks receives the same as
+in a salvage. A rule that refuses one side therefore refuses a promised recovery. Requiring three non-empty
+disks with `--without` was rejected: starting the excluded nodes empty on that side passes it.
+
+The damage is now confined: the disks of two such clusters are never merged, also by a later `force-restart`
+(ADMIN-5, ADMIN-6).
+
+## Cost
+
+None.
+
+## Test
+
+The scripts `known_02_move_node_on_partitioned_node` and `known_3_force_restart_on_both_sides` are expected to
+fail.
