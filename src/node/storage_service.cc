@@ -66,7 +66,7 @@ class StorageService final : public NodeService {
 
   [[nodiscard]] NodeReport get_report() const override {
     const StorageStatus status = node_.get_status();
-    NodeReport report{.is_ready = status.is_ready,
+    NodeReport report{.is_ready = status.is_ready && status.has_quorum && !status.is_disk_stalled,
                       .metrics = {{"disk_stalled", status.is_disk_stalled ? 1U : 0U},
                                   {"log_bytes", status.log_bytes},
                                   {"held_attempt_bytes", status.held_attempt_bytes},
@@ -80,6 +80,7 @@ class StorageService final : public NodeService {
                       .applied = status.applied,
                       .membership = node_.get_placement().get_membership()};
     if (free_space_ != FreeSpace::kAmple) report.detail = "too little free space for more replicas";
+    if (!status.has_quorum) report.detail = "fewer than 4 replicas of a log answer";
     if (!status.is_ready) report.detail = "catching up with the other replicas";
     if (!status.incomplete_segments.empty() && status.copied_bytes > 0) {
       report.detail = fmt::format("copying {} segments, {} MiB so far",

@@ -26,6 +26,8 @@ class ClusterProgress {
   void handle(NodeId sender, const Heartbeat& heartbeat);
   // Archivers will not read these entries any more.
   void set_archived_entries(const Snapshot& entries) { archived_entries_ = entries; }
+  // The result is unbounded without an archiver.
+  [[nodiscard]] const Snapshot& get_archived_entries() const { return archived_entries_; }
 
   // Returns the entries of which node, which stores segment, has checkpointed every record for it.
   [[nodiscard]] Snapshot get_held(NodeId node, SegmentId segment) const;

@@ -18,6 +18,15 @@ std::size_t CommitLog::get_chosen_bytes() const {
   return bytes;
 }
 
+std::size_t CommitLog::measure_prefix(LogIndex last_index) const {
+  std::size_t bytes = 0;
+  for (const LogEntry& entry : entries_) {
+    if (entry.header.position.index > last_index) break;
+    bytes += entry.get_bytes();
+  }
+  return bytes;
+}
+
 bool CommitLog::contains(LogPosition position) const {
   return position.index >= base_.position.index && position.index <= get_last().index &&
          get_header(position.index).position == position;

@@ -29,6 +29,8 @@ class CommitLog {
   }
   [[nodiscard]] std::size_t get_bytes() const { return bytes_; }
   [[nodiscard]] std::size_t get_chosen_bytes() const;
+  // Returns the size of the retained entries up to last_index.
+  [[nodiscard]] std::size_t measure_prefix(LogIndex last_index) const;
 
   // Returns false for a position before the base.
   [[nodiscard]] bool contains(LogPosition position) const;

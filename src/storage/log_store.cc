@@ -321,22 +321,45 @@ void LogStore::truncate_logs(const Checkpoint& checkpoint) {
   unneeded.intersect(progress_.get_oldest_snapshot().value_or(unneeded));
   // A salvage may have to discard the later entries (R5).
   unneeded.intersect(checkpoint.closed_snapshot);
-  const double retained_share = std::min(1.0, static_cast<double>(options_.log_retention_bytes) /
-                                                  static_cast<double>(get_bytes() + 1));
 
+  // Frames are padded, so small entries fill the disk long before the memory.
+  const std::size_t max_file_count = options_.log_retention_bytes / options_.wal_file_bytes + 2;
+  Snapshot archived = progress_.get_archived_entries();
+  if (file_boundaries_.size() > max_file_count) {
+    unneeded.unite(file_boundaries_[file_boundaries_.size() - max_file_count].last_indexes);
+    unneeded.intersect(archived);
+  }
+  unneeded.intersect(permitted);
+  drop_entries(unneeded, /*retained_bytes=*/0);
+  archived.intersect(permitted);
+  if (drop_entries(archived, options_.log_retention_bytes))
+    PROBE("log.truncated_past_lagging_node");
+  if (get_bytes() <= options_.log_retention_bytes || archived == permitted) return;
+
+  // A lagging node can copy pages, but an archiver cannot, so its entries go last and count alone.
+  std::size_t archived_bytes = 0;
   for (const auto& [slot, log] : logs_) {
+    archived_bytes += log->get_entries().measure_prefix(progress_.get_archived_entries()[slot]);
+  }
+  drop_entries(permitted, options_.log_retention_bytes + archived_bytes);
+}
+
+bool LogStore::drop_entries(const Snapshot& droppable, std::size_t retained_bytes) {
+  const std::size_t initial_bytes = get_bytes();
+  std::vector<std::pair<Slot, DurableLog*>> logs(logs_.begin(), logs_.end());
+  std::ranges::sort(logs, std::ranges::greater(), [](const auto& entry) {
+    return entry.second->get_entries().get_bytes();
+  });
+  for (const auto& [slot, log] : logs) {
     const CommitLog& entries = log->get_entries();
-    const auto byte_limit =
-        static_cast<std::size_t>(retained_share * static_cast<double>(entries.get_bytes()));
-    const LogIndex limit = std::min(permitted[slot], entries.get_chosen().index);
-    for (LogIndex index = entries.get_base().position.index + 1; index <= limit; ++index) {
-      if (index > unneeded[slot]) {
-        if (entries.get_bytes() <= byte_limit) break;
-        PROBE("log.truncated_past_lagging_node");
-      }
-      log->truncate_through(index);
+    const std::size_t other_bytes = get_bytes() - entries.get_bytes();
+    const LogIndex limit = std::min(droppable[slot], entries.get_chosen().index);
+    while (entries.get_base().position.index < limit &&
+           other_bytes + entries.get_bytes() > retained_bytes) {
+      log->truncate_through(entries.get_base().position.index + 1);
     }
   }
+  return get_bytes() < initial_bytes;
 }
 
 void LogStore::release_wal_files() {

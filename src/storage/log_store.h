@@ -93,6 +93,9 @@ class LogStore {
   void write_state();
   void report_obstacles();
   void truncate_logs(const Checkpoint& checkpoint);
+  // Drops chosen entries of droppable, from the largest log first, while the logs exceed
+  // retained_bytes. Returns whether it has dropped any.
+  bool drop_entries(const Snapshot& droppable, std::size_t retained_bytes);
   void request_checkpoints();
   void release_wal_files();
 

@@ -7,7 +7,7 @@
 namespace quorate {
 namespace {
 
-constexpr std::size_t kMaxHeldBytes = std::size_t{256} << 20U;
+constexpr std::uint64_t kQuorumTimeoutTicks = 100;
 constexpr std::size_t kGossipPeersPerHeartbeat = 16;
 constexpr std::size_t kMaxReadCount = 4096;
 constexpr std::uint64_t kReadTimeoutTicks = 25;
@@ -26,6 +26,7 @@ SegmentReplica::SegmentReplica(NodeContext& context, const StorageOptions& optio
     : context_(context),
       database_(database),
       progress_(progress),
+      max_held_bytes_(options.max_held_bytes),
       pages_(context, options, database),
       votes_(context, pages_),
       inventory_(database.get_checkpoint()),
@@ -172,6 +173,7 @@ CheckpointReport SegmentReplica::make_report() const {
 }
 
 void SegmentReplica::handle_targets(const SyncTargets& targets) {
+  quorum_expiry_tick_ = context_.get_tick_count() + kQuorumTimeoutTicks;
   fence_.record_targets(targets);
   // Commit notices have had a whole round to deliver the previous targets.
   const SyncTargets overdue = std::exchange(previous_targets_, targets).value_or(targets);
@@ -192,7 +194,11 @@ void SegmentReplica::handle(NodeId /*sender*/, const FenceReply& reply) {
 }
 
 void SegmentReplica::handle(NodeId sender, const VoteRequest& request) {
-  if (pages_.is_full() || votes_.get_held_bytes() > kMaxHeldBytes) return;
+  // Without the share, each replica could hold other large attempts, and none would get four votes.
+  if (pages_.is_full() || (votes_.get_held_bytes() > max_held_bytes_ &&
+                           votes_.get_held_bytes(request.slot) > max_held_bytes_ / kSlotCount)) {
+    return;
+  }
   VoteReply reply = votes_.receive(request, applied_.at(request.slot), fence_.is_passed());
   if (fence_.is_passed()) context_.send(sender, std::move(reply));
 }

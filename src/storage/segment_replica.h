@@ -25,6 +25,9 @@ class SegmentReplica final : private LogConsumer {
   [[nodiscard]] bool is_voting() const { return fence_.is_passed() && !pages_.is_full(); }
   [[nodiscard]] bool is_serving_pages() const { return is_voting() && !is_missing_pages(); }
 
+  // Returns whether four replicas of every log have recently answered a sync_logs round.
+  [[nodiscard]] bool has_quorum() const { return context_.get_tick_count() < quorum_expiry_tick_; }
+
   // Returns whether the node holds durably whatever its replicas held before it started or was
   // promoted.
   [[nodiscard]] bool has_recovered() const;
@@ -111,6 +114,7 @@ class SegmentReplica final : private LogConsumer {
   NodeContext& context_;
   PageDatabase& database_;
   const ClusterProgress& progress_;
+  std::size_t max_held_bytes_;
   PageStore pages_;
   VoteTable votes_;
   SegmentInventory inventory_;
@@ -130,6 +134,7 @@ class SegmentReplica final : private LogConsumer {
 
   Snapshot requested_checkpoint_;
   std::optional<SyncTargets> previous_targets_;
+  std::uint64_t quorum_expiry_tick_ = 0;
   std::deque<WaitingRead> waiting_reads_;
   std::size_t running_read_count_ = 0;
 };

@@ -4,6 +4,8 @@ namespace quorate {
 namespace {
 
 constexpr std::uint64_t kGossipIntervalTicks = 25;
+// After this much silence, a writer keeps only the versions around its last reported snapshot.
+constexpr std::uint64_t kMaxRecentAgeTicks = 250;
 
 void expire_holds(std::map<Slot, SnapshotHold>& holds, std::uint64_t max_age_ticks) {
   for (auto& [slot, hold] : holds) {
@@ -70,6 +72,10 @@ std::optional<RetainedSnapshots> SnapshotRetention::find_retained_snapshots() co
     const bool is_listed = listed != long_holds_.end() && !listed->second.later_snapshots.empty();
     const Snapshot& first_unlisted =
         is_listed ? listed->second.later_snapshots.back() : hold.snapshot;
+    if (hold.age_ticks > kMaxRecentAgeTicks) {
+      retained.pinned.push_back(first_unlisted);
+      continue;
+    }
     if (!recent) recent = first_unlisted;
     recent->intersect(first_unlisted);
   }

@@ -108,6 +108,7 @@ StorageStatus StorageNode::get_status() const {
   if (segments_) {
     status.are_logs_active = logs_.is_active();
     status.is_ready = status.are_logs_active && segments_->has_recovered() && !status.halt;
+    status.has_quorum = segments_->has_quorum();
     status.is_voting = segments_->is_voting();
     status.is_serving_pages = segments_->is_serving_pages();
     status.is_disk_stalled |= is_stalled(segments_->get_pages().get_write_start_time());
@@ -258,8 +259,10 @@ void StorageNode::dispatch(NodeId sender, SyncRequest& request) {
     const EpochRange& lost = request.received[slot].epochs.back();
     context_.get_history_guard().report_lost_entry({sender, slot, {lost.epoch, lost.last_index}});
   }
+  const bool is_serving_pages = segments_ && segments_->is_serving_pages() &&
+                                !is_stalled(segments_->get_pages().get_write_start_time());
   context_.send(sender, SyncReply{.nonce = request.nonce,
-                                  .is_serving_pages = segments_ && segments_->is_serving_pages(),
+                                  .is_serving_pages = is_serving_pages,
                                   .last_positions = last_positions,
                                   .wall_time = exchange_writer_time(request.wall_time)});
 }

@@ -38,6 +38,8 @@ struct StorageStatus {
   bool are_logs_active = false;
   RestartObstacles restart_obstacles;
   std::optional<Halt> halt;
+  // See SegmentReplica::has_quorum.
+  bool has_quorum = false;
   bool is_voting = false;
   // No segment has a gap, though pages may be damaged.
   bool is_serving_pages = false;

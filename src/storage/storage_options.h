@@ -21,6 +21,10 @@ struct StorageOptions {
   // must be above log_retention_bytes.
   std::size_t max_log_bytes = std::size_t{1024} << 20U;
 
+  // While the undecided attempts exceed this, a writer that has more than 1 / kSlotCount of it gets
+  // no votes.
+  std::size_t max_held_bytes = std::size_t{256} << 20U;
+
   // Committed redo is written to the page store after about this long or this many bytes.
   Duration checkpoint_interval = std::chrono::seconds(3);
   std::size_t checkpoint_bytes = std::size_t{64} << 20U;

@@ -55,7 +55,7 @@ VoteReply VoteTable::receive(const VoteRequest& request, const LogProgress& appl
     }
     std::unique_ptr<HeldAttempt>& held = attempts.try_emplace(attempts.end(), key)->second;
     if (!held || !held->is_accepted) {
-      held_bytes_ += attempt->encoded.size() - (held ? held->encoded.size() : 0);
+      held_bytes_.at(request.slot) += attempt->encoded.size() - (held ? held->encoded.size() : 0);
       held = std::move(attempt);
     }
     if (!may_vote) continue;
@@ -152,7 +152,7 @@ void VoteTable::release_decided(Slot slot, const LogProgress& applied) {
 
 VoteTable::HeldAttempts::iterator VoteTable::release(Slot slot, HeldAttempts::iterator attempt) {
   const HeldAttempt& held = *attempt->second;
-  held_bytes_ -= held.encoded.size();
+  held_bytes_.at(slot) -= held.encoded.size();
   if (held.is_accepted) {
     for (const Record& record : held.records) {
       auto& votes = *votes_.find(record.page);

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <memory>
+#include <numeric>
 
 #include "page/page_map.h"
 #include "protocol/node_context.h"
@@ -40,7 +41,10 @@ class VoteTable {
   // Releases the attempts that are decided according to applied.
   void release_decided(Slot slot, const LogProgress& applied);
 
-  [[nodiscard]] std::size_t get_held_bytes() const { return held_bytes_; }
+  [[nodiscard]] std::size_t get_held_bytes() const {
+    return std::reduce(held_bytes_.begin(), held_bytes_.end());
+  }
+  [[nodiscard]] std::size_t get_held_bytes(Slot slot) const { return held_bytes_.at(slot); }
 
  private:
   static constexpr std::size_t kReservedPageCount = 1024;
@@ -78,7 +82,8 @@ class VoteTable {
   ClaimTable claims_;
   std::array<HeldAttempts, kSlotCount> attempts_;
   PageMap<absl::InlinedVector<Vote, 1>> votes_{kReservedPageCount};
-  std::size_t held_bytes_ = 0;
+  // The size of the attempts of each slot.
+  std::array<std::size_t, kSlotCount> held_bytes_{};
 };
 
 }  // namespace quorate

@@ -131,10 +131,10 @@ void CommitPipeline::handle_membership_change() {
   request_entry();
 }
 
-void CommitPipeline::tick(bool is_quorum_answering) {
+void CommitPipeline::tick(bool is_quorum_answering, const NodeSet& answering_nodes) {
   speculations_.tick();
   check_speculative_attempts();
-  votes_.tick(is_quorum_answering);
+  votes_.tick(is_quorum_answering, answering_nodes);
   appender_.tick();
   if (context_.get_tick_count() % kRecentWriteIntervalTicks == 0 && host_.is_consistent()) {
     recent_writes_.start_interval(host_.get_applied_snapshot());

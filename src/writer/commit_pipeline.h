@@ -78,10 +78,10 @@ class CommitPipeline final : private VoteRound::Observer {
   }
   void handle(const ForeignAbortNotice& notice);
   void handle_membership_change();
-  void tick(bool is_quorum_answering);
+  void tick(bool is_quorum_answering, const NodeSet& answering_nodes);
 
   // Returns the fence for a restarted replica (V6).
-  AttemptSequence create_fence() { return votes_.create_fence(); }
+  AttemptSequence create_fence(NodeId replica) { return votes_.create_fence(replica); }
 
  private:
   [[nodiscard]] const Snapshot& get_applied_snapshot() const override {

@@ -28,17 +28,25 @@ class LogSync {
   // Returns how long the last completed round took.
   [[nodiscard]] Duration get_lag() const { return lag_; }
 
-  // Returns whether four replicas of every log have answered recently.
+  // Returns whether four replicas of every log have answered recently, and no failed link of this
+  // writer takes away the quorum of a segment.
   [[nodiscard]] bool has_quorum() const;
+
+  // Returns the storage nodes that have replied within max_silent_ticks.
+  [[nodiscard]] NodeSet get_answering_nodes(std::uint64_t max_silent_ticks) const;
 
   // Call when entries have been applied.
   void complete_rounds();
 
   void handle_membership_change();
   void tick();
-  void handle(NodeId sender, const SyncReply& reply) { prober_.handle(sender, reply); }
+  void handle(NodeId sender, const SyncReply& reply) {
+    reply_ticks_.at(get_node_index(sender)) = context_.get_tick_count();
+    prober_.handle(sender, reply);
+  }
 
  private:
+  [[nodiscard]] bool has_unlinked_segment() const;
   void start_requested_round();
   void handle_targets(const SyncTargets& targets);
 
@@ -51,6 +59,9 @@ class LogSync {
   std::uint64_t requested_round_ = 0;
   std::deque<SyncTargets> answered_rounds_;
   std::optional<std::uint64_t> last_answer_tick_;
+  // By node index, when its last reply arrived.
+  std::array<std::uint64_t, kMaxNodeCount> reply_ticks_{};
+  bool lacks_segment_links_ = false;
   std::uint64_t completed_round_ = 0;
   MonotonicTime completed_start_time_;
   Duration lag_{};

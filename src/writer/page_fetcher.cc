@@ -56,7 +56,9 @@ NodeId PageFetcher::choose_next_replica(Request& request) const {
 
 void PageFetcher::send_request(Requests::iterator request) {
   Request& state = request->second;
-  context_.send(choose_next_replica(state), state.message);
+  const NodeId replica = choose_next_replica(state);
+  if (state.try_count < kReplicaCount) state.send_times.emplace_back(replica, context_.get_time());
+  context_.send(replica, state.message);
   const std::size_t try_count = ++state.try_count;
   const Duration delay = std::max(kMinHedgeDelay, 4 * mean_latency_) * static_cast<int>(try_count);
   context_.get_loop().schedule(std::min(delay, kMaxHedgeDelay), [this, nonce = request->first,
@@ -93,7 +95,12 @@ void PageFetcher::handle(NodeId sender, const PageReply& reply) {
     is_found = state.absent_replicas.set(get_node_index(sender)).count() >= kQuorum;
   }
   if (is_found) {
-    mean_latency_ = (15 * mean_latency_ + (context_.get_time() - state.start_time)) / 16;
+    // A sample that included the hedge delay would raise that delay for as long as one replica
+    // hangs.
+    const auto sent = std::ranges::find(state.send_times, sender, &SendTime::first);
+    if (sent != state.send_times.end()) {
+      mean_latency_ = (15 * mean_latency_ + (context_.get_time() - sent->second)) / 16;
+    }
     finish(request, CommittedPage{std::move(image), reply.version, reply.origin});
   } else if (reply.status == PageReplyStatus::kSnapshotTooOld &&
              ++state.too_old_count == kReplicaCount) {

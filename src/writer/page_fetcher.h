@@ -37,10 +37,14 @@ class PageFetcher {
   void handle(NodeId sender, const PageReply& reply);
 
  private:
+  using SendTime = std::pair<NodeId, MonotonicTime>;
+
   struct Request {
     PageRequest message;
     std::shared_ptr<PageFetch> fetch;
     MonotonicTime start_time;
+    // Of the first request to each replica.
+    absl::InlinedVector<SendTime, kReplicaCount> send_times;
     // Spreads the first tries over the nearest replicas.
     std::size_t first_rank = 0;
     std::size_t try_count = 0;

@@ -52,10 +52,11 @@ std::vector<Snapshot> SnapshotRegistry::list_snapshots(MonotonicTime not_before,
   std::vector<Snapshot> snapshots;
   for (const auto& state : states_) {
     if (state->registration_time < not_before || is_unused(state)) continue;
+    if (state->registration_time < cutoff && snapshots.size() == max_count) continue;
     if (snapshots.empty() || snapshots.back() != state->snapshot) {
       snapshots.push_back(state->snapshot);
     }
-    if (state->registration_time >= cutoff || snapshots.size() == max_count) return snapshots;
+    if (state->registration_time >= cutoff) return snapshots;
   }
   snapshots.push_back(next);
   return snapshots;

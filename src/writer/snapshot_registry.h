@@ -57,9 +57,8 @@ class SnapshotRegistry {
   }
   [[nodiscard]] const Snapshot* find_oldest(MonotonicTime not_before = MonotonicTime::min()) const;
 
-  // Returns at most max_count distinct snapshots, oldest first, of those taken from not_before on.
-  // The list ends at the first one taken after cutoff, or else with `next`, which includes them
-  // all.
+  // Returns the oldest max_count distinct snapshots taken from not_before until cutoff. They are
+  // followed by the first one taken after cutoff, or else by `next`, which includes all of them.
   [[nodiscard]] std::vector<Snapshot> list_snapshots(MonotonicTime not_before, MonotonicTime cutoff,
                                                      std::size_t max_count,
                                                      const Snapshot& next) const;

@@ -205,7 +205,14 @@ void VoteRound::abort_split_vote(AttemptSequence sequence) {
   abort_marked();
 }
 
-void VoteRound::tick(bool is_quorum_answering) {
+AttemptSequence VoteRound::create_fence(NodeId replica) {
+  for (VoteTracker& tracker : trackers_) {
+    tracker.fenced_replicas.set(get_node_index(replica));
+  }
+  return fence_ = get_next_sequence();
+}
+
+void VoteRound::tick(bool is_quorum_answering, const NodeSet& answering_nodes) {
   const std::uint64_t now = context_.get_tick_count();
   for (VoteTracker& tracker : trackers_) {
     if (!tracker.attempt || tracker.has_quorum ||
@@ -214,7 +221,19 @@ void VoteRound::tick(bool is_quorum_answering) {
     }
     // Restarted replicas answer, but do not vote until the attempts below their fence are decided.
     const bool may_be_busy = is_quorum_answering && tracker.attempt->get_sequence() >= fence_;
-    if (now >= tracker.timeout_tick + (may_be_busy ? kBusyTimeoutTicks : 0)) {
+    // An attempt that needs such a replica blocks every commit, so its size gives it no more time.
+    const std::uint64_t wait_ticks =
+        is_quorum_answering && !may_be_busy
+            ? kTimeoutTicks
+            : kTimeoutTicks + kBusyTimeoutTicks + tracker.attempt->get_redo_bytes() / kBytesPerTick;
+    const auto lacks_voters = [&](const NodeSet* replicas) {
+      return (*replicas & (tracker.acceptances | (answering_nodes & ~tracker.fenced_replicas)))
+                 .count() < kQuorum;
+    };
+    const bool lacks_quorum =
+        context_.get_time() - tracker.submit_time > wait_ticks * kTickInterval &&
+        std::ranges::any_of(tracker.replica_sets, lacks_voters);
+    if (lacks_quorum || now >= tracker.timeout_tick + (may_be_busy ? kBusyTimeoutTicks : 0)) {
       PROBE("commit.vote_timeout");
       tracker.abort_reason = {.cause = AbortCause::kNoQuorum};
     } else if (now >= tracker.resend_tick) {

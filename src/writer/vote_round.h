@@ -55,12 +55,12 @@ class VoteRound {
   }
 
   // Returns the fence for a restarted replica (V6).
-  AttemptSequence create_fence() { return fence_ = get_next_sequence(); }
+  AttemptSequence create_fence(NodeId replica);
 
   // Aborts every voting attempt, because its records went to the previous replicas (M2).
   void handle_membership_change();
 
-  void tick(bool is_quorum_answering);
+  void tick(bool is_quorum_answering, const NodeSet& answering_nodes);
   void handle(NodeId sender, const VoteReply& reply);
 
  private:
@@ -74,6 +74,8 @@ class VoteRound {
     std::vector<AttemptRef> earlier_readers;
     NodeSet acceptances;
     NodeSet rejections;
+    // They do not vote until the attempt is decided (V6).
+    NodeSet fenced_replicas;
     bool has_quorum = false;
     bool is_urgent = false;
     std::optional<AbortReason> first_rejection;

@@ -12,8 +12,10 @@ namespace {
 constexpr Duration kMaxStaleness = std::chrono::seconds(1);
 // A snapshot of this age is worth keeping through a long silence of its writer.
 constexpr Duration kLongSnapshotAge = std::chrono::seconds(1);
-// Storage keeps every page version from the last listed snapshot on.
-constexpr std::size_t kMaxListedSnapshotCount = 32;
+// An attempt does not expect a vote from a node that has been silent for longer.
+constexpr std::uint64_t kSilentReplicaTicks = 150;
+// Storage may collect the versions that further long snapshots would read of a busy page (S7).
+constexpr std::size_t kMaxListedSnapshotCount = 256;
 
 NodeId find_writer(const Topology& topology, Slot slot) {
   const auto node = std::ranges::find(topology.nodes, slot, &NodeInfo::slot);
@@ -106,7 +108,7 @@ void Writer::handle_message(NodeId sender, std::string_view encoded) {
                         [&](FenceRequest& request) {
                           if (phase_ != Phase::kOpen) return;
                           context_.send(sender, FenceReply{request.replica, slot_, get_epoch(),
-                                                           pipeline_.create_fence()});
+                                                           pipeline_.create_fence(sender)});
                         },
                         [](auto& /*message_for_storage*/) {}},
              *message);
@@ -141,7 +143,7 @@ void Writer::tick() {
   }
   if (context_.is_heartbeat_tick()) send_snapshot_hold();
   election_.tick();
-  pipeline_.tick(sync_.has_quorum());
+  pipeline_.tick(sync_.has_quorum(), sync_.get_answering_nodes(kSilentReplicaTicks));
   if (is_available()) last_available_time_ = context_.get_time();
   progress_waiters_.notify_all();
   observer_.tick();
@@ -207,6 +209,7 @@ void Writer::apply_entry(Slot slot, LogEntry& entry) {
   ++applied_count_;
   // B8
   context_.get_loop().advance_wall_time(WallTime(Duration(get_commit_time(entry))));
+  record_ended_epoch(slot, entry.header);
   if (slot == slot_ && entry.header.position.epoch > get_epoch()) lose_epoch();
   if (!pipeline_.apply_entry(slot, entry)) lose_epoch();
   cache_.adopt_new_siblings(entry.attempts, {.slot = slot, .index = entry.header.position.index});
@@ -215,6 +218,7 @@ void Writer::apply_entry(Slot slot, LogEntry& entry) {
 
 void Writer::skip_entries(Slot slot, const EntryHeader& header) {
   ++applied_count_;
+  record_ended_epoch(slot, header);
   cache_.clear();
   page_fetcher_.detach_loads();
   if (!pipeline_.skip_entries(slot, header) ||
@@ -228,7 +232,20 @@ void Writer::handle_progress() {
   pipeline_.handle_progress();
 }
 
+// A writer that is cut off takes snapshots until kMaxStaleness after its last sync_logs round,
+// which started before the marker that ended its epoch was chosen.
+void Writer::record_ended_epoch(Slot slot, const EntryHeader& header) {
+  const bool is_closed = header.kind == EntryKind::kCloseMarker;
+  const std::optional<Epoch> open_epoch =
+      std::exchange(open_epochs_.at(slot), is_closed ? 0 : header.position.epoch);
+  // A log that is closed when this process first reads it may have been closed just now.
+  const bool has_ended = open_epoch ? *open_epoch != 0 && *open_epoch < header.position.epoch
+                                    : is_closed && !get_writer_name(slot).empty();
+  if (has_ended && slot != slot_) ended_epoch_expiry_ = context_.get_time() + kMaxStaleness;
+}
+
 bool Writer::is_acknowledged_by_all(EntryId entry) const {
+  if (context_.get_time() <= ended_epoch_expiry_) return false;
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     const EntryHeader& header = applier_.get_applied(slot);
     if (header.kind != EntryKind::kCloseMarker && !header.dependencies.includes(entry)) {

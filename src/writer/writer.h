@@ -106,6 +106,8 @@ class Writer final : private MessageReceiver,
   void handle_election(const EntryHeader& marker);
   void handle_sync_completion();
   void lose_epoch();
+  // Call for each entry that is applied, and for the last of those skipped.
+  void record_ended_epoch(Slot slot, const EntryHeader& header);
 
   void apply_entry(Slot slot, LogEntry& entry) override;
   void skip_entries(Slot slot, const EntryHeader& header) override;
@@ -150,6 +152,10 @@ class Writer final : private MessageReceiver,
   std::uint64_t opening_round_ = 0;
   std::uint64_t applied_count_ = 0;
   MonotonicTime last_available_time_;
+  // Per log, the epoch of the last applied entry, or zero if that is a close marker.
+  std::array<std::optional<Epoch>, kSlotCount> open_epochs_;
+  // Until this time, the writer of an ended epoch may still take snapshots (C2).
+  MonotonicTime ended_epoch_expiry_ = MonotonicTime::min();
 };
 
 }  // namespace quorate

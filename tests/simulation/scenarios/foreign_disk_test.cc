@@ -18,6 +18,9 @@ class ForeignDiskTest : public LogScenario {
     LogScenario::SetUp();
     increment(kWriterA, 1);
     disable_history_checks();
+    // After closed logs, both histories open the same epoch.
+    crash(get_cluster().get_writers());
+    run_for(2s);
     stop_cluster();
     common_images_ = save_images(get_cluster().get_storage_nodes());
   }
@@ -72,10 +75,18 @@ class ForeignDiskTest : public LogScenario {
 
   // Also checks that the other disks keep expected_number.
   void expect_refused_cold_start(std::int64_t expected_number) {
+    const auto get_last_positions = [this] {
+      return get_cluster()
+          .find_storage(get_storage_id(0))
+          ->storage_node.get_logs()
+          .get_last_positions();
+    };
+    const LogPositions last_positions = get_last_positions();
     stop_cluster();
     restore_images(foreign_image_);
     start_cluster();
     expect_refusal();
+    EXPECT_EQ(get_last_positions(), last_positions);
     EXPECT_THAT(force_restart(get_cluster(), get_cluster().get_storage_nodes()),
                 HasSubstr("different histories"));
     stop_cluster();
@@ -116,14 +127,10 @@ INSTANTIATE_TEST_SUITE_P(Lengths, RestartedHistoryTest,
                          testing::Combine(testing::Values(1, 4), testing::Values(2, 5, 40)));
 
 TEST_F(ForeignDiskTest, LogThatOnlyTheForeignHistoryHasContinuedIsNotCopied) {
-  start_cluster();
-  stop_cluster();
-  const DeviceImages images_with_closed_log = save_images(get_cluster().get_storage_nodes());
   create_restarted_history(1);
   restart({kWriterB});
   increment(kWriterB, 5);
   abandon_history();
-  restore_images(images_with_closed_log);
   start_cluster();
   increment(kWriterA, 2);
   expect_refused_cold_start(3);
@@ -131,6 +138,7 @@ TEST_F(ForeignDiskTest, LogThatOnlyTheForeignHistoryHasContinuedIsNotCopied) {
 
 TEST_F(ForeignDiskTest, SalvagedDiskDoesNotImposeItsCommits) {
   create_salvaged_history();
+  start_cluster();
   expect_refused_cold_start(1);
 }
 

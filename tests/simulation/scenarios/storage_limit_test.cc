@@ -1,0 +1,102 @@
+// What a storage node drops first at its limits of memory and disk space.
+
+#include "storage/page_keys.h"
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace quorate::simulation {
+namespace {
+
+constexpr NodeId kObservedNode = get_storage_id(0);
+constexpr std::size_t kRetentionBytes = 16 * kDiskBlockBytes;
+
+class StorageLimitTest : public Scenario {
+ protected:
+  void adjust_options(ClusterOptions& options) override {
+    options.storage.log_retention_bytes = kRetentionBytes;
+    options.storage.max_held_bytes = 1;
+  }
+
+  void increment_slowly(int commit_count) {
+    for (int count = 0; count < commit_count; ++count) {
+      commit(kWriterA, plan_increment({kX}));
+      run_for(20ms);
+    }
+    run_for(1s);
+  }
+};
+
+TEST_F(StorageLimitTest, UndecidedAttemptsOfOneWriterDoNotBlockAnother) {
+  drop<VoteReply>(kAnyNode, {kWriterA});
+  const TransactionRecord& undecided = start(kWriterA, plan_increment({kX}));
+  run_for(50ms);
+  const TransactionRecord& unrelated = start(kWriterB, plan_increment({kZ}));
+  run_for(500ms);
+  EXPECT_FALSE(undecided.has_ended());
+  EXPECT_EQ(unrelated.outcome, Outcome::kCommitted);
+  wait_for_outcome(undecided);
+}
+
+TEST_F(StorageLimitTest, ArchivedEntriesAreDroppedBeforeUnarchivedOnes) {
+  crash(select_storage({5}));
+  increment_slowly(400);
+  StorageNode& node = get_cluster().find_storage(kObservedNode)->storage_node;
+  const Snapshot archived = node.get_status().applied;
+  node.set_archived_entries(archived);
+  commit(kWriterB, plan_increment({kZ}));
+  increment_slowly(50);
+
+  EXPECT_LE(node.get_status().log_bytes, kRetentionBytes);
+  const Slot slot = get_slot(kWriterB);
+  EXPECT_LE(node.get_logs().find_entries(slot)->get_base().position.index, archived[slot]);
+  node.set_archived_entries(make_unbounded_snapshot());
+}
+
+class WalLimitTest : public StorageLimitTest {
+  void adjust_options(ClusterOptions& options) override {
+    StorageLimitTest::adjust_options(options);
+    options.storage.wal_file_bytes = kRetentionBytes;
+  }
+};
+
+TEST_F(WalLimitTest, PaddingCountsAgainstTheRetention) {
+  crash(select_storage({5}));
+  increment_slowly(400);
+  EXPECT_LE(get_cluster().get_device(kObservedNode).image.files.size(), 8);
+}
+
+using SnapshotLimitTest = Scenario;
+
+TEST_F(SnapshotLimitTest, HistoryOfABusyPageStaysBoundedWithManySnapshotsAndADeadWriter) {
+  constexpr std::int64_t kUpdateCount = 8000;
+  std::deque<Waiter> resumptions(300);
+  for (Waiter& resumption : resumptions) {
+    const auto wait = [&](RecordingTransaction& /*transaction*/) -> Result<void> {
+      resumption.wait();
+      return {};
+    };
+    start(kWriterA, {.body = wait, .is_one_shot = false});
+    commit(kWriterB, plan_increment({kZ}));
+    run_for(5ms);
+  }
+  crash({kWriterC});
+  run_for(6s);
+  for (std::int64_t count = 1; count <= kUpdateCount; ++count) {
+    const TransactionRecord& update = start(kWriterB, plan_increment({kX}));
+    if (count % 100 != 0) continue;
+    wait_for_outcome(update);
+    run_for(100ms);
+  }
+
+  std::int64_t revision_count = 0;
+  const std::string key = make_store_key(KeyKind::kPage, get_initial_tree(0, kX));
+  for (const auto& value :
+       get_cluster().get_device(kObservedNode).image.store_entries.at(key).values) {
+    for_each_revision(value, [&](const PageRevision& /*revision*/) { ++revision_count; });
+  }
+  EXPECT_LT(revision_count, 3 * kUpdateCount / 4);
+  std::ranges::for_each(resumptions, [](Waiter& resumption) { resumption.notify(); });
+  run_for(1s);
+}
+
+}  // namespace
+}  // namespace quorate::simulation
