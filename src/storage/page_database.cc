@@ -16,6 +16,15 @@ constexpr std::size_t kMaxUnlistedRunCount = std::size_t{1} << 20U;
 constexpr std::ptrdiff_t kPrefetchDistance = 16;
 constexpr std::size_t kPrefetchedRevisionBytes = 2 * kCacheLineBytes;
 
+// No segment has this page. Each checkpoint lists the next version of it in the directory, so a gap
+// shows a batch that the store has lost together with its own directory entries (D1).
+constexpr PageId kCheckpointCounterPage = get_first_page(kMaxSegmentCount);
+
+bool is_key_lost(const std::vector<KeyInterval>& lost_keys, std::string_view key) {
+  return std::ranges::any_of(
+      lost_keys, [&](const KeyInterval& keys) { return keys.first <= key && key <= keys.last; });
+}
+
 Failure make_closed_error() {
   return make_error(ErrorCode::kUnavailable, "the page store is not open");
 }
@@ -101,10 +110,13 @@ void PageDatabase::open() {
 }
 
 void PageDatabase::read_checkpoint(std::vector<KeyInterval> lost_keys) {
-  const auto read = [](KeyValueStore::Reader& reader) {
+  const auto numbers = std::make_shared<VersionRuns>();
+  const auto read = [numbers](KeyValueStore::Reader& reader) -> Result<Checkpoint> {
+    const std::string key = make_store_key(KeyKind::kBucket, kCheckpointCounterPage);
+    decode_bucket(kCheckpointCounterPage, TRY(reader.read(key)), *numbers);
     return reader.read(std::string(kCheckpointKey)).and_then(decode_checkpoint);
   };
-  auto finish = [this, lost_keys = std::move(lost_keys)](Result<Checkpoint> checkpoint) {
+  auto finish = [this, numbers, lost_keys = std::move(lost_keys)](Result<Checkpoint> checkpoint) {
     if (!checkpoint) {
       retry_open(checkpoint.error());
       return;
@@ -116,15 +128,27 @@ void PageDatabase::read_checkpoint(std::vector<KeyInterval> lost_keys) {
       }
     }
     has_lost_keys_ = !lost_keys.empty();
-    has_lost_checkpoint_ = std::ranges::any_of(lost_keys, [](const KeyInterval& keys) {
-      return keys.first <= kCheckpointKey && kCheckpointKey <= keys.last;
-    });
+    has_lost_checkpoint_ = is_key_lost(lost_keys, kCheckpointKey);
+    check_checkpoint_numbers(std::move(*numbers), lost_keys);
     may_have_quarantine_ = true;
     open_error_.clear();
     is_open_ = true;
     on_open_();
   };
   query_store<Checkpoint>(store_, read, std::move(finish));
+}
+
+void PageDatabase::check_checkpoint_numbers(VersionRuns runs,
+                                            const std::vector<KeyInterval>& lost_keys) {
+  normalize_runs(runs);
+  checkpoint_number_ = runs.empty() ? 0 : runs.back().last;
+  lacks_checkpoint_numbers_ = !runs.empty() && runs.back().first > 1;
+  std::erase_if(unlisted_runs_,
+                [](const VersionRun& run) { return run.page == kCheckpointCounterPage; });
+  if (lacks_checkpoint_numbers_ &&
+      !is_key_lost(lost_keys, make_store_key(KeyKind::kBucket, kCheckpointCounterPage))) {
+    add_damage({PageId::kNone, kLastPage}, "may lack the versions of a lost checkpoint");
+  }
 }
 
 void PageDatabase::retry_open(const Error& error) {
@@ -196,6 +220,11 @@ void PageDatabase::run_write(BatchFiller fill, Completion<void> completion) {
 }
 
 void PageDatabase::clear_quarantine() {
+  // The lost keys must explain the gap in the checkpoint numbers until a checkpoint has filled it.
+  if (damage_.get_range_count() == 0 && lacks_checkpoint_numbers_) {
+    append_run(unlisted_runs_, {kCheckpointCounterPage, 1, checkpoint_number_});
+    return;
+  }
   if (damage_.get_range_count() > 0 || !std::exchange(may_have_quarantine_, false)) return;
   run_operation<void>(
       [this](const Result<void>& result) {
@@ -207,16 +236,24 @@ void PageDatabase::clear_quarantine() {
 
 void PageDatabase::write_checkpoint(std::shared_ptr<const RedoBuffer> redo,
                                     const Checkpoint& checkpoint, Completion<void> completion) {
+  const bool fills_gap =
+      std::ranges::count(unlisted_runs_, kCheckpointCounterPage, &VersionRun::page) > 0;
+  unlisted_runs_.push_back(
+      {kCheckpointCounterPage, checkpoint_number_ + 1, checkpoint_number_ + 1});
   auto fill = [redo = std::move(redo), checkpoint, runs = std::exchange(unlisted_runs_, {})](
                   KeyValueStore::Batch& batch, DirectoryCache& cache) mutable {
     batch.put(kCheckpointKey, encode_checkpoint(checkpoint));
     write_redo(batch, cache, *redo, std::move(runs));
   };
-  run_write(std::move(fill),
-            [this, checkpoint, completion = std::move(completion)](Result<void> result) mutable {
-              if (result) checkpoint_ = checkpoint;
-              completion(std::move(result));
-            });
+  run_write(std::move(fill), [this, checkpoint, fills_gap,
+                              completion = std::move(completion)](Result<void> result) mutable {
+    if (result) {
+      checkpoint_ = checkpoint;
+      ++checkpoint_number_;
+      if (fills_gap) lacks_checkpoint_numbers_ = false;
+    }
+    completion(std::move(result));
+  });
 }
 
 void PageDatabase::import_pages(std::vector<CopiedPage> pages, Completion<void> completion) {

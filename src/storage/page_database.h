@@ -98,6 +98,8 @@ class PageDatabase {
   };
 
   void read_checkpoint(std::vector<KeyInterval> lost_keys);
+  // Takes every page for damaged if `runs` lack a checkpoint that lost_keys do not explain.
+  void check_checkpoint_numbers(VersionRuns runs, const std::vector<KeyInterval>& lost_keys);
   void retry_open(const Error& error);
   void add_damage(PageRange pages, std::string_view cause);
   // An error of consume is not one of the store, so it is ignored here.
@@ -126,6 +128,9 @@ class PageDatabase {
   bool has_lost_keys_ = false;
   bool has_lost_checkpoint_ = false;
   bool may_have_quarantine_ = false;
+  // The number of the last checkpoint. See kCheckpointCounterPage.
+  PageVersion checkpoint_number_ = 0;
+  bool lacks_checkpoint_numbers_ = false;
   VersionRuns unlisted_runs_;
   // Keeps a writer's retries from repeating a log line.
   PageId last_invalid_page_ = PageId::kNone;
