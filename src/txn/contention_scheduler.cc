@@ -52,25 +52,45 @@ std::unique_ptr<ContentionScheduler::Ticket> ContentionScheduler::enqueue(Reques
   ticket->turn_duration_ = request.turn_duration;
   ticket->deadline_ = writer_.get_context().get_time() + request.wait_timeout;
   CHECK(tickets_.emplace(request.priority, ticket.get()).second);
+  join_queues(*ticket, ticket->pages_);
+  return ticket;
+}
 
+void ContentionScheduler::extend_ticket(Ticket& ticket, std::span<const PageId> pages,
+                                        Duration wait_timeout) {
+  CHECK(ticket.kind_ == TurnKind::kExclusive);
+  if (ticket.state_ != Ticket::State::kGranted) return;
+  PROBE("contention.extended_ticket");
+  for (const PageId page : ticket.pages_) {
+    PageQueue& queue = queues_.at(page);
+    --queue.granted_count;
+    queue.holder.reset();
+  }
+  ticket.state_ = Ticket::State::kWaiting;
+  ticket.deadline_ = writer_.get_context().get_time() + wait_timeout + ticket.turn_duration_;
+  std::ranges::copy(pages, std::back_inserter(ticket.pages_));
+  join_queues(ticket, pages);
+}
+
+void ContentionScheduler::join_queues(const Ticket& ticket, std::span<const PageId> pages) {
   const std::uint64_t now = writer_.get_context().get_tick_count();
-  const std::size_t interval_ticks = (ticket->pages_.size() + kClaimsPerTick - 1) / kClaimsPerTick;
-  for (std::size_t index = 0; index < ticket->pages_.size(); ++index) {
-    const PageId page = ticket->pages_[index];
+  const std::size_t interval_ticks = (pages.size() + kClaimsPerTick - 1) / kClaimsPerTick;
+  for (std::size_t index = 0; index < pages.size(); ++index) {
+    const PageId page = pages[index];
     PageQueue& queue = queues_[page];
     const bool was_unclaimed = queue.priorities.empty();
     // During a turn, the replicas may have passed the page on to an older claim.
     const bool is_first_write =
-        !std::ranges::binary_search(ticket->validated_pages_, page) && queue.write_count++ == 0;
+        !std::ranges::binary_search(ticket.validated_pages_, page) && queue.write_count++ == 0;
     if (queue.priorities.empty() || queue.granted_count > 0 || is_first_write)
       replace_claim(page, queue);
     if (!queue.pin || !queue.pin->has_pages()) {
       queue.pin.emplace(writer_.get_reader().create_pins()).pin_page(page);
     }
-    if (queue.priorities.insert(request.priority).first == queue.priorities.begin()) {
+    if (queue.priorities.insert(ticket.priority_).first == queue.priorities.begin()) {
       changed_claims_.insert(page);
     }
-    if (request.kind == TurnKind::kExclusive) queue.exclusive_priorities.insert(request.priority);
+    if (ticket.kind_ == TurnKind::kExclusive) queue.exclusive_priorities.insert(ticket.priority_);
     if (was_unclaimed || interval_ticks < queue.visit_interval_ticks) {
       queue.visit_interval_ticks = interval_ticks;
       const std::size_t delay_ticks = index / kClaimsPerTick;
@@ -79,7 +99,6 @@ std::unique_ptr<ContentionScheduler::Ticket> ContentionScheduler::enqueue(Reques
     }
   }
   run_queues_.request();
-  return ticket;
 }
 
 void ContentionScheduler::record_lost_vote(PageId page) {
@@ -128,7 +147,7 @@ std::vector<PageId> ContentionScheduler::find_blocked_pages(const WriteSet& writ
   std::vector<PageId> pages;
   for (const PageAccess& access : write_set.pages) {
     const auto queue = queues_.find(access.page);
-    if (queue != queues_.end() && is_blocked(queue->second, write_set.priority)) {
+    if (queue != queues_.end() && is_blocked(queue->second, write_set.priority, access.kind)) {
       pages.push_back(access.page);
     }
   }
@@ -147,13 +166,15 @@ std::vector<PageId> ContentionScheduler::find_blocked_pages(const WriteSet& writ
 bool ContentionScheduler::has_held_page(const WriteSet& write_set) const {
   return std::ranges::any_of(write_set.pages, [&](const PageAccess& access) {
     const auto queue = queues_.find(access.page);
-    return queue != queues_.end() &&
+    return access.kind != RecordKind::kRead && queue != queues_.end() &&
            queue->second.holder.value_or(write_set.priority) != write_set.priority;
   });
 }
 
-bool ContentionScheduler::is_blocked(const PageQueue& queue, Priority priority) const {
-  if (queue.holder) return *queue.holder != priority;
+bool ContentionScheduler::is_blocked(const PageQueue& queue, Priority priority,
+                                     RecordKind kind) const {
+  // A validation on the holder's writer costs it nothing, and may be its own lock request.
+  if (queue.holder) return *queue.holder != priority && kind != RecordKind::kRead;
   if (queue.granted_count > 0) return false;
   // A transaction that passes a waiting shared one costs it nothing, because they form a chain. If
   // it queued instead, the queue of a busy page would never empty.

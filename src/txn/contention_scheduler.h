@@ -76,6 +76,10 @@ class ContentionScheduler {
   // Requires that no other ticket has the same priority.
   std::unique_ptr<Ticket> enqueue(Request request);
 
+  // Makes an exclusive ticket that has its turn wait for pages too, and keeps its claims. Requires
+  // that pages are distinct and not among its own.
+  void extend_ticket(Ticket& ticket, std::span<const PageId> pages, Duration wait_timeout);
+
   // Makes transactions queue for page until the replicas have said whether it is still contended.
   void record_lost_vote(PageId page);
 
@@ -112,10 +116,11 @@ class ContentionScheduler {
     std::optional<PagePins> pin;
   };
 
-  [[nodiscard]] bool is_blocked(const PageQueue& queue, Priority priority) const;
+  [[nodiscard]] bool is_blocked(const PageQueue& queue, Priority priority, RecordKind kind) const;
   [[nodiscard]] bool has_page_turn(PageId page, const PageQueue& queue) const;
   // Starts the speculations that ticket needs, and returns whether it can be granted.
   [[nodiscard]] bool prepare_turn(Ticket& ticket);
+  void join_queues(const Ticket& ticket, std::span<const PageId> pages);
   void grant(Ticket& ticket);
   void remove(Ticket& ticket);
   // Discards the notices of the page and asks for new ones.

@@ -23,6 +23,19 @@ constexpr Duration kPollIntervalPerBlocker = 500us;
 constexpr std::size_t kMaxCountedBlockers = 32;
 constexpr Duration kMaxPollInterval = 25ms;
 constexpr int kPollBackoffDivisor = 8;
+constexpr std::uint64_t kMaxEstimatedBlockers = 2000;
+
+// Beyond kMaxCountedBlockers, the positions give the distance to the front. Thousands of waiters
+// would otherwise leave the holder no processor time.
+Duration choose_poll_interval(const LockRequest& request, std::span<const LockRequest> blockers,
+                              Duration time_since_progress) {
+  const std::uint64_t distance =
+      blockers.size() < kMaxCountedBlockers ? 0 : estimate_distance(blockers.front(), request);
+  return std::max(
+      kPollIntervalPerBlocker * static_cast<int>(std::min(distance, kMaxEstimatedBlockers)),
+      std::min(kMaxPollInterval, kPollIntervalPerBlocker * std::ssize(blockers) +
+                                     time_since_progress / kPollBackoffDivisor));
+}
 
 Result<void> erase_requests(TransactionRunner& runner, std::span<const LockRequest> requests) {
   while (!requests.empty()) {
@@ -99,7 +112,7 @@ Result<LockManager::RequestState> LockManager::add_request(Transaction& transact
       (options.precondition && !TRY((*options.precondition)(transaction)))) {
     return RequestState::kRefused;
   }
-  TRY(read_lock_queue(transaction, request.name, ReadMode::kValidated));
+  TRY(validate_lock_queue(transaction, request.name));
   for (const LockRequest& expired : expired_requests) {
     TRY(erase_lock_request(transaction, expired));
   }
@@ -139,8 +152,7 @@ Result<void> LockManager::wait_for_grant(TransactionRunner& runner, const LockRe
     if (std::exchange(front_position, blockers[0].position) != blockers[0].position) {
       progress_time = now;
     }
-    sleep_fiber(std::min(kMaxPollInterval, kPollIntervalPerBlocker * std::ssize(blockers) +
-                                               (now - progress_time) / kPollBackoffDivisor));
+    sleep_fiber(choose_poll_interval(request, blockers, now - progress_time));
   }
 }
 

@@ -25,6 +25,10 @@ TreeId get_lock_tree(const LockName& name) {
   return get_lock_tree(compute_checksum(encode(name)) % kLockTreeCount);
 }
 
+KeyRange get_queue_range(const LockName& name) {
+  return {encode(name), encode(name) + '\xff'};
+}
+
 std::string make_request_key(const LockRequest& request) {
   return fmt::format("{}{:016x}{}{}", encode(request.name), request.position,
                      encode(request.owner.writer_epoch), encode(request.serial_number));
@@ -64,12 +68,24 @@ struct WaitGraph {
 
 Result<LockQueue> read_lock_queue(Transaction& transaction, const LockName& name, ReadMode mode) {
   LockQueue queue;
-  TRY(scan_requests(transaction, get_lock_tree(name), {encode(name), encode(name) + '\xff'}, mode,
+  TRY(scan_requests(transaction, get_lock_tree(name), get_queue_range(name), mode,
                     [&](const LockRequest& request) {
                       queue.push_back(request);
                       return true;
                     }));
   return queue;
+}
+
+Result<void> validate_lock_queue(Transaction& transaction, const LockName& name) {
+  const std::unique_ptr<Cursor> cursor = transaction.scan(
+      get_lock_tree(name), get_queue_range(name), ScanDirection::kForward, ReadMode::kValidated);
+  while (TRY(cursor->advance())) {
+  }
+  return {};
+}
+
+std::uint64_t estimate_distance(const LockRequest& earlier, const LockRequest& later) {
+  return (later.position - earlier.position) / kPositionStep;
 }
 
 Result<std::vector<LockQueue>> read_all_lock_queues(Transaction& transaction) {

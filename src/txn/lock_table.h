@@ -58,6 +58,7 @@ struct LockRequest {
 using LockQueue = std::vector<LockRequest>;
 
 Result<LockQueue> read_lock_queue(Transaction& transaction, const LockName& name, ReadMode mode);
+Result<void> validate_lock_queue(Transaction& transaction, const LockName& name);
 Result<std::vector<LockQueue>> read_all_lock_queues(Transaction& transaction);
 
 // Returns the first max_count requests for which the stored request waits.
@@ -80,5 +81,8 @@ Result<void> erase_lock_request(Transaction& transaction, const LockRequest& req
 // Returns whether owner must give up its request to end a deadlock. Of the owners on a cycle of
 // waits, that is the greatest that holds a lock.
 [[nodiscard]] bool is_deadlock_victim(std::span<const LockQueue> queues, const LockOwner& owner);
+
+// Returns about how many requests were appended to their queue after earlier, up to later.
+[[nodiscard]] std::uint64_t estimate_distance(const LockRequest& earlier, const LockRequest& later);
 
 }  // namespace quorate

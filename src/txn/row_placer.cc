@@ -25,6 +25,12 @@ bool writes_leaf(const KeyRead& read, const RowBuffer& writes) {
   return write.value || write.previous == nullptr;
 }
 
+// Returns whether the transaction can lose on the leaves of read.
+bool is_checked(const KeyRead& read) {
+  return read.on_leaf_conflict == kFail ||
+         (read.mode == ReadMode::kValidated && read.kind != KeyRead::Kind::kPresence);
+}
+
 // Separates a row from those that concurrent transactions have written, so that they share no page.
 Result<void> isolate_row(const KeyRead& read, PageTransaction& target) {
   if (read.has_same_leaves(target.get_view())) return {};
@@ -217,18 +223,30 @@ Failure RowPlacer::record_conflict(AbortCause cause) {
   return make_conflict_error("a change of the schema or of the writer's epoch");
 }
 
-WriteSet RowPlacer::list_checked_leaves() const {
-  absl::btree_map<PageId, TreeId> trees = {{conflict_->reason.page, conflict_->tree}};
+void RowPlacer::record_first_changed_leaf() {
   for (const KeyRead& read : transaction_.get_reads()) {
+    if (!is_checked(read)) continue;
     for (const PageRead& leaf : read.leaves) {
-      if (read.on_leaf_conflict == kFail ||
-          (read.mode == ReadMode::kValidated && read.kind != KeyRead::Kind::kPresence))
-        trees[leaf.page] = read.tree;
+      if (writer_.get_reader().find_newest_version(leaf.page) > leaf.version) {
+        record_conflict(read.tree, leaf.page);
+        return;
+      }
+    }
+  }
+}
+
+WriteSet RowPlacer::list_checked_leaves() const {
+  absl::btree_map<PageId, PageAccess> accesses;
+  accesses[conflict_->reason.page] = {.page = conflict_->reason.page, .tree = conflict_->tree};
+  for (const KeyRead& read : transaction_.get_reads()) {
+    if (!is_checked(read)) continue;
+    for (const PageRead& leaf : read.leaves) {
+      accesses[leaf.page] = {.page = leaf.page, .tree = read.tree, .base_version = leaf.version};
     }
   }
   WriteSet leaves;
-  for (const auto& [page, tree] : trees) {
-    leaves.pages.push_back({.page = page, .tree = tree});
+  for (auto& [page, access] : accesses) {
+    leaves.pages.push_back(std::move(access));
   }
   return leaves;
 }

@@ -32,6 +32,10 @@ class RowPlacer {
   // The body of a one-shot transaction. Fails with kSerializationFailure after a conflict.
   Result<void> place_rows(PageTransaction& target);
 
+  // For a transaction that has failed without a placement: records a conflict on a leaf of
+  // list_checked_leaves that has a newer version, if there is one.
+  void record_first_changed_leaf();
+
   // Returns what made the last place_rows fail, if that was a conflict.
   [[nodiscard]] const std::optional<Conflict>& get_conflict() const { return conflict_; }
 

@@ -94,15 +94,19 @@ bool RowTransaction::has_buffered_work() {
          (writes_.get_write_count() > 0 || std::ranges::any_of(get_reads(), is_checked));
 }
 
-Result<void> RowTransaction::finish_execution() {
-  TRY(enforce_limits());
-  reads_.end_read();
-  TRY(pages_->apply_deferred_writes());
+void RowTransaction::mark_validated_reads() {
   if (pages_->validates_all_reads()) {
     for (KeyRead& read : reads_.get_reads_from(first_read_of_second_statement_)) {
       if (read.mode == ReadMode::kSnapshot) read.mode = ReadMode::kValidated;
     }
   }
+}
+
+Result<void> RowTransaction::finish_execution() {
+  TRY(enforce_limits());
+  reads_.end_read();
+  TRY(pages_->apply_deferred_writes());
+  mark_validated_reads();
   for (KeyRead& read : isolated_keys_.empty() ? std::span<KeyRead>() : reads_.get_reads_from(0)) {
     if (read.on_leaf_conflict == kFail && read.kind != KeyRead::Kind::kRange &&
         isolated_keys_.contains({read.tree, read.range.begin})) {

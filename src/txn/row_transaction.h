@@ -59,6 +59,9 @@ class RowTransaction final : public Transaction {
   }
   Result<void> check_for_interrupt() override { return pages_->check_for_interrupt(); }
 
+  // Gives kValidated to the plain reads that the commit validates.
+  void mark_validated_reads();
+
   // Ends the execution. Fails with kSerializationFailure if it is stale (W10). If that is still
   // unconfirmed afterwards, the vote round can confirm it.
   Result<void> finish_execution();

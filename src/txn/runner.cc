@@ -35,11 +35,31 @@ Runner::~Runner() {
 Result<void> Runner::run_one_shot(const TransactionOptions& options, Body body) {
   Monitor& monitor = writer_.get_monitor();
   const MonitorScope scope(monitor.is_shared() && !retry_state_.ticket ? nullptr : &monitor);
-  RetryState retry_state = take_retry_state(TurnKind::kShared);
+  // A replay leaves the rest of the state to the client's retry.
+  const bool is_replay = options.continues_transaction && retry_state_.retry_deadline;
+  RetryState retry_state = is_replay ? RetryState{.priority = retry_state_.priority,
+                                                  .ticket = std::move(retry_state_.ticket)}
+                                     : take_retry_state(TurnKind::kShared);
   retry_state.may_run_unlocked = monitor.is_shared();
   has_confirmed_failure_ = false;
-  return run_with_retries(options, retry_state,
-                          [&](PageTransaction& transaction) { return body(transaction); });
+  Result<void> result = run_with_retries(
+      options, retry_state, [&](PageTransaction& transaction) { return body(transaction); });
+  if (is_replay) {
+    retry_state_.retry_deadline =
+        result ? std::nullopt : std::optional(writer_.get_context().get_time() + kRetryWindow);
+  }
+  return result;
+}
+
+Result<void> Runner::confirm_reads(Transaction& transaction) {
+  auto* const pages = dynamic_cast<PageTransaction*>(&transaction);
+  if (pages == nullptr) return transaction.confirm_statement();
+  const MonitorScope lock = writer_.acquire_lock();
+  ReadView& view = pages->get_view();
+  if (view.is_speculative() || !TRY(wait_for_predecessors(view.get_predecessors()))) {
+    return view.request_restart();
+  }
+  return pages->get_freshness().can_move_view() ? pages->confirm_leaves() : Result<void>();
 }
 
 Result<void> Runner::run_with_precedence(TurnKind kind, PageBody body) {
@@ -84,12 +104,13 @@ Result<void> Runner::run_with_retries(TransactionOptions options, RetryState& re
     if (outcome.kind == kCommitted) return {};
     retry_state.follows_cascade = outcome.reason.cause == AbortCause::kPredecessorAborted;
     retry_state.has_restarted |= outcome.kind == kRestarted;
+    if (outcome.is_loss) ++retry_count;
     if (outcome.kind == kRestarted && ++restart_count >= kMaxRestartCount) {
       retry_state.kind = TurnKind::kExclusive;
     }
     if (outcome.kind == kUnconfirmed) TRY(fiber_.synchronize());
     if (outcome.kind == kAborted) {
-      if (outcome.reason.cause == AbortCause::kNoQuorum || retry_count++ == options.max_retries) {
+      if (outcome.reason.cause == AbortCause::kNoQuorum || retry_count++ >= options.max_retries) {
         return make_loss_error(outcome);
       }
       PROBE("txn.re_executed");
@@ -155,10 +176,11 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
   transaction.reset();
   writer_.get_monitor().allow_preemption();
   writer_.get_monitor().hold();
-  if (retry_state.may_run_unlocked && !retry_state.has_restarted && !is_long &&
-      !validate_or_rebase(prepared)) {
-    PROBE("txn.overtaken_by_thread");
-    return Outcome{.kind = Outcome::Kind::kRestarted};
+  if (retry_state.may_run_unlocked && !retry_state.has_restarted && !is_long) {
+    if (auto outcome =
+            validate_or_rebase(prepared, retry_state.duration, options.max_retries > 0)) {
+      return std::move(*outcome);
+    }
   }
   prepared.rebaser.reset();
   return try_commit(std::move(prepared), retry_state);
@@ -206,10 +228,25 @@ Result<void> Runner::execute_body(PageBody body, PageTransaction& transaction,
   return result;
 }
 
-bool Runner::validate_or_rebase(PreparedAttempt& prepared) const {
-  if (prepared.abort_cause) return false;
-  return !writer_.get_pipeline().validate_write_set(*prepared.attempt) ||
-         (prepared.rebaser && prepared.rebaser->try_rebase(writer_, *prepared.attempt));
+std::optional<Runner::Outcome> Runner::validate_or_rebase(PreparedAttempt& prepared,
+                                                          Duration duration, bool may_retry) const {
+  if (prepared.abort_cause) return Outcome{.kind = Outcome::Kind::kRestarted};
+  const std::optional<AbortReason> reason =
+      writer_.get_pipeline().validate_write_set(*prepared.attempt);
+  if (!reason) return std::nullopt;
+  // On one thread, a short execution would have followed its writer's attempt without a conflict.
+  const bool is_loss =
+      reason->conflicting_slot &&
+      (reason->conflicting_slot != writer_.get_slot() || duration > kMaxLockedDuration);
+  if (is_loss && !may_retry) {
+    return Outcome{
+        .kind = Outcome::Kind::kAborted, .write_set = prepared.attempt, .reason = *reason};
+  }
+  if (prepared.rebaser && prepared.rebaser->try_rebase(writer_, *prepared.attempt)) {
+    return std::nullopt;
+  }
+  PROBE("txn.overtaken_by_thread");
+  return Outcome{.kind = Outcome::Kind::kRestarted, .is_loss = is_loss};
 }
 
 }  // namespace quorate

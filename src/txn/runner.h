@@ -2,6 +2,7 @@
 
 #include "txn/bulk_turns.h"
 #include "txn/row_placer.h"
+#include "txn/split_tracker.h"
 #include "txn/transaction_manager.h"
 #include "txn/transaction_services.h"
 
@@ -21,6 +22,10 @@ class Runner final : public TransactionRunner {
   Result<std::unique_ptr<Transaction>> begin(const TransactionOptions& options) override;
   Result<void> commit(std::unique_ptr<Transaction> transaction) override;
   void release_turn() override;
+  void discard_retry_state() override;
+  void record_loss(Transaction& transaction) override;
+  void exclude_from_reservation(TreeId tree) override { unreserved_tree_ = tree; }
+  Result<void> confirm_reads(Transaction& transaction) override;
   Result<void> run_one_shot(const TransactionOptions& options, Body body) override;
   [[nodiscard]] bool has_confirmed_failure() const override { return has_confirmed_failure_; }
   Result<void> synchronize() override { return fiber_.synchronize(); }
@@ -47,6 +52,8 @@ class Runner final : public TransactionRunner {
   // Older than any waiting transaction.
   static constexpr Priority kPrecedence = Duration(std::chrono::hours(24)).count() * kSlotCount;
   static constexpr Duration kOneShotWaitTimeout = std::chrono::seconds(10);
+  static constexpr Duration kInteractiveWaitTimeout = std::chrono::seconds(1);
+  static constexpr Duration kRetryWindow = std::chrono::seconds(1);
 
   static bool consumes_queue(const WriteSet& write_set);
 
@@ -69,7 +76,13 @@ class Runner final : public TransactionRunner {
     std::vector<PageId> validated_pages;
     // Of a bulk placement, which queues for them too.
     std::vector<PageId> turn_pages;
+    // Of a large loser, whose next execution also uses the leaves that are split off meanwhile.
+    SplitTracker splits;
     std::unique_ptr<ContentionScheduler::Ticket> ticket;
+    // It has had a turn in which other writers could validate its pages.
+    bool has_admitted_readers = false;
+    // Of an interactive transaction, whose snapshot may be later.
+    MonotonicTime start_time;
     // How long its last execution took.
     Duration duration{};
     // Its priority has been raised, because it is long.
@@ -96,6 +109,8 @@ class Runner final : public TransactionRunner {
     std::shared_ptr<const WriteSet> write_set;
     AbortReason reason;
     std::vector<PageId> blocked_pages;
+    // It is kRestarted, but counts against TransactionOptions::max_retries.
+    bool is_loss = false;
 
     // Returns blocked_pages, or the page of a conflict. Empty after any other abort.
     [[nodiscard]] std::vector<PageId> get_lost_pages() const;
@@ -111,16 +126,24 @@ class Runner final : public TransactionRunner {
                                    PageBody body, OpenSnapshot snapshot);
   Result<void> execute_body(PageBody body, PageTransaction& transaction,
                             const RetryState& retry_state);
-  // Returns false if another thread has overtaken the execution.
-  [[nodiscard]] bool validate_or_rebase(PreparedAttempt& prepared) const;
+  // For an execution that ran without the writer's lock. Returns nullopt if it may be submitted.
+  [[nodiscard]] std::optional<Outcome> validate_or_rebase(PreparedAttempt& prepared,
+                                                          Duration duration, bool may_retry) const;
   Result<Outcome> commit_pages(PreparedAttempt prepared, RetryState& retry_state,
                                std::uint32_t max_retries);
   Result<Outcome> commit_rows(RowTransaction& transaction, RetryState& retry_state);
 
-  // Prepares for the client's retry, and returns its error.
-  Failure record_interactive_loss(RowTransaction& rows, RetryState retry_state,
-                                  const Outcome& outcome);
+  static Outcome make_conflict_outcome(const RowPlacer& placer);
+  void record_duration(RowTransaction& rows, RetryState& retry_state) const;
+  // Prepares for the client's retry. Every loss of an interactive transaction ends here.
+  void record_interactive_loss(RowTransaction& rows, RetryState retry_state,
+                               const Outcome& outcome);
+  // Calls record_interactive_loss for a failure that names no page.
+  void record_outdated_reads(RowTransaction& rows, RetryState retry_state);
 
+  // Returns the state of the last interactive transaction.
+  RetryState take_current_state();
+  // Returns the state for a new transaction.
   RetryState take_retry_state(TurnKind kind);
 
   // After kCommitted, the fiber may no longer hold the writer's lock.
@@ -135,9 +158,9 @@ class Runner final : public TransactionRunner {
   void record_conflict(const Outcome& outcome);
   [[nodiscard]] bool can_follow_winner(const RetryState& retry_state, const Outcome& outcome) const;
   // Returns false if the outcome has no lost page.
-  static bool add_lost_pages(RetryState& retry_state, const Outcome& outcome);
+  bool add_lost_pages(RetryState& retry_state, const Outcome& outcome) const;
   void request_turn(RetryState& retry_state, Duration timeout);
-  Result<void> wait_for_turn(const RetryState& retry_state);
+  Result<void> wait_for_turn(RetryState& retry_state);
   [[nodiscard]] Failure make_loss_error(const Outcome& outcome) const;
 
   TransactionServices& services_;
@@ -148,6 +171,7 @@ class Runner final : public TransactionRunner {
   // Of the open interactive transaction, or left by a loser for the client's retry.
   RetryState retry_state_;
   bool has_confirmed_failure_ = false;
+  TreeId unreserved_tree_ = PageId::kNone;
   BulkTurnPolicy bulk_turn_policy_;
   // Of the client's last interactive loser.
   std::vector<PageId> last_lost_pages_;

@@ -10,8 +10,6 @@ namespace {
 
 using std::chrono_literals::operator""ms;
 
-constexpr Duration kInteractiveWaitTimeout = 1000ms;
-constexpr Duration kRetryWindow = 1000ms;
 // A bulk placement is expected to take as long as its transaction did, and at least this long.
 constexpr Duration kMinBulkDuration = 25ms;
 constexpr Duration kMaxIdleDuration = 500ms;
@@ -24,24 +22,38 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
   effective_options.is_strong |=
       options.requires_current_data && services_.sync_policy.should_synchronize();
   if (effective_options.is_strong) TRY(fiber_.synchronize());
-  RetryState retry_state = take_retry_state(TurnKind::kExclusive);
-  if (!retry_state.pages.empty()) request_turn(retry_state, kInteractiveWaitTimeout);
+  RetryState retry_state =
+      options.continues_transaction ? take_current_state() : take_retry_state(TurnKind::kExclusive);
+  if (!retry_state.pages.empty()) {
+    // Claims to validate exclude only writes. If the commit then loses, the next turn excludes all.
+    if (retry_state.is_long() && !std::exchange(retry_state.has_admitted_readers, true)) {
+      retry_state.validated_pages = retry_state.pages;
+    }
+    request_turn(retry_state, kInteractiveWaitTimeout);
+  }
   TRY(wait_for_turn(retry_state));
   TRY(fiber_.wait_until_available());
   retry_state_ = std::move(retry_state);
+  retry_state_.start_time = writer_.get_context().get_time();
   return std::make_unique<RowTransaction>(services_, fiber_, effective_options);
 }
 
 Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
   const MonitorScope lock = writer_.acquire_lock();
-  RetryState retry_state = std::exchange(retry_state_, {});
-  // Another transaction of this runner may have taken the state since begin.
-  if (retry_state.priority == 0) retry_state = take_retry_state(TurnKind::kExclusive);
+  RetryState retry_state = take_current_state();
   auto& rows = dynamic_cast<RowTransaction&>(*transaction);
-  TRY(rows.finish_execution());
-  const Outcome outcome = TRY(commit_rows(rows, retry_state));
-  if (outcome.kind == Outcome::Kind::kCommitted) return {};
-  return record_interactive_loss(rows, std::move(retry_state), outcome);
+  record_duration(rows, retry_state);
+  Result<Outcome> outcome = commit_rows(rows, retry_state);
+  if (!outcome) {
+    if (outcome.error()->code == ErrorCode::kSerializationFailure) {
+      writer_.get_monitor().hold();
+      record_outdated_reads(rows, std::move(retry_state));
+    }
+    return Failure(std::move(outcome.error()));
+  }
+  if (outcome->kind == Outcome::Kind::kCommitted) return {};
+  record_interactive_loss(rows, std::move(retry_state), *outcome);
+  return make_loss_error(*outcome);
 }
 
 void Runner::release_turn() {
@@ -50,35 +62,65 @@ void Runner::release_turn() {
   retry_state_.ticket.reset();
 }
 
-Failure Runner::record_interactive_loss(RowTransaction& rows, RetryState retry_state,
-                                        const Outcome& outcome) {
+void Runner::discard_retry_state() {
+  const MonitorScope lock = writer_.acquire_lock();
+  retry_state_ = take_retry_state(TurnKind::kExclusive);
+}
+
+void Runner::record_loss(Transaction& transaction) {
+  const MonitorScope lock = writer_.acquire_lock();
+  RetryState retry_state = take_current_state();
+  auto& rows = dynamic_cast<RowTransaction&>(transaction);
+  record_duration(rows, retry_state);
+  rows.mark_validated_reads();
+  record_outdated_reads(rows, std::move(retry_state));
+}
+
+// An idle client may be waiting for the transactions that its own turn delays, so idle time must
+// not lengthen its next turn without bound.
+void Runner::record_duration(RowTransaction& rows, RetryState& retry_state) const {
+  const PageTransaction& pages = rows.get_pages();
+  const Duration duration = writer_.get_context().get_time() - retry_state.start_time;
+  retry_state.duration = !retry_state.ticket || pages.is_long()
+                             ? duration
+                             : std::min(duration, std::max(retry_state.duration, kMaxIdleDuration));
+}
+
+Runner::Outcome Runner::make_conflict_outcome(const RowPlacer& placer) {
+  return {.kind = Outcome::Kind::kAborted,
+          .write_set = std::make_shared<WriteSet>(placer.list_checked_leaves()),
+          .reason = placer.get_conflict()->reason};
+}
+
+void Runner::record_outdated_reads(RowTransaction& rows, RetryState retry_state) {
+  RowPlacer placer(services_, rows);
+  placer.record_first_changed_leaf();
+  record_interactive_loss(rows, std::move(retry_state),
+                          placer.get_conflict() ? make_conflict_outcome(placer)
+                                                : Outcome{.kind = Outcome::Kind::kUnconfirmed});
+}
+
+void Runner::record_interactive_loss(RowTransaction& rows, RetryState retry_state,
+                                     const Outcome& outcome) {
   PROBE("txn.interactive_loss");
   if (!rows.has_buffered_work() && !retry_state.is_long()) record_conflict(outcome);
   // The client may retry late, on another connection or never, so no page is reserved until its
   // next transaction begins. Even then, one loss on a page that is not known to be hot is no reason
   // to.
   std::vector<PageId> lost_pages = outcome.get_lost_pages();
-  if (!rows.get_options().is_replayed &&
-      (std::exchange(retry_state.is_retry, true) || lost_pages == last_lost_pages_ ||
-       retry_state.is_long())) {
+  if (std::exchange(retry_state.is_retry, true) || lost_pages == last_lost_pages_ ||
+      retry_state.is_long()) {
     add_lost_pages(retry_state, outcome);
   }
   last_lost_pages_ = std::move(lost_pages);
   retry_state_ = std::move(retry_state);
   retry_state_.retry_deadline = writer_.get_context().get_time() + kRetryWindow;
-  return make_loss_error(outcome);
 }
 
 Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetryState& retry_state) {
-  PageTransaction& pages = transaction.get_pages();
-  // An idle client may be waiting for the transactions that its own turn delays, so idle time must
-  // not lengthen its next turn without bound.
-  const Duration duration = writer_.get_context().get_time() - pages.get_start_time();
-  retry_state.duration = !retry_state.ticket || pages.is_long()
-                             ? duration
-                             : std::min(duration, std::max(retry_state.duration, kMaxIdleDuration));
+  TRY(transaction.finish_execution());
   if (!transaction.has_buffered_work()) {
-    return commit_pages(TRY(pages.prepare_attempt()), retry_state,
+    return commit_pages(TRY(transaction.get_pages().prepare_attempt()), retry_state,
                         transaction.get_options().max_retries);
   }
   // The placement is a one-shot transaction, so it follows the writer's undecided attempts, and is
@@ -114,9 +156,7 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
   }
   retry_state.ticket = std::move(placement.ticket);
   if (!transaction.get_options().is_replayed && !retry_state.is_long()) placer.report_lost_leaves();
-  return Outcome{.kind = Outcome::Kind::kAborted,
-                 .write_set = std::make_shared<WriteSet>(placer.list_checked_leaves()),
-                 .reason = placer.get_conflict()->reason};
+  return make_conflict_outcome(placer);
 }
 
 // A vote can be lost to an attempt that only validates the page, or that loses too. As long as its

@@ -4,6 +4,7 @@
 
 #include "btree/contention_split.h"
 #include "txn/conflict_error.h"
+#include "txn/internal_trees.h"
 #include "txn/runner.h"
 
 namespace quorate {
@@ -21,11 +22,31 @@ constexpr Duration kMaxTurnDuration = std::chrono::minutes(2);
 // An execution of this length is too expensive to lose twice. Its retry claims all its pages, and
 // goes ahead even of the splits that the transactions behind it request.
 constexpr Duration kLongExecutionDuration = 1000ms;
+// A ticket is extended at most this often, by leaves that were split off during the wait.
+constexpr int kMaxTurnExtensionCount = 8;
+
+bool is_lock_tree(TreeId tree) {
+  return static_cast<std::uint64_t>(tree) - static_cast<std::uint64_t>(kFirstLockTree) <
+         kLockTreeCount;
+}
+
+void sort_and_deduplicate(std::vector<PageId>& pages) {
+  std::ranges::sort(pages);
+  pages.erase(std::ranges::unique(pages).begin(), pages.end());
+}
 
 }  // namespace
 
 bool Runner::RetryState::is_long() const {
   return duration >= kLongExecutionDuration;
+}
+
+Runner::RetryState Runner::take_current_state() {
+  if (retry_state_.priority != 0) return std::exchange(retry_state_, {});
+  // Another transaction of this runner has taken it.
+  return {.priority = services_.scheduler.make_priority(),
+          .kind = TurnKind::kExclusive,
+          .start_time = writer_.get_context().get_time()};
 }
 
 Runner::RetryState Runner::take_retry_state(TurnKind kind) {
@@ -48,7 +69,7 @@ bool Runner::consumes_queue(const WriteSet& write_set) {
          });
 }
 
-bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) {
+bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) const {
   const std::vector<PageId> lost_pages = outcome.get_lost_pages();
   if (lost_pages.empty()) return false;
   std::vector<PageId>& pages = retry_state.pages;
@@ -75,11 +96,17 @@ bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) {
         is_large || retry_state.is_long() || retry_state.loss_count > kMaxPartialLossCount;
     for (const PageAccess& access : outcome.write_set->pages) {
       if (access.kind == RecordKind::kRead && !claims_validated_pages) continue;
+      if (access.tree == unreserved_tree_ || (retry_state.is_long() && is_lock_tree(access.tree))) {
+        continue;
+      }
       if (!access.is_private && pages.size() < kMaxClaimedPageCount) pages.push_back(access.page);
     }
   }
-  std::ranges::sort(pages);
-  pages.erase(std::ranges::unique(pages).begin(), pages.end());
+  if ((is_large || retry_state.is_long()) && retry_state.kind == TurnKind::kExclusive &&
+      retry_state.turn_pages.empty() && pages.size() < kMaxClaimedPageCount) {
+    retry_state.splits = SplitTracker(*outcome.write_set);
+  }
+  sort_and_deduplicate(pages);
   retry_state.validated_pages.clear();
   std::ranges::copy_if(pages, std::back_inserter(retry_state.validated_pages), [&](PageId page) {
     const PageAccess* const access = outcome.write_set->find_access(page);
@@ -100,10 +127,21 @@ void Runner::request_turn(RetryState& retry_state, Duration timeout) {
        .turn_duration = std::min(2 * retry_state.duration + kTurnSlack, kMaxTurnDuration)});
 }
 
-Result<void> Runner::wait_for_turn(const RetryState& retry_state) {
+Result<void> Runner::wait_for_turn(RetryState& retry_state) {
   if (!retry_state.ticket) return {};
-  return fiber_.wait_interruptibly(retry_state.ticket->get_waiters(),
-                                   [&] { return !retry_state.ticket->is_waiting(); });
+  std::vector<PageId>& pages = retry_state.pages;
+  for (int extension_count = 0;; ++extension_count) {
+    TRY(fiber_.wait_interruptibly(retry_state.ticket->get_waiters(),
+                                  [&] { return !retry_state.ticket->is_waiting(); }));
+    if (retry_state.ticket->has_timed_out() || extension_count == kMaxTurnExtensionCount) return {};
+    std::vector<PageId> new_leaves = retry_state.splits.list_new_leaves(writer_, fiber_);
+    std::erase_if(new_leaves, [&](PageId leaf) { return std::ranges::binary_search(pages, leaf); });
+    if (new_leaves.empty()) return {};
+    sort_and_deduplicate(new_leaves);
+    services_.scheduler.extend_ticket(*retry_state.ticket, new_leaves, kInteractiveWaitTimeout);
+    std::ranges::copy(new_leaves, std::back_inserter(pages));
+    std::ranges::sort(pages);
+  }
 }
 
 Failure Runner::make_loss_error(const Outcome& outcome) const {

@@ -33,6 +33,9 @@ struct TransactionOptions {
   // The caller executes an interactive loser again, at once. So if all that it read is unchanged,
   // it commits even if concurrent transactions have written other rows of its leaves.
   bool is_replayed = false;
+  // It replaces the snapshot of the runner's last interactive transaction, or replays that one, and
+  // so keeps its priority and its right to a reservation.
+  bool continues_transaction = false;
 };
 
 // Runs the transactions of one client, one at a time, on the calling fiber. Failures:
@@ -55,6 +58,17 @@ class TransactionRunner {
   // Ends the reservation of pages that begin makes for the retry of a loser. Call when such a
   // transaction ends without a commit.
   virtual void release_turn() = 0;
+  // Like release_turn, for a transaction that has turned out not to be a retry.
+  virtual void discard_retry_state() = 0;
+  // Call before discarding an interactive transaction that has failed with kSerializationFailure.
+  virtual void record_loss(Transaction& transaction) = 0;
+  // Declares that a retry of the current transaction would not use tree, and must not reserve it.
+  virtual void exclude_from_reservation(TreeId tree) = 0;
+
+  // Call before an effect that outlasts transaction, which is the open one or that of a running
+  // body. Fails with kSerializationFailure unless what the current statement has read is committed
+  // and as current as the options require.
+  virtual Result<void> confirm_reads(Transaction& transaction) = 0;
 
   // Executes body and commits it, or returns the failure of body. body may see undecided data and
   // may be executed many times, so it must withhold its output and discard that of earlier

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/context/changed_result_type.h"
 #include "txn/conflict_error.h"
 
 namespace quorate {
@@ -26,10 +27,16 @@ PreparedStatement::PreparedStatement(std::shared_ptr<ParsedStatement> statement,
       plan_(std::move(plan)),
       parameter_types_(plan_ ? plan_->plan->parameter_types : parsed_->get_declared_types()) {}
 
-Result<std::shared_ptr<CachedPlan>> PreparedStatement::get_current_plan(SessionContext& context) {
+Result<std::shared_ptr<CachedPlan>> PreparedStatement::get_current_plan(SessionContext& context,
+                                                                        bool may_change_columns) {
   if (plan_->catalog.get() == context.catalog &&
       plan_->search_path == context.get_session_search_path()) [[likely]] {
     return plan_;
+  }
+  // Planning again could give a literal such as 'today' another value.
+  if (!plan_->is_shareable && plan_->search_path == context.get_session_search_path()) {
+    if (auto reused = try_reuse_plan(*plan_, context.get_catalog()))
+      return plan_ = std::move(reused);
   }
   // Planning can suspend, and another session can then replace plan_.
   const std::shared_ptr<const CachedPlan> old_cached_plan = plan_;
@@ -51,7 +58,8 @@ Result<std::shared_ptr<CachedPlan>> PreparedStatement::get_current_plan(SessionC
                           [](const ResultColumn& left, const ResultColumn& right) {
                             return left.name == right.name && left.type == right.type;
                           })) {
-    return make_error(ErrorCode::kFeatureNotSupported, "cached plan must not change result type");
+    if (may_change_columns) return plan;
+    return make_error(ErrorCode::kFeatureNotSupported, "{}", kChangedResultTypeMessage);
   }
   // Other sessions can hold this statement only if plan_ is shareable.
   if (plan->is_shareable || !plan_->is_shareable) plan_ = plan;
@@ -78,6 +86,7 @@ Result<void> PreparedStatementSet::add_statement(std::string_view name,
     unnamed_ = std::move(statement);
     return {};
   }
+  if (unacknowledged_names_.contains(std::string(name))) remove_statement(name);
   if (!get_unshared_map().emplace(name, std::move(statement)).second) {
     return make_error(ErrorCode::kDuplicatePreparedStatement,
                       R"(prepared statement "{}" already exists)", name);
@@ -91,6 +100,14 @@ void PreparedStatementSet::remove_statement(std::string_view name) {
     unnamed_.reset();
   } else {
     get_unshared_map().erase(std::string(name));
+    unacknowledged_names_.erase(std::string(name));
+  }
+}
+
+void PreparedStatementSet::keep_unacknowledged_statements(const PreparedStatementSet& discarded) {
+  if (discarded.named_ == named_) return;
+  for (const auto& [name, statement] : *discarded.named_) {
+    if (get_unshared_map().emplace(name, statement).second) unacknowledged_names_.insert(name);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -27,8 +28,10 @@ class PreparedStatement {
   // Requires has_plan. Every later plan has the same parameter types and result columns.
   [[nodiscard]] std::shared_ptr<const Plan> get_latest_plan() const { return plan_->plan; }
 
-  // Returns the plan for the catalog of context. Requires has_plan.
-  Result<std::shared_ptr<CachedPlan>> get_current_plan(SessionContext& context);
+  // Returns the plan for the catalog of context. Requires has_plan. A plan with other result
+  // columns is an error unless may_change_columns is set, and never becomes the latest plan.
+  Result<std::shared_ptr<CachedPlan>> get_current_plan(SessionContext& context,
+                                                       bool may_change_columns = false);
 
  private:
   std::shared_ptr<ParsedStatement> parsed_;
@@ -54,7 +57,14 @@ class PreparedStatementSet {
   Result<void> add_statement(std::string_view name, std::shared_ptr<PreparedStatement> statement);
 
   void remove_statement(std::string_view name);
-  void remove_named_statements() { named_ = std::make_shared<Map>(); }
+  void remove_named_statements() {
+    named_ = std::make_shared<Map>();
+    unacknowledged_names_.clear();
+  }
+
+  // Adds the named statements that only discarded, the set of a discarded execution, has. The
+  // client has received no response for them, so it may either use them or prepare them again.
+  void keep_unacknowledged_statements(const PreparedStatementSet& discarded);
 
  private:
   using Map = PreparedStatementMap;
@@ -65,6 +75,7 @@ class PreparedStatementSet {
   SharedState* shared_;
   std::shared_ptr<PreparedStatement> unnamed_;
   std::shared_ptr<Map> named_ = std::make_shared<Map>();
+  std::set<std::string> unacknowledged_names_;
 };
 
 }  // namespace quorate

@@ -105,6 +105,10 @@ Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
   CounterLog& log =
       get_log(sequence, TRY(resolve_parameters(sequence, *TRY(get_newest_catalog()))));
   if (!TRY(log.repeat_assignment(position))) {
+    // No rollback undoes the assignment, so position must not come from undecided or stale rows.
+    if (context_.transaction_state.execution.has_read_tables) {
+      TRY(context_.runner->confirm_reads(*context_.transaction));
+    }
     TRY(context_.independent_runner->run_one_shot(
         {}, [&](Transaction& transaction) -> Result<void> {
           const SequenceParameters parameters =

@@ -97,7 +97,10 @@ SessionLocks& SessionContext::get_locks() {
 }
 
 void SessionContext::set_catalog(std::shared_ptr<const Catalog> new_catalog) {
-  if (new_catalog != catalog_) evaluation.character_type = get_character_type(*new_catalog);
+  if (new_catalog != catalog_) {
+    evaluation.character_type = get_character_type(*new_catalog);
+    settings.set_superuser(is_superuser(*new_catalog, role_id));
+  }
   catalog_ = std::move(new_catalog);
   catalog = catalog_.get();
 }

@@ -50,6 +50,11 @@ Result<bool> SessionLocks::acquire_advisory_lock(const LockName& name, LockMode 
                                                  LockScope scope, bool is_conditional) {
   const LockKey key(name, mode);
   const bool is_new = !locks_.contains(key);
+  // The holder may be waiting for the pages of this retry, whose next snapshot reserves them again.
+  if (const ExecutionState& execution = context_.transaction_state.execution;
+      is_new && !is_conditional && !execution.has_read_tables && !execution.has_writing_statement) {
+    context_.runner->release_turn();
+  }
   HeldLock* const lock = TRY(acquire_lock(key, {.is_conditional = is_conditional}));
   // A replay would repeat the acquisition, or make one that was refused.
   if (scope == LockScope::kSession && !context_.is_one_shot()) {

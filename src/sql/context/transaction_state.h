@@ -75,6 +75,8 @@ struct TransactionState {
   bool has_only_queries = false;
   // Likewise, and there is only one. Its snapshot is then neither confirmed (W10) nor renewed.
   bool is_single_query = false;
+  // A statement or the commit has failed with kSerializationFailure.
+  bool has_lost = false;
   // How often it has started over as a one-shot transaction, for a snapshot that follows a lock.
   std::uint8_t lock_restart_count = 0;
   // A transaction that changes these after taking its snapshot is never executed again.

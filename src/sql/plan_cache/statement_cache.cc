@@ -1,6 +1,7 @@
 #include "sql/plan_cache/statement_cache.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/hash/hash.h>
 
 #include <algorithm>
 
@@ -63,6 +64,17 @@ StatementEffect classify_statement(const ast::Statement& statement) {
       statement.body);
 }
 
+std::uint64_t compute_fingerprint(const Plan& plan) {
+  std::uint64_t fingerprint = absl::HashOf(plan.is_writing);
+  for (const RelationAccess& access : plan.accesses) {
+    fingerprint = absl::HashOf(fingerprint, access.id, access.command);
+  }
+  for (const ResultColumn& column : plan.columns) {
+    fingerprint = absl::HashOf(fingerprint, column.name);
+  }
+  return fingerprint;
+}
+
 template <typename... Bodies>
 bool is_any_utility(const ParsedStatement& statement) {
   return ((statement.find_utility<Bodies>() != nullptr) || ...);
@@ -105,6 +117,19 @@ StatementKind classify_plan(const Plan& plan) {
   std::ranges::for_each(plan.subqueries, find_lock);
   std::ranges::for_each(plan.common_tables, find_lock, &plan::CommonTable::query);
   return has_lock ? StatementKind::kLocking : StatementKind::kWrite;
+}
+
+std::shared_ptr<CachedPlan> try_reuse_plan(const CachedPlan& plan,
+                                           const std::shared_ptr<const Catalog>& catalog) {
+  if (!catalog->shares_dependencies(*plan.catalog, *plan.dependencies)) return nullptr;
+  // The executions are not kept, because they also depend on the foreign keys of other tables.
+  return std::make_shared<CachedPlan>(CachedPlan{.catalog = catalog,
+                                                 .plan = plan.plan,
+                                                 .search_path = plan.search_path,
+                                                 .dependencies = plan.dependencies,
+                                                 .kind = plan.kind,
+                                                 .fingerprint = plan.fingerprint,
+                                                 .is_shareable = plan.is_shareable});
 }
 
 ExecutionLease::ExecutionLease(std::shared_ptr<CachedPlan> plan) : plan_(std::move(plan)) {
@@ -161,13 +186,8 @@ Result<std::shared_ptr<CachedPlan>> ParsedStatement::get_plan(
     plan_ = entry ? entry.mapped() : nullptr;
   }
   if (plan_ && plan_->catalog == catalog) return plan_;
-  if (plan_ && catalog->shares_dependencies(*plan_->catalog, *plan_->dependencies)) {
-    // The executions are not kept, because they also depend on the foreign keys of other tables.
-    plan_ = std::make_shared<CachedPlan>(catalog, plan_->plan, plan_->search_path,
-                                         plan_->dependencies, plan_->kind);
-    return plan_;
-  }
-  std::shared_ptr<CachedPlan> plan = TRY(create_plan(context, catalog, declared_types_));
+  std::shared_ptr<CachedPlan> plan = plan_ ? try_reuse_plan(*plan_, catalog) : nullptr;
+  if (!plan) plan = TRY(create_plan(context, catalog, declared_types_));
   if (plan->is_shareable) plan_ = plan;
   return plan;
 }
@@ -195,6 +215,7 @@ Result<std::shared_ptr<CachedPlan>> ParsedStatement::create_plan(
     cached->plan = TRY(plan_query(*query, context, parameter_types));
   }
   cached->kind = classify_plan(*cached->plan);
+  cached->fingerprint = compute_fingerprint(*cached->plan);
   cached->is_shareable = context.evaluation.session_dependent_input_count == input_count;
   return cached;
 }

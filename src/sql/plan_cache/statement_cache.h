@@ -39,12 +39,18 @@ struct CachedPlan {
   // What planning has read of catalog.
   std::shared_ptr<const CatalogDependencies> dependencies;
   StatementKind kind = StatementKind::kRead;
+  // Equal for statements that differ only in their literals.
+  std::uint64_t fingerprint = 0;
   std::vector<std::unique_ptr<Execution>> idle_executions;
   // False if a literal, such as 'today', has the value that it had for one session at one time.
   bool is_shareable = true;
 };
 
 StatementKind classify_plan(const Plan& plan);
+
+// Returns plan for catalog, or nullptr if anything that its planning has read differs there.
+std::shared_ptr<CachedPlan> try_reuse_plan(const CachedPlan& plan,
+                                           const std::shared_ptr<const Catalog>& catalog);
 
 // Borrows an execution of a plan, and closes it on destruction.
 class ExecutionLease {
@@ -88,6 +94,10 @@ class ParsedStatement {
   // Returns whether a transaction can be replayed after this statement has succeeded.
   [[nodiscard]] bool is_replayable() const;
 
+  [[nodiscard]] bool is_query() const {
+    return syntax_ && std::holds_alternative<ast::QueryPointer>(syntax_->body);
+  }
+
   // True for queries, EXPLAIN and DECLARE CURSOR.
   [[nodiscard]] bool has_plan() const;
 
@@ -97,6 +107,8 @@ class ParsedStatement {
   Result<std::shared_ptr<CachedPlan>> create_plan(StatementContext& context,
                                                   const std::shared_ptr<const Catalog>& catalog,
                                                   std::span<const Type> parameter_types) const;
+
+  void release_plan() { plan_.reset(); }
 
   // For PreparedStatement::create.
   std::weak_ptr<PreparedStatement> latest_preparation;

@@ -2,6 +2,7 @@
 
 #include "base/prefetch.h"
 #include "runtime/fiber.h"
+#include "runtime/time_slice.h"
 #include "types/utf8.h"
 
 namespace quorate {
@@ -9,6 +10,11 @@ namespace {
 
 // Steps that read no page would otherwise never let other connections run.
 constexpr std::size_t kStepsPerTimeSlice = 1024;
+
+void yield_before_step(std::size_t step_index) {
+  if ((step_index + 1) % kStepsPerTimeSlice == 0) yield_fiber();
+  yield_if_slice_expired();
+}
 
 }  // namespace
 
@@ -42,6 +48,12 @@ StatementEffect Batch::get_effect(const ParsedStatement& statement) const {
   return statement.get_effect();
 }
 
+Result<void> Batch::plan_unprepared_query(Portal& portal) {
+  if (session_.context.is_one_shot() || !portal.statement->get_parsed().is_query()) return {};
+  session_.timer.start(session_.context.settings.get_values().statement_timeout);
+  return session_.executor.plan_portal(portal);
+}
+
 Result<void> Batch::start_portal(Portal& portal) {
   if (!is_reexecuting_) {
     session_.timer.start(session_.context.settings.get_values().statement_timeout);
@@ -60,6 +72,7 @@ Batch::Segment Batch::find_segment(std::size_t begin) {
   // A serializable result may be sent only after its reads are validated.
   bool needs_commit = session_.context.settings.is_serializable();
   for (std::size_t step_index = begin; step_index < step_count_; ++step_index) {
+    yield_before_step(step_index);
     const StatementEffect effect = inspect_step(step_index, step_index == begin);
     is_in_block = is_in_block || effect == StatementEffect::kBegin;
     needs_commit = needs_commit || effect == StatementEffect::kWrite;
@@ -97,7 +110,7 @@ Batch::Segment Batch::find_segment(std::size_t begin) {
 
 Result<void> Batch::execute_steps(std::size_t begin, std::size_t end) {
   for (std::size_t step_index = begin; step_index < end; ++step_index) {
-    if ((step_index + 1) % kStepsPerTimeSlice == 0) yield_fiber();
+    yield_before_step(step_index);
     TRY(execute_step(step_index));
     if (session_.context.transaction_state.execution.has_new_lock) [[unlikely]] {
       TRY(session_.transactions.handle_new_lock());
@@ -134,7 +147,9 @@ Result<void> Batch::execute_one_shot(std::size_t begin, std::size_t end) {
   if (result && end == step_count_) result = commit_implicit_transaction();
   // The responses before a failed step stand, as in PostgreSQL. Other failures are reported alone.
   if (!result && !(has_failed_step && session_.context.runner->has_confirmed_failure())) {
+    const PreparedStatementSet last_statements = session_.statements;
     discard_execution();
+    session_.statements.keep_unacknowledged_statements(last_statements);
   }
   // A failed COMMIT ends its block.
   if (!result && has_executed && !has_failed_step && end < step_count_)

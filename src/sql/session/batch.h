@@ -32,6 +32,10 @@ class Batch {
   // Declares that the inspected step may start a query, although its effect is kNone.
   void expect_further_query() { has_further_query_ = true; }
 
+  // Call for an unnamed portal that starts next, and whose columns the client does not know yet. A
+  // schema change since its preparation may then change them.
+  Result<void> plan_unprepared_query(Portal& portal);
+
   // Starts portal under the statement timeout.
   Result<void> start_portal(Portal& portal);
 

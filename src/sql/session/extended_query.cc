@@ -56,6 +56,9 @@ class ExtendedQuery final : public Batch {
 
   Result<void> execute_step(std::size_t step_index) override {
     TRY(sink_.flush_if_full());
+    const auto* parse =
+        step_index == 0 ? nullptr : std::get_if<ParseRequest>(&requests_[step_index - 1]);
+    follows_unnamed_parse_ = parse != nullptr && parse->statement_name.empty();
     later_requests_ = requests_.subspan(step_index + 1);
     return std::visit([this](const auto& request) { return execute_request(request); },
                       requests_[step_index]);
@@ -149,6 +152,10 @@ class ExtendedQuery final : public Batch {
     }
     if (must_start_at_bind(*portal->statement, request.portal_name)) {
       TRY(locate_failure(start_portal(*portal), *portal->statement->get_parsed().get_source()));
+    } else if (follows_unnamed_parse_ && request.statement_name.empty() &&
+               request.portal_name.empty() && is_executed_next("")) {
+      TRY(locate_failure(plan_unprepared_query(*portal),
+                         *portal->statement->get_parsed().get_source()));
     }
     sink_.add_acknowledgement(Acknowledgement::kBindComplete);
     return {};
@@ -166,9 +173,7 @@ class ExtendedQuery final : public Batch {
   // A query reads the state at its Bind, so it starts there unless its Execute follows directly.
   [[nodiscard]] bool must_start_at_bind(const PreparedStatement& statement,
                                         std::string_view portal_name) const {
-    if (is_executed_next(portal_name)) return false;
-    const std::optional<ast::Statement>& syntax = statement.get_parsed().get_syntax();
-    return syntax && std::holds_alternative<ast::QueryPointer>(syntax->body) &&
+    return !is_executed_next(portal_name) && statement.get_parsed().is_query() &&
            !statement.get_latest_plan()->is_modifying;
   }
 
@@ -181,8 +186,8 @@ class ExtendedQuery final : public Batch {
       columns = session_.executor.describe_result(*statement);
     } else {
       const std::shared_ptr<Portal> portal = TRY(session_.portals.get_portal(request.name));
-      columns =
-          portal->tag ? portal->columns : session_.executor.describe_result(*portal->statement);
+      columns = portal->tag || portal->plan ? portal->columns
+                                            : session_.executor.describe_result(*portal->statement);
       formats = portal->result_formats;
     }
     if (!columns) {
@@ -293,6 +298,7 @@ class ExtendedQuery final : public Batch {
   // Saves parsing them again for the inspection and for each execution.
   std::map<const ParseRequest*, std::shared_ptr<ParsedStatement>> large_statements_;
   bool has_inspected_prepare_ = false;
+  bool follows_unnamed_parse_ = false;
 };
 
 }  // namespace

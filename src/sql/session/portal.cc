@@ -10,6 +10,7 @@ Result<std::shared_ptr<Portal>> PortalSet::create_portal(
     unnamed_.parameters.clear();
     unnamed_.result_formats.clear();
     unnamed_.commits_at_sync = false;
+    unnamed_.plan.reset();
     unnamed_.tag.reset();
     unnamed_.columns.reset();
     has_unnamed_ = true;
@@ -56,7 +57,7 @@ Result<void> PortalSet::buffer_running_portals() {
 }
 
 void PortalSet::close_running_portals() {
-  if (unnamed_.rows.is_running()) close_portal("");
+  if (unnamed_.rows.is_running() || unnamed_.plan) close_portal("");
   std::erase_if(named_, [](const auto& entry) { return entry.second->rows.is_running(); });
 }
 

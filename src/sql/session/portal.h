@@ -38,6 +38,8 @@ struct Portal {
   bool is_holdable = false;
   // The number of named portals that the session created before this one.
   std::uint64_t creation_index = 0;
+  // Set, with columns, from StatementExecutor::plan_portal until the portal starts.
+  std::shared_ptr<CachedPlan> plan;
 
   // The remaining fields are set when the portal starts.
   std::optional<CommandTag> tag;

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/codec.h"
+#include "runtime/time_slice.h"
 #include "sql/foreign_key/referential_actions.h"
 #include "types/wire_format.h"
 
@@ -49,7 +50,8 @@ Result<void> RowStream::open(SessionContext& context, std::shared_ptr<CachedPlan
   return {};
 }
 
-Result<void> RowStream::add_row(std::span<const Value> row) {
+Result<void> RowStream::add_row(SessionContext& context, std::span<const Value> row) {
+  context_ = &context;
   std::size_t byte_count = sizeof(std::vector<Value>) + row.size_bytes();
   for (const Value& value : row) {
     byte_count += value.get_heap_size();
@@ -68,6 +70,7 @@ Result<std::optional<std::span<const Value>>> RowStream::read_row() {
   } else {
     execution_.reset();
   }
+  if (row) TRY(check_for_interrupt());
   if (digest_) add_to_digest(row);
   return row;
 }
@@ -90,7 +93,8 @@ Result<void> RowStream::buffer_remaining_rows() {
                                  .is_skippable = index + final_lock_count >= locked_rows.size()});
     }
     locked_rows.clear();
-    TRY(add_row(execution->get_row()));
+    TRY(check_for_interrupt());
+    TRY(add_row(*context_, execution->get_row()));
   }
   execution_.reset();
   return {};
@@ -108,13 +112,25 @@ void RowStream::close() {
   changed_row_count_ = 0;
   buffered_rows_ = std::vector<std::vector<Value>>();
   next_row_index_ = 0;
-  buffered_bytes_ = 0;
+  memory_.reset();
   buffered_locks_ = std::vector<BufferedLock>();
 }
 
+// Rows that come from memory involve no tree operation, which would do this.
+Result<void> RowStream::check_for_interrupt() {
+  if (context_->transaction != nullptr) return context_->transaction->check_for_interrupt();
+  yield_if_slice_expired();
+  return {};
+}
+
 Result<void> RowStream::count_buffered_bytes(std::size_t byte_count) {
-  buffered_bytes_ += byte_count;
-  if (buffered_bytes_ <= kMaxBufferedRowBytes) return {};
+  if (!memory_) {
+    memory_ = std::make_unique<BufferMemory>(context_->get_memory_limits(MemoryUse::kQuery));
+  }
+  MemoryAccount& account = memory_->account;
+  if (account.get_used_bytes() + byte_count <= kMaxBufferedRowBytes) {
+    return account.add_bytes(byte_count);
+  }
   return make_error(ErrorCode::kProgramLimitExceeded,
                     "the unread rows of a cursor or portal exceed the limit of {} bytes",
                     kMaxBufferedRowBytes);

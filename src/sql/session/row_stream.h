@@ -22,7 +22,7 @@ class RowStream {
                     std::span<const Value> parameters, std::shared_ptr<ResultDigest> digest);
 
   // Appends a row to a stream that is not running a query.
-  Result<void> add_row(std::span<const Value> row);
+  Result<void> add_row(SessionContext& context, std::span<const Value> row);
 
   // Returns nullopt at the end. The row is valid until the next call.
   Result<std::optional<std::span<const Value>>> read_row();
@@ -52,6 +52,12 @@ class RowStream {
     bool is_skippable = false;
   };
 
+  struct BufferMemory {
+    MemoryLimits limits;
+    MemoryAccount account{limits};
+  };
+
+  Result<void> check_for_interrupt();
   Result<void> count_buffered_bytes(std::size_t byte_count);
   Result<bool> advance_execution(const ExecutionLease& execution);
   Result<std::optional<std::span<const Value>>> read_buffered_row();
@@ -65,7 +71,8 @@ class RowStream {
 
   std::vector<std::vector<Value>> buffered_rows_;
   std::size_t next_row_index_ = 0;
-  std::size_t buffered_bytes_ = 0;
+  // Null until a row is buffered.
+  std::unique_ptr<BufferMemory> memory_;
   // In the order of row_index.
   std::vector<BufferedLock> buffered_locks_;
 

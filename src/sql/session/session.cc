@@ -16,7 +16,7 @@ Result<void> execute_interruptibly(SessionState& state, absl::FunctionRef<Result
   state.timer.stop();
   if (std::exchange(state.is_interrupted, false)) state.context.set_interrupt(std::nullopt);
   if (!result) {
-    state.transactions.fail();
+    state.transactions.fail(result.error()->code == ErrorCode::kSerializationFailure);
     state.context.shared.metrics.record_error(result.error()->code);
   }
   state.activity.record_idle();
@@ -71,7 +71,7 @@ Result<void> Session::execute_batch(std::span<const Request> requests, BatchEnd 
 }
 
 void Session::fail_transaction() {
-  state_->transactions.fail();
+  state_->transactions.fail(/*has_lost=*/false);
   state_->activity.record_idle();
 }
 

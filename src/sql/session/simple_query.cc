@@ -1,9 +1,12 @@
 #include "sql/session/simple_query.h"
 
+#include "runtime/time_slice.h"
 #include "sql/session/batch.h"
 
 namespace quorate {
 namespace {
+
+constexpr std::size_t kMaxRetainedPlanCount = 1024;
 
 Result<StatementList> parse_query_text(std::string_view sql) {
   const auto source = std::make_shared<const std::string>(sql);
@@ -44,7 +47,11 @@ class SimpleQuery final : public Batch {
     const std::shared_ptr<Portal> portal =
         TRY(match_.query_template && parsed->has_plan() ? bind_template(step_index)
                                                         : bind_statement(parsed));
+    TRY(plan_unprepared_query(*portal));
     TRY(start_portal(*portal));
+    // The plans of a long script would take far more memory than its text.
+    if (statements_.size() > kMaxRetainedPlanCount)
+      portal->statement->share_parsed()->release_plan();
     if (portal->columns) session_.context.sink.add_row_description(*portal->columns, {});
     const std::uint64_t row_count = TRY(session_.executor.send_rows(*portal, /*row_limit=*/0));
     // Clients take the last command tag as proof of the commit.
@@ -98,9 +105,14 @@ Result<void> parse_and_execute(SessionState& session, std::string_view sql) {
   StatementList statements;
   if (!match.query_template) statements = TRY(parse_query_text(sql));
   session.statements.remove_statement("");
-  return SimpleQuery(session, sql, match,
-                     match.query_template ? match.query_template->get_statements() : statements)
-      .execute();
+  Result<void> result =
+      SimpleQuery(session, sql, match,
+                  match.query_template ? match.query_template->get_statements() : statements)
+          .execute();
+  for (; !statements.empty(); statements.pop_back()) {
+    yield_if_slice_expired();
+  }
+  return result;
 }
 
 }  // namespace

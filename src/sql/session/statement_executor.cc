@@ -78,6 +78,12 @@ Columns StatementExecutor::describe_result(const PreparedStatement& statement) c
   return nullptr;
 }
 
+Result<void> StatementExecutor::plan_portal(Portal& portal) {
+  portal.plan = TRY(transactions_.begin_query(*portal.statement, /*may_change_columns=*/true));
+  portal.columns = get_result_columns(portal.plan->plan);
+  return {};
+}
+
 Result<void> StatementExecutor::start_portal(Portal& portal, bool is_standalone) {
   const ParsedStatement& statement = portal.statement->get_parsed();
   TRY(check_allowed(statement));
@@ -132,7 +138,9 @@ void StatementExecutor::send_completion(const CommandTag& tag, std::uint64_t sen
 Result<CommandTag> StatementExecutor::start_query(
     const std::shared_ptr<PreparedStatement>& statement, std::span<const Value> parameters,
     Portal& portal) {
-  const std::shared_ptr<CachedPlan> cached_plan = TRY(transactions_.begin_query(*statement));
+  const std::shared_ptr<CachedPlan> cached_plan = portal.plan
+                                                      ? std::exchange(portal.plan, nullptr)
+                                                      : TRY(transactions_.begin_query(*statement));
   const StatementKind kind = cached_plan->kind;
   const Plan& plan = *cached_plan->plan;
   TRY(check_plan_privileges(context_, plan));
@@ -165,6 +173,7 @@ Result<CommandTag> StatementExecutor::execute_copy(const ast::CopyStatement& sta
     return tag;
   }
   TRY(transactions_.begin_statement(StatementKind::kRead));
+  transactions_.record_statement(std::hash<std::string_view>()(tag.name));
   CopyPlan plan = TRY(plan_copy(statement, context_));
   if (plan.query->is_writing) {
     TRY(prepare_write("COPY", classify_plan(*plan.query)));
@@ -211,6 +220,7 @@ Result<std::uint64_t> StatementExecutor::execute_copy_in(const ast::CopyStatemen
 Result<void> StatementExecutor::prepare_write(std::string_view command, StatementKind kind) {
   TRY(context_.check_writable(command));
   TRY(transactions_.begin_statement(kind));
+  transactions_.record_statement(std::hash<std::string_view>()(command));
   return portals_.buffer_running_portals();
 }
 

@@ -30,6 +30,10 @@ class StatementExecutor {
   // Returns null if statement returns no rows.
   [[nodiscard]] Columns describe_result(const PreparedStatement& statement) const;
 
+  // Takes the snapshot for the query of portal, and sets the columns that it has there. The next
+  // statement to start must be that of portal.
+  Result<void> plan_portal(Portal& portal);
+
   // Executes the statement of portal, up to its first row. is_standalone says that the statement is
   // the whole transaction.
   Result<void> start_portal(Portal& portal, bool is_standalone);

@@ -1,6 +1,7 @@
 #include "sql/session/transaction_controller.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/hash/hash.h>
 
 #include <algorithm>
 #include <utility>
@@ -24,6 +25,10 @@ TransactionOutcome get_outcome(const Result<void>& commit_result) {
   if (commit_result) return TransactionOutcome::kCommitted;
   return commit_result.error()->code == ErrorCode::kOutcomeUnknown ? TransactionOutcome::kInProgress
                                                                    : TransactionOutcome::kAborted;
+}
+
+bool is_loss(const Result<void>& result) {
+  return !result && result.error()->code == ErrorCode::kSerializationFailure;
 }
 
 Failure make_no_block_error(std::string_view command) {
@@ -52,6 +57,7 @@ Result<void> TransactionController::take_snapshot(bool is_strong) {
   TRY(context_.settings.check_interactive_modes());
   TransactionOptions options = get_options();
   options.is_strong |= is_strong;
+  options.continues_transaction = state_.execution.snapshot_catalog != nullptr;
   // The end of a savepoint can restore the read-write mode.
   options.requires_current_data |= !state_.execution.savepoints.empty();
   options.requires_current_data &= !state_.is_single_query;
@@ -87,10 +93,10 @@ Result<void> TransactionController::begin_statement(StatementKind kind) {
   return validate_locks();
 }
 
-Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(
-    PreparedStatement& statement) {
+Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedStatement& statement,
+                                                                       bool may_change_columns) {
   TRY(acquire_snapshot());
-  std::shared_ptr<CachedPlan> plan = TRY(statement.get_current_plan(context_));
+  std::shared_ptr<CachedPlan> plan = TRY(statement.get_current_plan(context_, may_change_columns));
   // A new snapshot can have another catalog, in which a view locks rows.
   for (std::optional<StatementKind> kind; kind < plan->kind;) {
     kind = plan->kind;
@@ -98,10 +104,20 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(
       TRY(require_current_data());
     }
     TRY(begin_statement(plan->kind));
-    if (context_.catalog != plan->catalog.get()) plan = TRY(statement.get_current_plan(context_));
+    if (context_.catalog != plan->catalog.get())
+      plan = TRY(statement.get_current_plan(context_, may_change_columns));
   }
   state_.execution.has_read_tables |= !plan->plan->accesses.empty();
+  record_statement(plan->fingerprint);
   return plan;
+}
+
+void TransactionController::record_statement(std::uint64_t fingerprint) {
+  if (is_interactive() &&
+      retry_detector_.record_statement(absl::HashOf(fingerprint, context_.settings.is_read_only()),
+                                       state_.execution.has_writing_statement)) {
+    context_.runner->discard_retry_state();
+  }
 }
 
 // After a read of a table, the snapshot has to stay, and is confirmed like that of a block.
@@ -206,7 +222,8 @@ Result<void> TransactionController::run_one_shot(absl::FunctionRef<Result<void>(
     return prepare_commit();
   };
   state_.release_count_at_start = context_.shared.outcomes.get_release_count();
-  const TransactionOptions options = get_options();
+  TransactionOptions options = get_options();
+  options.continues_transaction = kind == ExecutionKind::kReplay;
   const auto run_body = [&] {
     Result<void> result;
     std::uint8_t restart_count = 0;
@@ -217,10 +234,12 @@ Result<void> TransactionController::run_one_shot(absl::FunctionRef<Result<void>(
     return result;
   };
   Result<void> result = run_body();
-  // The runner does not know of the conflict with a transaction that has dropped a sequence.
-  for (std::uint32_t retry_count = 0;
-       !result && std::exchange(state_.execution.has_used_dropped_sequence, false) &&
-       retry_count < options.max_retries;
+  // The runner does not know of a dropped sequence, or of an id that has ended with its epoch.
+  const auto needs_reexecution = [&] {
+    return is_loss(result) && (std::exchange(state_.execution.has_used_dropped_sequence, false) ||
+                               (state_.id && !context_.shared.outcomes.is_current(*state_.id)));
+  };
+  for (std::uint32_t retry_count = 0; retry_count < options.max_retries && needs_reexecution();
        ++retry_count) {
     result = run_body();
   }
@@ -253,10 +272,11 @@ Result<bool> TransactionController::end_block(const ast::EndTransaction& stateme
     if (statement.chains) return make_no_block_error("AND CHAIN");
     context_.add_warning(ErrorCode::kNoActiveSqlTransaction, "there is no transaction in progress");
   }
-  ast::BeginTransaction chained;
-  // As in PostgreSQL, a failure outside any savepoint has already undone the modes.
+  ast::BeginTransaction chained = inherited_modes_;
+  // As in PostgreSQL, a failure outside any savepoint has already undone the modes that it set.
   if (statement.chains &&
       (state_.status != TransactionStatus::kFailed || !state_.execution.savepoints.empty())) {
+    chained.modes.clear();
     for (const char* name :
          {"transaction_isolation", "transaction_read_only", "transaction_deferrable"}) {
       chained.modes.push_back({name, TRY(context_.settings.get_setting(name)).value});
@@ -268,7 +288,10 @@ Result<bool> TransactionController::end_block(const ast::EndTransaction& stateme
   } else {
     end_transaction(/*is_committed=*/false);
   }
-  if (statement.chains) TRY(begin_block(chained));
+  if (statement.chains) {
+    TRY(begin_block(chained));
+    inherited_modes_ = std::move(chained);
+  }
   return commits;
 }
 
@@ -337,7 +360,8 @@ Result<void> TransactionController::commit() {
   return result;
 }
 
-void TransactionController::fail() {
+void TransactionController::fail(bool has_lost) {
+  state_.has_lost |= has_lost;
   if (state_.status == TransactionStatus::kIdle) {
     end_transaction(/*is_committed=*/false);
     return;
@@ -407,6 +431,7 @@ Result<void> TransactionController::prepare_commit() {
   }
   TRY(validate_locks());
   if (!state_.id) return {};
+  context_.runner->exclude_from_reservation(get_lane_tree(*state_.id));
   return context_.shared.outcomes.record_commit(*context_.transaction, *state_.id);
 }
 
@@ -436,13 +461,17 @@ Result<void> TransactionController::commit_interactive() {
   if (!result) result = confirm_failure(std::move(result.error()));
   detach_transaction();
   std::unique_ptr<Transaction> transaction = std::move(interactive_transaction_);
-  if (result) result = context_.runner->commit(std::move(transaction));
-  transaction.reset();
-  if (!result && result.error()->code == ErrorCode::kSerializationFailure &&
-      state_.replay_log.is_recording()) {
-    return replay_transaction(std::move(result.error()));
+  if (result) {
+    result = context_.runner->commit(std::move(transaction));
+  } else if (is_loss(result)) {
+    context_.runner->record_loss(*transaction);
   }
-  return finish_commit(std::move(result));
+  transaction.reset();
+  result = is_loss(result) && state_.replay_log.is_recording()
+               ? replay_transaction(std::move(result.error()))
+               : finish_commit(std::move(result));
+  state_.has_lost = is_loss(result);
+  return result;
 }
 
 Result<void> TransactionController::replay_transaction(Error conflict) {
@@ -476,6 +505,7 @@ Result<void> TransactionController::replay_transaction(Error conflict) {
 
 void TransactionController::discard_transaction() {
   detach_transaction();
+  if (is_interactive() && state_.has_lost) context_.runner->record_loss(*interactive_transaction_);
   interactive_transaction_.reset();
   context_.runner->release_turn();
   release_transaction_id(TransactionOutcome::kAborted);
@@ -495,6 +525,8 @@ void TransactionController::end_transaction(bool is_committed) {
   // Each transaction has its own seed, so that a re-execution only has to reset the counter.
   ++context_.evaluation.random.seed_low;
   context_.evaluation.random.counter = 0;
+  if (state_.execution.snapshot_catalog) retry_detector_.end_transaction(state_.has_lost);
+  inherited_modes_.modes.clear();
   state_ = {};
 }
 

@@ -7,6 +7,7 @@
 #include "sql/ddl/ddl.h"
 #include "sql/parser/utility_ast.h"
 #include "sql/session/portal.h"
+#include "sql/session/retry_detector.h"
 
 namespace quorate {
 
@@ -39,7 +40,12 @@ class TransactionController {
 
   // Calls begin_statement for the plan of statement, and returns the plan for the resulting
   // catalog.
-  Result<std::shared_ptr<CachedPlan>> begin_query(PreparedStatement& statement);
+  Result<std::shared_ptr<CachedPlan>> begin_query(PreparedStatement& statement,
+                                                  bool may_change_columns = false);
+
+  // Ends the reservation for a loser's retry if fingerprint, which identifies the current
+  // statement, shows another transaction. begin_query calls this.
+  void record_statement(std::uint64_t fingerprint);
 
   // Returns whether the next statement gets a snapshot of its own.
   [[nodiscard]] bool renews_snapshot() const;
@@ -73,7 +79,7 @@ class TransactionController {
   void roll_back() { end_transaction(/*is_committed=*/false); }
 
   // Reacts to a failed statement: leaves a block in the failed state, or rolls back.
-  void fail();
+  void fail(bool has_lost);
 
  private:
   [[nodiscard]] TransactionOptions get_options() const;
@@ -104,6 +110,9 @@ class TransactionController {
   TransactionState& state_ = context_.transaction_state;
   // Null in a one-shot transaction, whose runner owns context_.transaction.
   std::unique_ptr<Transaction> interactive_transaction_;
+  RetryDetector retry_detector_;
+  // What AND CHAIN has passed on to the current transaction.
+  ast::BeginTransaction inherited_modes_;
 };
 
 }  // namespace quorate

@@ -59,6 +59,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::SetSettings& st
     if (name.empty()) {
       context_.settings.reset_all();
     } else {
+      if (is_privileged_setting(name)) TRY(transactions_.refresh_catalog());
       TRY(context_.settings.set_value(name, value, statement.is_local,
                                       transactions_.has_fixed_modes()));
     }
@@ -90,13 +91,13 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::ShowSetting& st
                                                       Portal& portal) {
   if (!statement.name.empty()) {
     const SettingValue setting = TRY(context_.settings.get_setting(statement.name));
-    TRY(portal.rows.add_row(std::array{Value::from_string(setting.value)}));
+    TRY(portal.rows.add_row(context_, std::array{Value::from_string(setting.value)}));
     return CommandTag{"SHOW"};
   }
   for (const SettingDefinition& definition : get_setting_definitions()) {
     const SettingValue setting = TRY(context_.settings.get_setting(definition.name));
-    TRY(portal.rows.add_row(
-        std::array{Value::from_string(setting.name), Value::from_string(setting.value), Value()}));
+    TRY(portal.rows.add_row(context_, std::array{Value::from_string(setting.name),
+                                                 Value::from_string(setting.value), Value()}));
   }
   return CommandTag{"SHOW"};
 }
@@ -211,7 +212,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Fetch& statemen
   for (; row_count < limit; ++row_count) {
     const std::optional<std::span<const Value>> row = TRY(cursor->rows.read_row());
     if (!row) break;
-    if (!statement.is_move) TRY(portal.rows.add_row(*row));
+    if (!statement.is_move) TRY(portal.rows.add_row(context_, *row));
   }
   return make_counted_tag(statement.is_move ? "MOVE" : "FETCH", row_count);
 }

@@ -62,17 +62,18 @@ bool is_transaction_mode(std::string_view name) {
   return definition != nullptr && definition->kind == SettingKind::kTransactionMode;
 }
 
-Result<void> check_setting_privilege(std::string_view name, const SettingValues& values) {
-  const SettingDefinition* definition = find_setting_definition(name);
-  if (definition == nullptr || definition->kind != SettingKind::kPrivileged ||
-      values.texts.at("is_superuser") == "on") {
-    return {};
-  }
+Result<void> check_setting_privilege(std::string_view name, bool is_superuser) {
+  if (is_superuser || !is_privileged_setting(name)) return {};
   return make_error(ErrorCode::kInsufficientPrivilege, R"(permission denied to set parameter "{}")",
-                    definition->name);
+                    find_setting_definition(name)->name);
 }
 
 }  // namespace
+
+bool is_privileged_setting(std::string_view name) {
+  const SettingDefinition* definition = find_setting_definition(name);
+  return definition != nullptr && definition->kind == SettingKind::kPrivileged;
+}
 
 Result<std::vector<Error>> Settings::initialize(
     const SessionOptions& options, std::span<const SettingValue> stored_settings,
@@ -93,7 +94,7 @@ Result<std::vector<Error>> Settings::initialize(
   }
   const bool is_month_first_stored = values->date_order == DateOrder::kMonthFirst;
   for (const auto& [name, text] : options.settings) {
-    TRY(check_setting_privilege(name, *values));
+    TRY(check_setting_privilege(name, options.is_superuser));
     TRY(store_value(is_transaction_mode(name) ? "default_" + name : name, text, *values));
   }
   // Some drivers send "ISO, MDY" on every connection, so it does not show the user's choice.
@@ -136,7 +137,7 @@ Result<SettingValue> Settings::get_setting(std::string_view name) const {
 
 Result<void> Settings::set_value(std::string_view name, std::optional<std::string_view> text,
                                  bool is_local, bool has_snapshot) {
-  TRY(check_setting_privilege(name, *initial_));
+  TRY(check_setting_privilege(name, is_superuser_));
   const std::string new_text =
       text ? std::string(*text)
            : find_value(*initial_, *committed_, name).value_or(SettingValue{}).value;

@@ -12,6 +12,9 @@
 
 namespace quorate {
 
+// Returns whether only a superuser may set name.
+[[nodiscard]] bool is_privileged_setting(std::string_view name);
+
 // The settings of one session. Changes are transactional. Values are immutable and shared, so that
 // a transaction that changes nothing pays only for pointer comparisons.
 class Settings {
@@ -61,6 +64,7 @@ class Settings {
   Result<void> set_value(std::string_view name, std::optional<std::string_view> text, bool is_local,
                          bool has_snapshot);
   void reset_all();
+  void set_superuser(bool is_superuser) { is_superuser_ = is_superuser; }
 
   [[nodiscard]] const Snapshot& get_snapshot() const { return state_; }
   void restore_snapshot(const Snapshot& snapshot);
@@ -80,6 +84,8 @@ class Settings {
   Result<void> check_mode_change(const SettingValues& values) const;
 
   EvaluationContext& evaluation_;
+  // As of the session's catalog, whereas the setting is_superuser is that of the login.
+  bool is_superuser_ = false;
   Snapshot state_;
   std::shared_ptr<const SettingValues> committed_;
   std::shared_ptr<const SettingValues> initial_;

@@ -81,5 +81,29 @@ TEST_F(ReexecutionTest, ReplayThatAcquiresALockSeesTheCommitsOfItsPreviousHolder
   EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001"));
 }
 
+TEST_F(ReexecutionTest, OneShotGetsANewIdAfterItsEpochHasEnded) {
+  bool has_ended_epoch = false;
+  session_.on_command_complete = [&](const Transcript&) {
+    if (!std::exchange(has_ended_epoch, true)) writer_.end_epoch();
+  };
+  const Transcript responses =
+      session_.execute_query("UPDATE accounts SET total = 1 RETURNING pg_current_xact_id()");
+  ASSERT_EQ(responses.back(), "UPDATE 1");
+  EXPECT_THAT(peer_.select_rows(fmt::format("SELECT pg_xact_status('{}')", responses.front())),
+              has_responses("committed"));
+}
+
+TEST_F(ReexecutionTest, StatementThatAFailedCommitPreparedCanBeUsedOrPreparedAgain) {
+  const ParseRequest parse{.statement_name = "reset", .sql = "UPDATE accounts SET total = 1"};
+  const BindRequest bind{.statement_name = "reset"};
+  writer_.fails_next_commit = true;
+  EXPECT_THAT(session_.execute_batch({parse, bind, ExecuteRequest{}}),
+              has_responses("ERROR 40001"));
+  EXPECT_EQ(session_.execute_batch({bind, ExecuteRequest{}}).back(), "UPDATE 1");
+  EXPECT_EQ(session_.execute_batch({parse, bind, ExecuteRequest{}}).back(), "UPDATE 1");
+  session_.run_statements("DEALLOCATE reset");
+  EXPECT_THAT(session_.execute_batch({bind}), has_responses("ERROR 26000"));
+}
+
 }  // namespace
 }  // namespace quorate

@@ -36,6 +36,13 @@ TEST_F(StatementSnapshotTest, SavepointTakesNoSnapshot) {
   EXPECT_THAT(strong_reader_.select_rows("SELECT max(id) FROM parcels"), has_responses("2"));
 }
 
+TEST_F(StatementSnapshotTest, ReadCommittedWriteAfterAnAdvisoryLockGetsASnapshot) {
+  strong_reader_.run_statements(
+      "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT pg_advisory_xact_lock(1)");
+  insert_remote_parcel();
+  EXPECT_THAT(strong_reader_.execute_query("DELETE FROM parcels"), has_responses("DELETE 2"));
+}
+
 TEST_F(StatementSnapshotTest, SavepointBeforeTheSnapshotUndoesWritesAndKeepsTheNewCatalog) {
   strong_reader_.run_statements("BEGIN; SAVEPOINT first; ROLLBACK TO first");
   peer_.run_statements("ALTER TABLE imports ALTER id TYPE text");
@@ -91,6 +98,52 @@ TEST_F(StatementSnapshotTest, QueryThatStartsAtBindCountsAsAQueryOfTheBatch) {
                                 ExecuteRequest{}})
                 .back(),
             "SELECT 1");
+}
+
+TEST_F(StatementSnapshotTest, UnpreparedQueryHasTheColumnsOfItsSnapshot) {
+  TestSession administrator(database_);
+  // Adds a column before the second snapshot of a query, which is that of its execution.
+  int begin_count = 0;
+  writer_.before_begin = [&] {
+    if (++begin_count == 2) administrator.run_statements("ALTER TABLE parcels ADD note text");
+  };
+  EXPECT_THAT(
+      session_.execute_batch({ParseRequest{.sql = "TABLE parcels"}, BindRequest{},
+                              DescribeRequest{.target = RequestTarget::kPortal}, ExecuteRequest{}}),
+      testing::Contains("1|0|NULL"));
+  EXPECT_EQ(session_.last_columns.size(), 3);
+  writer_.before_begin = nullptr;
+}
+
+TEST_F(StatementSnapshotTest, FailedTransactionChainsTheModesThatItInherited) {
+  session_.run_statements("BEGIN ISOLATION LEVEL SERIALIZABLE; COMMIT AND CHAIN");
+  EXPECT_EQ(session_.execute_query("SET TRANSACTION READ ONLY; SELECT 1 / 0").back(),
+            "ERROR 22012");
+  session_.run_statements("ROLLBACK AND CHAIN");
+  EXPECT_THAT(session_.select_rows("SHOW transaction_isolation"), has_responses("serializable"));
+  EXPECT_THAT(session_.select_rows("SHOW transaction_read_only"), has_responses("off"));
+}
+
+TEST_F(StatementSnapshotTest, PreparedLiteralSurvivesAnUnrelatedSchemaChange) {
+  session_.run_statements(
+      "SET DateStyle = DMY; PREPARE day AS SELECT date '02/01/2027' FROM parcels");
+  session_.run_statements("SET DateStyle = MDY; ALTER TABLE imports ADD note text");
+  EXPECT_THAT(session_.select_rows("EXECUTE day"), has_responses("2027-01-02"));
+}
+
+TEST_F(StatementSnapshotTest, SetvalStoresNoUnconfirmedRead) {
+  insert_remote_parcel();
+  EXPECT_THAT(session_.execute_query(
+                  "DELETE FROM imports; SELECT setval('parcels_id_seq', max(id)) FROM parcels"),
+              has_responses("DELETE 0", "2", "SELECT 1"));
+}
+
+TEST_F(StatementSnapshotTest, SetvalOfAStaleBlockFailsBeforeItTakesEffect) {
+  insert_remote_parcel();
+  EXPECT_THAT(
+      session_.execute_query("BEGIN; SELECT setval('parcels_id_seq', max(id)) FROM parcels"),
+      has_responses("BEGIN", "ERROR 40001"));
+  EXPECT_THAT(peer_.select_rows("SELECT is_called FROM parcels_id_seq"), has_responses("f"));
 }
 
 class WritingPlanTest : public StatementSnapshotTest,

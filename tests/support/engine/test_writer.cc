@@ -21,6 +21,7 @@ class BlockingRunner final : public TransactionRunner {
 
   Result<std::unique_ptr<Transaction>> begin(const TransactionOptions& options) override {
     ++writer_.interactive_count;
+    if (writer_.before_begin) writer_.before_begin();
     TRY(check_availability());
     return std::make_unique<BlockingTransaction>(
         writer_, caller_, TRY(caller_.run_call([&] { return target_->begin(options); })));
@@ -37,6 +38,17 @@ class BlockingRunner final : public TransactionRunner {
   }
 
   void release_turn() override { target_->release_turn(); }
+  void discard_retry_state() override { target_->discard_retry_state(); }
+  void exclude_from_reservation(TreeId tree) override { target_->exclude_from_reservation(tree); }
+
+  void record_loss(Transaction& transaction) override {
+    target_->record_loss(dynamic_cast<BlockingTransaction&>(transaction).get_target());
+  }
+
+  Result<void> confirm_reads(Transaction& transaction) override {
+    Transaction& target = dynamic_cast<BlockingTransaction&>(transaction).get_target();
+    return caller_.run_call([&] { return target_->confirm_reads(target); });
+  }
 
   Result<void> run_one_shot(const TransactionOptions& options, Body body) override {
     ++writer_.one_shot_count;

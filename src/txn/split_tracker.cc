@@ -1,0 +1,49 @@
+#include "txn/split_tracker.h"
+
+#include <algorithm>
+
+#include "txn/read_view.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kMaxNewLeafCount = 8192;
+// A longer chain of siblings that ends at no known leaf probably leaves the execution's key range.
+constexpr std::size_t kMaxUnboundedChainLength = 512;
+
+}  // namespace
+
+SplitTracker::SplitTracker(const WriteSet& write_set) {
+  for (const PageAccess& access : write_set.pages) {
+    if (access.is_private) continue;
+    Leaf& leaf = leaves_.emplace_back(access.page, access.base_version);
+    if (access.base_image) leaf.right_sibling = access.base_image->get_right_sibling();
+  }
+}
+
+std::vector<PageId> SplitTracker::list_new_leaves(Writer& writer, ClientFiber& fiber) const {
+  std::vector<PageId> new_leaves;
+  if (leaves_.empty() || !writer.is_available()) return new_leaves;
+  ReadView view(writer, fiber, Visibility::kCommitted);
+  std::size_t read_count = 0;
+  for (const Leaf& leaf : leaves_) {
+    if (writer.get_reader().find_newest_version(leaf.page) <= leaf.version) continue;
+    std::vector<PageId> chain;
+    while (read_count++ < kMaxNewLeafCount &&
+           (leaf.right_sibling || chain.size() < kMaxUnboundedChainLength)) {
+      const Result<PageHandle> page =
+          view.read_newest_page(chain.empty() ? leaf.page : chain.back());
+      if (!page || !page->image->is_leaf()) break;
+      const PageId next = page->image->get_right_sibling();
+      if (next == PageId::kNone || next == leaf.right_sibling ||
+          std::ranges::binary_search(leaves_, next, {}, &Leaf::page)) {
+        std::ranges::copy(chain, std::back_inserter(new_leaves));
+        break;
+      }
+      chain.push_back(next);
+    }
+  }
+  return new_leaves;
+}
+
+}  // namespace quorate

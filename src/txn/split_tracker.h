@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "txn/client_fiber.h"
+
+namespace quorate {
+
+// Finds the leaves that other transactions have split off those of a lost execution. The result is
+// a hint for the claims of the next execution.
+class SplitTracker {
+ public:
+  SplitTracker() = default;
+  explicit SplitTracker(const WriteSet& write_set);
+
+  // Requires the writer's lock, and can suspend. May omit leaves, or list one twice.
+  [[nodiscard]] std::vector<PageId> list_new_leaves(Writer& writer, ClientFiber& fiber) const;
+
+ private:
+  struct Leaf {
+    PageId page = PageId::kNone;
+    PageVersion version = 0;
+    // Unknown unless the execution wrote the leaf.
+    std::optional<PageId> right_sibling;
+  };
+
+  // Sorted by page.
+  std::vector<Leaf> leaves_;
+};
+
+}  // namespace quorate
