@@ -20,7 +20,7 @@ to the end omits the files of an unfinished catch-up. Cutting at the archiver's 
 rejected, because writers' clocks that are ahead would then lose commits.
 
 With skewed writer clocks, a restore by time also separated the two commits. Following applied
-entries (ADMIN-8) was not enough, because they arrive late. Storage nodes now relay the fastest
+entries (ADMIN-8) fixes the test, but entries can arrive late. Storage nodes also relay the fastest
 writer's time, so clocks differ by about one round trip, less than two consecutive commits take.
 Clocks over 10 s apart, and the 200 ms after a clock step, are not covered.
 

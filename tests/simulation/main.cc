@@ -15,6 +15,7 @@
 #include "tests/simulation/random_run.h"
 #include "tests/simulation/simulation.h"
 #include "tests/simulation/sql/lock_programs.h"
+#include "tests/simulation/sql/mixed_programs.h"
 #include "tests/simulation/sql/sql_run.h"
 
 namespace quorate::simulation {
@@ -31,8 +32,10 @@ struct Arguments {
   bool prints_trace = false;
   bool runs_sql = false;
   bool runs_locks = false;
+  bool runs_mixed = false;
 
   [[nodiscard]] Result<RunSummary> run_workload(std::uint64_t seed) const {
+    if (runs_mixed) return run_sql_seed(seed, prints_trace, get_mixed_workload());
     if (!runs_sql && !runs_locks) return run_seed(seed, prints_trace);
     return run_sql_seed(seed, prints_trace, runs_locks ? get_lock_workload() : get_sql_workload());
   }
@@ -178,6 +181,8 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_flag("--sql", arguments.runs_sql, "Run the SQL workload instead of the key-value one");
   app.add_flag("--locks", arguments.runs_locks, "Run the SQL workload of named locks");
+  app.add_flag("--mixed", arguments.runs_mixed,
+               "Run the SQL workload with savepoints, queues, migrations and random limits");
   app.add_flag("--trace", arguments.prints_trace,
                "Print every fault, message and transaction of one seed")
       ->excludes(seeds);

@@ -9,10 +9,12 @@ namespace quorate::simulation {
 using enum SqlTransactionRecord::Outcome;
 
 Result<void> SqlClient::run_transaction(absl::FunctionRef<Result<void>()> body) {
+  if (std::exchange(is_in_block_, true)) return body();
   history.transactions.push_back({.id = history.transactions.size(), .client_index = state.index});
   transaction_ = &history.transactions.back();
   is_interactive_ = random.draw_bool(0.4);
   Result<void> result = run_block(body);
+  is_in_block_ = false;
   if (result) return result;
   if (result.error()->code != ErrorCode::kOutcomeUnknown) transaction_->outcome = kNotCommitted;
   CHECK(send_statements({"ROLLBACK"}));
@@ -26,6 +28,9 @@ Result<void> SqlClient::run_block(absl::FunctionRef<Result<void>()> body) {
                 ? "BEGIN ISOLATION LEVEL READ COMMITTED"
                 : random.draw_one_of({"BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ",
                                       "BEGIN ISOLATION LEVEL SERIALIZABLE"})));
+  if (random.draw_bool(leading_read_probability)) {
+    TRY(write(random.draw_one_of({"SELECT pg_sleep(0.02)", "SELECT count(*) FROM items"})));
+  }
   TRY(body());
   // With a table per client, receipts cause no conflict that would hide a missing one.
   TRY(write(fmt::format("INSERT INTO receipts_{} VALUES ({})", state.index, transaction_->id)));

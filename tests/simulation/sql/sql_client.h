@@ -25,7 +25,7 @@ class SqlClient {
       : history(shared_history), state(client_state), scheduler_(scheduler), session_(session) {}
 
   // Runs body in a transaction block at a random isolation level, with a receipt. The block is
-  // one-shot, interactive or replayable, and usually ends in COMMIT.
+  // one-shot, interactive or replayable, and usually ends in COMMIT. A nested call only runs body.
   Result<void> run_transaction(absl::FunctionRef<Result<void>()> body);
   [[nodiscard]] bool has_committed() const {
     return transaction_->outcome == SqlTransactionRecord::Outcome::kCommitted;
@@ -40,6 +40,8 @@ class SqlClient {
   SqlHistory& history;
   SqlClientState& state;
   Random& random = state.random;
+  // The probability that a block starts with a query.
+  double leading_read_probability = 0;
   // Of the current block.
   bool is_read_committed = false;
   std::int64_t last_sequence_value = 0;
@@ -53,6 +55,7 @@ class SqlClient {
   Scheduler& scheduler_;
   TestSession& session_;
   SqlTransactionRecord* transaction_ = nullptr;
+  bool is_in_block_ = false;
   bool is_interactive_ = false;
   std::vector<std::string> unsent_writes_;
 };

@@ -37,6 +37,9 @@ struct SqlWorkload {
   // Returns the rows of Quantities.
   std::string_view quantity_query;
   bool disconnects_after_error = false;
+  // See SqlClient.
+  double leading_read_probability = 0;
+  bool draws_transaction_limits = false;
 };
 
 // Transactions, constraints, sequences and online schema changes.

@@ -93,6 +93,7 @@ class SqlRun {
                                       .rows_per_scan_step = rows_per_scan_step_};
       *result = TestSession::connect(writer.database, options).and_then([&](const auto& session) {
         SqlClient connection(scheduler_, history_, client.state, *session);
+        connection.leading_read_probability = workload_.leading_read_probability;
         return script(connection);
       });
     });
@@ -132,7 +133,7 @@ class SqlRun {
             "client {}: {} failed with {}: {}", client.state.index, program.name, sqlstate,
             result.error()->message);
       ++history_.counters[fmt::format("{} ended with {}", program.name, sqlstate)];
-      if (!result && workload_.disconnects_after_error) break;
+      if (!result && (workload_.disconnects_after_error || sqlstate == "57P01")) break;
       if (random.draw_bool()) sleep_fiber(random.draw_jitter(4 * mean_pause_));
     }
     return {};
@@ -182,6 +183,16 @@ class SqlRun {
   Scheduler& scheduler_ = cluster_.get_scheduler();
 };
 
+TransactionLimits draw_transaction_limits(Random& random) {
+  return {.max_unconfirmed_leaf_count = random.draw_size(1, 256),
+          .max_logged_read_count = random.draw_size(4, 65'536),
+          .max_buffered_write_bytes = random.draw_size(1024, std::size_t{1} << 20U),
+          .max_atomic_operation_count = random.draw_size(2, 4096),
+          .immediate_write_count = random.draw_size(1, 32),
+          .max_deferred_write_bytes = random.draw_size(256, std::size_t{1} << 20U),
+          .confirmation_interval = random.draw_duration(1ms, 500ms)};
+}
+
 }  // namespace
 
 Result<RunSummary> run_sql_seed(std::uint64_t seed, bool prints_trace,
@@ -192,6 +203,7 @@ Result<RunSummary> run_sql_seed(std::uint64_t seed, bool prints_trace,
   options.engine.cache_bytes = std::max(options.engine.cache_bytes, kMinCacheBytes);
   options.prints_trace = prints_trace;
   // A run is too short to make a table contended.
+  if (workload.draws_transaction_limits) options.engine.limits = draw_transaction_limits(random);
   return SqlRun(options, profile, random.fork(), workload).run();
 }
 
