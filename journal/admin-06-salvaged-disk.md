@@ -14,9 +14,12 @@ A node heeded any longer list of forced restarts from one peer.
 
 ## Fix
 
-R6 now requires that the peer has an active log replica, or that four replicas of a log have sent the list. Up
+R6 now requires that the peer has an active log replica, or that four nodes have sent the list. Up
 to three foreign disks achieve neither. An empty disk still adopts any list. `force-restart` refuses disks of
 different histories, and `cluster status` names them.
+
+A tester found that the first version kept a node without `wal/` out of every later full restart: it counted
+the senders by a membership that it did not have (`ForcedRestartTest.NodeWithoutItsWalJoinsALaterColdStart`).
 
 ## Cost
 

@@ -159,22 +159,11 @@ void HistoryGuard::send_forced_restarts(NodeId destination) {
 // quorum.
 void HistoryGuard::handle_forced_restarts(NodeId sender, const ForcedRestartNotice& notice) {
   const std::uint32_t history_id = peer_history_ids_[sender] = compute_history_id(notice.list);
-  const bool is_disk_empty = storage_ != nullptr && get_held_positions() == LogPositions();
-  if (notice.is_active || is_disk_empty || has_quorum_with(history_id)) {
-    adopt_forced_restarts(notice.list);
-  }
-}
-
-bool HistoryGuard::has_quorum_with(std::uint32_t history_id) const {
-  const Placement& placement = context_.get_placement();
-  for (Slot slot = 0; placement.get_version() > 0 && slot < kSlotCount; ++slot) {
-    const std::size_t replica_count =
-        std::ranges::count_if(placement.get_log_replicas(slot), [&](NodeId node) {
-          return peer_history_ids_.contains(node) && peer_history_ids_.at(node) == history_id;
-        });
-    if (replica_count >= kQuorum) return true;
-  }
-  return false;
+  const std::size_t sender_count = std::ranges::count_if(
+      peer_history_ids_, [&](const auto& peer) { return peer.second == history_id; });
+  const bool lacks_logs = storage_ != nullptr && (context_.get_placement().get_version() == 0 ||
+                                                  get_held_positions() == LogPositions());
+  if (notice.is_active || lacks_logs || sender_count >= kQuorum) adopt_forced_restarts(notice.list);
 }
 
 void HistoryGuard::set_forced_restarts(ForcedRestartList list) {

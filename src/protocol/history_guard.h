@@ -109,8 +109,6 @@ class HistoryGuard {
 
   [[nodiscard]] NodeSet get_recent_nodes(const TicksByNode& ticks) const;
   void handle_forced_restarts(NodeId sender, const ForcedRestartNotice& notice);
-  // Returns whether four replicas of one log have sent the forced restarts with history_id.
-  [[nodiscard]] bool has_quorum_with(std::uint32_t history_id) const;
   void halt_for_lost_entry(const AppliedEntry& entry);
   bool fence_if_discarded(const LogPositions& held, std::span<const ForcedRestart> restarts);
   void send_forced_restarts(NodeId destination);

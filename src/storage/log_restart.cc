@@ -153,6 +153,7 @@ void LogRestart::handle(std::size_t sender_index, const RestartReply& reply) {
                  reply.checkpointed);
   if (reply.is_active) active_replies_.record(sender_index, reply.status.incarnations, reply);
   replies_.at(sender_index) = reply;
+  intact_peers_[sender_index] = reply.disk_state == DiskState::kIntact;
   last_reply_ticks_.at(sender_index) = context_.get_tick_count();
   check_quorum();
 }
@@ -200,6 +201,10 @@ bool LogRestart::has_enough_intact_disks() const {
   const std::size_t peer_count = std::ranges::count_if(
       replies_, [&](const auto& reply) { return reply && is_intact(reply->disk_state); });
   return peer_count + (is_intact(get_disk_state()) ? 1 : 0) >= kMinIntactCount;
+}
+
+bool LogRestart::has_intact_peers() const {
+  return intact_peers_.count() >= kPeerQuorum;
 }
 
 bool LogRestart::is_required_entry_lost() const {

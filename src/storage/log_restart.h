@@ -20,6 +20,9 @@ class LogRestart {
   // Returns whether enough peers have compared their logs with this node's since it started (E4).
   [[nodiscard]] bool is_history_confirmed() const { return is_history_confirmed_; }
 
+  // Returns whether enough peers have reported intact disks for the log to do without this one.
+  [[nodiscard]] bool has_intact_peers() const;
+
   void add_obstacles(RestartObstacles& obstacles) const;
 
   // checkpointed is the last entry of the log in this node's page store. With is_new_volume, an
@@ -101,6 +104,7 @@ class LogRestart {
   std::array<std::uint64_t, kReplicaCount> last_reply_ticks_{};
   bool is_new_volume_ = false;
   bool is_history_confirmed_ = false;
+  std::bitset<kReplicaCount> intact_peers_;
   // Set from exclude_nodes until the replica is active.
   std::optional<std::vector<NodeId>> excluded_nodes_;
   // Restarting peers count this replica as active while it registers (M3).

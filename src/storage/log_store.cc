@@ -285,11 +285,28 @@ void LogStore::tick(const Checkpoint& checkpoint) {
   for (auto& [slot, log] : retired_logs_) {
     log.tick();
   }
+  if (wal_.is_suspended()) check_suspended_wal();
   if (context_.is_heartbeat_tick()) {
     report_obstacles();
     truncate_logs(checkpoint);
     if (!wal_.is_backlogged()) release_wal_files();
     if (is_full()) request_checkpoints();
+  }
+}
+
+void LogStore::check_suspended_wal() {
+  constexpr std::uint64_t kReplayRetryTicks = 500;
+  const auto has_intact_peers = [](const auto& entry) {
+    return entry.second.get_restart().has_intact_peers();
+  };
+  if (context_.get_placement().get_version() > 0 &&
+      std::ranges::all_of(replicas_, has_intact_peers)) {
+    wal_.resume_writes();
+  } else if ((are_replicas_started_ || replicas_.empty()) &&
+             ++suspended_ticks_ > kReplayRetryTicks) {
+    context_.get_history_guard().halt(
+        HaltCause::kStaleProcess,
+        "a WAL file is unreadable, and too few peers have intact disks to replace it");
   }
 }
 
@@ -347,9 +364,8 @@ void LogStore::truncate_logs(const Checkpoint& checkpoint) {
 bool LogStore::drop_entries(const Snapshot& droppable, std::size_t retained_bytes) {
   const std::size_t initial_bytes = get_bytes();
   std::vector<std::pair<Slot, DurableLog*>> logs(logs_.begin(), logs_.end());
-  std::ranges::sort(logs, std::ranges::greater(), [](const auto& entry) {
-    return entry.second->get_entries().get_bytes();
-  });
+  std::ranges::sort(logs, std::ranges::greater(),
+                    [](const auto& entry) { return entry.second->get_entries().get_bytes(); });
   for (const auto& [slot, log] : logs) {
     const CommitLog& entries = log->get_entries();
     const std::size_t other_bytes = get_bytes() - entries.get_bytes();

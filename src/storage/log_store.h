@@ -91,6 +91,8 @@ class LogStore {
   void close_log(Slot slot);
   void drop_log(Slot slot);
   void write_state();
+  // Resumes a suspended WAL once every log has intact peers, or else restarts the process.
+  void check_suspended_wal();
   void report_obstacles();
   void truncate_logs(const Checkpoint& checkpoint);
   // Drops chosen entries of droppable, from the largest log first, while the logs exceed
@@ -110,6 +112,8 @@ class LogStore {
   // The logs of replicas_ and retired_logs_, whose slots are disjoint.
   std::map<Slot, DurableLog*> logs_;
   bool are_replicas_started_ = false;
+  // How long a suspended WAL has waited for the peers.
+  std::uint64_t suspended_ticks_ = 0;
   std::string reported_obstacles_;
   std::deque<FileBoundary> file_boundaries_;
   WriteAheadLog::FileSequence last_seen_file_ = 0;

@@ -79,6 +79,7 @@ Result<void> WriteAheadLog::replay(RecordVisitor visit_records, GapVisitor visit
     full_files_.emplace(++last_sequence, std::move(*headless_file));
     spare_files_.erase(headless_file);
   }
+  is_suspended_ = !unreadable_files.empty();
   // Each may have been the last file, so its sequence number is not used again.
   for (std::string& name : unreadable_files) {
     visit_gap();
@@ -135,7 +136,7 @@ bool WriteAheadLog::is_backlogged() const {
 }
 
 void WriteAheadLog::start_write() {
-  if (writing_ || pending_.frame.size() == kWalFrameHeaderBytes) return;
+  if (is_suspended_ || writing_ || pending_.frame.size() == kWalFrameHeaderBytes) return;
   write_start_time_ = loop_.get_time();
   seal_wal_frame(writing_.emplace(std::exchange(pending_, {})).frame, file_.sequence, file_.salt);
   write_frame();

@@ -29,6 +29,15 @@ class WriteAheadLog {
   // damaged or files absent. Released files may be included or absent. Precedes every other call.
   Result<void> replay(RecordVisitor visit_records, GapVisitor visit_gap);
 
+  // After a read error in replay, nothing is written until resume_writes. The error may be
+  // transient,
+  // and new records would supersede those of the unreadable file.
+  [[nodiscard]] bool is_suspended() const { return is_suspended_; }
+  void resume_writes() {
+    is_suspended_ = false;
+    start_write_.request();
+  }
+
   template <typename WalRecord>
   void append(const WalRecord& record) {
     encode_to(pending_.frame, record);
@@ -89,6 +98,7 @@ class WriteAheadLog {
   std::map<FileSequence, std::string> full_files_;
   std::vector<std::string> spare_files_;
 
+  bool is_suspended_ = false;
   Batch pending_;
   std::optional<Batch> writing_;
   std::optional<MonotonicTime> write_start_time_;

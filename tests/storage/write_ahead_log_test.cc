@@ -97,7 +97,11 @@ TEST_F(WriteAheadLogTest, FramesAfterTheDamageAreReplayed) {
 TEST_F(WriteAheadLogTest, UnreadableFileIsAGapAndKeepsItsSequenceNumber) {
   disk_.unreadable_name = disk_.names.back();
   ASSERT_EQ(replay_letters(), "abcdef?");
+  const auto initial_files = disk_.files;
   write_letters("j");
+  EXPECT_EQ(disk_.files, initial_files);
+  wal_->resume_writes();
+  loop_.run_until_idle();
   disk_.unreadable_name.clear();
   EXPECT_EQ(replay_letters(), "abcdefghij");
 }

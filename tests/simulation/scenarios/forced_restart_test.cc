@@ -84,6 +84,20 @@ TEST_F(ForcedRestartTest, NodesWithoutLaterEntriesRejoin) {
   wait_until_ready(absent_);
 }
 
+TEST_F(ForcedRestartTest, NodeWithoutItsWalJoinsALaterColdStart) {
+  lose_power();
+  ASSERT_EQ(force_restart(get_cluster(), remaining_), "");
+  restart(absent_);
+  wait_until_ready(get_cluster().get_storage_nodes());
+  crash(get_cluster().get_all_nodes());
+  run_for(100ms);
+  for (const NodeId node : select_storage({0, 1, 2})) {
+    get_cluster().get_device(node).image.files.clear();
+  }
+  restart(get_cluster().get_storage_nodes());
+  EXPECT_EQ(increment_through_new_writer(), 2);
+}
+
 TEST_F(ForcedRestartTest, FenceSurvivesAPowerLossAndTheExclusionDoesNot) {
   lose_second_increment();
   ASSERT_EQ(force_restart(get_cluster(), remaining_), "");
