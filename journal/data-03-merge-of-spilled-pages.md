@@ -7,7 +7,7 @@ An independent model tester, report `storage`.
 ## Symptom
 
 A transaction that created, loaded and thinned out a table lost its own rows after 10 s. It then committed in
-part, or ended its writer.
+part, or ended its writer. A second tester showed the same on an index that the transaction had built.
 
 ## Cause
 

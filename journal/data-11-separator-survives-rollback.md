@@ -6,8 +6,7 @@ An independent model tester, report `storage`.
 
 ## Symptom
 
-After a timeout and `ROLLBACK TO`, a transaction committed an index whose parent page pointed to a page that
-did not exist.
+After a timeout and `ROLLBACK TO`, a transaction committed an index whose parent page pointed to a page that did not exist. A second tester showed the same on a table's own tree, which loses rows.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "page/page_id.h"
+#include "txn/transaction_manager.h"
 
 namespace quorate {
 
@@ -14,6 +14,9 @@ inline constexpr TreeId kDroppedTreeProgressTree{(std::uint64_t{1} << 32U) + 2};
 inline constexpr TreeId kSpilledPageTree{(std::uint64_t{1} << 32U) + 3};
 // One encoded membership, in numbered chunks.
 inline constexpr TreeId kMembershipTree{(std::uint64_t{1} << 32U) + 4};
+// Always empty. A commit that marks a schema change of it waits for every writer, and aborts
+// nothing. No rollback to a savepoint may follow the mark.
+inline constexpr TreeId kBarrierTree = get_system_tree(2);
 // See lock_table.h. The lock trees have consecutive ids.
 inline constexpr TreeId kFirstLockTree{(std::uint64_t{1} << 32U) + 1024};
 inline constexpr std::uint64_t kLockTreeCount = 64;

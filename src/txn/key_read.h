@@ -34,6 +34,10 @@ struct KeyRead {
   // The leaves that were searched. While they are unchanged, no entries have to be compared.
   absl::InlinedVector<PageRead, 1> leaves;
 
+  [[nodiscard]] bool is_untracked_key() const {
+    return mode == ReadMode::kUntracked && kind != Kind::kRange;
+  }
+
   [[nodiscard]] bool has_same_leaves(ReadView& later_view) const;
 
   // Returns a key for which later_view gives another result than view, in which the read was made.

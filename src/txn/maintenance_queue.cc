@@ -18,8 +18,16 @@ void MaintenanceQueue::count_empty_leaf_scan(PageId page, TreeKey leaf) {
 }
 
 void MaintenanceQueue::report_missing_separator(const Separator& separator) {
-  recent_reports_.insert(separator.page);
-  if (earlier_reports_.contains(separator.page)) add_separator(separator);
+  if (recent_reports_.size() < kMaxSeparatorCount && !earlier_reports_.contains(separator)) {
+    recent_reports_.insert(separator);
+  }
+}
+
+void MaintenanceQueue::start_report_period() {
+  for (const Separator& separator : earlier_reports_) {
+    add_separator(separator);
+  }
+  earlier_reports_ = std::exchange(recent_reports_, {});
 }
 
 void MaintenanceQueue::add_underfull_leaf(PageId page, TreeKey leaf, MonotonicTime now) {

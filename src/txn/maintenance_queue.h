@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -29,12 +30,14 @@ class MaintenanceQueue {
     separators_.add(tree, std::move(separator));
   }
   // The writer that made a split normally adds its separator at once, and others would only compete
-  // with it for the parent. So this has an effect only if it was also reported in an earlier
-  // period.
+  // with it for the parent. So it is added only at the end of the next period.
   void report_missing_separator(const Separator& separator);
-  void start_report_period() {
-    if (!recent_reports_.empty()) earlier_reports_ = std::exchange(recent_reports_, {});
-  }
+  void start_report_period();
+
+  // A merge fails a transaction on private leaves that later writes one of its pages. A large
+  // transaction therefore holds the result, which any thread may destroy.
+  [[nodiscard]] std::shared_ptr<const void> postpone_merges() const { return merge_postponement_; }
+  [[nodiscard]] bool are_merges_postponed() const { return merge_postponement_.use_count() > 1; }
 
   // Grouped by tree.
   WorkQueue<Separator>& get_separators() { return separators_; }
@@ -60,12 +63,15 @@ class MaintenanceQueue {
     MonotonicTime time;
   };
 
-  WorkQueue<Separator> separators_{/*max_item_count=*/1'000'000, /*max_batch_size=*/4096};
+  static constexpr std::size_t kMaxSeparatorCount = 1'000'000;
+
+  WorkQueue<Separator> separators_{kMaxSeparatorCount, /*max_batch_size=*/4096};
   WorkQueue<TreeKey> contention_splits_{/*max_item_count=*/65'536, /*max_batch_size=*/4096};
   WorkQueue<TreeKey> scanned_empty_leaves_{/*max_item_count=*/4096, /*max_batch_size=*/16};
   absl::btree_map<PageId, std::uint32_t> empty_leaf_scan_counts_;
-  absl::btree_set<PageId> recent_reports_;
-  absl::btree_set<PageId> earlier_reports_;
+  absl::btree_set<Separator> recent_reports_;
+  absl::btree_set<Separator> earlier_reports_;
+  std::shared_ptr<const void> merge_postponement_ = std::make_shared<char>();
   absl::btree_map<PageId, UnderfullLeaf> underfull_leaves_;
 };
 

@@ -41,17 +41,32 @@ PageId PageSpiller::allocate_page() {
   const bool is_reserved = !reserved_pages_.empty() && reservation_generation_ == generation;
   const PageId id = is_reserved ? reserved_pages_.back() : writer_.get_pipeline().allocate_page();
   if (is_reserved) reserved_pages_.pop_back();
-  allocations_.emplace(id, Allocation{generation, is_reserved});
+  allocations_.emplace(id, Allocation{buffer_.get_generation(), is_reserved});
   return id;
 }
 
 Result<void> PageSpiller::spill_if_due(PageSource& source) {
-  if (buffer_.get_page_count() >= next_spill_page_count_) {
-    TRY(spill_pages(source, [](PageId) { return true; }));
-    next_spill_page_count_ = buffer_.get_page_count() + registry_.get_spill_page_count();
-  } else if (filled_leaves_.size() * kFilledLeafSpillRate >= registry_.get_spill_page_count()) {
+  if (!may_spill_) return {};
+  if (buffer_.get_page_count() >= next_spill_page_count_) return spill_all_pages(source);
+  if (filled_leaves_.size() * kFilledLeafSpillRate >= registry_.get_spill_page_count()) {
     TRY(spill_pages(source, [this](PageId page) { return filled_leaves_.contains(page); }));
   }
+  return {};
+}
+
+Result<void> PageSpiller::spill_before_savepoints(PageSource& source) {
+  if (!may_spill_ ||
+      allocations_.size() < last_allocation_count_ + registry_.get_spill_page_count())
+    return {};
+  return buffer_.run_before_empty_savepoints([&] {
+    last_allocation_count_ = allocations_.size();
+    return spill_all_pages(source);
+  });
+}
+
+Result<void> PageSpiller::spill_all_pages(PageSource& source) {
+  TRY(spill_pages(source, [](PageId) { return true; }));
+  next_spill_page_count_ = buffer_.get_page_count() + registry_.get_spill_page_count();
   return {};
 }
 
@@ -59,13 +74,10 @@ Result<void> PageSpiller::spill_pages(PageSource& source,
                                       absl::FunctionRef<bool(PageId)> is_selected) {
   // A rollback makes the pages allocated since the last savepoint unreachable, but restores others.
   const std::uint64_t generation = buffer_.get_savepoint_generation();
-  const auto commit_marker = commit_markers_.find(generation);
   std::vector<PageAccess> pages = buffer_.take_pages([&](PageId page) {
     const auto allocation = allocations_.find(page);
-    return allocation != allocations_.end() &&
-           allocation->second.savepoint_generation == generation &&
-           (commit_marker == commit_markers_.end() || commit_marker->second != page) &&
-           is_selected(page);
+    return allocation != allocations_.end() && allocation->second.generation >= generation &&
+           !allocation->second.is_commit_marker && is_selected(page);
   });
   filled_leaves_.clear();
   has_spilled_ = true;
@@ -92,6 +104,7 @@ Result<void> PageSpiller::register_pages(PageSource& source, const std::vector<P
   if (commit_marker == PageId::kNone) {
     PageHandle root = source.allocate_page();
     commit_marker = root.id;
+    allocations_[commit_marker].is_commit_marker = true;
     source.edit_page(std::move(root)).apply(FormatPage());
     TRY(store_entry(source, commit_marker, "", "", OnExistingKey::kReplace));
   }

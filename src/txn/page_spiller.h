@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include <limits>
 #include <map>
 
 #include "txn/read_view.h"
@@ -33,10 +32,14 @@ class PageSpiller {
     if (is_private(leaf)) filled_leaves_.insert(leaf);
   }
 
-  void disable_spilling() { next_spill_page_count_ = std::numeric_limits<std::size_t>::max(); }
+  void disable_spilling() { may_spill_ = false; }
 
   // Call after each write. source is the transaction, through which a commit marker is written.
   Result<void> spill_if_due(PageSource& source);
+
+  // Call before each operation. Spills the pages of released savepoints, which spill_if_due cannot
+  // while a later savepoint exists.
+  Result<void> spill_before_savepoints(PageSource& source);
 
   // Suspends until the last spill has a result. Fails unless it has committed.
   Result<void> wait_for_spill();
@@ -52,11 +55,13 @@ class PageSpiller {
 
  private:
   struct Allocation {
-    std::uint64_t savepoint_generation = 0;
+    std::uint64_t generation = 0;
     // The SpillRegistry lists the page.
     bool is_registered = false;
+    bool is_commit_marker = false;
   };
 
+  Result<void> spill_all_pages(PageSource& source);
   Result<void> spill_pages(PageSource& source, absl::FunctionRef<bool(PageId)> is_selected);
   Result<void> register_pages(PageSource& source, const std::vector<PageAccess>& pages);
   Result<void> submit_pages(std::span<PageAccess> pages);
@@ -76,10 +81,13 @@ class PageSpiller {
   // By savepoint generation, because a rollback undoes whole generations. See SpillRegistry.
   std::map<std::uint64_t, TreeId> commit_markers_;
   std::size_t next_spill_page_count_;
+  // At the last spill of spill_before_savepoints.
+  std::size_t last_allocation_count_ = 0;
   // Recorded since the last spill.
   absl::flat_hash_set<PageId> filled_leaves_;
   // The spill that is being committed while the execution continues.
   AttemptRef pending_spill_;
+  bool may_spill_ = true;
   bool has_spilled_ = false;
   bool has_lost_pages_ = false;
 };

@@ -88,6 +88,7 @@ Result<void> PageTransaction::begin_operation(TreeId tree, std::optional<std::st
     return make_error(ErrorCode::kInternalError, "a failed write was not rolled back");
   }
   if (rebaser_) key ? rebaser_->record_key(tree, *key) : rebaser_->exclude_tree(tree);
+  TRY(spiller_.spill_before_savepoints(*this));
   if (deferred_.has_writes(tree)) [[unlikely]] {
     deferred_.exclude_tree(tree);
     TRY(apply_deferred_writes());

@@ -35,6 +35,7 @@ void ReadView::move_to(SyncPointRef point) {
   visibility_ = Visibility::kCommitted;
   may_speculate_ = false;
   included_commits_.remove_applied(*snapshot_);
+  shortcuts_.clear();
   old_pages_.clear();
 }
 

@@ -5,6 +5,7 @@
 #include "btree/page_source.h"
 #include "txn/client_fiber.h"
 #include "txn/pending_commits.h"
+#include "txn/shortcut_set.h"
 #include "txn/sync_points.h"
 
 namespace quorate {
@@ -55,7 +56,7 @@ class ReadView final : public TreeReader {
   // Continues at the snapshot of point, whose round is complete. Requires no predecessors.
   void move_to(SyncPointRef point);
 
-  // Declares that pages are read without a record, so that move_to could not be justified.
+  // Forbids move_to, because pages are read without a record or a client has observed the snapshot.
   void fix_snapshot() { has_fixed_snapshot_ = true; }
   [[nodiscard]] bool has_fixed_snapshot() const { return has_fixed_snapshot_; }
 
@@ -72,6 +73,14 @@ class ReadView final : public TreeReader {
 
   // Starts loading pages from storage, or from the page cache into the processor's.
   void prefetch_pages(std::span<const PageId> pages) override;
+
+  void report_missing_separator(const Separator& separator) override {
+    shortcuts_.insert(separator);
+  }
+  [[nodiscard]] const Separator* find_shortcut(TreeId tree, std::uint8_t level,
+                                               std::string_view key) const override {
+    return find_separator_below(shortcuts_, tree, level, key);
+  }
 
   // Waits until the leaves that cover the ascending keys are cached.
   Result<void> load_leaves(TreeId tree, std::span<const std::string_view> keys);
@@ -123,6 +132,7 @@ class ReadView final : public TreeReader {
   bool has_fixed_snapshot_ = false;
   absl::InlinedVector<AttemptRef, 2> predecessors_;
   IncludedCommits included_commits_;
+  ShortcutSet shortcuts_;
   std::optional<std::string_view> point_key_;
   // Recently fetched versions that are too old for the shared cache.
   absl::flat_hash_map<PageId, std::shared_ptr<PageFetch>> old_pages_;

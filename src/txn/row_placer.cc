@@ -7,6 +7,7 @@
 #include "btree/search.h"
 #include "btree/split.h"
 #include "txn/conflict_error.h"
+#include "txn/internal_trees.h"
 #include "txn/key_markers.h"
 
 namespace quorate {
@@ -69,7 +70,9 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
   has_same_schema_ = target.get_schema_version() == transaction_.get_schema_version();
   target.inherit_start(transaction_.get_pages());
   if (target.has_writer_recovered()) return record_conflict(AbortCause::kWriterRecovered);
+  if (transaction_.has_barrier()) target.mark_schema_change(kBarrierTree);
   if (is_atomic()) {
+    PROBE("txn.placed_rows_without_yield");
     target.disable_yielding();
     target.disable_spilling();
   }

@@ -6,11 +6,19 @@
 #include "btree/search.h"
 #include "btree/update.h"
 #include "txn/conflict_error.h"
+#include "txn/internal_trees.h"
 
 namespace quorate {
 namespace {
 
 using enum KeyRead::LeafConflict;
+
+// A transaction that has filled one such part of its buffer is likely to outgrow it.
+constexpr std::size_t kBufferPartCount = 16;
+
+bool uses_key_checks(const TransactionOptions& options) {
+  return options.requires_current_data || options.is_serializable;
+}
 
 }  // namespace
 
@@ -20,7 +28,7 @@ RowTransaction::RowTransaction(TransactionServices& services, ClientFiber& fiber
       fiber_(fiber),
       options_(options),
       reads_(services.limits.max_logged_read_count, [this] { return confirm_and_drop_reads(); }),
-      is_buffering_(options.requires_current_data) {
+      is_buffering_(uses_key_checks(options)) {
   take_snapshot(options.is_strong);
 }
 
@@ -69,6 +77,10 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
   if (++statement_count_ == 2 && !options_.is_serializable) {
     first_read_of_second_statement_ = first_read_of_statement_;
   }
+  // The sync point may include commits that were sent after the client had its first rows.
+  if (!options_.is_read_committed && (statement_count_ > 1 || kind == StatementKind::kRead)) {
+    pages_->get_view().fix_snapshot();
+  }
   follows_lock_ = pages_->has_locked_rows();
   has_tried_to_write_ |= kind != StatementKind::kRead;
   return pages_->begin_statement(kind);
@@ -76,7 +88,8 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
 
 Result<void> RowTransaction::confirm_statement() {
   const MonitorScope lock = services_.writer.acquire_lock();
-  TRY(confirm_reads(first_read_of_statement_));
+  // The caller of an untracked scan accounts for missed writes only if it commits.
+  TRY(confirm_reads(first_read_of_statement_, ReadMode::kUntracked));
   if (statement_count_ > 1 && pages_->validates_all_reads() && !options_.is_serializable) {
     // In PostgreSQL, this statement would have had a snapshot of its own.
     last_confirmation_time_ = services_.writer.get_context().get_time();
@@ -127,12 +140,12 @@ Result<void> RowTransaction::confirm_execution() {
   return {};
 }
 
-Result<void> RowTransaction::confirm_reads(std::uint64_t first_number) {
+Result<void> RowTransaction::confirm_reads(std::uint64_t first_number, ReadMode min_mode) {
   TRY(confirm_skipping_reads());
   FreshnessCheck& freshness = pages_->get_freshness();
   if (!freshness.is_unconfirmed()) return {};
   const MonitorScope lock = services_.writer.acquire_lock();
-  return compare_reads(first_number, TRY(freshness.wait_for_sync_point()), ReadMode::kSkipping);
+  return compare_reads(first_number, TRY(freshness.wait_for_sync_point()), min_mode);
 }
 
 Result<void> RowTransaction::confirm_skipping_reads() {
@@ -155,11 +168,12 @@ Result<void> RowTransaction::compare_reads(std::uint64_t first_number, const Syn
   const std::span<const KeyRead> reads = reads_.get_reads_from(first_number);
   absl::flat_hash_set<std::pair<TreeId, std::string_view>> untracked_keys;
   for (const KeyRead& read : reads) {
-    if (read.mode == ReadMode::kUntracked) untracked_keys.emplace(read.tree, read.range.begin);
+    if (read.is_untracked_key()) untracked_keys.emplace(read.tree, read.range.begin);
   }
   for (const KeyRead& read : reads) {
+    if (read.mode < min_mode || read.mode > max_mode || read.is_untracked_key()) continue;
     // The committed pages of a tree that this transaction has created are its own spills.
-    if (read.mode < min_mode || read.mode > max_mode || pages_->has_allocated(read.tree)) continue;
+    if (pages_->has_allocated(read.tree)) continue;
     TRY(check_for_interrupt());
     // The leaves of a dropped tree do not show later writes, and may have been freed.
     is_stale_ |= point->schema_version != get_schema_version() &&
@@ -186,9 +200,8 @@ Failure RowTransaction::make_stale_error() {
 // --- Reads ---
 
 bool RowTransaction::is_logging() {
-  return options_.requires_current_data &&
-         (is_buffering_ || pages_->get_freshness().is_unconfirmed() ||
-          pages_->validates_all_reads());
+  return uses_key_checks(options_) && (is_buffering_ || pages_->get_freshness().is_unconfirmed() ||
+                                       pages_->validates_all_reads());
 }
 
 void RowTransaction::request_statement_point(ReadMode mode) {
@@ -237,13 +250,9 @@ Result<bool> RowTransaction::contains(TreeId tree, std::string_view key, ReadMod
 
 std::unique_ptr<Cursor> RowTransaction::scan(TreeId tree, KeyRange range, ScanDirection direction,
                                              ReadMode mode) {
-  const bool is_logged = mode != ReadMode::kUntracked && is_logging();
-  if (!is_buffering_ && !is_logged) {
-    return pages_->scan(tree, std::move(range), direction, mode);
-  }
+  if (!is_logging()) return pages_->scan(tree, std::move(range), direction, mode);
   std::unique_ptr<Cursor> cursor = pages_->scan(tree, range, direction, get_page_mode(mode));
   if (is_buffering_) cursor = writes_.overlay_cursor(std::move(cursor), tree, range, direction);
-  if (!is_logged) return cursor;
   request_statement_point(mode);
   KeyRead read = make_read(tree, KeyRead::Kind::kRange, mode);
   read.range = std::move(range);
@@ -342,7 +351,8 @@ Result<void> RowTransaction::drop_tree(TreeId tree) {
 }
 
 void RowTransaction::mark_schema_change(TreeId tree) {
-  if (is_buffering_) {
+  has_barrier_ |= tree == kBarrierTree;
+  if (is_buffering_ && tree != kBarrierTree) {
     altered_trees_.push_back(tree);
   } else {
     pages_->mark_schema_change(tree);
@@ -350,6 +360,12 @@ void RowTransaction::mark_schema_change(TreeId tree) {
 }
 
 Result<void> RowTransaction::enforce_limits() {
+  if (!merge_postponement_ &&
+      (is_buffering_
+           ? writes_.get_bytes() > services_.limits.max_buffered_write_bytes / kBufferPartCount
+           : has_tried_to_write_ && pages_->is_long())) {
+    merge_postponement_ = services_.maintenance.postpone_merges();
+  }
   if (is_buffering_ &&
       (writes_.get_bytes() > services_.limits.max_buffered_write_bytes || !altered_trees_.empty()))
     TRY(stop_buffering());

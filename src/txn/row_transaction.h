@@ -76,6 +76,8 @@ class RowTransaction final : public Transaction {
   // committed. Requires finish_execution.
   [[nodiscard]] bool has_buffered_work();
   [[nodiscard]] std::span<const KeyRead> get_reads() { return reads_.get_reads_from(0); }
+  // Returns whether it has marked kBarrierTree.
+  [[nodiscard]] bool has_barrier() const { return has_barrier_; }
   [[nodiscard]] const RowBuffer& get_writes() const { return writes_; }
 
  private:
@@ -118,7 +120,7 @@ class RowTransaction final : public Transaction {
   Result<void> compare_reads(std::uint64_t first_number, const SyncPointRef& point,
                              ReadMode min_mode, ReadMode max_mode = ReadMode::kExclusive);
   Result<void> confirm_skipping_reads();
-  Result<void> confirm_reads(std::uint64_t first_number);
+  Result<void> confirm_reads(std::uint64_t first_number, ReadMode min_mode = ReadMode::kSkipping);
   Failure make_stale_error();
 
   TransactionServices& services_;
@@ -130,6 +132,8 @@ class RowTransaction final : public Transaction {
   RowBuffer writes_;
   std::vector<TreeId> altered_trees_;
   bool is_buffering_;
+  bool has_barrier_ = false;
+  std::shared_ptr<const void> merge_postponement_;
   std::vector<Savepoint> savepoints_;
 
   // Since the snapshot was taken.

@@ -16,6 +16,8 @@ namespace {
 constexpr std::size_t kStackBytes = std::size_t{512} << 10U;
 constexpr std::size_t kMergesPerTransaction = 16;
 constexpr std::size_t kMergesPerPass = 4096;
+// With the default merge_delay, this gives the maximum age of a snapshot.
+constexpr int kPostponedMergeDelayFactor = 180;
 constexpr std::size_t kFreedPagesPerTransaction = 64;
 // Each batch of splits or separators may wait for a turn, so several run at once.
 constexpr int kFibersPerQueue = 8;
@@ -147,8 +149,11 @@ void TreeMaintainer::merge_underfull_leaves() {
       return newest == nullptr || (history.front().second.includes(newest->origin) &&
                                    !writer.get_reader().is_pinned(page));
     };
+    const Duration delay =
+        merge_delay_ *
+        (services_.maintenance.are_merges_postponed() ? kPostponedMergeDelayFactor : 1);
     std::vector<TreeKey> leaves =
-        services_.maintenance.take_underfull_leaves(kMergesPerPass, now - merge_delay_, is_idle);
+        services_.maintenance.take_underfull_leaves(kMergesPerPass, now - delay, is_idle);
     std::ranges::sort(leaves);
     for (std::span<const TreeKey> rest = leaves; !rest.empty();) {
       // A batch that queued for user pages and the spill registry at once would block the large

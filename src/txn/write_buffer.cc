@@ -57,23 +57,20 @@ void WriteBuffer::add_split(Separator separator) {
 
 const Separator* WriteBuffer::find_shortcut(TreeId tree, std::uint8_t level,
                                             std::string_view key) const {
-  if (shortcuts_.empty()) return nullptr;
-  auto split = shortcuts_.lower_bound({.tree = tree, .level = level, .key = std::string(key)});
-  if (split == shortcuts_.begin()) return nullptr;
-  --split;
-  return split->tree == tree && split->level == level ? &*split : nullptr;
+  return find_separator_below(shortcuts_, tree, level, key);
 }
 
 SavepointId WriteBuffer::create_savepoint() {
   ++generation_;
-  savepoints_.push_back({undo_log_.size(), splits_.size(), altered_trees_.size()});
+  savepoints_.push_back({undo_log_.size(), splits_.size(), altered_trees_.size(), generation_});
   return SavepointId{savepoints_.size() - 1};
 }
 
 void WriteBuffer::roll_back_to(SavepointId savepoint) {
   ++generation_;
   savepoints_.resize(static_cast<std::size_t>(savepoint) + 1);
-  const Savepoint& target = savepoints_.back();
+  Savepoint& target = savepoints_.back();
+  target.generation = generation_;
   for (; undo_log_.size() > target.undo_count; undo_log_.pop_back()) {
     UndoRecord& record = undo_log_.back();
     if (record.previous) {
@@ -102,7 +99,7 @@ void WriteBuffer::discard_write(PageId page) {
 }
 
 void WriteBuffer::discard_writes() {
-  ++generation_;
+  first_generation_ = ++generation_;
   for (auto entry = pages_.begin(); entry != pages_.end();) {
     discard_write((entry++)->first);
   }
@@ -114,8 +111,30 @@ void WriteBuffer::discard_writes() {
 }
 
 void WriteBuffer::release_savepoint(SavepointId savepoint) {
-  savepoints_.resize(static_cast<std::size_t>(savepoint));
-  if (savepoints_.empty()) undo_log_.clear();
+  const auto index = static_cast<std::size_t>(savepoint);
+  const auto first_record =
+      undo_log_.begin() + static_cast<std::ptrdiff_t>(savepoints_.at(index).undo_count);
+  savepoints_.resize(index);
+  // The enclosing savepoint has an earlier record of each page that was written after it.
+  const auto is_redundant = [&](const UndoRecord& record) {
+    return savepoints_.empty() ||
+           (record.previous && record.previous->generation >= get_savepoint_generation());
+  };
+  undo_log_.erase(std::remove_if(first_record, undo_log_.end(), is_redundant), undo_log_.end());
+}
+
+Result<void> WriteBuffer::run_before_empty_savepoints(absl::FunctionRef<Result<void>()> action) {
+  const std::size_t savepoint_count = savepoints_.size();
+  while (!savepoints_.empty() && savepoints_.back().undo_count == undo_log_.size() &&
+         savepoints_.back().altered_tree_count == altered_trees_.size()) {
+    savepoints_.pop_back();
+  }
+  if (savepoints_.size() == savepoint_count) return {};
+  Result<void> result = action();
+  while (savepoints_.size() < savepoint_count) {
+    create_savepoint();
+  }
+  return result;
 }
 
 PageAccess WriteBuffer::finish_page(BufferedPage& page) {

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <vector>
 
-#include "btree/page_source.h"
+#include "txn/shortcut_set.h"
 #include "txn/transaction.h"
 #include "writer/write_set.h"
 
@@ -52,8 +51,15 @@ class WriteBuffer {
   // Like a rollback to the start of the transaction, which also removes the savepoints.
   void discard_writes();
 
+  // If nothing has been written since the last savepoints, runs action as if it preceded them.
+  Result<void> run_before_empty_savepoints(absl::FunctionRef<Result<void>()> action);
+
   // Increases with each savepoint and rollback.
-  [[nodiscard]] std::uint64_t get_savepoint_generation() const { return generation_; }
+  [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
+  // A rollback undoes all writes from this generation on, or none of them.
+  [[nodiscard]] std::uint64_t get_savepoint_generation() const {
+    return savepoints_.empty() ? first_generation_ : savepoints_.back().generation;
+  }
 
   // Removes the written pages for which is_selected holds and returns them ready to commit.
   std::vector<PageAccess> take_pages(absl::FunctionRef<bool(PageId)> is_selected);
@@ -81,6 +87,8 @@ class WriteBuffer {
     std::size_t undo_count = 0;
     std::size_t split_count = 0;
     std::size_t altered_tree_count = 0;
+    // Of its creation, or of the last rollback to it.
+    std::uint64_t generation = 0;
   };
 
   // Removes page, unless it still has to be validated.
@@ -93,11 +101,13 @@ class WriteBuffer {
 
   absl::flat_hash_map<PageId, BufferedPage> pages_;
   std::vector<Separator> splits_;
-  absl::btree_set<Separator> shortcuts_;
+  ShortcutSet shortcuts_;
   std::vector<TreeId> altered_trees_;
   std::vector<UndoRecord> undo_log_;
   std::vector<Savepoint> savepoints_;
   std::uint64_t generation_ = 0;
+  // Of the last discard_writes.
+  std::uint64_t first_generation_ = 0;
 };
 
 }  // namespace quorate

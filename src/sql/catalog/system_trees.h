@@ -8,9 +8,7 @@ namespace quorate {
 
 inline constexpr TreeId kCatalogTree = get_system_tree(0);
 inline constexpr TreeId kSequenceTree = get_system_tree(1);
-// Always empty. A commit that marks a schema change of it waits for every writer, and aborts
-// nothing.
-inline constexpr TreeId kBarrierTree = get_system_tree(2);
+// Index 2 is kBarrierTree, of txn/internal_trees.h.
 // See sql/ddl/schema_proposal.h.
 inline constexpr TreeId kProposalTree = get_system_tree(3);
 inline constexpr TreeId kProposalOutcomeTree = get_system_tree(4);

@@ -13,6 +13,7 @@
 #include "sql/foreign_key/referential_actions.h"
 #include "sql/session/replay.h"
 #include "txn/conflict_error.h"
+#include "txn/internal_trees.h"
 
 namespace quorate {
 namespace {

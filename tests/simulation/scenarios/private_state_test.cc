@@ -111,6 +111,52 @@ TEST_F(PrivateStateTest, InterruptedMoveToPagesKeepsTheBufferedWrites) {
   EXPECT_EQ(read_committed_key(kWriterB, tree, format_key(kRowCount / 2)), "absent");
 }
 
+TEST_F(PrivateStateTest, PagesOfReleasedSavepointsAreSpilled) {
+  const TreeId tree = get_tree(0);
+  std::size_t max_entry_bytes = 0;
+  const RuleId rule = add_rule<ChosenEntry>({kWriterA}, kAnyNode, [&](const Envelope& envelope) {
+    max_entry_bytes =
+        std::max(max_entry_bytes, envelope.get_if<ChosenEntry>()->entry.attempts.size());
+    return true;
+  });
+  commit(kWriterA, make_interactive({.body = [&](RecordingTransaction& recording) -> Result<void> {
+           Transaction& transaction = recording.get_transaction();
+           for (std::size_t row = 0; row < 2 * kRowCount; ++row) {
+             const SavepointId savepoint = transaction.create_savepoint();
+             TRY(transaction.put(tree, format_key(row), kLargeValue));
+             if (row % 2 == 1) transaction.roll_back_to(savepoint);
+             transaction.release_savepoint(savepoint);
+           }
+           return {};
+         }}));
+  run_for(3s);
+  remove_rule(rule);
+  EXPECT_LT(max_entry_bytes, kRowCount * kLargeValue.size() / 3);
+  commit(kWriterB, plan_one_shot([&](Transaction& transaction) -> Result<void> {
+           EXPECT_EQ(TRY(count_entries(transaction, tree)), kRowCount);
+           return {};
+         }));
+}
+
+TEST(WriteBufferTest, ReleasedSavepointsKeepOneCopyOfAPage) {
+  WriteBuffer buffer;
+  const PageId page{1};
+  const auto insert_entry = [&] {
+    buffer.add_to_write_set(page, {.id = page, .image = create_empty_page()}, /*is_private=*/false);
+    buffer.edit_page(page).apply(InsertEntry{.key = "key"});
+  };
+  insert_entry();
+  const SavepointId outer_savepoint = buffer.create_savepoint();
+  for (int count = 0; count < 100; ++count) {
+    const SavepointId savepoint = buffer.create_savepoint();
+    insert_entry();
+    buffer.release_savepoint(savepoint);
+  }
+  EXPECT_EQ(buffer.get_page_count(), 2);
+  buffer.roll_back_to(outer_savepoint);
+  EXPECT_EQ(buffer.find_access(page)->image->get_entry_count(), 1);
+}
+
 TEST_F(PrivateStateTest, RollbackEndsTheIsolationOfAKey) {
   const TreeId tree = get_tree(0);
   const TransactionPlan plan = plan_interactive([&](Transaction& transaction) {

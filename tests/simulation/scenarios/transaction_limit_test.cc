@@ -1,5 +1,6 @@
 // A transaction that exceeds a size limit changes its method, but omits no check.
 
+#include "base/probe.h"
 #include "tests/simulation/scenarios/runner_scenario.h"
 #include "txn/row_transaction.h"
 
@@ -46,6 +47,63 @@ TEST_F(TransactionLimitTest, UntrackedGetFixesTheSnapshot) {
     return transaction.put(table_, "key", value + " and changed");
   });
   EXPECT_EQ(read_committed_key(kWriterC, table_, "key"), "new and changed");
+}
+
+TEST_F(TransactionLimitTest, RepeatableReadKeepsTheSnapshotOfItsFirstQuery) {
+  EXPECT_EQ(run_behind_update([&](Transaction& transaction) -> Result<void> {
+              TRY(transaction.begin_statement(StatementKind::kRead));
+              TRY(transaction.begin_statement(StatementKind::kRead));
+              TRY(count_entries(transaction, large_tree_));
+              EXPECT_EQ(TRY(read_key(transaction, table_, "key")), "old");
+              return {};
+            }),
+            Outcome::kCommitted);
+}
+
+TEST_F(TransactionLimitTest, FailureOfAStaleUntrackedScanIsNotConfirmed) {
+  EXPECT_EQ(
+      run_behind_update([&](Transaction& transaction) -> Result<void> {
+        TRY(transaction.begin_statement(StatementKind::kRead));
+        TRY(transaction.begin_statement(StatementKind::kWrite));
+        TRY(transaction.scan(table_, {}, ScanDirection::kForward, ReadMode::kUntracked)->advance());
+        return transaction.confirm_statement();
+      }),
+      Outcome::kFailed);
+}
+
+// The simulated clock stands still during an execution, so a yield itself cannot be observed.
+TEST_F(TransactionLimitTest, PlacementOfLongValidatedScansMayYield) {
+  const auto count_atomic_placements = [] {
+    return Probe::get_counts().at("txn.placed_rows_without_yield");
+  };
+  const std::uint64_t initial_count = count_atomic_placements();
+  for (const TreeId tree : {table_, large_tree_}) {
+    TransactionPlan plan = plan_interactive([&](Transaction& transaction) -> Result<void> {
+      for (int scan_count = 0; scan_count < 10; ++scan_count) {
+        TRY(count_entries(transaction, tree));
+      }
+      return transaction.put(table_, "key", "new");
+    });
+    plan.options.is_serializable = true;
+    commit(kWriterA, plan);
+    EXPECT_EQ(count_atomic_placements(), initial_count + 1);
+  }
+}
+
+TEST_F(TransactionLimitTest, MergesWaitForALargeTransaction) {
+  commit(kWriterA, plan_one_shot([&](Transaction& transaction) -> Result<void> {
+           for (std::size_t row = 0; row < 1200; ++row) {
+             TRY(transaction.erase(large_tree_, format_key(row)));
+           }
+           return {};
+         }));
+  run_for(9s);
+  EXPECT_EQ(run(kWriterA, plan_interactive([&](Transaction& transaction) -> Result<void> {
+                  TRY(put_rows(transaction, large_tree_, /*row_count=*/1000));
+                  sleep_fiber(3s);
+                  return put_rows(transaction, large_tree_, /*row_count=*/6000);
+                })),
+            Outcome::kCommitted);
 }
 
 TEST_F(TransactionLimitTest, EveryReadBeforeTheFirstLockIsValidated) {
