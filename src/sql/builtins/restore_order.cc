@@ -1,6 +1,8 @@
 #include "sql/builtins/restore_order.h"
 
 #include "sql/ddl/relation_references.h"
+#include "sql/ddl/stored_expression.h"
+#include "sql/parser/parser.h"
 #include "sql/system/definitions.h"
 
 namespace quorate {
@@ -26,6 +28,24 @@ std::size_t count_required_columns(const IndexSchema& index) {
   return count;
 }
 
+// Only in CREATE TABLE can a generated column read a later one. Returns how many columns that
+// takes.
+std::size_t count_inseparable_columns(const TableSchema& table) {
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < table.columns.size(); ++index) {
+    if (!table.columns[index].is_generated()) continue;
+    ast::Expression root =
+        parse_expression(table.columns[index].generation_sql).value_or(ast::Expression());
+    visit_expressions(root, [&](const ast::Expression& expression) {
+      const auto* reference = std::get_if<ast::ColumnReference>(&expression.node);
+      const std::size_t input_index =
+          reference == nullptr ? 0 : table.find_column(reference->column).value_or(0);
+      if (input_index > index) count = std::max(count, input_index + 1);
+    });
+  }
+  return count;
+}
+
 }  // namespace
 
 RestoreOrder::RestoreOrder(const Catalog& catalog) : catalog_(catalog) {
@@ -34,13 +54,18 @@ RestoreOrder::RestoreOrder(const Catalog& catalog) : catalog_(catalog) {
       return (column.initial_value && table->columns.size() > kMaxNarrowColumnCount) ||
              !list_relation_ids(catalog, column.generation_sql).empty();
     });
-    const std::size_t initial_count = first_added - table->columns.begin();
+    const std::size_t initial_count = std::max<std::size_t>(first_added - table->columns.begin(),
+                                                            count_inseparable_columns(*table));
     initial_column_counts_[table->id] = initial_count;
-    for (std::size_t index = initial_count; index < table->columns.size(); ++index) {
+    table_steps_[table->id] = {table->id, initial_count};
+    if (has_initial_primary_key(*table)) {
+      table_steps_[table->get_clustered_index().id] = {table->id, initial_count};
+    }
+    for (std::size_t index = 0; index < table->columns.size(); ++index) {
       if (table->columns[index].identity == IdentityKind::kNone) continue;
       if (const auto* sequence =
               find_default_sequence(catalog, table->columns[index]).value_or(nullptr)) {
-        identity_columns_[sequence->id] = {table->id, index};
+        table_steps_[sequence->id] = {table->id, std::max(index + 1, initial_count)};
       }
     }
     for (const IndexSchema& index : table->indexes) {
@@ -84,8 +109,12 @@ std::vector<Definition> RestoreOrder::take_definitions(Definition target) {
 std::vector<Definition> RestoreOrder::list_prerequisites(Definition definition) const {
   std::vector<Definition> result;
   if (const auto* table = catalog_.find_object<TableSchema>(definition.relation_id)) {
-    add_columns(*table, definition.column_index, result);
-    add_named_relations(table->columns[definition.column_index].generation_sql, result);
+    const bool is_creation = definition.column_count == get_initial_column_count(*table);
+    const std::size_t first_index = is_creation ? 0 : definition.column_count - 1;
+    if (!is_creation) add_columns(*table, first_index, result);
+    for (std::size_t index = first_index; index < definition.column_count; ++index) {
+      add_named_relations(table->columns[index].generation_sql, result);
+    }
   } else if (const auto* view = catalog_.find_object<ViewSchema>(definition.relation_id)) {
     for (std::size_t index = 0; index < view->dependencies.size(); ++index) {
       add_relation(view->dependencies[index], result);
@@ -108,8 +137,8 @@ std::vector<Definition> RestoreOrder::list_prerequisites(Definition definition) 
 void RestoreOrder::add_relation(ObjectId id, std::vector<Definition>& definitions) const {
   if (indexes_.contains(id) || catalog_.find_object<ViewSchema>(id) != nullptr) {
     definitions.push_back({id});
-  } else if (identity_columns_.contains(id)) {
-    definitions.push_back(identity_columns_.at(id));
+  } else if (table_steps_.contains(id)) {
+    definitions.push_back(table_steps_.at(id));
   }
 }
 
@@ -123,10 +152,9 @@ void RestoreOrder::add_named_relations(std::string_view sql,
 // The primary key follows its columns at once, because adding it discards the initial values.
 void RestoreOrder::add_columns(const TableSchema& table, std::size_t count,
                                std::vector<Definition>& definitions) const {
-  if (count <= get_initial_column_count(table)) return;
   const IndexSchema& primary_key = table.get_clustered_index();
   if (count >= count_required_columns(primary_key)) add_relation(primary_key.id, definitions);
-  definitions.push_back({table.id, count - 1});
+  definitions.push_back({table.id, std::max(count, get_initial_column_count(table))});
 }
 
 }  // namespace quorate

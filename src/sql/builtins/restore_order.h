@@ -8,21 +8,21 @@
 
 namespace quorate {
 
-// A view, an index, or a column of a table.
+// A view, an index, or the step that gives a table column_count columns.
 struct Definition {
   ObjectId relation_id = 0;
-  std::size_t column_index = 0;
+  std::size_t column_count = 0;
 
   auto operator<=>(const Definition&) const = default;
 };
 
-// Orders the definitions that follow CREATE TABLE and CREATE SEQUENCE in a restore script. Through
+// Orders the definitions that follow CREATE SEQUENCE in a restore script. Through
 // regclass literals, each kind can depend on each other.
 class RestoreOrder {
  public:
   explicit RestoreOrder(const Catalog& catalog);
 
-  // Returns the number of columns in the CREATE TABLE of table. The others are definitions.
+  // Returns the number of columns in the CREATE TABLE of table. The others are added.
   [[nodiscard]] std::size_t get_initial_column_count(const TableSchema& table) const {
     return initial_column_counts_.at(table.id);
   }
@@ -47,8 +47,8 @@ class RestoreOrder {
   std::map<ObjectId, std::size_t> initial_column_counts_;
   // Those that need a statement of their own.
   std::map<ObjectId, IndexReference> indexes_;
-  // By the id of the sequence.
-  std::map<ObjectId, Definition> identity_columns_;
+  // What creates each table, identity sequence and initial primary key.
+  std::map<ObjectId, Definition> table_steps_;
   std::set<Definition> visited_;
 };
 

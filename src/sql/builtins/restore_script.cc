@@ -185,7 +185,9 @@ class ScriptBuilder {
 
   Result<void> add_tables_and_sequences() {
     for (const TableSchema* table : tables_) {
-      TRY(add_table(*table));
+      for (const ColumnSchema& column : table->columns) {
+        TRY(format_identity(column));
+      }
     }
     for (const SequenceSchema* sequence : list_schemas<SequenceSchema>(context_)) {
       if (identity_sequence_ids_.contains(sequence->id)) continue;
@@ -208,11 +210,10 @@ class ScriptBuilder {
     return {};
   }
 
-  // Adds the rest of the tables, and the relations that indexes name.
+  // Adds the tables, and the relations that indexes name.
   Result<void> add_early_definitions() {
     for (const TableSchema* table : tables_) {
-      if (order_.get_initial_column_count(*table) == table->columns.size()) continue;
-      TRY(add_definitions({table->id, table->columns.size() - 1}));
+      TRY(add_definitions({table->id, table->columns.size()}));
       const IndexSchema& index = table->get_clustered_index();
       if (index.is_constraint() && !order_.has_initial_primary_key(*table)) {
         TRY(add_definitions({index.id}));
@@ -229,9 +230,11 @@ class ScriptBuilder {
 
   // The steps of different values of step_table run concurrently.
   Result<void> add_definitions(Definition target, const TableSchema* step_table = nullptr) {
-    for (const auto [id, column_index] : order_.take_definitions(target)) {
+    for (const auto [id, column_count] : order_.take_definitions(target)) {
       if (const auto* table = catalog_.find_object<TableSchema>(id)) {
-        TRY(add_column(*table, table->columns[column_index]));
+        TRY(column_count == order_.get_initial_column_count(*table)
+                ? add_table(*table)
+                : add_column(*table, table->columns[column_count - 1]));
       } else if (const auto* view = catalog_.find_object<ViewSchema>(id)) {
         add_step(format_view(*view));
       } else {

@@ -51,6 +51,19 @@ TEST_F(RestoreScriptTest, CreatesRelationsBeforeTheLiteralsThatNameThem) {
   restore_schema();
 }
 
+TEST_F(RestoreScriptTest, CreatesAGeneratedColumnWithTheLaterColumnsThatItReads) {
+  session_.run_statements(
+      "CREATE TABLE depots (id serial PRIMARY KEY, source regclass); CREATE VIEW ids AS SELECT id "
+      "FROM depots;"
+      "CREATE TABLE audit (grams int GENERATED ALWAYS AS (kilograms * 1000) STORED,"
+      " is_depot bool GENERATED ALWAYS AS (source IN ('ids'::regclass, 'depots_id_seq'::regclass)) "
+      "STORED,"
+      " id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, source regclass, kilograms int);"
+      "ALTER TABLE depots ADD is_audit bool GENERATED ALWAYS AS (source IN "
+      "('audit_pkey'::regclass, 'audit_id_seq'::regclass)) STORED");
+  restore_schema();
+}
+
 TEST_F(RestoreScriptTest, AcceptsARowThatAddedColumnsHaveWidened) {
   session_.run_statements(
       "CREATE TABLE shipments (id int PRIMARY KEY); INSERT INTO shipments VALUES (1)");
