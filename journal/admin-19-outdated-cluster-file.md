@@ -14,8 +14,11 @@ The command published the file's nodes without comparing them with the cluster's
 
 ## Fix
 
-`add-node`, `remove-node` and `move-node` refuse a file that lacks a member, or an addition, removal or
+`add-node`, `remove-node` and `move-node` refuse a file that lacks a storage member, or an addition, removal or
 generation that a running node knows.
+
+The first version also required every writer. A tester found that it then refused the newest file after a
+rollback past a writer's removal (`tests/regressions/rollback_past_writer_removal_blocks_commands.py`).
 
 ## Cost
 

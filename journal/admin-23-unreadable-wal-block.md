@@ -15,11 +15,14 @@ Only the page store took a read error for damage.
 ## Fix
 
 A WAL file that opens but cannot be read is a gap at the end of the WAL, so the replicas count as lost and
-copy their logs. The file stays until the logs are truncated past it.
+copy their logs.
 
 A tester found that the first version lost commits after a transient error on all six nodes: their new state
 records superseded the file. The WAL is now not written until three peers of every log have reported intact
 disks. Without them, the process restarts after 10 s and reads the file again.
+
+The first version also kept the file. Once readable again, it was replayed after the newer ones, which rolled
+the node back. It is now removed before the first write.
 
 ## Cost
 
@@ -27,4 +30,4 @@ The readable frames of that file are not used, also in a salvage.
 
 ## Test
 
-`WriteAheadLogTest.UnreadableFileIsAGapAndKeepsItsSequenceNumber`.
+`WriteAheadLogTest.UnreadableFileIsAGapAndIsRemovedBeforeAnyWrite`.

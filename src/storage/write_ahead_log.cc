@@ -35,13 +35,12 @@ Result<void> WriteAheadLog::replay(RecordVisitor visit_records, GapVisitor visit
     WalFileScan scan;
   };
   std::map<std::string, ScannedFile> files;
-  std::vector<std::string> unreadable_files;
   for (std::string& name : TRY(disk_.list_files())) {
     if (!name.starts_with(kFilePrefix)) continue;
     Result<std::string> read_result = disk_.read_file(name);
     if (!read_result && read_result.error()->code == ErrorCode::kDataCorrupted) {
       spdlog::error("{}", read_result.error()->message);
-      unreadable_files.push_back(std::move(name));
+      unreadable_files_.push_back(std::move(name));
       continue;
     }
     auto& [contents, scan] = files[name];
@@ -79,15 +78,25 @@ Result<void> WriteAheadLog::replay(RecordVisitor visit_records, GapVisitor visit
     full_files_.emplace(++last_sequence, std::move(*headless_file));
     spare_files_.erase(headless_file);
   }
-  is_suspended_ = !unreadable_files.empty();
-  // Each may have been the last file, so its sequence number is not used again.
-  for (std::string& name : unreadable_files) {
-    visit_gap();
-    full_files_.emplace(++last_sequence, std::move(name));
-  }
+  // An unreadable file may have been the last.
+  if (is_suspended()) visit_gap();
   // The last file may end in a torn frame, so it is never continued.
   start_file(last_sequence + 1);
   return {};
+}
+
+void WriteAheadLog::resume_writes() {
+  if (!is_suspended() || std::exchange(is_removing_file_, true)) return;
+  disk_.remove_file(unreadable_files_.back(), [this](const Result<void>& result) {
+    if (!result) {
+      spdlog::warn("cannot remove an unreadable WAL file: {}", result.error()->message);
+      loop_.schedule(kRetryDelay, [this] { is_removing_file_ = false; });
+      return;
+    }
+    is_removing_file_ = false;
+    unreadable_files_.pop_back();
+    start_write_.request();
+  });
 }
 
 void WriteAheadLog::start_file(FileSequence sequence) {
@@ -136,7 +145,7 @@ bool WriteAheadLog::is_backlogged() const {
 }
 
 void WriteAheadLog::start_write() {
-  if (is_suspended_ || writing_ || pending_.frame.size() == kWalFrameHeaderBytes) return;
+  if (is_suspended() || writing_ || pending_.frame.size() == kWalFrameHeaderBytes) return;
   write_start_time_ = loop_.get_time();
   seal_wal_frame(writing_.emplace(std::exchange(pending_, {})).frame, file_.sequence, file_.salt);
   write_frame();

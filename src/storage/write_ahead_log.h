@@ -32,11 +32,10 @@ class WriteAheadLog {
   // After a read error in replay, nothing is written until resume_writes. The error may be
   // transient,
   // and new records would supersede those of the unreadable file.
-  [[nodiscard]] bool is_suspended() const { return is_suspended_; }
-  void resume_writes() {
-    is_suspended_ = false;
-    start_write_.request();
-  }
+  [[nodiscard]] bool is_suspended() const { return !unreadable_files_.empty(); }
+  // Starts to remove an unreadable file, which a later replay could otherwise order after the new
+  // ones. Call it until is_suspended is false.
+  void resume_writes();
 
   template <typename WalRecord>
   void append(const WalRecord& record) {
@@ -98,7 +97,8 @@ class WriteAheadLog {
   std::map<FileSequence, std::string> full_files_;
   std::vector<std::string> spare_files_;
 
-  bool is_suspended_ = false;
+  std::vector<std::string> unreadable_files_;
+  bool is_removing_file_ = false;
   Batch pending_;
   std::optional<Batch> writing_;
   std::optional<MonotonicTime> write_start_time_;

@@ -26,7 +26,11 @@ class MemoryDisk final : public Disk {
     loop_.post([completion = std::move(completion)]() mutable { completion({}); });
   }
 
-  void remove_file(const std::string& /*name*/, Completion<void> /*completion*/) override {}
+  void remove_file(const std::string& name, Completion<void> completion) override {
+    files.erase(name);
+    std::erase(names, name);
+    loop_.post([completion = std::move(completion)]() mutable { completion({}); });
+  }
 
   // In the order of creation.
   std::vector<std::string> names;
@@ -94,7 +98,7 @@ TEST_F(WriteAheadLogTest, FramesAfterTheDamageAreReplayed) {
   EXPECT_EQ(replay_letters(), "abcdefg?i");
 }
 
-TEST_F(WriteAheadLogTest, UnreadableFileIsAGapAndKeepsItsSequenceNumber) {
+TEST_F(WriteAheadLogTest, UnreadableFileIsAGapAndIsRemovedBeforeAnyWrite) {
   disk_.unreadable_name = disk_.names.back();
   ASSERT_EQ(replay_letters(), "abcdef?");
   const auto initial_files = disk_.files;
@@ -102,8 +106,8 @@ TEST_F(WriteAheadLogTest, UnreadableFileIsAGapAndKeepsItsSequenceNumber) {
   EXPECT_EQ(disk_.files, initial_files);
   wal_->resume_writes();
   loop_.run_until_idle();
-  disk_.unreadable_name.clear();
-  EXPECT_EQ(replay_letters(), "abcdefghij");
+  EXPECT_FALSE(disk_.files.contains(disk_.unreadable_name));
+  EXPECT_EQ(replay_letters(), "abcdefj");
 }
 
 TEST_F(WriteAheadLogTest, TornLastFrameIsNoGap) {

@@ -87,6 +87,8 @@ Failure make_outdated_error(NodeId node, std::string_view change) {
 Result<void> check_is_current(const ClusterConfig& config, const ClusterStatus& status) {
   const auto is_removed = [&](NodeId id) { return std::ranges::count(config.removed_ids, id) > 0; };
   const auto is_omitted = [&](NodeId id) {
+    // An omitted writer still connects, and a removed one leaves no trace in the file.
+    if (id < get_node_id(NodeRole::kStorage, 0)) return false;
     // Release 0.1.0 removed a drained node without adding it to removed_ids.
     const Member* const member = status.membership.find_member(id);
     const bool is_drained =
@@ -105,9 +107,7 @@ Result<void> check_is_current(const ClusterConfig& config, const ClusterStatus& 
       if (listed != config.nodes.end() && listed->generation < known.generation) {
         return make_outdated_error(known.id, fmt::format("given generation {}", known.generation));
       }
-      if (known.id >= get_node_id(NodeRole::kStorage, 0) && is_omitted(known.id)) {
-        return make_outdated_error(known.id, "added");
-      }
+      if (is_omitted(known.id)) return make_outdated_error(known.id, "added");
     }
   }
   return {};
