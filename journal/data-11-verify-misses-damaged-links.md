@@ -17,9 +17,10 @@ The verification only scanned forward, which follows sibling links and ignores m
 It now checks the levels, key ranges and links of every tree first. `REINDEX TABLE` also rebuilds a
 damaged tree of rows or overflow values, from every leaf that any link reaches.
 
-Clusters that commit `9e4685c` had damaged by DATA-1, -7, -11, -13 and -15 were reported, and were
-consistent after the documented repair. The rows of DATA-7 are lost. The updates that DATA-3 lost left
-no damage to detect. A damaged tree of rows was tested only with a constructed link.
+Clusters that commit `9e4685c` had damaged by DATA-1, -3 (an index), -7, -11 (an index, and the rows),
+-13 and -15 were reported, and were consistent after the documented repair. It recovered all 14,000 rows
+of a table whose scan had returned 13,966. The rows of DATA-7 are lost, and the row updates that DATA-3
+lost left no damage to detect.
 
 ## Cost
 

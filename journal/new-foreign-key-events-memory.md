@@ -10,12 +10,12 @@ Deleting 1,000,000 rows that 8 tables reference took 2 GB, and stalled the event
 
 ## Cause
 
-The events were in a vector outside every memory account, and were moved without yielding.
+The events and the deferred checks were in vectors outside every memory account, and were moved without
+yielding.
 
 ## Fix
 
-They are in a `RowStore`, which spills beyond `work_mem`, and every loop over them yields. Checks that
-are deferred to the commit still stay in memory.
+Both are in a `RowStore`, which spills beyond `work_mem`, and every loop over them yields.
 
 ## Cost
 
@@ -23,4 +23,4 @@ One copy of each event. Unmeasured.
 
 ## Test
 
-`SpillingTest.PendingReferentialActionsSpill`.
+`SpillingTest.PendingReferentialActionsSpill`, `SpillingTest.DeferredChecksSpill`.

@@ -243,9 +243,7 @@ Result<void> PageTransaction::verify_tree(TreeId tree) {
 }
 
 Result<TreeId> PageTransaction::salvage_tree(TreeId tree) {
-  // The view must not move during the traversal.
-  if (freshness_.can_move_view()) TRY(confirm_leaves());
-  TRY(begin_operation(tree));
+  TRY(begin_read(tree, ReadMode::kUntracked, std::nullopt));
   const TreeId copy = TRY(create_tree());
   std::string low_key;
   TRY(visit_reachable_leaves(*this, tree, [&](const PageHandle& leaf) -> Result<void> {

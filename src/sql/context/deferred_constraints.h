@@ -24,15 +24,4 @@ class ConstraintModes {
   std::map<ObjectId, bool> is_deferred_;
 };
 
-// A ForeignKeyEvent whose key must have a parent row or no child row at commit. It holds ids,
-// because the catalog can change until then.
-struct DeferredCheck {
-  ForeignKeyEvent::Kind kind;
-  ObjectId table_id = 0;
-  ObjectId foreign_key_id = 0;
-  std::vector<Value> key;
-  TreeId child_tree = TreeId::kNone;
-  std::string child_row_key;
-};
-
 }  // namespace quorate

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "sql/context/deferred_checks.h"
 #include "sql/context/deferred_constraints.h"
 #include "sql/context/outcome_log.h"
 #include "sql/context/replay_log.h"
@@ -50,7 +51,7 @@ struct ExecutionState {
   std::optional<VersionedCatalog> newest_catalog;
   std::vector<Savepoint> savepoints;
   // Kept even once checked, so that a savepoint needs only a count.
-  std::vector<DeferredCheck> deferred_checks;
+  DeferredChecks deferred_checks;
   std::vector<PostCommitTask> post_commit_tasks;
   // See DdlResult. Those of statements that were rolled back are harmless.
   std::vector<ObjectId> unlocked_table_ids;

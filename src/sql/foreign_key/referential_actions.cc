@@ -168,10 +168,9 @@ Result<void> check_or_defer_key(SessionContext& context, ForeignKeyEvent event,
   const ForeignKey* foreign_key = event.constraint.foreign_key;
   if (TRY(has_parent(context, event))) return {};
   if (context.transaction_state.constraint_modes.is_deferred(*foreign_key)) {
-    context.transaction_state.execution.deferred_checks.push_back(
-        {event.kind, table.id, foreign_key->id, std::move(event.key),
-         table.get_clustered_index().tree, std::move(event.child_row_key)});
-    return {};
+    return context.transaction_state.execution.deferred_checks.add_check(
+        context, {event.kind, table.id, foreign_key->id, std::move(event.key),
+                  table.get_clustered_index().tree, std::move(event.child_row_key)});
   }
   if (!event.is_parent_change() &&
       (!TRY(has_children(context, event)) || TRY(has_later_check(context, event, position)))) {
@@ -234,20 +233,20 @@ Result<void> enforce_foreign_keys(SessionContext& context) {
 
 Result<void> run_deferred_checks(SessionContext& context, bool is_commit) {
   const auto restore_mode = validate_reads(context);
-  for (const DeferredCheck& check : context.transaction_state.execution.deferred_checks) {
+  const DeferredChecks& checks = context.transaction_state.execution.deferred_checks;
+  return checks.visit_checks(context, [&](const DeferredCheck& check) -> Result<void> {
     const std::optional<ForeignKeyReference> constraint = find_constraint(*context.catalog, check);
     if (!constraint || (!is_commit && context.transaction_state.constraint_modes.is_deferred(
                                           *constraint->foreign_key))) {
-      continue;
+      return {};
     }
     ForeignKeyEvent event{.kind = check.kind, .constraint = *constraint, .key = check.key};
     // A rewrite of the table changes the keys of its rows.
     if (check.child_tree == constraint->table->get_clustered_index().tree) {
       event.child_row_key = check.child_row_key;
     }
-    TRY(check_key(context, event));
-  }
-  return {};
+    return check_key(context, event);
+  });
 }
 
 Result<void> check_no_deferred_keys(const SessionContext& context,
@@ -258,7 +257,8 @@ Result<void> check_no_deferred_keys(const SessionContext& context,
   const auto* alteration = std::get_if<ast::AlterTable>(&statement.body);
   if (alteration == nullptr || std::ranges::none_of(alteration->actions, changes_type)) return {};
   const std::string& name = alteration->table.name;
-  for (const DeferredCheck& check : context.transaction_state.execution.deferred_checks) {
+  const DeferredChecks& checks = context.transaction_state.execution.deferred_checks;
+  return checks.visit_checks(context, [&](const DeferredCheck& check) -> Result<void> {
     const std::optional<ForeignKeyReference> constraint = find_constraint(*context.catalog, check);
     if (constraint &&
         (constraint->table->name == name ||
@@ -268,8 +268,8 @@ Result<void> check_no_deferred_keys(const SessionContext& context,
                         R"(deferred a check of constraint "{}")",
                         name, constraint->foreign_key->name);
     }
-  }
-  return {};
+    return {};
+  });
 }
 
 }  // namespace quorate

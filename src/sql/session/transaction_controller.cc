@@ -313,7 +313,7 @@ Result<void> TransactionController::execute_savepoint_command(
          .catalog = context_.get_catalog(),
          .task_count = state_.execution.post_commit_tasks.size(),
          .constraint_modes = state_.constraint_modes,
-         .deferred_check_count = state_.execution.deferred_checks.size(),
+         .deferred_check_count = state_.execution.deferred_checks.get_added_count(),
          .write_count = context_.written_rows.get_write_count(),
          .portal_creation_count = portals_.get_creation_count(),
          .lock_count = locks == nullptr ? 0 : locks->get_transaction_lock_count()});
@@ -339,7 +339,7 @@ Result<void> TransactionController::execute_savepoint_command(
   context_.foreign_key_events.clear();
   context_.written_rows.roll_back_to(savepoint->write_count);
   state_.constraint_modes = savepoint->constraint_modes;
-  state_.execution.deferred_checks.resize(savepoint->deferred_check_count);
+  state_.execution.deferred_checks.roll_back_to(savepoint->deferred_check_count);
   state_.execution.post_commit_tasks.resize(savepoint->task_count);
   if (SessionLocks* locks = context_.find_locks()) locks->roll_back_to(savepoint->lock_count);
   savepoints.erase(savepoint.base(), savepoints.end());
@@ -413,7 +413,7 @@ Result<void> TransactionController::prepare_commit() {
     state_.commit_start = context_.shared.loop.get_time();
   }
   TRY(state_.sequence_log.check_assignments_are_repeated(*context_.catalog));
-  if (!state_.execution.deferred_checks.empty())
+  if (state_.execution.deferred_checks.get_added_count() > 0)
     TRY(run_deferred_checks(context_, /*is_commit=*/true));
   const ExecutionState& execution = state_.execution;
   const bool is_replay = execution.kind == ExecutionKind::kReplay;

@@ -77,6 +77,27 @@ TEST_F(SpillingTest, PendingReferentialActionsSpill) {
   EXPECT_THAT(database_.query_column("TABLE children"), testing::ElementsAre("1"));
 }
 
+TEST_F(SpillingTest, DeferredChecksSpill) {
+  database_.query_column(R"(
+      CREATE TABLE links (id int PRIMARY KEY, next_id int REFERENCES links INITIALLY DEFERRED);
+      SET work_mem = '64kB')");
+  for (const bool has_last_link : {false, true}) {
+    storage_.written_bytes = 0;
+    database_.query_column("BEGIN");
+    for (int first_id = 0; first_id < 3000; first_id += 50) {
+      database_.query_column(
+          fmt::format("INSERT INTO links SELECT n, n + 50 FROM generate_series({0}, {0} + 49) n;"
+                      "SAVEPOINT orphan; INSERT INTO links VALUES (-1, -2); ROLLBACK TO orphan",
+                      first_id));
+    }
+    EXPECT_GT(storage_.written_bytes, 0);
+    database_.query_column(fmt::format("INSERT INTO links SELECT generate_series(3000, {})",
+                                       has_last_link ? 3049 : 3048));
+    EXPECT_EQ(database_.execute("COMMIT").error_message.empty(), has_last_link);
+    EXPECT_EQ(storage_.open_file_count, 0);
+  }
+}
+
 TEST_F(SpillingTest, ResultsDoNotDependOnTheMemoryLimit) {
   for (const char* sql : kQueries) {
     SCOPED_TRACE(sql);
