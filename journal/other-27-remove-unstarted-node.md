@@ -14,7 +14,8 @@ An independent model tester, report `operations`.
 
 ## Fix
 
-A node that is down and no member needs no drain.
+A node that is down and no member needs no drain. A tester found that the first version trusted the
+membership of one stale node, so a writer must now be up (`remove_node_trusts_stale_membership.py`).
 
 ## Cost
 

@@ -211,6 +211,8 @@ Result<NodeConfig> remove_node(const std::filesystem::path& cluster_file, const 
   TRY(omit_node(file.config, node));
   // A drain can take hours, and may need other commands to finish.
   file.lock = FileDescriptor();
+  // Only a writer that is up proves that the reported membership is current.
+  TRY(get_running_writer_dsns(file.status));
   const bool is_member = TRY(get_membership(file.status)).find_member(node.id) != nullptr;
   if (node.role == NodeRole::kStorage && (is_member || !check_is_down(file.status, node))) {
     TRY(drain_node(file.config, node));
