@@ -22,8 +22,10 @@ target_link_libraries(quorate_simulator PRIVATE quorate_simulation quorate_sql_t
 add_test(NAME Simulator.QuickSeeds COMMAND quorate_simulator --seeds 200 --jobs 2)
 add_test(NAME Simulator.SqlSeeds COMMAND quorate_simulator --sql --seeds 40 --jobs 2)
 add_test(NAME Simulator.LockSeeds COMMAND quorate_simulator --locks --seeds 40 --jobs 2)
+add_test(NAME Simulator.MixedSeeds COMMAND quorate_simulator --mixed --seeds 40 --jobs 2)
 # COST starts them early, because they are the longest tests under the sanitizers.
 set_tests_properties(Simulator.QuickSeeds Simulator.SqlSeeds Simulator.LockSeeds
+                     Simulator.MixedSeeds
                      PROPERTIES LABELS simulation PROCESSORS 2 COST 900)
 
 add_executable(simulation_test ${test_sources})
