@@ -29,13 +29,17 @@ class ClockComparison {
     const UnixTime last_commit_time = std::ranges::max(commit_times);
     max_lead_ = std::min(max_lead_, file.write_time - last_commit_time);
     if (previous_time > 0) {
+      ++compared_count_;
       is_ahead_ =
           is_ahead_.value_or(true) && previous_time > last_commit_time + kCommitLatency.count();
     }
   }
 
   [[nodiscard]] UnixTime get_archiver_lead() const {
-    return is_ahead_.value_or(false) ? max_lead_ : 0;
+    // A slow commit looks like a lead, but only in its own file.
+    const bool is_significant =
+        compared_count_ >= kMinComparedCount || max_lead_ > kMaxClockSkew.count();
+    return is_significant && is_ahead_.value_or(false) ? max_lead_ : 0;
   }
 
   // These return whether that clock rules out a commit until `time` in a later file.
@@ -48,12 +52,14 @@ class ClockComparison {
 
  private:
   static constexpr Duration kCommitLatency = std::chrono::milliseconds(500);
+  static constexpr std::size_t kMinComparedCount = 4;
 
   UnixTime complete_time_;
   // Of the last file with commits.
   UnixTime first_commit_time_ = 0;
   UnixTime max_lead_ = std::numeric_limits<UnixTime>::max();
   std::optional<bool> is_ahead_;
+  std::size_t compared_count_ = 0;
 };
 
 std::vector<UnixTime> list_commit_times(const EntriesBySlot& entries) {

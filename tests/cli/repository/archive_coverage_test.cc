@@ -116,6 +116,14 @@ TEST_F(ArchiverClockTest, ClockBehindAddsNoLaterCommit) {
   EXPECT_EQ(describe_restore(130 * kSecond), "backups 1-1, entries 30 0 0");
 }
 
+TEST_F(ArchiverClockTest, SlowCommitIsNoClockLead) {
+  write_backup(100 * kSecond, /*is_full=*/true);
+  write_log_file(104 * kSecond);
+  add_entry(0, 101 * kSecond);
+  write_log_file(105 * kSecond);
+  EXPECT_EQ(describe_restore(105 * kSecond), "backups 1-1, entries 1 0 0");
+}
+
 TEST_F(ArchiverClockTest, ClockAheadOmitsNoCommit) {
   archive_commits(15 * kSecond);
   EXPECT_EQ(describe_restore(130 * kSecond), "backups 1-1, entries 30 0 0");
