@@ -23,6 +23,9 @@ writes, and lock nothing.
 A lock fails with `54000` beyond 262,144 pages. So beyond 32,768 leaves, the table is frozen by a schema
 proposal instead: every write vetoes it, and the commit compares its rows with the current ones.
 
+A `TRUNCATE` that neither reads nor reloads so large a table does not freeze it, because it would then
+never commit under load. It takes effect at its commit, which is a valid serial order.
+
 ## Cost
 
 Such a transaction reads the whole table at its commit, also `BEGIN; TRUNCATE; COMMIT` in three round

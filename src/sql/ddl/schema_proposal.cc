@@ -50,7 +50,12 @@ class Proposer {
                                   ? discards_data || reuses_name
                                   : discards_data && reuses_name && is_interactive_;
     if (!loses_writes && !uses.has_read_other_index(old_table)) return {};
-    return exclude_concurrent_writes(old_table);
+    // A TRUNCATE that neither reads nor reloads a busy table must commit, and a frozen one cannot.
+    const auto* table = catalog_->find_object<TableSchema>(old_table.id);
+    const bool is_bare_truncate = table != nullptr && !uses.has_read(old_table) &&
+                                  find_committed_table(old_catalog_, *table) == nullptr &&
+                                  !uses.has_written(*table);
+    return exclude_concurrent_writes(old_table, /*may_freeze=*/!is_bare_truncate);
   }
 
   // Either adds the additions of table to the proposal, or locks the table.
@@ -128,12 +133,13 @@ class Proposer {
     committed_tables_.try_emplace(old_table.id, std::move(table));
   }
 
-  // Locks or freezes the table.
-  Result<void> exclude_concurrent_writes(const TableSchema& old_table) {
+  // Locks the table. One that is too large is frozen if may_freeze is set.
+  Result<void> exclude_concurrent_writes(const TableSchema& old_table, bool may_freeze = true) {
     const TreeId tree = old_table.get_clustered_index().tree;
     if (!exclusive_trees_.insert(tree).second) return {};
     const double leaf_count = locked_leaf_count_ + TRY(transaction_.estimate_leaf_count(tree, {}));
     if (leaf_count > static_cast<double>(context_.max_locked_leaf_count) && has_changed_catalog()) {
+      if (!may_freeze) return {};
       add_committed_table(old_table);
       frozen_tables_.emplace(old_table.id, &old_table);
       return {};

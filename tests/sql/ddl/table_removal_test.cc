@@ -60,7 +60,8 @@ INSTANTIATE_TEST_SUITE_P(LeafLimits, TableExclusionTest, testing::Values(1, 1000
 
 TEST_P(TableExclusionTest, OpenMigrationLosesToAnAcknowledgedWrite) {
   std::vector<std::string_view> migrations = {
-      "TRUNCATE inbox", "DROP TABLE inbox; CREATE TABLE inbox (id int, amount int)",
+      "TRUNCATE inbox; INSERT INTO inbox VALUES (0)",
+      "DROP TABLE inbox; CREATE TABLE inbox (id int, amount int)",
       "ALTER TABLE inbox DROP amount, ADD amount bigint"};
   migrations.insert(migrations.end(), kCopyingMigrations.begin(), kCopyingMigrations.end());
   for (const std::string_view migration : migrations) {
@@ -78,6 +79,13 @@ TEST_P(TableExclusionTest, OpenMigrationLosesToAnAcknowledgedWrite) {
     migrator_->run_statements(fmt::format("BEGIN; {}", migration));
     EXPECT_THAT(migrator_->execute_query("COMMIT"), has_responses("COMMIT")) << migration;
   }
+}
+
+TEST_P(TableExclusionTest, OpenBareTruncateLosesOnlyIfItCanLockTheTable) {
+  migrator_->run_statements("BEGIN; TRUNCATE inbox");
+  peer_.run_statements("INSERT INTO inbox VALUES (9999, 42)");
+  EXPECT_THAT(migrator_->execute_query("COMMIT"),
+              has_responses(GetParam() == 1 ? "COMMIT" : "ERROR 40001"));
 }
 
 TEST_P(TableExclusionTest, OneShotMigrationKeepsAWriteBeforeAnyOfItsCommits) {
