@@ -20,8 +20,9 @@ their page versions (`PageRollback`). It erases nothing that arrived after the p
 possible, a node keeps the entries after its checkpoint's closed snapshot, and collects page versions one
 checkpoint interval late and only up to what it has applied.
 
-If survivors stopped many seconds apart, the later one may have collected a kept version. It is then fenced.
-If a log was truncated past the snapshot, the command refuses and says to keep the directory.
+If survivors stopped many seconds apart, the later one may have collected a kept version. Then, or if
+a log was truncated past the snapshot, the command refuses and says to keep the directory. The first version
+noticed the former only after it had erased entries (`failed_salvage_destroys_survivors.py`, from a tester).
 
 ## Cost
 

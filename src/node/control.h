@@ -45,6 +45,8 @@ struct NodeReport {
   bool is_fenced = false;
   // The answer to ControlRequest::describes_disk.
   std::optional<DiskSummary> disk;
+  // Where ControlRequest::rollback_check continues, unless it has reached the last page.
+  std::optional<PageId> next_unchecked_page;
   // The answer to ControlRequest::backup.
   BackupReply backup;
   // These tell the process from that of a copy of its cluster with the same addresses.
@@ -85,6 +87,8 @@ struct ControlRequest {
   // See LogSummary::last_closed_header.
   Snapshot available_entries;
   std::optional<ForcedRestartPlan> forced_restart;
+  // Fails unless the first pages from first_page on can return to the snapshot. Changes nothing.
+  std::optional<DigestRequest> rollback_check;
   // For a storage node. The report then has nothing but the answer.
   std::optional<BackupRequest> backup;
   std::optional<RestoreRequest> restore;

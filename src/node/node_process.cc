@@ -22,12 +22,14 @@
 #include "platform/tcp_network.h"
 #include "runtime/completion_waiter.h"
 #include "runtime/machine.h"
+#include "storage/page_database.h"
 
 namespace quorate {
 namespace {
 
 constexpr Duration kDrainTimeout = std::chrono::seconds(5);
 constexpr Duration kDigestCallDuration = std::chrono::seconds(1);
+constexpr std::size_t kRollbackCheckBytes = std::size_t{8} << 20U;
 constexpr Duration kCheckpointPollInterval = std::chrono::milliseconds(10);
 
 std::vector<NodeAddress> get_node_addresses(const std::vector<NodeConfig>& nodes) {
@@ -163,6 +165,11 @@ class NodeProcess {
     reply.report.known_nodes = generations_.get_known_nodes();
     if (request->describes_disk)
       reply.report.disk = service_->get_disk_summary(request->available_entries);
+    if (request->rollback_check) {
+      const Result<std::optional<PageId>> next_page = check_rollback(*request->rollback_check);
+      if (!next_page) return {.error = next_page.error()->message};
+      reply.report.next_unchecked_page = *next_page;
+    }
     if (request->digest) {
       const Result<DigestReply> digest = compute_digest(*request->digest);
       if (!digest) return {.error = digest.error()->message};
@@ -171,11 +178,22 @@ class NodeProcess {
     return reply;
   }
 
+  Result<PageDatabase*> get_page_database() {
+    if (PageDatabase* const database = service_->find_page_database()) return database;
+    return make_error(ErrorCode::kFeatureNotSupported, "the node stores no pages");
+  }
+
+  Result<std::optional<PageId>> check_rollback(const DigestRequest& request) {
+    PageDatabase* const database = TRY(get_page_database());
+    const RollbackScan scan = TRY(wait_for_completion<RollbackScan>([&](auto completion) {
+      database->scan_rollback(request.first_page, kRollbackCheckBytes, request.snapshot,
+                              std::move(completion));
+    }));
+    return scan.next_page;
+  }
+
   Result<DigestReply> compute_digest(const DigestRequest& request) {
-    PageDatabase* const database = service_->find_page_database();
-    if (database == nullptr) {
-      return make_error(ErrorCode::kFeatureNotSupported, "the node stores no pages");
-    }
+    PageDatabase* const database = TRY(get_page_database());
     DigestReply reply{.next_page = request.first_page};
     const MonotonicTime deadline = loop_.get_time() + kDigestCallDuration;
     while (reply.next_page && loop_.get_time() < deadline) {

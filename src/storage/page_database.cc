@@ -323,11 +323,16 @@ void PageDatabase::scan_origins(PageId first_page, std::size_t byte_limit,
   run_query(scan, std::move(completion));
 }
 
-void PageDatabase::roll_back_pages(PageId first_page, std::size_t byte_limit, const Snapshot& kept,
-                                   Completion<std::optional<PageId>> completion) {
-  const auto read = [=](KeyValueStore::Reader& reader) {
+void PageDatabase::scan_rollback(PageId first_page, std::size_t byte_limit, const Snapshot& kept,
+                                 Completion<RollbackScan> completion) {
+  const auto scan = [=](KeyValueStore::Reader& reader) {
     return scan_for_rollback(reader, first_page, byte_limit, kept);
   };
+  run_query(scan, std::move(completion));
+}
+
+void PageDatabase::roll_back_pages(PageId first_page, std::size_t byte_limit, const Snapshot& kept,
+                                   Completion<std::optional<PageId>> completion) {
   auto write = [this, completion = std::move(completion)](Result<RollbackScan> scan) mutable {
     if (!scan || scan->values.empty()) {
       completion(scan.map([](const RollbackScan& unchanged) { return unchanged.next_page; }));
@@ -344,7 +349,7 @@ void PageDatabase::roll_back_pages(PageId first_page, std::size_t byte_limit, co
       completion(result.map([&] { return next_page; }));
     });
   };
-  run_query<RollbackScan>(read, std::move(write));
+  scan_rollback(first_page, byte_limit, kept, std::move(write));
 }
 
 void PageDatabase::read_page(PageId page, const Snapshot& snapshot, std::string buffered,

@@ -57,6 +57,8 @@ class PageDatabase {
 
   void scan_origins(PageId first_page, std::size_t byte_limit, Completion<OriginScan> completion);
 
+  void scan_rollback(PageId first_page, std::size_t byte_limit, const Snapshot& kept,
+                     Completion<RollbackScan> completion);
   // Stores the result of scan_for_rollback, and returns its next_page. Requires that nothing else
   // writes.
   void roll_back_pages(PageId first_page, std::size_t byte_limit, const Snapshot& kept,

@@ -118,6 +118,24 @@ Result<ForcedRestartPlan> plan_restart(const ClusterConfig& config,
   return plan_forced_restart(participants.front().report.membership, disks, std::random_device()());
 }
 
+// Reads the pages that restart would roll back, because an erased entry cannot be brought back.
+Result<void> check_rollback(const ClusterConfig& config, const NodeConfig& node,
+                            const ForcedRestart& restart) {
+  for (std::optional<PageId> page = PageId::kNone; page;) {
+    const ControlCall call{
+        node, {.rollback_check = DigestRequest{get_indexes(restart.last_positions), *page}}};
+    const Result<NodeReport> report = TRY(call_nodes(config, {call}, kRestartTimeout)).front();
+    if (!report) {
+      return make_restart_refusal(fmt::format(
+          "the pages of {} cannot go back to the entries that the remaining logs hold: {}. Keep "
+          "its directory, which may be the only copy. Bring back another disk, or restore a backup",
+          node.name, report.error()->message));
+    }
+    page = report->next_unchecked_page;
+  }
+  return {};
+}
+
 void print_warning(const ForceRestartOptions& options, const ForcedRestartPlan& plan) {
   fmt::print(stderr, "WARNING: a forced restart can lose acknowledged commits.\n");
   const ForcedRestart& restart = plan.list.restarts.back();
@@ -175,6 +193,12 @@ Result<void> wait_for_markers(const ClusterConfig& config, const std::vector<Nod
 Result<void> force_restart(const ClusterConfig& config, const ForceRestartOptions& options) {
   const std::vector<NodeConfig> nodes = TRY(select_participants(config, options));
   const ForcedRestartPlan plan = TRY(plan_restart(config, nodes));
+  if (const ForcedRestart& restart = plan.list.restarts.back();
+      restart.discards_any_entry(plan.held_positions)) {
+    for (const NodeConfig& node : nodes) {
+      TRY(check_rollback(config, node, restart));
+    }
+  }
   print_warning(options, plan);
   if (!options.accepts_data_loss) {
     return make_error(ErrorCode::kObjectNotInPrerequisiteState,
