@@ -16,20 +16,24 @@ compared.
 
 ## Fix
 
-If the leaf of such a row has changed, the placement compares every read except the `SKIP LOCKED` search, as
-it does under replay. A placed erase that misses an entry of the snapshot is a conflict too. `ROLLBACK TO` now
+If the leaf of such a row has changed, the placement compares every point read, which includes
+those that locate index entries. A placed erase that misses an entry of the snapshot is a conflict too. `ROLLBACK TO` now
 ends the exemption of the rows whose locks it releases. A transaction on private leaves now compares a row
 before it locks it.
 
-A rival that restores the row and all that the holder read, or only locks the row, still does not fail the
-holder: rows have no versions. The result equals that of running the holder second.
+The first fix compared ranges too. A tester showed that workers with a subquery on their queue then fell from
+225 commits per second to 1.
+
+A rival that restores the row and its index entries, or only locks the row, still does not fail the
+holder: rows have no versions.
 
 ## Cost
 
-A worker whose first statement also reads rows that others change gets `40001` more often. Not measured.
+A worker whose first statement also looks up rows that others change gets `40001` more often. Not measured.
 
 ## Test
 
 `SkipLockedTest.ConflictsWithAMoveOfTheRowsIndexEntry`,
+`SkipLockedTest.WorkersWhoseFirstStatementScansTheQueueAllCommit`,
 `SkipLockedTest.UnbufferedTransactionSkipsAChangedRowButNotItsOwn`,
 `PrivateStateTest.RollbackEndsTheIsolationOfAKey`

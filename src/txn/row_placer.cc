@@ -88,10 +88,14 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
     TRY(target.check_for_interrupt());
     TRY(check_leaves(read, target.get_view()));
   }
-  const bool compares_all_reads = has_unchecked_leaf(target.get_view());
+  const bool omits_leaf_check = has_unchecked_leaf(target.get_view());
+  const bool compares_all_reads = omits_leaf_check && is_replayed;
   for (const KeyRead& read : reads) {
     if (read.mode < ReadMode::kSnapshot) continue;
-    if (compares_all_reads || read.mode > ReadMode::kSnapshot) TRY(check_keys(read, target));
+    // Derived writes depend only on point reads. A range may cover the rows of other lock holders.
+    const bool may_locate_entry = omits_leaf_check && read.kind != KeyRead::Kind::kRange;
+    if (may_locate_entry || compares_all_reads || read.mode > ReadMode::kSnapshot)
+      TRY(check_keys(read, target));
   }
   TRY(confirm_plain_reads(target));
   for (const KeyRead& read : reads) {

@@ -28,6 +28,17 @@ TEST_F(SkipLockedTest, ConflictsWithAMoveOfTheRowsIndexEntry) {
               has_responses());
 }
 
+TEST_F(SkipLockedTest, WorkersWhoseFirstStatementScansTheQueueAllCommit) {
+  for (TestSession* worker : {&session_, &strong_reader_}) {
+    worker->run_statements(
+        "BEGIN; DELETE FROM jobs WHERE id = (SELECT id FROM jobs WHERE id <= (SELECT count(note) "
+        "FROM jobs) LIMIT 1 FOR UPDATE SKIP LOCKED)");
+  }
+  for (TestSession* worker : {&session_, &strong_reader_}) {
+    EXPECT_THAT(worker->execute_query("COMMIT"), has_responses("COMMIT"));
+  }
+}
+
 TEST_F(SkipLockedTest, SplitByTheLockHolderDoesNotHideItsLock) {
   peer_.run_statements("BEGIN; SELECT FROM jobs WHERE id = 3 FOR UPDATE SKIP LOCKED");
   session_.run_statements("UPDATE jobs SET note = 'no' WHERE id = 1");
