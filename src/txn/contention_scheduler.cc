@@ -22,6 +22,9 @@ constexpr std::size_t kLongQueueLength = 4;
 constexpr std::size_t kSmallPageCount = 4;
 // Each ticket that executes earlier in a shared turn extends the deadline of the next by this much.
 constexpr Duration kTurnDurationPerTicket = std::chrono::microseconds(300);
+// Priorities follow a clock that steps back by more. They would otherwise lose to every other
+// writer.
+constexpr Duration kMaxPriorityLead = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -35,7 +38,8 @@ Priority ContentionScheduler::make_priority() {
   const auto now = writer_.get_context().get_loop().get_wall_time().time_since_epoch().count();
   std::uint64_t last_time = last_priority_time_;
   while (true) {
-    const std::uint64_t time = std::max(last_time + 1, static_cast<std::uint64_t>(now));
+    const bool has_stepped_back = std::cmp_greater(last_time, now + kMaxPriorityLead.count());
+    const std::uint64_t time = std::max<std::uint64_t>(has_stepped_back ? 0 : last_time + 1, now);
     if (last_priority_time_.compare_exchange_weak(last_time, time)) {
       return time * kSlotCount + writer_.get_slot();
     }

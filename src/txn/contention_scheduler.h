@@ -70,8 +70,11 @@ class ContentionScheduler {
 
   explicit ContentionScheduler(Writer& writer);
 
-  // Returns a priority younger than all earlier ones. Thread-safe.
+  // Returns a priority younger than all earlier ones, unless the clock has stepped back.
+  // Thread-safe.
   Priority make_priority();
+
+  [[nodiscard]] bool has_ticket(Priority priority) const { return tickets_.contains(priority); }
 
   // Requires that no other ticket has the same priority.
   std::unique_ptr<Ticket> enqueue(Request request);

@@ -94,7 +94,6 @@ Result<void> PageTransaction::begin_operation(TreeId tree, std::optional<std::st
     TRY(apply_deferred_writes());
   }
   tree_ = tree;
-  ++operation_count_;
   if (buffer_.get_page_count() > kMaxPageCount) return make_page_limit_error();
   if (freshness_.is_overfull()) [[unlikely]] {
     TRY(confirm_leaves());
@@ -221,7 +220,6 @@ Result<void> PageTransaction::apply_sorted_writes(
     TRY(restructure(write.tree, [&](PageSource& source) {
       return store_sorted_entries(source, write.tree, keys, values);
     }));
-    operation_count_ += keys.size() - 1;
     keys.clear();
     values.clear();
   }

@@ -159,8 +159,6 @@ class PageTransaction final : public Transaction, private PageSource {
 
   [[nodiscard]] bool has_allocated(PageId page) const { return spiller_.is_private(page); }
 
-  [[nodiscard]] std::size_t get_operation_count() const { return operation_count_; }
-
   // Returns whether the execution outlasted a time slice or spilled pages.
   [[nodiscard]] bool is_long() const { return has_yielded_ || spiller_.has_spilled(); }
 
@@ -227,7 +225,6 @@ class PageTransaction final : public Transaction, private PageSource {
   // Splits in trees whose root this transaction has written, to be added to their parents by
   // itself.
   std::vector<Separator> unposted_splits_;
-  std::size_t operation_count_ = 0;
   bool may_yield_ = true;
   bool unlocks_at_yield_ = false;
   bool has_yielded_ = false;

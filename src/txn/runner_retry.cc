@@ -118,6 +118,10 @@ bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) con
 
 void Runner::request_turn(RetryState& retry_state, Duration timeout) {
   retry_state.ticket.reset();
+  // Priorities can repeat after the clock has stepped back.
+  while (services_.scheduler.has_ticket(retry_state.priority)) {
+    retry_state.priority += kSlotCount;
+  }
   retry_state.ticket = services_.scheduler.enqueue(
       {.priority = retry_state.priority,
        .kind = retry_state.kind,

@@ -210,7 +210,9 @@ Result<std::uint64_t> StatementExecutor::execute_copy_in(const ast::CopyStatemen
     row_count = TRY(execute_copy_from(plan, context_, input));
     return enforce_foreign_keys(context_);
   };
-  const bool is_one_shot = is_standalone_ && TRY(input.buffer_input()) &&
+  // A query that has started at its Bind has made the transaction interactive.
+  const bool is_one_shot = is_standalone_ && !transactions_.has_snapshot() &&
+                           TRY(input.buffer_input()) &&
                            (!portal.commits_at_sync || TRY(channel.is_followed_by_sync()));
   TRY(is_one_shot ? transactions_.run_one_shot(insert_rows) : insert_rows());
   return row_count;

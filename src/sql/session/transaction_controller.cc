@@ -88,7 +88,7 @@ Result<void> TransactionController::begin_statement(StatementKind kind) {
   TRY(acquire_snapshot());
   // The caller rejects the write, which must not end the renewal of snapshots.
   if (context_.settings.is_read_only()) kind = StatementKind::kRead;
-  TRY(renews_snapshot() ? renew_snapshot(kind) : context_.transaction->begin_statement(kind));
+  TRY(renew_snapshot(kind));
   state_.execution.has_writing_statement |= kind != StatementKind::kRead;
   state_.execution.has_lock_refusal = false;
   return validate_locks();
@@ -129,9 +129,10 @@ Result<void> TransactionController::require_current_data() {
   return has_read_tables ? Result<void>() : replace_snapshot(/*is_strong=*/true);
 }
 
+// The only caller of Transaction::begin_statement, so the catalog follows every new snapshot.
 Result<void> TransactionController::renew_snapshot(StatementKind kind) {
   Transaction& transaction = *context_.transaction;
-  TRY(portals_.buffer_running_portals());
+  if (renews_snapshot()) TRY(portals_.buffer_running_portals());
   TRY(transaction.begin_statement(kind));
   if (transaction.get_schema_version() == state_.execution.snapshot_schema_version) return {};
   if (Result<void> result = attach_transaction(transaction); !result) {
@@ -166,7 +167,7 @@ Result<void> TransactionController::handle_new_lock() {
     return replace_snapshot(/*is_strong=*/false);
   }
   if (renews_snapshot() && !state_.is_single_query) return {};
-  return context_.transaction->begin_statement(StatementKind::kLocking);
+  return renew_snapshot(StatementKind::kLocking);
 }
 
 Result<void> TransactionController::replace_snapshot(bool is_strong) {
@@ -175,6 +176,8 @@ Result<void> TransactionController::replace_snapshot(bool is_strong) {
   const bool was_recording = state_.replay_log.is_recording();
   detach_transaction();
   interactive_transaction_.reset();
+  // A statement that has only used a sequence has written nothing in the transaction.
+  state_.execution.has_writing_statement = false;
   Result<void> result = take_snapshot(is_strong);
   if (!result) state_.execution.savepoints.clear();
   if (!was_recording || context_.get_catalog() != old_catalog) state_.replay_log.stop_recording();
@@ -207,6 +210,7 @@ Result<void> TransactionController::refresh_catalog() {
 
 Result<void> TransactionController::run_one_shot(absl::FunctionRef<Result<void>()> body,
                                                  ExecutionKind kind) {
+  CHECK(!has_snapshot());
   const Settings::Snapshot settings = context_.settings.get_snapshot();
   const TransactionStatus status = state_.status;
   const auto execute_body = [&](Transaction& transaction) -> Result<void> {

@@ -97,5 +97,17 @@ TEST_F(RetryReservationTest, FormerTransactionIdIsNotReserved) {
   EXPECT_LT(get_scheduler().get_time() - start_time, kLoserDuration);
 }
 
+TEST_F(RetryReservationTest, CorrectedClockStepDoesNotWeakenTheReservation) {
+  simulation::SimulatedCluster& cluster = writer_.get_volume().get_cluster();
+  auto& writer_loop = cluster.find_writer(simulation::get_writer_id(0))->loop;
+  writer_loop.step_wall_clock(std::chrono::hours(1));
+  session_.run_statements("TABLE hubs");
+  writer_loop.step_wall_clock(-std::chrono::hours(1));
+  const std::string sql = fmt::format("BEGIN; {}", kUpdate);
+  lose_transaction(sql);
+  session_.run_statements(sql);
+  EXPECT_TRUE(is_delayed(peer_, kUpdate));
+}
+
 }  // namespace
 }  // namespace quorate

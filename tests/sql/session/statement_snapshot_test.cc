@@ -102,17 +102,17 @@ TEST_F(StatementSnapshotTest, QueryThatStartsAtBindCountsAsAQueryOfTheBatch) {
 
 TEST_F(StatementSnapshotTest, UnpreparedQueryHasTheColumnsOfItsSnapshot) {
   TestSession administrator(database_);
-  // Adds a column before the second snapshot of a query, which is that of its execution.
+  // Adds a column after the first snapshot of a query, which is that of its preparation.
   int begin_count = 0;
-  writer_.before_begin = [&] {
-    if (++begin_count == 2) administrator.run_statements("ALTER TABLE parcels ADD note text");
+  writer_.after_begin = [&] {
+    if (++begin_count == 1) administrator.run_statements("ALTER TABLE parcels ADD note text");
   };
   EXPECT_THAT(
       session_.execute_batch({ParseRequest{.sql = "TABLE parcels"}, BindRequest{},
                               DescribeRequest{.target = RequestTarget::kPortal}, ExecuteRequest{}}),
       testing::Contains("1|0|NULL"));
   EXPECT_EQ(session_.last_columns.size(), 3);
-  writer_.before_begin = nullptr;
+  writer_.after_begin = nullptr;
 }
 
 TEST_F(StatementSnapshotTest, FailedTransactionChainsTheModesThatItInherited) {
@@ -144,6 +144,23 @@ TEST_F(StatementSnapshotTest, SetvalOfAStaleBlockFailsBeforeItTakesEffect) {
       session_.execute_query("BEGIN; SELECT setval('parcels_id_seq', max(id)) FROM parcels"),
       has_responses("BEGIN", "ERROR 40001"));
   EXPECT_THAT(peer_.select_rows("SELECT is_called FROM parcels_id_seq"), has_responses("f"));
+}
+
+TEST_F(StatementSnapshotTest, ReplacedReadCommittedSnapshotIsRenewedWithItsCatalog) {
+  TestSession administrator(database_);
+  session_.run_statements("SET default_transaction_isolation = 'read committed'");
+  // The schema changes between the replacement of the snapshot and its renewal.
+  session_.on_command_complete = [&, is_first = true](const Transcript&) mutable {
+    if (!std::exchange(is_first, false)) return;
+    writer_.after_begin = [&, has_run = false]() mutable {
+      if (!std::exchange(has_run, true)) administrator.run_statements("DROP VIEW locked_parcels");
+    };
+  };
+  EXPECT_THAT(
+      session_.execute_query(
+          "SELECT nextval('parcels_id_seq'); SELECT nextval('parcels_id_seq') FROM parcels"),
+      has_responses("1", "SELECT 1", "2", "SELECT 1"));
+  writer_.after_begin = nullptr;
 }
 
 class WritingPlanTest : public StatementSnapshotTest,

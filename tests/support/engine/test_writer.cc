@@ -21,10 +21,11 @@ class BlockingRunner final : public TransactionRunner {
 
   Result<std::unique_ptr<Transaction>> begin(const TransactionOptions& options) override {
     ++writer_.interactive_count;
-    if (writer_.before_begin) writer_.before_begin();
     TRY(check_availability());
-    return std::make_unique<BlockingTransaction>(
-        writer_, caller_, TRY(caller_.run_call([&] { return target_->begin(options); })));
+    std::unique_ptr<Transaction> target =
+        TRY(caller_.run_call([&] { return target_->begin(options); }));
+    if (writer_.after_begin) writer_.after_begin();
+    return std::make_unique<BlockingTransaction>(writer_, caller_, std::move(target));
   }
 
   Result<void> commit(std::unique_ptr<Transaction> transaction) override {

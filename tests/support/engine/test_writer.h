@@ -68,8 +68,8 @@ class TestWriter final : public TransactionManager {
   bool repeats_one_shot_bodies = false;
   // Called before each one-shot transaction starts.
   std::function<void()> before_transaction;
-  // Called before each interactive transaction takes its snapshot.
-  std::function<void()> before_begin;
+  // Called after each interactive transaction has taken its snapshot.
+  std::function<void()> after_begin;
   // Called before each commit with writes is validated. It may run other transactions.
   std::function<void()> before_commit;
   // Called by Transaction::check_for_interrupt. It may suspend.
