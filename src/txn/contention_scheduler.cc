@@ -62,8 +62,7 @@ std::unique_ptr<ContentionScheduler::Ticket> ContentionScheduler::enqueue(Reques
 
 void ContentionScheduler::extend_ticket(Ticket& ticket, std::span<const PageId> pages,
                                         Duration wait_timeout) {
-  CHECK(ticket.kind_ == TurnKind::kExclusive);
-  if (ticket.state_ != Ticket::State::kGranted) return;
+  if (!ticket.has_exclusive_turn()) return;
   PROBE("contention.extended_ticket");
   for (const PageId page : ticket.pages_) {
     PageQueue& queue = queues_.at(page);

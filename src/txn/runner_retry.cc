@@ -56,6 +56,7 @@ Runner::RetryState Runner::take_retry_state(TurnKind kind) {
     retry_state = {.priority = services_.scheduler.make_priority()};
   }
   retry_state.kind = kind;
+  if (kind == TurnKind::kShared) retry_state.splits = {};
   return retry_state;
 }
 
@@ -137,7 +138,8 @@ Result<void> Runner::wait_for_turn(RetryState& retry_state) {
   for (int extension_count = 0;; ++extension_count) {
     TRY(fiber_.wait_interruptibly(retry_state.ticket->get_waiters(),
                                   [&] { return !retry_state.ticket->is_waiting(); }));
-    if (retry_state.ticket->has_timed_out() || extension_count == kMaxTurnExtensionCount) return {};
+    if (!retry_state.ticket->has_exclusive_turn() || extension_count == kMaxTurnExtensionCount)
+      return {};
     std::vector<PageId> new_leaves = retry_state.splits.list_new_leaves(writer_, fiber_);
     std::erase_if(new_leaves, [&](PageId leaf) { return std::ranges::binary_search(pages, leaf); });
     if (new_leaves.empty()) return {};
