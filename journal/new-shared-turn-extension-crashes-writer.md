@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`quorate_simulator --mixed --seed 500160` showed it. There is no directed test.
+`RetryReservationTest.OneShotAfterALoserWhoseLeafWasSplitGetsItsTurn`

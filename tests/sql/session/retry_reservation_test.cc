@@ -109,5 +109,14 @@ TEST_F(RetryReservationTest, CorrectedClockStepDoesNotWeakenTheReservation) {
   EXPECT_TRUE(is_delayed(peer_, kUpdate));
 }
 
+TEST_F(RetryReservationTest, OneShotAfterALoserWhoseLeafWasSplitGetsItsTurn) {
+  session_.run_statements("INSERT INTO hubs SELECT generate_series(2, 1000), 0");
+  lose_transaction(fmt::format("BEGIN; {}", kUpdate));
+  peer_.run_statements("INSERT INTO hubs SELECT generate_series(1001, 2000), 0");
+  run_before_commit([&] { peer_.run_statements(kUpdate); });
+  EXPECT_THAT(session_.execute_query(fmt::format("{} WHERE id = 1", kUpdate)),
+              has_responses("UPDATE 1"));
+}
+
 }  // namespace
 }  // namespace quorate
