@@ -18,6 +18,10 @@ recursively.
 A subquery in a condition that moves into the branches is marked as shared, and never becomes a
 join. It has one plan and one result. An index can still search for its rows.
 
+That first version made `(a, b) IN (SELECT ...)` scan every branch (an independent model tester,
+report `query-fixes`). Such a subquery is copied again if it has no subquery of its own, and no step
+whose rows can depend on the plan. Otherwise it remains a filter.
+
 ## Cost
 
 The rows of such a subquery stay in memory, where a join could spill them.

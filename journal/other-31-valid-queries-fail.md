@@ -23,6 +23,10 @@ parameter takes the inferred type, and a key matches only a target that compares
 The other two need the planner to merge a derived table's expressions into their uses. That was not
 attempted.
 
+An independent model tester (report `query-fixes`) found two faults in the first version. A condition
+with a subquery also stayed ahead of its own guard; now only one without a call does. And windows and
+`DISTINCT ON` still took `code::bpchar` for `code`; such a key now has its own slot.
+
 ## Cost
 
 None.

@@ -17,6 +17,10 @@ cached its own result.
 
 The search keys are listed from the hash table that the filter uses.
 
+Doing so for every subquery made five million keys fail with `53200` (an independent model tester,
+report `query-fixes`; `tests/regressions/in_subquery_keys_exceed_memory.py`). It is now done only for
+one that several branches share.
+
 ## Cost
 
 Search keys are held twice, in the hash table and in the list. Not measured.

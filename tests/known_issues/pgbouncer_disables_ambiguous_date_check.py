@@ -20,7 +20,7 @@ def reproduce_bug(options: argparse.Namespace) -> None:
     with start_cluster(options, "--writers", 1) as cluster:
         cluster.open_connection().execute("CREATE TABLE deliveries (due_date date)")
         parameters = conninfo_to_dict(cluster.dsns[0])
-        pool_port = options.base_port + 200
+        pool_port = options.base_port + 201
         user_path, config_path = (
             options.scratch_directory / "users.txt",
             options.scratch_directory / "pgbouncer.ini",

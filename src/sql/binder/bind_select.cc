@@ -1,6 +1,7 @@
 #include "sql/binder/bind_select.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "sql/binder/bind_function.h"
@@ -11,7 +12,6 @@
 #include "sql/binder/grouping.h"
 #include "sql/binder/grouping_sets.h"
 #include "sql/plan/vector_operations.h"
-#include "types/key_encoding.h"
 
 namespace quorate::binder {
 namespace {
@@ -156,9 +156,7 @@ class SelectBinder {
     const Slot next_slot = state_.get_next_slot();
     Expression value = TRY(bind_key(clause, key));
     for (std::size_t index = 0; index < targets_.size(); ++index) {
-      // A cast that leaves the value unchanged can still change how it compares.
       if (targets_[index].fields.empty() &&
-          have_same_key_encoding(targets_[index].value.type.id, value.type.id) &&
           calls_.is_same_expression(targets_[index].value, value)) {
         calls_.remove_calls_since(next_slot);
         TRY(check_key(index));
@@ -221,6 +219,13 @@ class SelectBinder {
 
   plan::Column assign_column(Expression& value, std::vector<plan::Assignment>& assignments) {
     return {assign_slot(state_, value, from_.first_slot, assignments), value.type.id};
+  }
+
+  // The planner moves conditions on a key's slot into the input. A cast to bpchar keeps the slot of
+  // its operand, whose conditions tell equal keys apart.
+  void separate_padded_key(Expression& key, std::vector<plan::Assignment>& assignments) {
+    if (key.type.id == TypeId::kBpchar)
+      assign_slot(state_, key, state_.get_next_slot(), assignments);
   }
 
   [[nodiscard]] bool is_read_by_targets(const plan::SetFunctionCall& call,
@@ -340,6 +345,7 @@ class SelectBinder {
     plan::Sort sort;
     std::vector<plan::Assignment> assignments;
     for (Expression& key : group.partition_by) {
+      separate_padded_key(key, assignments);
       window.partition_keys.push_back(assign_column(key, assignments));
       sort.keys.push_back({window.partition_keys.back(), {}});
     }
@@ -396,6 +402,9 @@ class SelectBinder {
 
   void add_sort_and_distinct() {
     std::vector<plan::Assignment> assignments;
+    for (const std::size_t target : std::set(distinct_targets_.begin(), distinct_targets_.end())) {
+      separate_padded_key(targets_[target].value, assignments);
+    }
     plan::Sort sort;
     for (std::size_t index = 0; index < sort_targets_.size(); ++index) {
       const ast::SortDirection direction = query_.order_by[index].direction;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "types/key_encoding.h"
+
 namespace quorate::binder {
 namespace {
 
@@ -69,7 +71,9 @@ Result<Slot> ExtractedCalls::add_window_call(StatementState& state, WindowGroup 
 }
 
 bool ExtractedCalls::is_same_expression(const Expression& left, const Expression& right) const {
-  return is_equivalent_with_aliases(left, right, original_slots_);
+  // A cast that leaves the value unchanged can still change how it compares.
+  return have_same_key_encoding(left.type.id, right.type.id) &&
+         is_equivalent_with_aliases(left, right, original_slots_);
 }
 
 void ExtractedCalls::remove_calls_since(Slot next_slot) {

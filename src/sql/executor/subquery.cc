@@ -33,7 +33,8 @@ Result<Value> Subquery::evaluate(const plan::SubqueryReference& reference, Row o
     return make_value(TRY(is_correlated ? compare_with_new_rows(reference, operands)
                                         : compare_with_stored_rows(reference, operands)));
   }
-  if (reference.kind == Kind::kArray && !reference.predicates.empty() && !is_correlated) {
+  if (reference.kind == Kind::kArray && !reference.predicates.empty() && reference.is_shared &&
+      !is_correlated) {
     if (result_.empty()) result_ = {TRY(list_stored_keys(reference))};
   } else if (!reference.reuses_row && (is_correlated || result_.empty())) {
     TRY(compute_result(reference));

@@ -115,7 +115,7 @@ struct SubqueryReference {
   // The slots of enclosing queries that the subquery reads. Without any, it runs at most once.
   std::vector<Slot> outer_slots;
   bool has_volatile_call = false;
-  // Several branches of a UNION ALL have a copy of this reference, so it must not become a join.
+  // Several branches of a UNION ALL have a copy of this reference, and must see the same rows.
   bool is_shared = false;
 
   // A multiple-column assignment has a kScalar reference for each column. The one that is evaluated

@@ -111,12 +111,15 @@ void limit_union_branches(const plan::Limit& limit, Node& input) {
   }
 }
 
-// An uncorrelated subquery without operands is a constant after its first run.
+// Excludes a plain comparison with an uncorrelated scalar subquery, which is a constant after its
+// first run and can guard another condition.
 bool has_costly_subquery(const Expression& expression) {
-  return contains_expression(expression, [](const Expression& part) {
-    const auto* subquery = part.get_if<plan::SubqueryReference>();
-    return subquery != nullptr && !(subquery->outer_slots.empty() && part.operands.empty());
-  });
+  return has_subquery(expression) && contains_expression(expression, [](const Expression& part) {
+           const auto* subquery = part.get_if<plan::SubqueryReference>();
+           if (subquery != nullptr) return !subquery->outer_slots.empty() || !part.operands.empty();
+           return part.get_if<plan::FunctionCall>() != nullptr ||
+                  part.get_if<plan::SystemCall>() != nullptr;
+         });
 }
 
 void share_subqueries(Expression& expression) {

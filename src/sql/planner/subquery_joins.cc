@@ -38,6 +38,19 @@ struct SemijoinCosts {
   bool rescans_inner = false;
 };
 
+// Returns whether every plan of query has the same rows, and contains no further subquery.
+bool is_copyable(const plan::Query& query) {
+  bool is_plain = std::ranges::none_of(query.outputs, plan::has_subquery);
+  visit_nodes(query.root, [&](const Node& node) {
+    is_plain &= node.get_if<plan::Limit>() == nullptr && node.get_if<plan::Distinct>() == nullptr &&
+                node.get_if<plan::Window>() == nullptr && node.get_if<plan::Lock>() == nullptr &&
+                node.get_if<plan::Aggregation>() == nullptr &&
+                node.get_if<plan::CommonTableScan>() == nullptr;
+    visit_expressions(node, [&](const Expression& part) { is_plain &= !has_subquery(part); });
+  });
+  return is_plain;
+}
+
 std::optional<Semijoin> match_exists(const Plan& plan, const Expression& conjunct) {
   const bool is_negated = conjunct.is(plan::Construct::kNot);
   const auto* reference =
@@ -55,12 +68,15 @@ std::optional<Semijoin> match_exists(const Plan& plan, const Expression& conjunc
 
 std::optional<Semijoin> match_in(const Plan& plan, const Expression& conjunct) {
   const auto* reference = conjunct.get_if<plan::SubqueryReference>();
-  if (reference == nullptr || reference->kind != SubqueryKind::kAny || reference->is_shared ||
+  if (reference == nullptr || reference->kind != SubqueryKind::kAny ||
       !reference->outer_slots.empty()) {
     return std::nullopt;
   }
   const plan::Query& query = plan.subqueries[reference->index];
   if (has_volatile_expression(query.root)) return std::nullopt;
+  // Only a join lets an index search for the rows of several columns.
+  if (reference->is_shared && (query.outputs.size() == 1 || !is_copyable(query)))
+    return std::nullopt;
   Semijoin join{.inner = query.root};
   for (std::size_t index = 0; index < query.outputs.size(); ++index) {
     const plan::Comparison* equality = get_equality(reference->predicates[index]);

@@ -325,5 +325,12 @@ TEST_F(PlanShapeTest, TwoListsSkipTheCombinationsThatTheIndexLacks) {
   EXPECT_EQ(database_.query_column(sql).at(0), "1000");
 }
 
+TEST_F(PlanShapeTest, BranchesOfAUnionSearchForTheRowsOfASimpleSubquery) {
+  EXPECT_THAT(explain("SELECT * FROM (SELECT * FROM parcel WHERE status > 0 UNION ALL "
+                      "SELECT * FROM parcel WHERE status < 0) AS parts "
+                      "WHERE (region, id) IN (SELECT region, id FROM account WHERE name = 'a')"),
+              testing::HasSubstr("parcel_pkey: region = account.region AND id = account.id"));
+}
+
 }  // namespace
 }  // namespace quorate

@@ -12,3 +12,12 @@ SELECT id FROM property WHERE $1 BETWEEN start_date AND coalesce(start_date, now
 -- A key is not the same as its cast to a type that compares differently.
 SELECT body::json FROM property AS p GROUP BY p.body;
 SELECT value::bpchar, count(*) FROM property AS p GROUP BY p.value;
+SELECT id, count(*) OVER (PARTITION BY value::bpchar), count(*) OVER (PARTITION BY value)
+  FROM property ORDER BY id;
+SELECT * FROM (SELECT value, count(*) OVER (PARTITION BY value::bpchar) FROM property) AS p
+  WHERE value = 'red';
+SELECT * FROM (SELECT DISTINCT ON (p.value::bpchar) value FROM property AS p
+  ORDER BY p.value::bpchar, id DESC) AS newest WHERE value = 'red';
+
+-- A condition with a subquery that can fail runs after the others.
+SELECT id FROM property WHERE value::int > (SELECT min(kind) FROM property) AND kind = 1;
