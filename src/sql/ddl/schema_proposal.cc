@@ -82,6 +82,7 @@ class Proposer {
   }
 
   Result<void> run_proposal(WriterEpoch epoch, std::vector<std::string>& proposal_ids) {
+    const bool can_be_vetoed = !tables_.empty() || !frozen_tables_.empty();
     tables_.merge(committed_tables_);
     if (tables_.empty()) return {};
     // The adoption exempts the transaction from C1, so only the catalog header orders it.
@@ -106,7 +107,10 @@ class Proposer {
       const TreeId tree = entry.second->get_clustered_index().tree;
       TRY(run_step([&] { return lock_changed_rows(transaction_, *context_.transaction, tree); }));
     }
-    return adopt_proposal();
+    TRY(adopt_proposal());
+    // Removing an outcome conflicts with the next transaction that stores one.
+    if (!can_be_vetoed) return {};
+    return decide_proposal(transaction_, id_, ProposalOutcome::kCommitted);
   }
 
   [[nodiscard]] bool has_changed_catalog() const { return catalog_.get() != &old_catalog_; }
@@ -272,7 +276,7 @@ class Proposer {
     }
     if (!dropped_trees_.empty())
       TRY(transaction_.contains(kDropGuardTree, "", ReadMode::kExclusive));
-    return decide_proposal(transaction_, id_, ProposalOutcome::kCommitted);
+    return {};
   }
 
   StatementContext& context_;
@@ -303,8 +307,11 @@ Result<void> erase_stored_proposals(Transaction& transaction, std::span<const st
       remaining_proposals.push_back(std::move(proposal));
       continue;
     }
-    // The veto conflicts with a commit whose outcome is still unknown.
-    TRY(decide_proposal(transaction, proposal.id, ProposalOutcome::kVetoed));
+    if (applies) {
+      // One of these conflicts with a commit whose outcome is still unknown.
+      TRY(decide_proposal(transaction, proposal.id, ProposalOutcome::kVetoed));
+      TRY(transaction.contains(kDropGuardTree, "", ReadMode::kExclusive));
+    }
     const bool is_committed =
         TRY(read_proposal_outcome(transaction, proposal.id)) == ProposalOutcome::kCommitted;
     for (const TreeId tree : is_committed ? proposal.replaced_trees : proposal.proposed_trees) {

@@ -147,6 +147,14 @@ TEST_F(TableRemovalTest, BareRemovalCommitsDespiteAWriteBeforeEachCommit) {
   }
 }
 
+TEST_F(TableRemovalTest, CleanupAfterADropDoesNotAbortTheNextDrop) {
+  // The publication and the drop precede the removal of the proposal.
+  run_before_commit([this] { peer_.run_statements("BEGIN; DROP TABLE archive"); },
+                    /*skipped_count=*/2);
+  session_.run_statements("DROP TABLE inbox");
+  EXPECT_THAT(peer_.execute_query("COMMIT"), has_responses("COMMIT"));
+}
+
 TEST_F(TableRemovalTest, UnrelatedTransactionSurvivesADrop) {
   // So many reads end the buffering, after which conflicts are by page.
   run_before_commit(
