@@ -119,7 +119,7 @@ Result<void> PageTransaction::confirm_leaves() {
 
 Result<void> PageTransaction::begin_statement(StatementKind kind) {
   const bool locks_rows =
-      kind == StatementKind::kLocking || (kind == StatementKind::kWrite && is_read_committed_);
+      kind >= StatementKind::kLocking || (kind == StatementKind::kWrite && is_read_committed_);
   if (locks_rows && later_reads_.size() > kMaxPageCount) return make_page_limit_error();
   has_locked_rows_ |= locks_rows;
   if (++statement_count_ > 1 && has_locked_rows_ && !std::exchange(validates_all_reads_, true)) {

@@ -81,7 +81,8 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
   if (!options_.is_read_committed && (statement_count_ > 1 || kind == StatementKind::kRead)) {
     pages_->get_view().fix_snapshot();
   }
-  follows_lock_ = pages_->has_locked_rows();
+  follows_lock_ |= kind == StatementKind::kAdvisoryLock ||
+                   (options_.is_read_committed && pages_->has_locked_rows());
   has_tried_to_write_ |= kind != StatementKind::kRead;
   return pages_->begin_statement(kind);
 }

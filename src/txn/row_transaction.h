@@ -140,7 +140,7 @@ class RowTransaction final : public Transaction {
   std::size_t statement_count_ = 0;
   std::uint64_t first_read_of_statement_ = 0;
   std::uint64_t first_read_of_second_statement_ = 0;
-  // An earlier statement has locked rows, so in PostgreSQL this one would have a newer snapshot.
+  // Because of an earlier lock, the statement keeps the snapshot but must not miss later commits.
   bool follows_lock_ = false;
   // Set while the kSkipping reads of such a statement are unconfirmed.
   SyncPointRef statement_point_;

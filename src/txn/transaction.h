@@ -34,9 +34,8 @@ enum class ReadMode : std::uint8_t {
   // concurrent writes itself. Once such a read has started, every read sees the same snapshot.
   kUntracked,
   // The search of SKIP LOCKED. Like kUntracked, but an interactive transaction fails if it misses
-  // an
-  // entry that was stored before its snapshot was requested or, once it has locked a row, before
-  // the statement. Keys that the statement also gets with kUntracked are exempt.
+  // an entry that was stored before its snapshot was requested or, under READ COMMITTED or after an
+  // advisory lock, before the statement. Keys that the statement gets with kUntracked are exempt.
   kSkipping,
   // Reads the snapshot. Under SERIALIZABLE this is the same as kValidated.
   kSnapshot,
@@ -52,6 +51,8 @@ enum class StatementKind : std::uint8_t {
   kWrite,
   // Has a locking clause, such as FOR UPDATE, and may also write.
   kLocking,
+  // Like kLocking, for an advisory lock. Later statements must see its previous holder's commits.
+  kAdvisoryLock,
 };
 
 enum class SavepointId : std::uint64_t {};

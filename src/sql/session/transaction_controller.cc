@@ -167,7 +167,7 @@ Result<void> TransactionController::handle_new_lock() {
     return replace_snapshot(/*is_strong=*/false);
   }
   if (renews_snapshot() && !state_.is_single_query) return {};
-  return renew_snapshot(StatementKind::kLocking);
+  return renew_snapshot(StatementKind::kAdvisoryLock);
 }
 
 Result<void> TransactionController::replace_snapshot(bool is_strong) {

@@ -86,6 +86,13 @@ TEST_F(SkipLockedTest, LaterStatementIgnoresTheJobsThatOtherWorkersHaveFinished)
   EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
 }
 
+TEST_F(SkipLockedTest, RepeatableReadIgnoresLaterCommitsAfterARowLock) {
+  session_.run_statements("BEGIN; " + delete_job_);
+  peer_.run_statements("INSERT INTO jobs VALUES (0)");
+  EXPECT_THAT(session_.select_rows(kClaimJob), has_responses("2"));
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
+}
+
 TEST_F(SkipLockedTest, UnbufferedTransactionSkipsAChangedRowButNotItsOwn) {
   session_.run_statements("BEGIN; CREATE TABLE unbuffered (); INSERT INTO jobs VALUES (4)");
   peer_.run_statements("DELETE FROM jobs WHERE id = 1");
