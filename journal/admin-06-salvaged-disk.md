@@ -29,3 +29,5 @@ before it.
 ## Test
 
 `ForeignDiskTest.SalvagedDiskDoesNotImposeItsCommits` and `SalvagedDiskHaltsNoNodeOfAWorkingCluster`.
+
+`tests/known_issues/disks_before_forced_restart_block_restart.py` shows what remains.

@@ -32,3 +32,5 @@ Page histories hold 3 to 6 s more of versions. Unmeasured.
 
 `RandomSalvageTest`, `ForcedRestartTest.EntryThatDependsOnALostOneIsDiscarded` and
 `tests/regressions/salvage_refuses_intact_survivors.py`.
+
+`tests/known_issues/salvage_refuses_survivors_stopped_apart.py` shows what remains.

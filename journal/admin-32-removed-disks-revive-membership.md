@@ -28,4 +28,4 @@ None.
 
 ## Test
 
-The script `known_2_removed_nodes_revive_old_membership` is expected to fail.
+`tests/known_issues/removed_nodes_revive_old_membership.py` is expected to fail.

@@ -29,5 +29,5 @@ None.
 
 ## Test
 
-The scripts `known_02_move_node_on_partitioned_node` and `known_3_force_restart_on_both_sides` are expected to
+`tests/known_issues/move_node_on_partitioned_node.py` and `force_restart_on_both_sides.py` are expected to
 fail.

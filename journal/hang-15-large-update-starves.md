@@ -28,3 +28,5 @@ One more round of claims per extension. Not measured.
 ## Test
 
 `tests/regressions/large_update_starves_against_inserts.py`
+
+`tests/known_issues/large_update_blocks_short_writes.py` shows what remains.

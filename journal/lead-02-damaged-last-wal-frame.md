@@ -26,4 +26,4 @@ None.
 
 ## Test
 
-The script `damaged_last_wal_frame_loses_commit` is expected to fail.
+`tests/known_issues/damaged_last_wal_frame_loses_commit.py` is expected to fail.

@@ -26,3 +26,5 @@ Cursors do not spill, so idle ones reduce the memory of other statements.
 ## Test
 
 `LargeBatchTest.HeldCursorsShareTheMemoryLimitOfTheWriter`
+
+`tests/known_issues/failed_cursors_keep_resident_memory.py` shows what remains.

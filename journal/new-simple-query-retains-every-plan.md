@@ -25,3 +25,5 @@ A re-execution of such a query plans again. Not measured.
 ## Test
 
 `tests/regressions/simple_query_retains_every_plan.py`
+
+`tests/known_issues/simple_query_parsing_has_no_memory_limit.py` shows what remains.

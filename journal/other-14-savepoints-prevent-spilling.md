@@ -27,3 +27,5 @@ None.
 ## Test
 
 `PrivateStateTest.PagesOfReleasedSavepointsAreSpilled`
+
+`tests/known_issues/unreleased_savepoints_prevent_spilling.py` shows what remains.

@@ -25,3 +25,5 @@ None.
 ## Test
 
 `tests/regressions/restored_role_collides_with_sql_user.py`.
+
+`tests/known_issues/cluster_file_restore_misses_role_collision.py` shows what remains.

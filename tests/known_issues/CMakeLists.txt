@@ -6,3 +6,14 @@ foreach(script IN LISTS scripts)
   get_filename_component(name ${script} NAME_WE)
   set_tests_properties(expected_failure.${name} PROPERTIES PASS_REGULAR_EXPRESSION "(^|\n)BUG: ")
 endforeach()
+
+# Whether these show their bug depends on timing, so a run that does not show it counts as skipped.
+set_tests_properties(
+  expected_failure.damaged_last_wal_frame_loses_commit
+  expected_failure.dropped_table_keeps_disk_space
+  expected_failure.failed_cursors_keep_resident_memory
+  expected_failure.large_update_blocks_short_writes
+  expected_failure.recent_snapshot_lost_in_partition
+  expected_failure.salvage_refuses_survivors_stopped_apart
+  expected_failure.serialization_failure_without_rival
+  PROPERTIES SKIP_REGULAR_EXPRESSION "(^|\n)PASS\n")

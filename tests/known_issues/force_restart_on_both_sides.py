@@ -1,4 +1,4 @@
-"""Known bug 3 (P1, OPS6): `force-restart` succeeds on both sides of a partition.
+"""`force-restart` succeeds on both sides of a partition.
 
 After a full stop, one side has the disks of storage-1 to storage-4. The other has those of
 storage-5 and storage-6, and starts storage-3 and storage-4 with empty directories. The sides have

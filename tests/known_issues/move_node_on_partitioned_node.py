@@ -1,4 +1,4 @@
-"""P1, OPS4 (known bug 2): `move-node` on nodes that are only partitioned gives both sides a quorum.
+"""`move-node` on nodes that are only partitioned gives both sides a quorum.
 
 Each side has a writer and three storage nodes, and reaches the other through TCP proxies. After the
 proxies close, each side moves a node of the other and starts it empty. Both then acknowledge an

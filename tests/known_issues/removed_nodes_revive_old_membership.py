@@ -1,4 +1,4 @@
-"""Known bug 2 (P1, OPS4): images of removed nodes and empty nodes revive an old membership.
+"""Images of removed nodes and empty nodes revive an old membership.
 
 storage-1 to storage-3 are replaced and removed, and a row is committed. After a full stop, they
 start from images of their disks, and storage-4 to storage-6 with empty directories. All use the old

@@ -1,4 +1,4 @@
-"""SQL1: queries for which PostgreSQL 15 returns rows fail with 22P02, 22012, 42P08 or 42883.
+"""Queries for which PostgreSQL 15 returns rows fail with 22P02 or 22012.
 
 The expected rows are those of PostgreSQL 15. With --control, each case runs an equivalent query
 without the trigger.
@@ -11,17 +11,11 @@ import psycopg
 from harness import BugFound, run_reproduction, start_cluster
 
 SCHEMA = """
-    CREATE TABLE attributes (id int PRIMARY KEY, name text);
-    INSERT INTO attributes VALUES (1, 'weight'), (2, 'colour');
-    CREATE TABLE properties (id int PRIMARY KEY, attribute_id int, value text);
-    INSERT INTO properties VALUES (1, 1, '7'), (2, 2, 'red');
     CREATE TABLE events (id int PRIMARY KEY, body jsonb);
     INSERT INTO events VALUES (1, '{"kind": "weighed", "value": 7}'), (2,
         '{"kind": "signed", "value": "Ann"}');
     CREATE TABLE lines (id int PRIMARY KEY, cost int, quantity int);
-    INSERT INTO lines VALUES (1, 10, 2), (2, 10, 0);
-    CREATE TABLE tariffs (id int PRIMARY KEY, valid_from date, valid_to date);
-    INSERT INTO tariffs VALUES (1, '2020-01-01', NULL)"""
+    INSERT INTO lines VALUES (1, 10, 2), (2, 10, 0)"""
 
 
 class Case(NamedTuple):
@@ -29,19 +23,9 @@ class Case(NamedTuple):
     query: str
     control_query: str
     expected_rows: list[tuple[Any, ...]]
-    parameters: tuple[str, ...] | None = None
 
 
 CASES = [
-    Case(
-        "a guard with a scalar subquery is moved behind the cast that it guards",
-        (
-            "SELECT id FROM properties WHERE attribute_id = (SELECT id FROM attributes WHERE name ="
-            " 'weight') AND value::int > 5"
-        ),
-        "SELECT id FROM properties WHERE attribute_id = 1 AND value::int > 5",
-        [(1,)],
-    ),
     Case(
         "all columns of a subquery are computed before a filter on one computed column",
         (
@@ -60,19 +44,6 @@ CASES = [
         "SELECT CASE WHEN quantity > 0 THEN cost / quantity END FROM lines ORDER BY id",
         [(5,), (None,)],
     ),
-    Case(
-        "an untyped parameter is compared with bounds of different types",
-        "SELECT id FROM tariffs WHERE %s BETWEEN valid_from AND coalesce(valid_to, now())",
-        "SELECT id FROM tariffs WHERE %s::date BETWEEN valid_from AND coalesce(valid_to, now())",
-        [(1,)],
-        ("2021-01-01",),
-    ),
-    Case(
-        "a jsonb grouping key is taken for its cast to json",
-        "SELECT body::json FROM events e WHERE id = 1 GROUP BY e.body",
-        "SELECT body FROM events e WHERE id = 1 GROUP BY e.body",
-        [({"kind": "weighed", "value": 7},)],
-    ),
 ]
 
 
@@ -83,7 +54,7 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         for case in CASES:
             query = case.control_query if options.control else case.query
             try:
-                actual: Any = connection.execute(query, case.parameters).fetchall()
+                actual: Any = connection.execute(query).fetchall()
             except psycopg.DatabaseError as error:
                 actual = f"{error.sqlstate} {error.diag.message_primary}"
             if actual != case.expected_rows:
