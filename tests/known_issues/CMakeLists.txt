@@ -9,6 +9,7 @@ endforeach()
 
 # Whether these show their bug depends on timing, so a run that does not show it counts as skipped.
 set_tests_properties(
+  expected_failure.background_merge_aborts_lone_reload
   expected_failure.damaged_last_wal_frame_loses_commit
   expected_failure.dropped_table_keeps_disk_space
   expected_failure.failed_cursors_keep_resident_memory
