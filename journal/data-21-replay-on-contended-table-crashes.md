@@ -27,8 +27,10 @@ transaction, as it did before the wait existed.
 
 ## Cost
 
-Interactive transactions of one writer on a hot page learn of a loss only at `COMMIT`. That lowers
-the TPC-C rate. Not measured again; journal/open-writes.md has the gain that is lost.
+Interactive transactions of one writer on a hot page learn of a loss only at `COMMIT`. With all
+fixes, TPC-C falls from 1,458 to 553 new orders/s, and with replay from 2,887 to 569 (medians of three
+alternating runs). With 384 clients it falls below 100. This removal is the probable cause; it was not
+measured by itself.
 
 ## Test
 

@@ -118,7 +118,11 @@ Result<PageHandle> ReadView::read_changed_page(PageId page) {
   }
   if (const auto load =
           reader_.find_newest(page) == nullptr ? reader_.try_load_page(page) : nullptr) {
-    TRY(wait_for_page(load));
+    // The load uses the writer's applied snapshot, which storage may not retain after a pause.
+    if (const auto newest = wait_for_page(load);
+        !newest && newest.error()->code != ErrorCode::kSnapshotTooOld) {
+      return Failure(newest.error());
+    }
     if (const CommittedPage* const loaded = reader_.find_at(page, snapshot)) {
       return make_handle(page, *loaded);
     }
