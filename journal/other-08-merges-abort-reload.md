@@ -28,5 +28,6 @@ A writer that always has such a transaction merges late.
 
 `TransactionLimitTest.MergesWaitForALargeTransaction`
 
-The reported case passed once with the fix, and later failed 3 of 3 runs on a busy machine. It is now
+The reported case passed once with the fix, and later failed 3 of 3 runs on a busy machine. Probably the merges
+precede its transaction, which a lone `COPY` starts only after 64 MiB have arrived. It is now
 `tests/known_issues/background_merge_aborts_lone_reload.py`.
