@@ -13,8 +13,14 @@ set_tests_properties(
   expected_failure.damaged_last_wal_frame_loses_commit
   expected_failure.dropped_table_keeps_disk_space
   expected_failure.failed_cursors_keep_resident_memory
+  expected_failure.key_markers_conflict_by_page
   expected_failure.large_update_blocks_short_writes
+  expected_failure.late_advisory_lock_outlasts_reservation
+  expected_failure.lost_wal_file_blocks_second_forced_restart
   expected_failure.recent_snapshot_lost_in_partition
   expected_failure.salvage_refuses_survivors_stopped_apart
   expected_failure.serialization_failure_without_rival
+  expected_failure.storage_node_without_writer_links_is_up
   PROPERTIES SKIP_REGULAR_EXPRESSION "(^|\n)PASS\n")
+# It needs 7 GB of memory, so it is run by hand.
+set_tests_properties(expected_failure.staggered_snapshots_keep_page_history PROPERTIES DISABLED ON)
