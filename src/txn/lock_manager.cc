@@ -152,7 +152,11 @@ Result<void> LockManager::wait_for_grant(TransactionRunner& runner, const LockRe
     if (std::exchange(front_position, blockers[0].position) != blockers[0].position) {
       progress_time = now;
     }
-    sleep_fiber(choose_poll_interval(request, blockers, now - progress_time));
+    Duration poll_interval = choose_poll_interval(request, blockers, now - progress_time);
+    if (options.lock_timeout > Duration::zero()) {
+      poll_interval = std::min(poll_interval, options.lock_timeout - (now - start_time));
+    }
+    sleep_fiber(poll_interval);
   }
 }
 
