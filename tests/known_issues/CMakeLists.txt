@@ -20,6 +20,7 @@ set_tests_properties(
   expected_failure.recent_snapshot_lost_in_partition
   expected_failure.salvage_refuses_survivors_stopped_apart
   expected_failure.serialization_failure_without_rival
+  expected_failure.snapshots_beyond_256_expire_early
   expected_failure.storage_node_without_writer_links_is_up
   PROPERTIES SKIP_REGULAR_EXPRESSION "(^|\n)PASS\n")
 # It needs 7 GB of memory, so it is run by hand.
