@@ -105,6 +105,7 @@ ScopeTable make_scope_table(std::string name, const Catalog& catalog, const Tabl
 
 const ScopeColumn* find_column(const ScopeTable& table, plan::Slot slot) {
   const ScopeColumn* column = find_slot_column(table.columns, slot);
+  if (column == nullptr) column = find_slot_column(table.later_columns, slot);
   return column != nullptr ? column : find_slot_column(table.system_columns, slot);
 }
 

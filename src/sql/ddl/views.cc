@@ -92,8 +92,10 @@ Result<std::string> freeze_literals(StatementContext& context, std::string_view 
   for (const auto& [position, literal] : trace.literals) {
     if (!literal.absolute_text) continue;
     const std::optional<std::string> constructor = TRY(expand_relation_array(context, literal));
-    replacements.emplace(position,
-                         constructor.value_or(quote_string_literal(*literal.absolute_text)));
+    // Like a literal, and unlike ARRAY, an operator does not name its result column.
+    replacements.emplace(position, constructor
+                                       ? fmt::format("({} || NULL::regclass[])", *constructor)
+                                       : quote_string_literal(*literal.absolute_text));
   }
   return replace_string_tokens(sql, replacements);
 }
@@ -120,6 +122,17 @@ Result<void> check_replacement(const Catalog& catalog, const ViewSchema& old_vie
   if (depends_on(catalog, view, old_view.id)) {
     return make_error(ErrorCode::kInvalidObjectDefinition, R"(view "{}" would depend on itself)",
                       view.name);
+  }
+  return {};
+}
+
+// A whole-row reference to view_id includes its new columns, which a GROUP BY may not cover.
+Result<void> check_grouped_dependents(CatalogEditor& editor, ObjectId view_id) {
+  for (const ViewSchema* dependent : list_dependent_views(editor.get_catalog(), view_id)) {
+    Result<BindingTrace> trace = trace_view(editor, *dependent);
+    if (!trace && trace.error()->code == ErrorCode::kGroupingError) {
+      return Failure(std::move(trace.error()));
+    }
   }
   return {};
 }
@@ -168,7 +181,10 @@ Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement
   } else {
     return make_error(ErrorCode::kWrongObjectType, R"("{}" is not a view)", view.name);
   }
-  return editor.put_object(std::move(view));
+  const ObjectId view_id = view.id;
+  TRY(editor.put_object(std::move(view)));
+  if (!existing) return {};
+  return check_grouped_dependents(editor, view_id);
 }
 
 Result<std::vector<ColumnSchema>> make_result_columns(const Plan& plan,

@@ -24,3 +24,8 @@ CREATE VIEW rate AS SELECT 4 AS base;
 CREATE VIEW rate_json AS SELECT *, to_jsonb(rate) FROM rate;
 CREATE OR REPLACE VIEW rate AS SELECT 4 AS base, 9 AS surcharge;
 TABLE rate_json;
+
+-- A regclass[] literal keeps its implicit column name.
+CREATE VIEW unaliased AS SELECT regclass::text FROM (SELECT '{plain,NULL}'::regclass[]) t;
+ALTER TABLE plain RENAME TO renamed;
+TABLE unaliased;
