@@ -32,6 +32,11 @@ bool is_checked(const KeyRead& read) {
          (read.mode == ReadMode::kValidated && read.kind != KeyRead::Kind::kPresence);
 }
 
+// Returns whether read loses only to a lock or deletion of its key, as a foreign key check does.
+bool is_key_check(const KeyRead& read) {
+  return read.mode == ReadMode::kValidated && read.kind == KeyRead::Kind::kPresence;
+}
+
 // Separates a row from those that concurrent transactions have written, so that they share no page.
 Result<void> isolate_row(const KeyRead& read, PageTransaction& target) {
   if (read.has_same_leaves(target.get_view())) return {};
@@ -245,8 +250,12 @@ void RowPlacer::record_first_changed_leaf() {
 WriteSet RowPlacer::list_checked_leaves() const {
   absl::btree_map<PageId, PageAccess> accesses;
   accesses[conflict_->reason.page] = {.page = conflict_->reason.page, .tree = conflict_->tree};
+  // Reserving a parent's leaf delays its other users, so only a loss on a parent justifies it.
+  const bool has_lost_key_check = std::ranges::any_of(
+      transaction_.get_reads(),
+      [&](const KeyRead& read) { return read.tree == conflict_->tree && is_key_check(read); });
   for (const KeyRead& read : transaction_.get_reads()) {
-    if (!is_checked(read)) continue;
+    if (!is_checked(read) && !(has_lost_key_check && is_key_check(read))) continue;
     for (const PageRead& leaf : read.leaves) {
       accesses[leaf.page] = {.page = leaf.page, .tree = read.tree, .base_version = leaf.version};
     }
