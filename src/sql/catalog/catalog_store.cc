@@ -80,7 +80,7 @@ Result<void> write_catalog_header(Transaction& transaction, const CatalogHeader&
 Result<Catalog::ObjectMap> read_catalog_objects(Transaction& transaction) {
   std::vector<CatalogObject> objects;
   const std::unique_ptr<Cursor> cursor = transaction.scan(
-      kCatalogTree, {.begin = make_chunk_key(0, 0)}, ScanDirection::kForward, ReadMode::kSnapshot);
+      kCatalogTree, {.begin = make_chunk_key(0, 0)}, ScanDirection::kForward, ReadMode::kUntracked);
   std::string encoding;
   while (TRY(cursor->advance())) {
     encoding.append(cursor->get_value());
@@ -109,7 +109,7 @@ Result<std::optional<Catalog::ObjectMap>> read_catalog_changes(Transaction& tran
   Catalog::ObjectMap objects;
   for (std::uint64_t count = old_change_count + 1; count <= change_count; ++count) {
     const std::optional<std::string_view> encoding =
-        TRY(transaction.get(kCatalogChangeTree, make_change_key(count), ReadMode::kSnapshot));
+        TRY(transaction.get(kCatalogChangeTree, make_change_key(count), ReadMode::kUntracked));
     if (!encoding) return std::nullopt;
     const CatalogChange change = TRY(decode<CatalogChange>(*encoding));
     if (change.change_count != count) return std::nullopt;
@@ -117,7 +117,7 @@ Result<std::optional<Catalog::ObjectMap>> read_catalog_changes(Transaction& tran
   }
   for (auto& [id, object] : objects) {
     const std::string encoding =
-        TRY(read_chunks(transaction, kCatalogTree, id, ReadMode::kSnapshot));
+        TRY(read_chunks(transaction, kCatalogTree, id, ReadMode::kUntracked));
     if (encoding.empty()) continue;
     object = std::make_shared<const CatalogObject>(TRY(decode<CatalogObject>(encoding)));
   }
