@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 
 #include "base/overloaded.h"
 #include "base/probe.h"
@@ -345,6 +346,16 @@ void LogStore::truncate_logs(const Checkpoint& checkpoint) {
   if (file_boundaries_.size() > max_file_count) {
     unneeded.unite(file_boundaries_[file_boundaries_.size() - max_file_count].last_indexes);
     unneeded.intersect(archived);
+    // The archive ends at a dropped unarchived entry, so it must not retain the files before that.
+    for (const FileBoundary& boundary :
+         file_boundaries_ | std::views::take(file_boundaries_.size() - max_file_count + 1)) {
+      const auto has_later_gap = [&](const auto& entry) {
+        return entry.second->get_entries().get_base().position.index >
+               std::max(archived[entry.first], boundary.last_indexes[entry.first]);
+      };
+      if (std::ranges::none_of(logs_, has_later_gap)) break;
+      unneeded.unite(boundary.last_indexes);
+    }
   }
   unneeded.intersect(permitted);
   drop_entries(unneeded, /*retained_bytes=*/0);

@@ -64,6 +64,21 @@ TEST_F(WalLimitTest, PaddingCountsAgainstTheRetention) {
   EXPECT_LE(get_cluster().get_device(kObservedNode).image.files.size(), 8);
 }
 
+TEST_F(WalLimitTest, UnarchivedEntryOfAnIdleLogDoesNotRetainEveryFile) {
+  StorageNode& node = get_cluster().find_storage(kObservedNode)->storage_node;
+  node.set_archived_entries(node.get_status().applied);
+  commit(kWriterB, plan_increment({kZ}));
+  const CommitLog& idle_log = *node.get_logs().find_entries(get_slot(kWriterB));
+  increment_slowly(100);
+  const LogIndex unarchived_index = idle_log.get_last().index;
+  EXPECT_LT(idle_log.get_base().position.index, unarchived_index);
+
+  increment_slowly(1000);
+  EXPECT_GE(idle_log.get_base().position.index, unarchived_index);
+  EXPECT_LE(get_cluster().get_device(kObservedNode).image.files.size(), 40);
+  node.set_archived_entries(make_unbounded_snapshot());
+}
+
 using SnapshotLimitTest = Scenario;
 
 TEST_F(SnapshotLimitTest, HistoryOfABusyPageStaysBoundedWithManySnapshotsAndADeadWriter) {
