@@ -87,6 +87,7 @@ Result<void> WriteAheadLog::replay(RecordVisitor visit_records, GapVisitor visit
 
 void WriteAheadLog::resume_writes() {
   if (!is_suspended() || std::exchange(is_removing_file_, true)) return;
+  if (!write_start_time_) write_start_time_ = loop_.get_time();
   disk_.remove_file(unreadable_files_.back(), [this](const Result<void>& result) {
     if (!result) {
       spdlog::warn("cannot remove an unreadable WAL file: {}", result.error()->message);
@@ -95,6 +96,7 @@ void WriteAheadLog::resume_writes() {
     }
     is_removing_file_ = false;
     unreadable_files_.pop_back();
+    write_start_time_.reset();
     start_write_.request();
   });
 }

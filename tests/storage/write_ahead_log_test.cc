@@ -27,6 +27,12 @@ class MemoryDisk final : public Disk {
   }
 
   void remove_file(const std::string& name, Completion<void> completion) override {
+    if (is_read_only) {
+      loop_.post([name, completion = std::move(completion)]() mutable {
+        completion(make_error(ErrorCode::kDataCorrupted, "cannot remove {}", name));
+      });
+      return;
+    }
     files.erase(name);
     std::erase(names, name);
     loop_.post([completion = std::move(completion)]() mutable { completion({}); });
@@ -36,6 +42,7 @@ class MemoryDisk final : public Disk {
   std::vector<std::string> names;
   std::map<std::string, std::string> files;
   std::string unreadable_name;
+  bool is_read_only = false;
 
  private:
   EventLoop& loop_;
@@ -108,6 +115,17 @@ TEST_F(WriteAheadLogTest, UnreadableFileIsAGapAndIsRemovedBeforeAnyWrite) {
   loop_.run_until_idle();
   EXPECT_FALSE(disk_.files.contains(disk_.unreadable_name));
   EXPECT_EQ(replay_letters(), "abcdefj");
+}
+
+TEST_F(WriteAheadLogTest, RemovalOfAnUnreadableFileIsAnUnfinishedWriteUntilItSucceeds) {
+  for (const bool is_read_only : {false, true}) {
+    disk_.unreadable_name = disk_.names.back();
+    disk_.is_read_only = is_read_only;
+    ASSERT_TRUE(replay_letters().ends_with('?'));
+    wal_->resume_writes();
+    loop_.run_until_idle();
+    EXPECT_EQ(wal_->get_write_start_time().has_value(), is_read_only);
+  }
 }
 
 TEST_F(WriteAheadLogTest, TornLastFrameIsNoGap) {
