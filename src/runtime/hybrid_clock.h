@@ -13,6 +13,11 @@ inline constexpr Duration kMaxClockSkew = std::chrono::seconds(10);
 // later time than its causes on other machines. Thread-safe.
 class HybridClock {
  public:
+  HybridClock() = default;
+  // Creates a clock that shows time at now.
+  HybridClock(WallTime time, MonotonicTime now)
+      : offset_(time.time_since_epoch() - get_slowed_uptime(now)) {}
+
   [[nodiscard]] WallTime get_time(WallTime system_time, MonotonicTime now) const {
     return add_offset(offset_.load(), system_time, now);
   }

@@ -242,12 +242,10 @@ void StorageNode::dispatch(NodeId sender, T& message) {
   }
 }
 
-std::int64_t StorageNode::exchange_writer_time(std::int64_t microseconds) {
+std::int64_t StorageNode::exchange_writer_time(NodeId writer, std::int64_t microseconds) {
   if (microseconds == 0) return 0;
   const WallTime time{Duration(microseconds)};
-  const MonotonicTime now = context_.get_time();
-  writer_clock_.advance_to(time, time, now);
-  return writer_clock_.get_time(time, now).time_since_epoch().count();
+  return writer_clocks_.exchange_time(writer, time, context_.get_time()).time_since_epoch().count();
 }
 
 void StorageNode::dispatch(NodeId sender, SyncRequest& request) {
@@ -264,7 +262,7 @@ void StorageNode::dispatch(NodeId sender, SyncRequest& request) {
   context_.send(sender, SyncReply{.nonce = request.nonce,
                                   .is_serving_pages = is_serving_pages,
                                   .last_positions = last_positions,
-                                  .wall_time = exchange_writer_time(request.wall_time)});
+                                  .wall_time = exchange_writer_time(sender, request.wall_time)});
 }
 
 }  // namespace quorate

@@ -2,10 +2,10 @@
 
 #include <optional>
 
-#include "runtime/hybrid_clock.h"
 #include "storage/log_store.h"
 #include "storage/page_rollback.h"
 #include "storage/segment_replica.h"
+#include "storage/writer_clocks.h"
 
 namespace quorate {
 
@@ -101,14 +101,14 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   template <typename T>
   void dispatch(NodeId sender, T& message);
   void dispatch(NodeId sender, SyncRequest& request);
-  // Records the wall time of one writer, and returns that of the fastest.
-  std::int64_t exchange_writer_time(std::int64_t microseconds);
+  // Records the wall time of writer, and returns that of the fastest.
+  std::int64_t exchange_writer_time(NodeId writer, std::int64_t microseconds);
 
   Topology topology_;
   StorageOptions options_;
   Network& network_;
   NodeContext context_;
-  HybridClock writer_clock_;
+  WriterClocks writer_clocks_;
   ClusterProgress progress_;
   LogStore logs_;
   PageDatabase database_;
