@@ -33,6 +33,9 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
 | Sessions | `DISCARD ALL` is accepted inside a multi-statement query. `statement_timestamp()` does not advance within a pipeline |
 | Speed | 30,000 pairs of `PREPARE` and `EXECUTE` took 144 s. With 8 MB caches, a fuzzer's commits exceeded 15 to 40 s at commit `9e4685c` |
 | Speed | A multi-column `IN` on a `UNION ALL` view scans the branches if its subquery has `LIMIT`, grouping or a subquery |
+| Speed | In one run each after the fixes, contended one-shot transactions with a `CACHE 1` sequence were six times slower, and replay on a hot row got three times more `40001` |
+| Retries | A session advisory lock before `BEGIN` starved the retries in one run, also at commit `9e4685c` |
+| Shutdown | A cancel and then SIGTERM once closed an undecided large commit without `08007` |
 | Dumps | `pg_dump` refuses the view `SELECT * FROM public.t UNION ALL TABLE t` after `ADD COLUMN`. Three dumps with `regclass` literals did not restore |
 | Upgrades | A dangling `nextval` from 0.1.0 aborts `cluster verify --tables`. The package still has version 0.1.0 |
 
@@ -44,3 +47,15 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
 - The refusal of a salvage whose log cannot go back has no test.
 - `Runner::submit` can answer `57P03` for a committed attempt whose predecessor has an unknown outcome.
 - `setval(s, nextval(s) + n)` might move a sequence behind another connection's range.
+- `setval` after a table read, or inside `COPY`, might store a stale value.
+- A crash just after the removal of an unreadable WAL file might leave a rolled-back log that counts as intact.
+- A node without its WAL adopts a forced restart from one foreign disk.
+- Files that a repair imports have no checkpoint number, so their silent loss is not detected.
+- Key markers of different tables can collide.
+
+## Tests
+
+- `BulkPlacementTest.LoadersOnThreeWriters*` fails with 2 to 4 of the seeds 0 to 9. Its default seed passes.
+- `TableRemovalTest.BareRemovalCommitsDespiteAWriteBeforeEachCommit` hung until its hook got a pause of 10 ms.
+  That may hide an unbounded retry loop.
+- Most changes that relaxed fault tests before commit `9e4685c` have not been reviewed again.

@@ -10,14 +10,20 @@ endforeach()
 # Whether these show their bug depends on timing, so a run that does not show it counts as skipped.
 set_tests_properties(
   expected_failure.background_merge_aborts_lone_reload
+  expected_failure.cascade_rescans_foreign_key_events
   expected_failure.damaged_last_wal_frame_loses_commit
   expected_failure.dropped_table_keeps_disk_space
   expected_failure.failed_cursors_keep_resident_memory
+  expected_failure.force_restart_on_both_sides
   expected_failure.key_markers_conflict_by_page
   expected_failure.large_update_blocks_short_writes
   expected_failure.late_advisory_lock_outlasts_reservation
   expected_failure.lost_wal_file_blocks_second_forced_restart
+  expected_failure.move_node_on_partitioned_node
   expected_failure.recent_snapshot_lost_in_partition
+  expected_failure.removed_nodes_revive_old_membership
+  expected_failure.restarting_writers_block_schema_changes
+  expected_failure.restore_with_clocks_over_10_s_apart
   expected_failure.salvage_refuses_survivors_stopped_apart
   expected_failure.serialization_failure_without_rival
   expected_failure.snapshots_beyond_256_expire_early
