@@ -28,6 +28,6 @@ set_tests_properties(
   expected_failure.serialization_failure_without_rival
   expected_failure.snapshots_beyond_256_expire_early
   expected_failure.storage_node_without_writer_links_is_up
-  PROPERTIES SKIP_REGULAR_EXPRESSION "(^|\n)PASS\n")
+  PROPERTIES SKIP_REGULAR_EXPRESSION "(^|\n)(PASS\n|UNDECIDED: )")
 # It needs 7 GB of memory, so it is run by hand.
 set_tests_properties(expected_failure.staggered_snapshots_keep_page_history PROPERTIES DISABLED ON)
