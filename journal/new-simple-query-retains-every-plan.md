@@ -15,15 +15,17 @@ without yielding.
 
 ## Fix
 
-A query of over 1,024 statements releases each plan after its use, and the destruction yields. The
-writer now grows by 1,332 MiB, because the whole text is still parsed first.
+Releasing each plan after its use left 1,332 MiB, because the whole text was still parsed first. A text of
+over 64 KiB is now divided between statements, and only one part is held parsed, with its plans. All parts are
+parsed once before the first runs, so a syntax error still prevents all execution.
+
+For 100,000 statements, the writer now grows by 64 MiB instead of about 530 MiB.
 
 ## Cost
 
-A re-execution of such a query plans again. Not measured.
+Such a text is parsed three times, and a re-execution parses and plans again. Not measured.
 
 ## Test
 
-`tests/regressions/simple_query_retains_every_plan.py`
-
-`tests/known_issues/simple_query_parsing_has_no_memory_limit.py` shows what remains.
+`tests/regressions/simple_query_retains_every_plan.py`, `simple_query_parsing_has_no_memory_limit.py`;
+`LargeBatchTest.*Script*` for what must not change.

@@ -10,8 +10,8 @@ import psycopg
 from harness import BugFound, run_reproduction, start_cluster
 
 STATEMENT_COUNT = 100_000
-# Parsing takes about 530 MiB, and the plans would add about 330 MiB.
-MAX_GROWTH_MIB = 720
+# The plans would take about 330 MiB.
+MAX_GROWTH_MIB = 250
 
 
 def get_memory_mib(process_id: int, field_name: str) -> int:

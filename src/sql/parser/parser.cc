@@ -141,6 +141,21 @@ Result<std::vector<ast::Statement>> parse_statements(std::string_view text) {
   return statements;
 }
 
+Result<std::vector<std::string_view>> split_script(std::string_view text) {
+  Result<PreprocessedText> preprocessed;
+  call_in_background_if(text.size() > kMaxForegroundTextBytes,
+                        [&] { preprocessed = preprocess_text(text); });
+  const std::vector<std::size_t> boundaries = TRY(std::move(preprocessed)).part_boundaries;
+  std::vector<std::string_view> parts;
+  std::size_t start = 0;
+  for (const std::size_t boundary : boundaries) {
+    parts.push_back(text.substr(start, boundary - start));
+    start = boundary;
+  }
+  parts.push_back(text.substr(start));
+  return parts;
+}
+
 Result<ast::QueryPointer> parse_query(std::string_view text) {
   const std::vector<ast::Statement> statements = TRY(parse_statements(text));
   if (statements.size() != 1 || !std::holds_alternative<ast::QueryPointer>(statements[0].body)) {

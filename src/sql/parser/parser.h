@@ -32,6 +32,10 @@ struct Statement {
 // A long text is parsed on another thread, so this function and those below can suspend.
 Result<std::vector<ast::Statement>> parse_statements(std::string_view text);
 
+// Divides text between statements into one or more parts for parse_statements. If there are
+// several, each has a statement.
+Result<std::vector<std::string_view>> split_script(std::string_view text);
+
 // Parses exactly one SELECT, VALUES, INSERT, UPDATE or DELETE statement.
 Result<ast::QueryPointer> parse_query(std::string_view text);
 

@@ -30,14 +30,31 @@ class Preprocessor {
   Result<PreprocessedText> process_text() {
     TRY(skip_separators());
     while (offset_ < text_.size()) {
+      update_part_boundaries();
       TRY(skip_token());
       if (++token_count_ > kMaxTokenCount) return make_limit_error(kMaxTokenCount, "tokens");
       TRY(skip_separators());
     }
-    return PreprocessedText{std::move(text_), token_count_};
+    return PreprocessedText{std::move(text_), token_count_, std::move(part_boundaries_)};
   }
 
  private:
+  // Requires that offset_ is at the start of a token.
+  void update_part_boundaries() {
+    const char character = text_[offset_];
+    if (character == ';' && parenthesis_depth_ == 0) {
+      if (has_statement_) statement_end_ = offset_ + 1;
+      return;
+    }
+    has_statement_ = true;
+    parenthesis_depth_ += int{character == '('} - int{character == ')'};
+    const std::size_t part_start = part_boundaries_.empty() ? 0 : part_boundaries_.back();
+    if (std::min(statement_end_ - part_start, text_.size() - statement_end_) >=
+        kMinScriptPartBytes) {
+      part_boundaries_.push_back(statement_end_);
+    }
+  }
+
   [[nodiscard]] bool is_at(std::string_view prefix) const {
     return std::string_view(text_).substr(offset_).starts_with(prefix);
   }
@@ -191,6 +208,10 @@ class Preprocessor {
   std::string text_;
   std::size_t offset_ = 0;
   std::size_t token_count_ = 0;
+  int parenthesis_depth_ = 0;
+  bool has_statement_ = false;
+  std::size_t statement_end_ = 0;
+  std::vector<std::size_t> part_boundaries_;
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 
@@ -14,11 +15,16 @@ inline constexpr std::size_t kMaxTokenCount = 25'000'000;
 // A text of this size takes a few milliseconds to parse.
 inline constexpr std::size_t kMaxForegroundTextBytes = std::size_t{64} << 10U;
 
+inline constexpr std::size_t kMinScriptPartBytes = kMaxForegroundTextBytes / 2;
+
 struct PreprocessedText {
   // The input with spaces in place of its comments, so every position is unchanged.
   std::string text;
   // Approximate: the parts of a number count separately, and adjacent operators as one.
   std::size_t token_count = 0;
+  // Offsets just after some of the semicolons between statements. They leave at least
+  // kMinScriptPartBytes in each part of the text, and a token other than a semicolon.
+  std::vector<std::size_t> part_boundaries;
 };
 
 // Returns whether character can continue a keyword or an unquoted identifier.

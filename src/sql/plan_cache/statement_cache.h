@@ -108,8 +108,6 @@ class ParsedStatement {
                                                   const std::shared_ptr<const Catalog>& catalog,
                                                   std::span<const Type> parameter_types) const;
 
-  void release_plan() { plan_.reset(); }
-
   // For PreparedStatement::create.
   std::weak_ptr<PreparedStatement> latest_preparation;
   // For StatementRecorder::record_execution.

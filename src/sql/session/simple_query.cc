@@ -1,24 +1,10 @@
 #include "sql/session/simple_query.h"
 
-#include "runtime/time_slice.h"
 #include "sql/session/batch.h"
+#include "sql/session/script.h"
 
 namespace quorate {
 namespace {
-
-constexpr std::size_t kMaxRetainedPlanCount = 1024;
-
-Result<StatementList> parse_query_text(std::string_view sql) {
-  const auto source = std::make_shared<const std::string>(sql);
-  StatementList statements;
-  for (ast::Statement& syntax : TRY(parse_statements(sql))) {
-    statements.push_back(std::make_shared<ParsedStatement>(source, std::move(syntax)));
-  }
-  if (statements.empty()) {
-    statements.push_back(std::make_shared<ParsedStatement>(source, std::nullopt));
-  }
-  return statements;
-}
 
 bool is_interrupt(ErrorCode code) {
   return code == ErrorCode::kQueryCanceled || code == ErrorCode::kAdminShutdown;
@@ -26,21 +12,39 @@ bool is_interrupt(ErrorCode code) {
 
 class SimpleQuery final : public Batch {
  public:
-  // statements are those of the template of match if it has one, and otherwise those of sql.
+  // script is that of sql, and is absent if match has a template.
   SimpleQuery(SessionState& session, std::string_view sql, const TemplateMatch& match,
-              const StatementList& statements)
-      : Batch(session, statements.size(), /*ends_transaction=*/true),
+              std::size_t statement_count, std::optional<Script> script)
+      : Batch(session, statement_count, /*ends_transaction=*/true),
         sql_(sql),
         match_(match),
-        statements_(statements) {}
+        statement_count_(statement_count),
+        script_(std::move(script)) {}
 
  private:
   StatementEffect inspect_step(std::size_t step_index, bool /*is_first*/) override {
-    return get_effect(*statements_[step_index]);
+    const Result<std::shared_ptr<ParsedStatement>> parsed = get_statement(step_index);
+    return parsed ? get_effect(**parsed) : StatementEffect::kInteractive;
   }
 
   Result<void> execute_step(std::size_t step_index) override {
-    const std::shared_ptr<ParsedStatement>& parsed = statements_[step_index];
+    Result<void> result = execute_statement(step_index);
+    return script_ ? script_->add_part_offset(std::move(result)) : std::move(result);
+  }
+
+  Result<std::shared_ptr<ParsedStatement>> get_statement(std::size_t step_index) {
+    if (match_.query_template) return match_.query_template->get_statements()[step_index];
+    return get_own_statement(step_index);
+  }
+
+  Result<std::shared_ptr<ParsedStatement>> get_own_statement(std::size_t step_index) {
+    if (!script_) script_ = TRY(Script::parse_text(sql_));
+    return script_->get_statement(step_index);
+  }
+
+  Result<void> execute_statement(std::size_t step_index) {
+    const std::shared_ptr<ParsedStatement> parsed = TRY(get_statement(step_index));
+    if (step_index == 0) first_statement_ = parsed;
     TRY(session_.context.sink.flush_if_full());
     TRY(session_.executor.check_allowed(*parsed));
     if (parsed->has_plan()) TRY(session_.transactions.acquire_snapshot());
@@ -49,19 +53,15 @@ class SimpleQuery final : public Batch {
                                                         : bind_statement(parsed));
     TRY(plan_unprepared_query(*portal));
     TRY(start_portal(*portal));
-    // The plans of a long script would take far more memory than its text.
-    if (statements_.size() > kMaxRetainedPlanCount)
-      portal->statement->share_parsed()->release_plan();
     if (portal->columns) session_.context.sink.add_row_description(*portal->columns, {});
     const std::uint64_t row_count = TRY(session_.executor.send_rows(*portal, /*row_limit=*/0));
     // Clients take the last command tag as proof of the commit.
-    if (step_index + 1 == statements_.size() && session_.transactions.is_interactive()) {
+    if (step_index + 1 == statement_count_ && session_.transactions.is_interactive()) {
       TRY(commit_implicit_transaction());
     }
     session_.executor.send_completion(*portal->tag, row_count);
     if (!is_reexecuting()) {
-      session_.activity.record_success(statements_.front(), sql_,
-                                       portal->tag->get_count(row_count));
+      session_.activity.record_success(first_statement_, sql_, portal->tag->get_count(row_count));
     }
     return {};
   }
@@ -78,7 +78,7 @@ class SimpleQuery final : public Batch {
   Result<std::shared_ptr<Portal>> bind_template(std::size_t step_index) {
     TRY(session_.transactions.refresh_catalog());
     if (const auto statement =
-            PreparedStatement::create(statements_[step_index], session_.context)) {
+            PreparedStatement::create(TRY(get_statement(step_index)), session_.context)) {
       std::shared_ptr<Portal> portal = TRY(session_.portals.create_portal("", *statement));
       if (match_.query_template->bind_literals(step_index, *(*statement)->get_latest_plan(),
                                                match_.literals, session_.context.evaluation,
@@ -89,30 +89,25 @@ class SimpleQuery final : public Batch {
       return Failure(statement.error());
     }
     // Only the statement's own text gives the first of several errors, and its position.
-    if (own_statements_.empty()) own_statements_ = TRY(parse_query_text(sql_));
-    return bind_statement(own_statements_[step_index]);
+    return bind_statement(TRY(get_own_statement(step_index)));
   }
 
   std::string_view sql_;
   const TemplateMatch& match_;
-  const StatementList& statements_;
-  // Those of sql_, once a statement could not use the template.
-  StatementList own_statements_;
+  std::size_t statement_count_;
+  // With a template, absent until a statement cannot use it.
+  std::optional<Script> script_;
+  std::shared_ptr<ParsedStatement> first_statement_;
 };
 
 Result<void> parse_and_execute(SessionState& session, std::string_view sql) {
   const TemplateMatch match = session.context.shared.query_templates.find_template(sql);
-  StatementList statements;
-  if (!match.query_template) statements = TRY(parse_query_text(sql));
+  std::optional<Script> script;
+  if (!match.query_template) script = TRY(Script::parse_text(sql));
+  const std::size_t statement_count =
+      script ? script->get_statement_count() : match.query_template->get_statements().size();
   session.statements.remove_statement("");
-  Result<void> result =
-      SimpleQuery(session, sql, match,
-                  match.query_template ? match.query_template->get_statements() : statements)
-          .execute();
-  for (; !statements.empty(); statements.pop_back()) {
-    yield_if_slice_expired();
-  }
-  return result;
+  return SimpleQuery(session, sql, match, statement_count, std::move(script)).execute();
 }
 
 }  // namespace

@@ -37,6 +37,39 @@ TEST_F(LargeBatchTest, InspectionOfAPipelineYields) {
   EXPECT_EQ(row_count_at_first_yield, 0);
 }
 
+constexpr int kScriptStatementCount = 5000;
+
+// Has several parts, and semicolons that end no statement.
+std::string make_long_script() {
+  std::string script;
+  for (int id = 0; id < kScriptStatementCount; ++id) {
+    script += fmt::format("INSERT INTO scans /* ; */ VALUES ({}, ';(' || $$;$$);; -- ;\n", id);
+  }
+  return script;
+}
+
+TEST_F(LargeBatchTest, LongScriptIsOneTransaction) {
+  session_.run_statements("CREATE TABLE scans (id int PRIMARY KEY, code text)");
+  EXPECT_EQ(session_.execute_query(make_long_script() + "SELECT 1 / 0").back(), "ERROR 22012");
+  EXPECT_EQ(session_.execute_query(make_long_script() + std::string(100'000, ';')),
+            std::vector<std::string>(kScriptStatementCount, "INSERT 0 1"));
+}
+
+TEST_F(LargeBatchTest, SyntaxErrorAtTheEndOfALongScriptPreventsAllExecution) {
+  session_.run_statements("CREATE TABLE scans (id int PRIMARY KEY, code text)");
+  EXPECT_THAT(session_.execute_query("COMMIT;" + make_long_script() + "SELEC 1"),
+              has_responses("ERROR 42601"));
+}
+
+TEST_F(LargeBatchTest, ErrorPositionsReferToTheWholeScript) {
+  session_.run_statements("CREATE TABLE scans (id int PRIMARY KEY, code text)");
+  const std::string prefix = make_long_script() + "SELECT ";
+  for (const char* suffix : {"missing_column", ")"}) {
+    session_.execute_query(prefix + suffix);
+    EXPECT_EQ(session_.last_error.position, prefix.size() + 1) << suffix;
+  }
+}
+
 TEST_F(LargeBatchTest, HeldCursorsShareTheMemoryLimitOfTheWriter) {
   constexpr std::string_view kDeclare =
       "DECLARE {} CURSOR WITH HOLD FOR SELECT repeat('x', 1000) || n FROM generate_series(1, 8000) "

@@ -1,4 +1,4 @@
-"""A simple query of many INSERTs takes over 100 times its size, outside writer_work_mem_mb.
+"""A simple query of many INSERTs must not hold the syntax trees of all of them.
 
 With --control, the same statements are sent in 50 messages of one transaction.
 """
