@@ -1,4 +1,4 @@
-# WRONG-30: Behind pgbouncer, `COPY` accepts an ambiguous date (open)
+# WRONG-30: Behind pgbouncer, `COPY` accepts an ambiguous date (partly fixed)
 
 ## Found by
 
@@ -16,11 +16,22 @@ with `SET`, which is also how a user chooses.
 
 ## Fix
 
-None yet. Three designs were considered, and none was built. Reporting `ISO` alone would make
-pgbouncer keep the other client's `DMY`. Taking `SET DateStyle = 'ISO, MDY'` for no choice would
-fail programs that choose in that way. A text of Quorate's own, such as `ISO, MDY, DEFAULT`, should
-work, but differs from PostgreSQL for every driver that reads the parameter.
+pgbouncer's own statement, exactly `SET DateStyle='ISO, MDY'`, resets the setting if the current order is
+`DMY` or `YMD` and the connection started without a choice.
+
+Three other designs were rejected. Reporting `ISO` alone would make pgbouncer keep the other client's
+`DMY`. Taking every `SET` of that text for no choice would fail programs that choose in that way. A text of
+Quorate's own, such as `ISO, MDY, DEFAULT`, differs from PostgreSQL for every driver that reads the parameter.
+
+**Open:** another client's choice of `MDY` does not change the reported text, so pgbouncer restores nothing,
+and the next client inherits the choice.
+
+## Cost
+
+A program that changes from `DMY` to `MDY` with exactly that spelling gets `22007` for an ambiguous date.
+So does a pooled client that chose `MDY` in an earlier transaction.
 
 ## Test
 
-`tests/known_issues/pgbouncer_disables_ambiguous_date_check.py`.
+`tests/regressions/pgbouncer_disables_ambiguous_date_check.py`.
+`tests/known_issues/pgbouncer_shares_month_first_choice.py` shows what remains.

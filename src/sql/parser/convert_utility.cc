@@ -87,9 +87,14 @@ Result<ast::SettingAssignment> convert_assignment(const VariableSetStmt& stateme
   return assignment;
 }
 
-Result<ast::SetSettings> convert_set(const VariableSetStmt& statement) {
+// pgbouncer sends exactly this to restore the reported default after another client's DateStyle.
+constexpr std::string_view kPoolerDateStyleReset = "SET DateStyle='ISO, MDY'";
+
+Result<ast::SetSettings> convert_set(const VariableSetStmt& statement, std::string_view text) {
   const bool is_reset = statement.kind == VAR_RESET || statement.kind == VAR_RESET_ALL;
-  ast::SetSettings result{.is_local = statement.is_local, .tag = is_reset ? "RESET" : "SET"};
+  ast::SetSettings result{.is_local = statement.is_local,
+                          .may_restore_date_style = text == kPoolerDateStyleReset,
+                          .tag = is_reset ? "RESET" : "SET"};
   const std::string name = copy_string(statement.name);
   TRY(reject_unsupported({{statement.kind == VAR_SET_CURRENT, "SET FROM CURRENT"},
                           {name == "TRANSACTION SNAPSHOT", "SET TRANSACTION SNAPSHOT"}}));
@@ -209,7 +214,7 @@ Result<ast::UtilityStatement> convert_utility_statement(const Node* node,
     case T_TransactionStmt:
       return convert_transaction_statement(cast_node<TransactionStmt>(node));
     case T_VariableSetStmt:
-      return wrap_statement(convert_set(cast_node<VariableSetStmt>(node)));
+      return wrap_statement(convert_set(cast_node<VariableSetStmt>(node), statement_text));
     case T_AlterRoleSetStmt: {
       const auto& statement = cast_node<AlterRoleSetStmt>(node);
       return wrap_statement(convert_initial_setting(statement.role, statement.database,

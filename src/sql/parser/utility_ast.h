@@ -41,6 +41,8 @@ struct SavepointCommand {
 struct SetSettings {
   std::vector<SettingAssignment> assignments;
   bool is_local = false;
+  // See Settings::try_restore_date_style.
+  bool may_restore_date_style = false;
   std::string tag;
 };
 

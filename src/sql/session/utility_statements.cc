@@ -55,6 +55,9 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::SetSettings& st
     context_.add_warning(ErrorCode::kNoActiveSqlTransaction,
                          "SET LOCAL and SET TRANSACTION can only be used in transaction blocks");
   }
+  if (statement.may_restore_date_style && TRY(context_.settings.try_restore_date_style())) {
+    return CommandTag{statement.tag};
+  }
   for (const auto& [name, value] : statement.assignments) {
     if (name.empty()) {
       context_.settings.reset_all();

@@ -163,6 +163,16 @@ Result<void> Settings::set_value(std::string_view name, std::optional<std::strin
   return {};
 }
 
+Result<bool> Settings::try_restore_date_style() {
+  const DateOrder order = state_.current->date_order;
+  if (initial_->date_order != DateOrder::kDefault || order == DateOrder::kDefault ||
+      order == DateOrder::kMonthFirst) {
+    return false;
+  }
+  TRY(set_value("DateStyle", std::nullopt, /*is_local=*/false, /*has_snapshot=*/false));
+  return true;
+}
+
 void Settings::reset_all() {
   auto values = std::make_shared<SettingValues>(*initial_);
   values->isolation = state_.current->isolation;

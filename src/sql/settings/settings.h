@@ -64,6 +64,10 @@ class Settings {
   Result<void> set_value(std::string_view name, std::optional<std::string_view> text, bool is_local,
                          bool has_snapshot);
   void reset_all();
+
+  // An unchosen date order is reported as MDY, so a pooler that restores it seems to choose MDY.
+  // If the initial order is unchosen and the current one is not MDY, resets it and returns true.
+  Result<bool> try_restore_date_style();
   void set_superuser(bool is_superuser) { is_superuser_ = is_superuser; }
 
   [[nodiscard]] const Snapshot& get_snapshot() const { return state_; }

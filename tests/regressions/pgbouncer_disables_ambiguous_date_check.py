@@ -3,7 +3,7 @@ order.
 
 The writer reports the unchosen order as DateStyle "ISO, MDY". After another client has set DMY on
 the pooled connection, pgbouncer restores the reported value with SET DateStyle='ISO, MDY', which
-counts as a choice. Needs pgbouncer on PATH. --control omits the other client's SET.
+must not count as a choice. Needs pgbouncer on PATH. --control omits the other client's SET.
 """
 import argparse
 import os
@@ -16,7 +16,7 @@ from psycopg.conninfo import conninfo_to_dict
 from harness import BugFound, run_reproduction, start_cluster
 
 
-def reproduce_bug(options: argparse.Namespace) -> None:
+def reproduce_bug(options: argparse.Namespace, other_order: str = "DMY") -> None:
     with start_cluster(options, "--writers", 1) as cluster:
         cluster.open_connection().execute("CREATE TABLE deliveries (due_date date)")
         parameters = conninfo_to_dict(cluster.dsns[0])
@@ -40,7 +40,7 @@ def reproduce_bug(options: argparse.Namespace) -> None:
                 port=pool_port
             )
             if not options.control:
-                other_client.execute("SET DateStyle = DMY")
+                other_client.execute(f"SET DateStyle = {other_order}")
             try:
                 with loader.cursor().copy("COPY deliveries FROM STDIN") as copy:
                     copy.write("02/01/2027\n")
