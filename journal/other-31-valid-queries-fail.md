@@ -1,4 +1,4 @@
-# OTHER-31: Five queries that PostgreSQL answers fail (two remain)
+# OTHER-31: Five queries that PostgreSQL answers fail
 
 ## Found by
 
@@ -20,8 +20,13 @@ table are computed before a filter or `CASE` above it chooses among them.
 The first three are fixed: an uncorrelated scalar subquery keeps its position, a later copy of a
 parameter takes the inferred type, and a key matches only a target that compares alike.
 
-The other two need the planner to merge a derived table's expressions into their uses. That was not
-attempted.
+For the other two, a pass after the optimizer copies each expression that can fail into its uses, and moves
+the remaining assignments above the filters that do not need them. Running it before the optimizer, as
+PostgreSQL does, would move conditions below joins, and fail queries that the release answers. Conditions that
+no row can make fail now come first, so `10 / x > 1 AND x <> 0` is answered too.
+
+An expression with a subquery or over 64 nodes is not copied. It, and a sort or grouping key, is still
+computed below a join.
 
 An independent model tester (report `query-fixes`) found two faults in the first version. A condition
 with a subquery also stayed ahead of its own guard; now only one without a call does. And windows and
@@ -29,9 +34,8 @@ with a subquery also stayed ahead of its own guard; now only one without a call 
 
 ## Cost
 
-None.
+An expression with several uses is evaluated for each, and a sort or hash join holds its inputs. Not measured.
 
 ## Test
 
-`tests/sql/scripts/guards_and_inferred_types.sql`, and `tests/known_issues/valid_queries_fail.py`
-for the two that remain.
+`tests/sql/scripts/guards_and_inferred_types.sql`, `tests/sql/scripts/guarded_subquery_columns.sql`

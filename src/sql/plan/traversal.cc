@@ -182,6 +182,10 @@ void visit_nodes(const Node& root, absl::FunctionRef<void(const Node&)> visit) {
 
 void add_read_slots(const Node& node, SlotSet& slots) {
   visit_expressions(node, [&](const Expression& expression) { add_read_slots(expression, slots); });
+  add_column_slots(node, slots);
+}
+
+void add_column_slots(const Node& node, SlotSet& slots) {
   std::visit(ReadSlotCollector(slots), node.get_operation());
 }
 

@@ -17,6 +17,9 @@ void visit_nodes(const Node& root, absl::FunctionRef<void(const Node&)> visit);
 // Adds the slots that node itself reads.
 void add_read_slots(const Node& node, SlotSet& slots);
 
+// Adds those that it reads other than through expressions, such as its keys.
+void add_column_slots(const Node& node, SlotSet& slots);
+
 // Returns the slots that the nodes of a tree write.
 [[nodiscard]] SlotSet get_written_slots(const Node& root);
 

@@ -1,9 +1,12 @@
 #include "sql/planner/finalize.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 
 #include "sql/plan/traversal.h"
+#include "sql/plan/vector_operations.h"
+#include "sql/planner/leakproof.h"
 
 namespace quorate::planner {
 namespace {
@@ -143,7 +146,35 @@ bool cache_parts(Expression& expression, std::uint32_t& cached_value_count) {
   return false;
 }
 
+// Returns whether the values of a row cannot make conjunct fail.
+bool is_safe_for_every_row(const Expression& conjunct) {
+  constexpr auto kPatternOperators =
+      std::to_array<std::string_view>({"~", "~*", "!~", "!~*", "~~", "~~*", "!~~", "!~~*"});
+  const auto* call = conjunct.get_if<plan::FunctionCall>();
+  const bool has_fixed_pattern = call != nullptr && conjunct.operands.size() == 2 &&
+                                 std::ranges::count(kPatternOperators, call->name) != 0 &&
+                                 get_read_slots(conjunct.operands[1]).empty();
+  return has_fixed_pattern ? std::ranges::none_of(conjunct.operands, can_fail)
+                           : !can_fail(conjunct);
+}
+
 }  // namespace
+
+void move_guards_first(plan::Query& query) {
+  visit_nodes(query.root, [](Node& node) {
+    auto* filter = node.get_if<plan::Filter>();
+    if (filter == nullptr || filter->conjuncts.size() < 2) return;
+    std::vector<Expression> guarded_conjuncts;
+    // The number of evaluations of a volatile condition is visible.
+    bool follows_volatile = false;
+    for (Expression& conjunct : std::exchange(filter->conjuncts, {})) {
+      follows_volatile = follows_volatile || is_volatile(conjunct);
+      const bool is_guard = !follows_volatile && is_safe_for_every_row(conjunct);
+      (is_guard ? filter->conjuncts : guarded_conjuncts).push_back(std::move(conjunct));
+    }
+    plan::append_elements(std::move(guarded_conjuncts), filter->conjuncts);
+  });
+}
 
 void prune_columns(plan::Query& query) {
   SlotSet needed;

@@ -6,6 +6,10 @@
 
 namespace quorate::planner {
 
+// In each filter, moves the conditions that no row can make fail ahead of the others. PostgreSQL
+// orders conditions by cost, so a guard may be written after what it guards.
+void move_guards_first(plan::Query& query);
+
 // Decides which columns each scan decodes and each buffer keeps, and drops unread projections.
 void prune_columns(plan::Query& query);
 

@@ -9,6 +9,7 @@
 #include "sql/plan/traversal.h"
 #include "sql/planner/finalize.h"
 #include "sql/planner/optimizer.h"
+#include "sql/planner/projection_inlining.h"
 
 namespace quorate {
 namespace {
@@ -85,6 +86,8 @@ class StatementPlanner {
  private:
   void plan_one_query(plan::Query& query) {
     query.root = planner::optimize_tree(plan_, std::move(query.root)).node;
+    if (!changes_settings_) planner::inline_projections(query);
+    planner::move_guards_first(query);
     planner::prune_columns(query);
     if (!changes_settings_) planner::cache_invariant_expressions(query, plan_.cached_value_count);
     for (const plan::Expression& output : query.outputs) {
