@@ -61,9 +61,13 @@ Result<MergedColumns> merge_columns(StatementState& state, const ast::Join& synt
     sides.push_back(TRY(take_using_column(state, name, "right", right_columns)));
     Expression value{.node = plan::Construct::kCoalesce, .operands = sides};
     value.type = TRY(coerce_to_common_type(state, value.operands, "JOIN/USING"));
+    // Equal values can differ, as 1 and 1.00 do. An inner join prefers a side without a cast.
+    const bool uses_right_side = syntax.kind == ast::JoinKind::kRight ||
+                                 (syntax.kind == ast::JoinKind::kInner &&
+                                  sides[0].type != value.type && sides[1].type == value.type);
     merged.conjuncts.push_back(TRY(make_operator(state, "=", std::move(sides))));
     if (syntax.kind != ast::JoinKind::kFull) {
-      value = Expression(std::move(value.operands[syntax.kind == ast::JoinKind::kRight ? 1 : 0]));
+      value = Expression(std::move(value.operands[uses_right_side ? 1 : 0]));
     }
     const Slot slot = assign_slot(state, value, left.first_slot, merged.assignments);
     merged.table.columns.push_back({.name = name,

@@ -48,7 +48,15 @@ Result<BoundQuery> bind_returning(StatementState& state, const Scope& scope,
   BoundQuery query{.root = std::move(root), .returns_rows = !items.empty()};
   if (items.empty()) return query;
   query.columns = TRY(bind_select_items({state, scope, "RETURNING"}, items));
-  state.record_access(query.root.get_if<Modify>()->table->id, QueryCommand::kSelect);
+  plan::SlotSet read_slots;
+  for (const OutputColumn& column : query.columns) {
+    add_read_slots(column.value, read_slots);
+  }
+  if (std::ranges::any_of(scope.tables[0].columns, [&](const ScopeColumn& column) {
+        return read_slots.contains(column.slot);
+      })) {
+    state.record_access(query.root.get_if<Modify>()->table->id, QueryCommand::kSelect);
+  }
   return query;
 }
 

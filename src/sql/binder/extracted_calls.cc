@@ -113,7 +113,9 @@ bool ExtractedCalls::is_same_call(const plan::AggregateCall& left,
 }
 
 bool ExtractedCalls::is_same_call(const GroupingCall& left, const GroupingCall& right) const {
-  return are_same_expressions(left.arguments, right.arguments);
+  return are_same_expressions(left.arguments, right.arguments) &&
+         std::ranges::equal(left.arguments, right.arguments, {}, &Expression::type,
+                            &Expression::type);
 }
 
 bool ExtractedCalls::is_same_call(const plan::SetFunctionCall& left,

@@ -7,11 +7,12 @@
 namespace quorate::binder {
 
 Result<void> GroupingRewriter::rewrite_expression(Expression& expression) {
-  for (const plan::Assignment& key : computed_keys_) {
-    if (!is_equivalent(expression, key.value)) continue;
+  if (const auto key = find_group_key(computed_keys_, expression, &plan::Assignment::value);
+      key != computed_keys_.end()) {
     // An untyped literal is converted later, which requires that it stays a literal.
     if (expression.type.id == TypeId::kUnknown) return {};
-    expression = plan::make_slot_reference(key.slot, expression.type, derive_collation(expression));
+    expression =
+        plan::make_slot_reference(key->slot, expression.type, derive_collation(expression));
     return {};
   }
   if (const auto* reference = expression.get_if<plan::SlotReference>()) {

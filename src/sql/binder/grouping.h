@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -7,6 +8,18 @@
 #include "sql/binder/statement_state.h"
 
 namespace quorate::binder {
+
+// Returns an iterator to the key that expression repeats. Keys can differ only by a cast that
+// leaves the value unchanged, so one with the type of expression has priority.
+template <typename Keys, typename Projection>
+auto find_group_key(const Keys& keys, const Expression& expression, Projection get_value) {
+  const auto is_match = [&](const Expression& key) { return is_equivalent(expression, key); };
+  const auto exact_match = std::ranges::find_if(
+      keys,
+      [&](const Expression& key) { return key.type.id == expression.type.id && is_match(key); },
+      get_value);
+  return exact_match != keys.end() ? exact_match : std::ranges::find_if(keys, is_match, get_value);
+}
 
 // Rewrites the expressions that are evaluated after GROUP BY, so that they read only its results.
 class GroupingRewriter {

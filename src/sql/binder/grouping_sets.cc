@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/binder/bind_query.h"
+#include "sql/binder/grouping.h"
 
 namespace quorate::binder {
 namespace {
@@ -43,8 +44,9 @@ Result<void> add_grouping_column(const GroupingCall& call, std::span<const Expre
                                  SetTable& table) {
   std::vector<const Expression*> tested_keys;
   for (const Expression& argument : call.arguments) {
-    const auto key = std::ranges::find_if(
-        keys, [&](const Expression* candidate) { return is_equivalent(*candidate, argument); });
+    const auto key =
+        find_group_key(keys, argument,
+                       [](const Expression* candidate) -> const Expression& { return *candidate; });
     if (key == keys.end()) {
       return make_error(ErrorCode::kGroupingError,
                         "each argument of GROUPING must be a key of GROUP BY");

@@ -21,3 +21,7 @@ SELECT * FROM (SELECT DISTINCT ON (p.value::bpchar) value FROM property AS p
 
 -- A condition with a subquery that can fail runs after the others.
 SELECT id FROM property WHERE value::int > (SELECT min(kind) FROM property) AND kind = 1;
+
+-- A grouping set can have a column without its cast to a wider type.
+SELECT kind::bigint, kind, kind + 1, grouping(kind), grouping(kind::bigint), count(*)
+  FROM property AS p GROUP BY GROUPING SETS ((p.kind::bigint), (p.kind));

@@ -79,3 +79,8 @@ SELECT d.id FROM (depot d JOIN parcel p ON true) j;
 SELECT * FROM depot_pkey;
 SELECT * FROM depot WHERE generate_series(1, 2) = 1;
 SELECT CASE WHEN true THEN generate_series(1, 2) END;
+
+-- The merged column of an inner join comes from the side that needs no cast.
+SELECT x FROM (VALUES (1)) AS a(x) JOIN (VALUES (1.00)) AS b(x) USING (x);
+SELECT x FROM (VALUES (1)) AS a(x) LEFT JOIN (VALUES (1.00)) AS b(x) USING (x);
+SELECT x FROM (VALUES (1::numeric(5, 1))) AS a(x) JOIN (VALUES (1.00)) AS b(x) USING (x);
