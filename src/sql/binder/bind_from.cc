@@ -11,6 +11,7 @@
 #include "sql/binder/index_time_zones.h"
 #include "sql/binder/view_upgrade.h"
 #include "sql/parser/parser.h"
+#include "sql/plan/traversal.h"
 
 namespace quorate::binder {
 namespace {
@@ -122,6 +123,29 @@ class FromBinder {
 
   Result<BoundFrom> bind_source(const ast::TableFunction& function, const std::string& alias,
                                 const Scope& lateral) {
+    BoundFrom result = TRY(bind_table_function(function, alias, lateral));
+    if (has_volatile_expression(result.root) && get_outer_slots(result.root).empty()) {
+      result.root = materialize_rows(std::move(result.root), result.tables[0]);
+    }
+    return result;
+  }
+
+  // Makes root a common table, so that it is evaluated once however often it is restarted.
+  Node materialize_rows(Node root, const ScopeTable& scope_table) {
+    const auto index = static_cast<std::uint32_t>(state_.plan.common_tables.size());
+    plan::CommonTable& table = state_.plan.common_tables.emplace_back();
+    table.name = scope_table.name;
+    table.query.root = std::move(root);
+    plan::CommonTableScan scan{.index = index};
+    for (const ScopeColumn& column : scope_table.columns) {
+      table.query.outputs.push_back(column.make_reference());
+      scan.slots.push_back(column.slot);
+    }
+    return make_node(plan::With{{index}}, make_node(std::move(scan)));
+  }
+
+  Result<BoundFrom> bind_table_function(const ast::TableFunction& function,
+                                        const std::string& alias, const Scope& lateral) {
     const Clause clause{state_, lateral, "functions in FROM"};
     const Slot first_slot = state_.get_next_slot();
     ScopeTable table{.name = alias.empty() ? choose_column_name(function.calls[0]) : alias};

@@ -84,7 +84,10 @@ class SelectBinder {
     add_set_functions(std::move(calls_.set_functions));
     if (!from_.locked_tables.empty()) {
       state_.plan.is_writing = true;
-      root_ = make_node(plan::Lock{std::move(from_.locked_tables)}, std::move(root_));
+      ++state_.locking_query_count;
+      root_ = make_node(plan::Lock{.tables = std::move(from_.locked_tables),
+                                   .is_inherited = query_.locking.empty()},
+                        std::move(root_));
     }
     TRY(add_limit());
     targets_.resize(output_count_);
@@ -156,7 +159,10 @@ class SelectBinder {
     const Slot next_slot = state_.get_next_slot();
     Expression value = TRY(bind_key(clause, key));
     for (std::size_t index = 0; index < targets_.size(); ++index) {
-      if (targets_[index].fields.empty() &&
+      // A grouping set can have a column without its cast.
+      const bool has_matching_type =
+          !has_grouping_sets() || targets_[index].value.type.id == value.type.id;
+      if (targets_[index].fields.empty() && has_matching_type &&
           calls_.is_same_expression(targets_[index].value, value)) {
         calls_.remove_calls_since(next_slot);
         TRY(check_key(index));

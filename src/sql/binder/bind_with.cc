@@ -97,6 +97,7 @@ Result<void> bind_common_table(StatementState& state, const Scope& scope,
   state.plan.common_tables.emplace_back();
 
   const int initial_volatile_call_count = state.volatile_call_count;
+  const int initial_locking_query_count = state.locking_query_count;
   BoundQuery query = TRY(is_recursive ? bind_recursive_query(state, scope, syntax, entry)
                                       : bind_query(state, scope, *syntax.query));
   TRY(describe_columns(query, syntax.alias, entry));
@@ -109,9 +110,11 @@ Result<void> bind_common_table(StatementState& state, const Scope& scope,
   table.is_modifying = is_modification(*syntax.query);
   table.is_inlinable = !table.is_modifying && !syntax.is_materialized &&
                        entry.self_reference_count == 0 &&
-                       state.volatile_call_count == initial_volatile_call_count;
+                       state.volatile_call_count == initial_volatile_call_count &&
+                       state.locking_query_count == initial_locking_query_count;
   const plan::SlotSet outer_slots = get_outer_slots(table.query.root, table.query.outputs);
   entry.outer_slots.assign(outer_slots.begin(), outer_slots.end());
+  table.is_correlated = !outer_slots.empty();
   return {};
 }
 

@@ -87,6 +87,7 @@ class StatementState {
   Plan& plan;
   // A construct is volatile if this grows while it is bound.
   int volatile_call_count = 0;
+  int locking_query_count = 0;
   SubqueryNames subquery_names;
   // The clauses that contain the subqueries being bound, outermost first.
   std::vector<const Clause*> enclosing_clauses;

@@ -10,6 +10,7 @@ class WithOperator final : public Operator {
 
   Result<void> open() override {
     for (const std::uint32_t index : with_.common_table_indexes) {
+      if (!get_frame().plan.common_tables[index].is_correlated) continue;
       get_frame().get_common_table(index).discard_rows();
     }
     return get_input().open();

@@ -112,7 +112,12 @@ class UpsertOperator final : public Operator {
     Frame& frame = get_frame();
     TRY(decoder_.decode_row(*frame.context, old_row,
                             get_row_slots(frame, table_, clause_.old_first_slot)));
-    if (!TRY(evaluate_conjuncts(frame, clause_.conjuncts))) return false;
+    if (!TRY(evaluate_conjuncts(frame, clause_.conjuncts))) {
+      // As in PostgreSQL, the row is locked all the same.
+      TRY(frame.context->transaction->get(table_.get_clustered_index().tree,
+                                          std::string(old_row.key), ReadMode::kExclusive));
+      return false;
+    }
     const Row row = TRY(compute_row(frame, table_, updated_row));
     if (!TRY(queue_.write_row(Kind::kUpdate, old_row, row))) return false;
     std::ranges::copy(row, get_row_slots(frame, table_, modify_.new_row.first_slot).begin());

@@ -293,7 +293,7 @@ struct RecursiveUnion {
   Slot iteration_slot = 0;
 };
 
-// Discards the rows of common tables whenever it is restarted.
+// Discards the rows of correlated common tables whenever it is restarted.
 struct With {
   std::vector<std::uint32_t> common_table_indexes;
 };
@@ -307,6 +307,8 @@ struct LockedTable {
 // FOR UPDATE and FOR SHARE.
 struct Lock {
   std::vector<LockedTable> tables;
+  // The locking clause belongs to an enclosing query.
+  bool is_inherited = false;
 };
 
 struct RowCheck {

@@ -32,6 +32,8 @@ struct CommonTable {
   std::uint32_t scan_count = 0;
   // A single scan may be replaced by the query.
   bool is_inlinable = false;
+  // Reads slots of enclosing queries. Any other table is computed once in an execution.
+  bool is_correlated = false;
   // Runs to completion, whether or not it is scanned.
   bool is_modifying = false;
 };

@@ -275,7 +275,11 @@ class NodeOptimizer {
     return optimize_tree(plan_, std::move(node_.inputs[0]), take_conjuncts(), order_);
   }
 
-  PlannedNode operator()(plan::Lock& /*lock*/) { return optimize_input(take_conjuncts(), order_); }
+  // An enclosing query that sorts the rows locks them all, even if it returns only the first.
+  PlannedNode operator()(plan::Lock& lock) {
+    const bool passes_order = lock.is_inherited || order_.keys.empty();
+    return optimize_input(take_conjuncts(), passes_order ? order_ : OrderRequest());
+  }
 
   template <typename OtherOperation>
   PlannedNode operator()(OtherOperation& /*operation*/) {

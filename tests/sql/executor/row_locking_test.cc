@@ -48,5 +48,28 @@ TEST(RowLockingTest, LockAppliesToNamedTablesAndInsideSubqueries) {
   EXPECT_FALSE(can_commit_after(query, "DELETE FROM t WHERE id = 2"));
 }
 
+TEST(RowLockingTest, OuterConditionDoesNotNarrowTheLocksOfACommonTable) {
+  const std::string query =
+      "WITH locked AS (SELECT * FROM t WHERE id < 3 FOR UPDATE) SELECT FROM locked WHERE rank = 10";
+  EXPECT_FALSE(can_commit_after(query, "UPDATE t SET rank = 0 WHERE id = 1"));
+  EXPECT_TRUE(can_commit_after(query, "UPDATE t SET rank = 0 WHERE id = 3"));
+}
+
+TEST(RowLockingTest, OuterSortLocksAllRowsOfALockingSubquery) {
+  const std::string statement = "UPDATE t SET rank = 0 WHERE id = 3";
+  EXPECT_FALSE(
+      can_commit_after("SELECT FROM (TABLE t FOR UPDATE) s ORDER BY id LIMIT 1", statement));
+  EXPECT_TRUE(
+      can_commit_after("SELECT FROM (TABLE t) s ORDER BY id LIMIT 1 FOR UPDATE", statement));
+}
+
+TEST(RowLockingTest, UpsertLocksARowThatItsConditionRejects) {
+  const std::string query =
+      "INSERT INTO t VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET rank = 0 WHERE false";
+  EXPECT_FALSE(can_commit_after(query, "DELETE FROM t WHERE id = 1"));
+  EXPECT_FALSE(can_commit_after(query, query));
+  EXPECT_TRUE(can_commit_after(query, "DELETE FROM t WHERE id = 3"));
+}
+
 }  // namespace
 }  // namespace quorate
