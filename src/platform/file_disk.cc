@@ -1,10 +1,8 @@
 #include "platform/file_disk.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 
 #include <algorithm>
-#include <boost/align/align_up.hpp>
 #include <boost/align/aligned_allocator.hpp>
 #include <optional>
 
@@ -15,15 +13,9 @@
 namespace quorate {
 namespace {
 
-// A write that extends a file pads it with zeros to a multiple of this size. The following writes
-// then change no file system metadata, which about halves their latency
-// (journal/wal-write-mode.md).
-constexpr std::size_t kExtensionBytes = 256 * 1024;
-
 struct WritableFile {
   std::filesystem::path path;
   FileDescriptor descriptor;
-  std::uint64_t size = 0;
 };
 
 Result<WritableFile> open_writable_file(const std::filesystem::path& path) {
@@ -31,10 +23,8 @@ Result<WritableFile> open_writable_file(const std::filesystem::path& path) {
   Result<FileDescriptor> descriptor = open_file(path, kFlags | O_DIRECT);
   // Some file systems, such as tmpfs before Linux 6.6, refuse O_DIRECT.
   if (!descriptor) descriptor = TRY(open_file(path, kFlags));
-  struct stat status{};
-  if (fstat(descriptor->get_number(), &status) != 0) return make_file_error("inspect", path);
   TRY(sync_parent_directory(path));
-  return WritableFile{path, std::move(*descriptor), static_cast<std::uint64_t>(status.st_size)};
+  return WritableFile{path, std::move(*descriptor)};
 }
 
 class FileDisk final : public Disk {
@@ -81,13 +71,9 @@ class FileDisk final : public Disk {
       file_ = TRY(open_writable_file(directory_ / name));
       file_name_ = name;
     }
-    std::uint64_t end = offset + data.size();
-    if (end > file_->size) end = boost::alignment::align_up(end, kExtensionBytes);
-    buffer_.resize(std::max(buffer_.size(), end - offset));
-    std::fill_n(std::ranges::copy(data, buffer_.data()).out, end - offset - data.size(), 0);
-    // Raised also by a failed write, so that padding never overwrites what may have been written.
-    file_->size = std::max(file_->size, end);
-    return write_at_offset(file_->descriptor, file_->path, offset, {buffer_.data(), end - offset});
+    buffer_.resize(std::max(buffer_.size(), data.size()));
+    std::ranges::copy(data, buffer_.data());
+    return write_at_offset(file_->descriptor, file_->path, offset, {buffer_.data(), data.size()});
   }
 
   Result<void> execute_removal(const std::string& name) {

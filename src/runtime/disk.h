@@ -17,13 +17,15 @@ using Completion = absl::AnyInvocable<void(Result<T>)>;
 
 // Offsets and sizes of writes are multiples of this, which permits direct I/O.
 inline constexpr std::size_t kDiskBlockBytes = 4096;
+// A sector is written entirely or not at all.
+inline constexpr std::size_t kDiskSectorBytes = 512;
 
 // One directory of files. Asynchronous operations execute one at a time, in call order.
 class Disk {
  public:
   virtual ~Disk() = default;
 
-  // These two block, and are for use at start only. Zero bytes can follow the last write to a file.
+  // These two block, and are for use at start only.
   virtual Result<std::vector<std::string>> list_files() = 0;
   virtual Result<std::string> read_file(const std::string& name) = 0;
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/align/align_up.hpp>
+
 #include "base/probe.h"
 #include "storage/wal_frame.h"
 
@@ -9,6 +11,11 @@ namespace quorate {
 namespace {
 
 constexpr std::string_view kFilePrefix = "wal-";
+// Replaces the unreadable files, so that a crash after their removal does not hide the loss.
+constexpr std::string_view kGapMarkerName = "records-lost";
+// A file grows by this much beyond the frame that needs it. The following writes then change no
+// file system metadata, which about halves their latency (journal/wal-write-mode.md).
+constexpr std::size_t kExtensionBytes = std::size_t{256} << 10U;
 constexpr std::size_t kMaxSpareFileCount = 16;
 constexpr std::size_t kMaxBacklogBytes = std::size_t{128} << 20U;
 constexpr std::size_t kMaxBacklogTaskCount = 16384;
@@ -30,12 +37,9 @@ WriteAheadLog::WriteAheadLog(EventLoop& loop, Disk& disk, std::size_t file_bytes
       start_write_(loop, [this] { start_write(); }) {}
 
 Result<void> WriteAheadLog::replay(RecordVisitor visit_records, GapVisitor visit_gap) {
-  struct ScannedFile {
-    std::string contents;
-    WalFileScan scan;
-  };
-  std::map<std::string, ScannedFile> files;
+  std::map<std::string, WalFileScan> scans;
   for (std::string& name : TRY(disk_.list_files())) {
+    if (name == kGapMarkerName) gap_markers_.push_back(name);
     if (!name.starts_with(kFilePrefix)) continue;
     Result<std::string> read_result = disk_.read_file(name);
     if (!read_result && read_result.error()->code == ErrorCode::kDataCorrupted) {
@@ -43,43 +47,52 @@ Result<void> WriteAheadLog::replay(RecordVisitor visit_records, GapVisitor visit
       unreadable_files_.push_back(std::move(name));
       continue;
     }
-    auto& [contents, scan] = files[name];
-    contents = TRY(std::move(read_result));
+    WalFileScan& scan = scans[name];
+    const std::string contents = TRY(std::move(read_result));
     scan = TRY(scan_wal_file(contents));
-    if (scan.frames.empty() || !full_files_.try_emplace(scan.file_sequence, name).second) {
-      spare_files_.push_back(std::move(name));
+    const StoredFile file{name, scan.initialized_bytes};
+    if (scan.is_sequence_lost) {
+      report_damage(name, 0);
+      gap_markers_.push_back(name);
+    } else if (scan.frames.empty() || !full_files_.try_emplace(scan.file_sequence, file).second) {
+      spare_files_.push_back(file);
     }
   }
 
   FileSequence last_sequence = 0;
-  for (const auto& [sequence, name] : full_files_) {
+  for (const auto& [sequence, file] : full_files_) {
     if (sequence != std::exchange(last_sequence, sequence) + 1) visit_gap();
-    const WalFileScan& scan = files.at(name).scan;
+    const std::string& name = file.name;
+    const WalFileScan& scan = scans.at(name);
     for (const auto& [damage_offset, records] : scan.frames) {
       if (damage_offset) {
         report_damage(name, *damage_offset);
         visit_gap();
       }
-      TRY(visit_records(records));
+      if (!records.empty()) TRY(visit_records(records));
+    }
+    if (scan.damaged_tail_offset) {
+      report_damage(name, *scan.damaged_tail_offset);
+      visit_gap();
     }
     if (scan.torn_frame_offset) {
       spdlog::warn("WAL file {} ends in a torn or damaged frame at offset {}", name,
                    *scan.torn_frame_offset);
     }
-    files.erase(name);
+    scans.erase(name);
   }
 
-  const auto headless_file = std::ranges::find(spare_files_, last_sequence + 1, [&](auto& name) {
-    return files.at(name).scan.other_file_sequence;
+  const auto headless_file = std::ranges::find(spare_files_, last_sequence + 1, [&](auto& file) {
+    return scans.at(file.name).other_file_sequence;
   });
   if (headless_file != spare_files_.end()) {
-    report_damage(*headless_file, 0);
+    report_damage(headless_file->name, 0);
     visit_gap();
     full_files_.emplace(++last_sequence, std::move(*headless_file));
     spare_files_.erase(headless_file);
   }
   // An unreadable file may have been the last.
-  if (is_suspended()) visit_gap();
+  if (is_suspended() || !gap_markers_.empty()) visit_gap();
   // The last file may end in a torn frame, so it is never continued.
   start_file(last_sequence + 1);
   return {};
@@ -87,38 +100,37 @@ Result<void> WriteAheadLog::replay(RecordVisitor visit_records, GapVisitor visit
 
 void WriteAheadLog::resume_writes() {
   if (!is_suspended() || std::exchange(is_removing_file_, true)) return;
-  if (!write_start_time_) write_start_time_ = loop_.get_time();
-  disk_.remove_file(unreadable_files_.back(), [this](const Result<void>& result) {
-    if (!result) {
-      spdlog::warn("cannot remove an unreadable WAL file: {}", result.error()->message);
-      loop_.schedule(kRetryDelay, [this] { is_removing_file_ = false; });
-      return;
-    }
-    is_removing_file_ = false;
-    unreadable_files_.pop_back();
+  write_start_time_ = loop_.get_time();
+  const std::string marker(kGapMarkerName);
+  if (std::ranges::count(gap_markers_, marker) == 0) gap_markers_.push_back(marker);
+  const auto finish_removal = [this] {
     write_start_time_.reset();
     start_write_.request();
-  });
+  };
+  // The marker is empty, so that it fits on a full disk.
+  write_data(
+      marker, 0, [] { return std::string(); },
+      [this, finish_removal] { remove_files(unreadable_files_, finish_removal); });
 }
 
 void WriteAheadLog::start_file(FileSequence sequence) {
-  file_ = {.sequence = sequence, .salt = loop_.generate_random()};
-  if (spare_files_.empty()) {
-    file_.name = fmt::format("{}{:016x}", kFilePrefix, file_.salt);
-  } else {
+  const std::uint64_t salt = loop_.generate_random();
+  StoredFile stored{.name = fmt::format("{}{:016x}", kFilePrefix, salt)};
+  if (!spare_files_.empty()) {
     PROBE("wal.reused_file");
-    file_.name = std::move(spare_files_.back());
+    stored = std::move(spare_files_.back());
     spare_files_.pop_back();
   }
+  file_ = {std::move(stored), sequence, salt};
 }
 
 void WriteAheadLog::release_files_before(FileSequence sequence) {
   while (!full_files_.empty() && full_files_.begin()->first < sequence) {
-    std::string name = std::move(full_files_.extract(full_files_.begin()).mapped());
+    StoredFile file = std::move(full_files_.extract(full_files_.begin()).mapped());
     if (spare_files_.size() < kMaxSpareFileCount) {
-      spare_files_.push_back(std::move(name));
+      spare_files_.push_back(std::move(file));
     } else {
-      disk_.remove_file(name, [](const Result<void>& result) {
+      disk_.remove_file(file.name, [](const Result<void>& result) {
         if (!result) spdlog::warn("cannot remove a WAL file: {}", result.error()->message);
       });
     }
@@ -155,15 +167,71 @@ void WriteAheadLog::start_write() {
 
 void WriteAheadLog::write_frame() {
   CHECK(writing_);
-  disk_.write_durably(file_.name, file_.size, writing_->frame, [this](const Result<void>& result) {
+  // A file starts with an empty frame, so that every frame with records has a predecessor.
+  const std::uint64_t frame_end = std::max(file_.size, kDiskBlockBytes) + writing_->frame.size();
+  if (file_.initialized_bytes <= frame_end) {
+    const std::uint64_t end = boost::alignment::align_up(
+        frame_end + std::min(kExtensionBytes, file_bytes_), kDiskBlockBytes);
+    write_data(
+        file_.name, file_.initialized_bytes,
+        [this, end] { return make_blank_wal_sectors(end - file_.initialized_bytes); },
+        [this, end] {
+          file_.initialized_bytes = end;
+          write_frame();
+        });
+  } else if (file_.size == 0) {
+    const auto make_empty_frame = [this] {
+      std::string frame = Batch().frame;
+      seal_wal_frame(frame, file_.sequence, file_.salt);
+      return frame;
+    };
+    write_data(file_.name, 0, make_empty_frame, [this] {
+      file_.size = kDiskBlockBytes;
+      write_frame();
+    });
+  } else {
+    write_data(
+        file_.name, file_.size, [&frame = writing_->frame] { return frame; },
+        [this] { remove_files(gap_markers_, [this] { finish_write(); }); });
+  }
+}
+
+void WriteAheadLog::write_data(const std::string& name, std::uint64_t offset,
+                               absl::AnyInvocable<std::string()> make_data, Task on_durable) {
+  std::string data = make_data();
+  auto finish = [this, name, offset, make_data = std::move(make_data),
+                 on_durable = std::move(on_durable)](const Result<void>& result) mutable {
     if (result) {
-      finish_write();
+      on_durable();
       return;
     }
-    // Nothing is assumed about a failed write: the whole frame is written again.
+    // Nothing is assumed about a failed write: all of it is repeated.
     PROBE("wal.retried_write");
     spdlog::warn("cannot write the WAL: {}", result.error()->message);
-    loop_.schedule(kRetryDelay, [this] { write_frame(); });
+    loop_.schedule(kRetryDelay, [this, name, offset, make_data = std::move(make_data),
+                                 on_durable = std::move(on_durable)]() mutable {
+      write_data(name, offset, std::move(make_data), std::move(on_durable));
+    });
+  };
+  disk_.write_durably(name, offset, std::move(data), std::move(finish));
+}
+
+void WriteAheadLog::remove_files(std::vector<std::string>& names, Task on_removed) {
+  if (names.empty()) {
+    on_removed();
+    return;
+  }
+  disk_.remove_file(names.back(), [this, &names, on_removed = std::move(on_removed)](
+                                      const Result<void>& result) mutable {
+    if (result) {
+      names.pop_back();
+      remove_files(names, std::move(on_removed));
+      return;
+    }
+    spdlog::warn("cannot remove a WAL file: {}", result.error()->message);
+    loop_.schedule(kRetryDelay, [this, &names, on_removed = std::move(on_removed)]() mutable {
+      remove_files(names, std::move(on_removed));
+    });
   });
 }
 
@@ -172,7 +240,7 @@ void WriteAheadLog::finish_write() {
   report_stall("a WAL write", loop_.get_time() - *write_start_time_);
   file_.size += writing_->frame.size();
   if (file_.size >= file_bytes_) {
-    full_files_.emplace(file_.sequence, std::move(file_.name));
+    full_files_.emplace(file_.sequence, StoredFile{file_.name, file_.initialized_bytes});
     start_file(file_.sequence + 1);
   }
   std::vector<WaitingTask> tasks = std::move(writing_->tasks);

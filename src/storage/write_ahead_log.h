@@ -27,14 +27,15 @@ class WriteAheadLog {
 
   // Calls visit_records for each intact frame, oldest first, and visit_gap wherever frames are
   // damaged or files absent. Released files may be included or absent. Precedes every other call.
+  // A gap at the end may not be reported again once a later frame is durable, so the first records
+  // must state the loss.
   Result<void> replay(RecordVisitor visit_records, GapVisitor visit_gap);
 
   // After a read error in replay, nothing is written until resume_writes. The error may be
-  // transient,
-  // and new records would supersede those of the unreadable file.
+  // transient, and new records would supersede those of the unreadable file.
   [[nodiscard]] bool is_suspended() const { return !unreadable_files_.empty(); }
-  // Starts to remove an unreadable file, which a later replay could otherwise order after the new
-  // ones. Call it until is_suspended is false.
+  // Starts to remove the unreadable files, which a later replay could otherwise order after the
+  // new ones. It may be called repeatedly.
   void resume_writes();
 
   template <typename WalRecord>
@@ -75,9 +76,14 @@ class WriteAheadLog {
     std::vector<WaitingTask> tasks;
   };
 
-  struct File {
-    FileSequence sequence = 0;
+  struct StoredFile {
     std::string name;
+    // See WalFileScan.
+    std::uint64_t initialized_bytes = 0;
+  };
+
+  struct File : StoredFile {
+    FileSequence sequence = 0;
     // Random. Tells this use of the file from the frames of earlier uses.
     std::uint64_t salt = 0;
     std::uint64_t size = 0;
@@ -85,8 +91,13 @@ class WriteAheadLog {
 
   void start_file(FileSequence sequence);
   void start_write();
+  // Starts the next disk operation that writing_ needs.
   void write_frame();
   void finish_write();
+  // These retry until they succeed. remove_files empties names.
+  void write_data(const std::string& name, std::uint64_t offset,
+                  absl::AnyInvocable<std::string()> make_data, Task on_durable);
+  void remove_files(std::vector<std::string>& names, Task on_removed);
 
   EventLoop& loop_;
   Disk& disk_;
@@ -94,11 +105,13 @@ class WriteAheadLog {
   DeferredCall start_write_;
 
   File file_;
-  std::map<FileSequence, std::string> full_files_;
-  std::vector<std::string> spare_files_;
+  std::map<FileSequence, StoredFile> full_files_;
+  std::vector<StoredFile> spare_files_;
 
   std::vector<std::string> unreadable_files_;
   bool is_removing_file_ = false;
+  // The files that stand for a gap at the end. They are removed after the first frame is written.
+  std::vector<std::string> gap_markers_;
   Batch pending_;
   std::optional<Batch> writing_;
   std::optional<MonotonicTime> write_start_time_;

@@ -35,11 +35,6 @@ class FileDiskTest : public testing::Test {
     return run_with_timeout(loop_, [&] { return outcomes_.size() == count; }, timeout);
   }
 
-  std::string read_without_padding(const std::string& name) {
-    std::string contents = disk_->read_file(name).value();
-    return contents.erase(contents.find_last_not_of('\0') + 1);
-  }
-
   void SetUp() override { open_disk(); }
 
   TemporaryDirectory directory_;
@@ -60,9 +55,9 @@ TEST_F(FileDiskTest, OverwriteAfterReopenKeepsLaterBlocks) {
 
   EXPECT_THAT(outcomes_, testing::Each("00000"));
   EXPECT_THAT(disk_->list_files().value(), ElementsAre("file", "other"));
-  EXPECT_TRUE(read_without_padding("file") ==
+  EXPECT_TRUE(disk_->read_file("file").value() ==
               create_blocks('c') + create_blocks('a', 62) + create_blocks('b', 2));
-  EXPECT_TRUE(read_without_padding("other") == create_blocks('x'));
+  EXPECT_TRUE(disk_->read_file("other").value() == create_blocks('x'));
 }
 
 TEST_F(FileDiskTest, WriteAfterRemovalCreatesNewFile) {
@@ -70,7 +65,14 @@ TEST_F(FileDiskTest, WriteAfterRemovalCreatesNewFile) {
   disk_->remove_file("file", record_outcome());
   write_blocks("file", 0, create_blocks('b'));
   ASSERT_TRUE(wait_for_outcomes(3));
-  EXPECT_TRUE(read_without_padding("file") == create_blocks('b'));
+  EXPECT_TRUE(disk_->read_file("file").value() == create_blocks('b'));
+}
+
+TEST_F(FileDiskTest, EmptyWriteCreatesTheFile) {
+  write_blocks("file", 0, "");
+  ASSERT_TRUE(wait_for_outcomes(1));
+  EXPECT_THAT(outcomes_, ElementsAre("00000"));
+  EXPECT_THAT(disk_->list_files().value(), ElementsAre("file"));
 }
 
 TEST_F(FileDiskTest, FailuresNameTheFile) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <bitset>
+
 #include "storage/wal_frame.h"
 #include "tests/support/manual_event_loop.h"
 
@@ -22,6 +24,15 @@ class MemoryDisk final : public Disk {
   void write_durably(const std::string& name, std::uint64_t offset, std::string data,
                      Completion<void> completion) override {
     if (!files.contains(name)) names.push_back(name);
+    if (remaining_write_count-- == 0) {
+      files[name].resize(std::max(files[name].size(), offset + data.size()));
+      for (std::size_t index = 0; index < data.size() / kDiskSectorBytes; ++index) {
+        if (!torn_write_sectors[index % torn_write_sectors.size()]) continue;
+        const std::size_t begin = index * kDiskSectorBytes;
+        files[name].replace(offset + begin, kDiskSectorBytes, data, begin, kDiskSectorBytes);
+      }
+      return;
+    }
     files[name].replace(offset, data.size(), data);
     loop_.post([completion = std::move(completion)]() mutable { completion({}); });
   }
@@ -43,12 +54,15 @@ class MemoryDisk final : public Disk {
   std::map<std::string, std::string> files;
   std::string unreadable_name;
   bool is_read_only = false;
+  // The write after this many never completes, and stores a repeating pattern of its sectors.
+  std::int64_t remaining_write_count = -1;
+  std::bitset<3> torn_write_sectors;
 
  private:
   EventLoop& loop_;
 };
 
-// Each frame holds one letter, and each file three frames.
+// Each file has its empty frame, and three frames of one letter each.
 class WriteAheadLogTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -59,7 +73,7 @@ class WriteAheadLogTest : public testing::Test {
   // Opens the WAL anew, and returns its letters with a '?' for each gap.
   std::string replay_letters() {
     std::string letters;
-    wal_ = std::make_unique<WriteAheadLog>(loop_, disk_, 3 * kDiskBlockBytes);
+    wal_ = std::make_unique<WriteAheadLog>(loop_, disk_, 4 * kDiskBlockBytes);
     const auto add_letters = [&](std::string_view records) -> Result<void> {
       letters += records;
       return {};
@@ -75,9 +89,16 @@ class WriteAheadLogTest : public testing::Test {
     }
   }
 
+  void write_frame(std::string_view letters) {
+    for (const char letter : letters) {
+      wal_->append(static_cast<std::uint8_t>(letter));
+    }
+    loop_.run_until_idle();
+  }
+
   void flip_bit(std::size_t file_index, std::size_t frame_index, std::size_t bit_index) {
     char& byte = disk_.files.at(disk_.names.at(file_index))
-                     .at(frame_index * kDiskBlockBytes + bit_index / 8);
+                     .at((frame_index + 1) * kDiskBlockBytes + bit_index / 8);
     byte = static_cast<char>(byte ^ (1U << (bit_index % 8)));
   }
 
@@ -96,6 +117,17 @@ TEST_F(WriteAheadLogTest, AnyFlippedBitOfAFrameWithASuccessorIsAGap) {
         ASSERT_EQ(replay_letters().find('?'), 3 * file_index + frame_index) << bit_index;
         flip_bit(file_index, frame_index, bit_index);
       }
+    }
+  }
+}
+
+TEST_F(WriteAheadLogTest, AnyDamagedByteOfAnEmptyFrameIsAGap) {
+  for (std::size_t file_index = 0; file_index < 3; ++file_index) {
+    for (std::size_t offset = 0; offset < kWalFrameHeaderBytes; ++offset) {
+      char& byte = disk_.files.at(disk_.names.at(file_index)).at(offset);
+      byte = static_cast<char>(~byte);
+      ASSERT_EQ(replay_letters().find('?'), 3 * file_index) << offset;
+      byte = static_cast<char>(~byte);
     }
   }
 }
@@ -128,20 +160,80 @@ TEST_F(WriteAheadLogTest, RemovalOfAnUnreadableFileIsAnUnfinishedWriteUntilItSuc
   }
 }
 
-TEST_F(WriteAheadLogTest, TornLastFrameIsNoGap) {
-  flip_bit(2, 2, kFrameBitCount - 1);
-  EXPECT_EQ(replay_letters(), "abcdefgh");
+TEST_F(WriteAheadLogTest, CrashAfterTheRemovalOfAnUnreadableFileKeepsTheGap) {
+  disk_.unreadable_name = disk_.names.back();
+  for (std::int64_t write_count = 0; disk_.files.contains(disk_.unreadable_name); ++write_count) {
+    ASSERT_EQ(replay_letters(), "abcdef?");
+    disk_.remaining_write_count = write_count;
+    wal_->resume_writes();
+    write_letters("j");
+  }
+  EXPECT_EQ(replay_letters(), "abcdef?");
+  write_letters("k");
+  EXPECT_EQ(replay_letters(), "abcdefk");
+}
+
+TEST_F(WriteAheadLogTest, AnyFlippedBitOfTheLastFrameOfAFileIsAGap) {
+  for (std::size_t file_index = 0; file_index < 3; ++file_index) {
+    for (std::size_t bit_index = 0; bit_index < kFrameBitCount; ++bit_index) {
+      flip_bit(file_index, 2, bit_index);
+      ASSERT_EQ(replay_letters().find('?'), 3 * file_index + 2) << bit_index;
+      flip_bit(file_index, 2, bit_index);
+    }
+  }
+}
+
+TEST_F(WriteAheadLogTest, ZeroedOrTruncatedLastFrameIsAGap) {
+  write_frame(std::string(2 * kDiskBlockBytes, 'j'));
+  std::string& contents = disk_.files.at(disk_.names.back());
+  const std::string intact = contents;
+  for (std::size_t offset = kDiskBlockBytes; offset <= 3 * kDiskBlockBytes;
+       offset += kDiskSectorBytes) {
+    contents = intact;
+    contents.replace(offset, kDiskSectorBytes, kDiskSectorBytes, '\0');
+    EXPECT_EQ(replay_letters(), "abcdefghi?") << offset;
+    contents.resize(offset);
+    EXPECT_EQ(replay_letters(), "abcdefghi?") << offset;
+    contents.resize(intact.size());
+    EXPECT_EQ(replay_letters(), "abcdefghi?") << offset;
+  }
+}
+
+TEST_F(WriteAheadLogTest, OverwrittenLastFileIsAGapUntilTheNextFrame) {
+  std::ranges::fill(disk_.files.at(disk_.names.back()), 'x');
+  EXPECT_EQ(replay_letters(), "abcdef?");
+  EXPECT_EQ(replay_letters(), "abcdef?");
   write_letters("j");
-  EXPECT_EQ(replay_letters(), "abcdefghj");
+  EXPECT_EQ(replay_letters(), "abcdefj");
+}
+
+TEST_F(WriteAheadLogTest, TornWriteIsNoGap) {
+  const auto initial_state = std::pair(disk_.names, disk_.files);
+  const std::string records(5 * kDiskBlockBytes, 'j');
+  for (const bool reuses_file : {false, true}) {
+    // The writes are the extension of the file, its empty frame, and the records.
+    for (std::int64_t write_count = 0; write_count < 3; ++write_count) {
+      for (unsigned sectors = 0; sectors < 7; ++sectors) {
+        std::tie(disk_.names, disk_.files) = initial_state;
+        ASSERT_EQ(replay_letters(), "abcdefghi");
+        if (reuses_file) wal_->release_files_before(2);
+        disk_.remaining_write_count = write_count;
+        disk_.torn_write_sectors = sectors;
+        write_frame(records);
+        ASSERT_TRUE(replay_letters().ends_with("defghi")) << write_count << " " << sectors;
+        write_letters("k");
+        ASSERT_TRUE(replay_letters().ends_with("defghik")) << write_count << " " << sectors;
+      }
+    }
+  }
 }
 
 TEST_F(WriteAheadLogTest, FramesOfAnEarlierUseAreNoDamage) {
+  write_letters("jk");
   wal_->release_files_before(2);
-  write_letters("jklm");
+  write_letters("lm");
   // The only gap stands for the released file.
   EXPECT_EQ(replay_letters(), "?defghijklm");
-  flip_bit(0, 0, kFrameBitCount - 1);
-  EXPECT_EQ(replay_letters(), "?defghijkl");
 }
 
 }  // namespace

@@ -3,11 +3,6 @@
 #include <utility>
 
 namespace quorate::simulation {
-namespace {
-
-constexpr std::size_t kSectorBytes = 512;
-
-}  // namespace
 
 SimulatedDisk::SimulatedDisk(Scheduler& scheduler, SimulatedEventLoop& loop,
                              SimulatedDevice& device)
@@ -76,8 +71,8 @@ void SimulatedDisk::write_bytes(const Write& write, std::size_t begin, std::size
 
 void SimulatedDisk::tear_write(const Write& write) {
   const double probability = random_.draw_one_of({0.0, 0.5, 0.9});
-  for (std::size_t begin = 0; begin < write.data.size(); begin += kSectorBytes) {
-    if (random_.draw_bool(probability)) write_bytes(write, begin, kSectorBytes);
+  for (std::size_t begin = 0; begin < write.data.size(); begin += kDiskSectorBytes) {
+    if (random_.draw_bool(probability)) write_bytes(write, begin, kDiskSectorBytes);
   }
 }
 
