@@ -142,6 +142,14 @@ Result<void> TableQuarantine::detach_recovered_tables() {
   return {};
 }
 
+Result<void> TableQuarantine::abandon_unreadable_tables() {
+  TRY(record_lost_keys(TRY(read_lost_keys())));
+  for (const Path& record : TRY(list_files(unreadable_directory_))) {
+    TRY(remove_file_durably(record));
+  }
+  return {};
+}
+
 Result<void> TableQuarantine::detach_table(const rocksdb::LiveFileMetaData& table,
                                            bool is_foreign) {
   const Path path = directory_ / table.relative_filename;

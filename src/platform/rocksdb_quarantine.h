@@ -35,6 +35,8 @@ class TableQuarantine {
 
   // Moves the tables that were unreadable, but now pass their checksums, back to `detached/`.
   Result<void> detach_recovered_tables();
+  // Excludes the tables that are unreadable now from detach_recovered_tables. Their keys stay lost.
+  Result<void> abandon_unreadable_tables();
 
   // Fails with kDataCorrupted if RocksDB would create a new database and delete existing tables.
   [[nodiscard]] Result<void> check_manifest_exists() const;

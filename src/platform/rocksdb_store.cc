@@ -131,7 +131,7 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   void clear_quarantine(Completion<void> completion) override {
-    write_worker_.submit([this] { return quarantine_.clear(); }, std::move(completion));
+    write_worker_.submit([this] { return record_damage(execute_clear()); }, std::move(completion));
   }
 
   void write(absl::AnyInvocable<void(Batch&)> fill, Completion<void> completion) override {
@@ -148,6 +148,10 @@ class RocksDbStore final : public KeyValueStore {
           return record_damage(execute_erase(begin, end));
         },
         std::move(completion));
+  }
+
+  void purge_replaced_values(Completion<void> completion) override {
+    write_worker_.submit([this] { return record_damage(execute_purge()); }, std::move(completion));
   }
 
   void read(Query query, Completion<void> completion) override {
@@ -193,14 +197,34 @@ class RocksDbStore final : public KeyValueStore {
     }
   }
 
-  void close_database() {
-    const std::unique_lock lock(database_mutex_);
-    database_ = nullptr;
-    needs_reopen_ = true;
+  Result<void> execute_clear() {
+    // Otherwise a truncated manifest could undo the repair, but not the removal of the record.
+    if (!TRY(quarantine_.read_lost_keys()).empty()) TRY(open_database());
+    return quarantine_.clear();
   }
 
+  Result<void> execute_purge() {
+    TRY(quarantine_.abandon_unreadable_tables());
+    if (needs_reopen_) TRY(open_database());
+    rocksdb::CompactRangeOptions options;
+    options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kSkip;
+    const rocksdb::Status status = database_->CompactRange(options, nullptr, nullptr);
+    needs_reopen_ = !status.ok();
+    return convert_status(status);
+  }
+
+  // Reads wait until the returned lock is released.
+  std::unique_lock<std::shared_mutex> close_database() {
+    std::unique_lock lock(database_mutex_);
+    database_ = nullptr;
+    needs_reopen_ = true;
+    return lock;
+  }
+
+  // Also starts a new manifest. RocksDB takes a truncation of a manifest for an interrupted write,
+  // unless it reaches the state at its start.
   Result<void> open_database() {
-    close_database();
+    const std::unique_lock lock = close_database();
     TRY(ensure_directory(directory_));
     TRY(quarantine_.check_manifest_exists());
     rocksdb::DB* opened = nullptr;
@@ -211,14 +235,14 @@ class RocksDbStore final : public KeyValueStore {
       return make_error(ErrorCode::kDataCorrupted, "page store: sequence number fell from {} to {}",
                         last_sequence_, database->GetLatestSequenceNumber());
     }
-    const std::unique_lock lock(database_mutex_);
     database_ = std::move(database);
     needs_reopen_ = false;
     return {};
   }
 
   Result<void> salvage_tables() {
-    for (const DetachedTable& table : TRY(quarantine_.list_detached_tables())) {
+    const std::vector<DetachedTable> tables = TRY(quarantine_.list_detached_tables());
+    for (const DetachedTable& table : tables) {
       std::vector<KeyInterval> lost_keys;
       TRY(execute_write([&](TableFileBatch& batch) {
         lost_keys = salvage_table(options_, table.path, table.key_bounds,
@@ -226,7 +250,8 @@ class RocksDbStore final : public KeyValueStore {
       }));
       TRY(quarantine_.release_table(table.path, lost_keys));
     }
-    return {};
+    // Otherwise a truncated manifest could undo the salvage, but not the removal of the tables.
+    return tables.empty() ? Result<void>() : open_database();
   }
 
   Result<void> execute_write(absl::FunctionRef<void(TableFileBatch&)> fill) {

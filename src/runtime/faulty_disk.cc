@@ -98,6 +98,11 @@ class DiskFaultInjector::FaultyStore final : public KeyValueStore {
                      });
   }
 
+  void purge_replaced_values(Completion<void> completion) override {
+    injector_.submit(/*needs_space=*/true, std::move(completion),
+                     [this](auto finish) { store_->purge_replaced_values(std::move(finish)); });
+  }
+
   void read(Query query, Completion<void> completion) override {
     injector_.submit(/*needs_space=*/false, std::move(completion),
                      [this, query = std::move(query)](auto finish) mutable {

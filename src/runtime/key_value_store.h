@@ -78,6 +78,10 @@ class KeyValueStore {
   // Erases the keys with begin <= key < end. After a failure, any of their values may remain.
   virtual void erase_range(std::string begin, std::string end, Completion<void> completion) = 0;
 
+  // Ensures that no later salvage brings back a value that put has replaced so far. It may rewrite
+  // the whole store.
+  virtual void purge_replaced_values(Completion<void> completion) = 0;
+
   // Calls query on a background thread. Queries run concurrently, and see at least the writes that
   // completed before the call.
   virtual void read(Query query, Completion<void> completion) = 0;

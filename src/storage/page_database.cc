@@ -16,7 +16,7 @@ constexpr std::size_t kMaxUnlistedRunCount = std::size_t{1} << 20U;
 constexpr std::ptrdiff_t kPrefetchDistance = 16;
 constexpr std::size_t kPrefetchedRevisionBytes = 2 * kCacheLineBytes;
 
-// No segment has this page. Each checkpoint lists the next version of it in the directory, so a gap
+// No segment has this page. Each batch lists the next version of it in the directory, so a gap
 // shows a batch that the store has lost together with its own directory entries (D1).
 constexpr PageId kCheckpointCounterPage = get_first_page(kMaxSegmentCount);
 
@@ -147,7 +147,7 @@ void PageDatabase::check_checkpoint_numbers(VersionRuns runs,
                 [](const VersionRun& run) { return run.page == kCheckpointCounterPage; });
   if (lacks_checkpoint_numbers_ &&
       !is_key_lost(lost_keys, make_store_key(KeyKind::kBucket, kCheckpointCounterPage))) {
-    add_damage({PageId::kNone, kLastPage}, "may lack the versions of a lost checkpoint");
+    add_damage({PageId::kNone, kLastPage}, "may lack the versions of a lost file");
   }
 }
 
@@ -209,14 +209,33 @@ void PageDatabase::run_query(Query query, Completion<T> completion) {
 
 void PageDatabase::run_write(BatchFiller fill, Completion<void> completion) {
   run_operation(std::move(completion), [&](Completion<void> finish) {
-    directory_cache_->start_write();
-    store_.write([fill = std::move(fill), cache = directory_cache_](
-                     KeyValueStore::Batch& batch) mutable { fill(batch, *cache); },
-                 [this, finish = std::move(finish)](Result<void> result) mutable {
-                   directory_cache_->finish_write();
-                   finish(std::move(result));
-                 });
+    auto start_next = [this, finish = std::move(finish)](Result<void> result) mutable {
+      finish(std::move(result));
+      queued_writes_.pop_front();
+      if (!queued_writes_.empty()) std::exchange(queued_writes_.front(), nullptr)();
+    };
+    queued_writes_.emplace_back([this, reopen_count = reopen_count_, fill = std::move(fill),
+                                 start_next = std::move(start_next)]() mutable {
+      reopen_count == reopen_count_ ? write_batch(std::move(fill), std::move(start_next))
+                                    : start_next(make_closed_error());
+    });
+    if (queued_writes_.size() == 1) std::exchange(queued_writes_.front(), nullptr)();
   });
+}
+
+void PageDatabase::write_batch(BatchFiller fill, Completion<void> completion) {
+  const PageVersion number = checkpoint_number_ + 1;
+  directory_cache_->start_write();
+  store_.write(
+      [fill = std::move(fill), cache = directory_cache_,
+       number](KeyValueStore::Batch& batch) mutable {
+        fill(batch, *cache, {kCheckpointCounterPage, number, number});
+      },
+      [this, number, completion = std::move(completion)](Result<void> result) mutable {
+        directory_cache_->finish_write();
+        if (result) checkpoint_number_ = number;
+        completion(std::move(result));
+      });
 }
 
 void PageDatabase::clear_quarantine() {
@@ -238,10 +257,9 @@ void PageDatabase::write_checkpoint(std::shared_ptr<const RedoBuffer> redo,
                                     const Checkpoint& checkpoint, Completion<void> completion) {
   const bool fills_gap =
       std::ranges::count(unlisted_runs_, kCheckpointCounterPage, &VersionRun::page) > 0;
-  unlisted_runs_.push_back(
-      {kCheckpointCounterPage, checkpoint_number_ + 1, checkpoint_number_ + 1});
   auto fill = [redo = std::move(redo), checkpoint, runs = std::exchange(unlisted_runs_, {})](
-                  KeyValueStore::Batch& batch, DirectoryCache& cache) mutable {
+                  KeyValueStore::Batch& batch, DirectoryCache& cache, VersionRun batch_number) mutable {
+    runs.push_back(batch_number);
     batch.put(kCheckpointKey, encode_checkpoint(checkpoint));
     write_redo(batch, cache, *redo, std::move(runs));
   };
@@ -249,7 +267,6 @@ void PageDatabase::write_checkpoint(std::shared_ptr<const RedoBuffer> redo,
                               completion = std::move(completion)](Result<void> result) mutable {
     if (result) {
       checkpoint_ = checkpoint;
-      ++checkpoint_number_;
       if (fills_gap) lacks_checkpoint_numbers_ = false;
     }
     completion(std::move(result));
@@ -257,8 +274,8 @@ void PageDatabase::write_checkpoint(std::shared_ptr<const RedoBuffer> redo,
 }
 
 void PageDatabase::import_pages(std::vector<CopiedPage> pages, Completion<void> completion) {
-  auto fill = [pages = std::move(pages)](KeyValueStore::Batch& batch, DirectoryCache& cache) {
-    VersionRuns runs;
+  auto fill = [pages = std::move(pages)](KeyValueStore::Batch& batch, DirectoryCache& cache, VersionRun batch_number) {
+    VersionRuns runs = {batch_number};
     for (const auto& [page, history] : pages) {
       append_history_runs(page, history, runs);
     }
@@ -272,8 +289,7 @@ void PageDatabase::import_pages(std::vector<CopiedPage> pages, Completion<void> 
 
 void PageDatabase::load_pages(std::vector<CopiedPage> pages, Completion<void> completion) {
   const auto runs = std::make_shared<VersionRuns>();
-  auto fill = [runs, pages = std::move(pages)](KeyValueStore::Batch& batch,
-                                               DirectoryCache& /*cache*/) {
+  auto fill = [runs, pages = std::move(pages)](KeyValueStore::Batch& batch) {
     for (const auto& [page, history] : pages) {
       append_history_runs(page, history, *runs);
       bool is_image_due = false;
@@ -283,15 +299,21 @@ void PageDatabase::load_pages(std::vector<CopiedPage> pages, Completion<void> co
       write_history(batch, page, history, is_image_due);
     }
   };
-  run_write(std::move(fill), [this, runs,
-                              completion = std::move(completion)](Result<void> result) mutable {
+  auto list_pages = [this, runs, completion = std::move(completion)](Result<void> result) mutable {
     if (!result) {
       completion(std::move(result));
       return;
     }
-    run_write([runs](KeyValueStore::Batch& batch,
-                     DirectoryCache& cache) { write_directory(batch, cache, std::move(*runs)); },
-              std::move(completion));
+    run_write(
+        [runs](KeyValueStore::Batch& batch, DirectoryCache& cache, VersionRun batch_number) {
+          runs->push_back(batch_number);
+          write_directory(batch, cache, std::move(*runs));
+        },
+        std::move(completion));
+  };
+  // This batch needs no number, because the directory shows its loss.
+  run_operation<void>(std::move(list_pages), [&](Completion<void> finish) {
+    store_.write(std::move(fill), std::move(finish));
   });
 }
 
@@ -333,16 +355,24 @@ void PageDatabase::scan_rollback(PageId first_page, std::size_t byte_limit, cons
 
 void PageDatabase::roll_back_pages(PageId first_page, std::size_t byte_limit, const Snapshot& kept,
                                    Completion<std::optional<PageId>> completion) {
-  auto write = [this, completion = std::move(completion)](Result<RollbackScan> scan) mutable {
+  if (first_page == PageId::kNone) rollback_reopen_count_ = reopen_count_;
+  auto finish_step = [this, completion = std::move(completion)](
+                         Result<std::optional<PageId>> next_page) mutable {
+    next_page && !*next_page ? finish_rollback(std::move(completion))
+                             : completion(std::move(next_page));
+  };
+  auto write = [this, completion = std::move(finish_step)](Result<RollbackScan> scan) mutable {
     if (!scan || scan->values.empty()) {
       completion(scan.map([](const RollbackScan& unchanged) { return unchanged.next_page; }));
       return;
     }
     auto fill = [values = std::move(scan->values)](KeyValueStore::Batch& batch,
-                                                   DirectoryCache& /*cache*/) {
-      for (const auto& [key, value] : values) {
-        batch.put(key, value);
-      }
+                                                   DirectoryCache& cache, VersionRun batch_number) {
+      const auto put_value = [&](const auto& entry) { batch.put(entry.first, entry.second); };
+      const auto histories = values.lower_bound(make_store_key(KeyKind::kPage, PageId::kNone));
+      std::for_each(values.begin(), histories, put_value);
+      write_directory(batch, cache, {batch_number});
+      std::for_each(histories, values.end(), put_value);
     };
     run_write(std::move(fill), [next_page = scan->next_page, completion = std::move(completion)](
                                    const Result<void>& result) mutable {
@@ -350,6 +380,18 @@ void PageDatabase::roll_back_pages(PageId first_page, std::size_t byte_limit, co
     });
   };
   scan_rollback(first_page, byte_limit, kept, std::move(write));
+}
+
+void PageDatabase::finish_rollback(Completion<std::optional<PageId>> completion) {
+  auto check_salvage = [this,
+                        completion = std::move(completion)](const Result<void>& result) mutable {
+    completion(result.map([&] {
+      return reopen_count_ == rollback_reopen_count_ ? std::nullopt : std::optional(PageId::kNone);
+    }));
+  };
+  run_operation<void>(std::move(check_salvage), [&](Completion<void> finish) {
+    store_.purge_replaced_values(std::move(finish));
+  });
 }
 
 void PageDatabase::read_page(PageId page, const Snapshot& snapshot, std::string buffered,

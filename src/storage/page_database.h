@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -59,8 +60,9 @@ class PageDatabase {
 
   void scan_rollback(PageId first_page, std::size_t byte_limit, const Snapshot& kept,
                      Completion<RollbackScan> completion);
-  // Stores the result of scan_for_rollback, and returns its next_page. Requires that nothing else
-  // writes.
+  // Stores the result of scan_for_rollback, and returns the first_page of the next call, if one is
+  // needed. That is PageId::kNone again if a salvage may have brought revisions back. Requires that
+  // nothing else writes.
   void roll_back_pages(PageId first_page, std::size_t byte_limit, const Snapshot& kept,
                        Completion<std::optional<PageId>> completion);
 
@@ -90,7 +92,9 @@ class PageDatabase {
   void clear_quarantine();
 
  private:
-  using BatchFiller = absl::AnyInvocable<void(KeyValueStore::Batch&, DirectoryCache&)>;
+  // Must add batch_number to the directory.
+  using BatchFiller =
+      absl::AnyInvocable<void(KeyValueStore::Batch&, DirectoryCache&, VersionRun batch_number)>;
 
   // Read by compaction threads.
   struct SharedRetention {
@@ -111,7 +115,10 @@ class PageDatabase {
   // Starts an operation, which fails if the store meets damage before it completes.
   template <typename T, typename Operation>
   void run_operation(Completion<T> completion, Operation operation);
+  // Batches are written one at a time, so that a failed one leaves no gap in their numbers.
   void run_write(BatchFiller fill, Completion<void> completion);
+  void write_batch(BatchFiller fill, Completion<void> completion);
+  void finish_rollback(Completion<std::optional<PageId>> completion);
   template <typename T, typename Query>
   void run_query(Query query, Completion<T> completion);
 
@@ -126,11 +133,15 @@ class PageDatabase {
   bool is_open_ = false;
   std::string open_error_;
   std::uint64_t reopen_count_ = 0;
+  // The reopen_count_ at the last roll_back_pages from the first page.
+  std::uint64_t rollback_reopen_count_ = 0;
+  // Each starts a write. The first has been started.
+  std::deque<Task> queued_writes_;
   DamagedPages damage_;
   bool has_lost_keys_ = false;
   bool has_lost_checkpoint_ = false;
   bool may_have_quarantine_ = false;
-  // The number of the last checkpoint. See kCheckpointCounterPage.
+  // The number of the last batch. See kCheckpointCounterPage.
   PageVersion checkpoint_number_ = 0;
   bool lacks_checkpoint_numbers_ = false;
   VersionRuns unlisted_runs_;

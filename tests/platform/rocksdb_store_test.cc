@@ -54,6 +54,20 @@ class RocksDbStoreTest : public testing::Test {
     });
   }
 
+  Result<void> clear_quarantine() {
+    return await_completion<void>(loop_, [&](Completion<void> completion) {
+      store_->clear_quarantine(std::move(completion));
+    });
+  }
+
+  // Cuts off the last record of the manifest.
+  void restart_with_truncated_manifest() {
+    store_ = nullptr;
+    const std::filesystem::path manifest = find_file("MANIFEST");
+    std::filesystem::resize_file(manifest, std::filesystem::file_size(manifest) - 1);
+    restart_store();
+  }
+
   Result<void> erase_range(const std::string& begin, const std::string& end) {
     return await_completion<void>(loop_, [&](Completion<void> completion) {
       store_->erase_range(begin, end, std::move(completion));
@@ -202,6 +216,31 @@ TEST_F(RocksDbStoreTest, UnreadableSectorIsDamage) {
   EXPECT_FALSE(std::filesystem::exists(table));
 }
 
+TEST_F(RocksDbStoreTest, TruncatedManifestDoesNotUndoASalvageSilently) {
+  const Entries entries = generate_entries(0, 10);
+  ASSERT_TRUE(is_success(write_entries(entries)));
+  const auto fail = [&](auto& /*reader*/) -> Result<int> {
+    return make_error(ErrorCode::kDataCorrupted, "cannot read {}", find_file(".sst").native());
+  };
+  ASSERT_FALSE(run_query<int>(fail));
+  ASSERT_TRUE(open_store().value().empty());
+
+  restart_with_truncated_manifest();
+  count_lost_entries(entries);
+}
+
+TEST_F(RocksDbStoreTest, TruncatedManifestDoesNotUndoARepairSilently) {
+  const Entries entries = generate_entries(0, 10);
+  ASSERT_TRUE(is_success(write_entries(entries)));
+  std::filesystem::remove(find_file(".sst"));
+  ASSERT_FALSE(open_store().value().empty());
+  ASSERT_TRUE(is_success(write_entries(entries)));
+  ASSERT_TRUE(is_success(clear_quarantine()));
+
+  restart_with_truncated_manifest();
+  count_lost_entries(entries);
+}
+
 TEST_F(RocksDbStoreTest, ScanRespectsRangeAndByteLimit) {
   ASSERT_TRUE(is_success(write_entries({{"a", "1"}, {"b", "2"}, {"c", "3"}, {"d", "4"}})));
   EXPECT_EQ(scan_keys("b", "d", 100).value(), "bc");
@@ -224,9 +263,7 @@ TEST_F(RocksDbStoreTest, DamagedBlocksLoseOnlyTheirKeysAndTheFileIsKeptUntilClea
   EXPECT_THAT(count_lost_entries(entries), testing::AllOf(testing::Gt(32), testing::Lt(60)));
   EXPECT_FALSE(std::filesystem::is_empty(path_ / "damaged"));
 
-  ASSERT_TRUE(is_success(await_completion<void>(loop_, [&](Completion<void> completion) {
-    store_->clear_quarantine(std::move(completion));
-  })));
+  ASSERT_TRUE(is_success(clear_quarantine()));
   EXPECT_TRUE(open_store().value().empty());
   EXPECT_FALSE(std::filesystem::exists(path_ / "damaged"));
 }

@@ -106,6 +106,11 @@ void SimulatedKeyValueStore::erase_range(std::string begin, std::string end,
   writes_.submit<void>(std::move(erase), std::move(completion));
 }
 
+// execute_write has erased them already.
+void SimulatedKeyValueStore::purge_replaced_values(Completion<void> completion) {
+  writes_.submit<void>([] { return Result<void>(); }, std::move(completion));
+}
+
 void SimulatedKeyValueStore::read(Query query, Completion<void> completion) {
   CHECK(is_open_);
   random_.draw_element(readers_).submit<void>(

@@ -19,6 +19,7 @@ class SimulatedKeyValueStore final : public KeyValueStore, private KeyValueStore
   void clear_quarantine(Completion<void> completion) override;
   void write(absl::AnyInvocable<void(Batch&)> fill, Completion<void> completion) override;
   void erase_range(std::string begin, std::string end, Completion<void> completion) override;
+  void purge_replaced_values(Completion<void> completion) override;
   void read(Query query, Completion<void> completion) override;
 
  private:

@@ -1,0 +1,155 @@
+// PageDatabase on RocksDB, whose files the simulated store does not model.
+
+#include "storage/page_database.h"
+
+#include <gtest/gtest.h>
+
+#include "page/redo.h"
+#include "platform/rocksdb_store.h"
+#include "runtime/file.h"
+#include "tests/platform/real_loop.h"
+#include "tests/support/file_damage.h"
+#include "tests/support/result_assertions.h"
+#include "tests/support/temporary_directory.h"
+
+namespace quorate {
+namespace {
+
+constexpr PageId kPage{1};
+// Enough for several blocks of a table file.
+constexpr std::uint64_t kPageCount = 20'000;
+
+// Entry n of log 0 writes version n of every page.
+class PageDatabaseTest : public testing::Test {
+ protected:
+  void SetUp() override { restart_database(); }
+
+  void close_database() {
+    store_ = nullptr;
+    database_ = nullptr;
+  }
+
+  void restart_database() {
+    close_database();
+    store_ = create_rocksdb_store(loop_, directory_.get_path(), std::size_t{8} << 20U);
+    database_ = std::make_unique<PageDatabase>(loop_, *store_);
+    database_->open();
+    wait_until_open();
+  }
+
+  void wait_until_open() {
+    ASSERT_TRUE(
+        run_with_timeout(loop_, [&] { return database_->is_open(); }, std::chrono::seconds(60)));
+  }
+
+  void import_version(PageVersion version) {
+    const std::string redo = encode(PageOperation(FormatPage()));
+    std::vector<CopiedPage> pages;
+    for (std::uint64_t page = 1; page <= kPageCount; ++page) {
+      pages.push_back({PageId{page}, encode(PageRevision{version, {.index = version}, false, redo})});
+    }
+    ASSERT_TRUE(is_success(await_completion<void>(loop_, [&](Completion<void> completion) {
+      database_->import_pages(std::move(pages), std::move(completion));
+    })));
+  }
+
+  void write_checkpoint(LogIndex index) {
+    Checkpoint checkpoint;
+    checkpoint.logs[0].position.index = index;
+    ASSERT_TRUE(is_success(await_completion<void>(loop_, [&](Completion<void> completion) {
+      database_->write_checkpoint(std::make_shared<RedoBuffer>(0), checkpoint,
+                                  std::move(completion));
+    })));
+  }
+
+  void roll_back_pages(LogIndex kept_index) {
+    for (std::optional page = PageId::kNone; page;) {
+      page = await_completion<std::optional<PageId>>(loop_, [&](auto completion) {
+               database_->roll_back_pages(*page, SIZE_MAX, {{kept_index}}, std::move(completion));
+             }).value_or(page);
+      wait_until_open();
+    }
+  }
+
+  Result<PageVersion> read_newest_version(PageId page) {
+    return await_completion<MaterializedPage>(loop_, [&](auto completion) {
+             database_->read_page(page, {{100}}, "", std::move(completion));
+           }).map([](const MaterializedPage& newest) { return newest.version; });
+  }
+
+  // Reads every page, and waits for the salvage of any damaged file.
+  LogIndex find_last_origin() {
+    while (true) {
+      const auto scan = await_completion<OriginScan>(loop_, [&](auto completion) {
+        database_->scan_origins(PageId::kNone, SIZE_MAX, std::move(completion));
+      });
+      if (scan) return scan->origins[0];
+      wait_until_open();
+    }
+  }
+
+  // Returns the oldest such file.
+  [[nodiscard]] std::filesystem::path find_file(std::string_view name_part) const {
+    std::vector<std::filesystem::path> paths;
+    for (const auto& entry : std::filesystem::directory_iterator(directory_.get_path())) {
+      if (entry.path().filename().native().find(name_part) != std::string::npos) {
+        paths.push_back(entry.path());
+      }
+    }
+    return std::ranges::min(paths);
+  }
+
+  TemporaryDirectory directory_;
+  EpollEventLoop loop_;
+  std::unique_ptr<PageDatabase> database_;
+  std::unique_ptr<KeyValueStore> store_;
+};
+
+TEST_F(PageDatabaseTest, SilentLossOfAnImportedFileIsDamage) {
+  import_version(1);
+  write_checkpoint(1);
+  const std::filesystem::path manifest = find_file("MANIFEST");
+  const std::size_t begin_offset = std::filesystem::file_size(manifest);
+  import_version(2);
+  const std::size_t end_offset = std::filesystem::file_size(manifest);
+  write_checkpoint(2);
+  close_database();
+  std::string contents = read_whole_file(manifest).value();
+  ASSERT_TRUE(
+      is_success(replace_file(manifest, contents.erase(begin_offset, end_offset - begin_offset))));
+
+  restart_database();
+  EXPECT_EQ(get_result_sqlstate(read_newest_version(kPage)), "XX001");
+}
+
+TEST_F(PageDatabaseTest, SalvageAfterARollbackRestoresNoDiscardedVersion) {
+  import_version(2);
+  import_version(1);
+  roll_back_pages(1);
+  close_database();
+  const std::filesystem::path table = find_file(".sst");
+  ASSERT_TRUE(is_success(flip_bit(table, std::filesystem::file_size(table) / 2)));
+
+  restart_database();
+  EXPECT_EQ(find_last_origin(), 1);
+}
+
+TEST_F(PageDatabaseTest, FileThatIsReadableAgainAfterARollbackRestoresNoDiscardedVersion) {
+  import_version(2);
+  import_version(1);
+  close_database();
+  const std::size_t offset = std::filesystem::file_size(find_file(".sst")) / 2;
+  ASSERT_TRUE(is_success(flip_bit(find_file(".sst"), offset)));
+  restart_database();
+  roll_back_pages(1);
+  close_database();
+  const std::filesystem::directory_iterator damaged_file(directory_.get_path() / "damaged");
+  ASSERT_TRUE(is_success(flip_bit(damaged_file->path(), offset)));
+
+  restart_database();
+  EXPECT_EQ(find_last_origin(), 1);
+  EXPECT_TRUE(database_->has_lost_keys());
+}
+
+}  // namespace
+}  // namespace quorate
