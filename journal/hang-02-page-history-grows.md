@@ -21,7 +21,8 @@ is kept like a long one.
 ## Cost
 
 On a page with over 4,096 later versions, an unlisted snapshot can get `72000`: one beyond the 256, or one
-taken within 1 s of a partition that lasts over 5 s.
+taken within 1 s of a partition that lasts over 5 s. [Both](new-snapshots-beyond-256-expire-early.md) are
+[fixed](new-recent-snapshot-lost-in-partition.md).
 
 ## Test
 

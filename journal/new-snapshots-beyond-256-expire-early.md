@@ -1,4 +1,4 @@
-# The 257th open snapshot of a writer gets 72000 within seconds, without any fault (open)
+# The 257th open snapshot of a writer gets 72000 within seconds, without any fault
 
 ## Found by
 
@@ -10,12 +10,17 @@ Trigger: a writer has over 256 long snapshots. The newest get `72000` on a hot p
 
 ## Cause
 
-Since the fix of HANG-2, a writer lists only its 256 oldest long snapshots. This comes from reading the code.
+Since the fix of HANG-2, a writer lists only its 256 oldest long snapshots.
 
 ## Fix
 
-Not attempted.
+A writer lists all its long snapshots. It sends a long list less often, which is safe because every unlisted
+snapshot includes the last listed one. Compaction finds each snapshot's version by binary search.
+
+## Cost
+
+About 40 bytes per snapshot in a message that is sent at least every 2 s.
 
 ## Test
 
-`tests/known_issues/snapshots_beyond_256_expire_early.py`, an expected failure.
+`SnapshotRetentionTest.HundredsOfStaggeredSnapshotsKeepOnlyTheirVersions`.

@@ -92,6 +92,8 @@ struct ControlRequest {
   // For a storage node. The report then has nothing but the answer.
   std::optional<BackupRequest> backup;
   std::optional<RestoreRequest> restore;
+  // For a writer. NodeReport::applied stays readable while any transaction that is open now is.
+  bool pins_snapshot = false;
 };
 
 struct ControlReply {

@@ -163,6 +163,11 @@ class NodeProcess {
     if (data_directory_)
       reply.report.data_directory = absolute(data_directory_->get_path(), ignored_error);
     reply.report.known_nodes = generations_.get_known_nodes();
+    if (request->pins_snapshot) {
+      const Result<Snapshot> snapshot = service_->pin_applied_snapshot();
+      if (!snapshot) return {.error = snapshot.error()->message};
+      reply.report.applied = *snapshot;
+    }
     if (request->describes_disk)
       reply.report.disk = service_->get_disk_summary(request->available_entries);
     if (request->rollback_check) {

@@ -54,6 +54,11 @@ class NodeService {
   // Returns nullptr at a writer.
   [[nodiscard]] virtual PageDatabase* find_page_database() { return nullptr; }
 
+  // See ControlRequest::pins_snapshot.
+  virtual Result<Snapshot> pin_applied_snapshot() {
+    return make_error(ErrorCode::kFeatureNotSupported, "the node is not a writer");
+  }
+
   // Suspends the calling fiber until the change is committed.
   virtual Result<void> change_membership(const MembershipChange& /*change*/) {
     return make_error(ErrorCode::kFeatureNotSupported, "only a writer changes the membership");

@@ -108,6 +108,8 @@ class WriterService final : public NodeService {
                : controller.set_draining(change.node, change.kind == Kind::kDrain);
   }
 
+  Result<Snapshot> pin_applied_snapshot() override { return engine_.pin_applied_snapshot(); }
+
   [[nodiscard]] bool is_stale() const override {
     return engine_.get_history_guard().is_halted_by(HaltCause::kStaleProcess);
   }

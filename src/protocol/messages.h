@@ -168,15 +168,17 @@ struct Heartbeat {
   Snapshot oldest_snapshot;
 };
 
-// A long transaction of slot reads at snapshot. Sent by the writer, and while that is silent, among
-// the storage nodes.
+// The oldest transaction of slot reads at snapshot. Sent by the writer if that is a long one, and
+// among the storage nodes while the writer is silent.
 struct SnapshotHold {
   Slot slot = 0;
   Snapshot snapshot;
   // Any other snapshot of slot is one of these, or includes the last.
   std::vector<Snapshot> later_snapshots;
-  // The time since the writer sent it.
+  // Zero from the writer. From a storage node, the time since the writer's last heartbeat.
   std::uint64_t age_ticks = 0;
+  // Includes every snapshot of slot. Set by storage nodes once the writer can take no more.
+  std::optional<Snapshot> upper_bound;
 };
 
 // Stands in for the entries of an oversized reply. See TransferPacer.

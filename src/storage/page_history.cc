@@ -1,6 +1,7 @@
 #include "storage/page_history.h"
 
 #include <algorithm>
+#include <numeric>
 #include <vector>
 
 #include "base/codec.h"
@@ -11,11 +12,6 @@ namespace {
 
 // About as many small updates as have the size of an image.
 constexpr PageVersion kVersionsPerImage = 256;
-
-// This many versions stay on each side of a retained snapshot, for the page loads and digests that
-// read just beside one.
-constexpr std::size_t kMarginVersionCount = 1024;
-constexpr std::size_t kMaxSeriesVersionCount = 4 * kMarginVersionCount;
 
 using Revisions = std::span<const PageRevision>;
 
@@ -80,13 +76,11 @@ Result<MaterializedPage> build_page(Revisions revisions, Chain chain) {
   return result;
 }
 
-Result<void> append_image(Revisions revisions, Chain chain, std::string& history) {
-  const MaterializedPage page = TRY(build_page(revisions, chain));
-  encode_to(
-      history,
-      PageRevision{
-          .version = page.version, .origin = page.origin, .is_image = true, .redo = page.image});
-  return {};
+void append_image(const PageRevision& revision, std::string_view image, std::string& history) {
+  encode_to(history, PageRevision{.version = revision.version,
+                                  .origin = revision.origin,
+                                  .is_image = true,
+                                  .redo = image});
 }
 
 void append_revisions(Revisions revisions, std::string& history) {
@@ -95,16 +89,66 @@ void append_revisions(Revisions revisions, std::string& history) {
   }
 }
 
-// Returns where the chains of the pinned snapshots and of the recent one end, in ascending order.
-std::vector<std::size_t> find_retained_ends(Revisions revisions,
-                                            const RetainedSnapshots& retained) {
-  std::vector<std::size_t> ends = {find_chain(revisions, retained.recent).end};
-  for (const Snapshot& snapshot : retained.pinned) {
-    ends.push_back(std::min(ends.front(), find_chain(revisions, snapshot).end));
+// Returns the number of revisions that snapshot includes. For one that is not closed, the result is
+// at least that of every closed snapshot within it.
+std::size_t count_included(Revisions revisions, const Snapshot& snapshot) {
+  const auto is_included = [&](const PageRevision& next) { return snapshot.includes(next.origin); };
+  std::size_t low = 0;
+  for (std::size_t high = revisions.size(); low < high;) {
+    const std::size_t middle = std::midpoint(low, high);
+    is_included(revisions[middle]) ? low = middle + 1 : high = middle;
   }
-  std::ranges::sort(ends);
-  return ends;
+  return low;
 }
+
+struct IndexRange {
+  std::size_t begin = 0;
+  std::size_t end = 0;
+};
+
+// Returns the series of revisions of which only the last can be read, in ascending order. A snapshot
+// also needs the successor of its version (S7).
+std::vector<IndexRange> find_unread_series(Revisions revisions, const RetainedSnapshots& retained) {
+  std::size_t next_index = count_included(revisions, retained.horizon) + 1;
+  const std::size_t recent_count = count_included(revisions, retained.recent);
+  if (recent_count <= next_index + 1) return {};
+  std::vector<IndexRange> kept_ranges = {{recent_count, revisions.size()}};
+  for (const auto& [first, last] : retained.pinned) {
+    kept_ranges.push_back({count_included(revisions, first), count_included(revisions, last) + 1});
+  }
+  std::ranges::sort(kept_ranges, {}, &IndexRange::begin);
+  std::vector<IndexRange> series;
+  for (const IndexRange kept : kept_ranges) {
+    if (kept.begin > next_index + 1) series.push_back({next_index, kept.begin});
+    next_index = std::max(next_index, kept.end);
+  }
+  return series;
+}
+
+// Builds ascending versions of a page, and applies each revision at most once.
+class IncrementalPageBuilder {
+ public:
+  explicit IncrementalPageBuilder(Revisions revisions) : revisions_(revisions) {}
+
+  // Returns the page after revision_count revisions, or nullptr if an earlier version is absent.
+  Result<const Page*> build_prefix(std::size_t revision_count) {
+    std::size_t begin = revision_count - 1;
+    for (; !revisions_[begin].is_image; --begin) {
+      const PageVersion previous = begin == 0 ? 0 : revisions_[begin - 1].version;
+      if (revisions_[begin].version != previous + 1) return nullptr;
+      if (begin == applied_count_) break;
+    }
+    for (applied_count_ = begin; applied_count_ < revision_count; ++applied_count_) {
+      TRY(apply_redo(page_, revisions_[applied_count_].redo));
+    }
+    return &page_;
+  }
+
+ private:
+  Revisions revisions_;
+  Page page_;
+  std::size_t applied_count_ = 0;
+};
 
 Result<std::string> try_compact(std::span<const std::string_view> histories,
                                 const RetainedSnapshots& retained) {
@@ -112,20 +156,24 @@ Result<std::string> try_compact(std::span<const std::string_view> histories,
   const Revisions revisions = decoded;
   const Chain base = find_chain(revisions, retained.horizon);
   std::string history;
-  if (base.end > 0) TRY(append_image(revisions, base, history));
+  if (base.end > 0) {
+    append_image(revisions[base.end - 1], TRY(build_page(revisions, base)).image, history);
+  }
   std::size_t next_index = base.end;
-  if (revisions.size() > base.end + kMaxSeriesVersionCount) {
-    std::size_t series_begin = base.end;
-    for (const std::size_t end : find_retained_ends(revisions, retained)) {
-      if (end > series_begin + kMaxSeriesVersionCount) {
-        const Chain chain = find_chain(revisions.first(end - kMarginVersionCount), retained.recent);
-        const std::size_t margin_end = series_begin + kMarginVersionCount;
-        append_revisions(revisions.first(margin_end).subspan(next_index), history);
-        if (chain.end > margin_end) TRY(append_image(revisions, chain, history));
-        next_index = std::max(chain.end, margin_end);
-      }
-      series_begin = std::max(series_begin, end);
+  std::optional<IncrementalPageBuilder> builder;
+  for (const auto [begin, end] : find_unread_series(revisions, retained)) {
+    // Only origins that damage has put out of order lead here.
+    if (begin < next_index) continue;
+    if (!builder) builder.emplace(revisions);
+    const Page* const page = TRY(builder->build_prefix(end));
+    std::size_t series_bytes = 0;
+    for (const PageRevision& revision : revisions.first(end).subspan(begin)) {
+      series_bytes += sizeof(revision) + revision.redo.size();
     }
+    if (page == nullptr || series_bytes <= kPageBytes - page->get_free_bytes()) continue;
+    append_revisions(revisions.first(begin).subspan(next_index), history);
+    append_image(revisions[end - 1], encode_page_image(*page), history);
+    next_index = end;
   }
   append_revisions(revisions.subspan(next_index), history);
   return history;

@@ -6,13 +6,21 @@
 
 namespace quorate {
 
-// The snapshots whose page versions must not be collected. All of them are closed.
+// The snapshots that include first, and that last includes. Only last need not be closed.
+struct SnapshotRange {
+  Snapshot first;
+  Snapshot last;
+
+  bool operator==(const SnapshotRange&) const = default;
+};
+
+// The closed snapshots whose page versions must not be collected.
 struct RetainedSnapshots {
   // Every snapshot in use includes this one.
   Snapshot horizon;
-  // Every snapshot in use includes `recent`, or is one of `pinned`.
+  // Every snapshot in use includes `recent`, or is in one of `pinned`.
   Snapshot recent;
-  std::vector<Snapshot> pinned;
+  std::vector<SnapshotRange> pinned;
 
   bool operator==(const RetainedSnapshots&) const = default;
 };

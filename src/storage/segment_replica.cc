@@ -175,6 +175,7 @@ CheckpointReport SegmentReplica::make_report() const {
 void SegmentReplica::handle_targets(const SyncTargets& targets) {
   quorum_expiry_tick_ = context_.get_tick_count() + kQuorumTimeoutTicks;
   fence_.record_targets(targets);
+  retention_.record_targets(targets);
   // Commit notices have had a whole round to deliver the previous targets.
   const SyncTargets overdue = std::exchange(previous_targets_, targets).value_or(targets);
   for (Slot slot = 0; slot < kSlotCount; ++slot) {

@@ -1,85 +1,99 @@
 #include "storage/snapshot_retention.h"
 
+#include "storage/checkpoint.h"
+
 namespace quorate {
 namespace {
 
 constexpr std::uint64_t kGossipIntervalTicks = 25;
-// After this much silence, a writer keeps only the versions around its last reported snapshot.
-constexpr std::uint64_t kMaxRecentAgeTicks = 250;
+// Far longer than a writer keeps taking snapshots after it has lost its quorum.
+constexpr std::uint64_t kUnavailableWriterTicks = 250;
 
-void expire_holds(std::map<Slot, SnapshotHold>& holds, std::uint64_t max_age_ticks) {
-  for (auto& [slot, hold] : holds) {
-    ++hold.age_ticks;
-  }
-  std::erase_if(holds, [&](const auto& entry) { return entry.second.age_ticks > max_age_ticks; });
+// Returns whether the hold that a peer has repeated should replace known.
+bool is_better_informed(const SnapshotHold& repeated, const SnapshotHold& known) {
+  // An empty snapshot is the assumption of a node that has not heard the writer since its start.
+  const bool is_reported = repeated.snapshot != Snapshot();
+  if (known.snapshot == Snapshot()) return is_reported || repeated.age_ticks > known.age_ticks;
+  return is_reported && repeated.age_ticks + kUnavailableWriterTicks / 2 < known.age_ticks;
 }
 
 }  // namespace
 
 void SnapshotRetention::handle(const Heartbeat& heartbeat) {
-  short_holds_[heartbeat.slot] = {.snapshot = heartbeat.oldest_snapshot};
-  const auto hold = long_holds_.find(heartbeat.slot);
-  if (hold != long_holds_.end() && !hold->second.snapshot.includes(heartbeat.oldest_snapshot)) {
-    long_holds_.erase(hold);
+  auto& [hold, unavailable_time] = writers_[heartbeat.slot];
+  if (hold.later_snapshots.empty() || !hold.snapshot.includes(heartbeat.oldest_snapshot)) {
+    hold = {.slot = heartbeat.slot, .snapshot = heartbeat.oldest_snapshot};
   }
+  hold.age_ticks = 0;
+  hold.upper_bound.reset();
+  unavailable_time.reset();
 }
 
 void SnapshotRetention::handle(const SnapshotHold& hold) {
-  SnapshotHold& known = long_holds_.try_emplace(hold.slot, hold).first->second;
-  // Only the writer renews a hold, so that delayed copies do not keep each other from expiring.
-  if (hold.age_ticks == 0) known = hold;
+  WriterState& known = writers_.try_emplace(hold.slot, WriterState{hold}).first->second;
+  if (hold.age_ticks == 0) {
+    // A writer without a quorum sends these too, so they do not count as heartbeats.
+    known.hold.snapshot = hold.snapshot;
+    known.hold.later_snapshots = hold.later_snapshots;
+  } else if (is_better_informed(hold, known.hold)) {
+    known = {.hold = hold};
+  }
+}
+
+void SnapshotRetention::record_targets(const SyncTargets& targets) {
+  for (auto& [slot, writer] : writers_) {
+    if (writer.hold.upper_bound || !writer.unavailable_time ||
+        targets.start_time < *writer.unavailable_time) {
+      continue;
+    }
+    writer.hold.upper_bound = get_indexes(targets.positions);
+  }
 }
 
 void SnapshotRetention::tick() {
-  expire_holds(short_holds_, silence_ticks_);
-  expire_holds(long_holds_, kMaxSnapshotAge / kTickInterval);
-  // A peer that restarts cannot learn the hold from a silent writer.
-  for (const auto& [slot, hold] : long_holds_) {
-    if (hold.age_ticks % kGossipIntervalTicks != 0) continue;
-    context_.send(context_.get_placement().get_storage_nodes(), hold);
-  }
-}
-
-std::optional<Snapshot> SnapshotRetention::find_horizon() const {
-  const auto is_unheard_writer = [&](const Member& member) {
-    return member.info.slot && !short_holds_.contains(*member.info.slot);
-  };
-  if (context_.get_tick_count() < silence_ticks_ &&
-      std::ranges::any_of(context_.get_placement().get_membership().members, is_unheard_writer)) {
-    return std::nullopt;
-  }
-  std::optional<Snapshot> horizon;
-  for (const auto* const holds : {&short_holds_, &long_holds_}) {
-    for (const auto& [slot, hold] : *holds) {
-      if (!horizon) horizon = hold.snapshot;
-      horizon->intersect(hold.snapshot);
+  SlotSet member_slots;
+  for (const Member& member : context_.get_placement().get_membership().members) {
+    if (const std::optional<Slot> slot = member.info.slot) {
+      member_slots.set(*slot);
+      writers_[*slot].hold.slot = *slot;
     }
   }
-  return horizon;
+  std::erase_if(writers_, [&](const auto& entry) {
+    return entry.second.unavailable_time && !member_slots.test(entry.first);
+  });
+  for (auto& [slot, writer] : writers_) {
+    if (++writer.hold.age_ticks > kUnavailableWriterTicks && !writer.unavailable_time) {
+      writer.unavailable_time = context_.get_time();
+    }
+    // A peer that restarts cannot learn the hold from a silent writer.
+    if (writer.hold.age_ticks % kGossipIntervalTicks == 0) {
+      context_.send(context_.get_placement().get_storage_nodes(), writer.hold);
+    }
+  }
 }
 
 std::optional<RetainedSnapshots> SnapshotRetention::find_retained_snapshots() const {
-  const std::optional<Snapshot> horizon = find_horizon();
-  if (!horizon) return std::nullopt;
-  RetainedSnapshots retained{.horizon = *horizon};
-  for (const auto& [slot, hold] : long_holds_) {
-    retained.pinned.push_back(hold.snapshot);
-    std::ranges::copy(hold.later_snapshots, std::back_inserter(retained.pinned));
-  }
+  std::optional<RetainedSnapshots> retained;
   std::optional<Snapshot> recent;
-  for (const auto& [slot, hold] : short_holds_) {
-    const auto listed = long_holds_.find(slot);
-    const bool is_listed = listed != long_holds_.end() && !listed->second.later_snapshots.empty();
-    const Snapshot& first_unlisted =
-        is_listed ? listed->second.later_snapshots.back() : hold.snapshot;
-    if (hold.age_ticks > kMaxRecentAgeTicks) {
-      retained.pinned.push_back(first_unlisted);
+  for (const auto& [slot, writer] : writers_) {
+    const SnapshotHold& hold = writer.hold;
+    const bool has_never_opened = hold.upper_bound && (*hold.upper_bound)[slot] == 0;
+    if (hold.age_ticks > silence_ticks_ || has_never_opened) continue;
+    if (!retained) retained = {.horizon = hold.snapshot};
+    retained->horizon.intersect(hold.snapshot);
+    retained->pinned.push_back({hold.snapshot, hold.snapshot});
+    for (const Snapshot& snapshot : hold.later_snapshots) {
+      retained->pinned.push_back({snapshot, snapshot});
+    }
+    SnapshotRange& unlisted = retained->pinned.back();
+    if (hold.upper_bound) {
+      unlisted.last.unite(*hold.upper_bound);
       continue;
     }
-    if (!recent) recent = first_unlisted;
-    recent->intersect(first_unlisted);
+    if (!recent) recent = unlisted.first;
+    recent->intersect(unlisted.first);
   }
-  retained.recent = recent.value_or(*horizon);
+  if (retained) retained->recent = recent.value_or(retained->horizon);
   return retained;
 }
 

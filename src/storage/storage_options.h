@@ -2,7 +2,7 @@
 
 #include <cstddef>
 
-#include "runtime/event_loop.h"
+#include "protocol/node_context.h"
 
 namespace quorate {
 
@@ -30,7 +30,7 @@ struct StorageOptions {
   std::size_t checkpoint_bytes = std::size_t{64} << 20U;
 
   // The page versions that a writer could read stay for this long after its last heartbeat.
-  Duration silent_writer_timeout = std::chrono::minutes(1);
+  Duration silent_writer_timeout = kMaxSnapshotAge;
 
   // The payload of one reply that carries log entries, unless one is larger. A reader has one
   // request open per log, so this bounds how long a node that catches up can stall a peer.

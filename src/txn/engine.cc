@@ -38,6 +38,11 @@ std::unique_ptr<TransactionRunner> Engine::create_runner() {
   return std::make_unique<Runner>(services_);
 }
 
+Result<Snapshot> Engine::pin_applied_snapshot() {
+  const MonitorScope lock = writer_.acquire_lock();
+  return writer_.pin_applied_snapshot();
+}
+
 bool Engine::is_available() const {
   const MonitorScope lock = writer_.acquire_lock();
   return writer_.is_available();

@@ -37,6 +37,8 @@ class Engine final : public TransactionManager, private Writer::Observer {
   void start();
 
   [[nodiscard]] EngineStatus get_status() const;
+  // See Writer::pin_applied_snapshot.
+  Result<Snapshot> pin_applied_snapshot();
   [[nodiscard]] const Placement& get_placement() const {
     return writer_.get_context().get_placement();
   }

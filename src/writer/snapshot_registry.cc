@@ -27,6 +27,9 @@ const std::shared_ptr<RegisteredState>& SnapshotRegistry::register_state(const R
 void SnapshotRegistry::tick() {
   can_share_newest_ = false;
   std::erase_if(states_, is_unused);
+  while (!pinned_states_.empty() && pinned_states_.front() == states_.front()) {
+    pinned_states_.pop_front();
+  }
   newest_long_lived_.reset();
   const MonotonicTime cutoff = loop_.get_time() - kShortTransactionDuration;
   for (const auto& state : states_) {
@@ -47,12 +50,11 @@ const Snapshot* SnapshotRegistry::find_oldest(MonotonicTime not_before) const {
 }
 
 std::vector<Snapshot> SnapshotRegistry::list_snapshots(MonotonicTime not_before,
-                                                       MonotonicTime cutoff, std::size_t max_count,
+                                                       MonotonicTime cutoff,
                                                        const Snapshot& next) const {
   std::vector<Snapshot> snapshots;
   for (const auto& state : states_) {
     if (state->registration_time < not_before || is_unused(state)) continue;
-    if (state->registration_time < cutoff && snapshots.size() == max_count) continue;
     if (snapshots.empty() || snapshots.back() != state->snapshot) {
       snapshots.push_back(state->snapshot);
     }

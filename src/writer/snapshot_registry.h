@@ -46,6 +46,9 @@ class SnapshotRegistry {
   // thread may do. It includes every registered one.
   const std::shared_ptr<RegisteredState>& register_state(const ReadState& state);
 
+  // Registers state, and keeps it in use until no earlier one is.
+  void pin_state(const ReadState& state) { pinned_states_.push_back(register_state(state)); }
+
   // Ends the sharing of the newest registration, so that its time stays close to that of its use.
   void tick();
 
@@ -57,15 +60,15 @@ class SnapshotRegistry {
   }
   [[nodiscard]] const Snapshot* find_oldest(MonotonicTime not_before = MonotonicTime::min()) const;
 
-  // Returns the oldest max_count distinct snapshots taken from not_before until cutoff. They are
+  // Returns the distinct snapshots taken from not_before until cutoff. They are
   // followed by the first one taken after cutoff, or else by `next`, which includes all of them.
   [[nodiscard]] std::vector<Snapshot> list_snapshots(MonotonicTime not_before, MonotonicTime cutoff,
-                                                     std::size_t max_count,
                                                      const Snapshot& next) const;
 
  private:
   const EventLoop& loop_;
   std::deque<std::shared_ptr<RegisteredState>> states_;
+  std::deque<std::shared_ptr<RegisteredState>> pinned_states_;
   std::optional<Snapshot> newest_long_lived_;
   bool can_share_newest_ = false;
 };

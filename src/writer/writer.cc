@@ -14,8 +14,9 @@ constexpr Duration kMaxStaleness = std::chrono::seconds(1);
 constexpr Duration kLongSnapshotAge = std::chrono::seconds(1);
 // An attempt does not expect a vote from a node that has been silent for longer.
 constexpr std::uint64_t kSilentReplicaTicks = 150;
-// Storage may collect the versions that further long snapshots would read of a busy page (S7).
-constexpr std::size_t kMaxListedSnapshotCount = 256;
+// A longer list of snapshots is sent less often, but at least every kMaxHoldHeartbeatCount heartbeats.
+constexpr std::size_t kListedSnapshotsPerHeartbeat = 256;
+constexpr std::size_t kMaxHoldHeartbeatCount = 20;
 
 NodeId find_writer(const Topology& topology, Slot slot) {
   const auto node = std::ranges::find(topology.nodes, slot, &NodeInfo::slot);
@@ -163,12 +164,25 @@ void Writer::send_snapshot_hold() {
   const MonotonicTime now = context_.get_time();
   const Snapshot* const oldest = snapshots_.find_oldest(now - kMaxSnapshotAge);
   if (oldest == snapshots_.find_oldest(now - kLongSnapshotAge)) return;
-  context_.send(context_.get_placement().get_storage_nodes(),
-                SnapshotHold{.slot = slot_,
-                             .snapshot = *oldest,
-                             .later_snapshots = snapshots_.list_snapshots(
-                                 now - kMaxSnapshotAge, now - kLongSnapshotAge,
-                                 kMaxListedSnapshotCount, applier_.get_snapshot())});
+  // Storage drops a hold whose snapshot has ended, so its replacement is not delayed.
+  if (std::exchange(held_snapshot_, *oldest) == *oldest &&
+      context_.get_tick_count() < next_hold_tick_) {
+    return;
+  }
+  SnapshotHold hold{.slot = slot_,
+                    .snapshot = *oldest,
+                    .later_snapshots = snapshots_.list_snapshots(
+                        now - kMaxSnapshotAge, now - kLongSnapshotAge, applier_.get_snapshot())};
+  const std::size_t heartbeat_count = std::min(
+      1 + hold.later_snapshots.size() / kListedSnapshotsPerHeartbeat, kMaxHoldHeartbeatCount);
+  next_hold_tick_ = context_.get_tick_count() + heartbeat_count * kTicksPerHeartbeat;
+  context_.send(context_.get_placement().get_storage_nodes(), std::move(hold));
+}
+
+Result<Snapshot> Writer::pin_applied_snapshot() {
+  if (!is_available()) return make_error(ErrorCode::kUnavailable, "the writer has no quorum");
+  snapshots_.pin_state(get_read_state());
+  return applier_.get_snapshot();
 }
 
 // --- Epochs ---

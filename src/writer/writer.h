@@ -69,6 +69,9 @@ class Writer final : private MessageReceiver,
   [[nodiscard]] LogApplier& get_applier() { return require_lock(&applier_); }
   [[nodiscard]] const LogApplier& get_applier() const { return require_lock(&applier_); }
 
+  // Returns the applied snapshot, which then stays readable for as long as any earlier one is in use.
+  Result<Snapshot> pin_applied_snapshot();
+
   // These need no lock.
   [[nodiscard]] PageReader& get_reader() const { return reader_; }
   [[nodiscard]] std::uint64_t get_next_sync_round() const { return sync_.get_next_round(); }
@@ -152,6 +155,9 @@ class Writer final : private MessageReceiver,
   std::uint64_t opening_round_ = 0;
   std::uint64_t applied_count_ = 0;
   MonotonicTime last_available_time_;
+  // The oldest snapshot of the last SnapshotHold, and when the next is due.
+  Snapshot held_snapshot_;
+  std::uint64_t next_hold_tick_ = 0;
   // Per log, the epoch of the last applied entry, or zero if that is a close marker.
   std::array<std::optional<Epoch>, kSlotCount> open_epochs_;
   // Until this time, the writer of an ended epoch may still take snapshots (C2).

@@ -19,14 +19,10 @@ set_tests_properties(
   expected_failure.late_advisory_lock_outlasts_reservation
   expected_failure.lost_wal_file_blocks_second_forced_restart
   expected_failure.move_node_on_partitioned_node
-  expected_failure.recent_snapshot_lost_in_partition
   expected_failure.removed_nodes_revive_old_membership
   expected_failure.restarting_writers_block_schema_changes
   expected_failure.restore_with_clocks_over_10_s_apart
   expected_failure.salvage_refuses_survivors_stopped_apart
   expected_failure.serialization_failure_without_rival
-  expected_failure.snapshots_beyond_256_expire_early
   expected_failure.storage_node_without_writer_links_is_up
   PROPERTIES SKIP_REGULAR_EXPRESSION "(^|\n)(PASS\n|UNDECIDED: )")
-# It needs 7 GB of memory, so it is run by hand.
-set_tests_properties(expected_failure.staggered_snapshots_keep_page_history PROPERTIES DISABLED ON)

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+#include <random>
+
 #include "base/codec.h"
 #include "page/redo.h"
 
@@ -60,29 +63,70 @@ TEST(PageHistoryTest, GapBeyondTheSnapshotDoesNotFailTheRead) {
   EXPECT_EQ(count_entries(make_revision(1) + make_revision(3), 1).value(), 1);
 }
 
-TEST(PageHistoryTest, LongSnapshotsKeepOnlyTheVersionsNearThem) {
-  const auto make_image = [](PageVersion version) {
-    return encode(PageOperation(FormatPage{.right_sibling = PageId{version}}));
-  };
+std::string make_image(PageVersion version) {
+  return encode(PageOperation(FormatPage{.right_sibling = PageId{version}}));
+}
+
+TEST(PageHistoryTest, LongSnapshotsKeepOnlyTheirVersions) {
   constexpr PageVersion kVersionCount = 100'000;
+  RetainedSnapshots retained{.horizon = make_snapshot(10),
+                             .pinned = {{make_snapshot(49'000), make_snapshot(51'000)}}};
+  std::vector<PageVersion> readable_versions = {10, 49'001, 50'999, 98'500, kVersionCount};
+  for (PageVersion version = 1000; version < kVersionCount; version += 1000) {
+    retained.pinned.push_back({make_snapshot(version), make_snapshot(version)});
+    readable_versions.push_back(version);
+  }
   std::string history;
   for (PageVersion version = 1; version <= kVersionCount; ++version) {
     encode_to(history, PageRevision{version, {.index = version}, false, make_image(version)});
     if (version % 5000 != 0) continue;
     const std::string_view stored = history;
-    history = compact_histories({&stored, 1}, {.horizon = make_snapshot(10),
-                                               .recent = make_snapshot(version - 3000),
-                                               .pinned = {make_snapshot(50'000)}});
+    retained.recent = make_snapshot(version - 3000);
+    history = compact_histories({&stored, 1}, retained);
   }
 
   std::size_t revision_count = 0;
   for_each_revision(history, [&](const PageRevision& /*revision*/) { ++revision_count; });
-  EXPECT_LT(revision_count, 10'000);
-  for (const PageVersion version : {10, 1000, 49'000, 50'000, 51'000, 96'000, 98'500, 100'000}) {
+  EXPECT_LT(revision_count, 5300);
+  for (const PageVersion version : readable_versions) {
     EXPECT_EQ(materialize_page(history, make_snapshot(version)).value().image, make_image(version));
   }
-  for (const LogIndex index : {25'000, 75'000}) {
+  for (const LogIndex index : {25'500, 75'500}) {
     EXPECT_EQ(count_entries(history, index).error()->code, ErrorCode::kSnapshotTooOld);
+  }
+}
+
+TEST(PageHistoryTest, CompactionOfRevisionsInAnyOrderKeepsEveryRetainedVersion) {
+  constexpr PageVersion kVersionCount = 200;
+  std::mt19937 random(1);
+  for (int round = 0; round < 100; ++round) {
+    RetainedSnapshots retained{.horizon = make_snapshot(random() % 3),
+                               .recent = make_snapshot(180 + random() % 30)};
+    for (int count = 0; count < 6; ++count) {
+      const LogIndex first = 2 + random() % kVersionCount;
+      retained.pinned.push_back({make_snapshot(first), make_snapshot(first + random() % 3)});
+    }
+    std::vector<PageVersion> versions(kVersionCount);
+    std::iota(versions.begin(), versions.end(), 1);
+    for (int count = 0; count < round; ++count) {
+      std::swap(versions[random() % kVersionCount], versions[random() % kVersionCount]);
+    }
+    std::string history;
+    for (const PageVersion version : versions) {
+      history += make_revision(version);
+      const std::string_view stored = history;
+      history = compact_histories({&stored, 1}, retained);
+    }
+    for (LogIndex index = 0; index <= kVersionCount; ++index) {
+      const bool is_retained = index == retained.horizon[0] || index >= retained.recent[0] ||
+                               std::ranges::any_of(retained.pinned, [&](const SnapshotRange& range) {
+                                 return range.first[0] <= index && index <= range.last[0];
+                               });
+      const Result<std::size_t> count = count_entries(history, index);
+      ASSERT_TRUE(count ? *count == index
+                        : !is_retained && count.error()->code == ErrorCode::kSnapshotTooOld)
+          << "round " << round << ", index " << index;
+    }
   }
 }
 

@@ -8,8 +8,6 @@ namespace {
 
 class SnapshotRetentionTest : public Scenario {
  protected:
-  static constexpr Duration kSilenceTimeout = StorageOptions().silent_writer_timeout;
-
   // Starts a transaction on writer A, which does not have kX in its cache.
   void take_snapshot() {
     commit(kWriterB, plan_increment({kX}));
@@ -40,6 +38,40 @@ class SnapshotRetentionTest : public Scenario {
     }
   }
 
+  void update_busy_page(std::int64_t update_count) {
+    for (std::int64_t count = 1; count <= update_count; ++count) {
+      const TransactionRecord& update = start(kWriterB, plan_increment({kX}));
+      if (count % 100 == 0 || count == update_count) wait_for_outcome(update);
+    }
+  }
+
+  std::int64_t count_stored_revisions() {
+    const auto& entries = get_cluster().get_device(get_storage_id(0)).image.store_entries;
+    std::int64_t revision_count = 0;
+    for (const std::string& history :
+         entries.at(make_store_key(KeyKind::kPage, get_initial_tree(0, kX))).values) {
+      for_each_revision(history, [&](const PageRevision& /*revision*/) { ++revision_count; });
+    }
+    return revision_count;
+  }
+
+  // Every 256th version makes the checkpoint merge the whole history.
+  void force_collection() {
+    run_for(2s);
+    update_busy_page(256);
+    run_for(2s);
+  }
+
+  // Each reader adds the value of kX at its snapshot to numbers once resumption is notified.
+  void start_reader(Waiter& resumption, std::vector<std::int64_t>& numbers) {
+    const auto read = [&](RecordingTransaction& transaction) -> Result<void> {
+      resumption.wait();
+      numbers.push_back(TRY(transaction.read_register(kX))->number);
+      return {};
+    };
+    start(kWriterA, {.body = read, .is_one_shot = false});
+  }
+
   std::optional<std::int64_t> finish_read() {
     remove_rules(partition_);
     resumption_.notify();
@@ -67,6 +99,7 @@ TEST_F(SnapshotRetentionTest, SnapshotSurvivesARestartOfAllStorageNodes) {
   take_snapshot();
   isolate_reader();
   restart(get_other_storage({}));
+  run_for(65s);
   overwrite_version();
   EXPECT_EQ(finish_read(), 1);
 }
@@ -79,7 +112,7 @@ TEST_F(SnapshotRetentionTest, LongSnapshotSurvivesALongPartitionAndARollingResta
     restart({node});
     run_for(2s);
   }
-  run_for(kSilenceTimeout + 5s);
+  run_for(65s);
   overwrite_version();
   EXPECT_EQ(finish_read(), 1);
 }
@@ -89,27 +122,13 @@ TEST_F(SnapshotRetentionTest, BusyPageKeepsTheVersionsOfEachLongSnapshotAndFewOt
   std::array<Waiter, 2> resumptions;
   std::vector<std::int64_t> numbers;
   for (Waiter& resumption : resumptions) {
-    const auto read = [&](RecordingTransaction& transaction) -> Result<void> {
-      resumption.wait();
-      numbers.push_back(TRY(transaction.read_register(kX))->number);
-      return {};
-    };
-    start(kWriterA, {.body = read, .is_one_shot = false});
+    start_reader(resumption, numbers);
     run_for(2s);
-    for (std::int64_t count = 1; count <= kUpdateCount; ++count) {
-      const TransactionRecord& update = start(kWriterB, plan_increment({kX}));
-      if (count % 100 == 0) wait_for_outcome(update);
-    }
+    update_busy_page(kUpdateCount);
     run_for(2s);
   }
 
-  const auto& entries = get_cluster().get_device(get_storage_id(0)).image.store_entries;
-  std::int64_t revision_count = 0;
-  for (const std::string& history :
-       entries.at(make_store_key(KeyKind::kPage, get_initial_tree(0, kX))).values) {
-    for_each_revision(history, [&](const PageRevision& /*revision*/) { ++revision_count; });
-  }
-  EXPECT_LT(revision_count, 3 * kUpdateCount / 2);
+  EXPECT_LT(count_stored_revisions(), 3 * kUpdateCount / 2);
   for (Waiter& resumption : resumptions) {
     resumption.notify();
     run_for(1s);
@@ -117,7 +136,54 @@ TEST_F(SnapshotRetentionTest, BusyPageKeepsTheVersionsOfEachLongSnapshotAndFewOt
   EXPECT_EQ(numbers, (std::vector<std::int64_t>{0, kUpdateCount}));
 }
 
-TEST_F(SnapshotRetentionTest, SilentWriterWithoutALongSnapshotStopsDelayingCollection) {
+TEST_F(SnapshotRetentionTest, HundredsOfStaggeredSnapshotsKeepOnlyTheirVersions) {
+  constexpr std::int64_t kUpdatesPerSnapshot = 30;
+  std::deque<Waiter> resumptions(300);
+  std::vector<std::int64_t> numbers;
+  std::vector<std::int64_t> expected;
+  for (Waiter& resumption : resumptions) {
+    expected.push_back(std::ssize(expected) * kUpdatesPerSnapshot);
+    start_reader(resumption, numbers);
+    run_for(5ms);
+    update_busy_page(kUpdatesPerSnapshot);
+    run_for(5ms);
+  }
+  update_busy_page(5000);
+  force_collection();
+
+  EXPECT_LT(count_stored_revisions(), 1500);
+  for (Waiter& resumption : resumptions) {
+    resumption.notify();
+    run_for(20ms);
+  }
+  EXPECT_EQ(numbers, expected);
+}
+
+TEST_F(SnapshotRetentionTest, NewSnapshotOfABusyPageSurvivesALongPartition) {
+  take_snapshot();
+  isolate_reader();
+  update_busy_page(5000);
+  run_for(10s);
+  for (const NodeId node : get_other_storage({})) {
+    restart({node});
+    run_for(10s);
+  }
+  force_collection();
+
+  EXPECT_EQ(finish_read(), 1);
+}
+
+class SnapshotExpiryTest : public SnapshotRetentionTest {
+ protected:
+  static constexpr Duration kSilenceTimeout = 60s;
+
+ private:
+  void adjust_options(ClusterOptions& options) override {
+    options.storage.silent_writer_timeout = kSilenceTimeout;
+  }
+};
+
+TEST_F(SnapshotExpiryTest, SilentWriterStopsDelayingCollection) {
   take_snapshot();
   isolate_reader();
   run_for(kSilenceTimeout + 5s);
