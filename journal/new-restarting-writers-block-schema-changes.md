@@ -1,4 +1,4 @@
-# While other writers restart in a loop, a schema change on a healthy writer times out (open)
+# While other writers restart in a loop, a schema change on a healthy writer times out
 
 ## Found by
 
@@ -10,12 +10,17 @@ Trigger: other writers restart at least once a second. A schema change gets `080
 
 ## Cause
 
-A regression of the fix of WRONG-17. Every ended epoch extends the wait. This comes from reading the code.
+A regression of the fix of WRONG-17. Every ended epoch extends the wait.
 
 ## Fix
 
-Not attempted.
+By S4, every snapshot that is taken over 1 s after the change was chosen includes it. The wait for ended epochs
+stops then.
+
+## Cost
+
+None.
 
 ## Test
 
-`tests/known_issues/restarting_writers_block_schema_changes.py`, an expected failure.
+`UnlinkedWriterTest.SchemaChangeEndsWhileAnotherWriterKeepsRestarting`.

@@ -142,12 +142,13 @@ Result<bool> Runner::wait_for_predecessors(std::span<const AttemptRef> predecess
 Result<void> Runner::wait_for_schema_change(const Attempt& attempt) {
   // A slot that is closed after this round applies the change before it opens again (C2).
   const std::uint64_t round = writer_.get_sync().request_round();
+  const MonotonicTime start_time = writer_.get_context().get_time();
   const auto is_acknowledged = [&] {
     return writer_.get_sync().is_complete(round) &&
            writer_.is_acknowledged_by_all(
-               {.slot = writer_.get_slot(), .index = attempt.get_log_index()});
+               {.slot = writer_.get_slot(), .index = attempt.get_log_index()}, start_time);
   };
-  const MonotonicTime deadline = writer_.get_context().get_time() + kSchemaChangeTimeout;
+  const MonotonicTime deadline = start_time + kSchemaChangeTimeout;
   fiber_.wait_until(writer_.get_progress_waiters(), [&] {
     return is_acknowledged() || writer_.get_context().get_time() > deadline;
   });

@@ -258,8 +258,10 @@ void Writer::record_ended_epoch(Slot slot, const EntryHeader& header) {
   if (has_ended && slot != slot_) ended_epoch_expiry_ = context_.get_time() + kMaxStaleness;
 }
 
-bool Writer::is_acknowledged_by_all(EntryId entry) const {
-  if (context_.get_time() <= ended_epoch_expiry_) return false;
+bool Writer::is_acknowledged_by_all(EntryId entry, MonotonicTime chosen_time) const {
+  // By S4, every later snapshot includes entry, however many epochs end meanwhile.
+  const MonotonicTime visible_time = chosen_time + kMaxStaleness;
+  if (context_.get_time() <= std::min(ended_epoch_expiry_, visible_time)) return false;
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     const EntryHeader& header = applier_.get_applied(slot);
     if (header.kind != EntryKind::kCloseMarker && !header.dependencies.includes(entry)) {

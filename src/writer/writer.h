@@ -76,8 +76,9 @@ class Writer final : private MessageReceiver,
   [[nodiscard]] PageReader& get_reader() const { return reader_; }
   [[nodiscard]] std::uint64_t get_next_sync_round() const { return sync_.get_next_round(); }
 
-  // Returns whether every log is closed or has an applied entry that depends on entry (C2).
-  [[nodiscard]] bool is_acknowledged_by_all(EntryId entry) const;
+  // Returns whether every log is closed or has an applied entry that depends on entry, and
+  // no writer can take a snapshot without it (C2). entry was chosen before chosen_time.
+  [[nodiscard]] bool is_acknowledged_by_all(EntryId entry, MonotonicTime chosen_time) const;
 
   // --- Committing ---
 

@@ -20,7 +20,6 @@ set_tests_properties(
   expected_failure.lost_wal_file_blocks_second_forced_restart
   expected_failure.move_node_on_partitioned_node
   expected_failure.removed_nodes_revive_old_membership
-  expected_failure.restarting_writers_block_schema_changes
   expected_failure.restore_with_clocks_over_10_s_apart
   expected_failure.salvage_refuses_survivors_stopped_apart
   expected_failure.serialization_failure_without_rival

@@ -37,6 +37,16 @@ TEST_F(UnlinkedWriterTest, SchemaChangeOutlastsTheSnapshotsOfAClosedEpoch) {
   EXPECT_FALSE(get_cluster().is_ready(kWriterB));
 }
 
+TEST_F(UnlinkedWriterTest, SchemaChangeEndsWhileAnotherWriterKeepsRestarting) {
+  const TransactionRecord* change = nullptr;
+  for (int count = 0; count < 8; ++count) {
+    restart({kWriterB});
+    run_for(500ms);
+    if (count == 1) change = &start(kWriterA, {.body = change_schema});
+  }
+  EXPECT_EQ(change->outcome, Outcome::kCommitted);
+}
+
 TEST_F(UnlinkedWriterTest, WriterWithoutTheQuorumOfOneSegmentLosesItsEpoch) {
   // Only the replicas of segment 16, which has no log, still include the old node.
   move_groups(0, kSlotCount);
