@@ -1,4 +1,4 @@
-# A storage node that no writer reaches is `up`, although it is in no vote quorum (open)
+# A storage node that no writer reaches is `up`, although it is in no vote quorum
 
 ## Found by
 
@@ -11,13 +11,17 @@ another zone stops all commits.
 
 ## Cause
 
-Readiness needs only `sync_logs` replies of storage peers, and votes are never relayed. This comes from
-reading the code.
+Readiness needs only `sync_logs` replies of storage peers, and votes are never relayed.
 
 ## Fix
 
-Not attempted.
+A node that has received a writer's heartbeats for 1.5 s only through a relay is `recovering`, and names that
+writer, until the link works or the writer is gone.
+
+## Cost
+
+A rolling restart waits at such a node.
 
 ## Test
 
-`tests/known_issues/storage_node_without_writer_links_is_up.py`, an expected failure.
+`tests/regressions/storage_node_without_writer_links_is_up.py`.

@@ -80,6 +80,11 @@ class StorageService final : public NodeService {
                       .applied = status.applied,
                       .membership = node_.get_placement().get_membership()};
     if (free_space_ != FreeSpace::kAmple) report.detail = "too little free space for more replicas";
+    if (const Member* const writer =
+            status.unlinked_writer ? report.membership.find_member(*status.unlinked_writer) : nullptr) {
+      report.is_ready = false;
+      report.detail = fmt::format("no direct link to {}", writer->info.name);
+    }
     if (!status.has_quorum) report.detail = "fewer than 4 replicas of a log answer";
     if (!status.is_ready) report.detail = "catching up with the other replicas";
     if (!status.incomplete_segments.empty() && status.copied_bytes > 0) {

@@ -7,6 +7,8 @@ namespace quorate {
 namespace {
 
 constexpr std::uint64_t kWriterReportLifetimeTicks = 250;
+// Longer than a writer that starts takes to connect.
+constexpr std::uint64_t kMaxRelayedHeartbeatCount = 15;
 
 }  // namespace
 
@@ -23,8 +25,19 @@ void ClusterProgress::handle_membership_change() {
 }
 
 void ClusterProgress::handle(NodeId sender, const Heartbeat& heartbeat) {
-  writers_[sender] = {.oldest_snapshot = heartbeat.oldest_snapshot,
-                      .tick = context_.get_tick_count()};
+  WriterReport& report = writers_[sender];
+  report = {.oldest_snapshot = heartbeat.oldest_snapshot,
+            .tick = context_.get_tick_count(),
+            .relayed_count = context_.get_router().find_relay(sender) ? report.relayed_count + 1 : 0};
+}
+
+std::optional<NodeId> ClusterProgress::find_unlinked_writer() const {
+  for (const auto& [node, report] : writers_) {
+    if (report.relayed_count > kMaxRelayedHeartbeatCount && context_.get_router().find_relay(node)) {
+      return node;
+    }
+  }
+  return std::nullopt;
 }
 
 Snapshot ClusterProgress::get_held(NodeId node, SegmentId segment) const {

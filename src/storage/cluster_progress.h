@@ -42,10 +42,16 @@ class ClusterProgress {
   // if there is no such writer. See SnapshotRetention for the snapshots of silent writers.
   [[nodiscard]] std::optional<Snapshot> get_oldest_snapshot() const;
 
+  // Returns a running writer that has used its epoch without a direct link to this node. Votes
+  // and appends are never relayed, so this node is in none of its quorums.
+  [[nodiscard]] std::optional<NodeId> find_unlinked_writer() const;
+
  private:
   struct WriterReport {
     Snapshot oldest_snapshot;
     std::uint64_t tick = 0;
+    // Counts the latest heartbeats that arrived while the path to the writer needed a relay.
+    std::uint64_t relayed_count = 0;
   };
 
   [[nodiscard]] Snapshot get_droppable_entries(SegmentId segment) const;

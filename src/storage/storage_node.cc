@@ -109,6 +109,7 @@ StorageStatus StorageNode::get_status() const {
     status.are_logs_active = logs_.is_active();
     status.is_ready = status.are_logs_active && segments_->has_recovered() && !status.halt;
     status.has_quorum = segments_->has_quorum();
+    status.unlinked_writer = progress_.find_unlinked_writer();
     status.is_voting = segments_->is_voting();
     status.is_serving_pages = segments_->is_serving_pages();
     status.is_disk_stalled |= is_stalled(segments_->get_pages().get_write_start_time());

@@ -40,6 +40,8 @@ struct StorageStatus {
   std::optional<Halt> halt;
   // See SegmentReplica::has_quorum.
   bool has_quorum = false;
+  // See ClusterProgress::find_unlinked_writer.
+  std::optional<NodeId> unlinked_writer;
   bool is_voting = false;
   // No segment has a gap, though pages may be damaged.
   bool is_serving_pages = false;

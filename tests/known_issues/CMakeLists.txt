@@ -23,5 +23,4 @@ set_tests_properties(
   expected_failure.restore_with_clocks_over_10_s_apart
   expected_failure.salvage_refuses_survivors_stopped_apart
   expected_failure.serialization_failure_without_rival
-  expected_failure.storage_node_without_writer_links_is_up
   PROPERTIES SKIP_REGULAR_EXPRESSION "(^|\n)(PASS\n|UNDECIDED: )")
