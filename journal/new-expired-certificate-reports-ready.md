@@ -14,7 +14,7 @@ Readiness ignored the expiry.
 
 ## Fix
 
-Such a node is not ready. The expiry of `ca.crt` is still ignored.
+Such a node is not ready. The first fix ignored `ca.crt`; the earliest expiry in the whole chain now counts.
 
 ## Cost
 

@@ -12,6 +12,7 @@ class CertificateReloader {
   CertificateReloader(EpollEventLoop& loop, const ClusterConfig& config, std::string node_name,
                       TlsContext node_context, TlsContext client_context);
 
+  [[nodiscard]] const TlsContext& get_node_context() const { return node_context_; }
   [[nodiscard]] const TlsContext& get_client_context() const { return client_context_; }
 
  private:

@@ -214,12 +214,12 @@ class NodeProcess {
 
   [[nodiscard]] NodeReport get_report() const {
     NodeReport report = service_->get_report();
-    if (const TlsContext& tls = certificates_.get_client_context()) {
+    if (const TlsContext& tls = certificates_.get_node_context()) {
       const std::uint64_t expiry = get_certificate_expiry(tls);
       report.metrics.push_back({"certificate_expiry_timestamp_seconds", expiry});
       if (std::cmp_less(expiry, std::time(nullptr))) {
         report.is_ready = false;
-        report.detail = "the node's certificate has expired";
+        report.detail = "the node's certificate or ca.crt has expired";
       }
     }
     if (const Result<void> admission = generations_.check_self(); !admission) {

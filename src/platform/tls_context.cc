@@ -26,6 +26,28 @@ Result<void> load_pem_file(const std::filesystem::path& path, Function load) {
   return {};
 }
 
+using Verification = std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)>;
+
+// Verifies the own certificate of context. The result holds the chain that was found, and any error.
+Verification verify_chain(SSL_CTX* context) {
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
+  Verification verification(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+  if (X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(context),
+                          SSL_CTX_get0_certificate(context), chain) == 1) {
+    X509_verify_cert(verification.get());
+  } else {
+    X509_STORE_CTX_set_error(verification.get(), X509_V_ERR_UNSPECIFIED);
+  }
+  return verification;
+}
+
+std::uint64_t get_expiry(const X509* certificate) {
+  std::tm expiry{};
+  if (ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry) != 1) return 0;
+  return std::max<std::time_t>(timegm(&expiry), 0);
+}
+
 }  // namespace
 
 Result<TlsContext> load_tls_context(const TlsFiles& files, TlsPeerVerification verification) {
@@ -56,18 +78,10 @@ Result<TlsContext> load_tls_context(const TlsFiles& files, TlsPeerVerification v
 }
 
 Result<void> verify_own_certificate(const TlsContext& context) {
-  SSL_CTX* const handle = context->native_handle();
-  STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(handle, static_cast<void*>(&chain));
-  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> verification(
-      X509_STORE_CTX_new(), X509_STORE_CTX_free);
-  if (X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(handle),
-                          SSL_CTX_get0_certificate(handle), chain) == 1 &&
-      X509_verify_cert(verification.get()) == 1) {
-    return {};
-  }
+  const int error = X509_STORE_CTX_get_error(verify_chain(context->native_handle()).get());
+  if (error == X509_V_OK) return {};
   return make_error(ErrorCode::kConfigFileError, "the certificate is not valid under ca.crt: {}",
-                    X509_verify_cert_error_string(X509_STORE_CTX_get_error(verification.get())));
+                    X509_verify_cert_error_string(error));
 }
 
 // A session holds its own reference to the SSL_CTX that created it.
@@ -97,10 +111,13 @@ std::string get_common_name(const TlsContext& context) {
 
 std::uint64_t get_certificate_expiry(const TlsContext& context) {
   const MutexLock lock(replacement_mutex);
-  const X509* const certificate = SSL_CTX_get0_certificate(context->native_handle());
-  std::tm expiry{};
-  if (ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry) != 1) return 0;
-  return std::max<std::time_t>(timegm(&expiry), 0);
+  std::uint64_t expiry = get_expiry(SSL_CTX_get0_certificate(context->native_handle()));
+  const Verification verification = verify_chain(context->native_handle());
+  const STACK_OF(X509)* const chain = X509_STORE_CTX_get0_chain(verification.get());
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    expiry = std::min(expiry, get_expiry(sk_X509_value(chain, index)));
+  }
+  return expiry;
 }
 
 }  // namespace quorate

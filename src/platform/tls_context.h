@@ -48,7 +48,7 @@ void replace_tls_context(const TlsContext& context, const TlsContext& replacemen
 [[nodiscard]] std::string get_common_name(const X509* certificate);
 [[nodiscard]] std::string get_common_name(const TlsContext& context);
 
-// Returns the end of the validity of context's own certificate, in seconds since 1970.
+// Returns when context's own certificate or one of its issuers expires, in seconds since 1970.
 [[nodiscard]] std::uint64_t get_certificate_expiry(const TlsContext& context);
 
 }  // namespace quorate

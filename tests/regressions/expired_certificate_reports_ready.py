@@ -1,12 +1,14 @@
-"""OPS10, CLI7: a writer whose certificate has expired answers 200 at /ready and logs no error.
+"""OPS10, CLI7: a writer whose certificate or ca.crt has expired answers 200 at /ready.
 
-The writer starts with a certificate that expires after 8 s. --control makes that one hour.
+Each of the two in turn expires 8 s after its creation. --control makes that one hour.
 """
 import argparse
+import signal
 import subprocess
 import time
 import tomllib
 from http.client import HTTPConnection
+from pathlib import Path
 
 from harness import BugFound, run_reproduction, start_cluster
 
@@ -24,29 +26,38 @@ x509_extensions = extensions
 commonName = supplied
 [extensions]
 subjectAltName = IP:127.0.0.1
+[authority_extensions]
+basicConstraints = critical, CA:true
 """
 
 
-def reproduce_bug(options: argparse.Namespace) -> None:
-    with start_cluster(options, "--writers", 1, "--tls") as cluster:
-        cluster.run_cli("cluster", "stop")
-        tls_directory = cluster.data_directory / "tls"
-        (tls_directory / "config").write_text(AUTHORITY_CONFIG)
-        (tls_directory / "index").touch()
-        expiry = time.gmtime(time.time() + (3600 if options.control else 8))
-        subprocess.run("openssl req -new -key writer-1.key -subj /CN=writer-1 -out request && "
-                       "openssl ca -batch -config config -cert ca.crt -keyfile ca.key -in request "
-                       f"-out writer-1.crt -enddate {time.strftime('%y%m%d%H%M%SZ', expiry)}",
-                       shell=True, cwd=tls_directory, check=True, capture_output=True)
-        cluster.start_nodes()
-        time.sleep(12)
+def renew_certificate(tls_directory: Path, name: str, lifetime_seconds: int) -> None:
+    (tls_directory / "config").write_text(AUTHORITY_CONFIG)
+    (tls_directory / "index").touch()
+    expiry = time.strftime("%y%m%d%H%M%SZ", time.gmtime(time.time() + lifetime_seconds))
+    issuer = "-selfsign -extensions authority_extensions" if name == "ca" else "-cert ca.crt"
+    subprocess.run(f"openssl x509 -x509toreq -in {name}.crt -key {name}.key -out request && "
+                   f"openssl ca -batch -config config {issuer} -keyfile ca.key -in request "
+                   f"-out {name}.crt -enddate {expiry}",
+                   shell=True, cwd=tls_directory, check=True, capture_output=True)
+
+
+def check_expiry(options: argparse.Namespace, name: str) -> None:
+    with start_cluster(options, "--writers", 1, "--tls", name=name) as cluster:
+        renew_certificate(cluster.data_directory / "tls", name, 3600 if options.control else 8)
+        cluster.signal_nodes(signal.SIGHUP, "writer-1")
+        time.sleep(10)
         config = tomllib.loads((cluster.data_directory / "cluster.toml").read_text())
         connection = HTTPConnection(config["writer"][0]["metrics_address"], timeout=10)
         connection.request("GET", "/ready")
-        status_code, writer = connection.getresponse().status, cluster.get_nodes()["writer-1"]
-        if (status_code == 200) != (writer["state"] == "up"):
-            raise BugFound(f"expected /ready to be 200 only for a node that is up; it is "
-                           f"{status_code}, and writer-1 is {writer['state']}: {writer['detail']}")
+        expected, actual = 200 if options.control else 503, connection.getresponse().status
+        if actual != expected:
+            raise BugFound(f"expected /ready to answer {expected} for {name}.crt; actual {actual}")
+
+
+def reproduce_bug(options: argparse.Namespace) -> None:
+    for name in ("writer-1", "ca"):
+        check_expiry(options, name)
 
 
 if __name__ == "__main__":
