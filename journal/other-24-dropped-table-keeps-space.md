@@ -1,4 +1,4 @@
-# OTHER-24: `DROP TABLE` does not return disk space (open)
+# OTHER-24: `DROP TABLE` does not return disk space
 
 ## Found by
 
@@ -15,8 +15,16 @@ the last level only after other writes.
 
 ## Fix
 
-Not attempted.
+Each scan of the page store measures the bytes that merge to tombstones, and a background thread compacts a
+file once they reach a quarter of its size. The scrubber scans every page, so this needs no record of the
+dropped tables, and also works after a restart or a long snapshot. Those compactions also merge values without
+operands, which a compaction during such a snapshot leaves behind.
+
+## Cost
+
+The space returns within one pass of the scrubber, which takes longer in a large store. A scan merges each
+value once more.
 
 ## Test
 
-`tests/known_issues/dropped_table_keeps_disk_space.py`, an expected failure.
+`RocksDbStoreTest.ScanFreesTheSpaceOfValuesThatMergeToAFewBytes`.

@@ -19,9 +19,9 @@ runs of a stress test with sizes divided by 512), and a segfault in incremental 
 
 The release notes from 7.9.0 to 11.13.0 were read against what the store uses: file ingestion, merge
 operands, forward iterators with an upper bound, point reads, partitioned indexes and Bloom filters,
-the LRU cache, LZ4, leveled compaction, `DeleteFilesInRange`, `SstFileReader`, read-only opening and
+the LRU cache, LZ4, leveled compaction, `CompactRange`, `DeleteFilesInRange`, `SstFileReader`, read-only opening and
 `ldb unsafe_remove_sst_file`. It uses no memtable, WAL, column family, `MultiGet`, prefix extractor,
-asynchronous I/O, manual compaction or option marked experimental.
+asynchronous I/O or option marked experimental.
 
 | Fixed in | Bug | What the store does |
 |---|---|---|

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/strings/match.h>
 #include <rocksdb/cache.h>
+#include <rocksdb/compaction_filter.h>
 #include <rocksdb/env.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/merge_operator.h>
@@ -53,6 +54,39 @@ class MergeAdapter final : public rocksdb::MergeOperator {
   KeyValueStore::MergeFunction merge_;
 };
 
+// Merges a value that has no operands, whose result may have shrunk since it was stored.
+class MergeFilter final : public rocksdb::CompactionFilter {
+ public:
+  explicit MergeFilter(KeyValueStore::MergeFunction merge) : merge_(std::move(merge)) {}
+
+  [[nodiscard]] const char* Name() const override { return "quorate.merge_filter"; }
+
+  bool Filter(int /*level*/, const rocksdb::Slice& key, const rocksdb::Slice& value,
+              std::string* new_value, bool* is_changed) const override {
+    *new_value = merge_(key.ToStringView(), std::array{value.ToStringView()});
+    *is_changed = new_value->size() < value.size();
+    return false;
+  }
+
+ private:
+  KeyValueStore::MergeFunction merge_;
+};
+
+class MergeFilterFactory final : public rocksdb::CompactionFilterFactory {
+ public:
+  explicit MergeFilterFactory(KeyValueStore::MergeFunction merge) : merge_(std::move(merge)) {}
+
+  [[nodiscard]] const char* Name() const override { return "quorate.merge_filter_factory"; }
+
+  std::unique_ptr<rocksdb::CompactionFilter> CreateCompactionFilter(
+      const rocksdb::CompactionFilter::Context& context) override {
+    return context.is_manual_compaction ? std::make_unique<MergeFilter>(merge_) : nullptr;
+  }
+
+ private:
+  KeyValueStore::MergeFunction merge_;
+};
+
 // Replaces RocksDB's own log file, whose writer fails an assertion after a write to a full disk.
 class LogAdapter final : public rocksdb::Logger {
  public:
@@ -99,6 +133,7 @@ rocksdb::Options create_rocksdb_options(KeyValueStore::MergeFunction merge,
   rocksdb::Options options;
   options.env = &get_rocksdb_environment();
   options.create_if_missing = true;
+  options.compaction_filter_factory = std::make_shared<MergeFilterFactory>(merge);
   options.merge_operator = std::make_shared<MergeAdapter>(std::move(merge));
   options.table_factory.reset(
       rocksdb::NewBlockBasedTableFactory(create_table_options(cache_bytes)));

@@ -15,6 +15,7 @@
 #include "platform/rocksdb_environment.h"
 #include "platform/rocksdb_options.h"
 #include "platform/rocksdb_quarantine.h"
+#include "platform/rocksdb_reclaimer.h"
 #include "platform/rocksdb_salvage.h"
 #include "platform/worker_pool.h"
 #include "runtime/file.h"
@@ -27,10 +28,28 @@ constexpr Duration kMaxReadDelay = std::chrono::microseconds(300);
 // Ingestion bypasses RocksDB's write stalls, so writes wait for compaction above this count.
 constexpr int kMaxLevelZeroFiles = 32;
 constexpr std::size_t kEraseStepBytes = std::size_t{4} << 20U;
+// A key that has shrunk to this size is unlikely to be written, and so compacted, again.
+constexpr std::size_t kMaxTombstoneBytes = 64;
+
+// The bytes that this thread's merges have reduced to tombstones.
+thread_local std::size_t erased_byte_count = 0;
+
+KeyValueStore::MergeFunction count_erased_bytes(KeyValueStore::MergeFunction merge) {
+  return [merge = std::move(merge)](std::string_view key, std::span<const std::string_view> values) {
+    std::string merged = merge(key, values);
+    if (merged.size() > kMaxTombstoneBytes) return merged;
+    for (const std::string_view value : values) {
+      if (value.size() > kMaxTombstoneBytes) erased_byte_count += value.size();
+    }
+    return merged;
+  };
+}
 
 class DatabaseReader final : public KeyValueStore::Reader {
  public:
-  explicit DatabaseReader(rocksdb::DB& database) : database_(database) {}
+  DatabaseReader(rocksdb::DB& database, const KeyValueStore::MergeFunction& merge,
+                 SpaceReclaimer& reclaimer)
+      : database_(database), merge_(merge), reclaimer_(reclaimer) {}
 
   Result<std::string> read(const std::string& key) override {
     std::string value;
@@ -48,17 +67,30 @@ class DatabaseReader final : public KeyValueStore::Reader {
     const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator(options));
     std::vector<KeyValue> entries;
     std::size_t byte_count = 0;
+    erased_byte_count = 0;
     for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
       entries.push_back({iterator->key().ToString(), iterator->value().ToString()});
       byte_count += iterator->key().size() + iterator->value().size();
       if (byte_count > byte_limit) break;
     }
     TRY(convert_status(iterator->status()));
+    report_garbage(entries);
     return entries;
   }
 
  private:
+  void report_garbage(const std::vector<KeyValue>& entries) {
+    // The iterator has merged only the keys with operands.
+    for (const auto& [key, value] : entries) {
+      merge_(key, std::array<std::string_view, 1>{value});
+    }
+    if (erased_byte_count == 0 || entries.empty()) return;
+    reclaimer_.record_garbage(entries[entries.size() / 2].key, erased_byte_count);
+  }
+
   rocksdb::DB& database_;
+  const KeyValueStore::MergeFunction& merge_;
+  SpaceReclaimer& reclaimer_;
 };
 
 // Writes a batch straight to a table file: the keys are sorted, so a memtable would only copy them.
@@ -123,8 +155,9 @@ class RocksDbStore final : public KeyValueStore {
   void open(MergeFunction merge, Completion<std::vector<KeyInterval>> completion) override {
     write_worker_.submit(
         [this, merge = std::move(merge)] {
-          merge_ = merge;
-          options_ = create_rocksdb_options(merge, cache_bytes_);
+          close_database();
+          merge_ = count_erased_bytes(merge);
+          options_ = create_rocksdb_options(merge_, cache_bytes_);
           return execute_open();
         },
         std::move(completion));
@@ -179,7 +212,6 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   Result<std::vector<KeyInterval>> execute_open() {
-    close_database();
     TRY(quarantine_.keep_unlisted_tables());
     TRY(quarantine_.detach_recovered_tables());
     if (const std::string message = take_damage_message(); !message.empty()) {
@@ -216,6 +248,7 @@ class RocksDbStore final : public KeyValueStore {
   // Reads wait until the returned lock is released.
   std::unique_lock<std::shared_mutex> close_database() {
     std::unique_lock lock(database_mutex_);
+    reclaimer_ = nullptr;
     database_ = nullptr;
     needs_reopen_ = true;
     return lock;
@@ -236,6 +269,7 @@ class RocksDbStore final : public KeyValueStore {
                         last_sequence_, database->GetLatestSequenceNumber());
     }
     database_ = std::move(database);
+    reclaimer_ = std::make_unique<SpaceReclaimer>(*database_);
     needs_reopen_ = false;
     return {};
   }
@@ -333,14 +367,15 @@ class RocksDbStore final : public KeyValueStore {
   // Requires the write thread, or a shared lock on database_mutex_.
   Result<DatabaseReader> create_reader() {
     if (database_ == nullptr) return make_error(ErrorCode::kIoError, "page store is not open");
-    return DatabaseReader(*database_);
+    return DatabaseReader(*database_, merge_, *reclaimer_);
   }
 
   const std::filesystem::path directory_;
   const std::filesystem::path batch_path_;
   const std::size_t cache_bytes_;
-  // Used by the write thread only.
+  // Changes only while database_ is null.
   MergeFunction merge_;
+  // Used by the write thread only.
   rocksdb::Options options_;
   TableQuarantine quarantine_;
   rocksdb::SequenceNumber last_sequence_ = 0;
@@ -351,6 +386,7 @@ class RocksDbStore final : public KeyValueStore {
   // The write thread replaces database_ under the exclusive lock, and uses it without a lock.
   std::shared_mutex database_mutex_;
   std::unique_ptr<rocksdb::DB> database_;
+  std::unique_ptr<SpaceReclaimer> reclaimer_;
   WorkerPool write_worker_;
   WorkerPool read_workers_;
 };

@@ -52,6 +52,7 @@ class KeyValueStore {
     // Returns the merged value, or an empty string for an absent key.
     virtual Result<std::string> read(const std::string& key) = 0;
     // Returns the first entries with begin <= key < end, stopping once they exceed byte_limit.
+    // The store also frees, in the background, the space of those that merge to a few bytes.
     virtual Result<std::vector<KeyValue>> scan(const std::string& begin, const std::string& end,
                                                std::size_t byte_limit) = 0;
   };

@@ -50,7 +50,7 @@ class RocksDbStoreTest : public testing::Test {
 
   Result<LostKeys> open_store() {
     return await_completion<LostKeys>(loop_, [&](Completion<LostKeys> completion) {
-      store_->open(concatenate_values, std::move(completion));
+      store_->open(merge_, std::move(completion));
     });
   }
 
@@ -138,6 +138,7 @@ class RocksDbStoreTest : public testing::Test {
   TemporaryDirectory directory_;
   std::filesystem::path path_ = directory_.get_path() / "pages";
   EpollEventLoop loop_;
+  KeyValueStore::MergeFunction merge_ = concatenate_values;
   std::unique_ptr<KeyValueStore> store_;
 };
 
@@ -200,6 +201,36 @@ TEST_F(RocksDbStoreTest, RangesThatAreErasedAndWrittenAgainKeepTheirNewValues) {
     for (const auto& [key, value] : expected) {
       ASSERT_TRUE(step % 10 != 0 || read_value(key).value() == value) << key << " at " << step;
     }
+  }
+}
+
+TEST_F(RocksDbStoreTest, ScanFreesTheSpaceOfValuesThatMergeToAFewBytes) {
+  merge_ = [](std::string_view key, std::span<const std::string_view> values) {
+    return values.back().ends_with("freed") ? "freed" : concatenate_values(key, values);
+  };
+  restart_store();
+  const auto is_reclaimed = [&] {
+    std::error_code error;
+    return std::ranges::all_of(std::filesystem::directory_iterator(path_), [&](const auto& entry) {
+      return !entry.is_regular_file(error) || entry.file_size(error) < 1'000'000;
+    });
+  };
+  for (const bool has_operands : {true, false}) {
+    Entries entries = generate_entries(0, 8000);
+    if (has_operands) ASSERT_TRUE(is_success(write_entries(entries)));
+    for (auto& [key, value] : entries) {
+      value = has_operands ? "freed" : value + "freed";
+    }
+    ASSERT_TRUE(is_success(write_entries(entries, has_operands)));
+    ASSERT_FALSE(is_reclaimed());
+
+    ASSERT_TRUE(is_success(scan_keys("", "z", SIZE_MAX)));
+    for (int count = 0; count < 6000 && !is_reclaimed(); ++count) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+    EXPECT_TRUE(is_reclaimed());
+    EXPECT_EQ(read_value("key0000").value(), "freed");
+    restart_store();
   }
 }
 
