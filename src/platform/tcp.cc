@@ -24,6 +24,7 @@ constexpr Duration kLookupPollInterval = std::chrono::milliseconds(2);
 // The kernel lowers this to net.core.somaxconn.
 constexpr int kListenBacklog = std::numeric_limits<int>::max();
 
+// The first of a list of addresses.
 using Endpoint = std::shared_ptr<const addrinfo>;
 
 // Blocks the thread if address.host is a DNS name.
@@ -91,6 +92,29 @@ Result<void> wait_for_connection(EpollEventLoop& loop, int descriptor, Duration 
   return {};
 }
 
+Result<FileDescriptor> connect_socket(EpollEventLoop& loop, const addrinfo& endpoint,
+                                      Duration timeout) {
+  FileDescriptor descriptor = TRY(create_socket(endpoint));
+  if (connect(descriptor.get_number(), endpoint.ai_addr, endpoint.ai_addrlen) != 0) {
+    if (errno != EINPROGRESS) return make_socket_error();
+    TRY(wait_for_connection(loop, descriptor.get_number(), timeout));
+  }
+  return descriptor;
+}
+
+// Returns the first of endpoints that is an address of this machine, or else the last.
+Endpoint find_local_endpoint(Endpoint endpoints) {
+  for (; endpoints->ai_next != nullptr; endpoints = Endpoint(endpoints, endpoints->ai_next)) {
+    const Result<FileDescriptor> descriptor = create_socket(*endpoints);
+    if (descriptor &&
+        (bind(descriptor->get_number(), endpoints->ai_addr, endpoints->ai_addrlen) == 0 ||
+         errno != EADDRNOTAVAIL)) {
+      break;
+    }
+  }
+  return endpoints;
+}
+
 Result<FileDescriptor> create_listening_socket(const addrinfo& endpoint) {
   FileDescriptor descriptor = TRY(create_socket(endpoint));
   if (bind(descriptor.get_number(), endpoint.ai_addr, endpoint.ai_addrlen) != 0 ||
@@ -115,7 +139,7 @@ class SocketListener final : public TcpListener {
   Result<void> open_for_any_loop(FactoryHandler handler) override {
     close();
     // Only the first call blocks on DNS.
-    if (endpoint_ == nullptr) endpoint_ = TRY(resolve_address(address_));
+    if (endpoint_ == nullptr) endpoint_ = find_local_endpoint(TRY(resolve_address(address_)));
     // A cluster has TLS if it spans machines.
     if (tls_ != nullptr && !is_ip_address(address_.host) && is_own_host_alias(*endpoint_)) {
       return make_error(ErrorCode::kConfigFileError,
@@ -190,15 +214,14 @@ class SocketListener final : public TcpListener {
 
 Result<std::unique_ptr<Stream>> connect_tcp(EpollEventLoop& loop, const SocketAddress& address,
                                             TlsContext tls, Duration timeout) {
-  const Endpoint endpoint =
+  const Endpoint endpoints =
       TRY(is_ip_address(address.host) ? resolve_address(address) : resolve_on_thread(address));
-  FileDescriptor descriptor = TRY(create_socket(*endpoint));
-  if (connect(descriptor.get_number(), endpoint->ai_addr, endpoint->ai_addrlen) != 0) {
-    if (errno != EINPROGRESS) return make_socket_error();
-    TRY(wait_for_connection(loop, descriptor.get_number(), timeout));
+  for (const addrinfo* endpoint = endpoints.get();; endpoint = endpoint->ai_next) {
+    Result<FileDescriptor> descriptor = connect_socket(loop, *endpoint, timeout);
+    if (!descriptor && endpoint->ai_next != nullptr) continue;
+    return create_tcp_stream(loop, TRY(std::move(descriptor)), PeerKind::kNode, std::move(tls),
+                             TlsRole::kClient);
   }
-  return create_tcp_stream(loop, std::move(descriptor), PeerKind::kNode, std::move(tls),
-                           TlsRole::kClient);
 }
 
 std::unique_ptr<TcpListener> create_tcp_listener(EpollEventLoop& loop, SocketAddress address,

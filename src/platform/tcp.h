@@ -11,7 +11,7 @@
 
 namespace quorate {
 
-// Suspends the calling fiber.
+// Tries each address of the host in turn, for up to timeout. Suspends the calling fiber.
 Result<std::unique_ptr<Stream>> connect_tcp(EpollEventLoop& loop, const SocketAddress& address,
                                             TlsContext tls, Duration timeout);
 

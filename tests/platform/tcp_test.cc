@@ -1,9 +1,25 @@
 #include "platform/tcp.h"
 
+#include <dlfcn.h>
+#include <netdb.h>
+
 #include <thread>
 
 #include "platform/framed_stream.h"
 #include "tests/platform/tcp_fixture.h"
+
+// Replaces the C library's function, to resolve one name to two loopback addresses.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* hints,
+                           addrinfo** results) {
+  static const auto resolve =
+      reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
+  if (name == nullptr || std::string_view(name) != "two-addresses.localhost") {
+    return resolve(name, service, hints, results);
+  }
+  const int status = resolve("127.0.0.2", service, hints, results);
+  return status != 0 ? status : resolve("127.0.0.1", service, hints, &(*results)->ai_next);
+}
 
 namespace quorate {
 namespace {
@@ -57,6 +73,15 @@ TEST_P(TcpTest, ConnectsByName) {
     const SocketAddress address{"localhost", ports_.get_address(2).port};
     listener_ = create_tcp_listener(loop_, address, nullptr);
     ASSERT_TRUE(is_success(open_listener()));
+    EXPECT_TRUE(is_success(connect_tcp(loop_, address, nullptr, 60s)));
+  });
+}
+
+TEST_P(TcpTest, ConnectsToALaterAddressOfAName) {
+  loop_.run_on_fiber([&] {
+    listener_ = create_tcp_listener(loop_, ports_.get_address(2), nullptr);
+    ASSERT_TRUE(is_success(open_listener()));
+    const SocketAddress address{"two-addresses.localhost", ports_.get_address(2).port};
     EXPECT_TRUE(is_success(connect_tcp(loop_, address, nullptr, 60s)));
   });
 }
