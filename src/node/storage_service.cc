@@ -80,8 +80,9 @@ class StorageService final : public NodeService {
                       .applied = status.applied,
                       .membership = node_.get_placement().get_membership()};
     if (free_space_ != FreeSpace::kAmple) report.detail = "too little free space for more replicas";
-    if (const Member* const writer =
-            status.unlinked_writer ? report.membership.find_member(*status.unlinked_writer) : nullptr) {
+    if (const Member* const writer = status.unlinked_writer
+                                         ? report.membership.find_member(*status.unlinked_writer)
+                                         : nullptr) {
       report.is_ready = false;
       report.detail = fmt::format("no direct link to {}", writer->info.name);
     }

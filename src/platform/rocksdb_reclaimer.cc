@@ -44,8 +44,8 @@ void SpaceReclaimer::compact_files(GarbageByKey garbage) {
   std::vector<rocksdb::LiveFileMetaData> files;
   database_.GetLiveFilesMetaData(&files);
   std::map<std::uint64_t, std::size_t> previous_bytes = std::exchange(file_garbage_bytes_, {});
-  // The garbage is taken to be in the last level that covers its key. A small file of an earlier one
-  // can span the whole store.
+  // The garbage is taken to be in the last level that covers its key. A small file of an earlier
+  // one can span the whole store.
   std::ranges::sort(files, std::ranges::greater(), &rocksdb::LiveFileMetaData::level);
   for (const rocksdb::LiveFileMetaData& file : files) {
     std::size_t byte_count = previous_bytes[file.file_number];

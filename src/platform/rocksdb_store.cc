@@ -35,14 +35,15 @@ constexpr std::size_t kMaxTombstoneBytes = 64;
 thread_local std::size_t erased_byte_count = 0;
 
 KeyValueStore::MergeFunction count_erased_bytes(KeyValueStore::MergeFunction merge) {
-  return [merge = std::move(merge)](std::string_view key, std::span<const std::string_view> values) {
-    std::string merged = merge(key, values);
-    if (merged.size() > kMaxTombstoneBytes) return merged;
-    for (const std::string_view value : values) {
-      if (value.size() > kMaxTombstoneBytes) erased_byte_count += value.size();
-    }
-    return merged;
-  };
+  return
+      [merge = std::move(merge)](std::string_view key, std::span<const std::string_view> values) {
+        std::string merged = merge(key, values);
+        if (merged.size() > kMaxTombstoneBytes) return merged;
+        for (const std::string_view value : values) {
+          if (value.size() > kMaxTombstoneBytes) erased_byte_count += value.size();
+        }
+        return merged;
+      };
 }
 
 class DatabaseReader final : public KeyValueStore::Reader {

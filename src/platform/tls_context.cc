@@ -28,7 +28,8 @@ Result<void> load_pem_file(const std::filesystem::path& path, Function load) {
 
 using Verification = std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)>;
 
-// Verifies the own certificate of context. The result holds the chain that was found, and any error.
+// Verifies the own certificate of context. The result holds the chain that was found, and any
+// error.
 Verification verify_chain(SSL_CTX* context) {
   STACK_OF(X509)* chain = nullptr;
   SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));

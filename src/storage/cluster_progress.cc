@@ -26,14 +26,16 @@ void ClusterProgress::handle_membership_change() {
 
 void ClusterProgress::handle(NodeId sender, const Heartbeat& heartbeat) {
   WriterReport& report = writers_[sender];
-  report = {.oldest_snapshot = heartbeat.oldest_snapshot,
-            .tick = context_.get_tick_count(),
-            .relayed_count = context_.get_router().find_relay(sender) ? report.relayed_count + 1 : 0};
+  report = {
+      .oldest_snapshot = heartbeat.oldest_snapshot,
+      .tick = context_.get_tick_count(),
+      .relayed_count = context_.get_router().find_relay(sender) ? report.relayed_count + 1 : 0};
 }
 
 std::optional<NodeId> ClusterProgress::find_unlinked_writer() const {
   for (const auto& [node, report] : writers_) {
-    if (report.relayed_count > kMaxRelayedHeartbeatCount && context_.get_router().find_relay(node)) {
+    if (report.relayed_count > kMaxRelayedHeartbeatCount &&
+        context_.get_router().find_relay(node)) {
       return node;
     }
   }

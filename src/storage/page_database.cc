@@ -258,7 +258,8 @@ void PageDatabase::write_checkpoint(std::shared_ptr<const RedoBuffer> redo,
   const bool fills_gap =
       std::ranges::count(unlisted_runs_, kCheckpointCounterPage, &VersionRun::page) > 0;
   auto fill = [redo = std::move(redo), checkpoint, runs = std::exchange(unlisted_runs_, {})](
-                  KeyValueStore::Batch& batch, DirectoryCache& cache, VersionRun batch_number) mutable {
+                  KeyValueStore::Batch& batch, DirectoryCache& cache,
+                  VersionRun batch_number) mutable {
     runs.push_back(batch_number);
     batch.put(kCheckpointKey, encode_checkpoint(checkpoint));
     write_redo(batch, cache, *redo, std::move(runs));
@@ -274,7 +275,8 @@ void PageDatabase::write_checkpoint(std::shared_ptr<const RedoBuffer> redo,
 }
 
 void PageDatabase::import_pages(std::vector<CopiedPage> pages, Completion<void> completion) {
-  auto fill = [pages = std::move(pages)](KeyValueStore::Batch& batch, DirectoryCache& cache, VersionRun batch_number) {
+  auto fill = [pages = std::move(pages)](KeyValueStore::Batch& batch, DirectoryCache& cache,
+                                         VersionRun batch_number) {
     VersionRuns runs = {batch_number};
     for (const auto& [page, history] : pages) {
       append_history_runs(page, history, runs);
@@ -356,11 +358,11 @@ void PageDatabase::scan_rollback(PageId first_page, std::size_t byte_limit, cons
 void PageDatabase::roll_back_pages(PageId first_page, std::size_t byte_limit, const Snapshot& kept,
                                    Completion<std::optional<PageId>> completion) {
   if (first_page == PageId::kNone) rollback_reopen_count_ = reopen_count_;
-  auto finish_step = [this, completion = std::move(completion)](
-                         Result<std::optional<PageId>> next_page) mutable {
-    next_page && !*next_page ? finish_rollback(std::move(completion))
-                             : completion(std::move(next_page));
-  };
+  auto finish_step =
+      [this, completion = std::move(completion)](Result<std::optional<PageId>> next_page) mutable {
+        next_page && !*next_page ? finish_rollback(std::move(completion))
+                                 : completion(std::move(next_page));
+      };
   auto write = [this, completion = std::move(finish_step)](Result<RollbackScan> scan) mutable {
     if (!scan || scan->values.empty()) {
       completion(scan.map([](const RollbackScan& unchanged) { return unchanged.next_page; }));

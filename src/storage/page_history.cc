@@ -77,10 +77,10 @@ Result<MaterializedPage> build_page(Revisions revisions, Chain chain) {
 }
 
 void append_image(const PageRevision& revision, std::string_view image, std::string& history) {
-  encode_to(history, PageRevision{.version = revision.version,
-                                  .origin = revision.origin,
-                                  .is_image = true,
-                                  .redo = image});
+  encode_to(
+      history,
+      PageRevision{
+          .version = revision.version, .origin = revision.origin, .is_image = true, .redo = image});
 }
 
 void append_revisions(Revisions revisions, std::string& history) {
@@ -106,8 +106,8 @@ struct IndexRange {
   std::size_t end = 0;
 };
 
-// Returns the series of revisions of which only the last can be read, in ascending order. A snapshot
-// also needs the successor of its version (S7).
+// Returns the series of revisions of which only the last can be read, in ascending order. A
+// snapshot also needs the successor of its version (S7).
 std::vector<IndexRange> find_unread_series(Revisions revisions, const RetainedSnapshots& retained) {
   std::size_t next_index = count_included(revisions, retained.horizon) + 1;
   const std::size_t recent_count = count_included(revisions, retained.recent);

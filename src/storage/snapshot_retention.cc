@@ -1,5 +1,7 @@
 #include "storage/snapshot_retention.h"
 
+#include <bitset>
+
 #include "storage/checkpoint.h"
 
 namespace quorate {
@@ -30,7 +32,7 @@ void SnapshotRetention::handle(const Heartbeat& heartbeat) {
 }
 
 void SnapshotRetention::handle(const SnapshotHold& hold) {
-  WriterState& known = writers_.try_emplace(hold.slot, WriterState{hold}).first->second;
+  WriterState& known = writers_.try_emplace(hold.slot, WriterState{.hold = hold}).first->second;
   if (hold.age_ticks == 0) {
     // A writer without a quorum sends these too, so they do not count as heartbeats.
     known.hold.snapshot = hold.snapshot;
@@ -51,7 +53,7 @@ void SnapshotRetention::record_targets(const SyncTargets& targets) {
 }
 
 void SnapshotRetention::tick() {
-  SlotSet member_slots;
+  std::bitset<kSlotCount> member_slots;
   for (const Member& member : context_.get_placement().get_membership().members) {
     if (const std::optional<Slot> slot = member.info.slot) {
       member_slots.set(*slot);

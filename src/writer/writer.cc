@@ -14,7 +14,8 @@ constexpr Duration kMaxStaleness = std::chrono::seconds(1);
 constexpr Duration kLongSnapshotAge = std::chrono::seconds(1);
 // An attempt does not expect a vote from a node that has been silent for longer.
 constexpr std::uint64_t kSilentReplicaTicks = 150;
-// A longer list of snapshots is sent less often, but at least every kMaxHoldHeartbeatCount heartbeats.
+// A longer list of snapshots is sent less often, but at least every kMaxHoldHeartbeatCount
+// heartbeats.
 constexpr std::size_t kListedSnapshotsPerHeartbeat = 256;
 constexpr std::size_t kMaxHoldHeartbeatCount = 20;
 

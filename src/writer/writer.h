@@ -69,7 +69,8 @@ class Writer final : private MessageReceiver,
   [[nodiscard]] LogApplier& get_applier() { return require_lock(&applier_); }
   [[nodiscard]] const LogApplier& get_applier() const { return require_lock(&applier_); }
 
-  // Returns the applied snapshot, which then stays readable for as long as any earlier one is in use.
+  // Returns the applied snapshot, which then stays readable for as long as any earlier one is in
+  // use.
   Result<Snapshot> pin_applied_snapshot();
 
   // These need no lock.

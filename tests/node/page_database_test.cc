@@ -46,7 +46,8 @@ class PageDatabaseTest : public testing::Test {
     const std::string redo = encode(PageOperation(FormatPage()));
     std::vector<CopiedPage> pages;
     for (std::uint64_t page = 1; page <= kPageCount; ++page) {
-      pages.push_back({PageId{page}, encode(PageRevision{version, {.index = version}, false, redo})});
+      pages.push_back(
+          {PageId{page}, encode(PageRevision{version, {.index = version}, false, redo})});
     }
     ASSERT_TRUE(is_success(await_completion<void>(loop_, [&](Completion<void> completion) {
       database_->import_pages(std::move(pages), std::move(completion));
@@ -72,9 +73,12 @@ class PageDatabaseTest : public testing::Test {
   }
 
   Result<PageVersion> read_newest_version(PageId page) {
-    return await_completion<MaterializedPage>(loop_, [&](auto completion) {
-             database_->read_page(page, {{100}}, "", std::move(completion));
-           }).map([](const MaterializedPage& newest) { return newest.version; });
+    return await_completion<MaterializedPage>(loop_,
+                                              [&](auto completion) {
+                                                database_->read_page(page, {{100}}, "",
+                                                                     std::move(completion));
+                                              })
+        .map([](const MaterializedPage& newest) { return newest.version; });
   }
 
   // Reads every page, and waits for the salvage of any damaged file.

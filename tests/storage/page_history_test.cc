@@ -118,10 +118,11 @@ TEST(PageHistoryTest, CompactionOfRevisionsInAnyOrderKeepsEveryRetainedVersion) 
       history = compact_histories({&stored, 1}, retained);
     }
     for (LogIndex index = 0; index <= kVersionCount; ++index) {
-      const bool is_retained = index == retained.horizon[0] || index >= retained.recent[0] ||
-                               std::ranges::any_of(retained.pinned, [&](const SnapshotRange& range) {
-                                 return range.first[0] <= index && index <= range.last[0];
-                               });
+      const bool is_retained =
+          index == retained.horizon[0] || index >= retained.recent[0] ||
+          std::ranges::any_of(retained.pinned, [&](const SnapshotRange& range) {
+            return range.first[0] <= index && index <= range.last[0];
+          });
       const Result<std::size_t> count = count_entries(history, index);
       ASSERT_TRUE(count ? *count == index
                         : !is_retained && count.error()->code == ErrorCode::kSnapshotTooOld)

@@ -31,7 +31,8 @@ Result<PinnedSnapshot> pin_snapshot(const ClusterConfig& config, const NodeConfi
       TRY(client::Connection::open(format_dsn(config, {&writer, 1}), kCallTimeout));
   TRY(apply_maintenance_settings(connection));
   TRY(connection.execute("BEGIN READ ONLY; SELECT count(*) FROM pg_tables"));
-  const NodeReport report = TRY(TRY(call_nodes(config, {{writer, {.pins_snapshot = true}}}, kCallTimeout)).front());
+  const NodeReport report =
+      TRY(TRY(call_nodes(config, {{writer, {.pins_snapshot = true}}}, kCallTimeout)).front());
   return PinnedSnapshot{std::move(connection), report.applied};
 }
 
