@@ -18,13 +18,18 @@ A page version and its directory entry are in one batch, so both vanished.
 Each checkpoint also lists its number in the directory. A gap in those numbers, when the store opens, makes
 every page damaged until peers have supplied it.
 
-The silent loss of a file with copied pages, or of two files that hold a page and its directory entry after a
-compaction, is still found only by the background comparison.
+The first fix numbered only checkpoints, so the loss of a file with copied pages still went unnoticed. Every
+batch now has a number, except a restore's batch of pages, whose directory entries are in another. Batches are
+written one at a time, so that a failed one leaves no gap.
+
+A file that a compaction wrote cannot vanish in this way: without its manifest record, RocksDB misses the
+input files and reports that.
 
 ## Cost
 
-One more key in each checkpoint.
+One more key in each batch.
 
 ## Test
 
-`tests/regressions/outdated_replica_loses_acknowledged_write.py`.
+`tests/regressions/outdated_replica_loses_acknowledged_write.py` and
+`PageDatabaseTest.SilentLossOfAnImportedFileIsDamage`.

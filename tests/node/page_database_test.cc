@@ -72,15 +72,6 @@ class PageDatabaseTest : public testing::Test {
     }
   }
 
-  Result<PageVersion> read_newest_version(PageId page) {
-    return await_completion<MaterializedPage>(loop_,
-                                              [&](auto completion) {
-                                                database_->read_page(page, {{100}}, "",
-                                                                     std::move(completion));
-                                              })
-        .map([](const MaterializedPage& newest) { return newest.version; });
-  }
-
   // Reads every page, and waits for the salvage of any damaged file.
   LogIndex find_last_origin() {
     while (true) {
@@ -123,7 +114,7 @@ TEST_F(PageDatabaseTest, SilentLossOfAnImportedFileIsDamage) {
       is_success(replace_file(manifest, contents.erase(begin_offset, end_offset - begin_offset))));
 
   restart_database();
-  EXPECT_EQ(get_result_sqlstate(read_newest_version(kPage)), "XX001");
+  EXPECT_TRUE(database_->get_damage().find_first({kPage, kPage}));
 }
 
 TEST_F(PageDatabaseTest, SalvageAfterARollbackRestoresNoDiscardedVersion) {

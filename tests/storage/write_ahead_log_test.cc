@@ -151,7 +151,7 @@ TEST_F(WriteAheadLogTest, UnreadableFileIsAGapAndIsRemovedBeforeAnyWrite) {
 
 TEST_F(WriteAheadLogTest, RemovalOfAnUnreadableFileIsAnUnfinishedWriteUntilItSucceeds) {
   for (const bool is_read_only : {false, true}) {
-    disk_.unreadable_name = disk_.names.back();
+    disk_.unreadable_name = disk_.names.front();
     disk_.is_read_only = is_read_only;
     ASSERT_TRUE(replay_letters().ends_with('?'));
     wal_->resume_writes();

@@ -1,6 +1,7 @@
 #include <array>
 
 #include "tests/simulation/faults/fault_kinds.h"
+#include "tests/simulation/faults/wal_layout.h"
 
 namespace quorate::simulation {
 namespace {
@@ -9,7 +10,7 @@ void corrupt_file(DeviceImage& image, Random& random) {
   if (image.files.empty()) return;
   const auto file = image.files.find(random.draw_element(image.files).first);
   std::string& contents = file->second;
-  const std::size_t used_bytes = contents.find_last_not_of('\0') + 1;
+  const std::size_t used_bytes = measure_wal_frames(contents);
   if (used_bytes == 0 || random.draw_bool(0.1)) {
     image.files.erase(file);
   } else if (random.draw_bool(0.2)) {

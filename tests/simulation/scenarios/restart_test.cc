@@ -1,5 +1,6 @@
 // Restarts with fewer than three active peers (R4).
 
+#include "tests/simulation/faults/wal_layout.h"
 #include "tests/simulation/scenarios/log_scenario.h"
 
 namespace quorate::simulation {
@@ -92,7 +93,7 @@ TEST_F(RestartTest, WalWithAFlippedBitIsNotIntact) {
   const DeviceImages intact_image = save_images({damaged.front()});
   for (const NodeId node : damaged) {
     std::string& file = get_cluster().get_device(node).image.files.begin()->second;
-    file.at((file.size() / kDiskBlockBytes - 4) * kDiskBlockBytes + 40) ^= 1;
+    file.at(measure_wal_frames(file) - 4 * kDiskBlockBytes + 40) ^= 1;
   }
   restart(get_cluster().get_storage_nodes());
   restart({kWriterA});
@@ -106,7 +107,6 @@ TEST_F(RestartTest, WalWithAFlippedBitIsNotIntact) {
   EXPECT_EQ(read_number(kWriterA, kX), 5);
 }
 
-// Such damage looks like a torn write, so the disks count as intact although they are rolled back.
 TEST_F(RestartTest, DamageInTheLastFramesOfThreeWalsLosesNothing) {
   const std::vector<RuleId> rules = commit_on_four_replicas();
   crash(get_cluster().get_all_nodes());
@@ -114,7 +114,7 @@ TEST_F(RestartTest, DamageInTheLastFramesOfThreeWalsLosesNothing) {
   remove_rules(rules);
   for (const NodeId node : select_storage({0, 1, 2})) {
     std::string& file = get_cluster().get_device(node).image.files.begin()->second;
-    file.at(file.size() - kDiskBlockBytes + 40) ^= 1;
+    file.at(measure_wal_frames(file) - kDiskBlockBytes + 40) ^= 1;
   }
   restart(get_other_storage({get_storage_id(3)}));
   restart({kWriterB});
