@@ -29,7 +29,11 @@ SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sin
   rows_per_scan_step = options.rows_per_scan_step.value_or(rows_per_scan_step);
   max_locked_leaf_count = options.max_locked_leaf_count.value_or(max_locked_leaf_count);
   writer_slot = shared.transaction_manager.get_writer_epoch().slot;
-  evaluation.read_clock = [this] { return read_clock(); };
+  evaluation.read_clock = [this] {
+    // The time must follow those of the transactions to which this one loses.
+    if (transaction != nullptr) transaction->enforce_leaf_conflicts();
+    return read_clock();
+  };
   evaluation.random = {.seed_high = shared.loop.generate_random(),
                        .seed_low = shared.loop.generate_random()};
   evaluation.object_names = &name_resolver_;
