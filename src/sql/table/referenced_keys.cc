@@ -34,4 +34,21 @@ Result<void> lock_referenced_keys(StatementContext& context, const TableSchema& 
   return {};
 }
 
+bool locks_other_keys(const TableSchema& table, const IndexSchema& index,
+                      std::span<const ForeignKeyReference> references,
+                      std::span<const Value> old_row, std::span<const Value> new_row) {
+  const auto uses_index = [&](const ForeignKeyReference& reference) {
+    return reference.foreign_key->parent_index_id == index.id;
+  };
+  if (!index.is_unique() || index.has_expressions() ||
+      std::ranges::all_of(references, uses_index)) {
+    return false;
+  }
+  std::string old_key;
+  std::string new_key;
+  encode_key_columns(table, index, old_row, old_key);
+  encode_key_columns(table, index, new_row, new_key);
+  return old_key != new_key;
+}
+
 }  // namespace quorate

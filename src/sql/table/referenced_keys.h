@@ -15,4 +15,10 @@ Result<void> invalidate_key_checks(StatementContext& context, const IndexSchema&
 Result<void> lock_referenced_keys(StatementContext& context, const TableSchema& table,
                                   std::string_view row_key);
 
+// Returns whether an update from old_row to new_row locks, as FOR UPDATE does, the referenced keys
+// of other indexes than index. It does if it changes a key that a foreign key could reference.
+[[nodiscard]] bool locks_other_keys(const TableSchema& table, const IndexSchema& index,
+                                    std::span<const ForeignKeyReference> references,
+                                    std::span<const Value> old_row, std::span<const Value> new_row);
+
 }  // namespace quorate

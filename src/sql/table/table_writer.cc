@@ -9,6 +9,7 @@
 #include "sql/table/index_key.h"
 #include "sql/table/index_shards.h"
 #include "sql/table/overflow.h"
+#include "sql/table/referenced_keys.h"
 #include "sql/table/row_format.h"
 
 namespace quorate {
@@ -187,6 +188,11 @@ Result<void> TableWriter::update_row(StatementContext& context, StoredRow old_ro
     return {};
   }
 
+  if (std::ranges::any_of(table_->indexes, [&](const IndexSchema& index) {
+        return locks_other_keys(*table_, index, referencing_keys_, old_values_, new_values_);
+      })) {
+    TRY(lock_referenced_keys(context, *table_, row_key_));
+  }
   context.foreign_key_events.set_updater(this);
   const absl::Cleanup reset_updater = [&] { context.foreign_key_events.set_updater(nullptr); };
   TRY(record_parent_change(context, referencing_keys_, old_values_, new_values_));

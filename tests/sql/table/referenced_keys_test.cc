@@ -42,6 +42,14 @@ TEST_P(ReferencedKeysTest, OpenChildLosesToTheReplacementOfItsParent) {
   }
 }
 
+TEST_P(ReferencedKeysTest, OpenChildLosesToAChangeOfAnotherUniqueColumn) {
+  const std::string_view other_column = GetParam() == "id" ? "code" : "id";
+  constexpr std::string_view kUpdate = "UPDATE account SET {0} = {1} WHERE {0} = 1";
+  EXPECT_THAT(commit_child_after(fmt::format(kUpdate, other_column, 1)), has_responses("COMMIT"));
+  EXPECT_THAT(commit_child_after(fmt::format(kUpdate, other_column, 9)),
+              has_responses("ERROR 40001"));
+}
+
 TEST_P(ReferencedKeysTest, OpenChildCommitsWherePostgresWouldBlockNobody) {
   for (const std::string_view sql :
        {"SELECT FROM account WHERE id = 1 FOR NO KEY UPDATE", "UPDATE account SET balance = 5",
