@@ -8,6 +8,8 @@ constexpr Duration kTimeSlice = std::chrono::microseconds(500);
 constexpr Duration kAvailabilityTimeout = std::chrono::seconds(2);
 // Enough for one election and sync_logs round after a pause of this process.
 constexpr std::uint64_t kMinWaitTicks = 10;
+// The process exits 5 s after SIGTERM, and must have reported an unknown outcome by then.
+constexpr Duration kShutdownTimeout = std::chrono::seconds(4);
 
 Failure make_unavailable_error() {
   return make_error(ErrorCode::kUnavailable,
@@ -18,6 +20,11 @@ Failure make_unavailable_error() {
 
 void ClientFiber::set_interrupt(std::optional<Error> error) {
   const MonitorScope lock = writer_.acquire_lock();
+  if (!error) {
+    shutdown_deadline_.reset();
+  } else if ((*error)->code == ErrorCode::kAdminShutdown && !shutdown_deadline_) {
+    shutdown_deadline_ = writer_.get_context().get_time() + kShutdownTimeout;
+  }
   interrupt_ = std::move(error);
   waiter_->notify();
 }

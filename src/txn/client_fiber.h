@@ -38,6 +38,17 @@ class ClientFiber {
     return get_interrupt();
   }
 
+  // Like wait_until, but also returns shortly before the process exits after kAdminShutdown.
+  template <typename Predicate>
+  void wait_with_shutdown_timeout(WaitList& event, Predicate is_satisfied) {
+    wait_until(event, [&] { return shutdown_deadline_ || is_satisfied(); });
+    if (is_satisfied()) return;
+    event.add(waiter_);
+    wait_until(writer_.get_progress_waiters(), [&, deadline = shutdown_deadline_] {
+      return is_satisfied() || writer_.get_context().get_time() >= deadline;
+    });
+  }
+
   // Suspends until event is notified or the runner is interrupted. If is_finished then holds,
   // returns true without the writer's lock.
   template <typename Predicate>
@@ -77,6 +88,8 @@ class ClientFiber {
   Writer& writer_;
   WaiterRef waiter_ = std::make_shared<Waiter>();
   std::optional<Error> interrupt_;
+  // Set by the first kAdminShutdown, and kept by later interrupts.
+  std::optional<MonotonicTime> shutdown_deadline_;
   std::uint32_t call_count_ = 0;
   std::optional<MonotonicTime> slice_end_;
 };

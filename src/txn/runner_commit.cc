@@ -15,8 +15,6 @@ using std::chrono_literals::operator""ms;
 constexpr Priority kCascadeSeniority = Duration(250ms).count() * kSlotCount;
 constexpr Duration kSchemaChangeTimeout = 15'000ms;
 constexpr std::uint64_t kInterruptDelayTicks = 5;
-// The process exits 5 s after SIGTERM, and must have reported an unknown outcome by then.
-constexpr std::uint64_t kShutdownDelayTicks = 200;
 
 Failure make_unknown_outcome_error(std::string_view cause) {
   return make_error(ErrorCode::kOutcomeUnknown, "the outcome of the commit is unknown: {}", cause);
@@ -95,6 +93,9 @@ Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, RetryState& re
     if (attempt->is_aborted()) {
       return Outcome{.kind = kAborted, .write_set = attempt, .reason = attempt->get_abort_reason()};
     }
+    // Only an attempt without writes can commit ahead of a predecessor, so a failure is truthful.
+    CHECK(attempt->get_log_index() == 0 || std::ranges::all_of(predecessors, &Attempt::is_committed),
+          "the entry of attempt {} was applied before a predecessor", attempt->get_sequence());
     if (!TRY(wait_for_predecessors(predecessors))) {
       return Outcome{.kind = kAborted,
                      .write_set = attempt,
@@ -117,11 +118,7 @@ Result<void> Runner::wait_for_commit(const Attempt& attempt) {
     writer_.get_pipeline().abort_attempt(attempt, AbortCause::kInterrupted);
     return interrupt;
   }
-  if (!interrupt && interrupt.error()->code == ErrorCode::kAdminShutdown) {
-    fiber_.wait_for_outcome(attempt, kShutdownDelayTicks);
-  } else {
-    fiber_.wait_until(attempt.get_waiters(), has_result);
-  }
+  fiber_.wait_with_shutdown_timeout(attempt.get_waiters(), has_result);
   if (attempt.is_committed() || attempt.is_aborted()) {
     return {};
   }
@@ -130,7 +127,7 @@ Result<void> Runner::wait_for_commit(const Attempt& attempt) {
 
 Result<bool> Runner::wait_for_predecessors(std::span<const AttemptRef> predecessors) {
   for (const AttemptRef& predecessor : predecessors) {
-    fiber_.wait_until(predecessor->get_waiters(), [&] { return predecessor->has_result(); });
+    fiber_.wait_with_shutdown_timeout(predecessor->get_waiters(), [&] { return predecessor->has_result(); });
     if (predecessor->is_aborted()) return false;
     if (!predecessor->is_committed()) {
       return make_error(ErrorCode::kUnavailable, "this writer's log has no quorum");
@@ -149,7 +146,7 @@ Result<void> Runner::wait_for_schema_change(const Attempt& attempt) {
                {.slot = writer_.get_slot(), .index = attempt.get_log_index()}, start_time);
   };
   const MonotonicTime deadline = start_time + kSchemaChangeTimeout;
-  fiber_.wait_until(writer_.get_progress_waiters(), [&] {
+  fiber_.wait_with_shutdown_timeout(writer_.get_progress_waiters(), [&] {
     return is_acknowledged() || writer_.get_context().get_time() > deadline;
   });
   if (is_acknowledged()) return {};
