@@ -37,7 +37,7 @@ class RowBuffer::OverlayCursor final : public Cursor {
   OverlayCursor(const RowBuffer& buffer, std::unique_ptr<Cursor> stored, KeyRange range,
                 ScanDirection direction, const Write& first_write)
       : buffer_(buffer),
-        write_count_(buffer.get_write_count()),
+        write_count_(buffer.get_visible_count()),
         stored_(std::move(stored)),
         range_(std::move(range)),
         direction_(direction),
@@ -113,7 +113,11 @@ void RowBuffer::index_write(Write& write) const {
 const RowBuffer::Write* RowBuffer::find_write(TreeId tree, std::string_view key) const {
   index_tree(tree);
   const auto entry = last_writes_.find({tree, key});
-  return entry == last_writes_.end() ? nullptr : entry->second;
+  const Write* write = entry == last_writes_.end() ? nullptr : entry->second;
+  while (write != nullptr && write->index >= get_visible_count()) {
+    write = write->previous;
+  }
+  return write;
 }
 
 std::vector<const RowBuffer::Write*> RowBuffer::list_last_writes() const {
@@ -202,7 +206,7 @@ const RowBuffer::Write* RowBuffer::find_first_write(TreeId tree, const KeyRange&
 std::unique_ptr<Cursor> RowBuffer::overlay_cursor(std::unique_ptr<Cursor> cursor, TreeId tree,
                                                   const KeyRange& range,
                                                   ScanDirection direction) const {
-  const Write* const first_write = find_first_write(tree, range, direction, writes_.size());
+  const Write* const first_write = find_first_write(tree, range, direction, get_visible_count());
   if (first_write == nullptr) return cursor;
   return std::make_unique<OverlayCursor>(*this, std::move(cursor), range, direction, *first_write);
 }

@@ -46,6 +46,12 @@ class RowBuffer {
 
   void add_write(TreeId tree, std::string_view key, std::optional<std::string_view> value);
 
+  // Makes find_write and overlay_cursor ignore all but the first write_count writes, if it is set.
+  void limit_visible_writes(std::optional<std::size_t> write_count) {
+    visible_write_limit_ = write_count;
+  }
+  [[nodiscard]] bool has_hidden_writes() const { return get_visible_count() < writes_.size(); }
+
   // Keeps the first write_count writes.
   void roll_back_to(std::size_t write_count);
 
@@ -62,6 +68,10 @@ class RowBuffer {
                                               ScanDirection direction,
                                               std::size_t write_count) const;
 
+  [[nodiscard]] std::size_t get_visible_count() const {
+    return visible_write_limit_.value_or(writes_.size());
+  }
+
   // Call before each search of last_writes_.
   void index_tree(TreeId tree) const;
   void index_write(Write& write) const;
@@ -75,6 +85,7 @@ class RowBuffer {
   // The writes of the other trees, in write order.
   mutable std::vector<Write*> unindexed_writes_;
   std::size_t bytes_ = 0;
+  std::optional<std::size_t> visible_write_limit_;
 };
 
 }  // namespace quorate

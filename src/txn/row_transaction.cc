@@ -384,6 +384,10 @@ Result<void> RowTransaction::confirm_and_drop_reads() {
 Result<void> RowTransaction::stop_buffering() {
   reads_.end_read();
   if (!is_buffering_) return {};
+  if (writes_.has_hidden_writes()) {
+    return make_error(ErrorCode::kProgramLimitExceeded,
+                      "the transaction is too large to hide its later writes from a portal");
+  }
   Result<void> result = move_to_pages();
   is_buffering_ = !result;
   if (!result) pages_->discard_writes();

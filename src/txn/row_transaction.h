@@ -46,6 +46,12 @@ class RowTransaction final : public Transaction {
   }
   void enforce_leaf_conflicts() override { options_.is_replayed = false; }
   Result<bool> may_have_written(TreeId tree, std::string_view key) override;
+  [[nodiscard]] std::optional<std::size_t> get_write_count() const override {
+    return is_buffering_ ? std::optional(writes_.get_write_count()) : std::nullopt;
+  }
+  void limit_visible_writes(std::optional<std::size_t> write_count) override {
+    writes_.limit_visible_writes(write_count);
+  }
   Result<TreeId> create_tree() override;
   Result<void> verify_tree(TreeId tree) override { return pages_->verify_tree(tree); }
   Result<TreeId> salvage_tree(TreeId tree) override;

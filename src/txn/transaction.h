@@ -130,6 +130,12 @@ class Transaction {
   // Returns false only if a read of key gives the value of the snapshot.
   virtual Result<bool> may_have_written(TreeId /*tree*/, std::string_view /*key*/) { return true; }
 
+  // Returns the number of writes so far, or nullopt if limit_visible_writes is not supported.
+  [[nodiscard]] virtual std::optional<std::size_t> get_write_count() const { return std::nullopt; }
+  // Makes reads see only the first write_count writes, until called with nullopt. Requires that
+  // get_write_count returns a value, and that nothing is written meanwhile.
+  virtual void limit_visible_writes(std::optional<std::size_t> /*write_count*/) {}
+
   virtual Result<TreeId> create_tree() = 0;
 
   // Fails with kDataCorrupted if the links between the pages of tree are inconsistent. The commit

@@ -34,7 +34,8 @@ Result<void> Batch::execute() {
     }
     begin = segment.end;
   }
-  return commit_implicit_transaction();
+  TRY(commit_implicit_transaction());
+  return session_.transactions.bound_cursor_snapshot();
 }
 
 StatementEffect Batch::get_effect(const ParsedStatement& statement) const {
@@ -50,14 +51,24 @@ StatementEffect Batch::get_effect(const ParsedStatement& statement) const {
 
 Result<void> Batch::plan_unprepared_query(Portal& portal) {
   if (session_.context.is_one_shot() || !portal.statement->get_parsed().is_query()) return {};
-  session_.timer.start(session_.context.settings.get_values().statement_timeout);
+  start_statement_timer();
   return session_.executor.plan_portal(portal);
 }
 
+void Batch::start_statement_timer() {
+  if (is_reexecuting_) return;
+  session_.timer.start(session_.context.settings.get_values().statement_timeout);
+}
+
+Result<bool> Batch::try_defer_portal(Portal& portal) {
+  start_statement_timer();
+  return session_.executor.try_defer_portal(portal);
+}
+
 Result<void> Batch::start_portal(Portal& portal) {
-  if (!is_reexecuting_) {
-    session_.timer.start(session_.context.settings.get_values().statement_timeout);
-  }
+  start_statement_timer();
+  TransactionState& state = session_.context.transaction_state;
+  state.has_other_statement |= std::exchange(state.has_statement, true) || (!portal.commits_at_sync && step_count_ > 1);
   return session_.executor.start_portal(portal, is_standalone_);
 }
 
@@ -122,7 +133,9 @@ Result<void> Batch::execute_steps(std::size_t begin, std::size_t end) {
 Result<void> Batch::execute_one_shot(std::size_t begin, std::size_t end) {
   ResultSink& sink = session_.context.sink;
   const PreparedStatementSet initial_statements = session_.statements;
+  const std::int64_t initial_timestamp = session_.context.evaluation.statement_timestamp;
   const auto discard_execution = [&] {
+    session_.context.evaluation.statement_timestamp = initial_timestamp;
     sink.discard_withheld_output();
     session_.statements = initial_statements;
     if (SessionLocks* locks = session_.context.find_locks()) locks->discard_execution();
@@ -132,7 +145,7 @@ Result<void> Batch::execute_one_shot(std::size_t begin, std::size_t end) {
   bool has_executed = false;
 
   // The timeout also covers the wait for a first execution, and is not restarted by later ones.
-  session_.timer.start(session_.context.settings.get_values().statement_timeout);
+  start_statement_timer();
   sink.begin_withholding();
   Result<void> result = session_.transactions.run_one_shot([&] {
     is_reexecuting_ = std::exchange(has_executed, true);

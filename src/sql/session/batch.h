@@ -36,6 +36,9 @@ class Batch {
   // schema change since its preparation may then change them.
   Result<void> plan_unprepared_query(Portal& portal);
 
+  // See StatementExecutor::try_defer_portal.
+  Result<bool> try_defer_portal(Portal& portal);
+
   // Starts portal under the statement timeout.
   Result<void> start_portal(Portal& portal);
 
@@ -60,6 +63,7 @@ class Batch {
     bool has_only_queries = false;
   };
 
+  void start_statement_timer();
   Segment find_segment(std::size_t begin);
   Result<void> execute_steps(std::size_t begin, std::size_t end);
   Result<void> execute_one_shot(std::size_t begin, std::size_t end);

@@ -151,7 +151,8 @@ class ExtendedQuery final : public Batch {
       return result;
     }
     if (must_start_at_bind(*portal->statement, request.portal_name)) {
-      TRY(locate_failure(start_portal(*portal), *portal->statement->get_parsed().get_source()));
+      TRY(locate_failure(start_at_bind(*portal, request.portal_name),
+                         *portal->statement->get_parsed().get_source()));
     } else if (follows_unnamed_parse_ && request.statement_name.empty() &&
                request.portal_name.empty() && is_executed_next("")) {
       TRY(locate_failure(plan_unprepared_query(*portal),
@@ -175,6 +176,18 @@ class ExtendedQuery final : public Batch {
                                         std::string_view portal_name) const {
     return !is_executed_next(portal_name) && statement.get_parsed().is_query() &&
            !statement.get_latest_plan()->is_modifying;
+  }
+
+  Result<void> start_at_bind(Portal& portal, std::string_view portal_name) {
+    const auto executes_portal = [&](const Request& request) {
+      const auto* execute = std::get_if<ExecuteRequest>(&request);
+      return execute != nullptr && execute->portal_name == portal_name;
+    };
+    // A one-shot transaction cannot hide its writes from a deferred query.
+    const bool may_defer =
+        !context_.is_one_shot() || std::ranges::none_of(later_requests_, executes_portal);
+    if (may_defer && TRY(try_defer_portal(portal))) return {};
+    return start_portal(portal);
   }
 
   Result<void> execute_request(const DescribeRequest& request) {
@@ -227,6 +240,7 @@ class ExtendedQuery final : public Batch {
                                          portal->tag->get_count(row_count));
       }
     }
+    if (!later_requests_.empty()) context_.evaluation.statement_timestamp = context_.read_clock();
     return {};
   }
 

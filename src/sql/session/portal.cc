@@ -1,5 +1,7 @@
 #include "sql/session/portal.h"
 
+#include <algorithm>
+
 namespace quorate {
 
 Result<std::shared_ptr<Portal>> PortalSet::create_portal(
@@ -11,6 +13,7 @@ Result<std::shared_ptr<Portal>> PortalSet::create_portal(
     unnamed_.result_formats.clear();
     unnamed_.commits_at_sync = false;
     unnamed_.plan.reset();
+    unnamed_.deferred_start.reset();
     unnamed_.tag.reset();
     unnamed_.columns.reset();
     has_unnamed_ = true;
@@ -50,14 +53,26 @@ void PortalSet::close_named_portals() {
 }
 
 Result<void> PortalSet::buffer_running_portals() {
+  const auto buffer_portal = [](Portal& portal) {
+    if (portal.deferred_start) portal.deferred_start->needs_buffering = true;
+    return portal.rows.buffer_remaining_rows();
+  };
   for (const auto& [name, portal] : named_) {
-    TRY(portal->rows.buffer_remaining_rows());
+    TRY(buffer_portal(*portal));
   }
-  return unnamed_.rows.buffer_remaining_rows();
+  return buffer_portal(unnamed_);
+}
+
+bool PortalSet::has_unfinished_query() const {
+  const auto is_unfinished = [](const Portal& portal) {
+    return portal.rows.is_running() || portal.deferred_start;
+  };
+  return (has_unnamed_ && is_unfinished(unnamed_)) ||
+         std::ranges::any_of(named_, [&](const auto& entry) { return is_unfinished(*entry.second); });
 }
 
 void PortalSet::close_running_portals() {
-  if (unnamed_.rows.is_running() || unnamed_.plan) close_portal("");
+  if (unnamed_.rows.is_running() || (unnamed_.plan && !unnamed_.deferred_start)) close_portal("");
   std::erase_if(named_, [](const auto& entry) { return entry.second->rows.is_running(); });
 }
 

@@ -27,6 +27,14 @@ struct CommandTag {
   }
 };
 
+// The state of the transaction at the Bind of a query that runs only at its first fetch.
+struct DeferredStart {
+  // See Transaction::get_write_count.
+  std::optional<std::size_t> write_count;
+  // PortalSet::buffer_running_portals has been called since.
+  bool needs_buffering = false;
+};
+
 // A statement with its parameters, and its result once it has started. An SQL cursor is a portal.
 struct Portal {
   std::shared_ptr<PreparedStatement> statement;
@@ -40,6 +48,8 @@ struct Portal {
   std::uint64_t creation_index = 0;
   // Set, with columns, from StatementExecutor::plan_portal until the portal starts.
   std::shared_ptr<CachedPlan> plan;
+  // Set, with plan, by StatementExecutor::try_defer_portal.
+  std::optional<DeferredStart> deferred_start;
 
   // The remaining fields are set when the portal starts.
   std::optional<CommandTag> tag;
@@ -65,6 +75,9 @@ class PortalSet {
 
   // Detaches every portal from the transaction, so that none sees its later changes.
   Result<void> buffer_running_portals();
+
+  // Returns whether a later fetch can read from the transaction.
+  [[nodiscard]] bool has_unfinished_query() const;
 
   // Closes the portals that depend on the transaction.
   void close_running_portals();

@@ -9,6 +9,7 @@
 #include "base/codec.h"
 #include "runtime/time_slice.h"
 #include "sql/foreign_key/referential_actions.h"
+#include "txn/conflict_error.h"
 #include "types/wire_format.h"
 
 namespace quorate {
@@ -22,6 +23,13 @@ std::size_t count_final_locks(const plan::Node& root) {
   }
   const auto* lock = node->get_if<plan::Lock>();
   return lock == nullptr ? 0 : lock->tables.size();
+}
+
+// Returns whether a failure with code leaves the transaction usable. The SQLSTATE classes are those
+// of resources, limits and internal errors.
+bool is_query_error(ErrorCode code) {
+  const std::string error_class = get_sqlstate(code).substr(0, 2);
+  return is_data_error(code) && error_class != "53" && error_class != "54" && error_class != "XX";
 }
 
 }  // namespace
@@ -82,7 +90,8 @@ Result<void> RowStream::buffer_remaining_rows() {
   std::vector<LockedRow> locked_rows;
   context_->locked_rows = &locked_rows;
   const absl::Cleanup stop_collecting = [&] { context_->locked_rows = nullptr; };
-  while (TRY(advance_execution(execution))) {
+  Result<bool> has_row;
+  while ((has_row = advance_execution(execution)) == true) {
     for (std::size_t index = 0; index < locked_rows.size(); ++index) {
       LockedRow& row = locked_rows[index];
       const std::optional<std::string_view> value = TRY(read_stored_value(row));
@@ -96,12 +105,17 @@ Result<void> RowStream::buffer_remaining_rows() {
     TRY(check_for_interrupt());
     TRY(add_row(*context_, execution->get_row()));
   }
+  if (!has_row) {
+    if (!is_query_error(has_row.error()->code)) return Failure(std::move(has_row.error()));
+    buffered_error_ = std::move(has_row.error());
+  }
   execution_.reset();
   return {};
 }
 
 Result<void> RowStream::hold_remaining_rows() {
   TRY(buffer_remaining_rows());
+  if (buffered_error_) return Failure(*buffered_error_);
   buffered_locks_.clear();
   return {};
 }
@@ -112,6 +126,7 @@ void RowStream::close() {
   changed_row_count_ = 0;
   buffered_rows_ = std::vector<std::vector<Value>>();
   next_row_index_ = 0;
+  buffered_error_.reset();
   memory_.reset();
   buffered_locks_ = std::vector<BufferedLock>();
 }
@@ -163,6 +178,7 @@ Result<std::optional<std::span<const Value>>> RowStream::read_buffered_row() {
     const std::size_t row_index = next_row_index_++;
     if (!is_skipped) return buffered_rows_[row_index];
   }
+  if (buffered_error_) return Failure(*buffered_error_);
   return std::nullopt;
 }
 

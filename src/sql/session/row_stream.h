@@ -27,7 +27,8 @@ class RowStream {
   // Returns nullopt at the end. The row is valid until the next call.
   Result<std::optional<std::span<const Value>>> read_row();
 
-  // Reads the rest of the query into memory, so that the transaction can change.
+  // Reads the rest of the query into memory, so that the transaction can change. A failure to
+  // compute a row is returned only by the read_row for that row.
   Result<void> buffer_remaining_rows();
 
   // Like buffer_remaining_rows, for rows that stay readable after the transaction has ended.
@@ -71,6 +72,8 @@ class RowStream {
 
   std::vector<std::vector<Value>> buffered_rows_;
   std::size_t next_row_index_ = 0;
+  // The failure that follows the last of buffered_rows_.
+  std::optional<Error> buffered_error_;
   // Null until a row is buffered.
   std::unique_ptr<BufferMemory> memory_;
   // In the order of row_index.

@@ -1,5 +1,7 @@
 #include "sql/session/statement_executor.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <array>
 
 #include "base/overloaded.h"
@@ -7,6 +9,7 @@
 #include "sql/copy/replayable_input.h"
 #include "sql/foreign_key/referential_actions.h"
 #include "sql/plan/privileges.h"
+#include "sql/session/plan_properties.h"
 
 namespace quorate {
 namespace {
@@ -84,6 +87,48 @@ Result<void> StatementExecutor::plan_portal(Portal& portal) {
   return {};
 }
 
+Result<bool> StatementExecutor::try_defer_portal(Portal& portal) {
+  portal.plan = TRY(transactions_.begin_query(*portal.statement));
+  portal.columns = get_result_columns(portal.plan->plan);
+  const Plan& plan = *portal.plan->plan;
+  // A rollback to a later savepoint would release the row locks of a deferred query.
+  if (portal.plan->kind == StatementKind::kLocking || !calls_volatile_system_function(plan)) {
+    return false;
+  }
+  const std::optional<std::size_t> write_count = context_.transaction->get_write_count();
+  if ((!write_count && transactions_.is_interactive() && has_changed_input(plan)) ||
+      (transactions_.renews_snapshot() && scans_table(plan, [](const auto&) { return true; }))) {
+    return false;
+  }
+  portal.deferred_start = {.write_count = write_count};
+  return true;
+}
+
+bool StatementExecutor::has_changed_input(const Plan& plan) const {
+  return scans_table(plan, [&uses = context_.used_trees](const TableSchema& table) {
+    return uses.has_written(table) || uses.get_altered_table_ids().contains(table.id);
+  });
+}
+
+Result<CommandTag> StatementExecutor::start_deferred_query(Portal& portal, DeferredStart start) {
+  if (!start.needs_buffering) return start_query(portal.statement, portal.parameters, portal);
+  Transaction& transaction = *context_.transaction;
+  const absl::Cleanup show_all_writes = [&] { transaction.limit_visible_writes(std::nullopt); };
+  if (has_changed_input(*portal.plan->plan)) {
+    if (!transaction.get_write_count()) {
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        "the first fetch of a query with side effects after a change of its tables "
+                        "is not supported in a transaction that is large or changes the schema");
+    }
+    // In a replay, the query would see the later writes.
+    context_.transaction_state.replay_log.stop_recording();
+    transaction.limit_visible_writes(start.write_count);
+  }
+  const CommandTag tag = TRY(start_query(portal.statement, portal.parameters, portal));
+  TRY(portal.rows.buffer_remaining_rows());
+  return tag;
+}
+
 Result<void> StatementExecutor::start_portal(Portal& portal, bool is_standalone) {
   const ParsedStatement& statement = portal.statement->get_parsed();
   TRY(check_allowed(statement));
@@ -100,7 +145,10 @@ Result<void> StatementExecutor::start_portal(Portal& portal, bool is_standalone)
             return std::visit([&](const auto& body) { return this->execute_utility(body, portal); },
                               utility.body);
           },
-          [&](const auto&) { return start_query(portal.statement, portal.parameters, portal); },
+          [&](const auto&) {
+            return portal.deferred_start ? start_deferred_query(portal, *portal.deferred_start)
+                                         : start_query(portal.statement, portal.parameters, portal);
+          },
       },
       statement.get_syntax()->body);
   if (!tag) return transactions_.confirm_failure(std::move(tag.error()));
@@ -141,6 +189,7 @@ Result<CommandTag> StatementExecutor::start_query(
   const std::shared_ptr<CachedPlan> cached_plan = portal.plan
                                                       ? std::exchange(portal.plan, nullptr)
                                                       : TRY(transactions_.begin_query(*statement));
+  portal.deferred_start.reset();
   const StatementKind kind = cached_plan->kind;
   const Plan& plan = *cached_plan->plan;
   TRY(check_plan_privileges(context_, plan));

@@ -34,6 +34,10 @@ class StatementExecutor {
   // statement to start must be that of portal.
   Result<void> plan_portal(Portal& portal);
 
+  // Call at the Bind of a query. If it can have side effects, only takes its snapshot and returns
+  // true. A later start_portal then reads the state at this call.
+  Result<bool> try_defer_portal(Portal& portal);
+
   // Executes the statement of portal, up to its first row. is_standalone says that the statement is
   // the whole transaction.
   Result<void> start_portal(Portal& portal, bool is_standalone);
@@ -46,6 +50,9 @@ class StatementExecutor {
  private:
   Result<CommandTag> start_query(const std::shared_ptr<PreparedStatement>& statement,
                                  std::span<const Value> parameters, Portal& portal);
+  Result<CommandTag> start_deferred_query(Portal& portal, DeferredStart start);
+  // Returns whether the transaction has written or altered a table that plan scans.
+  [[nodiscard]] bool has_changed_input(const Plan& plan) const;
   Result<CommandTag> execute_copy(const ast::CopyStatement& statement, const Portal& portal);
   Result<std::uint64_t> execute_copy_in(const ast::CopyStatement& statement, const Portal& portal);
   Result<void> prepare_write(std::string_view command, StatementKind kind = StatementKind::kWrite);

@@ -54,6 +54,9 @@ class TransactionController {
   // commits of the previous holder, or else the transaction fails with kSerializationFailure.
   Result<void> handle_new_lock();
 
+  // Call before the client gets a reply. Later fetches then see no commit that it sends afterwards.
+  Result<void> bound_cursor_snapshot();
+
   // Returns failure, or the conflict that replaces it if the current statement read stale data.
   Failure confirm_failure(Error failure);
 

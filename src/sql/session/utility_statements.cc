@@ -170,7 +170,8 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Discard& statem
     case ast::Discard::Kind::kAll:
       break;
   }
-  if (transactions_.get_status() != TransactionStatus::kIdle) {
+  if (transactions_.get_status() != TransactionStatus::kIdle ||
+      context_.transaction_state.has_other_statement) {
     return make_error(ErrorCode::kActiveSqlTransaction,
                       "DISCARD ALL cannot run inside a transaction block");
   }
@@ -204,6 +205,9 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DeclareCursor& 
 
 Result<CommandTag> StatementExecutor::execute_utility(const ast::Fetch& statement, Portal& portal) {
   const std::shared_ptr<Portal> cursor = TRY(portals_.get_portal(statement.cursor_name));
+  if (cursor->deferred_start) {
+    cursor->tag = TRY(start_deferred_query(*cursor, *cursor->deferred_start));
+  }
   if (!cursor->tag) {
     return make_error(ErrorCode::kFeatureNotSupported,
                       R"(FETCH from portal "{}", which has not been executed, is not supported)",

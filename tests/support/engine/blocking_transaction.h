@@ -106,6 +106,13 @@ class BlockingTransaction final : public Transaction {
     return caller_.run_call([&] { return target_.may_have_written(tree, key); });
   }
 
+  [[nodiscard]] std::optional<std::size_t> get_write_count() const override {
+    return target_.get_write_count();
+  }
+  void limit_visible_writes(std::optional<std::size_t> write_count) override {
+    target_.limit_visible_writes(write_count);
+  }
+
   Result<TreeId> create_tree() override {
     return caller_.run_call([&] { return target_.create_tree(); });
   }
