@@ -301,7 +301,7 @@ Result<void> PageTransaction::restructure(TreeId tree,
 
 void PageTransaction::observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode mode) {
   if (mode == ReadMode::kUntracked) return;
-  const LeafRead read{tree, leaf.id, leaf.version};
+  const LeafRead read{tree, leaf.id, leaf.version, leaf.image->get_right_sibling()};
   if (observer_ != nullptr) observer_->handle_leaf(read);
   if (mode == ReadMode::kSkipping || spiller_.is_private(leaf.id)) return;
   if (rebaser_) rebaser_->record_leaf({leaf.id, leaf.version});
@@ -359,7 +359,7 @@ void PageTransaction::add_to_write_set(TreeId tree, const PageHandle& page) {
 
 PageEditor PageTransaction::edit_page(PageHandle handle) {
   add_to_write_set(tree_, handle);
-  const LeafRead read{tree_, handle.id, handle.version};
+  const LeafRead read{tree_, handle.id, handle.version, handle.image->get_right_sibling()};
   if (observer_ != nullptr) observer_->handle_leaf(read);
   if (validates_all_reads_) buffer_.validate_page(read);
   if (!spiller_.is_private(handle.id)) freshness_.record_read(read);

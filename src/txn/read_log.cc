@@ -81,7 +81,7 @@ void ReadLog::handle_leaf(const LeafRead& read) {
   if (!current_number_) return;
   auto& leaves = get_reads_from(*current_number_).front().leaves;
   if (leaves.empty() || leaves.back().page != read.page) {
-    leaves.push_back({read.page, read.version});
+    leaves.push_back({read.page, read.version, read.right_sibling});
     ++leaf_count_;
   }
 }

@@ -14,18 +14,6 @@ using std::chrono_literals::operator""ms;
 constexpr Duration kMinBulkDuration = 25ms;
 constexpr Duration kMaxIdleDuration = 500ms;
 
-// Fills in missing base images from the cache. Without the right sibling of a leaf, SplitTracker
-// would report all later leaves of its tree as split off.
-WriteSet add_base_images(WriteSet write_set, PageReader& reader, const Snapshot& snapshot) {
-  for (PageAccess& access : write_set.pages) {
-    if (access.base_image || access.is_private) continue;
-    const CommittedPage* cached = reader.find_at(access.page, snapshot);
-    if (cached == nullptr) cached = reader.find_newest(access.page);
-    if (cached != nullptr && cached->image->is_leaf()) access.base_image = cached->image;
-  }
-  return write_set;
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& options) {
@@ -133,13 +121,7 @@ void Runner::record_interactive_loss(RowTransaction& rows, RetryState retry_stat
   std::vector<PageId> lost_pages = outcome.get_lost_pages();
   if (std::exchange(retry_state.is_retry, true) || lost_pages == last_lost_pages_ ||
       retry_state.is_long()) {
-    if (add_lost_pages(retry_state, outcome) && retry_state.is_long() &&
-        outcome.write_set->pages.size() <= kLargePageCount) {
-      const MonitorScope lock = writer_.acquire_lock();
-      const Snapshot& snapshot = rows.get_pages().get_view().get_start_state().snapshot;
-      retry_state.splits =
-          SplitTracker(add_base_images(*outcome.write_set, writer_.get_reader(), snapshot));
-    }
+    add_lost_pages(retry_state, outcome);
   }
   last_lost_pages_ = std::move(lost_pages);
   retry_state_ = std::move(retry_state);

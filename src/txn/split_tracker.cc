@@ -8,16 +8,14 @@ namespace quorate {
 namespace {
 
 constexpr std::size_t kMaxNewLeafCount = 8192;
-// A longer chain of siblings that ends at no known leaf probably leaves the execution's key range.
-constexpr std::size_t kMaxUnboundedChainLength = 512;
 
 }  // namespace
 
 SplitTracker::SplitTracker(const WriteSet& write_set) {
   for (const PageAccess& access : write_set.pages) {
-    if (access.is_private) continue;
-    Leaf& leaf = leaves_.emplace_back(access.page, access.base_version);
-    if (access.base_image) leaf.right_sibling = access.base_image->get_right_sibling();
+    // RowPlacer lists the page of a conflict without a version, unless the execution has read it.
+    if (access.is_private || access.base_version == 0) continue;
+    leaves_.emplace_back(access.page, access.base_version, access.base_right_sibling);
   }
 }
 
@@ -29,17 +27,17 @@ std::vector<PageId> SplitTracker::list_new_leaves(Writer& writer, ClientFiber& f
   for (const Leaf& leaf : leaves_) {
     if (writer.get_reader().find_newest_version(leaf.page) <= leaf.version) continue;
     std::vector<PageId> chain;
-    while (read_count++ < kMaxNewLeafCount &&
-           (leaf.right_sibling || chain.size() < kMaxUnboundedChainLength)) {
+    while (read_count++ < kMaxNewLeafCount) {
       const Result<PageHandle> page =
           view.read_newest_page(chain.empty() ? leaf.page : chain.back());
       if (!page || !page->image->is_leaf()) break;
       const PageId next = page->image->get_right_sibling();
-      if (next == PageId::kNone || next == leaf.right_sibling ||
-          std::ranges::binary_search(leaves_, next, {}, &Leaf::page)) {
+      if (next == leaf.right_sibling) {
         std::ranges::copy(chain, std::back_inserter(new_leaves));
         break;
       }
+      // A merge has removed right_sibling, so the chain has left the key range of the leaf.
+      if (next == PageId::kNone || std::ranges::binary_search(leaves_, next, {}, &Leaf::page)) break;
       chain.push_back(next);
     }
   }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "txn/client_fiber.h"
@@ -21,8 +20,7 @@ class SplitTracker {
   struct Leaf {
     PageId page = PageId::kNone;
     PageVersion version = 0;
-    // Unknown unless the execution wrote the leaf.
-    std::optional<PageId> right_sibling;
+    PageId right_sibling = PageId::kNone;
   };
 
   // Sorted by page.

@@ -3,8 +3,8 @@
 namespace quorate {
 namespace {
 
-PageAccess make_read(PageId page, TreeId tree, PageVersion version) {
-  return {.page = page, .tree = tree, .base_version = version, .kind = RecordKind::kRead};
+PageAccess make_read(const LeafRead& read) {
+  return {.page = read.page, .tree = read.tree, .base_version = read.version, .base_right_sibling = read.right_sibling, .kind = RecordKind::kRead};
 }
 
 }  // namespace
@@ -17,7 +17,7 @@ const PageAccess* WriteBuffer::find_access(PageId page) const {
 // A rollback does not undo this, because the client may have seen what was read.
 bool WriteBuffer::validate_page(const LeafRead& read) {
   const auto [entry, is_new] = pages_.try_emplace(read.page);
-  if (is_new) entry->second.access = make_read(read.page, read.tree, read.version);
+  if (is_new) entry->second.access = make_read(read);
   entry->second.was_read = true;
   return is_new;
 }
@@ -34,6 +34,7 @@ bool WriteBuffer::add_to_write_set(TreeId tree, const PageHandle& handle, bool i
     page.access = {.page = handle.id,
                    .tree = tree,
                    .base_version = handle.version,
+                   .base_right_sibling = handle.image->get_right_sibling(),
                    .is_private = is_private,
                    .base_image = is_private ? nullptr : handle.image,
                    .image = handle.image};
@@ -92,7 +93,7 @@ void WriteBuffer::discard_write(PageId page) {
   if (entry == pages_.end()) return;
   const PageAccess& access = entry->second.access;
   if (entry->second.was_read && !access.is_private) {
-    entry->second = {.access = make_read(page, access.tree, access.base_version), .was_read = true};
+    entry->second = {.access = make_read({access.tree, page, access.base_version, access.base_right_sibling}), .was_read = true};
   } else {
     pages_.erase(entry);
   }

@@ -16,6 +16,7 @@ struct LeafRead {
   TreeId tree = PageId::kNone;
   PageId page = PageId::kNone;
   PageVersion version = 0;
+  PageId right_sibling = PageId::kNone;
 };
 
 // A transaction's private copies of the pages that it writes, the versions that it must validate,

@@ -17,6 +17,7 @@ struct PageAccess {
   PageId page = PageId::kNone;
   TreeId tree = PageId::kNone;
   PageVersion base_version = 0;
+  PageId base_right_sibling = PageId::kNone;
   RecordKind kind = RecordKind::kWrite;
   // Allocated by the transaction, so no other one can touch it.
   bool is_private = false;
@@ -31,6 +32,8 @@ struct PageAccess {
 struct PageRead {
   PageId page = PageId::kNone;
   PageVersion version = 0;
+  // Set only in a KeyRead.
+  PageId right_sibling = PageId::kNone;
 };
 
 class Attempt;
