@@ -19,7 +19,7 @@ Except under `READ COMMITTED`, the view moves only within a first statement that
 are compared with the sync point by key. An error from an untracked scan, such as that of `ADD CHECK`, is
 confirmed in the same way.
 
-A cursor with a locking clause that is the first statement can still move the view between its fetches.
+Locking cursors needed [another fix](new-locking-cursor-snapshot-moves.md).
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# A bound `SELECT` runs without an Execute (open)
+# A bound `SELECT` ran without an Execute
 
 ## Found by
 
@@ -6,8 +6,7 @@ An independent model tester, report `query-fixes`.
 
 ## Symptom
 
-At the next write or `SAVEPOINT`, its `nextval` or `setval` takes effect, and its error fails that statement.
-Neither PostgreSQL nor commit `9e4685c` does that.
+At the next write or `SAVEPOINT`, its `nextval` or `setval` took effect, and its error failed that statement.
 
 ## Cause
 
@@ -16,8 +15,20 @@ it then reads its remaining rows into memory before a write.
 
 ## Fix
 
-Not attempted. The fix of WRONG-20 stays, because such a cursor returned wrong rows without it.
+The error of a buffered row is kept for the fetch of that row. A query with a volatile system function takes
+only its snapshot and the write count at its Bind. It runs at its first fetch, while the transaction hides its
+later writes.
+
+Three kinds still run early, as declared cursors do. One with a locking clause would lose its locks in a
+rollback to a later savepoint. One that scans a table under `READ COMMITTED` before the first write would lose
+its snapshot. And a transaction on private pages cannot hide its writes to a table that it has already
+written.
+
+## Cost
+
+If a transaction moves to private pages and changes the query's table before the first fetch, that fetch gets
+`0A000`. Commit `9e4685c` returned wrong rows there. A fetch that hides writes disables replay.
 
 ## Test
 
-`tests/known_issues/unexecuted_portal_runs_at_next_write.py`, an expected failure.
+`UnfetchedPortalTest`, `tests/regressions/unexecuted_portal_runs_at_next_write.py`

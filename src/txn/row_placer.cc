@@ -257,7 +257,10 @@ WriteSet RowPlacer::list_checked_leaves() const {
   for (const KeyRead& read : transaction_.get_reads()) {
     if (!is_checked(read) && !(has_lost_key_check && is_key_check(read))) continue;
     for (const PageRead& leaf : read.leaves) {
-      accesses[leaf.page] = {.page = leaf.page, .tree = read.tree, .base_version = leaf.version, .base_right_sibling = leaf.right_sibling};
+      accesses[leaf.page] = {.page = leaf.page,
+                             .tree = read.tree,
+                             .base_version = leaf.version,
+                             .base_right_sibling = leaf.right_sibling};
     }
   }
   WriteSet leaves;

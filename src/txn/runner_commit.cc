@@ -94,8 +94,9 @@ Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, RetryState& re
       return Outcome{.kind = kAborted, .write_set = attempt, .reason = attempt->get_abort_reason()};
     }
     // Only an attempt without writes can commit ahead of a predecessor, so a failure is truthful.
-    CHECK(attempt->get_log_index() == 0 || std::ranges::all_of(predecessors, &Attempt::is_committed),
-          "the entry of attempt {} was applied before a predecessor", attempt->get_sequence());
+    CHECK(
+        attempt->get_log_index() == 0 || std::ranges::all_of(predecessors, &Attempt::is_committed),
+        "the entry of attempt {} was applied before a predecessor", attempt->get_sequence());
     if (!TRY(wait_for_predecessors(predecessors))) {
       return Outcome{.kind = kAborted,
                      .write_set = attempt,
@@ -127,7 +128,8 @@ Result<void> Runner::wait_for_commit(const Attempt& attempt) {
 
 Result<bool> Runner::wait_for_predecessors(std::span<const AttemptRef> predecessors) {
   for (const AttemptRef& predecessor : predecessors) {
-    fiber_.wait_with_shutdown_timeout(predecessor->get_waiters(), [&] { return predecessor->has_result(); });
+    fiber_.wait_with_shutdown_timeout(predecessor->get_waiters(),
+                                      [&] { return predecessor->has_result(); });
     if (predecessor->is_aborted()) return false;
     if (!predecessor->is_committed()) {
       return make_error(ErrorCode::kUnavailable, "this writer's log has no quorum");

@@ -37,7 +37,8 @@ std::vector<PageId> SplitTracker::list_new_leaves(Writer& writer, ClientFiber& f
         break;
       }
       // A merge has removed right_sibling, so the chain has left the key range of the leaf.
-      if (next == PageId::kNone || std::ranges::binary_search(leaves_, next, {}, &Leaf::page)) break;
+      if (next == PageId::kNone || std::ranges::binary_search(leaves_, next, {}, &Leaf::page))
+        break;
       chain.push_back(next);
     }
   }

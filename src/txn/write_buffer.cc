@@ -4,7 +4,11 @@ namespace quorate {
 namespace {
 
 PageAccess make_read(const LeafRead& read) {
-  return {.page = read.page, .tree = read.tree, .base_version = read.version, .base_right_sibling = read.right_sibling, .kind = RecordKind::kRead};
+  return {.page = read.page,
+          .tree = read.tree,
+          .base_version = read.version,
+          .base_right_sibling = read.right_sibling,
+          .kind = RecordKind::kRead};
 }
 
 }  // namespace
@@ -93,7 +97,9 @@ void WriteBuffer::discard_write(PageId page) {
   if (entry == pages_.end()) return;
   const PageAccess& access = entry->second.access;
   if (entry->second.was_read && !access.is_private) {
-    entry->second = {.access = make_read({access.tree, page, access.base_version, access.base_right_sibling}), .was_read = true};
+    entry->second = {
+        .access = make_read({access.tree, page, access.base_version, access.base_right_sibling}),
+        .was_read = true};
   } else {
     pages_.erase(entry);
   }

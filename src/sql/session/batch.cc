@@ -68,7 +68,8 @@ Result<bool> Batch::try_defer_portal(Portal& portal) {
 Result<void> Batch::start_portal(Portal& portal) {
   start_statement_timer();
   TransactionState& state = session_.context.transaction_state;
-  state.has_other_statement |= std::exchange(state.has_statement, true) || (!portal.commits_at_sync && step_count_ > 1);
+  state.has_other_statement |=
+      std::exchange(state.has_statement, true) || (!portal.commits_at_sync && step_count_ > 1);
   return session_.executor.start_portal(portal, is_standalone_);
 }
 

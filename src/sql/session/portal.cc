@@ -68,7 +68,8 @@ bool PortalSet::has_unfinished_query() const {
     return portal.rows.is_running() || portal.deferred_start;
   };
   return (has_unnamed_ && is_unfinished(unnamed_)) ||
-         std::ranges::any_of(named_, [&](const auto& entry) { return is_unfinished(*entry.second); });
+         std::ranges::any_of(named_,
+                             [&](const auto& entry) { return is_unfinished(*entry.second); });
 }
 
 void PortalSet::close_running_portals() {

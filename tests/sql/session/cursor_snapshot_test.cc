@@ -24,7 +24,8 @@ TEST_F(CursorSnapshotTest, LockingCursorMissesACommitDuringItsSyncRound) {
   });
   for (const char* level : {"REPEATABLE READ", "READ COMMITTED"}) {
     session_.run_statements(fmt::format(
-        "BEGIN ISOLATION LEVEL {}; DECLARE c CURSOR FOR SELECT FROM jobs FOR UPDATE; MOVE c", level));
+        "BEGIN ISOLATION LEVEL {}; DECLARE c CURSOR FOR SELECT FROM jobs FOR UPDATE; MOVE c",
+        level));
     peer_.run_statements("INSERT INTO jobs VALUES (3001)");
     EXPECT_THAT(session_.execute_query("MOVE ALL c"), has_responses("MOVE 2999")) << level;
     session_.run_statements("ROLLBACK; DELETE FROM jobs WHERE id = 3001");

@@ -58,8 +58,9 @@ class UnfetchedPortalTest : public ExtendedQueryTest,
   }
 
   void bind_portal(std::string_view sql) {
-    ASSERT_EQ(session_.execute_batch({ParseRequest{.sql = sql}, BindRequest{.portal_name = "p"}}).back(),
-              "BindComplete");
+    ASSERT_EQ(
+        session_.execute_batch({ParseRequest{.sql = sql}, BindRequest{.portal_name = "p"}}).back(),
+        "BindComplete");
   }
 };
 
@@ -79,7 +80,8 @@ TEST_P(UnfetchedPortalTest, WithSideEffectsReadsTheStateAtItsBind) {
       "INSERT INTO parcels VALUES (nextval('numbers') + 7); SAVEPOINT first; ROLLBACK TO first");
   EXPECT_THAT(session_.execute_query("FETCH p; ROLLBACK TO first"),
               has_responses("1|2", "FETCH 1", "ROLLBACK"));
-  EXPECT_THAT(session_.execute_batch({ExecuteRequest{"p"}}), has_responses("2|3", "3|4", "SELECT 2"));
+  EXPECT_THAT(session_.execute_batch({ExecuteRequest{"p"}}),
+              has_responses("2|3", "3|4", "SELECT 2"));
   EXPECT_THAT(session_.select_rows("TABLE parcels"), has_responses("7", "8"));
 }
 

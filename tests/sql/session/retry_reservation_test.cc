@@ -85,6 +85,16 @@ TEST_F(RetryReservationTest, SerializableReadsDoNotWait) {
   EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
 }
 
+TEST_F(RetryReservationTest, LargeLoserReservesNoLeafAfterItsRange) {
+  session_.run_statements("INSERT INTO hubs SELECT generate_series(2, 40), 0");
+  writer_.split_leaves();
+  const std::string sql = fmt::format("BEGIN; {} WHERE id <= 20", kUpdate);
+  lose_transaction(sql);
+  session_.run_statements(sql);
+  EXPECT_FALSE(is_delayed(peer_, fmt::format("{} WHERE id = 30", kUpdate)));
+  EXPECT_TRUE(is_delayed(peer_, fmt::format("{} WHERE id = 20", kUpdate)));
+}
+
 TEST_F(RetryReservationTest, FormerTransactionIdIsNotReserved) {
   const std::string sql = fmt::format("BEGIN; SELECT pg_current_xact_id(); {}", kUpdate);
   TestSession neighbor(database_);
