@@ -16,17 +16,22 @@ Logs were compared by position. Two histories that continue the same copies use 
 ## Fix
 
 Rule E4. Each epoch has a random id in the high bits of its attempt sequences, so entries, commit notices and
-checkpoints carry it in their existing formats. Replicas keep the ids and index ranges of 256 epochs. Restart
+checkpoints carry it in their existing formats. Replicas keep the ids and index ranges of 16,384 epochs. Restart
 messages and the membership notices of a restarting node carry those of all its logs, and are dropped on a
 conflict in any: a check per log would still copy a log that only the other history had continued. A node
 serves no entries or pages before such a comparison.
 
-Two ids are equal with probability 1 in 65,534. A disk that is over 256 epochs ahead is not recognized, and
-neither is the membership of one that shares no log with its peer.
+The first version kept 256 epochs, which a writer that restarts in a loop passes in minutes. Histories are now
+compared by binary search, so the bound is only the size of a WAL record.
+
+Two ids are equal with probability 1 in 65,534, and a disk passes only if that happens in every log that both
+histories have continued. More bits would leave an epoch too few sequences. The membership of a disk that
+shares no log with its peer is not recognized.
 
 ## Cost
 
-Wire protocol 3, so the upgrade needs a full stop. One new WAL record. An attempt sequence takes up to 10
+Wire protocol 3, so the upgrade needs a full stop. One new WAL record, which like each log copy grows by about
+12 bytes per epoch. An attempt sequence takes up to 10
 bytes instead of about 3. The effect on throughput is unmeasured.
 
 ## Test

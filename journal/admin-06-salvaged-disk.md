@@ -14,20 +14,25 @@ A node heeded any longer list of forced restarts from one peer.
 
 ## Fix
 
-R6 now requires that the peer has an active log replica, or that four nodes have sent the list. Up
-to three foreign disks achieve neither. An empty disk still adopts any list. `force-restart` refuses disks of
+R6 now requires that the peer has an active log replica, or that four storage nodes with logs have sent the
+list. Three suffice if the list fences nothing, because the fault limit leaves only three current disks.
+`force-restart` refuses disks of
 different histories, and `cluster status` names them.
 
 A tester found that the first version kept a node without `wal/` out of every later full restart: it counted
 the senders by a membership that it did not have (`ForcedRestartTest.NodeWithoutItsWalJoinsALaterColdStart`).
 
+The second version required four senders always, so three disks from before a forced restart kept the cluster
+down. It also let a node without a WAL adopt any list: one foreign disk then fenced it, or made it a second
+sender. Such a node now needs three peers that have the list or no logs, as every salvage has.
+
 ## Cost
 
-A full restart waits for an operator if only three replicas have a forced restart and another has a disk from
-before it.
+Three disks from a salvage elsewhere are taken for current at a full restart, if the others hold nothing that
+it discarded. Their contents equal those of a cluster with three disks that were rolled back.
 
 ## Test
 
 `ForeignDiskTest.SalvagedDiskDoesNotImposeItsCommits` and `SalvagedDiskHaltsNoNodeOfAWorkingCluster`.
-
-`tests/known_issues/disks_before_forced_restart_block_restart.py` shows what remains.
+`SalvagedDiskChangesNoNodeWithoutAWal`, `ForcedRestartTest.ThreeDisksFromBeforeTheRestartJoinAColdStart` and
+`SalvagedVolumeIsSalvagedAgain`.

@@ -15,7 +15,7 @@ of the list of forced restarts by a membership that it had lost.
 
 ## Fix
 
-A node without a WAL adopts the list of its peers.
+A node without a WAL adopts the list of three peers.
 
 ## Cost
 

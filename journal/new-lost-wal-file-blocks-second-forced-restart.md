@@ -1,4 +1,4 @@
-# After a forced restart without a zone, one lost WAL file makes the next one refuse (open)
+# After a forced restart without a zone, one lost WAL file makes the next one refuse
 
 ## Found by
 
@@ -12,12 +12,16 @@ Trigger: after a forced restart on four nodes, one loses the WAL file that recor
 ## Cause
 
 A regression of the fix of [ADMIN-6](admin-06-salvaged-disk.md). Only three nodes can send the list of forced
-restarts, so the fourth never adopts it, and counts as another history. This comes from reading the code.
+restarts, so the fourth never adopts it, and counts as another history.
 
 ## Fix
 
-Not attempted.
+Three senders suffice for a list that does not fence the node (R6).
+
+## Cost
+
+See ADMIN-6.
 
 ## Test
 
-`tests/known_issues/lost_wal_file_blocks_second_forced_restart.py`, an expected failure.
+`ForcedRestartTest.NodeThatLostTheRecordOfARestartTakesPartInTheNext`.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/checksum.h"
 #include "base/probe.h"
 #include "protocol/log_fetcher.h"
@@ -9,6 +11,8 @@
 namespace quorate {
 namespace {
 
+// Within the fault limit, this many replicas of a log have its forced restarts on disk.
+constexpr std::size_t kMinCurrentDiskCount = kReplicaCount - kQuorum + 1;
 constexpr std::size_t kUnconfirmedEpochCount = 64;
 // A node counts as foreign or conflicting for this long. No decision depends on it.
 constexpr std::uint64_t kRecentMessageTicks = 25;
@@ -23,6 +27,22 @@ const LogHistories* find_histories(const Message& message) {
   if (const auto* const reply = std::get_if<RestartReply>(&message)) return &reply->histories;
   const auto* const notice = std::get_if<MembershipNotice>(&message);
   return notice == nullptr ? nullptr : &notice->histories;
+}
+
+std::optional<std::string> describe_discarded_entries(const LogPositions& held,
+                                                      std::span<const ForcedRestart> restarts) {
+  std::vector<std::string> ranges;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    const auto restart = std::ranges::find_if(restarts, [&](const ForcedRestart& candidate) {
+      return candidate.discards_entry(slot, held.at(slot));
+    });
+    if (restart == restarts.end()) continue;
+    ranges.push_back(fmt::format("log {} through entry {} (kept: {})", slot, held.at(slot).index,
+                                 restart->last_positions.at(slot).index));
+  }
+  if (ranges.empty()) return std::nullopt;
+  return fmt::format("fenced: the disk holds later entries than a forced restart has kept: {}",
+                     fmt::join(ranges, ", "));
 }
 
 }  // namespace
@@ -115,10 +135,12 @@ bool HistoryGuard::admit_packet(NodeId sender, const Packet& packet) {
     handle_forced_restarts(sender, *restarts);
   } else if (packet.history_id != history_id_) {
     foreign_ticks_[sender] = context_.get_tick_count();
-    send_forced_restarts(sender);
+    if (history_id_ != 0) send_forced_restarts(sender);
   } else if (histories != nullptr && storage_->has_conflict(*histories)) {
     PROBE("history.refused_conflicting_disk");
     conflict_ticks_[sender] = context_.get_tick_count();
+  } else if (histories != nullptr && !admit_legacy_logs(sender, message, *histories)) {
+    unconfirmed_ticks_[sender] = context_.get_tick_count();
   } else if (const auto* const loss = std::get_if<LostEntryNotice>(&message)) {
     // A witness with another membership has asked other replicas.
     if (packet.membership != context_.get_placement().get_id()) return false;
@@ -137,6 +159,22 @@ bool HistoryGuard::admit_packet(NodeId sender, const Packet& packet) {
   return false;
 }
 
+// E5
+bool HistoryGuard::admit_legacy_logs(NodeId sender, const Message& message,
+                                     const LogHistories& histories) {
+  unconfirmed_ticks_.erase(sender);
+  const Placement& placement = context_.get_placement();
+  if (histories.size() != kSlotCount || placement.get_version() == 0 || storage_->has_active_log())
+    return true;
+  legacy_logs_.record_histories(sender, histories);
+  legacy_logs_.record_histories(context_.get_self(), get_latest_histories());
+  const auto* const reply = std::get_if<RestartReply>(&message);
+  const bool is_forced =
+      std::ranges::max(get_held_positions().value_or(LogPositions())).epoch < get_boundary_epoch();
+  return is_forced || (reply != nullptr && reply->is_active) ||
+         !legacy_logs_.has_unconfirmed_entry(context_.get_self(), sender, placement);
+}
+
 // Only the sender can tell a reordered request from one that it sent after going back in time.
 void HistoryGuard::check_tick_count(NodeId sender, const SyncRequest& request) {
   TickCountNotice& highest = peer_tick_counts_[sender];
@@ -147,23 +185,48 @@ void HistoryGuard::check_tick_count(NodeId sender, const SyncRequest& request) {
   }
 }
 
-void HistoryGuard::send_forced_restarts(NodeId destination) {
-  std::uint64_t& next_tick = next_notice_ticks_[destination];
-  if (history_id_ == 0 || context_.get_tick_count() < next_tick) return;
-  next_tick = context_.get_tick_count() + kTicksPerHeartbeat;
-  context_.send(destination, ForcedRestartNotice{forced_restarts_, storage_ != nullptr &&
-                                                                       storage_->has_active_log()});
+ForcedRestartNotice::SenderState HistoryGuard::get_own_state() const {
+  if (storage_ == nullptr) return SenderState::kWriter;
+  if (storage_->has_active_log()) return SenderState::kActive;
+  const bool lacks_logs =
+      context_.get_placement().get_version() == 0 || get_held_positions() == LogPositions();
+  return lacks_logs ? SenderState::kWithoutLogs : SenderState::kWithLogs;
 }
 
-// R6: a few disks that were salvaged in another cluster can neither become active nor form a
-// quorum.
+void HistoryGuard::send_forced_restarts(NodeId destination) {
+  std::uint64_t& next_tick = next_notice_ticks_[destination];
+  if (destination == context_.get_self() || context_.get_tick_count() < next_tick) return;
+  next_tick = context_.get_tick_count() + kTicksPerHeartbeat;
+  context_.send(destination, ForcedRestartNotice{forced_restarts_, get_own_state()});
+}
+
+std::size_t HistoryGuard::count_holders(std::uint32_t history_id) const {
+  return std::ranges::count_if(std::views::values(peer_notices_), [&](const PeerNotice& peer) {
+    return peer.history_id == history_id && peer.state >= SenderState::kWithLogs;
+  });
+}
+
+// R6: one or two disks that were salvaged in another cluster change no node of this one, unless
+// four of its disks are foreign or lost.
 void HistoryGuard::handle_forced_restarts(NodeId sender, const ForcedRestartNotice& notice) {
-  const std::uint32_t history_id = peer_history_ids_[sender] = compute_history_id(notice.list);
-  const std::size_t sender_count = std::ranges::count_if(
-      peer_history_ids_, [&](const auto& peer) { return peer.second == history_id; });
-  const bool lacks_logs = storage_ != nullptr && (context_.get_placement().get_version() == 0 ||
-                                                  get_held_positions() == LogPositions());
-  if (notice.is_active || lacks_logs || sender_count >= kQuorum) adopt_forced_restarts(notice.list);
+  const std::uint32_t history_id = compute_history_id(notice.list);
+  peer_notices_[sender] = {history_id, notice.sender_state};
+  if (notice.list.restarts.size() <= forced_restarts_.restarts.size()) return;
+  const std::size_t holder_count = count_holders(history_id);
+  bool is_confirmed = notice.sender_state == SenderState::kActive || holder_count >= kQuorum;
+  if (const SenderState state = get_own_state(); state == SenderState::kWithoutLogs) {
+    // A salvage has a single holder, from which the empty nodes need the membership.
+    for (const NodeId node : context_.get_configured_nodes()) {
+      send_forced_restarts(node);
+    }
+    const std::size_t empty_peer_count =
+        std::ranges::count(std::views::values(peer_notices_), state, &PeerNotice::state);
+    is_confirmed |= holder_count + empty_peer_count >= kMinCurrentDiskCount;
+  } else if (state == SenderState::kWithLogs && holder_count >= kMinCurrentDiskCount) {
+    const std::optional<LogPositions> held = get_held_positions();
+    is_confirmed |= held && !find_fence_reason(notice.list, *held, /*erases_entries=*/false);
+  }
+  if (is_confirmed) adopt_forced_restarts(notice.list);
 }
 
 void HistoryGuard::set_forced_restarts(ForcedRestartList list) {
@@ -171,15 +234,32 @@ void HistoryGuard::set_forced_restarts(ForcedRestartList list) {
   history_id_ = compute_history_id(forced_restarts_);
 }
 
+std::optional<std::string> HistoryGuard::find_fence_reason(const ForcedRestartList& list,
+                                                           const LogPositions& held,
+                                                           bool erases_entries) const {
+  const std::vector<ForcedRestart>& own = forced_restarts_.restarts;
+  const auto [first_replaced, first_new] = std::ranges::mismatch(own, list.restarts);
+  if (std::optional<std::string> reason = describe_discarded_entries(
+          held, {first_new, list.restarts.end() - (erases_entries ? 1 : 0)})) {
+    return reason;
+  }
+  // Of two concurrent restarts, one that has led to no entry can be replaced.
+  if (context_.get_placement().get_version() > first_new->membership_version ||
+      (first_replaced != own.end() &&
+       std::ranges::max(held).epoch > first_replaced->boundary_epoch)) {
+    return "fenced: the disk holds a membership or a restart that a forced restart has discarded";
+  }
+  return std::nullopt;
+}
+
 bool HistoryGuard::adopt_forced_restarts(const ForcedRestartList& list, bool erases_entries) {
   const std::vector<ForcedRestart>& own = forced_restarts_.restarts;
   if (list.restarts.size() <= own.size()) return list.restarts == own;
   if (halt_ && halt_->cause != HaltCause::kLostEntry) return false;
-  const auto [conflicting_writer, first_new] = std::ranges::mismatch(own, list.restarts);
-  const bool has_discarded_membership =
-      context_.get_placement().get_version() > first_new->membership_version;
   if (storage_ == nullptr) {
-    if (has_discarded_membership || get_received_positions() != LogPositions()) {
+    const ForcedRestart& first_new = *std::ranges::mismatch(own, list.restarts).in2;
+    if (context_.get_placement().get_version() > first_new.membership_version ||
+        get_received_positions() != LogPositions()) {
       halt(HaltCause::kStaleProcess, "the process is older than a forced restart");
       return false;
     }
@@ -189,14 +269,9 @@ bool HistoryGuard::adopt_forced_restarts(const ForcedRestartList& list, bool era
 
   const std::optional<LogPositions> held = get_held_positions();
   if (!held) return false;
-  if (fence_if_discarded(*held, {first_new, list.restarts.end() - (erases_entries ? 1 : 0)}))
-    return false;
-  // Of two concurrent restarts, one that has led to no entry can be replaced.
-  if (has_discarded_membership ||
-      (conflicting_writer != own.end() &&
-       std::ranges::max(*held).epoch > conflicting_writer->boundary_epoch)) {
-    halt(HaltCause::kFenced,
-         "fenced: the disk holds a membership or a restart that a forced restart has discarded");
+  if (std::optional<std::string> reason = find_fence_reason(list, *held, erases_entries)) {
+    PROBE("history.fenced_disk");
+    halt(HaltCause::kFenced, std::move(*reason));
     return false;
   }
   PROBE("history.adopted_forced_restart");
@@ -207,23 +282,10 @@ bool HistoryGuard::adopt_forced_restarts(const ForcedRestartList& list, bool era
   return true;
 }
 
-bool HistoryGuard::fence_if_discarded(const LogPositions& held,
-                                      std::span<const ForcedRestart> restarts) {
-  std::vector<std::string> ranges;
-  for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    const auto restart = std::ranges::find_if(restarts, [&](const ForcedRestart& candidate) {
-      return candidate.discards_entry(slot, held.at(slot));
-    });
-    if (restart == restarts.end()) continue;
-    ranges.push_back(fmt::format("log {} through entry {} (kept: {})", slot, held.at(slot).index,
-                                 restart->last_positions.at(slot).index));
+void HistoryGuard::check_page_store(const LogPositions& checkpointed) {
+  if (auto reason = describe_discarded_entries(checkpointed, forced_restarts_.restarts)) {
+    halt(HaltCause::kFenced, std::move(*reason));
   }
-  if (ranges.empty()) return false;
-  PROBE("history.fenced_disk");
-  halt(HaltCause::kFenced,
-       fmt::format("fenced: the disk holds later entries than a forced restart has kept: {}",
-                   fmt::join(ranges, ", ")));
-  return true;
 }
 
 }  // namespace quorate

@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 
+#include "protocol/legacy_log_check.h"
 #include "protocol/messages.h"
 #include "protocol/placement.h"
 
@@ -33,7 +34,7 @@ struct Halt {
                                               const Membership& membership);
 
 // Keeps apart the nodes whose histories of the logs differ, which happens only beyond the fault
-// limit (E2 to E4) or by a forced restart (R6). Every message of a node passes through it.
+// limit (E2 to E5) or by a forced restart (R6). Every message of a node passes through it.
 class HistoryGuard {
  public:
   // The disk of a storage node.
@@ -79,6 +80,10 @@ class HistoryGuard {
   // logs.
   [[nodiscard]] NodeSet get_foreign_nodes() const { return get_recent_nodes(foreign_ticks_); }
   [[nodiscard]] NodeSet get_conflicting_nodes() const { return get_recent_nodes(conflict_ticks_); }
+  // Returns the nodes whose last message E5 has dropped.
+  [[nodiscard]] NodeSet get_unconfirmed_nodes() const {
+    return get_recent_nodes(unconfirmed_ticks_);
+  }
   // Returns the last entries that a storage node has received or stored, once that is known.
   [[nodiscard]] std::optional<LogPositions> get_held_positions() const;
 
@@ -96,9 +101,7 @@ class HistoryGuard {
   // erases_entries, the storage instead erases the entries that the last restart discards.
   bool adopt_forced_restarts(const ForcedRestartList& list, bool erases_entries = false);
   // Halts the node if its page store holds what a forced restart in its WAL has discarded.
-  void check_page_store(const LogPositions& checkpointed) {
-    fence_if_discarded(checkpointed, forced_restarts_.restarts);
-  }
+  void check_page_store(const LogPositions& checkpointed);
 
   [[nodiscard]] bool permits_sending(const Message& message) const;
   // Returns false for a packet that the guard has handled, or that the node must ignore.
@@ -106,11 +109,24 @@ class HistoryGuard {
 
  private:
   using TicksByNode = std::map<NodeId, std::uint64_t>;
+  using SenderState = ForcedRestartNotice::SenderState;
+
+  struct PeerNotice {
+    std::uint32_t history_id = 0;
+    SenderState state = SenderState::kWriter;
+  };
 
   [[nodiscard]] NodeSet get_recent_nodes(const TicksByNode& ticks) const;
+  [[nodiscard]] SenderState get_own_state() const;
+  // Returns the number of storage nodes with logs whose last notice had history_id.
+  [[nodiscard]] std::size_t count_holders(std::uint32_t history_id) const;
+  // Returns why a storage node whose last entries are `held` cannot adopt the longer `list`.
+  [[nodiscard]] std::optional<std::string> find_fence_reason(const ForcedRestartList& list,
+                                                             const LogPositions& held,
+                                                             bool erases_entries) const;
+  bool admit_legacy_logs(NodeId sender, const Message& message, const LogHistories& histories);
   void handle_forced_restarts(NodeId sender, const ForcedRestartNotice& notice);
   void halt_for_lost_entry(const AppliedEntry& entry);
-  bool fence_if_discarded(const LogPositions& held, std::span<const ForcedRestart> restarts);
   void send_forced_restarts(NodeId destination);
   void check_tick_count(NodeId sender, const SyncRequest& request);
 
@@ -127,8 +143,10 @@ class HistoryGuard {
   // Per node, its last message with other forced restarts, and with conflicting logs.
   TicksByNode foreign_ticks_;
   TicksByNode conflict_ticks_;
-  // Per node, the history id of its last ForcedRestartNotice.
-  std::map<NodeId, std::uint32_t> peer_history_ids_;
+  LegacyLogCheck legacy_logs_;
+  TicksByNode unconfirmed_ticks_;
+  // Per node, its last ForcedRestartNotice.
+  std::map<NodeId, PeerNotice> peer_notices_;
   // Per node, the highest tick count that its latest process has sent.
   std::map<NodeId, TickCountNotice> peer_tick_counts_;
 };

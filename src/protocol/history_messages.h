@@ -61,11 +61,19 @@ struct ForcedRestartList {
   std::vector<ForcedRestart> restarts;
 };
 
-// R6. The reply to a message whose sender has other forced restarts.
+// R6. The reply to a message whose sender has other forced restarts. A storage node without logs
+// also sends it to every node while it is offered a longer list.
 struct ForcedRestartNotice {
+  enum class SenderState : std::uint8_t {
+    kWriter,
+    kWithoutLogs,
+    kWithLogs,
+    // A log replica has become active after these restarts.
+    kActive,
+  };
+
   ForcedRestartList list;
-  // The sender has a log replica that has become active after these restarts.
-  bool is_active = false;
+  SenderState sender_state = SenderState::kWriter;
 };
 
 }  // namespace quorate

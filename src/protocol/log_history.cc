@@ -7,13 +7,13 @@ namespace {
 
 // Leaves an epoch enough sequences for 89 years at 100,000 attempts per second.
 constexpr unsigned kEpochIdShift = 48;
-constexpr std::size_t kMaxEpochCount = 256;
+// Bounds the history in a WAL record or a message to about 200 KB.
+constexpr std::size_t kMaxEpochCount = 16'384;
 
-// Returns whether `earlier` has a lower epoch than `later`, but a chosen entry at or after the
-// chosen start of `later`.
+// Returns whether `earlier`, which has the lower epoch, has a chosen entry at or after the chosen
+// start of `later`.
 bool is_overlapping(const EpochRange& earlier, const EpochRange& later, LogIndex chosen_index) {
-  return earlier.epoch < later.epoch &&
-         later.first_index <= std::min(earlier.last_index, chosen_index);
+  return later.first_index <= std::min(earlier.last_index, chosen_index);
 }
 
 }  // namespace
@@ -28,11 +28,14 @@ AttemptSequence make_first_sequence(std::uint64_t random_number) {
 
 bool LogHistory::conflicts_with(const LogHistory& other) const {
   const LogIndex common_index = std::min(chosen_index, other.chosen_index);
-  return std::ranges::any_of(epochs, [&](const EpochRange& left) {
-    return std::ranges::any_of(other.epochs, [&](const EpochRange& right) {
-      return (left.epoch == right.epoch && left.id != right.id) ||
-             is_overlapping(left, right, common_index) || is_overlapping(right, left, common_index);
-    });
+  const auto& [shorter, longer] = std::ranges::minmax(epochs, other.epochs, {}, std::ranges::size);
+  // Indexes ascend with epochs, so a range that overlaps any other overlaps a neighbor.
+  return std::ranges::any_of(shorter, [&](const EpochRange& range) {
+    const auto [same, later] =
+        std::ranges::equal_range(longer, range.epoch, {}, &EpochRange::epoch);
+    return (same != later && same->id != range.id) ||
+           (same != longer.begin() && is_overlapping(*std::prev(same), range, common_index)) ||
+           (later != longer.end() && is_overlapping(range, *later, common_index));
   });
 }
 

@@ -46,6 +46,9 @@ class NodeContext {
   [[nodiscard]] NodeId get_self() const { return self_.id; }
   [[nodiscard]] const NodeInfo& get_info() const { return self_; }
   [[nodiscard]] bool is_member() const;
+  [[nodiscard]] const std::vector<NodeId>& get_configured_nodes() const {
+    return configured_nodes_;
+  }
   [[nodiscard]] ProcessId get_process() const { return process_; }
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
   [[nodiscard]] MonotonicTime get_time() const { return loop_.get_time(); }

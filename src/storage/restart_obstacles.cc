@@ -26,6 +26,12 @@ std::string RestartObstacles::format_description(const Membership& membership) c
     return fmt::format("commits are lost: this disk has another history of the logs than {}",
                        format_names(conflicting_nodes, membership));
   }
+  if (lacks_only_confirmation()) {
+    return fmt::format(
+        "a WAL may be of another cluster: this disk differs from {} in commits that fewer than "
+        "three replicas hold",
+        format_names(unconfirmed_nodes, membership));
+  }
   if (missing_nodes.none()) return "";
   std::string text = "restart waits for " + format_names(missing_nodes, membership);
   if (foreign_nodes.any()) {

@@ -19,10 +19,16 @@ struct RestartObstacles {
   // Those of missing_nodes that have other forced restarts (R6), or conflicting logs (E4).
   NodeSet foreign_nodes;
   NodeSet conflicting_nodes;
+  // The peers that answer, but whose messages E5 drops.
+  NodeSet unconfirmed_nodes;
+
+  [[nodiscard]] bool lacks_only_confirmation() const {
+    return unconfirmed_nodes.any() && missing_nodes.none();
+  }
 
   // Returns whether the fault limit was exceeded, so that waiting does not help.
   [[nodiscard]] bool shows_loss() const {
-    return lacks_intact_disks || lost_entry || conflicting_nodes.any();
+    return lacks_intact_disks || lost_entry || conflicting_nodes.any() || lacks_only_confirmation();
   }
 
   // Returns an empty string if there is no obstacle.

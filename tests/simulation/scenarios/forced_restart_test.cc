@@ -98,6 +98,48 @@ TEST_F(ForcedRestartTest, NodeWithoutItsWalJoinsALaterColdStart) {
   EXPECT_EQ(increment_through_new_writer(), 2);
 }
 
+TEST_F(ForcedRestartTest, ThreeDisksFromBeforeTheRestartJoinAColdStart) {
+  lose_power();
+  const DeviceImages old_images = save_images(select_storage({0, 1, 2}));
+  ASSERT_EQ(force_restart(get_cluster(), remaining_), "");
+  restart(absent_);
+  wait_until_ready(get_cluster().get_storage_nodes());
+  EXPECT_EQ(increment_through_new_writer(), 2);
+  crash(get_cluster().get_all_nodes());
+  run_for(100ms);
+  restore_images(old_images);
+  restart(get_cluster().get_storage_nodes());
+  EXPECT_EQ(increment_through_new_writer(), 3);
+}
+
+TEST_F(ForcedRestartTest, NodeThatLostTheRecordOfARestartTakesPartInTheNext) {
+  lose_power();
+  DeviceImage& image = get_cluster().get_device(remaining_.front()).image;
+  const auto old_wal_files = image.files;
+  ASSERT_EQ(force_restart(get_cluster(), remaining_), "");
+  EXPECT_EQ(increment_through_new_writer(), 2);
+  crash(get_cluster().get_all_nodes());
+  run_for(100ms);
+  image.files = old_wal_files;
+  restart(remaining_);
+  run_for(1s);
+  ASSERT_EQ(force_restart(get_cluster(), remaining_), "");
+  EXPECT_EQ(increment_through_new_writer(), 3);
+}
+
+TEST_F(ForcedRestartTest, SalvagedVolumeIsSalvagedAgain) {
+  commit(kWriterA, plan_increment({kX}));
+  for (const std::size_t survivor_index : {0, 1}) {
+    run_for(2s);
+    crash(get_cluster().get_all_nodes());
+    wipe(get_other_storage(select_storage({survivor_index})));
+    restart(get_cluster().get_storage_nodes());
+    run_for(2s);
+    ASSERT_EQ(force_restart(get_cluster(), get_cluster().get_storage_nodes()), "");
+    EXPECT_EQ(increment_through_new_writer(), 2 + survivor_index);
+  }
+}
+
 TEST_F(ForcedRestartTest, FenceSurvivesAPowerLossAndTheExclusionDoesNot) {
   lose_second_increment();
   ASSERT_EQ(force_restart(get_cluster(), remaining_), "");

@@ -136,6 +136,33 @@ TEST_F(ForeignDiskTest, LogThatOnlyTheForeignHistoryHasContinuedIsNotCopied) {
   expect_refused_cold_start(3);
 }
 
+TEST_F(ForeignDiskTest, DiskThatIs300EpochsAheadIsRecognized) {
+  create_restarted_history(300);
+  abandon_history();
+  start_cluster();
+  increment(kWriterA, 2);
+  expect_refused_cold_start(3);
+}
+
+TEST_F(ForeignDiskTest, SalvagedDiskChangesNoNodeWithoutAWal) {
+  create_salvaged_history();
+  start_cluster();
+  increment(kWriterA, 1);
+  stop_cluster();
+  const Nodes damaged_nodes = select_storage({0, 1});
+  wipe({damaged_nodes.front()});
+  get_cluster().get_device(damaged_nodes.back()).image.files.clear();
+  restart(damaged_nodes);
+  start_foreign_node();
+  EXPECT_EQ(get_halt_description(damaged_nodes.back()), "");
+
+  wipe({kForeignNode});
+  restart(get_other_storage(damaged_nodes));
+  restart({kWriterA});
+  run_for(3s);
+  EXPECT_EQ(read_number(kWriterA, kX), 2);
+}
+
 TEST_F(ForeignDiskTest, SalvagedDiskDoesNotImposeItsCommits) {
   create_salvaged_history();
   start_cluster();

@@ -112,5 +112,45 @@ TEST_F(TruncatedSalvageTest, SegmentWithoutPagesIsRefused) {
   EXPECT_THAT(salvage_volume({kSurvivor}), testing::HasSubstr("no remaining replica of segment 0"));
 }
 
+class NineNodeSalvageTest : public TruncatedSalvageTest {
+ protected:
+  void adjust_options(ClusterOptions& options) override {
+    TruncatedSalvageTest::adjust_options(options);
+    options.storage_node_count = 9;
+  }
+};
+
+TEST_F(NineNodeSalvageTest, LogThatCannotGoBackIsRefusedAndKept) {
+  const NodeId early_survivor = get_storage_id(6);
+  crash({early_survivor});
+  for (int count = 0; count < kCommitCount; ++count) {
+    for (const NodeId writer : get_cluster().get_writers()) {
+      commit(writer, plan_increment({kX}));
+      run_for(500ms);
+    }
+  }
+  const auto get_held_positions = [&] {
+    return get_cluster()
+        .find_storage(kSurvivor)
+        ->storage_node.get_history_guard()
+        .get_held_positions();
+  };
+  const std::optional<LogPositions> expected_positions = get_held_positions();
+  crash(get_cluster().get_all_nodes(), CrashKind::kPowerLoss);
+  EXPECT_THAT(salvage_volume({kSurvivor, early_survivor}),
+              testing::HasSubstr("cannot go back before them. Keep its directory"));
+  EXPECT_EQ(get_held_positions(), expected_positions);
+}
+
+TEST_F(NineNodeSalvageTest, LostNodeOutsideTheLostZoneRestoresEveryQuorum) {
+  commit(kWriterA, plan_increment({kX}));
+  wipe(select_storage({0, 3, 6, 1}));
+  run_for(2s);
+  expect_refusal();
+  restart(select_storage({1}));
+  commit(kWriterB, plan_increment({kX}));
+  EXPECT_EQ(read_number(kWriterB, kX), 2);
+}
+
 }  // namespace
 }  // namespace quorate::simulation

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/log_history.h"
+#include "protocol/placement.h"
+
+namespace quorate {
+
+// E5: the epochs of earlier releases have no ids, so only the number of replicas that hold an entry
+// tells the WAL of another cluster from a current one.
+class LegacyLogCheck {
+ public:
+  // Requires one history for each slot.
+  void record_histories(NodeId node, LogHistories histories) {
+    histories_[node] = std::move(histories);
+  }
+
+  // Returns whether one of the two nodes lacks a chosen entry of the other that has fewer than
+  // three possible holders, in a log that either ends without an epoch id.
+  [[nodiscard]] bool has_unconfirmed_entry(NodeId left, NodeId right,
+                                           const Placement& placement) const;
+
+ private:
+  // Counts the nodes that have the entry at index, or have lost every log.
+  [[nodiscard]] std::size_t count_possible_holders(Slot slot, LogIndex index) const;
+
+  std::map<NodeId, LogHistories> histories_;
+};
+
+}  // namespace quorate
