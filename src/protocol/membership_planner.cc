@@ -65,9 +65,7 @@ class Planner {
       const std::optional<ReplicaMove> move = find_candidate(group);
       if (!move || (promoted && promoted != move->learner)) continue;
       if (!can_promote(index, *move)) continue;
-      // A repair restores durability, which takes precedence over one writer's availability.
-      if (get_state(get_source(group, *move)) != State::kFailed &&
-          breaks_writer_quorum(group, *move)) {
+      if (breaks_writer_quorum(group, *move)) {
         PROBE("membership.deferred_promotion");
         continue;
       }
@@ -193,15 +191,22 @@ class Planner {
     }
   }
 
-  // Returns whether a writer might have direct links to fewer than four replicas after move.
+  // Returns whether a writer might have direct links to fewer than four replicas after move. A
+  // repair waits only while the failed node still stores that writer's commits.
   [[nodiscard]] bool breaks_writer_quorum(const ReplicaGroup& group, ReplicaMove move) const {
+    const NodeId source = get_source(group, move);
     return std::ranges::any_of(health_.at(move.learner).unlinked_writers, [&](NodeId writer) {
-      const auto stays_linked = [&](const Assignment& replica) {
-        return replica.node != get_source(group, move) &&
-               get_state(replica.node) == State::kReady &&
-               std::ranges::count(health_.at(replica.node).unlinked_writers, writer) == 0;
+      const auto is_linked = [&](NodeId node) {
+        const auto health = health_.find(node);
+        return health != health_.end() &&
+               (health->second.state == State::kReady || health->second.takes_part_in_commits) &&
+               std::ranges::count(health->second.unlinked_writers, writer) == 0;
       };
-      return std::cmp_less(std::ranges::count_if(group.replicas, stays_linked), kQuorum);
+      const std::size_t remaining_count = std::ranges::count_if(
+          group.replicas, [&](NodeId node) { return node != source && is_linked(node); },
+          &Assignment::node);
+      return remaining_count < kQuorum &&
+             (get_state(source) != State::kFailed || is_linked(source));
     });
   }
 

@@ -23,6 +23,8 @@ struct NodeHealth {
   std::vector<SegmentId> incomplete_segments;
   // The writers with an open epoch to which it is not known to have a direct link.
   std::vector<NodeId> unlinked_writers;
+  // A failed node can still complete quorums, if only its page store has stalled.
+  bool takes_part_in_commits = false;
 };
 
 // Returns membership, with its version unchanged, after the next step towards six replicas of each

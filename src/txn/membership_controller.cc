@@ -92,7 +92,10 @@ NodeHealth MembershipController::get_health(NodeId node) {
   const std::uint64_t now = context_.get_tick_count();
   const Report& report = reports_.try_emplace(node, Report{.working_tick = now}).first->second;
   if ((now - report.working_tick) * kTickInterval >= options_.replacement_delay) {
-    return {.state = NodeHealth::State::kFailed};
+    return {.state = NodeHealth::State::kFailed,
+            .unlinked_writers = find_unlinked_writers(services_.writer, node),
+            .takes_part_in_commits = now - report.tick <= kReportLifetimeTicks &&
+                                     report.status.is_voting && report.status.accepts_appends};
   }
   if (!is_recent(report) || !report.status.is_ready || report.status.is_disk_stalled) return {};
   return {.state = NodeHealth::State::kReady,

@@ -101,6 +101,24 @@ TEST_F(MembershipTest, PromotionWaitsWhileItWouldBreakTheQuorumOfAWriter) {
   commit(kWriterB, plan_increment({kX}));
 }
 
+TEST_F(MembershipTest, RepairWaitsOnlyWhileAWriterNeedsTheFailedNode) {
+  const NodeId failed_node = get_storage_id(0);
+  Duration& store_latency = get_device_conditions(failed_node).store_latency;
+  const Duration normal_latency = std::exchange(store_latency, 1000s);
+  commit(kWriterB, plan_increment({kX}));
+  drop({kWriterB}, select_storage({2, 5}));
+  get_cluster().get_network().block_link(kLearner, kWriterB);
+  ASSERT_EQ(get_cluster().add_storage_node(), kLearner);
+  run_for(get_cluster().get_options().engine.membership.replacement_delay + 20s);
+  EXPECT_FALSE(is_promoted(kLearner));
+  EXPECT_EQ(run(kWriterB, plan_increment({kX})), Outcome::kCommitted);
+
+  crash({failed_node});
+  store_latency = normal_latency;
+  wait_until([&] { return is_promoted(kLearner); });
+  get_cluster().get_network().unblock_link(kLearner, kWriterB);
+}
+
 TEST_F(MembershipTest, PromotedReplicasDoNotVoteAgainstAnAppendedAttempt) {
   const RuleId no_pages = start_replacement();
   drop<VoteRequest>({kWriterC}, select_storage({4, 5, 6, 7}));
