@@ -86,7 +86,7 @@ void add_run_command(CLI::App& application, Arguments& arguments) {
   command.add_option("--freight-scale", options.freight_scale)->check(CLI::PositiveNumber);
   command.add_option("--freight-rate", options.freight_rate, "0 is a closed loop");
   command.add_option("--min-freight-rate", options.min_freight_rate,
-                     "Each round waits for a second with this many freight commits");
+                     "Each round must start after a second with this many freight commits");
   command.add_flag("--plain-freight", options.uses_plain_freight, "The default mix of bench run");
   command.add_option("--freight-mix", options.freight_mix)
       ->check(CLI::IsMember({"freight", "regional"}));

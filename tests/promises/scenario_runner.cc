@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <future>
 #include <map>
+#include <numeric>
 
 #include "cli/bench/invariant_checker.h"
 #include "cli/bench/load_generator.h"
@@ -22,25 +23,25 @@ namespace quorate::promises {
 namespace {
 
 // The rates include the seconds in which a fault stopped all commits.
-std::string summarize_freight(const bench::RunStatistics& statistics) {
+std::string summarize_freight(std::span<const bench::SecondSummary> timeline) {
   std::vector<std::int64_t> rates;
-  rates.reserve(statistics.timeline.size());
-  for (const bench::SecondSummary& second : statistics.timeline) {
+  rates.reserve(timeline.size());
+  for (const bench::SecondSummary& second : timeline) {
     rates.push_back(second.writes.commit_count);
   }
   std::ranges::sort(rates);
-  const std::uint64_t commit_count = statistics.total.latencies.get_count();
+  const std::int64_t commit_count = std::reduce(rates.begin(), rates.end());
   return fmt::format("{} freight commits in {} s, mean {}/s, median {}/s", commit_count,
-                     rates.size(), commit_count / rates.size(), rates[rates.size() / 2]);
+                     rates.size(), commit_count / std::ssize(rates), rates[rates.size() / 2]);
 }
 
 // The freight workload on a thread of its own.
 class BackgroundLoad {
  public:
   // statistics_ then waits for the thread.
-  ~BackgroundLoad() { request_stop(); }
+  ~BackgroundLoad() { is_stopping_ = true; }
 
-  void request_stop() { is_stopping_ = true; }
+  [[nodiscard]] std::size_t get_second_count() const { return second_count_; }
 
   // Returns once all clients have connected.
   Result<void> start_load(const std::vector<std::string>& dsns, const ScenarioOptions& options) {
@@ -64,11 +65,11 @@ class BackgroundLoad {
       return bench::run_workload(plan_, ledger_,
                                  [this](int /*second*/, const bench::Summary& summary) {
                                    last_commit_rate_ = summary.commit_count;
-                                   is_running_ = true;
+                                   ++second_count_;
                                    return !is_stopping_;
                                  });
     });
-    while (!is_running_) {
+    while (second_count_ == 0) {
       if (statistics_.wait_for(std::chrono::milliseconds(10)) == std::future_status::ready) {
         return Failure(statistics_.get().error());
       }
@@ -76,26 +77,36 @@ class BackgroundLoad {
     return {};
   }
 
-  // A rate that stays below min_rate breaks no promise, so it only shows in the summary.
+  // A rate that stays below min_rate is left to check_start_rates, so that the history is checked.
   void wait_for_commit_rate(int min_rate) {
     std::int64_t& rate = round_start_rates_.emplace_back();
-    static_cast<void>(retry_until_success(std::chrono::seconds(20), [&]() -> Result<void> {
+    static_cast<void>(retry_until_success(std::chrono::minutes(1), [&]() -> Result<void> {
       rate = last_commit_rate_;
       if (rate >= min_rate) return {};
       return make_error(ErrorCode::kUnavailable, "rate {} is below min_rate {}", rate, min_rate);
     }));
   }
 
-  // Returns a summary of the commits, if all invariants hold.
-  Result<std::string> stop_and_check() {
-    request_stop();
+  [[nodiscard]] Result<void> check_start_rates(int min_rate) const {
+    if (std::ranges::all_of(round_start_rates_, [&](auto rate) { return rate >= min_rate; }))
+      return {};
+    return make_error(ErrorCode::kUnavailable,
+                      "no promise was broken, but the rounds started at {} freight commits/s, "
+                      "expected at least {}",
+                      fmt::join(round_start_rates_, ", "), min_rate);
+  }
+
+  // Returns a summary of the first second_count seconds, if all invariants hold.
+  Result<std::string> stop_and_check(std::size_t second_count) {
+    is_stopping_ = true;
     const bench::RunStatistics statistics = TRY(statistics_.get());
     const bench::CheckReport report = TRY(bench::check_invariants(plan_.dsns, ledger_));
     if (!report.violations.empty()) {
       return make_error(ErrorCode::kDataCorrupted, "{}", fmt::join(report.violations, "\n"));
     }
     TRY(bench::check_run_statistics(statistics));
-    return fmt::format("{}, before each round {}", summarize_freight(statistics),
+    return fmt::format("{}, before each round {}",
+                       summarize_freight(std::span(statistics.timeline).first(second_count)),
                        fmt::join(round_start_rates_, " "));
   }
 
@@ -104,7 +115,7 @@ class BackgroundLoad {
   bench::RunPlan plan_;
   std::vector<std::int64_t> round_start_rates_;
   std::atomic<std::int64_t> last_commit_rate_ = 0;
-  std::atomic<bool> is_running_ = false;
+  std::atomic<std::size_t> second_count_ = 0;
   std::atomic<bool> is_stopping_ = false;
   std::future<Result<bench::RunStatistics>> statistics_;
 };
@@ -168,18 +179,17 @@ Result<std::string> record_and_check(Scenario scenario, const ScenarioOptions& o
   TRY(load.start_load(dsns, options));
 
   const Result<void> injection = inject_rounds(scenario, faults, load, options);
+  const std::size_t fault_second_count = load.get_second_count();
   history.events = faults.get_events();
   TRY(injection);
   TRY(write_on_each_writer(dsns));
-  // The reported rate must be that of the rounds, and not of the checks.
-  load.request_stop();
   const Result<std::string> constraint_summary = constraint_load.stop_and_check();
   history.transactions = TRY(recorder->finish_recording()).transactions;
   if (const Violations violations = check_history(history); !violations.empty()) {
     return make_error(ErrorCode::kDataCorrupted, "{}", describe_violations(history, violations));
   }
   TRY(constraint_summary);
-  const std::string freight_summary = TRY(load.stop_and_check());
+  const std::string freight_summary = TRY(load.stop_and_check(fault_second_count));
   TRY(faults.restore_cluster());
   if (scenario.has_spare_nodes) {
     TRY(wait_for_balance(faults));
@@ -188,6 +198,7 @@ Result<std::string> record_and_check(Scenario scenario, const ScenarioOptions& o
     TRY(faults.wait_for_equal_replicas());
   }
   TRY(cluster.run_command("verify", {"--tables"}));
+  TRY(load.check_start_rates(options.min_freight_rate));
   return fmt::format("{}; {}; {}; {}", summarize_history(history), *constraint_summary,
                      freight_summary, TRY(summarize_writer_counters(dsns)));
 }
