@@ -17,7 +17,8 @@ The lock was taken once, and files were written by path.
 
 Archivers, backups and `prune` check before each write that the lock file at the path is the one
 that they hold. The archiver also checks the stored state. It then starts over with what is at the
-path. A swap between that check and the creation of the temporary file is not detected.
+path. The first version then wrote by path, so a swap just after the check still overwrote one file. Each
+write and removal now opens the directory once, and both checks and changes it through that descriptor.
 
 ## Cost
 
@@ -26,4 +27,4 @@ One `stat` for each file, and one read of `state` each second.
 ## Test
 
 `tests/regressions/archiver_overwrites_late_mounted_repository.py`,
-`ArchiveCoverageTest.LockOfAMovedRepositoryAllowsNoWrite`.
+`ArchiveCoverageTest.LockOfAMovedRepositoryAllowsNoWrite` and `ReplacementDuringAWriteLeavesTheOtherDirectoryUnchanged`.

@@ -23,16 +23,21 @@ Storage nodes also relay the fastest writer's time in `sync_logs`.
 Including the later dependencies in the restore was rejected: with a time from the fast writer, that
 restores the mistake that the operator wants to omit.
 
-What remains: a lead above 10 s is not followed, because one wrong clock would otherwise change
-`now()` everywhere, and archives of earlier releases keep their times. One time then names two
-instants, so no choice is right for both writers. The restore reports the omission.
-It then exits with 1 (`tests/known_issues/restore_with_clocks_over_10_s_apart.py`).
+A lead above 10 s is not followed, because one wrong clock would then change `now()` everywhere. One time
+so named two instants, and no restore was right for both writers. B9 removes the second one: a writer
+ignores its system clock while that is over 8 s from most storage nodes' and from another writer's.
+The storage nodes' clocks alone were rejected as a reference, because nothing had required them to be right.
+
+What remains is a step of the time that the writers follow, and archives of earlier releases. After a step
+back of over 10 s, times repeat. The restore reports an omission, and exits with 1
+(`tests/known_issues/restore_after_clock_step_omits_commits.py`).
 
 ## Cost
 
-`now()` can be up to 10 s ahead of a writer's system clock, and returns at 1 ms per second. One more
-clock read for each timestamp and two for each entry, unmeasured.
+`now()` can be up to 10 s ahead of the reference, and returns at 1 ms per second. One more
+clock read for each timestamp and each `sync_logs` request, and two for each entry, unmeasured. Wire protocol 4.
 
 ## Test
 
-`tests/regressions/restore_by_time_omits_commits_with_clock_skew.py`, `HybridClockTest`.
+`tests/regressions/restore_by_time_omits_commits_with_clock_skew.py` and `restore_with_clocks_over_10_s_apart.py`,
+`HybridClockTest`, `ReferenceClocksTest`, `WriterClocksTest`.

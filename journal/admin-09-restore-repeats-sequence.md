@@ -22,7 +22,8 @@ rejected, because writers' clocks that are ahead would then lose commits.
 With skewed writer clocks, a restore by time also separated the two commits. Following applied
 entries (ADMIN-8) fixes the test, but entries can arrive late. Storage nodes also relay the fastest
 writer's time, so clocks differ by about one round trip, less than two consecutive commits take.
-Clocks over 10 s apart, and the 200 ms after a clock step, are not covered.
+B9 covers clocks that are further apart, and steps of one clock by over 8 s. The 200 ms after a smaller
+step forward are not covered.
 
 ## Cost
 

@@ -15,7 +15,7 @@ Priorities come from the clock and never decreased, so its claims stayed younger
 ## Fix
 
 Priorities follow a clock that steps back by over 1 s. A ticket whose priority is then in use takes
-the next one. A clock that stays over 10 s ahead still weakens its writer's claims.
+the next one. A clock that stays far ahead is ignored ([ADMIN-8](admin-08-restore-with-clock-skew.md)).
 
 ## Cost
 

@@ -14,16 +14,14 @@ Nothing compared the names.
 
 ## Fix
 
-A logical restore refuses before it changes anything. A local page restore stops the new cluster and
-fails. Both say to change `sql_user`. A page restore with `--cluster-file` contacts no writer, so it
-cannot check.
+A logical restore refuses before it changes anything. A page restore finishes and then fails. Both say
+to change `sql_user`. The first version asked a writer, which a restore with `--cluster-file` does not have.
+The command now reads the catalog's pages from the restored storage nodes.
 
 ## Cost
 
-None.
+One request for each page of the catalog.
 
 ## Test
 
-`tests/regressions/restored_role_collides_with_sql_user.py`.
-
-`tests/known_issues/cluster_file_restore_misses_role_collision.py` shows what remains.
+`tests/regressions/restored_role_collides_with_sql_user.py` and `cluster_file_restore_misses_role_collision.py`.

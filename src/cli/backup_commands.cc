@@ -3,7 +3,6 @@
 #include "cli/backup/backup.h"
 #include "cli/backup/restore.h"
 #include "cli/client/interrupt.h"
-#include "cli/client/maintenance_session.h"
 #include "cli/cluster/status.h"
 #include "cli/cluster_commands.h"
 #include "cli/cluster_location.h"
@@ -76,11 +75,6 @@ Result<void> restore_from_file(RestoreOptions options) {
   return restore_backup(reader, plan, dsns, progress);
 }
 
-Result<bool> has_role_named_as_superuser(const std::string& dsn) {
-  client::Connection connection = TRY(open_maintenance_session(dsn));
-  return TRY(connection.execute("SELECT 1 FROM pg_roles WHERE rolname = current_user")).size() > 1;
-}
-
 Result<void> restore_local_cluster(const RestoreSource& source, ClusterStartOptions options,
                                    ProgressPrinter& progress) {
   options.segment_count = options.segment_count.value_or(source.volume.segment_count);
@@ -90,16 +84,7 @@ Result<void> restore_local_cluster(const RestoreSource& source, ClusterStartOpti
     TRY(stop_cluster(options.data_directory));
     return result;
   }
-  const std::string dsn = TRY(start_cluster(options));
-  if (TRY(has_role_named_as_superuser(dsn))) {
-    TRY(stop_cluster(options.data_directory));
-    return make_error(
-        ErrorCode::kDuplicateObject,
-        "the data is restored, but has a role {}, which is the new cluster's sql_user: change "
-        "sql_user in its cluster file, and run `quorate cluster start`",
-        config.sql_user);
-  }
-  fmt::print("{}\n", dsn);
+  fmt::print("{}\n", TRY(start_cluster(options)));
   return {};
 }
 

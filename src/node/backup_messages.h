@@ -63,6 +63,9 @@ struct VolumeDescription {
   Membership membership;
   std::uint32_t history_id = 0;
   std::array<std::optional<RetainedLog>, kSlotCount> logs;
+  // Microseconds since 1970 on the node's clock, and on those of the writers if one is running.
+  std::int64_t system_time = 0;
+  std::optional<std::int64_t> writer_time;
 };
 
 // Asks for the first chosen entries after each one that is set.
@@ -92,8 +95,20 @@ struct ReadPagesReply {
   std::uint64_t scanned_bytes = 0;
 };
 
-using BackupRequest = std::variant<DescribeVolumeRequest, ReadLogsRequest, ReadPagesRequest>;
-using BackupReply = std::variant<std::monostate, VolumeDescription, EntriesBySlot, ReadPagesReply>;
+// Asks a node that has executed CloseLogs for the last version of a page.
+struct RestoredPageRequest {
+  PageId page = PageId::kNone;
+};
+
+struct RestoredPageReply {
+  // See encode_page_image.
+  std::string image;
+};
+
+using BackupRequest =
+    std::variant<DescribeVolumeRequest, ReadLogsRequest, ReadPagesRequest, RestoredPageRequest>;
+using BackupReply = std::variant<std::monostate, VolumeDescription, EntriesBySlot, ReadPagesReply,
+                                 RestoredPageReply>;
 
 // --- The steps of a restore, in order ---
 

@@ -94,7 +94,8 @@ Result<BackupReply> BackupSource::serve_request(const BackupRequest& request) {
   if (const std::optional<Halt>& halt = node_.get_history_guard().get_halt()) {
     return make_error(ErrorCode::kUnavailable, "{}", halt->description);
   }
-  return std::visit([this](const auto& alternative) { return create_reply(alternative); }, request);
+  return std::visit([this](const auto& alternative) { return this->create_reply(alternative); },
+                    request);
 }
 
 Result<void> BackupSource::check_history(std::uint32_t history_id) const {
@@ -108,7 +109,11 @@ Result<BackupReply> BackupSource::create_reply(const DescribeVolumeRequest& requ
     apply_holds();
   }
   VolumeDescription description{.membership = node_.get_placement().get_membership(),
-                                .history_id = node_.get_history_guard().get_history_id()};
+                                .history_id = node_.get_history_guard().get_history_id(),
+                                .system_time = loop_.get_system_time().time_since_epoch().count()};
+  if (const std::optional<WallTime> time = node_.find_writer_time()) {
+    description.writer_time = time->time_since_epoch().count();
+  }
   const auto durable_positions = node_.get_logs().get_durable_positions();
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     const CommitLog* const log = node_.get_logs().find_entries(slot);
@@ -161,6 +166,10 @@ Result<BackupReply> BackupSource::create_reply(const ReadPagesRequest& request) 
   // M6: under a later membership, the segment may have been erased during the scan.
   if (version == node_.get_placement().get_version()) return reply;
   return make_error(ErrorCode::kUnavailable, "the membership has changed during the scan");
+}
+
+Result<BackupReply> BackupSource::create_reply(const RestoredPageRequest& /*request*/) {
+  return make_error(ErrorCode::kObjectNotInPrerequisiteState, "the node is not being restored");
 }
 
 }  // namespace quorate

@@ -31,6 +31,7 @@ class BackupSource {
   Result<BackupReply> create_reply(const DescribeVolumeRequest& request);
   Result<BackupReply> create_reply(const ReadLogsRequest& request);
   Result<BackupReply> create_reply(const ReadPagesRequest& request);
+  static Result<BackupReply> create_reply(const RestoredPageRequest& request);
   [[nodiscard]] Result<void> check_history(std::uint32_t history_id) const;
   void expire_holds();
   void apply_holds();

@@ -72,6 +72,16 @@ class RestoreService final : public NodeService, private MessageReceiver {
   [[nodiscard]] PageDatabase* find_page_database() override { return &database_; }
   [[nodiscard]] bool is_stale() const override { return is_stale_; }
 
+  Result<BackupReply> serve_backup(const BackupRequest& request) override {
+    const auto* const read = std::get_if<RestoredPageRequest>(&request);
+    if (read == nullptr || !are_logs_closed_) return NodeService::serve_backup(request);
+    MaterializedPage page = TRY(wait_for_completion<MaterializedPage>([&](auto completion) {
+      database_.read_page(read->page, database_.get_checkpoint().closed_snapshot, "",
+                          std::move(completion));
+    }));
+    return RestoredPageReply{std::move(page.image)};
+  }
+
   Result<void> serve_restore(const RestoreRequest& request) override {
     if (request.membership != placement_.get_id()) {
       return make_error(ErrorCode::kConfigFileError, "the node's cluster file lists other nodes");
@@ -131,6 +141,7 @@ class RestoreService final : public NodeService, private MessageReceiver {
       database_.write_checkpoint(std::make_shared<RedoBuffer>(0), checkpoint,
                                  std::move(completion));
     }));
+    are_logs_closed_ = true;
     return wait_for_completion<void>([&](auto completion) {
       wal_.run_when_durable(this, [finish = std::move(completion)]() mutable { finish({}); });
     });
@@ -152,6 +163,7 @@ class RestoreService final : public NodeService, private MessageReceiver {
   WriteAheadLog wal_;
   PageDatabase database_;
   std::optional<std::uint64_t> restore_id_;
+  bool are_logs_closed_ = false;
   bool is_stale_ = false;
 };
 

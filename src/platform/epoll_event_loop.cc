@@ -219,6 +219,14 @@ void EpollEventLoop::advance_wall_time(WallTime time) {
   get_process_clock().advance_to(time, read_system_clock(), get_time());
 }
 
+WallTime EpollEventLoop::get_system_time() const {
+  return read_system_clock();
+}
+
+void EpollEventLoop::set_reference_time(WallTime time, MonotonicTime read_time) {
+  get_process_clock().set_reference(time, read_time);
+}
+
 std::uint64_t EpollEventLoop::generate_random() {
   thread_local std::mt19937_64 generator = create_random_generator();
   return generator();

@@ -31,6 +31,8 @@ class EpollEventLoop final : public EventLoop {
   [[nodiscard]] WallTime get_wall_time() const override;
   // Affects every loop of the process.
   void advance_wall_time(WallTime time) override;
+  [[nodiscard]] WallTime get_system_time() const override;
+  void set_reference_time(WallTime time, MonotonicTime read_time) override;
   std::uint64_t generate_random() override;
   [[nodiscard]] bool is_current_thread() const override;
   void post(Task task) override;

@@ -31,6 +31,7 @@ void LogProber::start_round() {
                       .tick_count = context_.get_tick_count()};
   if (context_.get_info().slot) {
     request.wall_time = context_.get_loop().get_wall_time().time_since_epoch().count();
+    request.system_time = context_.get_loop().get_system_time().time_since_epoch().count();
   }
   if (request.tick_count >= quorum_expiry_tick_) request.applied = rounds_.back().received;
   if (context_.get_time() >= next_check_time_) {
@@ -40,13 +41,29 @@ void LogProber::start_round() {
   context_.send(context_.get_placement().get_storage_nodes(), request);
 }
 
+// B8, B9
+void LogProber::follow_clocks(NodeId sender, const SyncReply& reply, const Round& round) {
+  EventLoop& loop = context_.get_loop();
+  // Those rounds are frequent enough for the reference.
+  if (round.checks_history) {
+    std::optional<WallTime> time;
+    if (reply.reference_time != 0) time.emplace(Duration(reply.reference_time));
+    reference_clocks_.record_time(sender, time, round.start_time);
+    const MonotonicTime now = context_.get_time();
+    if (const auto median = reference_clocks_.find_median_time(loop.get_system_time(), now)) {
+      loop.set_reference_time(*median, now);
+    }
+  }
+  loop.advance_wall_time(WallTime(Duration(reply.wall_time)));
+}
+
 void LogProber::handle(NodeId sender, const SyncReply& reply) {
-  context_.get_loop().advance_wall_time(WallTime(Duration(reply.wall_time)));
   const std::uint64_t number = reply.nonce - nonce_offset_;
   if (number >= next_round_ || next_round_ - number > rounds_.size()) return;
   Round& round = rounds_[rounds_.size() - (next_round_ - number)];
   if (round.senders.test(get_node_index(sender))) return;
   round.senders.set(get_node_index(sender));
+  if (context_.get_info().slot) follow_clocks(sender, reply, round);
   ranking_.record_reply(sender, context_.get_time() - round.start_time, reply.is_serving_pages);
   if (number <= last_answered_round_) return;
 

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "protocol/node_context.h"
+#include "protocol/reference_clocks.h"
 #include "protocol/replica_ranking.h"
 
 namespace quorate {
@@ -55,6 +56,8 @@ class LogProber {
     std::array<absl::InlinedVector<LogPosition, kQuorum>, kSlotCount> last_positions;
   };
 
+  void follow_clocks(NodeId sender, const SyncReply& reply, const Round& round);
+
   NodeContext& context_;
   ReplicaRanking& ranking_;
   TargetHandler on_targets_;
@@ -67,6 +70,7 @@ class LogProber {
   std::uint64_t quorum_expiry_tick_ = 0;
   // From this time on, the rounds have the replicas check the received entries (E4).
   MonotonicTime next_check_time_ = MonotonicTime::min();
+  ReferenceClocks reference_clocks_;
   // The most recent rounds, ending at next_round_ - 1.
   std::deque<Round> rounds_;
 };

@@ -305,8 +305,9 @@ struct SyncRequest {
   std::uint64_t tick_count = 0;
   // The last entries that the sender has received, unless a recent round has checked them (E4).
   LogHistories received;
-  // In microseconds since 1970 on a writer's clock, or 0 from a storage node.
+  // In microseconds since 1970 on a writer's clock and on its machine's, or 0 from a storage node.
   std::int64_t wall_time = 0;
+  std::int64_t system_time = 0;
 };
 
 struct SyncReply {
@@ -316,6 +317,8 @@ struct SyncReply {
   std::array<std::optional<LogPosition>, kSlotCount> last_positions;
   // The time on the fastest writer's clock, or 0 for a storage node. See B8 of backup-format.md.
   std::int64_t wall_time = 0;
+  // The time on the sender's machine, or 0 unless that of a writer is close to it.
+  std::int64_t reference_time = 0;
 };
 
 // --- Pages ---

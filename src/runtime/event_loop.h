@@ -30,6 +30,10 @@ class EventLoop {
   [[nodiscard]] virtual WallTime get_wall_time() const = 0;
   // Reports a time that another machine's clock has shown. See HybridClock.
   virtual void advance_wall_time(WallTime /*time*/) {}
+  // Returns this machine's own wall time, without those reports.
+  [[nodiscard]] virtual WallTime get_system_time() const { return get_wall_time(); }
+  // See HybridClock::set_reference.
+  virtual void set_reference_time(WallTime /*time*/, MonotonicTime /*read_time*/) {}
 
   // Returns 64 random bits, distinct between processes. Not for cryptography.
   virtual std::uint64_t generate_random() = 0;

@@ -19,6 +19,10 @@ class MonitoredLoop final : public EventLoop {
   [[nodiscard]] MonotonicTime get_time() const override { return target_.get_time(); }
   [[nodiscard]] WallTime get_wall_time() const override { return target_.get_wall_time(); }
   void advance_wall_time(WallTime time) override { target_.advance_wall_time(time); }
+  [[nodiscard]] WallTime get_system_time() const override { return target_.get_system_time(); }
+  void set_reference_time(WallTime time, MonotonicTime read_time) override {
+    target_.set_reference_time(time, read_time);
+  }
   std::uint64_t generate_random() override { return target_.generate_random(); }
   [[nodiscard]] bool is_current_thread() const override { return target_.is_current_thread(); }
   void post(Task task) override;

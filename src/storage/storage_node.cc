@@ -243,10 +243,29 @@ void StorageNode::dispatch(NodeId sender, T& message) {
   }
 }
 
-std::int64_t StorageNode::exchange_writer_time(NodeId writer, std::int64_t microseconds) {
-  if (microseconds == 0) return 0;
-  const WallTime time{Duration(microseconds)};
-  return writer_clocks_.exchange_time(writer, time, context_.get_time()).time_since_epoch().count();
+std::optional<WallTime> StorageNode::find_reference_time() const {
+  const WallTime time = context_.get_loop().get_system_time();
+  if (writer_clocks_.confirms_time(time, context_.get_time())) return time;
+  return std::nullopt;
+}
+
+std::optional<WallTime> StorageNode::find_writer_time() const {
+  return writer_clocks_.find_fastest_time(find_reference_time(), context_.get_time());
+}
+
+void StorageNode::exchange_writer_time(NodeId writer, const SyncRequest& request,
+                                       SyncReply& reply) {
+  if (request.wall_time == 0) return;
+  const MonotonicTime now = context_.get_time();
+  writer_clocks_.record_report(writer, {.time = WallTime(Duration(request.wall_time)),
+                                        .system_time = WallTime(Duration(request.system_time)),
+                                        .receive_time = now});
+  const std::optional<WallTime> reference = find_reference_time();
+  reply.reference_time = reference.value_or(WallTime()).time_since_epoch().count();
+  reply.wall_time = writer_clocks_.find_fastest_time(reference, now)
+                        .value_or(WallTime())
+                        .time_since_epoch()
+                        .count();
 }
 
 void StorageNode::dispatch(NodeId sender, SyncRequest& request) {
@@ -260,10 +279,11 @@ void StorageNode::dispatch(NodeId sender, SyncRequest& request) {
   }
   const bool is_serving_pages = segments_ && segments_->is_serving_pages() &&
                                 !is_stalled(segments_->get_pages().get_write_start_time());
-  context_.send(sender, SyncReply{.nonce = request.nonce,
-                                  .is_serving_pages = is_serving_pages,
-                                  .last_positions = last_positions,
-                                  .wall_time = exchange_writer_time(sender, request.wall_time)});
+  SyncReply reply{.nonce = request.nonce,
+                  .is_serving_pages = is_serving_pages,
+                  .last_positions = last_positions};
+  exchange_writer_time(sender, request, reply);
+  context_.send(sender, reply);
 }
 
 }  // namespace quorate

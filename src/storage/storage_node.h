@@ -60,6 +60,8 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   // The node keeps later entries as it does for a lagging replica.
   void set_archived_entries(const Snapshot& entries) { progress_.set_archived_entries(entries); }
 
+  // Returns the time that the writers' clocks show, unless none has reported it recently.
+  [[nodiscard]] std::optional<WallTime> find_writer_time() const;
   [[nodiscard]] const LogStore& get_logs() const { return logs_; }
   [[nodiscard]] PageDatabase& get_database() { return database_; }
 
@@ -103,8 +105,9 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   template <typename T>
   void dispatch(NodeId sender, T& message);
   void dispatch(NodeId sender, SyncRequest& request);
-  // Records the wall time of writer, and returns that of the fastest.
-  std::int64_t exchange_writer_time(NodeId writer, std::int64_t microseconds);
+  // Records the times of request, and sets those of reply.
+  void exchange_writer_time(NodeId writer, const SyncRequest& request, SyncReply& reply);
+  [[nodiscard]] std::optional<WallTime> find_reference_time() const;
 
   Topology topology_;
   StorageOptions options_;

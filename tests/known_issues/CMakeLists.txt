@@ -13,13 +13,12 @@ set_tests_properties(
   expected_failure.cascade_rescans_foreign_key_events
   expected_failure.failed_cursors_keep_resident_memory
   expected_failure.force_restart_on_both_sides
+  expected_failure.foreign_pages_at_upgrade_are_served
   expected_failure.key_markers_conflict_by_page
   expected_failure.large_update_blocks_short_writes
   expected_failure.late_advisory_lock_outlasts_reservation
-  expected_failure.lost_wal_file_blocks_second_forced_restart
   expected_failure.move_node_on_partitioned_node
   expected_failure.removed_nodes_revive_old_membership
-  expected_failure.restore_with_clocks_over_10_s_apart
   expected_failure.salvage_refuses_survivors_stopped_apart
   expected_failure.serialization_failure_without_rival
   PROPERTIES SKIP_REGULAR_EXPRESSION "(^|\n)(PASS\n|UNDECIDED: )")

@@ -30,5 +30,14 @@ TEST(HybridClockTest, IgnoresATimeBeyondTheMaximumSkew) {
   EXPECT_EQ(clock.get_time(kSystemTime - kMaxClockSkew, kNow), kSystemTime - kMaxClockSkew);
 }
 
+TEST(HybridClockTest, ReferenceReplacesADistantSystemTime) {
+  HybridClock clock;
+  clock.set_reference(kSystemTime - seconds(1), kNow - seconds(1));
+  EXPECT_EQ(clock.get_time(kSystemTime + seconds(14), kNow), kSystemTime);
+  EXPECT_EQ(clock.get_time(kSystemTime + seconds(3), kNow), kSystemTime + seconds(3));
+  clock.advance_to(kSystemTime + seconds(7), kSystemTime - seconds(7), kNow);
+  EXPECT_EQ(clock.get_time(kSystemTime - seconds(7), kNow), kSystemTime + seconds(7));
+}
+
 }  // namespace
 }  // namespace quorate

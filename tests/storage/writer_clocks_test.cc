@@ -15,18 +15,28 @@ constexpr NodeId kSlowWriter{2};
 
 TEST(WriterClocksTest, RelaysTheLastReportOfTheFastestWriter) {
   WriterClocks clocks;
-  clocks.exchange_time(kFastWriter, kTime + seconds(3600), kNow);
-  EXPECT_EQ(clocks.exchange_time(kSlowWriter, kTime, kNow), kTime);
-  clocks.exchange_time(kFastWriter, kTime + seconds(2), kNow);
-  EXPECT_EQ(clocks.exchange_time(kSlowWriter, kTime + seconds(1), kNow + seconds(1)),
-            kTime + milliseconds(2999));
+  clocks.record_report(kFastWriter, {kTime + seconds(3600), kTime + seconds(3600), kNow});
+  clocks.record_report(kSlowWriter, {kTime, kTime, kNow});
+  EXPECT_EQ(clocks.find_fastest_time(std::nullopt, kNow), kTime);
+  clocks.record_report(kFastWriter, {kTime + seconds(2), kTime + seconds(2), kNow});
+  EXPECT_EQ(clocks.find_fastest_time(std::nullopt, kNow + seconds(1)), kTime + milliseconds(2999));
 }
 
 TEST(WriterClocksTest, ReportOfAStoppedWriterExpires) {
   WriterClocks clocks;
-  clocks.exchange_time(kFastWriter, kTime + seconds(15), kNow);
+  clocks.record_report(kFastWriter, {kTime + seconds(15), kTime + seconds(15), kNow});
   const seconds elapsed(6000);
-  EXPECT_EQ(clocks.exchange_time(kSlowWriter, kTime + elapsed, kNow + elapsed), kTime + elapsed);
+  clocks.record_report(kSlowWriter, {kTime + elapsed, kTime + elapsed, kNow + elapsed});
+  EXPECT_EQ(clocks.find_fastest_time(std::nullopt, kNow + elapsed), kTime + elapsed);
+}
+
+TEST(WriterClocksTest, OnlyASystemClockConfirmsATime) {
+  WriterClocks clocks;
+  clocks.record_report(kFastWriter, {kTime, kTime + seconds(15), kNow});
+  EXPECT_FALSE(clocks.confirms_time(kTime, kNow));
+  clocks.record_report(kSlowWriter, {kTime, kTime, kNow});
+  EXPECT_TRUE(clocks.confirms_time(kTime + seconds(60), kNow + seconds(60)));
+  EXPECT_FALSE(clocks.confirms_time(kTime + seconds(60), kNow));
 }
 
 }  // namespace

@@ -52,7 +52,7 @@ class Archiver {
     while (!stop.stop_requested()) {
       TRY(run_round());
     }
-    const UnixTime stop_time = get_unix_time();
+    const UnixTime stop_time = client_.get_cluster_time();
     const Clock::time_point deadline = Clock::now() + kStopTimeout;
     while (buffer_.get_complete_time() < stop_time && Clock::now() < deadline) {
       TRY(run_round());
@@ -99,7 +99,13 @@ class Archiver {
     } else {
       TRY(check_continuity(status));
     }
-    buffer_.add_target(status.start_time, status.targets);
+    // Only a clock that was set back withdraws times: neither a slow round does, nor do the clocks
+    // of the storage nodes once the writers have stopped. An equal time would mark a catch-up (B7).
+    const bool is_clock_set_back =
+        status.has_writer_time && client_.get_cluster_time() < target_time_;
+    target_time_ =
+        is_clock_set_back ? status.start_time : std::max(status.start_time, target_time_ + 1);
+    buffer_.add_target(target_time_, status.targets);
     return {};
   }
 
@@ -246,9 +252,9 @@ class Archiver {
                         repository_.get_state_path().native());
     }
     if (entries) {
-      TRY(repository_.write_file(
-          lock_, repository_.get_log_file_path(state.end.file_count - 1),
-          LogFile{state, get_unix_time(), Compressed<EntriesBySlot>::compress_value(*entries)}));
+      TRY(repository_.write_file(lock_, repository_.get_log_file_path(state.end.file_count - 1),
+                                 LogFile{state, client_.get_cluster_time(),
+                                         Compressed<EntriesBySlot>::compress_value(*entries)}));
     }
     return repository_.write_file(lock_, repository_.get_state_path(), state);
   }
@@ -273,6 +279,7 @@ class Archiver {
   // As of the end of write_.
   ArchiveState state_;
   ArchiveBuffer buffer_;
+  UnixTime target_time_ = state_.end.complete_time;
   // The last log file has a copy of state_.
   bool is_state_logged_ = false;
   bool has_recorded_gap_ = false;

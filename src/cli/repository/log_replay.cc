@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "cli/client/interrupt.h"
+#include "cli/repository/continuity_check.h"
 #include "protocol/commit_time.h"
 #include "runtime/hybrid_clock.h"
 
@@ -124,6 +125,14 @@ class LogReplay {
              !queue.empty() && visited_.includes(queue.front().entry.header.dependencies);
              queue.pop_front()) {
           const auto& [entry, commit_time] = queue.front();
+          if (!continuity_.accept_entry(point_.last_headers.at(slot), entry)) {
+            return make_error(ErrorCode::kDataCorrupted,
+                              "the archive mixes two histories of the cluster: entry {} of log {} "
+                              "does not continue the commits through {}. Restore to a time before "
+                              "the cluster went back to copies of its disks",
+                              entry.header.position.index, slot,
+                              format_unix_time(point_.last_commit_time));
+          }
           TRY(visit_(slot, entry));
           ++visited_[slot];
           point_.last_headers.at(slot) = entry.header;
@@ -156,6 +165,7 @@ class LogReplay {
   std::optional<UnixTime> time_;
   EntryVisitor visit_;
   RestorePoint point_;
+  ContinuityCheck continuity_;
   Snapshot received_;
   Snapshot visited_;
   std::array<Log, kSlotCount> logs_;

@@ -31,16 +31,14 @@ Result<PruneResult> prune_repository(const Repository& repository, UnixTime olde
   }
 
   // The removals come first, because the disk may be too full to rewrite a manifest.
-  TRY(repository.check_lock(lock));
   PruneResult result;
   for (const BackupNumber number : TRY(repository.list_backups())) {
     if (number >= chain.front().number) break;
-    TRY(remove_file_durably(repository.get_manifest_path(number)));
-    TRY(remove_directory(repository.get_backup_path(number)));
+    TRY(repository.remove_backup(lock, number));
     ++result.backup_count;
   }
   result.log_file_count =
-      TRY(repository.remove_log_files_before(kept.start.archive.end.file_count));
+      TRY(repository.remove_log_files_before(lock, kept.start.archive.end.file_count));
   for (auto& [number, manifest] : superseded) {
     if (number < chain.front().number) continue;
     manifest.is_base_only = true;

@@ -21,7 +21,8 @@ struct VolumeIdentity {
 };
 
 // The log files with lower numbers than file_count reach every entry that was chosen before
-// complete_time, on the archiver's clock.
+// complete_time, on the writers' clocks and on the archiver's. Earlier releases used only the
+// latter.
 struct ArchiveEnd {
   std::uint64_t file_count = 0;
   UnixTime complete_time = 0;

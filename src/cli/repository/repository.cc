@@ -1,6 +1,8 @@
 #include "cli/repository/repository.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -17,8 +19,8 @@ constexpr std::uint32_t kFormatVersion = 1;
 constexpr std::size_t kHeaderBytes = kMagic.size() + sizeof(kFormatVersion);
 constexpr std::size_t kChecksumBytes = sizeof(std::uint32_t);
 constexpr std::uint64_t kLogFilesPerDirectory = 10'000;
-constexpr std::string_view kArchiveLockName = "archive.lock";
-constexpr std::string_view kBackupLockName = "backups.lock";
+constexpr const char* kArchiveLockName = "archive.lock";
+constexpr const char* kBackupLockName = "backups.lock";
 
 // Returns the names in a directory that are numbers, in ascending order.
 Result<std::vector<std::uint64_t>> list_numbers(const std::filesystem::path& directory) {
@@ -42,9 +44,14 @@ std::string encode_file(const RepositoryRecord& record) {
   return bytes;
 }
 
-Result<void> write_bytes(const std::filesystem::path& path, std::string_view bytes) {
-  TRY(ensure_directory(path.parent_path()));
-  return replace_file(path, bytes);
+bool has_lock_file(const FileDescriptor& directory, const FileDescriptor& lock) {
+  struct stat locked{};
+  if (fstat(lock.get_number(), &locked) != 0) return false;
+  return std::ranges::any_of(std::array{kArchiveLockName, kBackupLockName}, [&](const char* name) {
+    struct stat current{};
+    return fstatat(directory.get_number(), name, &current, 0) == 0 &&
+           current.st_dev == locked.st_dev && current.st_ino == locked.st_ino;
+  });
 }
 
 // A copy of another archive is reported by the restore that needs its file.
@@ -68,7 +75,8 @@ Failure make_damaged_file_error(const std::filesystem::path& path, std::string_v
 }
 
 Result<void> write_record(const std::filesystem::path& path, const RepositoryRecord& record) {
-  return write_bytes(path, encode_file(record));
+  TRY(ensure_directory(path.parent_path()));
+  return replace_file(path, encode_file(record));
 }
 
 Result<RepositoryRecord> read_any_record(const std::filesystem::path& path) {
@@ -128,24 +136,32 @@ Result<FileDescriptor> Repository::lock_backups() const {
                     path_.native());
 }
 
-Result<void> Repository::check_lock(const FileDescriptor& lock) const {
-  struct stat locked{};
-  if (fstat(lock.get_number(), &locked) != 0) return make_file_error("lock", path_);
-  for (const std::string_view name : {kArchiveLockName, kBackupLockName}) {
-    if (struct stat current{}; stat((path_ / name).c_str(), &current) == 0 &&
-                               current.st_dev == locked.st_dev && current.st_ino == locked.st_ino) {
-      return {};
-    }
+Result<void> Repository::change_locked_directory(
+    const FileDescriptor& lock, absl::FunctionRef<Result<void>(const Repository&)> change) const {
+  const FileDescriptor directory = TRY(open_file(path_, O_RDONLY | O_DIRECTORY));
+  if (!has_lock_file(directory, lock)) {
+    return make_error(ErrorCode::kIoError, "{} was moved or replaced while it was in use",
+                      path_.native());
   }
-  return make_error(ErrorCode::kIoError, "{} was moved or replaced while it was in use",
-                    path_.native());
+  const std::string descriptor_path = fmt::format("/proc/self/fd/{}", directory.get_number());
+  Result<void> result = change(Repository(descriptor_path));
+  if (!result) absl::StrReplaceAll({{descriptor_path, path_.native()}}, &result.error()->message);
+  return result;
 }
 
 Result<void> Repository::write_file(const FileDescriptor& lock, const std::filesystem::path& path,
                                     const RepositoryRecord& record) const {
-  const std::string bytes = encode_file(record);
-  TRY(check_lock(lock));
-  return write_bytes(path, bytes);
+  return change_locked_directory(lock, [&](const Repository& locked) {
+    return write_record(locked.path_ / path.lexically_relative(path_), record);
+  });
+}
+
+Result<void> Repository::remove_backup(const FileDescriptor& lock, BackupNumber backup) const {
+  return change_locked_directory(lock, [&](const Repository& locked) -> Result<void> {
+    if (!TRY(probe_path(locked.get_backup_path(backup)))) return {};
+    TRY(remove_file_durably(locked.get_manifest_path(backup)));
+    return remove_directory(locked.get_backup_path(backup));
+  });
 }
 
 Result<std::optional<ArchiveState>> Repository::find_state() const {
@@ -236,20 +252,25 @@ Result<void> Repository::check_log_files_exist(std::uint64_t first_number,
   return {};
 }
 
-Result<std::uint64_t> Repository::remove_log_files_before(std::uint64_t file_number) const {
+Result<std::uint64_t> Repository::remove_log_files_before(const FileDescriptor& lock,
+                                                          std::uint64_t file_number) const {
   std::uint64_t removed_count = 0;
-  for (const std::uint64_t directory_number : TRY(list_numbers(path_ / "log"))) {
-    const std::uint64_t first_number = directory_number * kLogFilesPerDirectory;
-    if (first_number >= file_number) break;
-    const std::filesystem::path directory = get_log_file_path(first_number).parent_path();
-    for (const std::uint64_t number : TRY(list_numbers(directory))) {
-      if (number >= file_number) break;
-      const std::filesystem::path path = get_log_file_path(number);
-      if (unlink(path.c_str()) != 0) return make_file_error("remove", path);
-      ++removed_count;
+  const auto remove_files = [&](const Repository& locked) -> Result<void> {
+    for (const std::uint64_t directory_number : TRY(list_numbers(locked.path_ / "log"))) {
+      const std::uint64_t first_number = directory_number * kLogFilesPerDirectory;
+      if (first_number >= file_number) break;
+      const std::filesystem::path directory = locked.get_log_file_path(first_number).parent_path();
+      for (const std::uint64_t number : TRY(list_numbers(directory))) {
+        if (number >= file_number) break;
+        const std::filesystem::path path = locked.get_log_file_path(number);
+        if (unlink(path.c_str()) != 0) return make_file_error("remove", path);
+        ++removed_count;
+      }
+      if (first_number + kLogFilesPerDirectory <= file_number) TRY(remove_directory(directory));
     }
-    if (first_number + kLogFilesPerDirectory <= file_number) TRY(remove_directory(directory));
-  }
+    return {};
+  };
+  TRY(change_locked_directory(lock, remove_files));
   return removed_count;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <filesystem>
 
 #include "cli/repository/records.h"
@@ -51,11 +53,14 @@ class Repository {
   [[nodiscard]] Result<FileDescriptor> lock_backups() const;
 
   // These fail with kIoError unless lock, which is one of the above, is of the directory that is
-  // now at the path.
-  [[nodiscard]] Result<void> check_lock(const FileDescriptor& lock) const;
+  // now at the path. They change no other directory, even if it is replaced during the call.
   [[nodiscard]] Result<void> write_file(const FileDescriptor& lock,
                                         const std::filesystem::path& path,
                                         const RepositoryRecord& record) const;
+  [[nodiscard]] Result<void> remove_backup(const FileDescriptor& lock, BackupNumber backup) const;
+  // Returns how many it has removed.
+  [[nodiscard]] Result<std::uint64_t> remove_log_files_before(const FileDescriptor& lock,
+                                                              std::uint64_t file_number) const;
 
   // Returns the newest of the state file and its copies in the last log file and in the backups, or
   // nothing for a new repository.
@@ -78,10 +83,10 @@ class Repository {
   [[nodiscard]] Result<void> check_log_files_exist(std::uint64_t first_number,
                                                    std::uint64_t end_number) const;
 
-  // Returns how many it has removed.
-  [[nodiscard]] Result<std::uint64_t> remove_log_files_before(std::uint64_t file_number) const;
-
  private:
+  // Calls change with a repository whose paths stay in the directory of lock.
+  [[nodiscard]] Result<void> change_locked_directory(
+      const FileDescriptor& lock, absl::FunctionRef<Result<void>(const Repository&)> change) const;
   [[nodiscard]] Result<std::optional<ArchiveState>> find_logged_state() const;
 
   std::filesystem::path path_;

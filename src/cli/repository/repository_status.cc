@@ -28,9 +28,9 @@ Result<NodeReport> create_report(const Repository& repository, UnixTime now) {
     report.detail = "nothing can be restored yet: take a backup";
   }
   if (lag > kMaxLag) {
-    report.detail =
-        fmt::format("the archive is stalled: it is {} s behind{}{}", lag / std::chrono::seconds(1),
-                    report.detail.empty() ? "" : "; ", report.detail);
+    report.detail = fmt::format(
+        "the archive is stalled: it is {} s behind this machine's clock{}{}",
+        lag / std::chrono::seconds(1), report.detail.empty() ? "" : "; ", report.detail);
   }
   report.is_ready = report.detail.empty();
   return report;

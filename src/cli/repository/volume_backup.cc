@@ -45,15 +45,15 @@ class VolumeBackup {
                   .scheduler = SourceScheduler(scan_interval)};
     BackupManifest manifest = TRY(copy_pages(job));
 
-    const UnixTime copy_end_time = get_unix_time();
+    const UnixTime copy_end_time = client_.get_cluster_time();
     ArchiveState state = TRY(wait_for_archive(copy_end_time, manifest.required));
     TRY(check_for_gap(job.start, state));
     const RestorePoint point = TRY(find_restore_point(repository_, manifest, state.end, {}));
     manifest.consistent_time = std::max(copy_end_time, get_last_commit_time(job.start, point));
-    if (Duration(manifest.consistent_time - get_unix_time()) > kArchiveTimeout) {
+    if (Duration(manifest.consistent_time - client_.get_cluster_time()) > kArchiveTimeout) {
       return make_error(ErrorCode::kObjectNotInPrerequisiteState,
-                        "the backup contains a commit of {}, which is over {} s ahead of this "
-                        "machine's clock: correct the clocks and repeat the command",
+                        "the backup contains a commit of {}, which is over {} s in the future: "
+                        "correct the clocks and repeat the command",
                         format_unix_time(manifest.consistent_time), kArchiveTimeout.count());
     }
     state = TRY(wait_for_archive(manifest.consistent_time, manifest.required));
@@ -71,8 +71,10 @@ class VolumeBackup {
 
  private:
   Result<BackupStart> start_or_resume(BackupNumber number) {
+    // Measures the lead of this machine's clock.
+    TRY(wait_for_status({}));
     BackupStart start{.backup_id = generate_id(),
-                      .archive = TRY(wait_for_archive(get_unix_time(), {}))};
+                      .archive = TRY(wait_for_archive(client_.get_cluster_time(), {}))};
     Result<BackupStart> interrupted = read_record<BackupStart>(repository_.get_start_path(number));
     const bool is_full = options_.is_full || number == 1 || (interrupted && !interrupted->since);
     if (!is_full) {
@@ -86,16 +88,14 @@ class VolumeBackup {
       progress_.print_line(fmt::format("resuming backup {}", number));
       return interrupted;
     }
-    TRY(repository_.check_lock(lock_));
-    TRY(remove_directory(repository_.get_backup_path(number)));
+    TRY(repository_.remove_backup(lock_, number));
     TRY(repository_.write_file(lock_, repository_.get_start_path(number), start));
     progress_.print_line(
         fmt::format("starting {} backup {}", start.since ? "incremental" : "full", number));
     return start;
   }
 
-  // B2: the nodes remember a limited number of epochs.
-  Result<bool> is_in_history(const LogHeaders& entries) {
+  Result<VolumeStatus> wait_for_status(const LogHeaders& entries) {
     Result<VolumeStatus> status = client_.query_status(std::nullopt, entries);
     for (const auto deadline = Clock::now() + kArchiveTimeout;
          !status && Clock::now() < deadline;) {
@@ -103,9 +103,14 @@ class VolumeBackup {
       client_.get_control().sleep_for(kPollInterval);
       status = client_.query_status(std::nullopt, entries);
     }
-    if (!status) return Failure(status.error());
+    return status;
+  }
+
+  // B2: the nodes remember a limited number of epochs.
+  Result<bool> is_in_history(const LogHeaders& entries) {
+    const VolumeStatus status = TRY(wait_for_status(entries));
     for (Slot slot = 0; slot < kSlotCount; ++slot) {
-      if (status->get_match(slot) != HistoryMatch::kSame) return false;
+      if (status.get_match(slot) != HistoryMatch::kSame) return false;
     }
     return true;
   }
@@ -116,7 +121,7 @@ class VolumeBackup {
     const Result<RestorePoint> point =
         find_restore_point(repository_, {.start = start}, state.end, {});
     return point && get_last_commit_time(start, *point) <
-                        get_unix_time() + Duration(kArchiveTimeout).count();
+                        client_.get_cluster_time() + Duration(kArchiveTimeout).count();
   }
 
   [[nodiscard]] UnixTime get_last_commit_time(const BackupStart& start,

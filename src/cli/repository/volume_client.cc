@@ -1,5 +1,7 @@
 #include "cli/repository/volume_client.h"
 
+#include <spdlog/spdlog.h>
+
 #include "node/cluster_file.h"
 
 namespace quorate {
@@ -8,6 +10,8 @@ namespace {
 // A silent node delays the archive by this much.
 constexpr Duration kStatusTimeout = std::chrono::milliseconds(500);
 constexpr Duration kReloadInterval = std::chrono::seconds(2);
+// A smaller difference can be the delay of a message.
+constexpr Duration kMinClockLead = std::chrono::seconds(1);
 
 Result<LogPosition> find_target(const std::vector<DescribedNode>& nodes, Slot slot,
                                 std::string_view last_error) {
@@ -68,6 +72,7 @@ Result<VolumeStatus> VolumeClient::query_status(const std::optional<ArchiveHold>
   for (const NodeConfig& node : get_nodes(config_, NodeRole::kStorage)) {
     calls.push_back({node, {.backup = DescribeVolumeRequest{hold, known_entries}}});
   }
+  const auto query_start_time = std::chrono::steady_clock::now();
   VolumeStatus status{.start_time = get_unix_time()};
   std::vector<Result<NodeReport>> reports = control_.call_nodes(calls, kStatusTimeout);
 
@@ -88,7 +93,30 @@ Result<VolumeStatus> VolumeClient::query_status(const std::optional<ArchiveHold>
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     status.targets.at(slot) = TRY(find_target(status.nodes, slot, last_error));
   }
+  limit_start_time(
+      status, std::chrono::ceil<Duration>(std::chrono::steady_clock::now() - query_start_time));
   return status;
+}
+
+// B1: a restore compares its time with commit times, which are on the writers' clocks.
+void VolumeClient::limit_start_time(VolumeStatus& status, Duration query_duration) {
+  std::vector<UnixTime> writer_times;
+  std::vector<UnixTime> system_times;
+  for (const DescribedNode& node : status.nodes) {
+    system_times.push_back(node.description.system_time);
+    if (node.description.writer_time) writer_times.push_back(*node.description.writer_time);
+  }
+  status.has_writer_time = !writer_times.empty();
+  std::vector<UnixTime>& times = status.has_writer_time ? writer_times : system_times;
+  std::ranges::sort(times);
+  const UnixTime reply_time = times[(times.size() - 1) / 2];
+  const Duration lead(status.start_time - reply_time);
+  if (lead > kMinClockLead && clock_lead_ == 0) {
+    spdlog::warn("this machine's clock is {} s ahead of the cluster's, whose time the archive uses",
+                 std::chrono::round<std::chrono::seconds>(lead).count());
+  }
+  clock_lead_ = lead > kMinClockLead ? lead.count() : 0;
+  status.start_time = std::min(status.start_time, reply_time - query_duration.count());
 }
 
 Result<void> VolumeClient::check_volume(const VolumeIdentity& volume) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "cli/repository/records.h"
 #include "node/control_client.h"
 
@@ -13,7 +15,10 @@ struct DescribedNode {
 // The answers of the storage nodes that agree on the membership and the history. They include a
 // quorum of every log.
 struct VolumeStatus {
+  // This machine's clock had reached it, and so had the writers' or, without has_writer_time, the
+  // storage nodes'.
   UnixTime start_time = 0;
+  bool has_writer_time = false;
   // S2: every entry that was chosen before start_time is at or below its log's position.
   LogPositions targets;
   std::vector<DescribedNode> nodes;
@@ -35,6 +40,9 @@ class VolumeClient {
 
   [[nodiscard]] const ClusterConfig& get_config() const { return config_; }
   [[nodiscard]] ControlClient& get_control() { return control_; }
+  // Returns this machine's time, less the lead over the cluster that the last status has shown.
+  // Thread-safe.
+  [[nodiscard]] UnixTime get_cluster_time() const { return get_unix_time() - clock_lead_; }
 
   // Fails with kUnavailable without a quorum.
   Result<VolumeStatus> query_status(const std::optional<ArchiveHold>& hold,
@@ -45,11 +53,13 @@ class VolumeClient {
 
  private:
   Result<void> reload_config();
+  void limit_start_time(VolumeStatus& status, Duration query_duration);
 
   std::filesystem::path cluster_file_;
   ClusterConfig config_;
   std::chrono::steady_clock::time_point next_reload_time_;
   ControlClient control_;
+  std::atomic<UnixTime> clock_lead_ = 0;
 };
 
 // Returns the answer to a BackupRequest, or an error that names the node.

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "cli/cluster/verify.h"
+#include "cli/repository/restored_catalog.h"
 #include "cli/repository/segment_workers.h"
 #include "node/control_client.h"
 #include "storage/page_history.h"
@@ -39,7 +40,15 @@ class VolumeRestore {
     TRY(for_each_segment("verified", [this](SegmentId segment, const std::stop_token& /*stop*/) {
       return compare_replicas(segment);
     }));
-    return send_to_all_nodes(FinishRestore());
+    const bool has_collision =
+        TRY(has_restored_role(client_, config_, placement_, config_.sql_user));
+    TRY(send_to_all_nodes(FinishRestore()));
+    if (!has_collision) return {};
+    return make_error(
+        ErrorCode::kDuplicateObject,
+        "the data is restored, but has a role {}, which is the new cluster's sql_user: change "
+        "sql_user in its cluster file, and start its nodes again",
+        config_.sql_user);
   }
 
  private:

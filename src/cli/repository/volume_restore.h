@@ -9,7 +9,8 @@ namespace quorate {
 Result<void> check_segment_count(const RestoreSource& source, std::uint32_t segment_count);
 
 // Sends source to the storage nodes of a new cluster, which all await a restore. They start once
-// the six replicas of every segment have built the same pages.
+// the six replicas of every segment have built the same pages. Then fails if the data has a role
+// named config.sql_user.
 Result<void> restore_volume(const RestoreSource& source, const ClusterConfig& config,
                             ProgressPrinter& progress);
 

@@ -77,14 +77,21 @@ Result<void> write_catalog_header(Transaction& transaction, const CatalogHeader&
   return transaction.put(kCatalogTree, kHeaderKey, encode(header));
 }
 
+KeyRange get_catalog_object_range() {
+  return {.begin = make_chunk_key(0, 0)};
+}
+
 Result<Catalog::ObjectMap> read_catalog_objects(Transaction& transaction) {
+  return read_catalog_objects(*transaction.scan(kCatalogTree, get_catalog_object_range(),
+                                                ScanDirection::kForward, ReadMode::kUntracked));
+}
+
+Result<Catalog::ObjectMap> read_catalog_objects(Cursor& cursor) {
   std::vector<CatalogObject> objects;
-  const std::unique_ptr<Cursor> cursor = transaction.scan(
-      kCatalogTree, {.begin = make_chunk_key(0, 0)}, ScanDirection::kForward, ReadMode::kUntracked);
   std::string encoding;
-  while (TRY(cursor->advance())) {
-    encoding.append(cursor->get_value());
-    if (cursor->get_value().size() == kChunkBytes) continue;
+  while (TRY(cursor.advance())) {
+    encoding.append(cursor.get_value());
+    if (cursor.get_value().size() == kChunkBytes) continue;
     objects.push_back(TRY(decode<CatalogObject>(encoding)));
     encoding.clear();
   }

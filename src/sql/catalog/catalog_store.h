@@ -30,6 +30,9 @@ Result<CatalogHeader> read_catalog_header(Transaction& transaction,
 Result<void> write_catalog_header(Transaction& transaction, const CatalogHeader& header);
 
 Result<Catalog::ObjectMap> read_catalog_objects(Transaction& transaction);
+// cursor scans get_catalog_object_range() of kCatalogTree forward.
+Result<Catalog::ObjectMap> read_catalog_objects(Cursor& cursor);
+[[nodiscard]] KeyRange get_catalog_object_range();
 
 // Inserts or replaces the object. A null object erases it.
 Result<void> write_catalog_object(Transaction& transaction, ObjectId id,

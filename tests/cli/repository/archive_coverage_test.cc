@@ -1,5 +1,9 @@
 // Which times a repository covers after a gap, an interrupted archiver or the loss of files.
 
+#include <fcntl.h>
+
+#include <thread>
+
 #include "cli/repository/prune.h"
 #include "cli/repository/repository_status.h"
 #include "tests/cli/repository/repository_fixture.h"
@@ -148,6 +152,31 @@ TEST_F(ArchiveCoverageTest, LockOfAMovedRepositoryAllowsNoWrite) {
   EXPECT_FALSE(is_existing_path(repository.get_path()));
   ASSERT_TRUE(repository.try_lock_archive().value());
   EXPECT_FALSE(repository.write_file(lock, repository.get_state_path(), state_));
+}
+
+TEST_F(ArchiveCoverageTest, ReplacementDuringAWriteLeavesTheOtherDirectoryUnchanged) {
+  const Repository repository(directory_.get_path() / "repository/");
+  const std::filesystem::path other_path = directory_.get_path() / "other";
+  std::filesystem::create_directory(other_path);
+  const FileDescriptor lock = repository.try_lock_archive().value().value();
+  const auto exchange_directories = [&] {
+    EXPECT_EQ(renameat2(AT_FDCWD, repository.get_path().c_str(), AT_FDCWD, other_path.c_str(),
+                        RENAME_EXCHANGE),
+              0);
+  };
+  std::jthread exchanger([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      exchange_directories();
+      exchange_directories();
+    }
+  });
+  for (int write_count = 0; write_count < 200; ++write_count) {
+    std::ignore = repository.write_file(lock, repository.get_log_file_path(0), state_);
+  }
+  exchanger = {};
+  EXPECT_TRUE(std::filesystem::is_empty(other_path));
+  ASSERT_TRUE(is_success(repository.write_file(lock, repository.get_state_path(), state_)));
+  EXPECT_TRUE(is_existing_path(repository.get_state_path()));
 }
 
 }  // namespace

@@ -13,13 +13,19 @@ class RepositoryFixture : public testing::Test {
  protected:
   static constexpr UnixTime kSecond = 1'000'000;
 
-  void add_entry(Slot slot, UnixTime commit_time, const Snapshot& dependencies = {}) {
+  RepositoryFixture() {
+    state_.last_headers.fill({.position = {1, 0}, .kind = EntryKind::kOpenMarker});
+  }
+
+  void add_entry(Slot slot, UnixTime commit_time, const Snapshot& dependencies = {},
+                 const std::vector<Record>& records = {}) {
     EntryHeader& header = state_.last_headers.at(slot);
     header = {.position = {1, header.position.index + 1},
               .kind = EntryKind::kCommit,
               .dependencies = dependencies};
     entries_.at(slot).push_back(
-        {header, encode(AttemptRecords{.priority = static_cast<Priority>(commit_time)})});
+        {header, encode(AttemptRecords{.priority = static_cast<Priority>(commit_time),
+                                       .records = {records.begin(), records.end()}})});
   }
 
   void write_log_file(UnixTime time) {

@@ -54,6 +54,16 @@ TEST_F(RestoreSourceTest, AClockFarAheadDoesNotHideLaterCommits) {
   EXPECT_EQ(describe_restore(55 * kSecond), "backups 1-1, entries 2 0 0");
 }
 
+TEST_F(RestoreSourceTest, RefusesEntriesOfTwoHistories) {
+  write_backup(10, /*is_full=*/true);
+  add_entry(0, 20, {}, {{.page = PageId{1}, .base_version = 7}});
+  add_entry(0, 21, {}, {{.page = PageId{1}, .base_version = 8}});
+  add_entry(0, 22, {}, {{.page = PageId{1}, .base_version = 8}});
+  write_log_file(30);
+  EXPECT_EQ(describe_restore(21), "backups 1-1, entries 2 0 0");
+  EXPECT_THAT(describe_restore({}), HasSubstr("mixes two histories"));
+}
+
 TEST_F(RestoreSourceTest, RefusesAPointBeforeAVersionInThePages) {
   write_backup(10, /*is_full=*/true, /*required=*/{{1}});
   add_entry(0, 20);

@@ -1,7 +1,9 @@
-"""Shifts the wall clock of one node with a preloaded library."""
+"""Shifts the wall clock of a process with a preloaded library."""
 import os
 import signal
 import subprocess
+from contextlib import AbstractContextManager
+from pathlib import Path
 from unittest import mock
 
 from harness import Cluster, wait_until
@@ -18,11 +20,17 @@ int clock_gettime(clockid_t clock_id, struct timespec* value) {
 """
 
 
+def shift_clock(directory: Path, offset_seconds: int) -> AbstractContextManager[object]:
+    """Returns a context whose child processes have the offset. The library is in directory."""
+    library = directory / f"clock_offset_{offset_seconds}.so"
+    if not library.exists():
+        command = ["cc", "-shared", "-fPIC", f"-DOFFSET_SECONDS={offset_seconds}", "-xc", "-"]
+        subprocess.run([*command, "-o", library], input=LIBRARY_SOURCE, text=True, check=True)
+    return mock.patch.dict(os.environ, LD_PRELOAD=str(library))
+
+
 def restart_with_clock_offset(cluster: Cluster, name: str, offset_seconds: int) -> None:
-    library = cluster.data_directory / f"clock_offset_{name}.so"
-    command = ["cc", "-shared", "-fPIC", f"-DOFFSET_SECONDS={offset_seconds}", "-xc", "-"]
-    subprocess.run([*command, "-o", library], input=LIBRARY_SOURCE, text=True, check=True)
     cluster.signal_nodes(signal.SIGKILL, name)
     wait_until(lambda: not cluster.get_nodes()[name]["pid"], 10)
-    with mock.patch.dict(os.environ, LD_PRELOAD=str(library)):
+    with shift_clock(cluster.data_directory, offset_seconds):
         cluster.start_nodes()

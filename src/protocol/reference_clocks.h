@@ -1,0 +1,46 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "protocol/topology.h"
+#include "runtime/event_loop.h"
+
+namespace quorate {
+
+// The wall clocks of the storage nodes, as a writer last heard them. See B9 of backup-format.md.
+class ReferenceClocks {
+ public:
+  // time is the answer to a request of request_time. Without one, node supports the system time.
+  void record_time(NodeId node, std::optional<WallTime> time, MonotonicTime request_time) {
+    readings_[node] = {time, request_time};
+  }
+
+  // Returns the median of the recent times that is closest to system_time, if there are four.
+  [[nodiscard]] std::optional<WallTime> find_median_time(WallTime system_time,
+                                                         MonotonicTime now) const {
+    std::vector<WallTime> times;
+    for (const auto& [node, reading] : readings_) {
+      const Duration age = now - reading.request_time;
+      if (age <= kMaxReadingAge) times.push_back(reading.time ? *reading.time + age : system_time);
+    }
+    if (times.size() < kQuorum) return std::nullopt;
+    std::ranges::sort(times);
+    return std::clamp(system_time, times[(times.size() - 1) / 2], times[times.size() / 2]);
+  }
+
+ private:
+  // Also bounds the error from the delay of a request.
+  static constexpr Duration kMaxReadingAge = std::chrono::seconds(1);
+
+  struct Reading {
+    std::optional<WallTime> time;
+    MonotonicTime request_time;
+  };
+
+  std::map<NodeId, Reading> readings_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,29 @@
+#include "protocol/reference_clocks.h"
+
+#include <gtest/gtest.h>
+
+namespace quorate {
+namespace {
+
+using std::chrono::seconds;
+
+TEST(ReferenceClocksTest, OnlyARecentMajorityReplacesTheSystemTime) {
+  constexpr WallTime kSystemTime{seconds(1'800'000'000)};
+  constexpr WallTime kOtherTime = kSystemTime + seconds(60);
+  constexpr MonotonicTime kNow{seconds(100)};
+  ReferenceClocks clocks;
+  for (const NodeId node : {NodeId{16}, NodeId{17}, NodeId{18}}) {
+    clocks.record_time(node, kOtherTime, kNow);
+  }
+  EXPECT_EQ(clocks.find_median_time(kSystemTime, kNow), std::nullopt);
+  for (const NodeId node : {NodeId{19}, NodeId{20}, NodeId{21}}) {
+    clocks.record_time(node, std::nullopt, kNow);
+  }
+  EXPECT_EQ(clocks.find_median_time(kSystemTime, kNow), kSystemTime);
+  clocks.record_time(NodeId{19}, kOtherTime, kNow);
+  EXPECT_EQ(clocks.find_median_time(kSystemTime, kNow), kOtherTime);
+  EXPECT_EQ(clocks.find_median_time(kSystemTime, kNow + seconds(2)), std::nullopt);
+}
+
+}  // namespace
+}  // namespace quorate
