@@ -34,8 +34,8 @@ asynchronous I/O or option marked experimental.
 | 8.7 | A hang after a write stall, with no compaction scheduled | Ingestion does not stall, and the store waits only for a running compaction |
 | 8.9 | Recovery from a failed flush races with closing | It never flushes data |
 | 9.0 | Universal compaction can return older data for an ingested key | Leveled compaction |
-| 9.5 | After a failed manifest write, the valid manifest can be deleted | **Not avoided.** The failed write must be the one that starts a new manifest. When the store opens, a test shows that harmless; otherwise it happens once per 16 MiB of manifest. The store then rebuilds itself from its table files and has peers confirm every page |
-| 9.5 | Recovery from a failed manifest write races with ingestion, and fails an assertion | **Not avoided.** It needs a full disk, and costs a restart |
+| 9.5 | After a failed manifest write, the valid manifest can be deleted | Its file system [keeps that manifest](lead-03-full-disk-deletes-files.md) |
+| 9.5 | Recovery from a failed manifest write races with ingestion, and fails an assertion | It disables that recovery, and reopens |
 | 9.5 | `SeekForPrev` misses keys with partitioned prefix filters | Not used |
 | 9.9 | Files of failed compactions stay open | The store reopens after a failed write |
 | 9.10 | Compaction drops a key under a snapshot with sequence number 0 | It takes no snapshots, and orders its reads instead |

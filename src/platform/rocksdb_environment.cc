@@ -3,6 +3,9 @@
 #include <rocksdb/file_system.h>
 
 #include <algorithm>
+#include <filesystem>
+
+#include "runtime/file.h"
 
 namespace quorate {
 namespace {
@@ -21,6 +24,19 @@ class MemoryFile final : public rocksdb::FSRandomAccessFile {
  private:
   std::string contents_;
 };
+
+// Returns whether a manifest write that RocksDB takes for failed may have made file part of the
+// store.
+bool may_be_referenced(const std::filesystem::path& file) {
+  const std::string name = file.filename();
+  if (name.starts_with("MANIFEST-")) {
+    const Result<std::string> current_name = read_whole_file(file.parent_path() / "CURRENT");
+    return !current_name || *current_name == name + '\n';
+  }
+  std::error_code ignored_error;
+  return file.extension() == ".sst" &&
+         std::filesystem::equivalent(file, file.parent_path() / kBatchFileName, ignored_error);
+}
 
 class BatchFileSystem final : public rocksdb::FileSystemWrapper {
  public:
@@ -45,6 +61,12 @@ class BatchFileSystem final : public rocksdb::FileSystemWrapper {
     contents.resize(result.size());
     *file = std::make_unique<MemoryFile>(std::move(contents));
     return rocksdb::IOStatus::OK();
+  }
+
+  rocksdb::IOStatus DeleteFile(const std::string& path, const rocksdb::IOOptions& options,
+                               rocksdb::IODebugContext* context) override {
+    if (may_be_referenced(path)) return rocksdb::IOStatus::OK();
+    return target()->DeleteFile(path, options, context);
   }
 };
 

@@ -6,6 +6,7 @@
 #include <rocksdb/compaction_filter.h>
 #include <rocksdb/env.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/merge_operator.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
@@ -87,6 +88,17 @@ class MergeFilterFactory final : public rocksdb::CompactionFilterFactory {
   KeyValueStore::MergeFunction merge_;
 };
 
+// RocksDB's own recovery from a failed manifest write races with ingestion, and can end the
+// process. The store reopens instead.
+class ManifestErrorListener final : public rocksdb::EventListener {
+ public:
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason reason, rocksdb::Status /*error*/,
+                            bool* is_automatic) override {
+    using enum rocksdb::BackgroundErrorReason;
+    if (reason == kManifestWrite || reason == kManifestWriteNoWAL) *is_automatic = false;
+  }
+};
+
 // Replaces RocksDB's own log file, whose writer fails an assertion after a write to a full disk.
 class LogAdapter final : public rocksdb::Logger {
  public:
@@ -163,6 +175,7 @@ rocksdb::Options create_rocksdb_options(KeyValueStore::MergeFunction merge,
   // two thirds of the largest file that counts as kFlushedAndSimilar.
   options.write_buffer_size = 32 * kMebibyte;
   options.max_manifest_file_size = 16 * kMebibyte;
+  options.listeners.push_back(std::make_shared<ManifestErrorListener>());
   options.info_log = std::make_shared<LogAdapter>();
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;

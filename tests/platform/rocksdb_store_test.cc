@@ -5,7 +5,10 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 #include <map>
 #include <random>
@@ -17,6 +20,29 @@
 #include "tests/support/file_damage.h"
 #include "tests/support/result_assertions.h"
 #include "tests/support/temporary_directory.h"
+
+namespace {
+
+// The sync after this many fails, although its data stays readable. Negative if none is to fail.
+std::atomic<int> successful_sync_count = -1;
+
+int run_sync(int system_call, int descriptor) {
+  if (successful_sync_count-- != 0) return static_cast<int>(syscall(system_call, descriptor));
+  errno = ENOSPC;
+  return -1;
+}
+
+}  // namespace
+
+// These replace the C library's functions.
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
+extern "C" int fsync(int descriptor) {
+  return run_sync(SYS_fsync, descriptor);
+}
+extern "C" int fdatasync(int descriptor) {
+  return run_sync(SYS_fdatasync, descriptor);
+}
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)
 
 namespace quorate {
 namespace {
@@ -427,6 +453,18 @@ TEST_F(RocksDbStoreTest, FailureToWriteANewManifestKeepsTheOldOne) {
   }
   restart_store();
   EXPECT_EQ(count_lost_entries(entries), 0);
+}
+
+TEST_F(RocksDbStoreTest, FailureOfAnySyncLosesNothing) {
+  const Entries entries = generate_entries(0, 1);
+  ASSERT_TRUE(is_success(write_entries(entries)));
+  for (int sync_count = 0;; ++sync_count) {
+    successful_sync_count = sync_count;
+    if (open_store()) std::ignore = write_entries({{"a", "1"}, {"z", "1"}});
+    if (successful_sync_count.exchange(-1) >= 0) break;
+    restart_store();
+    ASSERT_EQ(count_lost_entries(entries), 0) << sync_count;
+  }
 }
 
 TEST_F(RocksDbStoreTest, WritesResumeWhenSpaceReturns) {
