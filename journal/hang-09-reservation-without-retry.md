@@ -15,8 +15,8 @@ After a loser of 5 s, an unrelated transaction of its connection made an `UPDATE
 ## Fix
 
 `RetryDetector` ends the reservation at the first statement, up to the first write, that the loser
-did not run. It ignores literals and parameters, because a retry computes new ones. So the same
-statements on other rows still count as a retry.
+did not run. It ignores literals and parameters, because a retry computes new ones. The same
+statements on other rows needed [another fix](new-other-rows-keep-reservation.md).
 
 ## Cost
 

@@ -14,16 +14,20 @@ Claims to write exclude the votes that validate a page.
 
 ## Fix
 
-On the holder's writer, validations never wait. The first retry of a long interactive transaction
-places claims to validate, which exclude only writes.
+On the holder's writer, validations never wait. For the others, an exclusive ticket downgrades its claims 100
+ms after it has got a page. A pending validation could defeat its commit, so it first upgrades them and waits
+for the notices. Only the oldest claim decides about a validation, and one that has queued behind a writer
+tries again after 120 ms.
 
-On other writers, validations still wait for a one-shot or short loser, and for later retries. Their
-votes could defeat its commit, so always admitting them would let it starve.
+A first fix placed claims to validate from the start. It covered only the first retry of a long interactive
+transaction, because such claims give several writers a turn at once, and steady validations could starve the
+commit.
 
 ## Cost
 
-Steady validations can cost a long transaction one more retry. Not measured.
+A turn of over 100 ms takes one more round trip per 512 pages.
 
 ## Test
 
-`RetryReservationTest.SerializableReadsDoNotWait`
+`RetryReservationTest.ValidationsDoNotWaitForALaterRetry`,
+`HotPageScenario.LongLoserAdmitsSteadyValidationsAndStillCommits`

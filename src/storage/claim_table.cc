@@ -21,16 +21,13 @@ ClaimTable::ClaimTable(NodeContext& context, NoticeBuilder build_notice)
 std::optional<Slot> ClaimTable::find_older_claimant(const Record& record, Slot slot,
                                                     Priority priority) const {
   const auto claimants = pages_.find(record.page);
-  if (claimants == pages_.end()) return std::nullopt;
-  for (const Claimant& claimant : claimants->second) {
-    if (record.kind == RecordKind::kRead && claimant.claim.kind == RecordKind::kRead &&
-        claimant.slot != slot) {
-      continue;
-    }
-    if (claimant.slot == slot || claimant.claim.priority > priority) break;
-    return claimant.slot;
+  if (claimants == pages_.end() || claimants->second.empty()) return std::nullopt;
+  const Claimant& oldest = claimants->second.front();
+  if (oldest.slot == slot || oldest.claim.priority > priority ||
+      (record.kind == RecordKind::kRead && oldest.claim.kind == RecordKind::kRead)) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  return oldest.slot;
 }
 
 void ClaimTable::mark_changed(PageId page) {

@@ -16,6 +16,10 @@ constexpr std::uint16_t kRenewalTicks = 2;
 // Each claim costs a notice from every replica. So a large ticket places and renews only this many
 // in a tick, and these updates keep its other claims alive.
 constexpr std::size_t kClaimsPerTick = 128;
+// An exclusive ticket that has a page for longer lets other writers validate it.
+constexpr std::uint64_t kDowngradeTicks = 5;
+constexpr std::size_t kUpgradesPerRoundTrip = 512;
+constexpr Duration kMinUpgradeTimeout = std::chrono::seconds(1);
 // A turn is a chain, which ends at the first member that loses on any page. So a small transaction
 // that joins a queue of this length claims all the pages that it writes.
 constexpr std::size_t kLongQueueLength = 4;
@@ -127,6 +131,7 @@ void ContentionScheduler::remove(Ticket& ticket) {
     const bool was_oldest = *queue.priorities.begin() == ticket.priority_;
     queue.priorities.erase(ticket.priority_);
     queue.exclusive_priorities.erase(ticket.priority_);
+    if (queue.downgrade_priority == ticket.priority_) queue.downgrade_priority.reset();
     if (!std::ranges::binary_search(ticket.validated_pages_, page)) --queue.write_count;
     if (was_granted) {
       has_ended_contended_turn_ |= ticket.is_contended_;
@@ -197,7 +202,51 @@ void ContentionScheduler::handle(NodeId sender, const TurnNotice& notice) {
   if (notice.is_contended) queue.contention_end_tick = context.get_tick_count() + kContentionTicks;
   queue.notices.at(*replica_index) = notice;
   if (!queue.first_notice_tick) queue.first_notice_tick = context.get_tick_count();
+  if (!queue.exclusive_priorities.empty() &&
+      queue.downgrade_priority != queue.get_first_priority() &&
+      queue.exclusive_priorities.contains(queue.get_first_priority())) {
+    schedule_downgrade(notice.page, queue);
+  }
   run_queues_.request();
+}
+
+void ContentionScheduler::schedule_downgrade(PageId page, PageQueue& queue) {
+  queue.downgrade_priority = queue.get_first_priority();
+  queue.downgrade_tick = writer_.get_context().get_tick_count() + kDowngradeTicks;
+  if (queue.is_downgraded) changed_claims_.insert(page);
+  schedule_visit(page, queue, std::min(queue.visit_tick, queue.downgrade_tick));
+}
+
+bool ContentionScheduler::admits_validations(PageId page, const PageQueue& queue) const {
+  const Priority priority = queue.get_first_priority();
+  return queue.downgrade_priority == priority && !tickets_.at(priority)->excludes_validations_ &&
+         writer_.get_context().get_tick_count() >= queue.downgrade_tick &&
+         (queue.holder || has_page_turn(page, queue));
+}
+
+void ContentionScheduler::exclude_validations(Ticket& ticket) {
+  if (!ticket.has_exclusive_turn() || std::exchange(ticket.excludes_validations_, true)) return;
+  std::ranges::copy_if(ticket.pages_, std::back_inserter(ticket.downgraded_pages_),
+                       [&](PageId page) { return queues_.at(page).is_downgraded; });
+  if (!ticket.is_upgrading()) return;
+  PROBE("contention.upgraded_ticket");
+  ticket.deadline_ =
+      std::max(ticket.deadline_, writer_.get_context().get_time() + kMinUpgradeTimeout);
+  run_queues_.request();
+}
+
+// A replica answers a claim to write only once the validations of other writers have ended.
+void ContentionScheduler::continue_upgrade(Ticket& ticket) {
+  std::vector<PageId>& pages = ticket.downgraded_pages_;
+  for (; ticket.requested_upgrade_count_ > 0; --ticket.requested_upgrade_count_) {
+    if (!has_page_turn(pages.back(), queues_.at(pages.back()))) return;
+    pages.pop_back();
+  }
+  ticket.requested_upgrade_count_ = std::min(pages.size(), kUpgradesPerRoundTrip);
+  for (const PageId page : std::span(pages).last(ticket.requested_upgrade_count_)) {
+    replace_claim(page, queues_.at(page));
+  }
+  if (pages.empty()) ticket.waiters_.notify_all();
 }
 
 void ContentionScheduler::handle_page_changes() {
@@ -254,7 +303,10 @@ void ContentionScheduler::grant(Ticket& ticket) {
     PageQueue& queue = queues_.at(page);
     earlier_count = std::max(earlier_count, queue.granted_count++);
     ticket.is_contended_ |= writer_.get_context().get_tick_count() < queue.contention_end_tick;
-    if (ticket.kind_ == TurnKind::kExclusive) queue.holder = ticket.priority_;
+    if (ticket.kind_ == TurnKind::kShared) continue;
+    queue.holder = ticket.priority_;
+    // A short turn then needs no upgrade.
+    if (ticket.pages_.size() <= kClaimsPerTick) schedule_downgrade(page, queue);
   }
   ticket.deadline_ = writer_.get_context().get_time() + ticket.turn_duration_ +
                      kTurnDurationPerTicket * static_cast<int>(earlier_count);
@@ -281,6 +333,7 @@ void ContentionScheduler::speculate(PageId page) {
 
 void ContentionScheduler::run_queues() {
   for (const auto& [priority, ticket] : tickets_) {
+    if (ticket->is_upgrading()) continue_upgrade(*ticket);
     if (!ticket->is_waiting()) continue;
     if (prepare_turn(*ticket)) grant(*ticket);
   }
@@ -298,15 +351,17 @@ void ContentionScheduler::send_claims() {
     ClaimUpdate update{.slot = writer_.get_slot()};
     for (const PageId page : changed_claims_) {
       if (!context.get_placement().stores_page(nodes.front(), page)) continue;
-      const auto queue = queues_.find(page);
-      if (queue == queues_.end() || queue->second.priorities.empty()) {
+      const auto entry = queues_.find(page);
+      if (entry == queues_.end() || entry->second.priorities.empty()) {
         update.releases.push_back(page);
-      } else {
-        update.claims.push_back(
-            {page, queue->second.claim_id, *queue->second.priorities.begin(),
-             queue->second.write_count > 0 ? RecordKind::kWrite : RecordKind::kRead,
-             std::max(queue->second.visit_interval_ticks, kRenewalTicks)});
+        continue;
       }
+      PageQueue& queue = entry->second;
+      queue.is_downgraded = admits_validations(page, queue);
+      update.claims.push_back(
+          {page, queue.claim_id, *queue.priorities.begin(),
+           queue.write_count > 0 && !queue.is_downgraded ? RecordKind::kWrite : RecordKind::kRead,
+           std::max(queue.visit_interval_ticks, kRenewalTicks)});
     }
     // A large ticket may also have claims at nodes that store none of this tick's pages.
     if (!update.releases.empty() || !update.claims.empty() ||

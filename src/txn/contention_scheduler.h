@@ -32,6 +32,10 @@ class ContentionScheduler {
     [[nodiscard]] bool is_waiting() const { return state_ == State::kWaiting; }
     // Notified when the turn has come or the wait has timed out.
     [[nodiscard]] WaitList& get_waiters() { return waiters_; }
+    // See exclude_validations.
+    [[nodiscard]] bool is_upgrading() const {
+      return state_ == State::kGranted && !downgraded_pages_.empty();
+    }
     // Returns whether other writers are probably waiting for this turn to end.
     [[nodiscard]] bool is_contended() const { return is_contended_; }
     [[nodiscard]] bool has_timed_out() const { return state_ == State::kTimedOut; }
@@ -55,6 +59,10 @@ class ContentionScheduler {
     Duration turn_duration_{};
     State state_ = State::kWaiting;
     bool is_contended_ = false;
+    bool excludes_validations_ = false;
+    // Those that are still to be upgraded. The last requested_upgrade_count_ have a new claim.
+    std::vector<PageId> downgraded_pages_;
+    std::size_t requested_upgrade_count_ = 0;
     // The end of the wait, and then of the turn.
     MonotonicTime deadline_;
     WaitList waiters_;
@@ -86,6 +94,10 @@ class ContentionScheduler {
   // that pages are distinct and not among its own.
   void extend_ticket(Ticket& ticket, std::span<const PageId> pages, Duration wait_timeout);
 
+  // The claims of an exclusive ticket are soon downgraded, so that other writers can validate its
+  // pages. Call this before its commit, and wait while Ticket::is_upgrading.
+  void exclude_validations(Ticket& ticket);
+
   // Makes transactions queue for page until the replicas have said whether it is still contended.
   void record_lost_vote(PageId page);
 
@@ -110,6 +122,11 @@ class ContentionScheduler {
     std::size_t write_count = 0;
     // Set during an exclusive turn.
     std::optional<Priority> holder;
+    // The exclusive ticket whose claim admits validations from downgrade_tick on.
+    std::optional<Priority> downgrade_priority;
+    std::uint64_t downgrade_tick = 0;
+    // Of the claim that was last sent.
+    bool is_downgraded = false;
     std::uint64_t claim_id = 0;
     // Each replica's latest notice for claim_id, and the tick at which the first arrived.
     std::array<std::optional<TurnNotice>, kReplicaCount> notices;
@@ -120,6 +137,11 @@ class ContentionScheduler {
     std::uint16_t visit_interval_ticks = 1;
     // Keeps the page's version known.
     std::optional<PagePins> pin;
+
+    // Returns the ticket that has the turn or gets it next. Requires a ticket.
+    [[nodiscard]] Priority get_first_priority() const {
+      return holder.value_or(*priorities.begin());
+    }
   };
 
   [[nodiscard]] bool is_blocked(const PageQueue& queue, Priority priority, RecordKind kind) const;
@@ -132,6 +154,9 @@ class ContentionScheduler {
   // Discards the notices of the page and asks for new ones.
   void replace_claim(PageId page, PageQueue& queue);
   void schedule_visit(PageId page, PageQueue& queue, std::uint64_t tick);
+  void schedule_downgrade(PageId page, PageQueue& queue);
+  [[nodiscard]] bool admits_validations(PageId page, const PageQueue& queue) const;
+  void continue_upgrade(Ticket& ticket);
   void speculate(PageId page);
   void run_queues();
   void send_claims();

@@ -35,11 +35,12 @@ Runner::~Runner() {
 Result<void> Runner::run_one_shot(const TransactionOptions& options, Body body) {
   Monitor& monitor = writer_.get_monitor();
   const MonitorScope scope(monitor.is_shared() && !retry_state_.ticket ? nullptr : &monitor);
-  // A replay leaves the rest of the state to the client's retry.
+  // The rest of a loser's state is left to the client's retry.
   const bool is_replay = options.continues_transaction && retry_state_.retry_deadline;
   RetryState retry_state = is_replay ? RetryState{.priority = retry_state_.priority,
                                                   .ticket = std::move(retry_state_.ticket)}
-                                     : take_retry_state(TurnKind::kShared);
+                                     : create_retry_state(TurnKind::kShared);
+  retry_state_.ticket.reset();
   retry_state.may_run_unlocked = monitor.is_shared();
   has_confirmed_failure_ = false;
   Result<void> result = run_with_retries(
@@ -64,7 +65,7 @@ Result<void> Runner::confirm_reads(Transaction& transaction) {
 
 Result<void> Runner::run_with_precedence(TurnKind kind, PageBody body) {
   const MonitorScope lock = writer_.acquire_lock();
-  RetryState retry_state = take_retry_state(kind);
+  RetryState retry_state = create_retry_state(kind);
   retry_state.priority -= kPrecedence;
   return run_without_spilling({}, std::move(retry_state), body);
 }
@@ -96,6 +97,8 @@ Result<void> Runner::run_with_retries(TransactionOptions options, RetryState& re
     if (!snapshot) {
       writer_.get_monitor().hold();
       TRY(wait_for_turn(retry_state));
+      // A placement or replay must not be suspended between its execution and its commit.
+      if (retry_state.kind == TurnKind::kShared) TRY(exclude_validations(retry_state));
       TRY(fiber_.wait_until_available());
       options.is_strong = writer_.get_sync().is_complete(arrival_round);
       snapshot = writer_.get_reader().open_snapshot();
@@ -170,6 +173,7 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
   }
 
   retry_state.duration = writer_.get_context().get_time() - transaction->get_start_time();
+  TRY(exclude_validations(retry_state));
   PreparedAttempt prepared = TRY(transaction->prepare_attempt());
   const bool is_long = transaction->is_long();
   // Its snapshot is not retained during the commit.

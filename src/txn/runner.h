@@ -1,6 +1,7 @@
 #pragma once
 
 #include "txn/bulk_turns.h"
+#include "txn/retry_matcher.h"
 #include "txn/row_placer.h"
 #include "txn/split_tracker.h"
 #include "txn/transaction_manager.h"
@@ -22,6 +23,8 @@ class Runner final : public TransactionRunner {
   Result<std::unique_ptr<Transaction>> begin(const TransactionOptions& options) override;
   Result<void> commit(std::unique_ptr<Transaction> transaction) override;
   void release_turn() override;
+  Result<void> renew_turn() override;
+  void release_unused_turn(Transaction& transaction) override;
   void discard_retry_state() override;
   void record_loss(Transaction& transaction) override;
   void exclude_from_reservation(TreeId tree) override { unreserved_tree_ = tree; }
@@ -40,7 +43,7 @@ class Runner final : public TransactionRunner {
   // Like run_one_shot, but body sees committed pages only, and never spills.
   Result<void> run_maintenance(const TransactionOptions& options, PageBody body) {
     const MonitorScope lock = writer_.acquire_lock();
-    return run_without_spilling(options, take_retry_state(TurnKind::kExclusive), body);
+    return run_without_spilling(options, create_retry_state(TurnKind::kExclusive), body);
   }
 
   // Like run_one_shot, but never spills, and goes ahead of every waiting transaction. For short
@@ -80,8 +83,9 @@ class Runner final : public TransactionRunner {
     // Of a large loser, whose next execution also uses the leaves that are split off meanwhile.
     SplitTracker splits;
     std::unique_ptr<ContentionScheduler::Ticket> ticket;
-    // It has had a turn in which other writers could validate its pages.
-    bool has_admitted_readers = false;
+    // Consecutive losses on pages that it only validates.
+    std::uint32_t validation_loss_count = 0;
+    RetryMatcher matcher;
     // Of an interactive transaction, whose snapshot may be later.
     MonotonicTime start_time;
     // How long its last execution took.
@@ -144,8 +148,9 @@ class Runner final : public TransactionRunner {
 
   // Returns the state of the last interactive transaction.
   RetryState take_current_state();
-  // Returns the state for a new transaction.
-  RetryState take_retry_state(TurnKind kind);
+  // Returns the state for a new interactive transaction, which may be the retry of a loser.
+  RetryState take_retry_state();
+  RetryState create_retry_state(TurnKind kind);
 
   // After kCommitted, the fiber may no longer hold the writer's lock.
   Result<Outcome> try_commit(PreparedAttempt&& prepared, RetryState& retry_state);
@@ -162,6 +167,8 @@ class Runner final : public TransactionRunner {
   bool add_lost_pages(RetryState& retry_state, const Outcome& outcome) const;
   void request_turn(RetryState& retry_state, Duration timeout);
   Result<void> wait_for_turn(RetryState& retry_state);
+  // Call before a commit. See ContentionScheduler::exclude_validations.
+  Result<void> exclude_validations(RetryState& retry_state);
   [[nodiscard]] Failure make_loss_error(const Outcome& outcome) const;
 
   TransactionServices& services_;

@@ -22,18 +22,18 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
   effective_options.is_strong |=
       options.requires_current_data && services_.sync_policy.should_synchronize();
   if (effective_options.is_strong) TRY(fiber_.synchronize());
-  RetryState retry_state =
-      options.continues_transaction ? take_current_state() : take_retry_state(TurnKind::kExclusive);
-  if (!retry_state.pages.empty()) {
-    // Claims to validate exclude only writes. If the commit then loses, the next turn excludes all.
-    if (retry_state.is_long() && !std::exchange(retry_state.has_admitted_readers, true)) {
-      retry_state.validated_pages = retry_state.pages;
-    }
-    request_turn(retry_state, kInteractiveWaitTimeout);
+  if (!options.is_single_query) {
+    const bool has_state = options.continues_transaction && !retry_state_.retry_deadline;
+    retry_state_ = has_state ? take_current_state() : take_retry_state();
+    retry_state_.ticket.reset();
+    TRY(renew_turn());
+  } else if (!retry_state_.retry_deadline) {
+    retry_state_ = {};
+  } else if (options.continues_transaction) {
+    // The query has waited for a session lock, which the retry may need.
+    *retry_state_.retry_deadline += writer_.get_context().get_time() - retry_state_.start_time;
   }
-  TRY(wait_for_turn(retry_state));
   TRY(fiber_.wait_until_available());
-  retry_state_ = std::move(retry_state);
   retry_state_.start_time = writer_.get_context().get_time();
   return std::make_unique<RowTransaction>(services_, fiber_, effective_options);
 }
@@ -71,10 +71,27 @@ void Runner::release_turn() {
   retry_state_.ticket.reset();
 }
 
+Result<void> Runner::renew_turn() {
+  if (retry_state_.ticket || retry_state_.pages.empty() || retry_state_.retry_deadline) return {};
+  const MonitorScope lock = writer_.acquire_lock();
+  request_turn(retry_state_, kInteractiveWaitTimeout);
+  Result<void> result = wait_for_turn(retry_state_);
+  if (!result) retry_state_.ticket.reset();
+  return result;
+}
+
+void Runner::release_unused_turn(Transaction& transaction) {
+  if (retry_state_.ticket &&
+      retry_state_.matcher.detect_other_rows(dynamic_cast<RowTransaction&>(transaction).get_reads(),
+                                             retry_state_.pages)) {
+    release_turn();
+  }
+}
+
 void Runner::discard_retry_state() {
   const MonitorScope lock = writer_.acquire_lock();
   const MonotonicTime start_time = take_current_state().start_time;
-  retry_state_ = take_retry_state(TurnKind::kExclusive);
+  retry_state_ = create_retry_state(TurnKind::kExclusive);
   retry_state_.start_time = start_time;
 }
 
@@ -119,11 +136,15 @@ void Runner::record_interactive_loss(RowTransaction& rows, RetryState retry_stat
   // next transaction begins. Even then, one loss on a page that is not known to be hot is no reason
   // to.
   std::vector<PageId> lost_pages = outcome.get_lost_pages();
+  if (const PageAccess* const access = lost_pages.empty() ? nullptr : outcome.find_lost_access()) {
+    retry_state.matcher.record_loss(*outcome.write_set, *access);
+  }
   if (std::exchange(retry_state.is_retry, true) || lost_pages == last_lost_pages_ ||
       retry_state.is_long()) {
     add_lost_pages(retry_state, outcome);
   }
   last_lost_pages_ = std::move(lost_pages);
+  retry_state.matcher.start_retry();
   retry_state_ = std::move(retry_state);
   retry_state_.retry_deadline = writer_.get_context().get_time() + kRetryWindow;
 }
@@ -131,6 +152,7 @@ void Runner::record_interactive_loss(RowTransaction& rows, RetryState retry_stat
 Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetryState& retry_state) {
   TRY(transaction.finish_execution());
   if (!transaction.has_buffered_work()) {
+    if (transaction.get_pages().has_pages()) TRY(exclude_validations(retry_state));
     return commit_pages(TRY(transaction.get_pages().prepare_attempt()), retry_state,
                         transaction.get_options().max_retries);
   }
@@ -188,6 +210,7 @@ Result<Runner::Outcome> Runner::commit_pages(PreparedAttempt prepared, RetryStat
     PROBE("txn.submitted_again");
     request_turn(retry_state, kOneShotWaitTimeout);
     TRY(wait_for_turn(retry_state));
+    TRY(exclude_validations(retry_state));
     TRY(fiber_.wait_until_available());
     outcome = TRY(try_commit({.attempt = std::make_shared<Attempt>(*outcome.write_set),
                               .pins = writer_.get_reader().create_pins(),

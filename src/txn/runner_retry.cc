@@ -24,6 +24,9 @@ constexpr Duration kMaxTurnDuration = std::chrono::minutes(2);
 constexpr Duration kLongExecutionDuration = 1000ms;
 // A ticket is extended at most this often, by leaves that were split off during the wait.
 constexpr int kMaxTurnExtensionCount = 8;
+// A validation may have queued behind writers that wait for a reservation, which admits it. So it
+// tries again after this long, times the number of its losses.
+constexpr Duration kValidationWaitTimeout = 120ms;
 
 bool is_lock_tree(TreeId tree) {
   return static_cast<std::uint64_t>(tree) - static_cast<std::uint64_t>(kFirstLockTree) <
@@ -41,23 +44,24 @@ bool Runner::RetryState::is_long() const {
   return duration >= kLongExecutionDuration;
 }
 
-Runner::RetryState Runner::take_current_state() {
-  if (retry_state_.priority != 0) return std::exchange(retry_state_, {});
-  // Another transaction of this runner has taken it.
-  return {.priority = services_.scheduler.make_priority(),
-          .kind = TurnKind::kExclusive,
-          .start_time = writer_.get_context().get_time()};
+Runner::RetryState Runner::create_retry_state(TurnKind kind) {
+  return {.priority = services_.scheduler.make_priority(), .kind = kind};
 }
 
-Runner::RetryState Runner::take_retry_state(TurnKind kind) {
+Runner::RetryState Runner::take_current_state() {
+  if (retry_state_.priority != 0 && !retry_state_.retry_deadline)
+    return std::exchange(retry_state_, {});
+  // It is a single query, or another transaction of this runner has taken its state.
+  RetryState retry_state = create_retry_state(TurnKind::kExclusive);
+  retry_state.start_time = writer_.get_context().get_time();
+  return retry_state;
+}
+
+Runner::RetryState Runner::take_retry_state() {
   RetryState retry_state = std::exchange(retry_state_, {});
   const std::optional<MonotonicTime> deadline = std::exchange(retry_state.retry_deadline, {});
-  if (!deadline || writer_.get_context().get_time() >= *deadline) {
-    retry_state = {.priority = services_.scheduler.make_priority()};
-  }
-  retry_state.kind = kind;
-  if (kind == TurnKind::kShared) retry_state.splits = {};
-  return retry_state;
+  if (deadline && writer_.get_context().get_time() < *deadline) return retry_state;
+  return create_retry_state(TurnKind::kExclusive);
 }
 
 // Its rivals then take the same row, and write all the same pages. An entry that has a leaf to
@@ -80,6 +84,12 @@ bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) con
   if (outcome.kind == Outcome::Kind::kAborted && !std::ranges::includes(pages, lost_pages)) {
     ++retry_state.loss_count;
   }
+  const auto is_validated = [&](PageId page) {
+    const PageAccess* const access = outcome.write_set->find_access(page);
+    return access != nullptr && access->kind == RecordKind::kRead;
+  };
+  retry_state.validation_loss_count =
+      std::ranges::all_of(lost_pages, is_validated) ? retry_state.validation_loss_count + 1 : 0;
   std::ranges::copy(lost_pages, std::back_inserter(pages));
   std::ranges::copy(retry_state.turn_pages, std::back_inserter(pages));
   if (retry_state.is_long() && !std::exchange(retry_state.precedes_splits, true)) {
@@ -109,16 +119,17 @@ bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) con
   }
   sort_and_deduplicate(pages);
   retry_state.validated_pages.clear();
-  std::ranges::copy_if(pages, std::back_inserter(retry_state.validated_pages), [&](PageId page) {
-    const PageAccess* const access = outcome.write_set->find_access(page);
-    return retry_state.kind == TurnKind::kShared && access != nullptr &&
-           access->kind == RecordKind::kRead;
-  });
+  if (retry_state.kind == TurnKind::kShared) {
+    std::ranges::copy_if(pages, std::back_inserter(retry_state.validated_pages), is_validated);
+  }
   return true;
 }
 
 void Runner::request_turn(RetryState& retry_state, Duration timeout) {
   retry_state.ticket.reset();
+  if (retry_state.validation_loss_count > 0 && retry_state.kind == TurnKind::kShared) {
+    timeout = std::min(timeout, kValidationWaitTimeout * retry_state.validation_loss_count);
+  }
   // Priorities can repeat after the clock has stepped back.
   while (services_.scheduler.has_ticket(retry_state.priority)) {
     retry_state.priority += kSlotCount;
@@ -148,6 +159,15 @@ Result<void> Runner::wait_for_turn(RetryState& retry_state) {
     std::ranges::copy(new_leaves, std::back_inserter(pages));
     std::ranges::sort(pages);
   }
+}
+
+Result<void> Runner::exclude_validations(RetryState& retry_state) {
+  if (!retry_state.ticket) return {};
+  const MonitorScope lock = writer_.acquire_lock();
+  ContentionScheduler::Ticket& ticket = *retry_state.ticket;
+  services_.scheduler.exclude_validations(ticket);
+  if (!ticket.is_upgrading()) return {};
+  return fiber_.wait_interruptibly(ticket.get_waiters(), [&] { return !ticket.is_upgrading(); });
 }
 
 Failure Runner::make_loss_error(const Outcome& outcome) const {

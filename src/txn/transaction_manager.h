@@ -36,6 +36,8 @@ struct TransactionOptions {
   // It replaces the snapshot of the runner's last interactive transaction, or replays that one, and
   // so keeps its priority and its right to a reservation.
   bool continues_transaction = false;
+  // It is one query that cannot lose. It leaves a loser's reservation to the next transaction.
+  bool is_single_query = false;
 };
 
 // Runs the transactions of one client, one at a time, on the calling fiber. Failures:
@@ -58,6 +60,10 @@ class TransactionRunner {
   // Ends the reservation of pages that begin makes for the retry of a loser. Call when such a
   // transaction ends without a commit.
   virtual void release_turn() = 0;
+  // Undoes release_turn for the open transaction. Call before it takes another snapshot.
+  virtual Result<void> renew_turn() = 0;
+  // Calls release_turn if transaction has written only other rows of the table that was lost.
+  virtual void release_unused_turn(Transaction& transaction) = 0;
   // Like release_turn, for a transaction that has turned out not to be a retry.
   virtual void discard_retry_state() = 0;
   // Call before discarding an interactive transaction that has failed with kSerializationFailure.

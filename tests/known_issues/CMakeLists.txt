@@ -16,7 +16,6 @@ set_tests_properties(
   expected_failure.foreign_pages_at_upgrade_are_served
   expected_failure.key_markers_conflict_by_page
   expected_failure.large_update_blocks_short_writes
-  expected_failure.late_advisory_lock_outlasts_reservation
   expected_failure.move_node_on_partitioned_node
   expected_failure.removed_nodes_revive_old_membership
   expected_failure.salvage_refuses_survivors_stopped_apart

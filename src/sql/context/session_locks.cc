@@ -52,7 +52,9 @@ Result<bool> SessionLocks::acquire_advisory_lock(const LockName& name, LockMode 
   const bool is_new = !locks_.contains(key);
   // The holder may be waiting for the pages of this retry, whose next snapshot reserves them again.
   if (const ExecutionState& execution = context_.transaction_state.execution;
-      is_new && !is_conditional && !execution.has_read_tables && !execution.has_writing_statement) {
+      is_new && !is_conditional && !execution.has_writing_statement &&
+      (!execution.has_read_tables ||
+       context_.settings.get_isolation() == IsolationLevel::kReadCommitted)) {
     context_.runner->release_turn();
   }
   HeldLock* const lock = TRY(acquire_lock(key, {.is_conditional = is_conditional}));

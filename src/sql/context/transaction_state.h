@@ -79,6 +79,8 @@ struct TransactionState {
   bool has_only_queries = false;
   // Likewise, and there is only one. Its snapshot is then neither confirmed (W10) nor renewed.
   bool is_single_query = false;
+  // It is interactive and not a single query, so it inherits the reservation of a loser.
+  bool may_be_retry = false;
   // A statement or the commit has failed with kSerializationFailure.
   bool has_lost = false;
   // How often it has started over as a one-shot transaction, for a snapshot that follows a lock.

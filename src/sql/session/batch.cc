@@ -124,6 +124,9 @@ Result<void> Batch::execute_steps(std::size_t begin, std::size_t end) {
   for (std::size_t step_index = begin; step_index < end; ++step_index) {
     yield_before_step(step_index);
     TRY(execute_step(step_index));
+    if (session_.transactions.is_interactive()) {
+      session_.context.runner->release_unused_turn(*session_.context.transaction);
+    }
     if (session_.context.transaction_state.execution.has_new_lock) [[unlikely]] {
       TRY(session_.transactions.handle_new_lock());
     }

@@ -63,6 +63,8 @@ Result<void> TransactionController::take_snapshot(bool is_strong) {
   options.requires_current_data |= !state_.execution.savepoints.empty();
   options.requires_current_data &= !state_.is_single_query;
   options.is_read_committed &= !state_.is_single_query;
+  options.is_single_query = state_.is_single_query;
+  state_.may_be_retry |= !state_.is_single_query;
   options.includes_pending_commits =
       state_.status == TransactionStatus::kInBlock && !context_.settings.is_read_only();
   if (context_.settings.get_values().replays_on_conflict) {
@@ -114,7 +116,7 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
 }
 
 void TransactionController::record_statement(std::uint64_t fingerprint) {
-  if (is_interactive() &&
+  if (is_interactive() && state_.may_be_retry &&
       retry_detector_.record_statement(absl::HashOf(fingerprint, context_.settings.is_read_only()),
                                        state_.execution.has_writing_statement)) {
     context_.runner->discard_retry_state();
@@ -166,7 +168,7 @@ Result<void> TransactionController::handle_new_lock() {
   if (is_interactive() && !execution.has_read_tables && !execution.has_writing_statement) {
     return replace_snapshot(/*is_strong=*/false);
   }
-  if (renews_snapshot() && !state_.is_single_query) return {};
+  if (renews_snapshot() && !state_.is_single_query) return context_.runner->renew_turn();
   return renew_snapshot(StatementKind::kAdvisoryLock);
 }
 
@@ -535,7 +537,7 @@ void TransactionController::end_transaction(bool is_committed) {
   // Each transaction has its own seed, so that a re-execution only has to reset the counter.
   ++context_.evaluation.random.seed_low;
   context_.evaluation.random.counter = 0;
-  if (state_.execution.snapshot_catalog) retry_detector_.end_transaction(state_.has_lost);
+  if (state_.may_be_retry) retry_detector_.end_transaction(state_.has_lost);
   inherited_modes_.modes.clear();
   state_ = {};
 }

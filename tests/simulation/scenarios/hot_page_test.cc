@@ -1,5 +1,7 @@
 // Writers take turns on one page.
 
+#include <deque>
+
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace quorate::simulation {
@@ -75,6 +77,40 @@ TEST_F(HotPageScenario, MemberOfALongQueueKeepsItsOtherPageFromAYoungerRival) {
   EXPECT_EQ(member.outcome, Outcome::kCommitted);
   remove_rule(rival_commit);
   EXPECT_EQ(wait_for_outcome(rival), Outcome::kCommitted);
+}
+
+TEST_F(HotPageScenario, LongLoserAdmitsSteadyValidationsAndStillCommits) {
+  int execution_count = 0;
+  const TransactionRecord& loser =
+      start(kWriterA, {.body = [&](RecordingTransaction& transaction) -> Result<void> {
+              ++execution_count;
+              TRY(transaction.add_to_register(kX, 1));
+              transaction.pause(2s);
+              return {};
+            }});
+  run_for(100ms);
+  commit(kWriterB, plan_increment({kX}));
+  wait_until([&] { return execution_count == 2; });
+  // Their claims to write precede those of the readers.
+  start(kWriterB, plan_increment({kX}));
+  start(kWriterC, plan_increment({kX}));
+
+  const TransactionPlan validation{.body = [](RecordingTransaction& transaction) -> Result<void> {
+    TRY(transaction.read_register(kX, ReadMode::kValidated));
+    return {};
+  }};
+  // The replicas then always hold the vote of a validation.
+  delay<VoteReply>(kAnyNode, {kWriterC}, 10ms);
+  std::deque<const TransactionRecord*> readers;
+  while (!loser.has_ended()) {
+    readers.push_back(&start(kWriterC, validation));
+    run_for(5ms);
+    if (readers.size() < 100) continue;
+    ASSERT_EQ(readers.front()->outcome, Outcome::kCommitted);
+    readers.pop_front();
+  }
+  EXPECT_EQ(loser.outcome, Outcome::kCommitted);
+  EXPECT_EQ(execution_count, 2);
 }
 
 }  // namespace

@@ -85,6 +85,46 @@ TEST_F(RetryReservationTest, SerializableReadsDoNotWait) {
   EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
 }
 
+TEST_F(RetryReservationTest, ValidationsDoNotWaitForALaterRetry) {
+  session_.run_statements("CREATE TABLE docks (hub_id int REFERENCES hubs)");
+  const std::string sql = fmt::format("BEGIN; {}", kUpdate);
+  lose_transaction(sql);
+  lose_transaction(sql);
+  session_.run_statements(sql);
+  EXPECT_FALSE(is_delayed(peer_, "BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE hubs; COMMIT"));
+  EXPECT_FALSE(is_delayed(peer_, "INSERT INTO docks VALUES (1)"));
+  EXPECT_TRUE(is_delayed(peer_, kUpdate));
+}
+
+TEST_F(RetryReservationTest, SameStatementsOnOtherRowsDelayNobody) {
+  session_.run_statements("INSERT INTO hubs VALUES (2, 0)");
+  writer_.split_leaves();
+  lose_transaction(fmt::format("BEGIN; {} WHERE id = 1", kUpdate));
+  session_.run_statements(fmt::format("BEGIN; {} WHERE id = 2", kUpdate));
+  EXPECT_FALSE(is_delayed(peer_, fmt::format("{} WHERE id = 1", kUpdate)));
+}
+
+TEST_F(RetryReservationTest, RetryThatBeginsWithAnotherRowEachTimeGetsItsReservation) {
+  session_.run_statements("INSERT INTO hubs SELECT generate_series(2, 4), 0");
+  writer_.split_leaves();
+  const auto format_transaction = [](int first_id) {
+    return fmt::format("BEGIN; {0} WHERE id = {1}; {0} WHERE id = 1", kUpdate, first_id);
+  };
+  lose_transaction(format_transaction(2));
+  lose_transaction(format_transaction(3));
+  session_.run_statements(format_transaction(4));
+  EXPECT_TRUE(is_delayed(peer_, fmt::format("{} WHERE id = 1", kUpdate)));
+}
+
+TEST_F(RetryReservationTest, AutocommitStatementsBeforeTheRetryKeepItsReservation) {
+  const std::string sql = fmt::format("BEGIN; {}", kUpdate);
+  lose_transaction(sql);
+  session_.run_statements("INSERT INTO notes VALUES (1)");
+  session_.run_statements("SELECT pg_advisory_lock(1)");
+  session_.run_statements(sql);
+  EXPECT_TRUE(is_delayed(peer_, kUpdate));
+}
+
 TEST_F(RetryReservationTest, LargeLoserReservesNoLeafAfterItsRange) {
   session_.run_statements("INSERT INTO hubs SELECT generate_series(2, 40), 0");
   writer_.split_leaves();

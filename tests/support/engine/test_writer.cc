@@ -42,6 +42,14 @@ class BlockingRunner final : public TransactionRunner {
   void discard_retry_state() override { target_->discard_retry_state(); }
   void exclude_from_reservation(TreeId tree) override { target_->exclude_from_reservation(tree); }
 
+  Result<void> renew_turn() override {
+    return caller_.run_call([&] { return target_->renew_turn(); });
+  }
+
+  void release_unused_turn(Transaction& transaction) override {
+    target_->release_unused_turn(dynamic_cast<BlockingTransaction&>(transaction).get_target());
+  }
+
   void record_loss(Transaction& transaction) override {
     target_->record_loss(dynamic_cast<BlockingTransaction&>(transaction).get_target());
   }
