@@ -14,17 +14,16 @@ Each `RowStream` counted only its own bytes.
 
 ## Fix
 
-They count towards the writer's memory pool, and the statement gets `53200` beyond it.
+The rows count towards the writer's memory pool, and spill to a temporary file.
 
-Six of the ten cursors now fail, but the resident size right afterwards is still 3.1 GB higher. The
-probable cause is that jemalloc keeps each thread's freed memory for two minutes.
+The first fix only counted them. Six of the ten cursors then failed with `53200`, and the resident size
+stayed 3.1 GB higher.
 
 ## Cost
 
-Cursors do not spill, so idle ones reduce the memory of other statements.
+A large cursor needs temporary disk space until it is closed.
 
 ## Test
 
-`LargeBatchTest.HeldCursorsShareTheMemoryLimitOfTheWriter`
-
-`tests/known_issues/failed_cursors_keep_resident_memory.py` shows what remains.
+`MemoryPoolTest.HeldCursorsSpill`, `LargeBatchTest.HeldCursorsShareTheMemoryLimitOfTheWriter`,
+`tests/regressions/failed_cursors_keep_resident_memory.py`

@@ -11,7 +11,6 @@ endforeach()
 set_tests_properties(
   expected_failure.background_merge_aborts_lone_reload
   expected_failure.cascade_rescans_foreign_key_events
-  expected_failure.failed_cursors_keep_resident_memory
   expected_failure.force_restart_on_both_sides
   expected_failure.foreign_pages_at_upgrade_are_served
   expected_failure.key_markers_conflict_by_page

@@ -60,13 +60,11 @@ Result<void> RowStream::open(SessionContext& context, std::shared_ptr<CachedPlan
 
 Result<void> RowStream::add_row(SessionContext& context, std::span<const Value> row) {
   context_ = &context;
-  std::size_t byte_count = sizeof(std::vector<Value>) + row.size_bytes();
-  for (const Value& value : row) {
-    byte_count += value.get_heap_size();
+  if (!buffer_) {
+    buffer_ = std::make_unique<Buffer>(context.get_memory_limits(MemoryUse::kQuery), row.size());
   }
-  TRY(count_buffered_bytes(byte_count));
-  buffered_rows_.emplace_back(row.begin(), row.end());
-  return {};
+  TRY(count_buffered_bytes(sizeof(std::vector<Value>) + get_memory_size(row)));
+  return buffer_->rows.append_row(row);
 }
 
 Result<std::optional<std::span<const Value>>> RowStream::read_row() {
@@ -92,18 +90,21 @@ Result<void> RowStream::buffer_remaining_rows() {
   const absl::Cleanup stop_collecting = [&] { context_->locked_rows = nullptr; };
   Result<bool> has_row;
   while ((has_row = advance_execution(execution)) == true) {
+    TRY(add_row(*context_, execution->get_row()));
     for (std::size_t index = 0; index < locked_rows.size(); ++index) {
       LockedRow& row = locked_rows[index];
       const std::optional<std::string_view> value = TRY(read_stored_value(row));
-      TRY(count_buffered_bytes(sizeof(BufferedLock) + row.key.size() + value.value_or("").size()));
-      buffered_locks_.push_back({.row_index = buffered_rows_.size(),
+      const std::size_t byte_count =
+          sizeof(BufferedLock) + row.key.size() + value.value_or("").size();
+      TRY(count_buffered_bytes(byte_count));
+      TRY(buffer_->account.add_bytes(byte_count));
+      buffered_locks_.push_back({.row_index = buffer_->rows.get_row_count() - 1,
                                  .row = std::move(row),
                                  .stored_value = std::optional<std::string>(value),
                                  .is_skippable = index + final_lock_count >= locked_rows.size()});
     }
     locked_rows.clear();
     TRY(check_for_interrupt());
-    TRY(add_row(*context_, execution->get_row()));
   }
   if (!has_row) {
     if (!is_query_error(has_row.error()->code)) return Failure(std::move(has_row.error()));
@@ -124,10 +125,9 @@ void RowStream::close() {
   execution_.reset();
   digest_.reset();
   changed_row_count_ = 0;
-  buffered_rows_ = std::vector<std::vector<Value>>();
   next_row_index_ = 0;
   buffered_error_.reset();
-  memory_.reset();
+  buffer_.reset();
   buffered_locks_ = std::vector<BufferedLock>();
 }
 
@@ -139,13 +139,8 @@ Result<void> RowStream::check_for_interrupt() {
 }
 
 Result<void> RowStream::count_buffered_bytes(std::size_t byte_count) {
-  if (!memory_) {
-    memory_ = std::make_unique<BufferMemory>(context_->get_memory_limits(MemoryUse::kQuery));
-  }
-  MemoryAccount& account = memory_->account;
-  if (account.get_used_bytes() + byte_count <= kMaxBufferedRowBytes) {
-    return account.add_bytes(byte_count);
-  }
+  buffer_->total_bytes += byte_count;
+  if (buffer_->total_bytes <= kMaxBufferedRowBytes) return {};
   return make_error(ErrorCode::kProgramLimitExceeded,
                     "the unread rows of a cursor or portal exceed the limit of {} bytes",
                     kMaxBufferedRowBytes);
@@ -162,7 +157,7 @@ Result<bool> RowStream::advance_execution(const ExecutionLease& execution) {
 // PostgreSQL locks a row when it is fetched, and skips it if the transaction has changed it by
 // then.
 Result<std::optional<std::span<const Value>>> RowStream::read_buffered_row() {
-  while (next_row_index_ < buffered_rows_.size()) {
+  while (buffer_ && next_row_index_ < buffer_->rows.get_row_count()) {
     bool is_skipped = false;
     for (const BufferedLock& lock :
          std::ranges::equal_range(buffered_locks_, next_row_index_, {}, &BufferedLock::row_index)) {
@@ -176,7 +171,7 @@ Result<std::optional<std::span<const Value>>> RowStream::read_buffered_row() {
       is_skipped = true;
     }
     const std::size_t row_index = next_row_index_++;
-    if (!is_skipped) return buffered_rows_[row_index];
+    if (!is_skipped) return TRY(buffer_->rows.read_row(row_index));
   }
   if (buffered_error_) return Failure(*buffered_error_);
   return std::nullopt;

@@ -7,13 +7,14 @@
 #include <vector>
 
 #include "sql/context/session_context.h"
+#include "sql/spill/row_store.h"
 
 namespace quorate {
 
-// The limit on the rows that one portal or cursor holds in memory.
+// The limit on the rows that one portal or cursor holds, in memory or in a temporary file.
 inline constexpr std::size_t kMaxBufferedRowBytes = std::size_t{512} << 20U;
 
-// The result rows of a statement: from a running query, or from memory.
+// The result rows of a statement: from a running query, or from a buffer.
 class RowStream {
  public:
   // Starts plan. If it modifies tables, makes all its changes and enforces foreign keys. digest may
@@ -27,7 +28,7 @@ class RowStream {
   // Returns nullopt at the end. The row is valid until the next call.
   Result<std::optional<std::span<const Value>>> read_row();
 
-  // Reads the rest of the query into memory, so that the transaction can change. A failure to
+  // Reads the rest of the query into the buffer, so that the transaction can change. A failure to
   // compute a row is returned only by the read_row for that row.
   Result<void> buffer_remaining_rows();
 
@@ -53,12 +54,19 @@ class RowStream {
     bool is_skippable = false;
   };
 
-  struct BufferMemory {
+  struct Buffer {
+    Buffer(const MemoryLimits& memory_limits, std::size_t width)
+        : limits(memory_limits), rows(account, width) {}
+
     MemoryLimits limits;
     MemoryAccount account{limits};
+    RowStore rows;
+    // Includes the spilled rows.
+    std::size_t total_bytes = 0;
   };
 
   Result<void> check_for_interrupt();
+  // Requires buffer_.
   Result<void> count_buffered_bytes(std::size_t byte_count);
   Result<bool> advance_execution(const ExecutionLease& execution);
   Result<std::optional<std::span<const Value>>> read_buffered_row();
@@ -70,12 +78,11 @@ class RowStream {
   std::optional<ExecutionLease> execution_;
   std::uint64_t changed_row_count_ = 0;
 
-  std::vector<std::vector<Value>> buffered_rows_;
   std::size_t next_row_index_ = 0;
-  // The failure that follows the last of buffered_rows_.
+  // The failure that follows the last buffered row.
   std::optional<Error> buffered_error_;
   // Null until a row is buffered.
-  std::unique_ptr<BufferMemory> memory_;
+  std::unique_ptr<Buffer> buffer_;
   // In the order of row_index.
   std::vector<BufferedLock> buffered_locks_;
 

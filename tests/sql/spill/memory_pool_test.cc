@@ -45,6 +45,21 @@ TEST_F(MemoryPoolTest, ConcurrentSortsSpillToStayWithinTheLimit) {
   EXPECT_EQ(pool_.get_reserved_bytes(), 0);
 }
 
+TEST_F(MemoryPoolTest, HeldCursorsSpill) {
+  std::deque<TestSession> sessions;
+  for (int index = 0; index < 6; ++index) {
+    sessions.emplace_back(database_).run_statements(
+        "DECLARE held CURSOR WITH HOLD FOR SELECT repeat('x', 1000) || n FROM generate_series(1, "
+        "8000) n");
+    EXPECT_LE(pool_.get_reserved_bytes(), kLimitBytes / 2);
+  }
+  const Transcript rows = sessions.back().select_rows("FETCH ALL held");
+  ASSERT_EQ(rows.size(), 8000);
+  EXPECT_EQ(rows.back(), std::string(1000, 'x') + "8000");
+  sessions.clear();
+  EXPECT_EQ(storage_.open_file_count, 0);
+}
+
 TEST_F(MemoryPoolTest, StatementThatCannotSpillFailsAlone) {
   const std::string_view query =
       "SELECT cardinality(array_agg(repeat('x', 1000) || n)) FROM generate_series(1, 22000) n "

@@ -1,4 +1,4 @@
-"""WITH HOLD cursors that fail with 53200 leave the writer far above writer_work_mem_mb.
+"""WITH HOLD cursors must not leave the writer far above writer_work_mem_mb.
 
 With --control, the cursors are declared inside a transaction without WITH HOLD, and stream.
 """
