@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -51,12 +52,15 @@ struct BindingTrace {
   // By position, the qualified names of the columns that each name and wildcard outside such views
   // stands for.
   std::map<int, std::string> column_references;
-  // The relations that regclass literals name, and the enumerated types that casts name.
+  // The relations that regclass literals name, and the enumerated types that casts and regtype
+  // literals name.
   std::vector<ObjectId> named_objects;
   // The column names that whole-row references turn into JSON keys.
   std::vector<std::string> json_keys;
   // By position in the statement.
   std::map<int, Literal> literals;
+  // By the position of an expression, the source and target type of each of its implicit casts.
+  std::map<int, std::set<std::pair<TypeId, TypeId>>> implicit_casts;
 };
 
 }  // namespace quorate

@@ -4,6 +4,7 @@
 
 #include "sql/binder/collation.h"
 #include "types/comparison.h"
+#include "types/enum_type.h"
 #include "types/key_encoding.h"
 #include "types/wire_format.h"
 
@@ -77,6 +78,13 @@ void trace_literal(StatementState& state, int position, Type type, const Value& 
                    bool depends_on_session) {
   if (state.trace == nullptr || value.is_null()) return;
   if (type.id == TypeId::kRegclass) state.trace->named_objects.push_back(value.get_integer());
+  if (type.id == TypeId::kRegtype) {
+    const auto named_type = static_cast<TypeId>(value.get_integer());
+    const EnumSchema* schema = is_enum_or_enum_array(named_type)
+                                   ? state.context.catalog->find_enum(get_scalar_type(named_type))
+                                   : nullptr;
+    if (schema != nullptr) state.trace->named_objects.push_back(schema->id);
+  }
   if (state.current_view != nullptr || position == 0) return;
   BindingTrace::Literal& literal = state.trace->literals[position] = {.type = type};
   if (type.id == TypeId::kRegclass) literal.relation_id = value.get_integer();
@@ -172,6 +180,9 @@ Result<Expression> coerce_expression(StatementState& state, Expression expressio
   if (parameter != nullptr && !parameter->is_literal && expression.type.id == TypeId::kUnknown) {
     TRY(locate_error(position, infer_parameter_type(state, *parameter, target.id)));
     expression.type.id = target.id;
+  }
+  if (state.trace != nullptr && cast_context == CastContext::kImplicit) {
+    state.trace->implicit_casts[position].emplace(expression.type.id, target.id);
   }
   if (expression.type == target || Type{expression.type.id} == target) return expression;
   TRY(state.check_for_interrupt());

@@ -106,6 +106,8 @@ Result<std::optional<Conversion>> define_conversion(CatalogEditor& editor,
   const std::uint16_t column_index = TRY(resolve_column(old_table, action.column));
   TRY(check_convertible(editor, old_table, column_index));
   ColumnSchema& column = table.columns[column_index];
+  if (!column.default_sql.empty())
+    column.default_sql = TRY(freeze_interval_default(context, column));
   column.type = TRY(resolve_column_type(editor.get_context(), action.type));
   if (!column.default_sql.empty()) TRY(bind_default(context, column));
   for (std::string* sql : list_row_expressions(table)) {

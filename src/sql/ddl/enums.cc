@@ -72,13 +72,11 @@ Result<void> insert_value(EnumSchema& schema, std::size_t index, std::string_vie
 }
 
 // Returns whether a cast in table has been changed.
-Result<bool> rename_casts(const Catalog& catalog, TableSchema& table, const EnumSchema& schema,
+Result<bool> rename_casts(StatementContext& context, TableSchema& table, const EnumSchema& schema,
                           std::string_view new_name) {
-  const ast::QualifiedName old_name{get_stored_qualifier(catalog.get_namespace_of(schema.id)),
-                                    schema.name};
   bool is_changed = false;
   for (std::string* sql : list_stored_expressions(table)) {
-    std::string renamed = TRY(rename_type_references(*sql, old_name, new_name));
+    std::string renamed = TRY(rename_type_references(context, *sql, schema, new_name));
     is_changed = is_changed || renamed != *sql;
     *sql = std::move(renamed);
   }
@@ -113,7 +111,7 @@ Result<void> drop_enum(CatalogEditor& editor, const EnumSchema& schema, bool cas
   for (const TableSchema* old_table : editor.get_catalog().list_objects<TableSchema>()) {
     TRY(drop_columns(editor, old_table->id, schema, cascades));
     TableSchema table = editor.get_table(old_table->id);
-    if (TRY(rename_casts(editor.get_catalog(), table, schema, "text"))) {
+    if (TRY(rename_casts(editor.get_context(), table, schema, "text"))) {
       return make_dependency_error(schema, "an expression of table " + table.name);
     }
   }
@@ -170,12 +168,16 @@ Result<void> rename_enum(CatalogEditor& editor, const ast::RenameEnum& statement
   EnumSchema schema = old_schema;
   TRY(check_new_type_name(catalog, catalog.get_namespace_of(schema.id), statement.new_name));
   schema.name = statement.new_name;
-  TRY(put_renamed_object(editor, schema.id, schema));
+  std::vector<TableSchema> changed_tables;
   for (const TableSchema* old_table : catalog.list_objects<TableSchema>()) {
     TableSchema table = *old_table;
-    if (TRY(rename_casts(catalog, table, old_schema, schema.name))) {
-      TRY(editor.put_object(std::move(table)));
+    if (TRY(rename_casts(editor.get_context(), table, old_schema, schema.name))) {
+      changed_tables.push_back(std::move(table));
     }
+  }
+  TRY(put_renamed_object(editor, schema.id, schema));
+  for (TableSchema& table : changed_tables) {
+    TRY(editor.put_object(std::move(table)));
   }
   return {};
 }

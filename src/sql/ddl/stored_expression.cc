@@ -13,6 +13,8 @@
 #include "sql/parser/parser.h"
 #include "types/array.h"
 #include "types/cast.h"
+#include "types/default_format_scope.h"
+#include "types/enum_type.h"
 #include "types/key_encoding.h"
 #include "types/wire_format.h"
 
@@ -131,17 +133,45 @@ void collect_used_types(const plan::Expression& expression, plan::Slot slot,
   }
 }
 
-// Casts each column reference whose position is in types, unless it already has a cast.
-void add_column_casts(const Catalog& catalog, const std::map<int, TypeId>& types,
-                      ast::Expression& expression) {
-  for (ast::Expression& operand : expression.operands) {
-    add_column_casts(catalog, types, operand);
-    const auto type = types.find(operand.position);
-    if (type != types.end() && std::holds_alternative<ast::ColumnReference>(operand.node) &&
-        !std::holds_alternative<ast::Cast>(expression.node)) {
-      wrap_in_cast(catalog, type->second, operand);
+// Returns, by position, the type to which each operand of one numeric type is converted to match
+// an operand of another.
+std::map<int, TypeId> list_numeric_conversions(const BindingTrace& trace) {
+  std::map<int, TypeId> types;
+  for (const auto& [position, casts] : trace.implicit_casts) {
+    const auto [source, target] = *casts.begin();
+    if (position != 0 && casts.size() == 1 && !have_common_operators(source, target) &&
+        get_type_info(source).category == TypeCategory::kNumeric) {
+      types[position] = target;
     }
   }
+  return types;
+}
+
+// Casts the innermost operand at each position in types, unless it already has a cast.
+void add_operand_casts(const Catalog& catalog, std::map<int, TypeId>& types,
+                       ast::Expression& expression) {
+  for (ast::Expression& operand : expression.operands) {
+    add_operand_casts(catalog, types, operand);
+    const auto type = types.extract(operand.position);
+    if (type && !std::holds_alternative<ast::Cast>(expression.node)) {
+      wrap_in_cast(catalog, type.mapped(), operand);
+    }
+  }
+}
+
+// Returns whether literal, the operand of a cast to regtype, has named the type of schema.
+bool rename_type_literal(StatementContext& context, ast::Literal& literal, const EnumSchema& schema,
+                         std::string_view new_name) {
+  if (literal.kind != ast::Literal::Kind::kString) return false;
+  const StoredSqlScope scope(context);
+  const Result<Value> value = parse_text({TypeId::kRegtype}, literal.text, context.evaluation);
+  if (!value) return false;
+  const auto type = static_cast<TypeId>(value->get_integer());
+  if (!is_enum_or_enum_array(type) || get_scalar_type(type) != schema.type) return false;
+  literal.text =
+      fmt::format("{}.{}{}", quote_identifier(context.catalog->get_namespace_of(schema.id)),
+                  quote_identifier(new_name), type == schema.type ? "" : "[]");
+  return true;
 }
 
 }  // namespace
@@ -307,29 +337,51 @@ Result<std::string> freeze_column_casts(StatementContext& context, const TableSc
   const TypeId old_type = table.columns[column_index].type.id;
   if (new_type == old_type) return std::string(sql);
   ast::Expression root = TRY(parse_expression(sql));
+  const StoredSqlScope scope(context);
+  BindingTrace trace;
   std::map<int, TypeId> types;
-  collect_used_types(TRY(bind_stored_expression(sql, context, &table, {}, kCheckClause)),
+  collect_used_types(TRY(bind_row_expression(root, context, &table, {}, kCheckClause, &trace)),
                      column_index, types);
+  if (types.empty()) return std::string(sql);
+  std::map<int, TypeId> other_types = list_numeric_conversions(trace);
+  std::erase_if(other_types, [&](const auto& entry) { return types.contains(entry.first); });
   std::erase_if(types, [&](const auto& entry) {
     return entry.second == new_type || have_common_operators(old_type, entry.second);
   });
+  types.merge(other_types);
   if (types.empty()) return std::string(sql);
-  add_column_casts(*context.catalog, types, root);
+  add_operand_casts(*context.catalog, types, root);
   std::string new_sql = TRY(format_expression(root));
   TRY(parse_expression(new_sql));
   return new_sql;
 }
 
-Result<std::string> rename_type_references(std::string_view sql, const ast::QualifiedName& old_name,
-                                           std::string_view new_name) {
+Result<std::string> freeze_interval_default(StatementContext& context, const ColumnSchema& column) {
+  if (column.type.id != TypeId::kInterval) return column.default_sql;
+  const ast::Expression root = TRY(parse_expression(column.default_sql));
+  const auto* literal = std::get_if<ast::Literal>(&root.node);
+  if (literal == nullptr || literal->kind != ast::Literal::Kind::kString) return column.default_sql;
+  const DefaultFormatScope default_formats(context.evaluation);
+  const Value value = TRY(parse_text(column.type, literal->text, context.evaluation));
+  return quote_string_literal(format_value(TypeId::kInterval, value, context.evaluation)) +
+         "::interval";
+}
+
+Result<std::string> rename_type_references(StatementContext& context, std::string_view sql,
+                                           const EnumSchema& schema, std::string_view new_name) {
+  const std::string qualifier = get_stored_qualifier(context.catalog->get_namespace_of(schema.id));
   ast::Expression root = TRY(parse_expression(sql));
   bool is_changed = false;
   visit_expressions(root, [&](ast::Expression& expression) {
     auto* cast = std::get_if<ast::Cast>(&expression.node);
-    if (cast == nullptr || cast->type.schema != old_name.schema || cast->type.name != old_name.name)
-      return;
-    cast->type.name = new_name;
-    is_changed = true;
+    if (cast == nullptr) return;
+    auto* literal = std::get_if<ast::Literal>(&expression.operands[0].node);
+    if (cast->type.schema == qualifier && cast->type.name == schema.name) {
+      cast->type.name = new_name;
+      is_changed = true;
+    } else if (literal != nullptr && cast->type.name == "regtype" && !cast->type.is_array) {
+      is_changed |= rename_type_literal(context, *literal, schema, new_name);
+    }
   });
   return is_changed ? format_expression(root) : std::string(sql);
 }

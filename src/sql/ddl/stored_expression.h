@@ -63,13 +63,18 @@ Result<const ColumnSchema*> find_generated_reader(StatementContext& context,
 // Returns those and the defaults.
 [[nodiscard]] std::vector<std::string*> list_stored_expressions(TableSchema& table);
 
-Result<std::string> rename_type_references(std::string_view sql, const ast::QualifiedName& old_name,
-                                           std::string_view new_name);
+// Returns default_sql, which must not be empty, in a form that does not depend on the fields of an
+// interval type.
+Result<std::string> freeze_interval_default(StatementContext& context, const ColumnSchema& column);
+
+// context.catalog must have the old name of schema.
+Result<std::string> rename_type_references(StatementContext& context, std::string_view sql,
+                                           const EnumSchema& schema, std::string_view new_name);
 
 Result<std::string> rename_column_references(std::string_view sql, std::string_view old_name,
                                              std::string_view new_name);
 
-// Makes the implicit casts of a column in sql explicit, so that sql keeps its operators when the
+// Makes implicit casts in sql explicit, so that sql keeps its operators when a
 // column changes to new_type. table has the old type.
 Result<std::string> freeze_column_casts(StatementContext& context, const TableSchema& table,
                                         std::string_view sql, std::uint16_t column_index,

@@ -71,3 +71,18 @@ ALTER TABLE parcels ALTER stage DROP DEFAULT, ALTER stage TYPE stage USING stage
 CREATE VIEW old_stages AS SELECT 'new'::old_stage::text;
 DROP TYPE IF EXISTS missing, old_stage CASCADE;
 SELECT to_jsonb(parcels), to_regclass('old_stages')::text FROM parcels ORDER BY stage, id;
+
+-- A regtype literal follows a rename, and prevents a drop.
+CREATE TYPE field_kind AS ENUM ('new');
+CREATE TABLE fields (kind regtype DEFAULT 'field_kind[]' CHECK (kind <> 'field_kind'::regtype));
+ALTER TYPE field_kind RENAME TO "Field Kind";
+INSERT INTO fields DEFAULT VALUES RETURNING kind::text;
+CREATE TYPE column_kind AS ENUM ('new');
+CREATE VIEW column_kinds AS SELECT 'column_kind'::regtype::text AS name;
+
+-- errors
+DROP TYPE "Field Kind";
+DROP TYPE column_kind;
+
+-- unsupported
+ALTER TYPE column_kind RENAME TO other_kind;

@@ -15,3 +15,19 @@ SELECT * FROM ranges ORDER BY high;
 ALTER TABLE ranges ALTER low TYPE int USING high, ALTER high TYPE int USING low;
 ALTER TABLE ranges ALTER low TYPE bigint, ALTER low TYPE numeric;
 ALTER TABLE nodes ALTER id TYPE int USING id::int + 5, ALTER parent_id TYPE int USING parent_id::int;
+
+-- Stored expressions keep the implicit casts of number literals and of other columns.
+CREATE TABLE fee_rules (cents numeric CHECK (cents / 100 <= 10), parts int DEFAULT 1,
+  CHECK (cents / (parts + 0) > 1), CHECK (cents * 1000000000 < 1e15), CHECK (cents BETWEEN -1 AND 2000));
+CREATE UNIQUE INDEX ON fee_rules ((cents / 100));
+ALTER TABLE fee_rules ALTER cents TYPE int;
+INSERT INTO fee_rules VALUES (200, 1), (250, 1), (3, 2) ON CONFLICT DO NOTHING;
+
+-- errors
+INSERT INTO fee_rules VALUES (1099);
+
+-- A default keeps the meaning that the fields of its old interval type gave it.
+CREATE TABLE payment_terms (term interval day DEFAULT '30',
+  grace interval minute to second DEFAULT '-1:30');
+ALTER TABLE payment_terms ALTER term TYPE interval, ALTER grace TYPE interval;
+INSERT INTO payment_terms DEFAULT VALUES RETURNING *;
