@@ -25,6 +25,9 @@ written one at a time, so that a failed one leaves no gap.
 A file that a compaction wrote cannot vanish in this way: without its manifest record, RocksDB misses the
 input files and reports that.
 
+What stays open is a store that drops a page and its directory entry, in separate blocks, without a checksum
+error. Finding that at the read would take a second replica's answer for every page.
+
 ## Cost
 
 One more key in each batch.
@@ -32,4 +35,5 @@ One more key in each batch.
 ## Test
 
 `tests/regressions/outdated_replica_loses_acknowledged_write.py` and
-`PageDatabaseTest.SilentLossOfAnImportedFileIsDamage`.
+`PageDatabaseTest.SilentLossOfAnImportedFileIsDamage`. `SilentLossOfAPageAndItsDirectoryEntryIsDamage` is an
+expected failure.

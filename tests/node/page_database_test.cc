@@ -2,11 +2,13 @@
 
 #include "storage/page_database.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "page/redo.h"
 #include "platform/rocksdb_store.h"
 #include "runtime/file.h"
+#include "storage/page_keys.h"
 #include "tests/platform/real_loop.h"
 #include "tests/support/file_damage.h"
 #include "tests/support/result_assertions.h"
@@ -115,6 +117,26 @@ TEST_F(PageDatabaseTest, SilentLossOfAnImportedFileIsDamage) {
 
   restart_database();
   EXPECT_TRUE(database_->get_damage().find_first({kPage, kPage}));
+}
+
+// An expected failure: only the comparison with a peer finds this (D4).
+TEST_F(PageDatabaseTest, SilentLossOfAPageAndItsDirectoryEntryIsDamage) {
+  import_version(1);
+  write_checkpoint(1);
+  for (const std::string& key : {make_store_key(KeyKind::kPage, kPage),
+                                 make_store_key(KeyKind::kBucket, get_bucket(kPage).first)}) {
+    ASSERT_TRUE(is_success(await_completion<void>(loop_, [&](Completion<void> completion) {
+      store_->erase_range(key, key + '\0', std::move(completion));
+    })));
+  }
+
+  restart_database();
+  const auto has_damage = [](const PageScan& scan) { return !scan.damaged_ranges.empty(); };
+  const bool is_damaged =
+      await_completion<bool>(loop_, [&](Completion<bool> completion) {
+        database_->scan_pages<bool>({kPage, kPage}, SIZE_MAX, has_damage, std::move(completion));
+      }).value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_damaged), "is_damaged");
 }
 
 TEST_F(PageDatabaseTest, SalvageAfterARollbackRestoresNoDiscardedVersion) {
