@@ -24,8 +24,8 @@ before it locks it.
 The first fix compared ranges too. A tester showed that workers with a subquery on their queue then fell from
 225 commits per second to 1.
 
-A rival that restores the row and its index entries, or only locks the row, still does not fail the
-holder: rows have no versions.
+A rival that restores the row and its index entries, or only locks the row, needed
+[another fix](new-plain-lock-misses-skip-locked-holder.md).
 
 ## Cost
 

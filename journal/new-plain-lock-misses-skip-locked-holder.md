@@ -1,4 +1,4 @@
-# A plain `FOR UPDATE` and a `SKIP LOCKED` holder of one row both commit (open)
+# A plain `FOR UPDATE` and a `SKIP LOCKED` holder of one row both committed
 
 ## Found by
 
@@ -11,14 +11,35 @@ committed.
 
 ## Cause
 
-The placement compares the value of a row under a named lock instead of its leaf's version, so that workers on
+The placement compared the value of a row under a named lock instead of its leaf's version, so that workers on
 one page do not conflict. A lock, or a change that is undone, leaves no trace in the value.
 
 ## Fix
 
-Not attempted. [DATA-12](data-12-skip-locked-corrupts-index.md) fixed only the corruption of indexes. Rows
-have no versions.
+The redo of a lock now names its entry, with an empty patch, and a rebase keeps that. From the acquisition on,
+the holder's writer follows the row through the redo of every commit, across splits and merges (`RowWatch`).
+The placement fails if one of them names the row. Redo that does not name its entries, such as a page image,
+has a mark and counts as naming all. Earlier releases apply both as operations without effect.
+
+A plain lock that the holder took before its named lock conflicts by page again. A shared named lock now
+conflicts by row too.
+
+| Rejected | Why |
+|---|---|
+| A marker page for each lock | It misses a change and its undoing by two transactions |
+| A split at the acquisition | The holder's other writes of the leaf would lose to its own split |
+| A read of the lock table in every write | Every commit would conflict with lock requests |
+
+A plain `FOR SHARE` is in no log entry. If it commits first, it is ordered before the holder, as it is before a
+plain `FOR UPDATE`, and the holder fails if a later statement has missed its writes.
+
+## Cost
+
+About 5 bytes of redo per locked row. While a writer has a row lock, it decodes each log entry once more. A
+transaction that writes over 24 KiB of redo on one leaf, or 8 KiB beyond 256 pages, or locks rows beyond 4,096
+pages, fails the holders of that leaf's other rows.
 
 ## Test
 
-`tests/known_issues/skip_locked_holder_ignores_plain_row_lock.py`, an expected failure.
+`RowLockHolderTest`, `SkipLockedTest`, `EntryTrackingTest`, `ThreadTest.RebasedLockFailsTheHolderOfANamedLock`
+and `tests/regressions/skip_locked_holder_ignores_plain_row_lock.py`.

@@ -157,6 +157,7 @@ void Page::erase_entry(std::size_t index) {
 }
 
 void Page::patch_value(std::size_t index, std::size_t offset, std::string_view bytes) {
+  if (bytes.empty()) return;
   EntrySlot& slot = slots_[index];
   if (heap_->is_shared(slot.offset)) {
     if (const std::optional<std::uint16_t> copy_offset = try_append_cell(read_cell(slot.offset))) {

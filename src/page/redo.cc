@@ -105,6 +105,11 @@ void compress_redo(std::string& redo) {
   if (!block.empty()) redo = encode(PageOperation(CompressedRedo{size, block}));
 }
 
+void mark_all_entries_used(std::string& redo) {
+  constexpr std::string_view kEmptyBlock("\0", 1);
+  if (!redo.empty()) redo.insert(0, encode(PageOperation(CompressedRedo{0, kEmptyBlock})));
+}
+
 void PageEditor::apply(const PageOperation& operation) {
   const std::size_t offset = redo_.size();
   encode_to(redo_, operation);

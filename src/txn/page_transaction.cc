@@ -15,6 +15,8 @@ namespace {
 // allocated are spilled.
 constexpr std::size_t kMaxPageCount = 262'144;
 constexpr std::size_t kMaxRedoBytes = std::size_t{96} << 20U;
+// Beyond this, a lock covers its whole leaf, which takes no redo.
+constexpr std::size_t kMaxEntryLockPageCount = 4096;
 // The leaves of one step stay in the processor's cache between their prefetch and their use.
 constexpr std::size_t kSortedWritesPerStep = 64;
 
@@ -37,7 +39,7 @@ class PageTransaction::RangeCursor final : public Cursor {
   Result<bool> advance() override {
     TRY(transaction_.begin_read(tree_, mode_));
     return cursor_.advance(
-        [this](const PageHandle& leaf) { transaction_.observe_leaf(tree_, leaf, mode_); });
+        [this](const PageHandle& leaf) { transaction_.observe_all_entries(tree_, leaf, mode_); });
   }
 
   [[nodiscard]] std::string_view get_key() const override { return cursor_.get_key(); }
@@ -56,6 +58,7 @@ PageTransaction::PageTransaction(TransactionServices& services, ClientFiber& fib
     : writer_(services.writer),
       fiber_(fiber),
       maintenance_(services.maintenance),
+      row_watches_(services.row_watches),
       is_read_committed_(options.is_read_committed),
       validates_all_reads_(options.is_serializable),
       start_(start.state->start),
@@ -87,12 +90,12 @@ Result<void> PageTransaction::begin_operation(TreeId tree, std::optional<std::st
   if (!unposted_splits_.empty()) [[unlikely]] {
     return make_error(ErrorCode::kInternalError, "a failed write was not rolled back");
   }
-  if (rebaser_) key ? rebaser_->record_key(tree, *key) : rebaser_->exclude_tree(tree);
   TRY(spiller_.spill_before_savepoints(*this));
   if (deferred_.has_writes(tree)) [[unlikely]] {
     deferred_.exclude_tree(tree);
     TRY(apply_deferred_writes());
   }
+  if (rebaser_) key ? rebaser_->record_key(tree, *key) : rebaser_->exclude_tree(tree);
   tree_ = tree;
   if (buffer_.get_page_count() > kMaxPageCount) return make_page_limit_error();
   if (freshness_.is_overfull()) [[unlikely]] {
@@ -136,8 +139,34 @@ Result<std::optional<std::string_view>> PageTransaction::get(TreeId tree, std::s
   EntryPosition position = TRY(find_position(*this, tree, key));
   observe_leaf(tree, position.page, mode);
   if (!position.has_key(key)) return std::nullopt;
-  last_leaf_ = std::move(position.page.image);
-  return last_leaf_->get_value(position.index);
+  const std::size_t index = position.index;
+  last_leaf_ = mode == ReadMode::kExclusive ? lock_entry(std::move(position))
+                                            : std::move(position.page.image);
+  return last_leaf_->get_value(index);
+}
+
+PageRef PageTransaction::lock_entry(EntryPosition position) {
+  const PageId leaf = position.page.id;
+  // No watch follows a row to a page that has been spilled.
+  if (buffer_.find_access(leaf) == nullptr) return std::move(position.page.image);
+  if (rebaser_) rebaser_->mark_last_key_used();
+  if (buffer_.get_page_count() > kMaxEntryLockPageCount) {
+    observe_all_entries(tree_, position.page, ReadMode::kExclusive);
+  } else {
+    edit_page(std::move(position.page))
+        .apply(PatchValue{.index = static_cast<std::uint16_t>(position.index)});
+  }
+  return buffer_.find_access(leaf)->image;
+}
+
+Result<std::shared_ptr<const RowWatch>> PageTransaction::watch_row(TreeId tree,
+                                                                   std::string_view key) {
+  TRY(begin_read(tree, ReadMode::kValidated, key));
+  const EntryPosition position = TRY(find_position(*this, tree, key));
+  observe_leaf(tree, position.page, ReadMode::kValidated);
+  if (!position.has_key(key)) return nullptr;
+  return std::make_shared<RowWatch>(
+      row_watches_, key, EntryLocation{position.page.id, position.page.version, position.index});
 }
 
 std::unique_ptr<Cursor> PageTransaction::scan(TreeId tree, KeyRange range, ScanDirection direction,
@@ -166,6 +195,7 @@ Result<bool> PageTransaction::insert(TreeId tree, std::string_view key, std::str
 Result<void> PageTransaction::put(TreeId tree, std::string_view key, std::string_view value) {
   TRY(begin_operation(tree, key));
   last_leaf_.reset();
+  if (rebaser_) rebaser_->mark_last_key_used();
   TRY(store_entry(*this, tree, key, value, OnExistingKey::kReplace));
   return finish_write();
 }
@@ -173,6 +203,7 @@ Result<void> PageTransaction::put(TreeId tree, std::string_view key, std::string
 Result<bool> PageTransaction::erase(TreeId tree, std::string_view key) {
   TRY(begin_operation(tree, key));
   last_leaf_.reset();
+  if (rebaser_) rebaser_->mark_last_key_used();
   const bool is_erased = TRY(erase_entry(*this, tree, key));
   if (!is_erased) TRY(observe_key(tree, key));
   return is_erased;
@@ -246,7 +277,7 @@ Result<TreeId> PageTransaction::salvage_tree(TreeId tree) {
   std::string low_key;
   TRY(visit_reachable_leaves(*this, tree, [&](const PageHandle& leaf) -> Result<void> {
     if (leaf.is_committed && leaf.version == 0) return {};
-    observe_leaf(tree, leaf, ReadMode::kExclusive);
+    observe_all_entries(tree, leaf, ReadMode::kExclusive);
     for (std::size_t index = 0; index < leaf.image->get_entry_count(); ++index) {
       const std::string_view key = leaf.image->get_key(index);
       if (TRY(insert(copy, key, leaf.image->get_value(index)))) continue;
@@ -307,6 +338,14 @@ void PageTransaction::observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode
   if (rebaser_) rebaser_->record_leaf({leaf.id, leaf.version});
   if (mode == ReadMode::kExclusive) add_to_write_set(tree, leaf);
   record_read(read, mode);
+}
+
+void PageTransaction::observe_all_entries(TreeId tree, const PageHandle& leaf, ReadMode mode) {
+  observe_leaf(tree, leaf, mode);
+  if (mode == ReadMode::kExclusive && buffer_.find_access(leaf.id) != nullptr) {
+    add_to_write_set(tree, leaf);
+    buffer_.lock_all_entries(leaf.id);
+  }
 }
 
 void PageTransaction::record_read(const LeafRead& read, ReadMode mode) {

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "btree/search.h"
 #include "btree/tree_size.h"
 #include "txn/deferred_writes.h"
 #include "txn/freshness_check.h"
@@ -81,6 +82,7 @@ class PageTransaction final : public Transaction, private PageSource {
   }
   Result<void> write_derived(TreeId tree, std::string_view key,
                              std::optional<std::string_view> value) override;
+  Result<std::shared_ptr<const RowWatch>> watch_row(TreeId tree, std::string_view key) override;
   void enforce_leaf_conflicts() override { rebaser_.reset(); }
   Result<TreeId> create_tree() override;
   Result<void> verify_tree(TreeId tree) override;
@@ -194,6 +196,9 @@ class PageTransaction final : public Transaction, private PageSource {
   Result<void> finish_write();
   void finish_rollback();
   void observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode mode);
+  void observe_all_entries(TreeId tree, const PageHandle& leaf, ReadMode mode);
+  // Returns the leaf afterwards. Requires observe_leaf with kExclusive.
+  PageRef lock_entry(EntryPosition position);
   void record_read(const LeafRead& read, ReadMode mode);
   Result<void> observe_key(TreeId tree, std::string_view key);
   void add_to_write_set(TreeId tree, const PageHandle& page);
@@ -201,6 +206,7 @@ class PageTransaction final : public Transaction, private PageSource {
   Writer& writer_;
   ClientFiber& fiber_;
   MaintenanceQueue& maintenance_;
+  RowWatchRegistry& row_watches_;
   bool is_read_committed_;
   bool validates_all_reads_;
   ExecutionStart start_;

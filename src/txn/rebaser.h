@@ -15,6 +15,11 @@ class Rebaser {
  public:
   // Records that the execution has read or written the entry of key.
   void record_key(TreeId tree, std::string_view key);
+  // Records that it has locked, replaced or erased that entry, which the redo must show even if the
+  // value is the same in the end.
+  void mark_last_key_used() {
+    if (!keys_.empty()) keys_.back().is_used = true;
+  }
   // Records that it depends on more of the tree's leaves than those entries.
   void exclude_tree(TreeId tree);
   void record_leaf(PageRead leaf);
@@ -29,6 +34,7 @@ class Rebaser {
     TreeId tree = PageId::kNone;
     std::uint32_t offset = 0;
     std::uint32_t size = 0;
+    bool is_used = false;
   };
 
   // Returns false once the execution is too large to be rebased.

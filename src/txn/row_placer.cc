@@ -39,7 +39,7 @@ bool is_key_check(const KeyRead& read) {
 
 // Separates a row from those that concurrent transactions have written, so that they share no page.
 Result<void> isolate_row(const KeyRead& read, PageTransaction& target) {
-  if (read.has_same_leaves(target.get_view())) return {};
+  if (read.mode != ReadMode::kExclusive || read.has_same_leaves(target.get_view())) return {};
   return target.restructure(read.tree, [&](PageSource& source) {
     return split_around_key(source, read.tree, read.range.begin);
   });
@@ -92,6 +92,9 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
     if (is_replayed || read.on_leaf_conflict != kFail) continue;
     TRY(target.check_for_interrupt());
     TRY(check_leaves(read, target.get_view()));
+  }
+  for (const KeyRead& read : reads) {
+    if (!is_replayed && read.on_leaf_conflict == kIsolate) TRY(check_watch(read, target));
   }
   const bool omits_leaf_check = has_unchecked_leaf(target.get_view());
   const bool compares_all_reads = omits_leaf_check && is_replayed;
@@ -169,6 +172,20 @@ Result<void> RowPlacer::check_leaves(const KeyRead& read, ReadView& new_view) {
     restructured_leaf_ = leaf.page;
   }
   return {};
+}
+
+// Of two concurrent transactions that write or lock one row, at most one commits.
+Result<void> RowPlacer::check_watch(const KeyRead& read, PageTransaction& target) {
+  TRY(target.check_for_interrupt());
+  TRY(check_schema(read.tree));
+  ReadView& new_view = target.get_view();
+  if (read.has_same_leaves(new_view)) return {};
+  const auto [leaf, index] = TRY(find_position(new_view, read.tree, read.range.begin));
+  if (transaction_.get_watch(read).is_unused_until({leaf.id, leaf.version, index})) return {};
+  // A speculation has no redo.
+  if (new_view.is_speculative()) return new_view.request_restart();
+  PROBE("txn.watched_row_used");
+  return record_conflict(read.tree, leaf.id);
 }
 
 // A connection's generated keys ascend, so its next ones find the new leaf too.

@@ -116,17 +116,26 @@ void RowTransaction::mark_validated_reads() {
   }
 }
 
+void RowTransaction::mark_isolated_reads() {
+  if (isolated_keys_.empty()) return;
+  const std::span<KeyRead> reads = reads_.get_reads_from(0);
+  const std::uint64_t first_number = reads_.get_next_number() - reads.size();
+  for (std::size_t index = 0; index < reads.size(); ++index) {
+    KeyRead& read = reads[index];
+    if (read.on_leaf_conflict != kFail || read.kind == KeyRead::Kind::kRange) continue;
+    const auto key = isolated_keys_.find({read.tree, read.range.begin});
+    if (key != isolated_keys_.end() && first_number + index >= key->second.first_read_number) {
+      read.on_leaf_conflict = kIsolate;
+    }
+  }
+}
+
 Result<void> RowTransaction::finish_execution() {
   TRY(enforce_limits());
   reads_.end_read();
   TRY(pages_->apply_deferred_writes());
   mark_validated_reads();
-  for (KeyRead& read : isolated_keys_.empty() ? std::span<KeyRead>() : reads_.get_reads_from(0)) {
-    if (read.on_leaf_conflict == kFail && read.kind != KeyRead::Kind::kRange &&
-        isolated_keys_.contains({read.tree, read.range.begin})) {
-      read.on_leaf_conflict = kIsolate;
-    }
-  }
+  mark_isolated_reads();
   if (!has_tried_to_write_ && !has_buffered_work() && !pages_->has_pages()) return {};
   const FreshnessCheck& freshness = pages_->get_freshness();
   const bool can_vote = has_buffered_work() && freshness.has_all_reads() && !statement_point_;
@@ -436,7 +445,7 @@ void RowTransaction::roll_back_to(SavepointId savepoint) {
   altered_trees_.resize(target.altered_tree_count);
   if (isolated_keys_.size() > target.isolated_key_count) {
     absl::erase_if(isolated_keys_,
-                   [&](const auto& entry) { return entry.second >= target.isolated_key_count; });
+                   [&](const auto& entry) { return entry.second.earlier_key_count >= target.isolated_key_count; });
   }
   for (KeyRead& read : reads_.get_reads_from(target.first_read_number)) {
     if (read.mode == ReadMode::kExclusive) read.mode = ReadMode::kSnapshot;

@@ -41,8 +41,10 @@ class RowTransaction final : public Transaction {
   Result<bool> insert_derived(TreeId tree, std::string_view key, std::string_view value) override;
   Result<void> write_derived(TreeId tree, std::string_view key,
                              std::optional<std::string_view> value) override;
-  void isolate_key(TreeId tree, std::string_view key) override {
-    isolated_keys_.try_emplace({tree, std::string(key)}, isolated_keys_.size());
+  void isolate_key(TreeId tree, std::string_view key,
+                   const std::shared_ptr<const RowWatch>& watch) override {
+    isolated_keys_.try_emplace({tree, std::string(key)},
+                               IsolatedKey{isolated_keys_.size(), reads_.get_next_number(), watch});
   }
   void enforce_leaf_conflicts() override { options_.is_replayed = false; }
   Result<bool> may_have_written(TreeId tree, std::string_view key) override;
@@ -85,6 +87,10 @@ class RowTransaction final : public Transaction {
   // Returns whether it has marked kBarrierTree.
   [[nodiscard]] bool has_barrier() const { return has_barrier_; }
   [[nodiscard]] const RowBuffer& get_writes() const { return writes_; }
+  // Requires a read with kIsolate.
+  [[nodiscard]] const RowWatch& get_watch(const KeyRead& read) const {
+    return *isolated_keys_.at({read.tree, read.range.begin}).watch;
+  }
 
  private:
   struct Savepoint {
@@ -94,6 +100,14 @@ class RowTransaction final : public Transaction {
     std::size_t isolated_key_count = 0;
   };
 
+  struct IsolatedKey {
+    std::size_t earlier_key_count = 0;
+    // The watch does not cover the reads before this one.
+    std::uint64_t first_read_number = 0;
+    std::shared_ptr<const RowWatch> watch;
+  };
+
+  void mark_isolated_reads();
   void take_snapshot(bool is_strong);
   Result<void> renew_snapshot(StatementKind kind);
 
@@ -153,8 +167,7 @@ class RowTransaction final : public Transaction {
   MonotonicTime last_confirmation_time_;
   bool has_tried_to_write_ = false;
   bool is_stale_ = false;
-  // The value is the number of keys that were isolated earlier.
-  absl::btree_map<TreeKey, std::size_t> isolated_keys_;
+  absl::btree_map<TreeKey, IsolatedKey> isolated_keys_;
 };
 
 }  // namespace quorate

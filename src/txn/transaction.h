@@ -12,6 +12,7 @@
 
 namespace quorate {
 
+class RowWatch;
 struct TreeSize;
 
 // Iterates over a key range. Must not outlive its transaction. A key that is present throughout
@@ -121,9 +122,17 @@ class Transaction {
   virtual Result<void> write_derived(TreeId tree, std::string_view key,
                                      std::optional<std::string_view> value) = 0;
 
-  // Declares that the client holds a named lock on the row at key. If a concurrent transaction
-  // writes another row of its leaf, the row gets a leaf of its own before it is written.
-  virtual void isolate_key(TreeId /*tree*/, std::string_view /*key*/) {}
+  // Validates the leaf of key, and watches its row from that version on. Returns null if there is
+  // no row or the transaction is interactive. The result is valid only if the transaction commits.
+  virtual Result<std::shared_ptr<const RowWatch>> watch_row(TreeId /*tree*/,
+                                                            std::string_view /*key*/) {
+    return nullptr;
+  }
+  // Declares that the client holds a named lock on the row at key, from the start of watch on. Its
+  // later writes and locks of the row then conflict only with those of that row. If a concurrent
+  // transaction writes another row of its leaf, the row gets a leaf of its own before it is written.
+  virtual void isolate_key(TreeId /*tree*/, std::string_view /*key*/,
+                           const std::shared_ptr<const RowWatch>& /*watch*/) {}
   // Declares that the result depends on the order of the commits, and not only on the values read.
   // A conflict on a table leaf is then not resolved by comparing rows.
   virtual void enforce_leaf_conflicts() {}

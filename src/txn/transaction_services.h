@@ -3,6 +3,7 @@
 #include "txn/conflict_tracker.h"
 #include "txn/contention_scheduler.h"
 #include "txn/pending_commits.h"
+#include "txn/row_watches.h"
 #include "txn/spill_registry.h"
 #include "txn/sync_points.h"
 #include "txn/sync_policy.h"
@@ -18,7 +19,14 @@ struct TransactionServices {
         sync_points(page_writer),
         sync_policy(page_writer.get_context()),
         scheduler(page_writer),
-        conflicts(page_writer, maintenance) {}
+        conflicts(page_writer, maintenance),
+        row_watches(page_writer) {
+    writer.set_entry_observer([this](EntryId /*id*/, std::string_view attempts) {
+      if (row_watches.is_empty()) return;
+      for_each_attempt(attempts,
+                       [&](const AttemptRecords& attempt) { row_watches.apply_attempt(attempt); });
+    });
+  }
 
   Writer& writer;
   TransactionLimits limits;
@@ -29,6 +37,7 @@ struct TransactionServices {
   ContentionScheduler scheduler;
   MaintenanceQueue maintenance;
   ConflictTracker conflicts;
+  RowWatchRegistry row_watches;
 };
 
 }  // namespace quorate

@@ -3,6 +3,11 @@
 namespace quorate {
 namespace {
 
+// An image fails the holders of all named locks on its rows, so a small transaction keeps more redo
+// per page than an image would take.
+constexpr std::size_t kSmallPageCount = 256;
+constexpr std::size_t kMaxSmallTransactionRedoBytes = 3 * kPageBytes;
+
 PageAccess make_read(const LeafRead& read) {
   return {.page = read.page,
           .tree = read.tree,
@@ -48,7 +53,8 @@ bool WriteBuffer::add_to_write_set(TreeId tree, const PageHandle& handle, bool i
 
 PageEditor WriteBuffer::edit_page(PageId page) {
   BufferedPage& buffered = pages_.at(page);
-  if (buffered.access.redo.size() > kPageBytes) {
+  if (buffered.access.redo.size() >
+      (pages_.size() <= kSmallPageCount ? kMaxSmallTransactionRedoBytes : kPageBytes)) {
     buffered.needs_image = true;
     buffered.access.redo.clear();
   }
@@ -146,6 +152,7 @@ Result<void> WriteBuffer::run_before_empty_savepoints(absl::FunctionRef<Result<v
 
 PageAccess WriteBuffer::finish_page(BufferedPage& page) {
   if (page.needs_image) page.access.redo = encode_page_image(*page.access.image);
+  if (page.needs_image || page.locks_all_entries) mark_all_entries_used(page.access.redo);
   return std::move(page.access);
 }
 

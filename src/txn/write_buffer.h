@@ -33,8 +33,9 @@ class WriteBuffer {
   bool validate_page(const LeafRead& read);
   bool add_to_write_set(TreeId tree, const PageHandle& handle, bool is_private);
 
-  // Requires a preceding add_to_write_set with no savepoint in between.
+  // Each requires a preceding add_to_write_set with no savepoint in between.
   PageEditor edit_page(PageId page);
+  void lock_all_entries(PageId page) { pages_.at(page).locks_all_entries = true; }
 
   // A split is also a shortcut, until it is rolled back.
   void add_split(Separator separator);
@@ -73,6 +74,7 @@ class WriteBuffer {
     PageAccess access;
     // The redo is incomplete, because a page image is smaller.
     bool needs_image = false;
+    bool locks_all_entries = false;
     // The page must be validated even if its writes are rolled back.
     bool was_read = false;
     // The generation in which the previous state was last saved for rollback.

@@ -226,8 +226,10 @@ void Writer::apply_entry(Slot slot, LogEntry& entry) {
   context_.get_loop().advance_wall_time(WallTime(Duration(get_commit_time(entry))));
   record_ended_epoch(slot, entry.header);
   if (slot == slot_ && entry.header.position.epoch > get_epoch()) lose_epoch();
+  const EntryId id{.slot = slot, .index = entry.header.position.index};
+  if (entry_observer_) entry_observer_(id, entry.attempts);
   if (!pipeline_.apply_entry(slot, entry)) lose_epoch();
-  cache_.adopt_new_siblings(entry.attempts, {.slot = slot, .index = entry.header.position.index});
+  cache_.adopt_new_siblings(entry.attempts, id);
   if (entry.attempts.empty()) progress_waiters_.notify_all();
 }
 

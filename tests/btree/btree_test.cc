@@ -6,6 +6,7 @@
 #include <set>
 
 #include "btree/contention_split.h"
+#include "btree/entry_tracking.h"
 #include "btree/merge.h"
 #include "btree/range_estimate.h"
 #include "btree/search.h"
@@ -81,6 +82,50 @@ Entries scan(PageSource& source, KeyRange range, ScanDirection direction) {
 
 void put(PageSource& source, std::string_view key, std::string_view value) {
   ASSERT_TRUE(store_entry(source, kTree, key, value, OnExistingKey::kReplace));
+}
+
+TEST(EntryTrackingTest, FollowsExactlyTheEntriesThatATransactionDidNotUse) {
+  std::mt19937_64 random(1);
+  MemoryPageSource source;
+  std::map<PageId, PageVersion> versions;
+  const auto locate_entries = [&] {
+    std::map<std::string, EntryLocation> locations;
+    for (const auto& [key, value] : scan(source, {}, ScanDirection::kForward)) {
+      const auto [page, index] = find_position(source, kTree, key).value();
+      locations[key] = {page.id, versions[page.id], index};
+    }
+    return locations;
+  };
+  for (int step = 1; step <= 1500; ++step) {
+    const std::map<std::string, EntryLocation> old_locations = locate_entries();
+    std::set<std::string> used_keys;
+    if (step % 5 == 0) source.merge_underfull_leaves();
+    for (int count = 0; step % 5 != 0 && count < 6; ++count) {
+      const std::string key = fmt::format("{:03}", random() % 100);
+      if (random() % 4 == 0) {
+        ASSERT_TRUE(split_around_key(source, kTree, key));
+        continue;
+      }
+      used_keys.insert(key);
+      if (random() % 2 == 0) ASSERT_TRUE(erase_entry(source, kTree, key));
+      put(source, key, std::string(random() % 2 * 2000, 'v'));
+      if (random() % 3 == 0) ASSERT_TRUE(erase_entry(source, kTree, key));
+    }
+    source.post_splits();
+    std::vector<PageChange> changes;
+    changes.reserve(source.redo.size());
+    for (const auto& [page, redo] : source.redo) {
+      changes.push_back({page, versions[page]++, redo});
+    }
+    const std::map<std::string, EntryLocation> locations = locate_entries();
+    for (const auto& [key, location] : old_locations) {
+      if (!source.redo.contains(location.page)) continue;
+      ASSERT_EQ(follow_entry(location, key, changes),
+                used_keys.contains(key) ? std::nullopt : std::optional(locations.at(key)))
+          << "step " << step << ", key " << key;
+    }
+    source.redo.clear();
+  }
 }
 
 class BtreeRandomTest : public testing::TestWithParam<std::size_t> {};

@@ -13,8 +13,8 @@ constexpr Duration kValidationInterval = std::chrono::milliseconds(250);
 // A writer that is cut off cannot learn that its epoch has ended.
 constexpr Duration kUnavailabilityTimeout = std::chrono::seconds(2);
 
-// Returns whether transaction, which is newer than that of context, has row_value at row_key.
-Result<bool> is_row_unchanged(const SessionContext& context, Transaction& transaction,
+// Returns null unless transaction, which is newer than that of context, has row_value at row_key.
+Result<std::shared_ptr<const RowWatch>> watch_unchanged_row(const SessionContext& context, Transaction& transaction,
                               const TableSchema& table, std::string_view row_key,
                               const std::optional<std::string>& row_value) {
   const TreeId tree = table.get_clustered_index().tree;
@@ -26,8 +26,8 @@ Result<bool> is_row_unchanged(const SessionContext& context, Transaction& transa
     }
   }
   // Only a match needs the validation, because a change that is visible here is a fact.
-  return TRY(transaction.get(tree, row_key, ReadMode::kSnapshot)) == row_value &&
-         TRY(transaction.contains(tree, row_key, ReadMode::kValidated));
+  if (TRY(transaction.get(tree, row_key, ReadMode::kSnapshot)) != row_value) return nullptr;
+  return transaction.watch_row(tree, row_key);
 }
 
 }  // namespace
@@ -114,9 +114,11 @@ Result<RowLockOutcome> SessionLocks::try_lock_row(const TableSchema& table,
       TRY(transaction.get(tree, row_key, ReadMode::kUntracked)));
   const bool is_own_version = TRY(transaction.may_have_written(tree, row_key));
   bool is_unchanged = true;
+  std::shared_ptr<const RowWatch> watch;
   const auto compare_row = [&](Transaction& newer) -> Result<bool> {
-    is_unchanged =
-        is_own_version || TRY(is_row_unchanged(context_, newer, table, row_key, row_value));
+    if (is_own_version) return true;
+    watch = TRY(watch_unchanged_row(context_, newer, table, row_key, row_value));
+    is_unchanged = watch != nullptr;
     return is_unchanged;
   };
   HeldLock* const lock = TRY(acquire_lock(key, {.is_conditional = true,
@@ -127,7 +129,7 @@ Result<RowLockOutcome> SessionLocks::try_lock_row(const TableSchema& table,
     return is_unchanged ? kLockedByOther : kRowChanged;
   }
   add_transaction_lock(key, *lock);
-  if (mode == LockMode::kExclusive) transaction.isolate_key(tree, row_key);
+  if (watch) transaction.isolate_key(tree, row_key, watch);
   return kAcquired;
 }
 

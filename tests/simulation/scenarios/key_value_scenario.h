@@ -45,6 +45,18 @@ class KeyValueScenario : public Scenario {
     return value;
   }
 
+  // Does for a transaction of writer A what the acquisition of a named row lock does.
+  Result<void> isolate_key(Transaction& transaction, TreeId tree, std::string_view key) {
+    std::shared_ptr<const RowWatch> watch;
+    TRY(get_cluster().find_writer(kWriterA)->engine.create_runner()->run_one_shot(
+        {}, [&](Transaction& acquisition) -> Result<void> {
+          watch = TRY(acquisition.watch_row(tree, key));
+          return {};
+        }));
+    transaction.isolate_key(tree, key, watch);
+    return {};
+  }
+
   // Runs plan on writer A, and calls concurrent_work between the end of its body and its commit.
   Outcome run_around(TransactionPlan plan, absl::FunctionRef<void()> concurrent_work) {
     bool may_commit = false;

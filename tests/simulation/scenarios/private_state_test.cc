@@ -159,9 +159,10 @@ TEST(WriteBufferTest, ReleasedSavepointsKeepOneCopyOfAPage) {
 
 TEST_F(PrivateStateTest, RollbackEndsTheIsolationOfAKey) {
   const TreeId tree = get_tree(0);
-  const TransactionPlan plan = plan_interactive([&](Transaction& transaction) {
+  commit_key(kWriterA, tree, "a", "initial");
+  const TransactionPlan plan = plan_interactive([&](Transaction& transaction) -> Result<void> {
     const SavepointId savepoint = transaction.create_savepoint();
-    transaction.isolate_key(tree, "a");
+    TRY(isolate_key(transaction, tree, "a"));
     transaction.roll_back_to(savepoint);
     return transaction.put(tree, "a", "value");
   });

@@ -117,5 +117,28 @@ TEST_F(ThreadTest, TransactionSeesTheWritesOfOneThatLockedItsRow) {
   EXPECT_EQ(read_committed_key(kWriterB, get_tree(0), "copy"), "new");
 }
 
+TEST_F(ThreadTest, RebasedLockFailsTheHolderOfANamedLock) {
+  const TreeId tree = get_tree(0);
+  commit_key(kWriterA, tree, "held", "");
+  const TransactionPlan holder = plan_interactive([&](Transaction& transaction) -> Result<void> {
+    TRY(isolate_key(transaction, tree, "held"));
+    return transaction.put(tree, "held", "changed");
+  });
+  std::size_t execution_count = 0;
+  const TransactionPlan rival = plan_one_shot([&](Transaction& transaction) -> Result<void> {
+    ++execution_count;
+    TRY(read_key(transaction, tree, "held", ReadMode::kExclusive));
+    return transaction.put(tree, "other", "");
+  });
+
+  const Outcome outcome = run_around(holder, [&] {
+    EXPECT_EQ(run_around(rival, [&] { commit_key(kWriterA, tree, "first", ""); }),
+              Outcome::kCommitted);
+  });
+
+  EXPECT_EQ(execution_count, 1);
+  EXPECT_EQ(outcome, Outcome::kFailed);
+}
+
 }  // namespace
 }  // namespace quorate::simulation

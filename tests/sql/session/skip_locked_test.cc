@@ -28,6 +28,116 @@ TEST_F(SkipLockedTest, ConflictsWithAMoveOfTheRowsIndexEntry) {
               has_responses());
 }
 
+// The parameter is the locking clause of the holder.
+class RowLockHolderTest : public SkipLockedTest,
+                          public testing::WithParamInterface<std::string_view> {
+ protected:
+  void lock_job() {
+    strong_reader_.run_statements(
+        fmt::format("BEGIN; SELECT FROM jobs WHERE id = 2 {}", GetParam()));
+  }
+
+  // Each list of transactions leaves the job with job_id unchanged.
+  static std::vector<std::vector<std::string>> list_rivals(int job_id) {
+    const std::string filter = fmt::format(" WHERE id = {}", job_id);
+    const std::string lock = "SELECT FROM jobs" + filter + " FOR UPDATE";
+    const std::string change = "UPDATE jobs SET note = 'changed'" + filter;
+    const std::string restore = "UPDATE jobs SET note = 'ok'" + filter;
+    return {{lock},
+            {"SELECT FROM jobs" + filter + " FOR NO KEY UPDATE"},
+            {lock + "; UPDATE jobs SET note = note || '+' WHERE id = 1"},
+            {"BEGIN; " + lock, "COMMIT"},
+            {"BEGIN; SET LOCAL quorate.on_conflict = replay; " + lock, "COMMIT"},
+            {"BEGIN; SAVEPOINT s; CREATE TABLE unbuffered (); ROLLBACK TO s; " + lock, "COMMIT"},
+            {restore},
+            {change + ";" + restore},
+            {"BEGIN; " + change, restore, "COMMIT"},
+            {change, restore}};
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Clauses, RowLockHolderTest,
+                         testing::Values("FOR UPDATE SKIP LOCKED", "FOR NO KEY UPDATE NOWAIT",
+                                         "FOR SHARE SKIP LOCKED"));
+
+TEST_P(RowLockHolderTest, LosesOnlyToALockOrWriteOfItsOwnRow) {
+  for (const int job_id : {2, 3}) {
+    for (TestSession* rival : {&session_, &peer_}) {
+      for (const std::vector<std::string>& messages : list_rivals(job_id)) {
+        strong_reader_.run_statements("TRUNCATE jobs; INSERT INTO jobs VALUES (1), (2), (3)");
+        lock_job();
+        for (const std::string& message : messages) {
+          rival->run_statements(message);
+        }
+        EXPECT_THAT(strong_reader_.execute_query("COMMIT"),
+                    has_responses(job_id == 2 ? "ERROR 40001" : "COMMIT"))
+            << messages.front();
+      }
+    }
+  }
+}
+
+TEST_P(RowLockHolderTest, FollowsItsRowThroughSplits) {
+  for (const bool is_locked : {false, true}) {
+    strong_reader_.run_statements("TRUNCATE jobs; INSERT INTO jobs VALUES (2)");
+    lock_job();
+    for (int job_id = -1; job_id > -20; --job_id) {
+      peer_.run_statements(fmt::format(
+          "INSERT INTO jobs (id, note) VALUES ({}, repeat('x', 1500));"
+          "SELECT FROM jobs WHERE id = 2 AND {} FOR UPDATE",
+          job_id, is_locked && job_id == -12));
+    }
+    EXPECT_THAT(strong_reader_.execute_query("COMMIT"),
+                has_responses(is_locked ? "ERROR 40001" : "COMMIT"));
+  }
+}
+
+TEST_P(RowLockHolderTest, PageImageDoesNotHideALock) {
+  std::string updates;
+  for (int count = 0; count < 40; ++count) {
+    updates += fmt::format("UPDATE jobs SET note = repeat('x', {}) WHERE id = 3;", 1000 + count);
+  }
+  lock_job();
+  peer_.run_statements(
+      "INSERT INTO jobs (id, note) SELECT n, repeat('x', 1500) FROM generate_series(4, 9) n;"
+      "DELETE FROM jobs WHERE id > 3; SELECT FROM jobs WHERE id = 2 FOR UPDATE;" +
+      updates);
+  EXPECT_THAT(strong_reader_.execute_query("COMMIT"), has_responses("ERROR 40001"));
+}
+
+TEST_F(SkipLockedTest, RivalThatCommitsAfterTheHolderLoses) {
+  session_.run_statements("CREATE TABLE claims (job_id int REFERENCES jobs)");
+  peer_.run_statements("SET quorate.read_consistency = strong");
+  for (const std::string_view sql :
+       {"SELECT FROM jobs WHERE id = 1 FOR UPDATE", "SELECT FROM jobs WHERE id = 1 FOR SHARE",
+        "UPDATE jobs SET note = note WHERE id = 1", "INSERT INTO claims VALUES (1)"}) {
+    session_.run_statements(fmt::format("BEGIN; {}", kClaimJob));
+    peer_.run_statements(fmt::format("BEGIN; {}", sql));
+    session_.run_statements("COMMIT");
+    EXPECT_THAT(peer_.execute_query("COMMIT"), has_responses("ERROR 40001")) << sql;
+  }
+}
+
+TEST_F(SkipLockedTest, HolderLosesIfItMissesTheWritesOfAnEarlierSharedLock) {
+  session_.run_statements("CREATE TABLE claims (job_id int REFERENCES jobs)");
+  for (const std::string_view mode : {"error", "replay"}) {
+    for (const std::string_view clause : {"", "FOR SHARE"}) {
+      strong_reader_.run_statements(fmt::format(
+          "BEGIN; SET LOCAL quorate.on_conflict = {}; {}; TABLE claims", mode, kClaimJob));
+      peer_.run_statements(
+          fmt::format("INSERT INTO claims SELECT id FROM jobs WHERE id = 1 {}", clause));
+      EXPECT_THAT(strong_reader_.execute_query("COMMIT"), has_responses("ERROR 40001"));
+    }
+  }
+}
+
+TEST_F(SkipLockedTest, NamedLockDoesNotCoverAnEarlierPlainLock) {
+  session_.run_statements("BEGIN; SELECT FROM jobs WHERE id = 1 FOR UPDATE");
+  strong_reader_.run_statements("SELECT FROM jobs WHERE id = 1 FOR UPDATE");
+  session_.run_statements(kClaimJob);
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001"));
+}
+
 TEST_F(SkipLockedTest, WorkersWhoseFirstStatementScansTheQueueAllCommit) {
   for (TestSession* worker : {&session_, &strong_reader_}) {
     worker->run_statements(

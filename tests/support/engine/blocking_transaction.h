@@ -101,7 +101,13 @@ class BlockingTransaction final : public Transaction {
   }
 
   void enforce_leaf_conflicts() override { target_.enforce_leaf_conflicts(); }
-  void isolate_key(TreeId tree, std::string_view key) override { target_.isolate_key(tree, key); }
+  Result<std::shared_ptr<const RowWatch>> watch_row(TreeId tree, std::string_view key) override {
+    return run_operation([&] { return target_.watch_row(tree, key); });
+  }
+  void isolate_key(TreeId tree, std::string_view key,
+                   const std::shared_ptr<const RowWatch>& watch) override {
+    target_.isolate_key(tree, key, watch);
+  }
   Result<bool> may_have_written(TreeId tree, std::string_view key) override {
     return caller_.run_call([&] { return target_.may_have_written(tree, key); });
   }
