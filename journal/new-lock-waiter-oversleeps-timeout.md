@@ -14,8 +14,8 @@ The poll interval grows with the estimated distance to the front, and ignored th
 
 ## Fix
 
-The remaining `lock_timeout` bounds the interval. The estimate still counts released requests, so
-such a waiter can still notice its grant, a cancel or `statement_timeout` up to 1 s late.
+The remaining `lock_timeout` bounds the interval. A cancel or `statement_timeout`, which was noticed as
+late, now ends the sleep. The number of the queue's leaves bounds the estimate, which counted released requests.
 
 ## Cost
 
@@ -23,4 +23,5 @@ None.
 
 ## Test
 
-`tests/regressions/lock_waiter_oversleeps_timeout.py`
+`tests/regressions/lock_waiter_oversleeps_timeout.py`, `LargeBatchTest.DistantLockWaiterNoticesATimeoutAtOnce`
+and `LargeBatchTest.ReleasedRequestsDoNotDelayAGrant`

@@ -20,7 +20,7 @@ an overloaded machine, 3,402 now got the lock within 60 s. A request still reads
 
 ## Cost
 
-A waiter that is 2,000 requests from the front notices a cancel or a timeout up to 1 s late.
+If the 2,000 requests ahead of a waiter end together, it notices its grant up to 1 s late.
 
 ## Test
 

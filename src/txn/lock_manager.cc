@@ -25,12 +25,18 @@ constexpr Duration kMaxPollInterval = 25ms;
 constexpr int kPollBackoffDivisor = 8;
 constexpr std::uint64_t kMaxEstimatedBlockers = 2000;
 
-// Beyond kMaxCountedBlockers, the positions give the distance to the front. Thousands of waiters
-// would otherwise leave the holder no processor time.
-Duration choose_poll_interval(const LockRequest& request, std::span<const LockRequest> blockers,
+// Beyond kMaxCountedBlockers, the distance to the front is estimated. Thousands of waiters would
+// otherwise leave the holder no processor time. The positions also count released requests, so the
+// size of the queue bounds the result.
+Result<std::uint64_t> estimate_blocker_count(Transaction& transaction, const LockRequest& request,
+                                             std::span<const LockRequest> blockers) {
+  if (blockers.size() < kMaxCountedBlockers) return blockers.size();
+  return std::min(estimate_distance(blockers.front(), request),
+                  TRY(estimate_max_queue_size(transaction, request.name)));
+}
+
+Duration choose_poll_interval(std::uint64_t distance, std::span<const LockRequest> blockers,
                               Duration time_since_progress) {
-  const std::uint64_t distance =
-      blockers.size() < kMaxCountedBlockers ? 0 : estimate_distance(blockers.front(), request);
   return std::max(
       kPollIntervalPerBlocker * static_cast<int>(std::min(distance, kMaxEstimatedBlockers)),
       std::min(kMaxPollInterval, kPollIntervalPerBlocker * std::ssize(blockers) +
@@ -127,8 +133,10 @@ Result<void> LockManager::wait_for_grant(TransactionRunner& runner, const LockRe
   MonotonicTime progress_time = start_time;
   std::uint64_t front_position = 0;
   while (true) {
-    std::vector<LockRequest> blockers =
-        TRY(read_blockers(*TRY(runner.begin({})), request, kMaxCountedBlockers));
+    std::unique_ptr<Transaction> transaction = TRY(runner.begin({}));
+    std::vector<LockRequest> blockers = TRY(read_blockers(*transaction, request, kMaxCountedBlockers));
+    const std::uint64_t distance = TRY(estimate_blocker_count(*transaction, request, blockers));
+    transaction.reset();
     TRY(check_epoch(request.owner.writer_epoch));
     if (blockers.empty()) return {};
     if (const std::vector<LockRequest> expired = take_expired_requests(blockers);
@@ -152,11 +160,11 @@ Result<void> LockManager::wait_for_grant(TransactionRunner& runner, const LockRe
     if (std::exchange(front_position, blockers[0].position) != blockers[0].position) {
       progress_time = now;
     }
-    Duration poll_interval = choose_poll_interval(request, blockers, now - progress_time);
+    Duration poll_interval = choose_poll_interval(distance, blockers, now - progress_time);
     if (options.lock_timeout > Duration::zero()) {
       poll_interval = std::min(poll_interval, options.lock_timeout - (now - start_time));
     }
-    sleep_fiber(poll_interval);
+    options.poll_timer != nullptr ? options.poll_timer->sleep_for(poll_interval) : sleep_fiber(poll_interval);
   }
 }
 

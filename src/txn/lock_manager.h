@@ -8,6 +8,7 @@
 #include "base/mutex.h"
 #include "runtime/fiber.h"
 #include "txn/lock_table.h"
+#include "txn/poll_timer.h"
 
 namespace quorate {
 
@@ -22,6 +23,8 @@ struct LockOptions {
   Duration lock_timeout{};
   // The interval between searches for a deadlock.
   Duration deadlock_timeout{};
+  // If set, a wait sleeps on it, so that the caller can make it notice an interrupt at once.
+  PollTimer* poll_timer = nullptr;
   // If it returns false, in the transaction that would store the request, the request is refused.
   std::optional<absl::FunctionRef<Result<bool>(Transaction&)>> precondition;
 };

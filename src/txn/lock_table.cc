@@ -88,6 +88,13 @@ std::uint64_t estimate_distance(const LockRequest& earlier, const LockRequest& l
   return (later.position - earlier.position) / kPositionStep;
 }
 
+Result<std::uint64_t> estimate_max_queue_size(Transaction& transaction, const LockName& name) {
+  constexpr double kRequestsPerLeaf = 160;
+  const double leaf_count =
+      TRY(transaction.estimate_leaf_count(get_lock_tree(name), get_queue_range(name)));
+  return static_cast<std::uint64_t>(std::max(leaf_count, 1.0) * kRequestsPerLeaf);
+}
+
 Result<std::vector<LockQueue>> read_all_lock_queues(Transaction& transaction) {
   std::vector<LockQueue> queues;
   for (std::uint64_t index = 0; index < kLockTreeCount; ++index) {

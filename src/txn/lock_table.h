@@ -85,4 +85,7 @@ Result<void> erase_lock_request(Transaction& transaction, const LockRequest& req
 // Returns about how many requests were appended to their queue after earlier, up to later.
 [[nodiscard]] std::uint64_t estimate_distance(const LockRequest& earlier, const LockRequest& later);
 
+// Returns about how many requests the leaves of a queue can hold, without reading them.
+Result<std::uint64_t> estimate_max_queue_size(Transaction& transaction, const LockName& name);
+
 }  // namespace quorate

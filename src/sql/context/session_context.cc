@@ -133,6 +133,7 @@ Result<void> SessionContext::check_writable(std::string_view command) const {
 void SessionContext::set_interrupt(const std::optional<Error>& error) {
   runner->set_interrupt(error);
   independent_runner->set_interrupt(error);
+  if (error && locks_) locks_->wake_waiter();
 }
 
 }  // namespace quorate

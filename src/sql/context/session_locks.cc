@@ -144,6 +144,7 @@ Result<SessionLocks::HeldLock*> SessionLocks::acquire_lock(const LockKey& key,
   options.has_other_requests = !locks_.empty();
   options.lock_timeout = context_.settings.get_values().lock_timeout;
   options.deadlock_timeout = context_.settings.get_values().deadlock_timeout;
+  options.poll_timer = &poll_timer_;
   LockRequest request{key.first, key.second, owner_};
   Result<bool> is_granted = manager_.acquire_lock(*context_.independent_runner, request, options);
   if (!is_granted) TRY(validate_locks());

@@ -49,6 +49,9 @@ class SessionLocks {
   void end_transaction();
   [[nodiscard]] bool is_unused() const { return locks_.empty() && !loss_; }
 
+  // Call after interrupting the session's runners.
+  void wake_waiter() { poll_timer_.end_sleep(); }
+
   // Fails with kAdminShutdown, and closes the connection, if another session may have been granted
   // a lock that this one holds. Otherwise the current transaction can commit only before that.
   Result<void> validate_locks();
@@ -76,6 +79,7 @@ class SessionLocks {
   SessionContext& context_;
   LockManager& manager_;
   LockOwner owner_;
+  PollTimer poll_timer_;
   std::map<LockKey, HeldLock> locks_;
   // In the order of acquisition.
   std::vector<LockKey> transaction_locks_;

@@ -104,5 +104,41 @@ TEST_F(LargeBatchTest, DistantLockWaitersPollRarely) {
       loop_.run_until([&] { return grant_count == kWaiterCount; }, std::chrono::seconds(10)));
 }
 
+TEST_F(LargeBatchTest, DistantLockWaiterNoticesATimeoutAtOnce) {
+  std::deque<TestSession> holders;
+  for (int count = 0; count < 400; ++count) {
+    holders.emplace_back(database_).run_statements("SELECT pg_advisory_lock_shared(1)");
+  }
+  session_.run_statements("SET statement_timeout = 10");
+  Transcript responses;
+  FiberGroup fibers(loop_, ManualEventLoop::kFiberStackBytes);
+  fibers.spawn([&] { responses = session_.execute_query("SELECT pg_advisory_lock(1)"); });
+  loop_.advance(std::chrono::milliseconds(20));
+  EXPECT_THAT(responses, testing::Contains("ERROR 57014"));
+}
+
+TEST_F(LargeBatchTest, ReleasedRequestsDoNotDelayAGrant) {
+  std::deque<TestSession> holders;
+  for (int count = 0; count < 40; ++count) {
+    holders.emplace_back(database_).run_statements("SELECT pg_advisory_lock_shared(1)");
+  }
+  for (int count = 0; count < 800; ++count) {
+    holders[1 + count % 2].run_statements("SELECT pg_advisory_unlock_shared(1)");
+    holders[1 + count % 2].run_statements("SELECT pg_advisory_lock_shared(1)");
+  }
+  bool is_granted = false;
+  FiberGroup fibers(loop_, ManualEventLoop::kFiberStackBytes);
+  fibers.spawn([&] {
+    session_.run_statements("SELECT pg_advisory_lock(1)");
+    is_granted = true;
+  });
+  loop_.advance(std::chrono::milliseconds(1));
+  for (TestSession& holder : holders) {
+    holder.run_statements("SELECT pg_advisory_unlock_shared(1)");
+  }
+  loop_.advance(std::chrono::milliseconds(100));
+  EXPECT_TRUE(is_granted);
+}
+
 }  // namespace
 }  // namespace quorate
