@@ -23,7 +23,7 @@ account.
 ## Cost
 
 One more written page per locked key. Keys share 16,384 markers per index, so a child can lose to the
-lock of another parent if its own leaf has changed too. All markers together stay below about 200 MB.
+lock of another parent if its own leaf has changed too. They take up to about 1 MB per index.
 Unmeasured.
 
 ## Test

@@ -18,7 +18,7 @@ Result<void> record_dropped_tree(Transaction& transaction, TreeId tree) {
   return transaction.put(kDroppedTreeListTree, make_dropped_tree_key(entry.number), encode(entry));
 }
 
-Result<bool> free_dropped_pages(PageTransaction& transaction, std::size_t max_page_count) {
+Result<bool> free_dropped_pages(PageTransaction& transaction, std::size_t max_page_count, TreeId* started_tree) {
   const auto stored = TRY(transaction.get(kDroppedTreeProgressTree, "", ReadMode::kSnapshot));
   DroppedTreeProgress progress =
       stored ? TRY(decode<DroppedTreeProgress>(*stored)) : DroppedTreeProgress();
@@ -28,6 +28,7 @@ Result<bool> free_dropped_pages(PageTransaction& transaction, std::size_t max_pa
     if (!entry) return false;
     progress = {.tree_count = progress.tree_count + 1,
                 .next_page = TRY(decode<DroppedTreeEntry>(*entry)).tree};
+    if (started_tree != nullptr) *started_tree = progress.next_page;
   }
   TRY(transaction.restructure(kDroppedTreeProgressTree, [&](PageSource& source) -> Result<void> {
     for (std::size_t count = 0; count < max_page_count && progress.next_page != PageId::kNone;

@@ -7,6 +7,8 @@
 #include "btree/tree_verification.h"
 #include "btree/update.h"
 #include "txn/dropped_trees.h"
+#include "txn/internal_trees.h"
+#include "txn/key_markers.h"
 
 namespace quorate {
 namespace {
@@ -93,7 +95,7 @@ Result<void> PageTransaction::begin_operation(TreeId tree, std::optional<std::st
   TRY(spiller_.spill_before_savepoints(*this));
   if (deferred_.has_writes(tree)) [[unlikely]] {
     deferred_.exclude_tree(tree);
-    TRY(apply_deferred_writes());
+    TRY(apply_deferred_entries());
   }
   if (rebaser_) key ? rebaser_->record_key(tree, *key) : rebaser_->exclude_tree(tree);
   tree_ = tree;
@@ -212,8 +214,12 @@ Result<bool> PageTransaction::erase(TreeId tree, std::string_view key) {
 Result<void> PageTransaction::write_derived(TreeId tree, std::string_view key,
                                             std::optional<std::string_view> value) {
   if (value) TRY(check_entry_size(key, *value));
+  if (value && is_marker_tree(tree)) {
+    markers_.add_marker({tree, std::string(key)}, *value, buffer_.get_generation());
+    return check_for_interrupt();
+  }
   if (deferred_.try_defer(tree, key, value)) {
-    return deferred_.is_full() ? apply_deferred_writes() : check_for_interrupt();
+    return deferred_.is_full() ? apply_deferred_entries() : check_for_interrupt();
   }
   if (value) return put(tree, key, *value);
   TRY(erase(tree, key));
@@ -221,6 +227,12 @@ Result<void> PageTransaction::write_derived(TreeId tree, std::string_view key,
 }
 
 Result<void> PageTransaction::apply_deferred_writes() {
+  TRY(apply_deferred_entries());
+  // Only a short one-shot execution is likely to see the newest versions of the marker pages.
+  return observer_ == nullptr && !is_long() ? markers_.write_if_few(*this) : Result<void>();
+}
+
+Result<void> PageTransaction::apply_deferred_entries() {
   if (deferred_.is_empty()) return {};
   PROBE("txn.applied_deferred_writes");
   const std::shared_ptr<const RowBuffer> writes = deferred_.take_writes();
@@ -302,12 +314,14 @@ SavepointId PageTransaction::create_savepoint() {
 
 void PageTransaction::roll_back_to(SavepointId savepoint) {
   deferred_.roll_back_to(savepoint);
+  markers_.roll_back_to(buffer_.get_generation(savepoint));
   buffer_.roll_back_to(savepoint);
   finish_rollback();
 }
 
 void PageTransaction::discard_writes() {
   deferred_.discard_writes();
+  markers_.roll_back_to(0);
   buffer_.discard_writes();
   finish_rollback();
 }
@@ -451,6 +465,12 @@ Result<PreparedAttempt> PageTransaction::prepare_attempt() {
     TRY(fiber_.wait_until_available());
   // A failure shows in has_lost_pages.
   static_cast<void>(spiller_.wait_for_spill());
+  if (!markers_.is_empty()) {
+    // A placement learns of a notice only when it is applied.
+    hide_until_committed();
+    tree_ = kFirstMarkerTree;
+    markers_.write_notices(*this);
+  }
   PreparedAttempt prepared{.attempt = std::make_shared<Attempt>(),
                            .pins = std::move(pins_),
                            .splits = buffer_.get_splits(),

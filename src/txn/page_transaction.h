@@ -193,6 +193,7 @@ class PageTransaction final : public Transaction, private PageSource {
   Result<void> begin_operation(TreeId tree, std::optional<std::string_view> key = std::nullopt);
   Result<void> begin_read(TreeId tree, ReadMode mode,
                           std::optional<std::string_view> key = std::nullopt);
+  Result<void> apply_deferred_entries();
   Result<void> finish_write();
   void finish_rollback();
   void observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode mode);
@@ -214,6 +215,7 @@ class PageTransaction final : public Transaction, private PageSource {
   ReadView view_;
   WriteBuffer buffer_;
   DeferredWrites deferred_;
+  ChangedMarkers markers_;
   PageSpiller spiller_;
   FreshnessCheck freshness_;
   LeafObserver* observer_ = nullptr;

@@ -110,6 +110,7 @@ class ReadView final : public TreeReader {
     return predecessors_;
   }
 
+  [[nodiscard]] const Snapshot& get_snapshot() const { return *snapshot_; }
   [[nodiscard]] MonotonicTime get_start_time() const { return start_.start_time; }
   [[nodiscard]] const ReadState& get_start_state() const { return *start_.state; }
 

@@ -233,9 +233,12 @@ Result<std::optional<std::string>> RowPlacer::find_changed_key(const KeyRead& re
   TRY(target.check_for_interrupt());
   TRY(check_schema(read.tree));
   if (read.has_same_leaves(new_view)) return std::nullopt;
-  if (read.kind == KeyRead::Kind::kPresence && read.mode == ReadMode::kValidated &&
-      TRY(has_key_marker_changed(view_, new_view, read.tree, read.range.begin))) {
-    return read.range.begin;
+  if (is_key_check(read)) {
+    const TreeKey marker = locate_marker(read.tree, read.range.begin);
+    if (TRY(has_key_marker_changed(view_, new_view, marker)) ||
+        services_.marker_notices.has_changed_since(marker, view_.get_snapshot())) {
+      return read.range.begin;
+    }
   }
   return read.find_changed_key(view_, new_view, target);
 }

@@ -61,6 +61,7 @@ bool RowWatch::is_unused_until(EntryLocation target) const {
 }
 
 void RowWatchRegistry::apply_attempt(const AttemptRecords& attempt) {
+  if (watches_.empty()) return;
   std::vector<PageChange> changes;
   for (const Record& record : attempt.records) {
     const auto node = watches_.extract(record.page);

@@ -43,8 +43,6 @@ class RowWatchRegistry {
   // Call for each attempt that the writer applies.
   void apply_attempt(const AttemptRecords& attempt);
 
-  [[nodiscard]] bool is_empty() const { return watches_.empty(); }
-
  private:
   friend class RowWatch;
 

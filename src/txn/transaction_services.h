@@ -2,6 +2,7 @@
 
 #include "txn/conflict_tracker.h"
 #include "txn/contention_scheduler.h"
+#include "txn/marker_notices.h"
 #include "txn/pending_commits.h"
 #include "txn/row_watches.h"
 #include "txn/spill_registry.h"
@@ -20,11 +21,13 @@ struct TransactionServices {
         sync_policy(page_writer.get_context()),
         scheduler(page_writer),
         conflicts(page_writer, maintenance),
-        row_watches(page_writer) {
-    writer.set_entry_observer([this](EntryId /*id*/, std::string_view attempts) {
-      if (row_watches.is_empty()) return;
-      for_each_attempt(attempts,
-                       [&](const AttemptRecords& attempt) { row_watches.apply_attempt(attempt); });
+        row_watches(page_writer),
+ marker_notices(page_writer) {
+    writer.set_entry_observer([this](EntryId id, std::string_view attempts) {
+      for_each_attempt(attempts, [&](const AttemptRecords& attempt) {
+        row_watches.apply_attempt(attempt);
+        marker_notices.apply_attempt(id, attempt);
+      });
     });
   }
 
@@ -38,6 +41,7 @@ struct TransactionServices {
   MaintenanceQueue maintenance;
   ConflictTracker conflicts;
   RowWatchRegistry row_watches;
+  MarkerNotices marker_notices;
 };
 
 }  // namespace quorate

@@ -9,6 +9,7 @@
 #include "btree/split.h"
 #include "btree/update.h"
 #include "txn/dropped_trees.h"
+#include "txn/key_markers.h"
 
 namespace quorate {
 namespace {
@@ -80,10 +81,20 @@ void TreeMaintainer::start() {
   fibers_.spawn([this] { merge_underfull_leaves(); });
   fibers_.spawn([this] { merge_scanned_empty_leaves(); });
   fibers_.spawn([this] {
+    TreeId started_tree = PageId::kNone;
+    const auto free_pages = [&](PageTransaction& transaction) {
+      started_tree = PageId::kNone;
+      return free_dropped_pages(transaction, kFreedPagesPerTransaction, &started_tree);
+    };
+    // This is a separate transaction, because it can lose to the users of other tables.
+    const auto erase_markers = [&](Runner& runner) {
+      if (started_tree == PageId::kNone) return;
+      count_failure(runner.run_maintenance({}, [&](PageTransaction& transaction) {
+        return erase_key_markers(transaction, started_tree);
+      }));
+    };
     // A conflict means that another writer is doing this work.
-    free_unreachable_pages({.max_retries = 0}, [](PageTransaction& transaction) {
-      return free_dropped_pages(transaction, kFreedPagesPerTransaction);
-    });
+    free_unreachable_pages({.max_retries = 0}, free_pages, erase_markers);
   });
   fibers_.spawn([this] {
     free_unreachable_pages({}, [this](PageTransaction& transaction) {
@@ -171,7 +182,8 @@ void TreeMaintainer::merge_underfull_leaves() {
 
 void TreeMaintainer::free_unreachable_pages(
     const TransactionOptions& options,
-    absl::FunctionRef<Result<bool>(PageTransaction&)> free_pages) {
+    absl::FunctionRef<Result<bool>(PageTransaction&)> free_pages,
+    std::optional<absl::FunctionRef<void(Runner&)>> handle_commit) {
   Runner runner(services_);
   while (true) {
     bool has_freed = false;
@@ -180,6 +192,7 @@ void TreeMaintainer::free_unreachable_pages(
           has_freed = TRY(free_pages(transaction));
           return {};
         });
+    if (result && handle_commit) (*handle_commit)(runner);
     // Writers that polled in step would split the vote every time.
     const Duration jitter(services_.writer.get_context().get_loop().generate_random() %
                           kPollInterval.count());

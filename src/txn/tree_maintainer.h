@@ -21,7 +21,8 @@ class TreeMaintainer {
   // Runs free_pages in one transaction after another. It returns whether it found any.
   [[noreturn]] void free_unreachable_pages(
       const TransactionOptions& options,
-      absl::FunctionRef<Result<bool>(PageTransaction&)> free_pages);
+      absl::FunctionRef<Result<bool>(PageTransaction&)> free_pages,
+      std::optional<absl::FunctionRef<void(Runner&)>> handle_commit = std::nullopt);
 
   TransactionServices& services_;
   Duration merge_delay_;

@@ -58,6 +58,9 @@ class WriteBuffer {
 
   // Increases with each savepoint and rollback.
   [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
+  [[nodiscard]] std::uint64_t get_generation(SavepointId savepoint) const {
+    return savepoints_.at(static_cast<std::size_t>(savepoint)).generation;
+  }
   // A rollback undoes all writes from this generation on, or none of them.
   [[nodiscard]] std::uint64_t get_savepoint_generation() const {
     return savepoints_.empty() ? first_generation_ : savepoints_.back().generation;

@@ -13,7 +13,6 @@ set_tests_properties(
   expected_failure.cascade_rescans_foreign_key_events
   expected_failure.force_restart_on_both_sides
   expected_failure.foreign_pages_at_upgrade_are_served
-  expected_failure.key_markers_conflict_by_page
   expected_failure.large_update_blocks_short_writes
   expected_failure.move_node_on_partitioned_node
   expected_failure.removed_nodes_revive_old_membership

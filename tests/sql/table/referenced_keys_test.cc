@@ -59,5 +59,32 @@ TEST_P(ReferencedKeysTest, OpenChildCommitsWherePostgresWouldBlockNobody) {
   }
 }
 
+constexpr std::string_view kBeginUnbuffered =
+    "BEGIN; SAVEPOINT s; CREATE TABLE unbuffered (); ROLLBACK TO s";
+
+TEST_P(ReferencedKeysTest, OpenChildLosesOnlyToTheKeysOfAnUnbufferedTransaction) {
+  for (const auto& [sql, expected] : std::vector<std::pair<std::string_view, std::string_view>>{
+           {"SELECT FROM account WHERE id = 1 FOR UPDATE", "ERROR 40001"},
+           {"DELETE FROM account WHERE id = 1; INSERT INTO account VALUES (1, 1)", "ERROR 40001"},
+           {"SELECT FROM account WHERE id = 2 FOR UPDATE", "COMMIT"},
+           {"SELECT FROM account FOR UPDATE; ROLLBACK TO s; DELETE FROM account WHERE id = 3", "COMMIT"}}) {
+    peer_.run_statements(fmt::format("{}; {}", kBeginUnbuffered, sql));
+    EXPECT_THAT(commit_child_after("COMMIT"), has_responses(expected)) << sql;
+  }
+}
+
+TEST_P(ReferencedKeysTest, OpenChildLosesToALockOfManyParents) {
+  session_.run_statements("INSERT INTO account SELECT n, n FROM generate_series(4, 2000) n");
+  EXPECT_THAT(commit_child_after("SELECT FROM account ORDER BY id DESC FOR UPDATE"),
+              has_responses("ERROR 40001"));
+}
+
+TEST_P(ReferencedKeysTest, UnbufferedDeleteIgnoresALockOfAnotherLeaf) {
+  session_.run_statements("INSERT INTO account SELECT n, n FROM generate_series(4, 2000) n");
+  session_.run_statements(fmt::format("{}; DELETE FROM account WHERE id <= 200", kBeginUnbuffered));
+  peer_.run_statements("SELECT FROM account WHERE id = 2000 FOR UPDATE");
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
+}
+
 }  // namespace
 }  // namespace quorate
