@@ -18,14 +18,13 @@ The pages of a released savepoint belong to the enclosing one. They are spilled 
 new savepoint, as if before it, so that its rollback keeps their commit marker. `disable_spilling` now also
 covers filled leaves.
 
-Pages between savepoints that are never released still stay in memory and count.
+`COMMIT` releases the remaining savepoints, and then spills their pages. Spilling them earlier would need a
+rollback of committed pages, and of their commit markers.
 
 ## Cost
 
-None.
+Until `COMMIT`, the pages of unreleased savepoints stay in memory, and count towards the 262,144 pages.
 
 ## Test
 
-`PrivateStateTest.PagesOfReleasedSavepointsAreSpilled`
-
-`tests/known_issues/unreleased_savepoints_prevent_spilling.py` shows what remains.
+`SavepointSpillTest` and `tests/regressions/unreleased_savepoints_prevent_spilling.py`.

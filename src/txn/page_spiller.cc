@@ -1,5 +1,6 @@
 #include "txn/page_spiller.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "base/probe.h"
@@ -62,6 +63,21 @@ Result<void> PageSpiller::spill_before_savepoints(PageSource& source) {
     last_allocation_count_ = allocations_.size();
     return spill_all_pages(source);
   });
+}
+
+Result<void> PageSpiller::spill_retained_pages(PageSource& source) {
+  std::vector<PageId> pages;
+  for (const auto& [page, allocation] : allocations_) {
+    if (buffer_.find_access(page) != nullptr) pages.push_back(page);
+  }
+  std::ranges::sort(pages);
+  // One step does not yield until it has encoded all its pages.
+  const std::size_t step_size = registry_.get_spill_page_count();
+  for (std::size_t count = step_size; may_spill_ && count <= pages.size(); count += step_size) {
+    TRY(fiber_.get_interrupt());
+    TRY(spill_pages(source, [&](PageId page) { return page <= pages[count - 1]; }));
+  }
+  return {};
 }
 
 Result<void> PageSpiller::spill_all_pages(PageSource& source) {

@@ -41,6 +41,9 @@ class PageSpiller {
   // while a later savepoint exists.
   Result<void> spill_before_savepoints(PageSource& source);
 
+  // Spills the pages that savepoints have retained, if there are many. Requires that none is left.
+  Result<void> spill_retained_pages(PageSource& source);
+
   // Suspends until the last spill has a result. Fails unless it has committed.
   Result<void> wait_for_spill();
 

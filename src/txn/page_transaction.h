@@ -108,6 +108,12 @@ class PageTransaction final : public Transaction, private PageSource {
   // Call at the end of an execution, before prepare_attempt.
   Result<void> apply_deferred_writes();
 
+  // Releases all savepoints, of which there must be one, and spills the pages that they retained.
+  Result<void> release_all_savepoints() {
+    release_savepoint(SavepointId{0});
+    return spiller_.spill_retained_pages(*this);
+  }
+
   // Records the reads and writes from here on in a Rebaser, until the execution yields.
   void enable_rebasing() {
     rebaser_ = std::make_unique_for_overwrite<Rebaser>();

@@ -133,6 +133,7 @@ void RowTransaction::mark_isolated_reads() {
 Result<void> RowTransaction::finish_execution() {
   TRY(enforce_limits());
   reads_.end_read();
+  if (!is_buffering_ && !savepoints_.empty()) TRY(pages_->release_all_savepoints());
   TRY(pages_->apply_deferred_writes());
   mark_validated_reads();
   mark_isolated_reads();

@@ -111,7 +111,12 @@ TEST_F(PrivateStateTest, InterruptedMoveToPagesKeepsTheBufferedWrites) {
   EXPECT_EQ(read_committed_key(kWriterB, tree, format_key(kRowCount / 2)), "absent");
 }
 
-TEST_F(PrivateStateTest, PagesOfReleasedSavepointsAreSpilled) {
+// The parameter says whether each savepoint is released.
+class SavepointSpillTest : public PrivateStateTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Release, SavepointSpillTest, testing::Bool());
+
+TEST_P(SavepointSpillTest, PagesOfEarlierSavepointsAreSpilled) {
   const TreeId tree = get_tree(0);
   std::size_t max_entry_bytes = 0;
   const RuleId rule = add_rule<ChosenEntry>({kWriterA}, kAnyNode, [&](const Envelope& envelope) {
@@ -125,7 +130,7 @@ TEST_F(PrivateStateTest, PagesOfReleasedSavepointsAreSpilled) {
              const SavepointId savepoint = transaction.create_savepoint();
              TRY(transaction.put(tree, format_key(row), kLargeValue));
              if (row % 2 == 1) transaction.roll_back_to(savepoint);
-             transaction.release_savepoint(savepoint);
+             if (GetParam()) transaction.release_savepoint(savepoint);
            }
            return {};
          }}));
