@@ -15,13 +15,19 @@ of the searched range counts as missed.
 
 ## Fix
 
-`REPEATABLE READ` keeps its snapshot after a row lock, as in PostgreSQL. The failure remains after an advisory
-lock and under `READ COMMITTED`.
+`REPEATABLE READ` keeps its snapshot after a row lock, as in PostgreSQL.
+
+After an advisory lock and under `READ COMMITTED`, the statement first moves the transaction to a current
+snapshot. That requires the checks of a placement between the two snapshots and, under `REPEATABLE READ` or with
+replay, the same result for every earlier read. Otherwise the range is compared as before.
+
+Evaluating the search condition on the changed rows was rejected: it misses joins and sorts, and a steady
+producer would still fail every retry.
 
 ## Cost
 
-None.
+The sync round of such a statement now precedes it, and its earlier reads are checked each time.
 
 ## Test
 
-`SkipLockedTest.RepeatableReadIgnoresLaterCommitsAfterARowLock`.
+`LaterSkipLockedTest` and `SkipLockedTest.RepeatableReadIgnoresLaterCommitsAfterARowLock`.

@@ -27,7 +27,8 @@ Logging all untracked reads was rejected, because the scans of a migration on a 
 
 ## Cost
 
-One sync round for each such search after the first lock. Such a transaction gets `40001` if a row of the
+One sync round for each such search after the first lock. Unless it can [take a new snapshot](new-later-skip-locked-fails.md),
+such a transaction gets `40001` if a row of the
 range that it searched is added or changed, even one that does not match. Its retries can lose in the same way. Not measured.
 
 ## Test

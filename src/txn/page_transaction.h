@@ -144,6 +144,13 @@ class PageTransaction final : public Transaction, private PageSource {
     view_.fix_snapshot();
   }
 
+  // Continues the current statement of original, whose reads the caller validates.
+  void inherit_statements(const PageTransaction& original) {
+    statement_count_ = original.statement_count_;
+    has_locked_rows_ = original.has_locked_rows_;
+    validates_all_reads_ = original.validates_all_reads_;
+  }
+
   // Removes all writes, locks and savepoints.
   void discard_writes();
 

@@ -88,23 +88,7 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
     write = std::ranges::upper_bound(write, writes_.end(), tree, {}, &RowBuffer::Write::tree);
   }
   const bool is_replayed = transaction_.get_options().is_replayed;
-  for (const KeyRead& read : reads) {
-    if (is_replayed || read.on_leaf_conflict != kFail) continue;
-    TRY(target.check_for_interrupt());
-    TRY(check_leaves(read, target.get_view()));
-  }
-  for (const KeyRead& read : reads) {
-    if (!is_replayed && read.on_leaf_conflict == kIsolate) TRY(check_watch(read, target));
-  }
-  const bool omits_leaf_check = has_unchecked_leaf(target.get_view());
-  const bool compares_all_reads = omits_leaf_check && is_replayed;
-  for (const KeyRead& read : reads) {
-    if (read.mode < ReadMode::kSnapshot) continue;
-    // Derived writes depend only on point reads. A range may cover the rows of other lock holders.
-    const bool may_locate_entry = omits_leaf_check && read.kind != KeyRead::Kind::kRange;
-    if (may_locate_entry || compares_all_reads || read.mode > ReadMode::kSnapshot)
-      TRY(check_keys(read, target));
-  }
+  TRY(check_reads(target, /*requires_same_reads=*/false));
   TRY(confirm_plain_reads(target));
   for (const KeyRead& read : reads) {
     if (!is_replayed && read.on_leaf_conflict == kMoveToNewLeaf)
@@ -115,6 +99,54 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
   return target.apply_sorted_writes(writes_, [&](const RowBuffer::Write& write) {
     return check_absent_key(write, target.get_view());
   });
+}
+
+Result<void> RowPlacer::check_reads(PageTransaction& target, bool requires_same_reads) {
+  const std::span<const KeyRead> reads = transaction_.get_reads();
+  const bool is_replayed = transaction_.get_options().is_replayed;
+  for (const KeyRead& read : reads) {
+    if (is_replayed || read.on_leaf_conflict != kFail) continue;
+    TRY(target.check_for_interrupt());
+    TRY(check_leaves(read, target.get_view()));
+  }
+  for (const KeyRead& read : reads) {
+    if (!is_replayed && read.on_leaf_conflict == kIsolate) TRY(check_watch(read, target));
+  }
+  const bool omits_leaf_check = has_unchecked_leaf(target.get_view());
+  const bool compares_all_reads = requires_same_reads || (omits_leaf_check && is_replayed);
+  for (const KeyRead& read : reads) {
+    if (read.mode < ReadMode::kSnapshot) continue;
+    // Derived writes depend only on point reads. A range may cover the rows of other lock holders.
+    const bool may_locate_entry = omits_leaf_check && read.kind != KeyRead::Kind::kRange;
+    if (may_locate_entry || compares_all_reads || read.mode > ReadMode::kSnapshot)
+      TRY(check_keys(read, target));
+  }
+  return {};
+}
+
+Result<bool> RowPlacer::try_move_reads(PageTransaction& target) {
+  has_same_schema_ = true;
+  repeats_reads_ = false;
+  const TransactionOptions& options = transaction_.get_options();
+  if (Result<void> result = check_reads(target, !options.is_read_committed || options.is_replayed);
+      !result) {
+    if (conflict_) return false;
+    return Failure(std::move(result.error()));
+  }
+  std::vector<std::pair<KeyRead*, PageRead>> new_leaves;
+  for (KeyRead& read : transaction_.get_reads()) {
+    if (read.on_leaf_conflict == kIgnore || read.on_leaf_conflict == kIsolate ||
+        read.has_same_leaves(target.get_view())) {
+      continue;
+    }
+    if (read.kind == KeyRead::Kind::kRange) return false;
+    const PageHandle leaf = TRY(find_position(target.get_view(), read.tree, read.range.begin)).page;
+    new_leaves.emplace_back(&read, PageRead{leaf.id, leaf.version});
+  }
+  for (const auto& [read, leaf] : new_leaves) {
+    read->leaves = {leaf};
+  }
+  return true;
 }
 
 // The checks of its row should already have failed the erase of an entry that another transaction
@@ -209,6 +241,7 @@ Result<void> RowPlacer::check_keys(const KeyRead& read, PageTransaction& target)
     return record_conflict(read.tree,
                            TRY(find_position(target.get_view(), read.tree, *key)).page.id);
   }
+  if (!repeats_reads_) return {};
   if (read.mode == ReadMode::kSnapshot || writes_leaf(read, transaction_.get_writes())) return {};
   return read.repeat_in(target);
 }

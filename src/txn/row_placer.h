@@ -32,6 +32,10 @@ class RowPlacer {
   // The body of a one-shot transaction. Fails with kSerializationFailure after a conflict.
   Result<void> place_rows(PageTransaction& target);
 
+  // Returns whether the transaction can continue at the later, committed snapshot of target. If so,
+  // its locks and writes now name the leaves of that snapshot, and it must do so.
+  Result<bool> try_move_reads(PageTransaction& target);
+
   // For a transaction that has failed without a placement: records a conflict on a leaf of
   // list_checked_leaves that has a newer version, if there is one.
   void record_first_changed_leaf();
@@ -49,6 +53,7 @@ class RowPlacer {
  private:
   [[nodiscard]] bool has_unchecked_leaf(ReadView& new_view) const;
   void record_reads(Rebaser& rebaser) const;
+  Result<void> check_reads(PageTransaction& target, bool requires_same_reads);
   Result<void> check_schema(TreeId tree);
   Result<void> check_leaves(const KeyRead& read, ReadView& new_view);
   Result<void> check_watch(const KeyRead& read, PageTransaction& target);
@@ -68,6 +73,8 @@ class RowPlacer {
   std::optional<Conflict> conflict_;
   // The current placement has the schema version of the transaction, which saves taking the lock.
   bool has_same_schema_ = false;
+  // The target validates or locks the leaves of the reads that are checked.
+  bool repeats_reads_ = true;
   // The last leaf of the current placement that was found to be only split or merged.
   PageId restructured_leaf_ = PageId::kNone;
 };

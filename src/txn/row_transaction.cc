@@ -7,6 +7,7 @@
 #include "btree/update.h"
 #include "txn/conflict_error.h"
 #include "txn/internal_trees.h"
+#include "txn/row_placer.h"
 
 namespace quorate {
 namespace {
@@ -37,7 +38,7 @@ RowTransaction::RowTransaction(TransactionServices& services, ClientFiber& fiber
 void RowTransaction::take_snapshot(bool is_strong) {
   TransactionOptions options = options_;
   options.is_strong = is_strong;
-  pages_.emplace(services_, fiber_, options, Visibility::kCommitted);
+  pages_ = std::make_unique<PageTransaction>(services_, fiber_, options, Visibility::kCommitted);
   pages_->make_interactive(reads_);
   pages_->get_freshness().request_sync_point();
   last_confirmation_time_ = pages_->get_start_time();
@@ -85,6 +86,38 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
                    (options_.is_read_committed && pages_->has_locked_rows());
   has_tried_to_write_ |= kind != StatementKind::kRead;
   return pages_->begin_statement(kind);
+}
+
+// The commit compares the new snapshot with the newest pages. The same checks between the old and
+// the new snapshot complete that comparison (W11).
+Result<void> RowTransaction::advance_snapshot() {
+  if (!follows_lock_ || !is_buffering_ || options_.is_serializable || has_barrier_ ||
+      !altered_trees_.empty()) {
+    return {};
+  }
+  const MonitorScope lock = services_.writer.acquire_lock();
+  TRY(confirm_reads(0));
+  TRY(fiber_.synchronize());
+  TRY(fiber_.wait_until_available());
+  TransactionOptions options = options_;
+  options.is_strong = true;
+  auto newer = std::make_unique<PageTransaction>(services_, fiber_, options, Visibility::kCommitted);
+  if (is_stale_ || pages_->has_writer_recovered() ||
+      newer->get_schema_version() != get_schema_version()) {
+    return {};
+  }
+  reads_.end_read();
+  mark_validated_reads();
+  mark_isolated_reads();
+  if (!TRY(RowPlacer(services_, *this).try_move_reads(*newer))) return {};
+  PROBE("txn.advanced_snapshot");
+  newer->inherit_statements(*pages_);
+  newer->make_interactive(reads_);
+  pages_ = std::move(newer);
+  has_advanced_snapshot_ = true;
+  last_confirmation_time_ = pages_->get_start_time();
+  follows_lock_ = false;
+  return {};
 }
 
 Result<void> RowTransaction::confirm_statement() {
@@ -407,6 +440,8 @@ Result<void> RowTransaction::stop_buffering() {
 // Open cursors still refer to the buffered writes, so those are kept.
 Result<void> RowTransaction::move_to_pages() {
   PROBE("txn.stopped_buffering");
+  // Otherwise pages_ has made these reads itself.
+  if (has_advanced_snapshot_) mark_validated_reads();
   for (const KeyRead& read : get_reads()) {
     if (read.mode > ReadMode::kSnapshot && !read.is_written) TRY(read.repeat_in(*pages_));
   }

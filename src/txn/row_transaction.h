@@ -21,6 +21,7 @@ class RowTransaction final : public Transaction {
                  const TransactionOptions& options);
 
   Result<void> begin_statement(StatementKind kind) override;
+  Result<void> advance_snapshot() override;
   Result<void> confirm_statement() override;
   Result<std::optional<std::string_view>> get(TreeId tree, std::string_view key,
                                               ReadMode mode) override;
@@ -83,7 +84,7 @@ class RowTransaction final : public Transaction {
   // Returns whether the commit needs RowPlacer. Otherwise get_pages has all that is to be
   // committed. Requires finish_execution.
   [[nodiscard]] bool has_buffered_work();
-  [[nodiscard]] std::span<const KeyRead> get_reads() { return reads_.get_reads_from(0); }
+  [[nodiscard]] std::span<KeyRead> get_reads() { return reads_.get_reads_from(0); }
   // Returns whether it has marked kBarrierTree.
   [[nodiscard]] bool has_barrier() const { return has_barrier_; }
   [[nodiscard]] const RowBuffer& get_writes() const { return writes_; }
@@ -146,7 +147,7 @@ class RowTransaction final : public Transaction {
   TransactionServices& services_;
   ClientFiber& fiber_;
   TransactionOptions options_;
-  std::optional<PageTransaction> pages_;
+  std::unique_ptr<PageTransaction> pages_;
 
   ReadLog reads_;
   RowBuffer writes_;
@@ -162,6 +163,7 @@ class RowTransaction final : public Transaction {
   std::uint64_t first_read_of_second_statement_ = 0;
   // Because of an earlier lock, the statement keeps the snapshot but must not miss later commits.
   bool follows_lock_ = false;
+  bool has_advanced_snapshot_ = false;
   // Set while the kSkipping reads of such a statement are unconfirmed.
   SyncPointRef statement_point_;
   MonotonicTime last_confirmation_time_;

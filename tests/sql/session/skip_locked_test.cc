@@ -166,14 +166,71 @@ TEST_F(SkipLockedTest, SplitDoesNotHideAWriteThatItsTransactionUndid) {
   EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001"));
 }
 
+// The parameter starts a transaction whose later searches must not miss a commit.
+class LaterSkipLockedTest : public SkipLockedTest,
+                            public testing::WithParamInterface<std::string_view> {};
+
+INSTANTIATE_TEST_SUITE_P(
+    Starts, LaterSkipLockedTest,
+    testing::Values("BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO depots VALUES (2)",
+                    "BEGIN ISOLATION LEVEL READ COMMITTED; TABLE depots FOR SHARE",
+                    "SET quorate.on_conflict = replay; BEGIN ISOLATION LEVEL READ COMMITTED;"
+                    "DELETE FROM depots",
+                    "BEGIN; TABLE depots; SELECT pg_advisory_xact_lock(1)"));
+
+TEST_P(LaterSkipLockedTest, FindsANewRowAndCommits) {
+  strong_reader_.run_statements(GetParam());
+  peer_.run_statements("INSERT INTO jobs VALUES (0)");
+  EXPECT_THAT(strong_reader_.select_rows(kClaimJob), has_responses("0"));
+  EXPECT_THAT(strong_reader_.execute_query("COMMIT"), has_responses("COMMIT"));
+}
+
+TEST_P(LaterSkipLockedTest, IgnoresUpdatesOfRowsThatDoNotMatch) {
+  strong_reader_.run_statements(GetParam());
+  for (const Transcript& expected : {Transcript{"2"}, Transcript{"3"}, Transcript{}}) {
+    peer_.run_statements("UPDATE jobs SET note = note || '+' WHERE id = 1");
+    EXPECT_EQ(strong_reader_.select_rows(
+                  "DELETE FROM jobs WHERE id = (SELECT id FROM jobs WHERE note = 'ok' LIMIT 1 "
+                  "FOR UPDATE SKIP LOCKED) RETURNING id"),
+              expected);
+  }
+  EXPECT_THAT(strong_reader_.execute_query("COMMIT"), has_responses("COMMIT"));
+}
+
+TEST_P(LaterSkipLockedTest, NewSnapshotHidesNoEarlierConflict) {
+  session_.run_statements(
+      "CREATE TABLE parents (id int PRIMARY KEY, total int); INSERT INTO parents VALUES (1, 0);"
+      "CREATE TABLE children (id int REFERENCES parents)");
+  for (const auto& [sql, rival_sql] : std::vector<std::pair<std::string_view, std::string_view>>{
+           {"TABLE parents", "UPDATE parents SET total = total + 1"},
+           {"UPDATE parents SET total = 0", "TABLE parents FOR NO KEY UPDATE"},
+           {"TABLE parents FOR UPDATE NOWAIT", "TABLE parents FOR NO KEY UPDATE"},
+           {"INSERT INTO children VALUES (1)", "TABLE parents FOR UPDATE"}}) {
+    for (const bool is_rival_first : {true, false}) {
+      for (const std::string_view ending : {"SELECT", "CREATE TABLE unbuffered ()"}) {
+        strong_reader_.run_statements(fmt::format("{}; {}", GetParam(), sql));
+        if (is_rival_first) peer_.run_statements(rival_sql);
+        strong_reader_.run_statements(kClaimJob);
+        if (!is_rival_first) peer_.run_statements(rival_sql);
+        strong_reader_.run_statements(ending);
+        const bool is_replayed = GetParam().starts_with("SET") && sql != "TABLE parents";
+        const Transcript responses = strong_reader_.execute_query("COMMIT");
+        if (!is_replayed) EXPECT_THAT(responses, has_responses("ERROR 40001")) << sql << ending;
+        strong_reader_.execute_query("DROP TABLE IF EXISTS unbuffered");
+      }
+    }
+  }
+}
+
 TEST_F(SkipLockedTest, DoesNotMissARowThatWasCommittedBeforeALaterStatement) {
-  for (const std::string& start :
-       {"BEGIN ISOLATION LEVEL READ COMMITTED; " + delete_job_,
-        std::string("BEGIN ISOLATION LEVEL READ COMMITTED; CREATE TABLE unbuffered ()"),
-        std::string("BEGIN; TABLE depots; SELECT pg_advisory_xact_lock(1)")}) {
+  for (const std::string_view start :
+       {"BEGIN ISOLATION LEVEL READ COMMITTED; CREATE TABLE unbuffered ()",
+        "BEGIN ISOLATION LEVEL READ COMMITTED; DELETE FROM jobs WHERE id = 9;"
+        "DECLARE c CURSOR FOR SELECT FROM jobs WHERE id > 1; FETCH c",
+        "BEGIN; TABLE depots; SELECT pg_advisory_xact_lock(1)"}) {
     strong_reader_.run_statements(start);
-    peer_.run_statements("INSERT INTO jobs VALUES (0)");
-    strong_reader_.run_statements(kClaimJob);
+    peer_.run_statements("INSERT INTO jobs VALUES (0); UPDATE depots SET id = id + 1");
+    EXPECT_THAT(strong_reader_.select_rows(kClaimJob), has_responses("1")) << start;
     EXPECT_THAT(strong_reader_.execute_query("COMMIT"), has_responses("ERROR 40001")) << start;
     peer_.run_statements("DELETE FROM jobs WHERE id = 0");
   }
@@ -192,7 +249,7 @@ TEST_F(SkipLockedTest, LaterStatementIgnoresTheJobsThatOtherWorkersHaveFinished)
   peer_.run_statements(
       "DELETE FROM jobs WHERE id = 2; UPDATE jobs SET note = 'done' WHERE id = 3;"
       "INSERT INTO jobs VALUES (5)");
-  EXPECT_THAT(session_.select_rows(kClaimJob), has_responses("4"));
+  EXPECT_THAT(session_.select_rows("SELECT id FROM jobs WHERE note = 'ok' LIMIT 1 FOR UPDATE SKIP LOCKED"), has_responses("4"));
   EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
 }
 

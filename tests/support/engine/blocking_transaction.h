@@ -30,6 +30,10 @@ class BlockingTransaction final : public Transaction {
     return caller_.run_call([&] { return target_.begin_statement(kind); });
   }
 
+  Result<void> advance_snapshot() override {
+    return caller_.run_call([&] { return target_.advance_snapshot(); });
+  }
+
   Result<void> confirm_statement() override {
     return caller_.run_call([&] { return target_.confirm_statement(); });
   }
