@@ -14,20 +14,25 @@ A large transaction writes the leaves of its snapshot. Merges spared only those 
 
 ## Fix
 
-While an interactive transaction has buffered 1 MiB, or is long and writes private leaves, its writer merges
-underfull leaves only after 30 min.
+The first fix postponed merges once a transaction had buffered 1 MiB. A pass that had begun continued, and the
+reported case still failed on a busy machine.
 
-This is partial. A merge by another writer, one before the transaction has grown, or one of a much scanned
-empty leaf still fails it. Removing those needs a placement of private leaves on newer pages.
+`MergeScheduler` now decides before each batch of merges. It waits up to 2 s for a moment without an open
+read-write block, and a new block waits for that batch. A block that is large or 1 s old postpones its writer's
+merges, for up to 30 min.
+
+Three kinds of merge can still fail a transaction on private leaves: another writer's, that of a much scanned
+empty leaf, and one before the transaction is large or 1 s old, on a writer that is never idle. Removing
+those needs a placement of private leaves on newer pages.
 
 ## Cost
 
-A writer that always has such a transaction merges late.
+A writer that always has such a block merges late. A block that begins during a merge waits for one commit, at
+most 200 ms.
 
 ## Test
 
-`TransactionLimitTest.MergesWaitForALargeTransaction`
-
-The reported case passed once with the fix, and later failed 3 of 3 runs on a busy machine. Probably the merges
-precede its transaction, which a lone `COPY` starts only after 64 MiB have arrived. It is now
-`tests/known_issues/background_merge_aborts_lone_reload.py`.
+`TransactionLimitTest.MergesWaitForALargeTransaction`,
+`TransactionLimitTest.MergesInProgressPauseForATransactionThatGrowsLater` and
+`tests/regressions/background_merge_aborts_lone_reload.py`.
+`tests/known_issues/other_writers_merge_aborts_reload.py` shows what remains.

@@ -3,7 +3,6 @@
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
-#include <memory>
 #include <string>
 #include <vector>
 
@@ -20,6 +19,12 @@ struct TreeKey {
   auto operator<=>(const TreeKey&) const = default;
 };
 
+struct UnderfullLeaf {
+  PageId page = PageId::kNone;
+  TreeKey leaf;
+  MonotonicTime time;
+};
+
 // The structural changes that transactions leave to TreeMaintainer. All are optional, so a full
 // queue drops them: a search reports a missing separator again, and so does a conflict or a delete.
 class MaintenanceQueue {
@@ -33,11 +38,6 @@ class MaintenanceQueue {
   // with it for the parent. So it is added only at the end of the next period.
   void report_missing_separator(const Separator& separator);
   void start_report_period();
-
-  // A merge fails a transaction on private leaves that later writes one of its pages. A large
-  // transaction therefore holds the result, which any thread may destroy.
-  [[nodiscard]] std::shared_ptr<const void> postpone_merges() const { return merge_postponement_; }
-  [[nodiscard]] bool are_merges_postponed() const { return merge_postponement_.use_count() > 1; }
 
   // Grouped by tree.
   WorkQueue<Separator>& get_separators() { return separators_; }
@@ -54,15 +54,10 @@ class MaintenanceQueue {
   void add_underfull_leaf(PageId page, TreeKey leaf, MonotonicTime now);
 
   // Removes up to max_count leaves that were added before cutoff and for which is_idle holds.
-  std::vector<TreeKey> take_underfull_leaves(std::size_t max_count, MonotonicTime cutoff,
+  std::vector<UnderfullLeaf> take_underfull_leaves(std::size_t max_count, MonotonicTime cutoff,
                                              absl::FunctionRef<bool(PageId)> is_idle);
 
  private:
-  struct UnderfullLeaf {
-    TreeKey leaf;
-    MonotonicTime time;
-  };
-
   static constexpr std::size_t kMaxSeparatorCount = 1'000'000;
 
   WorkQueue<Separator> separators_{kMaxSeparatorCount, /*max_batch_size=*/4096};
@@ -71,7 +66,6 @@ class MaintenanceQueue {
   absl::btree_map<PageId, std::uint32_t> empty_leaf_scan_counts_;
   absl::btree_set<Separator> recent_reports_;
   absl::btree_set<Separator> earlier_reports_;
-  std::shared_ptr<const void> merge_postponement_ = std::make_shared<char>();
   absl::btree_map<PageId, UnderfullLeaf> underfull_leaves_;
 };
 

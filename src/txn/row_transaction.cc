@@ -30,6 +30,7 @@ RowTransaction::RowTransaction(TransactionServices& services, ClientFiber& fiber
       options_(options),
       reads_(services.limits.max_logged_read_count, [this] { return confirm_and_drop_reads(); }),
       is_buffering_(uses_key_checks(options)) {
+  if (options.requires_current_data) merge_registration_ = services.merges.register_transaction();
   take_snapshot(options.is_strong);
 }
 
@@ -408,7 +409,7 @@ Result<void> RowTransaction::enforce_limits() {
       (is_buffering_
            ? writes_.get_bytes() > services_.limits.max_buffered_write_bytes / kBufferPartCount
            : has_tried_to_write_ && pages_->is_long())) {
-    merge_postponement_ = services_.maintenance.postpone_merges();
+    merge_postponement_ = services_.merges.postpone_merges();
   }
   if (is_buffering_ &&
       (writes_.get_bytes() > services_.limits.max_buffered_write_bytes || !altered_trees_.empty()))

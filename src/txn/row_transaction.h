@@ -154,7 +154,8 @@ class RowTransaction final : public Transaction {
   std::vector<TreeId> altered_trees_;
   bool is_buffering_;
   bool has_barrier_ = false;
-  std::shared_ptr<const void> merge_postponement_;
+  MergeScheduler::Token merge_registration_;
+  MergeScheduler::Token merge_postponement_;
   std::vector<Savepoint> savepoints_;
 
   // Since the snapshot was taken.

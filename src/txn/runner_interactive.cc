@@ -18,6 +18,8 @@ constexpr Duration kMaxIdleDuration = 500ms;
 
 Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& options) {
   const MonitorScope lock = writer_.acquire_lock();
+  const MergeScheduler::Token registration =
+      options.requires_current_data ? services_.merges.wait_for_merge(fiber_) : nullptr;
   TransactionOptions effective_options = options;
   effective_options.is_strong |=
       options.requires_current_data && services_.sync_policy.should_synchronize();

@@ -3,6 +3,7 @@
 #include "txn/conflict_tracker.h"
 #include "txn/contention_scheduler.h"
 #include "txn/marker_notices.h"
+#include "txn/merge_scheduler.h"
 #include "txn/pending_commits.h"
 #include "txn/row_watches.h"
 #include "txn/spill_registry.h"
@@ -20,6 +21,7 @@ struct TransactionServices {
         sync_points(page_writer),
         sync_policy(page_writer.get_context()),
         scheduler(page_writer),
+        merges(page_writer),
         conflicts(page_writer, maintenance),
         row_watches(page_writer),
  marker_notices(page_writer) {
@@ -39,6 +41,7 @@ struct TransactionServices {
   SyncPolicy sync_policy;
   ContentionScheduler scheduler;
   MaintenanceQueue maintenance;
+  MergeScheduler merges;
   ConflictTracker conflicts;
   RowWatchRegistry row_watches;
   MarkerNotices marker_notices;

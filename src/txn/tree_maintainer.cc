@@ -19,6 +19,7 @@ constexpr std::size_t kMergesPerTransaction = 16;
 constexpr std::size_t kMergesPerPass = 4096;
 // With the default merge_delay, this gives the maximum age of a snapshot.
 constexpr int kPostponedMergeDelayFactor = 180;
+constexpr int kLongTransactionsPerMergeDelay = 10;
 constexpr std::size_t kFreedPagesPerTransaction = 64;
 // Each batch of splits or separators may wait for a turn, so several run at once.
 constexpr int kFibersPerQueue = 8;
@@ -63,6 +64,18 @@ Result<void> merge_leaves(PageTransaction& transaction, std::span<const TreeKey>
         leaf.tree, [&](PageSource& source) { return merge_page(source, leaf.tree, 0, leaf.key); }));
   }
   return {};
+}
+
+// A batch that queued for user pages and the spill registry at once would block the large
+// transaction whose turn on those pages it waits for. So it has leaves of one tree.
+std::vector<TreeKey> take_batch(std::span<UnderfullLeaf>& leaves) {
+  std::vector<TreeKey> batch;
+  const TreeId tree = leaves.front().leaf.tree;
+  for (; !leaves.empty() && leaves.front().leaf.tree == tree && batch.size() < kMergesPerTransaction;
+       leaves = leaves.subspan(1)) {
+    batch.push_back(std::move(leaves.front().leaf));
+  }
+  return batch;
 }
 
 // Maintenance is optional, so a failure only drops its batch.
@@ -160,22 +173,22 @@ void TreeMaintainer::merge_underfull_leaves() {
       return newest == nullptr || (history.front().second.includes(newest->origin) &&
                                    !writer.get_reader().is_pinned(page));
     };
-    const Duration delay =
-        merge_delay_ *
-        (services_.maintenance.are_merges_postponed() ? kPostponedMergeDelayFactor : 1);
-    std::vector<TreeKey> leaves =
+    const Duration long_duration = merge_delay_ / kLongTransactionsPerMergeDelay;
+    const bool is_postponed = services_.merges.are_merges_postponed(long_duration);
+    const Duration delay = merge_delay_ * (is_postponed ? kPostponedMergeDelayFactor : 1);
+    std::vector<UnderfullLeaf> leaves =
         services_.maintenance.take_underfull_leaves(kMergesPerPass, now - delay, is_idle);
-    std::ranges::sort(leaves);
-    for (std::span<const TreeKey> rest = leaves; !rest.empty();) {
-      // A batch that queued for user pages and the spill registry at once would block the large
-      // transaction whose turn on those pages it waits for.
-      const std::size_t same_tree_count =
-          std::ranges::upper_bound(rest, rest.front().tree, {}, &TreeKey::tree) - rest.begin();
-      const std::span<const TreeKey> batch =
-          rest.first(std::min(same_tree_count, kMergesPerTransaction));
-      rest = rest.subspan(batch.size());
+    std::ranges::sort(leaves, {}, &UnderfullLeaf::leaf);
+    std::span<UnderfullLeaf> rest = leaves;
+    Duration total_wait{};
+    while (!rest.empty() && (is_postponed || services_.merges.try_begin_merge(long_duration, total_wait))) {
+      const std::vector<TreeKey> batch = take_batch(rest);
       count_failure(runner.run_maintenance(
           {}, [&](PageTransaction& transaction) { return merge_leaves(transaction, batch); }));
+      services_.merges.end_merge();
+    }
+    for (auto& [page, leaf, time] : rest) {
+      services_.maintenance.add_underfull_leaf(page, std::move(leaf), time);
     }
   }
 }

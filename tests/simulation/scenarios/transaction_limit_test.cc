@@ -24,6 +24,15 @@ class TransactionLimitTest : public RunnerScenario {
     return run(kWriterA, plan_interactive(body));
   }
 
+  void erase_all_rows() {
+    commit(kWriterA, plan_one_shot([&](Transaction& transaction) -> Result<void> {
+             for (std::size_t row = 0; row < 1200; ++row) {
+               TRY(transaction.erase(large_tree_, format_key(row)));
+             }
+             return {};
+           }));
+  }
+
   TreeId large_tree_ = get_tree(0);
   TreeId table_ = get_tree(1);
 };
@@ -91,12 +100,7 @@ TEST_F(TransactionLimitTest, PlacementOfLongValidatedScansMayYield) {
 }
 
 TEST_F(TransactionLimitTest, MergesWaitForALargeTransaction) {
-  commit(kWriterA, plan_one_shot([&](Transaction& transaction) -> Result<void> {
-           for (std::size_t row = 0; row < 1200; ++row) {
-             TRY(transaction.erase(large_tree_, format_key(row)));
-           }
-           return {};
-         }));
+  erase_all_rows();
   run_for(9s);
   EXPECT_EQ(run(kWriterA, plan_interactive([&](Transaction& transaction) -> Result<void> {
                   TRY(put_rows(transaction, large_tree_, /*row_count=*/1000));
@@ -104,6 +108,23 @@ TEST_F(TransactionLimitTest, MergesWaitForALargeTransaction) {
                   return put_rows(transaction, large_tree_, /*row_count=*/6000);
                 })),
             Outcome::kCommitted);
+}
+
+TEST_F(TransactionLimitTest, MergesInProgressPauseForATransactionThatGrowsLater) {
+  const auto count_merges = [] { return Probe::get_counts().at("btree.merged_pages"); };
+  std::uint64_t merge_count = count_merges();
+  erase_all_rows();
+  run_for(9s);
+  wait_until([&] { return count_merges() > merge_count; });
+  EXPECT_EQ(run(kWriterA, plan_interactive([&](Transaction& transaction) -> Result<void> {
+                  sleep_fiber(3s);
+                  TRY(transaction.drop_tree(TRY(transaction.create_tree())));
+                  return put_rows(transaction, large_tree_, /*row_count=*/600);
+                })),
+            Outcome::kCommitted);
+  merge_count = count_merges();
+  run_for(3s);
+  EXPECT_GT(count_merges(), merge_count + 100);
 }
 
 TEST_F(TransactionLimitTest, EveryReadBeforeTheFirstLockIsValidated) {

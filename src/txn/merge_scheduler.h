@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "txn/client_fiber.h"
+
+namespace quorate {
+
+// A merge fails each open transaction that later writes a private copy of one of its leaves, and any
+// interactive transaction may grow that large. So a writer merges underfull leaves while it has
+// none, or failing that, only short and small ones. Safety depends on none of this.
+//
+// Requires the writer's lock, except in postpone_merges.
+class MergeScheduler {
+ public:
+  // Lasts as long as its transaction. Any thread may destroy it.
+  using Token = std::shared_ptr<const void>;
+
+  explicit MergeScheduler(Writer& writer) : writer_(writer) {}
+
+  // For each interactive transaction that may write.
+  [[nodiscard]] Token register_transaction();
+  // Like register_transaction, before the snapshot is taken. Waits briefly for a merge that began
+  // while no transaction was open.
+  [[nodiscard]] Token wait_for_merge(ClientFiber& fiber);
+  // For a large transaction.
+  [[nodiscard]] Token postpone_merges() const { return large_token_; }
+
+  // Returns whether a transaction is large, or has been open for long_duration.
+  [[nodiscard]] bool are_merges_postponed(Duration long_duration);
+
+  // Waits until no transaction is open, or total_wait has grown to twice long_duration. Returns
+  // false if merges are postponed.
+  bool try_begin_merge(Duration long_duration, Duration& total_wait);
+  void end_merge();
+
+ private:
+  // The transactions that began at about the same time share a token.
+  struct Group {
+    MonotonicTime start_time;
+    Token token;
+  };
+
+  void remove_ended_groups();
+
+  Writer& writer_;
+  // Oldest first.
+  std::deque<Group> groups_;
+  Token large_token_ = std::make_shared<char>();
+  bool has_exclusive_merge_ = false;
+};
+
+}  // namespace quorate
