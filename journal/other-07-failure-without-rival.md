@@ -1,4 +1,4 @@
-# OTHER-7: `40001` without any rival (open)
+# OTHER-7: `40001` without any rival
 
 ## Found by
 
@@ -16,9 +16,16 @@ point, which is the state when its round completes, and so includes some later c
 
 ## Fix
 
-Not attempted. A sync point cannot tell the earlier commits from the later ones. The only known fix is a sync
-round before the first query of every block.
+A transaction block that may write synchronizes before its first query, and so needs no confirmation. A sync
+point cannot tell the earlier commits from the later ones, so nothing cheaper is exact.
+
+A batch that looks read-only and arrives whole still takes no round trip. If it reads a table and then turns out
+to write, through `setval` or a locking view, it is confirmed as before.
+
+## Cost
+
+One round trip to storage per block that is not `READ ONLY`.
 
 ## Test
 
-`tests/known_issues/serialization_failure_without_rival.py`, an expected failure.
+`CurrentWriteTest`, `StaleWriteTest` and `tests/regressions/serialization_failure_without_rival.py`.

@@ -31,7 +31,7 @@ RowTransaction::RowTransaction(TransactionServices& services, ClientFiber& fiber
       reads_(services.limits.max_logged_read_count, [this] { return confirm_and_drop_reads(); }),
       is_buffering_(uses_key_checks(options)) {
   if (options.requires_current_data) merge_registration_ = services.merges.register_transaction();
-  take_snapshot(options.is_strong);
+  take_snapshot(options.is_strong || options.follows_strong_snapshot);
 }
 
 // --- Statements ---
@@ -45,16 +45,14 @@ void RowTransaction::take_snapshot(bool is_strong) {
   last_confirmation_time_ = pages_->get_start_time();
 }
 
-// The reads of a statement that does not write are not confirmed later, so it synchronizes first.
-Result<void> RowTransaction::renew_snapshot(StatementKind kind) {
+Result<void> RowTransaction::renew_snapshot() {
   const MonitorScope lock = services_.writer.acquire_lock();
-  const bool is_strong = kind == StatementKind::kRead || options_.is_strong;
-  if (is_strong) TRY(fiber_.synchronize());
+  TRY(fiber_.synchronize());
   TRY(fiber_.wait_until_available());
   PROBE("txn.renewed_snapshot");
   reads_.drop_reads();
   statement_count_ = 0;
-  take_snapshot(is_strong);
+  take_snapshot(/*is_strong=*/true);
   for (std::size_t count = 0; !is_buffering_ && count < savepoints_.size(); ++count) {
     pages_->create_savepoint();
   }
@@ -69,7 +67,7 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
   if (options_.is_read_committed) {
     const MonotonicTime now = services_.writer.get_context().get_time();
     if (!has_tried_to_write_ && !pages_->has_pages()) {
-      TRY(renew_snapshot(kind));
+      TRY(renew_snapshot());
     } else if (statement_count_ > 1 &&
                now - last_confirmation_time_ > services_.limits.confirmation_interval) {
       TRY(confirm_statement());

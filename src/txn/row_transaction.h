@@ -110,7 +110,7 @@ class RowTransaction final : public Transaction {
 
   void mark_isolated_reads();
   void take_snapshot(bool is_strong);
-  Result<void> renew_snapshot(StatementKind kind);
+  Result<void> renew_snapshot();
 
   [[nodiscard]] bool is_logging();
   // Call before each read that is logged.

@@ -16,5 +16,4 @@ set_tests_properties(
   expected_failure.move_node_on_partitioned_node
   expected_failure.removed_nodes_revive_old_membership
   expected_failure.salvage_refuses_survivors_stopped_apart
-  expected_failure.serialization_failure_without_rival
   PROPERTIES SKIP_REGULAR_EXPRESSION "(^|\n)(PASS\n|UNDECIDED: )")

@@ -33,9 +33,9 @@ TEST_P(StaleWriteTest, OneShotSeesTheAcknowledgedCommit) {
   EXPECT_EQ(session_.execute_query(GetParam().sql).back(), GetParam().expected_tag);
 }
 
-TEST_P(StaleWriteTest, InteractiveFailsBeforeItsResultIsSent) {
+TEST_P(StaleWriteTest, BlockSeesTheAcknowledgedCommit) {
   session_.run_statements("BEGIN");
-  EXPECT_EQ(session_.execute_query(GetParam().sql).back(), "ERROR 40001");
+  EXPECT_EQ(session_.execute_query(GetParam().sql).back(), GetParam().expected_tag);
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -52,9 +52,19 @@ TEST_F(CurrentWriteTest, OneShotCopiesCurrentRows) {
               has_responses("1"));
 }
 
-TEST_F(CurrentWriteTest, InteractiveCommitFailsAfterAStaleRead) {
+TEST_F(CurrentWriteTest, BlockCopiesCurrentRows) {
   session_.run_statements("BEGIN; INSERT INTO scan SELECT id FROM parcel");
-  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001"));
+  session_.run_statements("COMMIT");
+  EXPECT_THAT(session_.select_rows("SELECT id FROM scan"), has_responses("1"));
+}
+
+TEST_F(CurrentWriteTest, CommitJustAfterTheFirstQueryDoesNotCountAsMissed) {
+  for (const std::string_view start :
+       {"BEGIN", "BEGIN ISOLATION LEVEL READ COMMITTED", "BEGIN; SELECT pg_advisory_xact_lock(1)"}) {
+    session_.run_statements(fmt::format("{}; INSERT INTO scan SELECT length(status) FROM parcel", start));
+    peer_.run_statements("UPDATE parcel SET status = status || '+'");
+    EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT")) << start;
+  }
 }
 
 TEST_F(CurrentWriteTest, ReplayRepairsAStaleRead) {
@@ -64,9 +74,9 @@ TEST_F(CurrentWriteTest, ReplayRepairsAStaleRead) {
   EXPECT_THAT(session_.select_rows("SELECT id FROM scan"), has_responses("1"));
 }
 
-TEST_F(CurrentWriteTest, DeferredViolationIsConfirmed) {
+TEST_F(CurrentWriteTest, DeferredCheckSeesTheAcknowledgedCommit) {
   session_.run_statements("BEGIN; SET CONSTRAINTS ALL DEFERRED; INSERT INTO scan VALUES (1, 1)");
-  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001"));
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
 }
 
 TEST_F(CurrentWriteTest, BlockThatOnlyReadsCommits) {

@@ -240,7 +240,7 @@ TEST_F(SkipLockedTest, DoesNotMissARowThatWasCommittedBeforeTheTransaction) {
   session_.run_statements("DELETE FROM jobs");
   peer_.run_statements("INSERT INTO jobs VALUES (4); INSERT INTO depots VALUES (2)");
   session_.run_statements("BEGIN; SELECT FROM depots WHERE id = 1");
-  EXPECT_THAT(session_.execute_query(kClaimJob), has_responses("ERROR 40001"));
+  EXPECT_THAT(session_.select_rows(kClaimJob), has_responses("4"));
 }
 
 TEST_F(SkipLockedTest, LaterStatementIgnoresTheJobsThatOtherWorkersHaveFinished) {

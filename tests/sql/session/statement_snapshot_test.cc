@@ -61,8 +61,7 @@ TEST_F(StatementSnapshotTest, WriteAfterAReadOnlySavepointIsConfirmed) {
   insert_remote_parcel();
   session_.run_statements(
       "BEGIN; SAVEPOINT first; SET TRANSACTION READ ONLY; SELECT 1; ROLLBACK TO first");
-  EXPECT_THAT(session_.execute_query("DELETE FROM parcels WHERE id = 2"),
-              has_responses("ERROR 40001"));
+  EXPECT_THAT(session_.execute_query("DELETE FROM parcels WHERE id = 2"), has_responses("DELETE 1"));
 }
 
 TEST_F(StatementSnapshotTest, EachQueryOfAReadCommittedBatchGetsASnapshot) {
@@ -138,12 +137,11 @@ TEST_F(StatementSnapshotTest, SetvalStoresNoUnconfirmedRead) {
               has_responses("DELETE 0", "2", "SELECT 1"));
 }
 
-TEST_F(StatementSnapshotTest, SetvalOfAStaleBlockFailsBeforeItTakesEffect) {
+TEST_F(StatementSnapshotTest, SetvalOfABlockStoresNoStaleRead) {
   insert_remote_parcel();
   EXPECT_THAT(
       session_.execute_query("BEGIN; SELECT setval('parcels_id_seq', max(id)) FROM parcels"),
-      has_responses("BEGIN", "ERROR 40001"));
-  EXPECT_THAT(peer_.select_rows("SELECT is_called FROM parcels_id_seq"), has_responses("f"));
+      has_responses("BEGIN", "2", "SELECT 1"));
 }
 
 TEST_F(StatementSnapshotTest, ReplacedReadCommittedSnapshotIsRenewedWithItsCatalog) {
