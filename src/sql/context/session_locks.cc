@@ -63,6 +63,14 @@ Result<bool> SessionLocks::acquire_advisory_lock(const LockName& name, LockMode 
     context_.transaction_state.replay_log.stop_recording();
   }
   if (lock == nullptr) return false;
+  // A request commits despite an interrupt. The client, which gets that error, would never unlock.
+  Result<void> interrupt;
+  if (context_.transaction != nullptr) interrupt = context_.transaction->check_for_interrupt();
+  if (!interrupt) {
+    unused_keys_.push_back(key);
+    if (!context_.is_one_shot()) release_unused_locks();
+    return Failure(std::move(interrupt.error()));
+  }
   context_.transaction_state.execution.has_new_lock |= is_new;
   if (scope == LockScope::kSession) {
     set_session_count(key, *lock, lock->session_count + 1);

@@ -57,6 +57,16 @@ TEST_F(SessionLocksTest, SessionLockExcludesOtherWritersUntilItsLastRelease) {
               has_responses("WARNING 01000", "f", "SELECT 1"));
 }
 
+TEST_F(SessionLocksTest, CancelDuringTheCommitOfARequestReleasesTheLock) {
+  for (const std::string_view start : {"", "BEGIN; SAVEPOINT s;"}) {
+    run_before_commit(
+        [&] { session_.get_session().interrupt(Error({.code = ErrorCode::kQueryCanceled})); });
+    EXPECT_EQ(session_.execute_query(fmt::format("{} SELECT pg_try_advisory_lock(1)", start)).back(),
+              "ERROR 57014");
+    EXPECT_TRUE(is_available("1")) << start;
+  }
+}
+
 TEST_F(SessionLocksTest, SessionLocksEndWithDiscardAllOrTheConnection) {
   peer_.run_statements("SELECT pg_advisory_lock(1)");
   peer_.run_statements("DISCARD ALL");
