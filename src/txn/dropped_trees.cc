@@ -18,7 +18,8 @@ Result<void> record_dropped_tree(Transaction& transaction, TreeId tree) {
   return transaction.put(kDroppedTreeListTree, make_dropped_tree_key(entry.number), encode(entry));
 }
 
-Result<bool> free_dropped_pages(PageTransaction& transaction, std::size_t max_page_count, TreeId* started_tree) {
+Result<bool> free_dropped_pages(PageTransaction& transaction, std::size_t max_page_count,
+                                TreeId* started_tree) {
   const auto stored = TRY(transaction.get(kDroppedTreeProgressTree, "", ReadMode::kSnapshot));
   DroppedTreeProgress progress =
       stored ? TRY(decode<DroppedTreeProgress>(*stored)) : DroppedTreeProgress();

@@ -10,6 +10,7 @@ Result<void> record_dropped_tree(Transaction& transaction, TreeId tree);
 // Frees the next pages of the dropped trees, at most max_page_count, and stores the progress. Any
 // writer can continue from there. Returns false if nothing was left to free.
 // Sets *started_tree if these are the first pages of a tree.
-Result<bool> free_dropped_pages(PageTransaction& transaction, std::size_t max_page_count, TreeId* started_tree = nullptr);
+Result<bool> free_dropped_pages(PageTransaction& transaction, std::size_t max_page_count,
+                                TreeId* started_tree = nullptr);
 
 }  // namespace quorate

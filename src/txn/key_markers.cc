@@ -37,7 +37,8 @@ Result<void> change_key_marker(Transaction& transaction, TreeId tree, std::strin
   return transaction.write_derived(marker.tree, marker.key, unique_value);
 }
 
-Result<bool> has_key_marker_changed(TreeReader& view, TreeReader& later_view, const TreeKey& marker) {
+Result<bool> has_key_marker_changed(TreeReader& view, TreeReader& later_view,
+                                    const TreeKey& marker) {
   const PageRef before = TRY(find_position(view, marker.tree, marker.key)).page.image;
   const PageRef after = TRY(find_position(later_view, marker.tree, marker.key)).page.image;
   return find_value(*before, marker.key) != find_value(*after, marker.key);

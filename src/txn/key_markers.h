@@ -19,7 +19,8 @@ namespace quorate {
 Result<void> change_key_marker(Transaction& transaction, TreeId tree, std::string_view key,
                                std::string_view unique_value);
 
-Result<bool> has_key_marker_changed(TreeReader& view, TreeReader& later_view, const TreeKey& marker);
+Result<bool> has_key_marker_changed(TreeReader& view, TreeReader& later_view,
+                                    const TreeKey& marker);
 
 // Erases the markers of a tree that has been dropped.
 Result<void> erase_key_markers(Transaction& transaction, TreeId tree);

@@ -134,7 +134,8 @@ Result<void> LockManager::wait_for_grant(TransactionRunner& runner, const LockRe
   std::uint64_t front_position = 0;
   while (true) {
     std::unique_ptr<Transaction> transaction = TRY(runner.begin({}));
-    std::vector<LockRequest> blockers = TRY(read_blockers(*transaction, request, kMaxCountedBlockers));
+    std::vector<LockRequest> blockers =
+        TRY(read_blockers(*transaction, request, kMaxCountedBlockers));
     const std::uint64_t distance = TRY(estimate_blocker_count(*transaction, request, blockers));
     transaction.reset();
     TRY(check_epoch(request.owner.writer_epoch));
@@ -164,7 +165,8 @@ Result<void> LockManager::wait_for_grant(TransactionRunner& runner, const LockRe
     if (options.lock_timeout > Duration::zero()) {
       poll_interval = std::min(poll_interval, options.lock_timeout - (now - start_time));
     }
-    options.poll_timer != nullptr ? options.poll_timer->sleep_for(poll_interval) : sleep_fiber(poll_interval);
+    options.poll_timer != nullptr ? options.poll_timer->sleep_for(poll_interval)
+                                  : sleep_fiber(poll_interval);
   }
 }
 

@@ -55,7 +55,7 @@ class MaintenanceQueue {
 
   // Removes up to max_count leaves that were added before cutoff and for which is_idle holds.
   std::vector<UnderfullLeaf> take_underfull_leaves(std::size_t max_count, MonotonicTime cutoff,
-                                             absl::FunctionRef<bool(PageId)> is_idle);
+                                                   absl::FunctionRef<bool(PageId)> is_idle);
 
  private:
   static constexpr std::size_t kMaxSeparatorCount = 1'000'000;

@@ -7,8 +7,8 @@
 
 namespace quorate {
 
-// A merge fails each open transaction that later writes a private copy of one of its leaves, and any
-// interactive transaction may grow that large. So a writer merges underfull leaves while it has
+// A merge fails each open transaction that later writes a private copy of one of its leaves, and
+// any interactive transaction may grow that large. So a writer merges underfull leaves while it has
 // none, or failing that, only short and small ones. Safety depends on none of this.
 //
 // Requires the writer's lock, except in postpone_merges.

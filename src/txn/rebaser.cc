@@ -98,7 +98,8 @@ bool Rebaser::try_rebase_leaf(PageAccess& access, const PageRef& newest) const {
     const std::optional<std::string_view> new_value = find_value(*after, key);
     if (recorded.is_used && new_value && new_value == old_value) {
       PageEditor(make_exclusive(access.image), access.redo)
-          .apply(PatchValue{.index = static_cast<std::uint16_t>(access.image->find_lower_bound(key))});
+          .apply(
+              PatchValue{.index = static_cast<std::uint16_t>(access.image->find_lower_bound(key))});
     }
     return new_value == old_value ||
            replace_entry({make_exclusive(access.image), access.redo}, key, new_value);

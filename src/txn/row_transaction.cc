@@ -100,7 +100,8 @@ Result<void> RowTransaction::advance_snapshot() {
   TRY(fiber_.wait_until_available());
   TransactionOptions options = options_;
   options.is_strong = true;
-  auto newer = std::make_unique<PageTransaction>(services_, fiber_, options, Visibility::kCommitted);
+  auto newer =
+      std::make_unique<PageTransaction>(services_, fiber_, options, Visibility::kCommitted);
   if (is_stale_ || pages_->has_writer_recovered() ||
       newer->get_schema_version() != get_schema_version()) {
     return {};
@@ -479,8 +480,9 @@ void RowTransaction::roll_back_to(SavepointId savepoint) {
   writes_.roll_back_to(target.write_count);
   altered_trees_.resize(target.altered_tree_count);
   if (isolated_keys_.size() > target.isolated_key_count) {
-    absl::erase_if(isolated_keys_,
-                   [&](const auto& entry) { return entry.second.earlier_key_count >= target.isolated_key_count; });
+    absl::erase_if(isolated_keys_, [&](const auto& entry) {
+      return entry.second.earlier_key_count >= target.isolated_key_count;
+    });
   }
   for (KeyRead& read : reads_.get_reads_from(target.first_read_number)) {
     if (read.mode == ReadMode::kExclusive) read.mode = ReadMode::kSnapshot;

@@ -135,7 +135,8 @@ class Transaction {
   }
   // Declares that the client holds a named lock on the row at key, from the start of watch on. Its
   // later writes and locks of the row then conflict only with those of that row. If a concurrent
-  // transaction writes another row of its leaf, the row gets a leaf of its own before it is written.
+  // transaction writes another row of its leaf, the row gets a leaf of its own before it is
+  // written.
   virtual void isolate_key(TreeId /*tree*/, std::string_view /*key*/,
                            const std::shared_ptr<const RowWatch>& /*watch*/) {}
   // Declares that the result depends on the order of the commits, and not only on the values read.

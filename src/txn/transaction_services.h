@@ -24,7 +24,7 @@ struct TransactionServices {
         merges(page_writer),
         conflicts(page_writer, maintenance),
         row_watches(page_writer),
- marker_notices(page_writer) {
+        marker_notices(page_writer) {
     writer.set_entry_observer([this](EntryId id, std::string_view attempts) {
       for_each_attempt(attempts, [&](const AttemptRecords& attempt) {
         row_watches.apply_attempt(attempt);

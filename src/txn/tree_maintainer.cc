@@ -71,7 +71,8 @@ Result<void> merge_leaves(PageTransaction& transaction, std::span<const TreeKey>
 std::vector<TreeKey> take_batch(std::span<UnderfullLeaf>& leaves) {
   std::vector<TreeKey> batch;
   const TreeId tree = leaves.front().leaf.tree;
-  for (; !leaves.empty() && leaves.front().leaf.tree == tree && batch.size() < kMergesPerTransaction;
+  for (;
+       !leaves.empty() && leaves.front().leaf.tree == tree && batch.size() < kMergesPerTransaction;
        leaves = leaves.subspan(1)) {
     batch.push_back(std::move(leaves.front().leaf));
   }
@@ -181,7 +182,8 @@ void TreeMaintainer::merge_underfull_leaves() {
     std::ranges::sort(leaves, {}, &UnderfullLeaf::leaf);
     std::span<UnderfullLeaf> rest = leaves;
     Duration total_wait{};
-    while (!rest.empty() && (is_postponed || services_.merges.try_begin_merge(long_duration, total_wait))) {
+    while (!rest.empty() &&
+           (is_postponed || services_.merges.try_begin_merge(long_duration, total_wait))) {
       const std::vector<TreeKey> batch = take_batch(rest);
       count_failure(runner.run_maintenance(
           {}, [&](PageTransaction& transaction) { return merge_leaves(transaction, batch); }));
@@ -194,8 +196,7 @@ void TreeMaintainer::merge_underfull_leaves() {
 }
 
 void TreeMaintainer::free_unreachable_pages(
-    const TransactionOptions& options,
-    absl::FunctionRef<Result<bool>(PageTransaction&)> free_pages,
+    const TransactionOptions& options, absl::FunctionRef<Result<bool>(PageTransaction&)> free_pages,
     std::optional<absl::FunctionRef<void(Runner&)>> handle_commit) {
   Runner runner(services_);
   while (true) {

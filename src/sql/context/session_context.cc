@@ -88,7 +88,8 @@ Result<RowLockOutcome> SessionContext::try_lock_row(const TableSchema& table,
 // The holders of the skipped rows are about to change them, which must not fail this transaction.
 // But one that keeps polling for a row must learn that its snapshot is outdated.
 ReadMode SessionContext::get_skipping_read_mode() const {
-  const bool is_polling = settings.get_isolation() != IsolationLevel::kReadCommitted && (!locks_ || locks_->get_transaction_lock_count() == 0) &&
+  const bool is_polling = settings.get_isolation() != IsolationLevel::kReadCommitted &&
+                          (!locks_ || locks_->get_transaction_lock_count() == 0) &&
                           evaluation.statement_timestamp - evaluation.transaction_timestamp >
                               kMaxUntrackedPollMicroseconds;
   return is_one_shot() || is_polling || settings.is_serializable() ? ReadMode::kSnapshot

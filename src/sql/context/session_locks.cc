@@ -14,9 +14,9 @@ constexpr Duration kValidationInterval = std::chrono::milliseconds(250);
 constexpr Duration kUnavailabilityTimeout = std::chrono::seconds(2);
 
 // Returns null unless transaction, which is newer than that of context, has row_value at row_key.
-Result<std::shared_ptr<const RowWatch>> watch_unchanged_row(const SessionContext& context, Transaction& transaction,
-                              const TableSchema& table, std::string_view row_key,
-                              const std::optional<std::string>& row_value) {
+Result<std::shared_ptr<const RowWatch>> watch_unchanged_row(
+    const SessionContext& context, Transaction& transaction, const TableSchema& table,
+    std::string_view row_key, const std::optional<std::string>& row_value) {
   const TreeId tree = table.get_clustered_index().tree;
   if (transaction.get_schema_version() != context.transaction->get_schema_version()) {
     const auto catalog = TRY(context.shared.catalogs.get_catalog(transaction));

@@ -75,7 +75,8 @@ bool PortalSet::has_unfinished_query() const {
 bool PortalSet::has_unfinished_query() const {
   const auto is_unfinished = [](const Portal& portal) { return portal.rows.is_running(); };
   return (has_unnamed_ && is_unfinished(unnamed_)) ||
-         std::ranges::any_of(named_, [&](const auto& entry) { return is_unfinished(*entry.second); });
+         std::ranges::any_of(named_,
+                             [&](const auto& entry) { return is_unfinished(*entry.second); });
 }
 
 void PortalSet::close_running_portals() {

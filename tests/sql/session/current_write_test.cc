@@ -59,9 +59,10 @@ TEST_F(CurrentWriteTest, BlockCopiesCurrentRows) {
 }
 
 TEST_F(CurrentWriteTest, CommitJustAfterTheFirstQueryDoesNotCountAsMissed) {
-  for (const std::string_view start :
-       {"BEGIN", "BEGIN ISOLATION LEVEL READ COMMITTED", "BEGIN; SELECT pg_advisory_xact_lock(1)"}) {
-    session_.run_statements(fmt::format("{}; INSERT INTO scan SELECT length(status) FROM parcel", start));
+  for (const std::string_view start : {"BEGIN", "BEGIN ISOLATION LEVEL READ COMMITTED",
+                                       "BEGIN; SELECT pg_advisory_xact_lock(1)"}) {
+    session_.run_statements(
+        fmt::format("{}; INSERT INTO scan SELECT length(status) FROM parcel", start));
     peer_.run_statements("UPDATE parcel SET status = status || '+'");
     EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT")) << start;
   }

@@ -61,8 +61,9 @@ TEST_F(SessionLocksTest, CancelDuringTheCommitOfARequestReleasesTheLock) {
   for (const std::string_view start : {"", "BEGIN; SAVEPOINT s;"}) {
     run_before_commit(
         [&] { session_.get_session().interrupt(Error({.code = ErrorCode::kQueryCanceled})); });
-    EXPECT_EQ(session_.execute_query(fmt::format("{} SELECT pg_try_advisory_lock(1)", start)).back(),
-              "ERROR 57014");
+    EXPECT_EQ(
+        session_.execute_query(fmt::format("{} SELECT pg_try_advisory_lock(1)", start)).back(),
+        "ERROR 57014");
     EXPECT_TRUE(is_available("1")) << start;
   }
 }

@@ -82,10 +82,10 @@ TEST_P(RowLockHolderTest, FollowsItsRowThroughSplits) {
     strong_reader_.run_statements("TRUNCATE jobs; INSERT INTO jobs VALUES (2)");
     lock_job();
     for (int job_id = -1; job_id > -20; --job_id) {
-      peer_.run_statements(fmt::format(
-          "INSERT INTO jobs (id, note) VALUES ({}, repeat('x', 1500));"
-          "SELECT FROM jobs WHERE id = 2 AND {} FOR UPDATE",
-          job_id, is_locked && job_id == -12));
+      peer_.run_statements(
+          fmt::format("INSERT INTO jobs (id, note) VALUES ({}, repeat('x', 1500));"
+                      "SELECT FROM jobs WHERE id = 2 AND {} FOR UPDATE",
+                      job_id, is_locked && job_id == -12));
     }
     EXPECT_THAT(strong_reader_.execute_query("COMMIT"),
                 has_responses(is_locked ? "ERROR 40001" : "COMMIT"));
@@ -249,7 +249,9 @@ TEST_F(SkipLockedTest, LaterStatementIgnoresTheJobsThatOtherWorkersHaveFinished)
   peer_.run_statements(
       "DELETE FROM jobs WHERE id = 2; UPDATE jobs SET note = 'done' WHERE id = 3;"
       "INSERT INTO jobs VALUES (5)");
-  EXPECT_THAT(session_.select_rows("SELECT id FROM jobs WHERE note = 'ok' LIMIT 1 FOR UPDATE SKIP LOCKED"), has_responses("4"));
+  EXPECT_THAT(
+      session_.select_rows("SELECT id FROM jobs WHERE note = 'ok' LIMIT 1 FOR UPDATE SKIP LOCKED"),
+      has_responses("4"));
   EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
 }
 

@@ -61,7 +61,8 @@ TEST_F(StatementSnapshotTest, WriteAfterAReadOnlySavepointIsConfirmed) {
   insert_remote_parcel();
   session_.run_statements(
       "BEGIN; SAVEPOINT first; SET TRANSACTION READ ONLY; SELECT 1; ROLLBACK TO first");
-  EXPECT_THAT(session_.execute_query("DELETE FROM parcels WHERE id = 2"), has_responses("DELETE 1"));
+  EXPECT_THAT(session_.execute_query("DELETE FROM parcels WHERE id = 2"),
+              has_responses("DELETE 1"));
 }
 
 TEST_F(StatementSnapshotTest, EachQueryOfAReadCommittedBatchGetsASnapshot) {

@@ -67,7 +67,8 @@ TEST_P(ReferencedKeysTest, OpenChildLosesOnlyToTheKeysOfAnUnbufferedTransaction)
            {"SELECT FROM account WHERE id = 1 FOR UPDATE", "ERROR 40001"},
            {"DELETE FROM account WHERE id = 1; INSERT INTO account VALUES (1, 1)", "ERROR 40001"},
            {"SELECT FROM account WHERE id = 2 FOR UPDATE", "COMMIT"},
-           {"SELECT FROM account FOR UPDATE; ROLLBACK TO s; DELETE FROM account WHERE id = 3", "COMMIT"}}) {
+           {"SELECT FROM account FOR UPDATE; ROLLBACK TO s; DELETE FROM account WHERE id = 3",
+            "COMMIT"}}) {
     peer_.run_statements(fmt::format("{}; {}", kBeginUnbuffered, sql));
     EXPECT_THAT(commit_child_after("COMMIT"), has_responses(expected)) << sql;
   }
