@@ -19,6 +19,17 @@ bool is_volatile_system_call(const plan::Expression& expression) {
   return call != nullptr && call->function->is_volatile;
 }
 
+bool has_table_scan(const Plan& plan, absl::FunctionRef<bool(const plan::TableScan&)> predicate) {
+  bool has_scan = false;
+  visit_queries(plan, [&](const plan::Query& query) {
+    plan::visit_nodes(query.root, [&](const plan::Node& node) {
+      const auto* scan = node.get_if<plan::TableScan>();
+      has_scan = has_scan || (scan != nullptr && predicate(*scan));
+    });
+  });
+  return has_scan;
+}
+
 }  // namespace
 
 bool calls_volatile_system_function(const Plan& plan) {
@@ -35,14 +46,11 @@ bool calls_volatile_system_function(const Plan& plan) {
 }
 
 bool scans_table(const Plan& plan, absl::FunctionRef<bool(const TableSchema&)> predicate) {
-  bool has_scan = false;
-  visit_queries(plan, [&](const plan::Query& query) {
-    plan::visit_nodes(query.root, [&](const plan::Node& node) {
-      const auto* scan = node.get_if<plan::TableScan>();
-      has_scan = has_scan || (scan != nullptr && predicate(*scan->table));
-    });
-  });
-  return has_scan;
+  return has_table_scan(plan, [&](const plan::TableScan& scan) { return predicate(*scan.table); });
+}
+
+bool skips_locked_rows(const Plan& plan) {
+  return has_table_scan(plan, [](const plan::TableScan& scan) { return scan.skips_locked_rows; });
 }
 
 }  // namespace quorate

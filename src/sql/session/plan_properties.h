@@ -13,4 +13,6 @@ namespace quorate {
 [[nodiscard]] bool scans_table(const Plan& plan,
                                absl::FunctionRef<bool(const TableSchema&)> predicate);
 
+[[nodiscard]] bool skips_locked_rows(const Plan& plan);
+
 }  // namespace quorate

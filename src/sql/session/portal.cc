@@ -72,13 +72,6 @@ bool PortalSet::has_unfinished_query() const {
                              [&](const auto& entry) { return is_unfinished(*entry.second); });
 }
 
-bool PortalSet::has_unfinished_query() const {
-  const auto is_unfinished = [](const Portal& portal) { return portal.rows.is_running(); };
-  return (has_unnamed_ && is_unfinished(unnamed_)) ||
-         std::ranges::any_of(named_,
-                             [&](const auto& entry) { return is_unfinished(*entry.second); });
-}
-
 void PortalSet::close_running_portals() {
   if (unnamed_.rows.is_running() || (unnamed_.plan && !unnamed_.deferred_start)) close_portal("");
   std::erase_if(named_, [](const auto& entry) { return entry.second->rows.is_running(); });

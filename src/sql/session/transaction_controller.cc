@@ -11,7 +11,7 @@
 #include "sql/ddl/post_commit.h"
 #include "sql/ddl/schema_proposal.h"
 #include "sql/foreign_key/referential_actions.h"
-#include "sql/plan/traversal.h"
+#include "sql/session/plan_properties.h"
 #include "sql/session/replay.h"
 #include "txn/conflict_error.h"
 #include "txn/internal_trees.h"
@@ -27,20 +27,6 @@ TransactionOutcome get_outcome(const Result<void>& commit_result) {
   if (commit_result) return TransactionOutcome::kCommitted;
   return commit_result.error()->code == ErrorCode::kOutcomeUnknown ? TransactionOutcome::kInProgress
                                                                    : TransactionOutcome::kAborted;
-}
-
-bool skips_locked_rows(const Plan& plan) {
-  bool has_scan = false;
-  const auto find_scan = [&](const plan::Query& query) {
-    plan::visit_nodes(query.root, [&](const plan::Node& node) {
-      const auto* scan = node.get_if<plan::TableScan>();
-      has_scan |= scan != nullptr && scan->skips_locked_rows;
-    });
-  };
-  find_scan(plan.query);
-  std::ranges::for_each(plan.subqueries, find_scan);
-  std::ranges::for_each(plan.common_tables, find_scan, &plan::CommonTable::query);
-  return has_scan;
 }
 
 bool is_loss(const Result<void>& result) {
