@@ -141,7 +141,8 @@ Result<bool> RowPlacer::try_move_reads(PageTransaction& target) {
     }
     if (read.kind == KeyRead::Kind::kRange) return false;
     const PageHandle leaf = TRY(find_position(target.get_view(), read.tree, read.range.begin)).page;
-    new_leaves.emplace_back(&read, PageRead{leaf.id, leaf.version, leaf.image->get_right_sibling()});
+    new_leaves.emplace_back(&read,
+                            PageRead{leaf.id, leaf.version, leaf.image->get_right_sibling()});
   }
   for (const auto& [read, leaf] : new_leaves) {
     read->leaves = {leaf};

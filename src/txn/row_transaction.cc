@@ -89,10 +89,11 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
 
 // The commit compares the new snapshot with the newest pages. The same checks between the old and
 // the new snapshot complete that comparison (W11).
-Result<void> RowTransaction::advance_snapshot() {
-  if (!follows_lock_ || !is_buffering_ || options_.is_serializable || has_barrier_ ||
+Result<bool> RowTransaction::advance_snapshot(bool may_move) {
+  if (!follows_lock_) return true;
+  if (!may_move || !is_buffering_ || options_.is_serializable || has_barrier_ ||
       !altered_trees_.empty()) {
-    return {};
+    return false;
   }
   const MonitorScope lock = services_.writer.acquire_lock();
   TRY(confirm_reads(0));
@@ -104,12 +105,12 @@ Result<void> RowTransaction::advance_snapshot() {
       std::make_unique<PageTransaction>(services_, fiber_, options, Visibility::kCommitted);
   if (is_stale_ || pages_->has_writer_recovered() ||
       newer->get_schema_version() != get_schema_version()) {
-    return {};
+    return false;
   }
   reads_.end_read();
   mark_validated_reads();
   mark_isolated_reads();
-  if (!TRY(RowPlacer(services_, *this).try_move_reads(*newer))) return {};
+  if (!TRY(RowPlacer(services_, *this).try_move_reads(*newer))) return false;
   PROBE("txn.advanced_snapshot");
   newer->inherit_statements(*pages_);
   newer->make_interactive(reads_);
@@ -117,7 +118,7 @@ Result<void> RowTransaction::advance_snapshot() {
   has_advanced_snapshot_ = true;
   last_confirmation_time_ = pages_->get_start_time();
   follows_lock_ = false;
-  return {};
+  return true;
 }
 
 Result<void> RowTransaction::confirm_statement() {

@@ -21,7 +21,7 @@ class RowTransaction final : public Transaction {
                  const TransactionOptions& options);
 
   Result<void> begin_statement(StatementKind kind) override;
-  Result<void> advance_snapshot() override;
+  Result<bool> advance_snapshot(bool may_move) override;
   Result<void> confirm_statement() override;
   Result<std::optional<std::string_view>> get(TreeId tree, std::string_view key,
                                               ReadMode mode) override;

@@ -74,10 +74,11 @@ class Transaction {
   // transaction starts over at a new snapshot here, which requires that it has no cursor.
   virtual Result<void> begin_statement(StatementKind kind) = 0;
 
-  // Call after begin_statement for a statement with kSkipping reads, if no earlier one will read
-  // again. If those reads must not miss later commits, moves to a current snapshot, unless the
-  // schema or something that the transaction depends on differs there.
-  virtual Result<void> advance_snapshot() { return {}; }
+  // Call after begin_statement for a statement with kSkipping reads. may_move says that no earlier
+  // one will read again. If those reads must not miss later commits, moves to a current snapshot,
+  // unless the schema or something that the transaction depends on differs there. Returns false if
+  // it has kept a snapshot that may lack such a commit.
+  virtual Result<bool> advance_snapshot(bool /*may_move*/) { return true; }
 
   // Fails with kSerializationFailure if the current statement has missed a commit that it must see
   // (see TransactionOptions::requires_current_data). Call before sending a result after which the

@@ -108,12 +108,15 @@ Result<RowLockOutcome> SessionLocks::try_lock_row(const TableSchema& table,
                     mode);
   ExecutionState& execution = context_.transaction_state.execution;
   Transaction& transaction = *context_.transaction;
-  // A replay must find the rows that the client has received.
-  if (execution.kind == ExecutionKind::kReplay) {
-    return locks_.contains(key) ? kAcquired : kLockedByOther;
+  // A replay must find the rows that the client has received. It may pass over the others only if
+  // no row that the search missed could have failed the commit.
+  const bool is_replay = execution.kind == ExecutionKind::kReplay;
+  if (is_replay) {
+    if (locks_.contains(key)) return kAcquired;
+    if (!has_outdated_search_ && !context_.settings.is_serializable()) return kLockedByOther;
   }
   // The client of a one-shot transaction gets the row after the commit, so it needs no lock.
-  if (execution.kind == ExecutionKind::kOneShot) {
+  if (is_replay || execution.kind == ExecutionKind::kOneShot) {
     return TRY(manager_.is_locked(transaction, {key.first, mode, owner_})) ? kLockedByOther
                                                                            : kAcquired;
   }
@@ -190,6 +193,7 @@ void SessionLocks::discard_execution() {
 
 void SessionLocks::end_transaction() {
   initial_counts_.clear();
+  has_outdated_search_ = false;
   roll_back_to(0);
 }
 

@@ -41,6 +41,9 @@ class SessionLocks {
   Result<RowLockOutcome> try_lock_row(const TableSchema& table, std::string_view row_key,
                                       LockMode mode);
 
+  // Declares that a SKIP LOCKED of this transaction may miss a row that it must find.
+  void record_outdated_search() { has_outdated_search_ = true; }
+
   [[nodiscard]] std::size_t get_transaction_lock_count() const { return transaction_locks_.size(); }
   // Releases all locks of the transaction but the first lock_count.
   void roll_back_to(std::size_t lock_count);
@@ -86,6 +89,7 @@ class SessionLocks {
   // The previous values of session_count that the current one-shot execution has replaced.
   std::map<LockKey, std::uint64_t> initial_counts_;
   std::vector<LockKey> unused_keys_;
+  bool has_outdated_search_ = false;
   // Set once the locks are lost.
   std::optional<Error> loss_;
   MonotonicTime last_available_time_;

@@ -118,8 +118,8 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
       plan = TRY(statement.get_current_plan(context_, may_change_columns));
   }
   if (plan->kind == StatementKind::kLocking && is_interactive() && skips_locked_rows(*plan->plan) &&
-      !portals_.has_unfinished_query()) {
-    TRY(context_.transaction->advance_snapshot());
+      !TRY(context_.transaction->advance_snapshot(!portals_.has_unfinished_query()))) {
+    context_.get_locks().record_outdated_search();
   }
   state_.execution.has_read_tables |= !plan->plan->accesses.empty();
   record_statement(plan->fingerprint);

@@ -255,6 +255,21 @@ TEST_F(SkipLockedTest, LaterStatementIgnoresTheJobsThatOtherWorkersHaveFinished)
   EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
 }
 
+TEST_F(SkipLockedTest, ReplayFindsANewRowThatFailedTheCommit) {
+  session_.run_statements(
+      "SET quorate.on_conflict = replay; ALTER TABLE depots ADD total int DEFAULT 0");
+  for (const auto& [level, expected] : {std::pair("SERIALIZABLE", "ERROR 40001"),
+                                        {"READ COMMITTED", "ERROR 40001"},
+                                        {"REPEATABLE READ", "COMMIT"}}) {
+    session_.run_statements(
+        fmt::format("BEGIN ISOLATION LEVEL {}; UPDATE depots SET total = total + 1", level));
+    peer_.run_statements("UPDATE depots SET total = total + 1; INSERT INTO jobs VALUES (0)");
+    EXPECT_THAT(session_.select_rows(kClaimJob), has_responses("1"));
+    EXPECT_THAT(session_.execute_query("COMMIT"), has_responses(expected)) << level;
+    peer_.run_statements("DELETE FROM jobs WHERE id = 0");
+  }
+}
+
 TEST_F(SkipLockedTest, RepeatableReadIgnoresLaterCommitsAfterARowLock) {
   session_.run_statements("BEGIN; " + delete_job_);
   peer_.run_statements("INSERT INTO jobs VALUES (0)");

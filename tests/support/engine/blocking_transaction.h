@@ -30,8 +30,8 @@ class BlockingTransaction final : public Transaction {
     return caller_.run_call([&] { return target_.begin_statement(kind); });
   }
 
-  Result<void> advance_snapshot() override {
-    return caller_.run_call([&] { return target_.advance_snapshot(); });
+  Result<bool> advance_snapshot(bool may_move) override {
+    return caller_.run_call([&] { return target_.advance_snapshot(may_move); });
   }
 
   Result<void> confirm_statement() override {
