@@ -19,7 +19,8 @@ When its turn comes, `SplitTracker` follows the right links of the leaves that h
 ticket is extended by the new ones.
 
 The blocking remains: writes to reserved pages wait for one execution, 7.3 s in the reported case.
-Without that, the large update cannot commit.
+Without that, the large update cannot commit: of two concurrent writes to a page, one must lose (P2).
+PostgreSQL blocks these writes too.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# A retry that reads a table before its advisory lock never commits (open)
+# A retry that uses a table before its advisory lock never commits (partly fixed)
 
 ## Found by
 
@@ -6,18 +6,28 @@ An independent model tester, report `retry-fixes`.
 
 ## Symptom
 
-Trigger: a slow transaction reads a table, takes a contended advisory lock, and updates a busy row. Every
-retry gets `40001`, and blocks that row meanwhile.
+A slow transaction reads a table, takes a contended advisory lock, and updates a busy row. Every retry got
+`40001`, and blocked that row meanwhile.
 
 ## Cause
 
-The lock's holder waits for the reserved page, and the retry for the lock, until the reservation expires. It
-is renewed only if the transaction has read no table. This comes from reading the code.
+The lock's holder waits for the reserved page, and the retry for the lock, until the reservation expires.
 
 ## Fix
 
-Not attempted.
+Under `READ COMMITTED`, before the first write, the retry releases its pages for the wait and reserves them
+again before its next snapshot.
+
+It remains open once the snapshot is fixed: the holder then changes the row after the snapshot, whatever the
+reservation does. PostgreSQL fails that too under `REPEATABLE READ`. Taking the loser's locks before the
+retry's snapshot was rejected and not built: a transaction that is no retry would hold locks that it never
+requested, and could deadlock.
+
+## Cost
+
+None.
 
 ## Test
 
-`tests/known_issues/late_advisory_lock_outlasts_reservation.py`, an expected failure.
+`tests/regressions/late_advisory_lock_outlasts_reservation.py`.
+`tests/known_issues/advisory_lock_after_write_starves_retry.py` shows what remains.

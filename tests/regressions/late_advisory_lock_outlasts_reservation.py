@@ -23,7 +23,7 @@ def execute_repeatedly(connection: psycopg.Connection, sql: str) -> None:
         time.sleep(0.02)
 
 
-def reproduce_bug(options: argparse.Namespace) -> None:
+def reproduce_bug(options: argparse.Namespace, first_sql: str = "SELECT FROM rates") -> None:
     with start_cluster(options, "--writers", 2) as cluster:
         connection = cluster.open_connection(0)
         connection.execute("CREATE TABLE stock AS SELECT 0 AS quantity; CREATE TABLE rates (n int)")
@@ -36,7 +36,7 @@ def reproduce_bug(options: argparse.Namespace) -> None:
             with contextlib.suppress(psycopg.errors.SerializationFailure):
                 with connection.transaction():
                     if not options.control:
-                        connection.execute("SELECT FROM rates")
+                        connection.execute(first_sql)
                     time.sleep(0.1)
                     start_time = time.monotonic()
                     connection.execute(LOCK)
