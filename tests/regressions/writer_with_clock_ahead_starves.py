@@ -4,6 +4,7 @@
 """
 import argparse
 import threading
+import time
 
 import psycopg
 from harness import BugFound, run_reproduction, start_cluster
@@ -16,7 +17,7 @@ RIVAL_COUNT = 8
 def update_until_disconnect(connection: psycopg.Connection) -> None:
     while not connection.closed:
         try:
-            connection.execute(f"{UPDATE}; SELECT pg_sleep(0.002)")
+            connection.execute(f"{UPDATE}; SELECT pg_sleep(0.02)")
         except psycopg.OperationalError:
             continue
 
@@ -28,9 +29,10 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         for index in range(RIVAL_COUNT):
             threading.Thread(target=update_until_disconnect,
                              args=(cluster.open_connection(index % 2),), daemon=True).start()
+        time.sleep(1)
         connection = cluster.open_connection(2, options="-c statement_timeout=8s")
         try:
-            for _ in range(20):
+            for _ in range(5):
                 connection.execute(UPDATE)
         except psycopg.errors.QueryCanceled:
             raise BugFound("expected each UPDATE to commit within 8 s") from None

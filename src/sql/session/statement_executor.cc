@@ -111,6 +111,7 @@ bool StatementExecutor::has_changed_input(const Plan& plan) const {
 }
 
 Result<CommandTag> StatementExecutor::start_deferred_query(Portal& portal, DeferredStart start) {
+  TRY(transactions_.acquire_snapshot());
   if (!start.needs_buffering) return start_query(portal.statement, portal.parameters, portal);
   Transaction& transaction = *context_.transaction;
   const absl::Cleanup show_all_writes = [&] { transaction.limit_visible_writes(std::nullopt); };

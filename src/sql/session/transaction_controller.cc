@@ -52,7 +52,7 @@ void TransactionController::update_timestamps() {
 }
 
 Result<void> TransactionController::acquire_snapshot() {
-  return has_snapshot() ? Result<void>() : take_snapshot(/*is_strong=*/false);
+  return has_snapshot() ? load_snapshot_catalog() : take_snapshot(/*is_strong=*/false);
 }
 
 Result<void> TransactionController::take_snapshot(bool is_strong) {
@@ -76,7 +76,7 @@ Result<void> TransactionController::take_snapshot(bool is_strong) {
       state_.status == TransactionStatus::kInBlock && !context_.settings.is_read_only();
   if (context_.settings.get_values().replays_on_conflict) {
     options.is_replayed = true;
-    state_.replay_log.start_recording();
+    if (!options.continues_transaction) state_.replay_log.start_recording();
   }
   state_.release_count_at_start = context_.shared.outcomes.get_release_count();
   interactive_transaction_ = TRY(context_.runner->begin(options));
@@ -144,15 +144,15 @@ Result<void> TransactionController::require_current_data() {
 
 // The only caller of Transaction::begin_statement, so the catalog follows every new snapshot.
 Result<void> TransactionController::renew_snapshot(StatementKind kind) {
-  Transaction& transaction = *context_.transaction;
   if (renews_snapshot()) TRY(portals_.buffer_running_portals());
-  TRY(transaction.begin_statement(kind));
+  TRY(context_.transaction->begin_statement(kind));
+  return load_snapshot_catalog();
+}
+
+Result<void> TransactionController::load_snapshot_catalog() {
+  Transaction& transaction = *context_.transaction;
   if (transaction.get_schema_version() == state_.execution.snapshot_schema_version) return {};
-  if (Result<void> result = attach_transaction(transaction); !result) {
-    // The old catalog must not be used with the new snapshot, even after a ROLLBACK TO.
-    state_.execution.savepoints.clear();
-    return result;
-  }
+  TRY(attach_transaction(transaction));
   state_.replay_log.stop_recording();
   for (Savepoint& savepoint : state_.execution.savepoints) {
     savepoint.catalog = context_.get_catalog();
@@ -186,14 +186,12 @@ Result<void> TransactionController::handle_new_lock() {
 Result<void> TransactionController::replace_snapshot(bool is_strong) {
   TRY(portals_.buffer_running_portals());
   const std::shared_ptr<const Catalog> old_catalog = context_.get_catalog();
-  const bool was_recording = state_.replay_log.is_recording();
   detach_transaction();
   interactive_transaction_.reset();
   // A statement that has only used a sequence has written nothing in the transaction.
   state_.execution.has_writing_statement = false;
   Result<void> result = take_snapshot(is_strong);
-  if (!result) state_.execution.savepoints.clear();
-  if (!was_recording || context_.get_catalog() != old_catalog) state_.replay_log.stop_recording();
+  if (!result || context_.get_catalog() != old_catalog) state_.replay_log.stop_recording();
   return result;
 }
 
@@ -219,7 +217,7 @@ Result<void> TransactionController::refresh_catalog() {
   if (has_snapshot() && !renews_snapshot()) return {};
   const std::unique_ptr<Transaction> transaction = TRY(context_.independent_runner->begin({}));
   if (has_snapshot()) {
-    if (transaction->get_schema_version() == context_.transaction->get_schema_version()) return {};
+    if (transaction->get_schema_version() == state_.execution.snapshot_schema_version) return {};
     return begin_statement(StatementKind::kRead);
   }
   context_.set_catalog(TRY(context_.shared.catalogs.get_catalog(*transaction)));
@@ -429,6 +427,7 @@ void TransactionController::detach_transaction() {
 }
 
 Result<void> TransactionController::prepare_commit() {
+  if (renews_snapshot()) TRY(load_snapshot_catalog());
   CHECK(context_.transaction->get_schema_version() == state_.execution.snapshot_schema_version,
         "the snapshot has changed without its catalog");
   if (state_.execution.has_writing_statement && !state_.commit_start) {

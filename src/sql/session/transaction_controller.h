@@ -88,6 +88,9 @@ class TransactionController {
   [[nodiscard]] TransactionOptions get_options() const;
   Result<void> take_snapshot(bool is_strong);
   Result<void> renew_snapshot(StatementKind kind);
+  // Loads the catalog of a renewed snapshot. ROLLBACK TO can continue the transaction after a
+  // failure of this, so it is repeated before the snapshot is used.
+  Result<void> load_snapshot_catalog();
   // Requires an interactive transaction that has neither read nor written a table.
   Result<void> replace_snapshot(bool is_strong);
   // Call when a plan writes although TransactionState::has_only_queries is set.

@@ -1,0 +1,40 @@
+// ROLLBACK TO continues a transaction whose statement has failed to get a new snapshot.
+
+#include "tests/sql/session/session_fixture.h"
+
+namespace quorate {
+namespace {
+
+using FailedSnapshotTest = SessionFixture;
+
+TEST_F(FailedSnapshotTest, CancelDuringTheLoadOfANewCatalogKeepsTheSavepoints) {
+  for (const auto& [sql, expected] : {std::pair("INSERT INTO parcels VALUES (0)", "ERROR 23514"),
+                                      std::pair("COMMIT", "COMMIT")}) {
+    session_.run_statements("DROP TABLE IF EXISTS parcels; CREATE TABLE parcels (id int)");
+    session_.run_statements("BEGIN ISOLATION LEVEL READ COMMITTED; TABLE parcels; SAVEPOINT first");
+    peer_.run_statements("ALTER TABLE parcels ADD CHECK (id > 0)");
+    writer_.on_interrupt_check = [&] {
+      session_.get_session().interrupt(make_error(ErrorCode::kQueryCanceled, "cancel").value());
+    };
+    EXPECT_THAT(session_.execute_query("TABLE parcels"), has_responses("ERROR 57014"));
+    writer_.on_interrupt_check = nullptr;
+    EXPECT_THAT(session_.execute_query("ROLLBACK TO first"), has_responses("ROLLBACK"));
+    EXPECT_THAT(session_.execute_query(sql), has_responses(expected));
+    session_.run_statements("ROLLBACK");
+  }
+}
+
+TEST_F(FailedSnapshotTest, FailureAfterAnAdvisoryLockKeepsTheSavepoints) {
+  session_.run_statements("CREATE TABLE parcels (id int)");
+  session_.run_statements("BEGIN; SAVEPOINT first");
+  session_.on_command_complete = [&](const Transcript&) { writer_.is_unavailable = true; };
+  EXPECT_EQ(session_.execute_query("SELECT pg_advisory_xact_lock(1)").back(), "ERROR 57P03");
+  session_.on_command_complete = nullptr;
+  writer_.is_unavailable = false;
+  EXPECT_THAT(session_.execute_query("ROLLBACK TO first; INSERT INTO parcels VALUES (1);"
+                                     "ROLLBACK TO first; COMMIT; TABLE parcels"),
+              has_responses("ROLLBACK", "INSERT 0 1", "ROLLBACK", "COMMIT", "SELECT 0"));
+}
+
+}  // namespace
+}  // namespace quorate
