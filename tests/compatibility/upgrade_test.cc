@@ -158,6 +158,12 @@ TEST_P(ReleasedViewTest, KeepsItsColumnsAlsoInABackup) {
   expect_rows();
 }
 
+// See nullif.sql.
+TEST_P(ReleasedViewTest, KeepsTheTypeOfANestedNullIf) {
+  ASSERT_NO_FATAL_FAILURE(start_released_cluster("nullif_cluster.tar.xz"));
+  EXPECT_EQ(SqlClient(cluster_.get_dsn(0)).execute("TABLE delays"), "2 days");
+}
+
 INSTANTIATE_TEST_SUITE_P(Releases, ReleasedViewTest, testing::Values("0.1.0"));
 
 using DamagedTableTest = UpgradeTest;

@@ -236,7 +236,13 @@ class ExpressionBinder {
     const ResolvedPredicate equality =
         TRY(resolve_predicate("=", operands[0].type.id, operands[1].type.id));
     Expression subject = std::move(operands[0]);
-    if (!find_comparison_conversion(subject.type.id, equality.left_type)) {
+    bool keeps_type = find_comparison_conversion(subject.type.id, equality.left_type).has_value();
+    if (keeps_type && state_.trace != nullptr && state_.trace->widens_null_if &&
+        state_.current_view == nullptr) {
+      state_.trace->widened_calls[position_] = format_type({equality.left_type});
+      keeps_type = false;
+    }
+    if (!keeps_type) {
       subject = TRY(coerce_expression(state_, std::move(subject), {equality.left_type}));
     }
     return share_subject(std::move(subject), [&](const Expression& value) -> Result<Expression> {

@@ -39,6 +39,8 @@ struct BindingTrace {
 
   // An input: outside views, system tables have only their columns of release 0.1.0.
   bool hides_added_system_columns = false;
+  // An input: outside views, NULLIF of two time types has their common type, as in release 0.1.0.
+  bool widens_null_if = false;
   // An input: upgrade_view_sql is testing the query, and need not test its views in advance.
   bool is_upgrade_test = false;
 
@@ -55,6 +57,8 @@ struct BindingTrace {
   // The relations that regclass literals name, and the enumerated types that casts and regtype
   // literals name.
   std::vector<ObjectId> named_objects;
+  // By position, the name of each type that widens_null_if has given to a call.
+  std::map<int, std::string> widened_calls;
   // The column names that whole-row references turn into JSON keys.
   std::vector<std::string> json_keys;
   // By position in the statement.

@@ -56,12 +56,13 @@ Result<std::vector<ResultColumn>> bind_columns(StatementContext& context, std::s
   return TRY(bind_statement(*query, context, {}, &trace, &view)).columns;
 }
 
-// In release 0.1.0, NULLIF of two time types had their common type.
+bool has_stored_types(std::span<const ResultColumn> columns, const ViewSchema& view) {
+  return std::ranges::equal(columns, view.columns, {}, &ResultColumn::type, &ColumnSchema::type);
+}
+
 std::string cast_columns(std::string_view sql, std::span<const ResultColumn> columns,
                          const ViewSchema& view) {
-  if (std::ranges::equal(columns, view.columns, {}, &ResultColumn::type, &ColumnSchema::type)) {
-    return std::string(sql);
-  }
+  if (has_stored_types(columns, view)) return std::string(sql);
   std::vector<std::string> names;
   std::vector<std::string> items;
   for (std::size_t index = 0; index < columns.size(); ++index) {
@@ -83,12 +84,17 @@ std::string upgrade_view_sql(StatementContext& context, const ViewSchema& view) 
   BindingTrace trace{.is_upgrade_test = true};
   Result<std::vector<ResultColumn>> columns = bind_columns(context, sql, view, trace);
   if (!columns || columns->size() != view.columns.size()) {
-    trace = {.hides_added_system_columns = true, .is_upgrade_test = true};
+    trace = {.hides_added_system_columns = true, .widens_null_if = true, .is_upgrade_test = true};
     columns = bind_columns(context, sql, view, trace);
     if (!columns || columns->size() != view.columns.size()) return sql;
     sql = replace_column_references(sql, trace.column_references);
+  } else if (has_stored_types(*columns, view)) {
+    return sql;
   }
-  return cast_columns(sql, *columns, view);
+  trace = {.widens_null_if = true, .is_upgrade_test = true};
+  columns = bind_columns(context, sql, view, trace);
+  if (!columns || columns->size() != view.columns.size()) return sql;
+  return cast_columns(cast_calls(sql, trace.widened_calls), *columns, view);
 }
 
 bool may_read_system_table(const ViewSchema& view) {

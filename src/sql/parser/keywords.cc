@@ -142,6 +142,28 @@ std::string replace_column_references(std::string_view statement,
   return result.append(copied_end, statement.end());
 }
 
+std::string cast_calls(std::string_view statement, const std::map<int, std::string>& type_names) {
+  std::vector<Token> tokens;
+  call_in_background_if(statement.size() > kMaxForegroundTextBytes,
+                        [&] { tokens = scan_tokens(statement); });
+  std::string result;
+  const char* copied_end = statement.data();
+  // Of the token before each open parenthesis.
+  std::vector<int> call_positions;
+  int previous_position = 0;
+  for (const auto& [kind, text] : tokens) {
+    if (text == "(") call_positions.push_back(previous_position);
+    previous_position = static_cast<int>(text.data() - statement.data()) + 1;
+    if (text != ")" || call_positions.empty()) continue;
+    if (const auto entry = type_names.find(call_positions.back()); entry != type_names.end()) {
+      result.append(copied_end, text.end()).append("::" + entry->second + " ");
+      copied_end = text.end();
+    }
+    call_positions.pop_back();
+  }
+  return result.append(copied_end, statement.end());
+}
+
 bool ends_with_first_group(std::string_view expression) {
   int depth = 0;
   for (const auto& [kind, text] : scan_tokens(expression)) {

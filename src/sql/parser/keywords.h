@@ -34,6 +34,10 @@ struct SplitText {
 [[nodiscard]] std::string qualify_names(std::string_view statement,
                                         const std::map<int, std::string>& namespace_names);
 
+// Returns statement with a cast after each call whose position is a key of type_names.
+[[nodiscard]] std::string cast_calls(std::string_view statement,
+                                     const std::map<int, std::string>& type_names);
+
 // Returns statement with other text for each column reference or wildcard, including its
 // qualifiers, whose position is a key of replacements.
 [[nodiscard]] std::string replace_column_references(std::string_view statement,
