@@ -426,6 +426,14 @@ void TransactionController::detach_transaction() {
   context_.transaction = nullptr;
 }
 
+Result<void> TransactionController::check_deferred_constraints(bool is_commit) {
+  if (state_.execution.deferred_checks.get_added_count() == 0) return {};
+  // In PostgreSQL, these checks have a snapshot of their own, as a further statement would.
+  if (is_interactive() && get_options().is_read_committed && !renews_snapshot())
+    TRY(renew_snapshot(StatementKind::kRead));
+  return run_deferred_checks(context_, is_commit);
+}
+
 Result<void> TransactionController::prepare_commit() {
   if (renews_snapshot()) TRY(load_snapshot_catalog());
   CHECK(context_.transaction->get_schema_version() == state_.execution.snapshot_schema_version,
@@ -434,8 +442,7 @@ Result<void> TransactionController::prepare_commit() {
     state_.commit_start = context_.shared.loop.get_time();
   }
   TRY(state_.sequence_log.check_assignments_are_repeated(*context_.catalog));
-  if (state_.execution.deferred_checks.get_added_count() > 0)
-    TRY(run_deferred_checks(context_, /*is_commit=*/true));
+  TRY(check_deferred_constraints(/*is_commit=*/true));
   const ExecutionState& execution = state_.execution;
   const bool is_replay = execution.kind == ExecutionKind::kReplay;
   if (execution.has_writing_statement || is_replay || context_.settings.is_serializable())

@@ -57,6 +57,9 @@ class TransactionController {
   // Call before the client gets a reply. Later fetches then see no commit that it sends afterwards.
   Result<void> bound_cursor_snapshot();
 
+  // See run_deferred_checks.
+  Result<void> check_deferred_constraints(bool is_commit);
+
   // Returns failure, or the conflict that replaces it if the current statement read stale data.
   Failure confirm_failure(Error failure);
 

@@ -86,7 +86,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::SetConstraints&
   }
   TRY(transactions_.refresh_catalog());
   TRY(context_.transaction_state.constraint_modes.set_modes(context_, statement));
-  TRY(run_deferred_checks(context_, /*is_commit=*/false));
+  TRY(transactions_.check_deferred_constraints(/*is_commit=*/false));
   return CommandTag{"SET CONSTRAINTS"};
 }
 

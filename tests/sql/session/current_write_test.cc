@@ -80,6 +80,17 @@ TEST_F(CurrentWriteTest, DeferredCheckSeesTheAcknowledgedCommit) {
   EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
 }
 
+TEST_F(CurrentWriteTest, ReadCommittedReportsNoViolationThatALaterCommitHasRemoved) {
+  for (const std::string_view check : {"COMMIT", "SET CONSTRAINTS ALL IMMEDIATE"}) {
+    session_.run_statements(
+        "BEGIN ISOLATION LEVEL READ COMMITTED; SET CONSTRAINTS ALL DEFERRED;"
+        "INSERT INTO scan VALUES (1, 3)");
+    peer_.run_statements("INSERT INTO parcel VALUES (3)");
+    EXPECT_THAT(session_.execute_query(check), has_responses("ERROR 40001")) << check;
+    peer_.run_statements("DELETE FROM parcel WHERE id = 3");
+  }
+}
+
 TEST_F(CurrentWriteTest, BlockThatOnlyReadsCommits) {
   session_.run_statements("BEGIN; TABLE parcel");
   EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
