@@ -204,7 +204,11 @@ void NodeContext::handle_other_membership(NodeId sender, MembershipId membership
   if (tick_count_ < next_tick) return;
   if (membership.version < placement_.get_version()) {
     send_membership(sender);
-  } else if (membership.version == placement_.get_version()) {
+  } else if (membership.version > placement_.get_version()) {
+    // The sender answers any packet with its membership. This node may know none of its members.
+    next_tick = tick_count_ + kTicksPerHeartbeat;
+    send(sender, LinkReport());
+  } else {
     next_tick = tick_count_ + kErrorIntervalTicks;
     spdlog::error(
         "node {} has another membership at version {}: the volume was created from differing "
