@@ -20,17 +20,22 @@ their page versions (`PageRollback`). It erases nothing that arrived after the p
 possible, a node keeps the entries after its checkpoint's closed snapshot, and collects page versions one
 checkpoint interval late and only up to what it has applied.
 
-If survivors stopped many seconds apart, the later one may have collected a kept version. Then, or if
+If survivors stopped many seconds apart, the later one had collected a kept version. A node now keeps a few
+seconds of versions from when a peer with another log falls silent (`SalvageRetention`). Keeping all later
+versions was rejected: hot pages would grow whenever a node is down. The range is in memory, and lasts 30 minutes.
+Without it, or if
 a log was truncated past the snapshot, the command refuses and says to keep the directory. The first version
 noticed the former only after it had erased entries (`failed_salvage_destroys_survivors.py`, from a tester).
 
 ## Cost
 
-Page histories hold 3 to 6 s more of versions. Unmeasured.
+Page histories hold 3 to 6 s more of versions. With more than six nodes, a silent node costs about as much as
+a long snapshot until it is replaced. Unmeasured.
 
 ## Test
 
-`RandomSalvageTest`, `ForcedRestartTest.EntryThatDependsOnALostOneIsDiscarded` and
+`RandomSalvageTest`, `StaggeredSalvageTest`, `NineNodeSalvageTest.LogThatCannotGoBackIsRefusedAndKept`,
+`ForcedRestartTest.EntryThatDependsOnALostOneIsDiscarded` and
 `tests/regressions/salvage_refuses_intact_survivors.py`.
 
-`tests/known_issues/salvage_refuses_survivors_stopped_apart.py` shows what remains.
+`tests/known_issues/salvage_refuses_restarted_survivor.py` shows what remains.

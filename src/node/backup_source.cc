@@ -10,8 +10,7 @@
 namespace quorate {
 namespace {
 
-constexpr Duration kHoldLifetime = std::chrono::minutes(30);
-constexpr Duration kExpiryInterval = std::chrono::minutes(1);
+constexpr Duration kExpiryInterval = std::chrono::seconds(1);
 // Stands for the holds of a marker that is damaged, or of a release that did not list them.
 constexpr std::uint64_t kUnknownArchiveId = 0;
 constexpr std::size_t kEntryBytesPerLog = std::size_t{1} << 20U;
@@ -52,32 +51,21 @@ void BackupSource::start() {
                       .value_or(std::vector{kUnknownArchiveId});
   }
   for (const std::uint64_t archive_id : marked_ids_) {
-    holds_[archive_id] = {.renewal_time = loop_.get_time()};
+    node_.get_archive_holds().renew_hold(archive_id, Snapshot(), loop_.get_time());
   }
   expire_holds();
 }
 
 void BackupSource::expire_holds() {
-  std::erase_if(holds_, [&](const auto& entry) {
-    return loop_.get_time() - entry.second.renewal_time > kHoldLifetime;
-  });
-  apply_holds();
+  node_.get_archive_holds().remove_expired_holds(loop_.get_time());
+  update_marker();
   loop_.schedule(kExpiryInterval, [this] { expire_holds(); });
 }
 
-void BackupSource::apply_holds() {
-  Snapshot archived = make_unbounded_snapshot();
-  for (const auto& [archive_id, hold] : holds_) {
-    archived.intersect(hold.archived);
-  }
-  node_.set_archived_entries(archived);
-  update_marker();
-}
-
 void BackupSource::update_marker() {
-  const auto archive_ids = std::views::keys(holds_);
-  if (is_writing_marker_ || std::ranges::equal(archive_ids, marked_ids_)) return;
-  marked_ids_.assign(archive_ids.begin(), archive_ids.end());
+  std::vector<std::uint64_t> archive_ids = node_.get_archive_holds().get_archive_ids();
+  if (is_writing_marker_ || archive_ids == marked_ids_) return;
+  marked_ids_ = std::move(archive_ids);
   is_writing_marker_ = true;
   const auto write_marker = [ids = marked_ids_, path = marker_path_] {
     const Result<void> result =
@@ -105,8 +93,9 @@ Result<void> BackupSource::check_history(std::uint32_t history_id) const {
 
 Result<BackupReply> BackupSource::create_reply(const DescribeVolumeRequest& request) {
   if (request.hold) {
-    holds_[request.hold->archive_id] = {request.hold->archived, loop_.get_time()};
-    apply_holds();
+    node_.get_archive_holds().renew_hold(request.hold->archive_id, request.hold->archived,
+                                         loop_.get_time());
+    update_marker();
   }
   VolumeDescription description{.membership = node_.get_placement().get_membership(),
                                 .history_id = node_.get_history_guard().get_history_id(),

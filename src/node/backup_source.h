@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <map>
 
 #include "node/backup_messages.h"
 #include "storage/storage_node.h"
@@ -23,18 +22,12 @@ class BackupSource {
   Result<BackupReply> serve_request(const BackupRequest& request);
 
  private:
-  struct Hold {
-    Snapshot archived;
-    MonotonicTime renewal_time;
-  };
-
   Result<BackupReply> create_reply(const DescribeVolumeRequest& request);
   Result<BackupReply> create_reply(const ReadLogsRequest& request);
   Result<BackupReply> create_reply(const ReadPagesRequest& request);
   static Result<BackupReply> create_reply(const RestoredPageRequest& request);
   [[nodiscard]] Result<void> check_history(std::uint32_t history_id) const;
   void expire_holds();
-  void apply_holds();
   void update_marker();
 
   EventLoop& loop_;
@@ -43,8 +36,6 @@ class BackupSource {
   // What the marker lists, once the write in progress has ended.
   std::vector<std::uint64_t> marked_ids_;
   bool is_writing_marker_ = false;
-  // By archive id.
-  std::map<std::uint64_t, Hold> holds_;
 };
 
 }  // namespace quorate

@@ -347,6 +347,13 @@ struct SegmentHolding {
   Snapshot held;
 };
 
+// An archiver asked age_microseconds ago that the entries after `archived` be kept.
+struct ArchiveHoldReport {
+  std::uint64_t archive_id = 0;
+  Snapshot archived;
+  std::int64_t age_microseconds = 0;
+};
+
 // T1
 struct CheckpointReport {
   // The sender will not read these entries again. Its page store holds all their records, except
@@ -354,6 +361,7 @@ struct CheckpointReport {
   Snapshot checkpointed;
   // In ascending order.
   std::vector<SegmentHolding> incomplete_segments;
+  std::vector<ArchiveHoldReport> archive_holds;
 };
 
 // The sender's logs are full until these entries are checkpointed.

@@ -86,7 +86,7 @@ Snapshot ClusterProgress::get_droppable_entries(SegmentId segment) const {
 }
 
 Snapshot ClusterProgress::get_consumed_entries() const {
-  Snapshot consumed = archived_entries_;
+  Snapshot consumed = get_archived_entries();
   for (const std::vector<NodeId>& nodes : context_.get_placement().get_node_classes()) {
     consumed.intersect(get_consumed_entries(nodes));
   }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/node_context.h"
+#include "storage/archive_holds.h"
 
 namespace quorate {
 
@@ -22,12 +23,16 @@ class ClusterProgress {
   // Forgets the checkpoint reports, which describe the segments of the previous membership (M6).
   void handle_membership_change();
 
-  void handle(NodeId sender, const CheckpointReport& report) { reports_[sender] = report; }
+  void handle(NodeId sender, const CheckpointReport& report) {
+    reports_[sender] = report;
+    archive_holds_.merge_reports(report.archive_holds, context_.get_time());
+  }
   void handle(NodeId sender, const Heartbeat& heartbeat);
-  // Archivers will not read these entries any more.
-  void set_archived_entries(const Snapshot& entries) { archived_entries_ = entries; }
-  // The result is unbounded without an archiver.
-  [[nodiscard]] const Snapshot& get_archived_entries() const { return archived_entries_; }
+  [[nodiscard]] ArchiveHolds& get_archive_holds() { return archive_holds_; }
+  [[nodiscard]] const ArchiveHolds& get_archive_holds() const { return archive_holds_; }
+  [[nodiscard]] Snapshot get_archived_entries() const {
+    return archive_holds_.get_archived_entries();
+  }
 
   // Returns the entries of which node, which stores segment, has checkpointed every record for it.
   [[nodiscard]] Snapshot get_held(NodeId node, SegmentId segment) const;
@@ -62,7 +67,7 @@ class ClusterProgress {
   std::vector<SegmentId> representative_segments_;
   std::map<NodeId, CheckpointReport> reports_;
   std::map<NodeId, WriterReport> writers_;
-  Snapshot archived_entries_ = make_unbounded_snapshot();
+  ArchiveHolds archive_holds_;
 };
 
 }  // namespace quorate

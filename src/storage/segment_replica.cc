@@ -142,8 +142,9 @@ void SegmentReplica::tick() {
   if (!context_.is_heartbeat_tick()) return;
   reclaimer_.start_step();
   if (is_history_confirmed()) scrubber_.start_step();
+  salvage_retention_.update_ranges(get_applied());
   if (std::optional<RetainedSnapshots> retained = retention_.take_due_snapshots(get_applied())) {
-    database_.set_retained_snapshots(std::move(*retained));
+    database_.set_retained_snapshots(salvage_retention_.add_ranges(std::move(*retained)));
   }
 }
 
@@ -165,7 +166,9 @@ bool SegmentReplica::is_checkpoint_urgent() const {
 }
 
 CheckpointReport SegmentReplica::make_report() const {
-  CheckpointReport report{.checkpointed = get_checkpointed()};
+  CheckpointReport report{
+      .checkpointed = get_checkpointed(),
+      .archive_holds = progress_.get_archive_holds().create_reports(context_.get_time())};
   for (const SegmentId segment : get_incomplete_segments()) {
     report.incomplete_segments.push_back({segment, database_.get_checkpoint().get_held(segment)});
   }

@@ -7,6 +7,7 @@
 #include "storage/page_copier.h"
 #include "storage/page_repairer.h"
 #include "storage/page_scrubber.h"
+#include "storage/salvage_retention.h"
 #include "storage/segment_reclaimer.h"
 #include "storage/snapshot_retention.h"
 #include "storage/vote_table.h"
@@ -52,6 +53,9 @@ class SegmentReplica final : private LogConsumer {
   void handle(NodeId sender, const CommitNotice& notice);
   void handle(NodeId sender, const Heartbeat& heartbeat);
   void handle(NodeId /*sender*/, const SnapshotHold& hold) { retention_.handle(hold); }
+  void handle(NodeId sender, const CheckpointReport& /*report*/) {
+    salvage_retention_.record_report(sender, get_applied());
+  }
   void handle(NodeId sender, const FenceReply& reply);
   void handle(NodeId sender, const PageRequest& request);
   void handle(NodeId sender, const ClaimUpdate& update) {
@@ -124,6 +128,7 @@ class SegmentReplica final : private LogConsumer {
   OriginScanner origin_scanner_;
   SegmentReclaimer reclaimer_;
   SnapshotRetention retention_;
+  SalvageRetention salvage_retention_{context_};
   VotingFence fence_;
   ReplicaRanking ranking_;
   LogProber prober_;

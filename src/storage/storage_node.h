@@ -57,8 +57,7 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   Result<void> start();
 
   void set_free_space(FreeSpace free_space) { free_space_ = free_space; }
-  // The node keeps later entries as it does for a lagging replica.
-  void set_archived_entries(const Snapshot& entries) { progress_.set_archived_entries(entries); }
+  [[nodiscard]] ArchiveHolds& get_archive_holds() { return progress_.get_archive_holds(); }
 
   // Returns the time that the writers' clocks show, unless none has reported it recently.
   [[nodiscard]] std::optional<WallTime> find_writer_time() const;

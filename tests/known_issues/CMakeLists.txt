@@ -16,5 +16,5 @@ set_tests_properties(
   expected_failure.large_update_blocks_short_writes
   expected_failure.move_node_on_partitioned_node
   expected_failure.removed_nodes_revive_old_membership
-  expected_failure.salvage_refuses_survivors_stopped_apart
+  expected_failure.salvage_refuses_restarted_survivor
   PROPERTIES SKIP_REGULAR_EXPRESSION "(^|\n)(PASS\n|UNDECIDED: )")

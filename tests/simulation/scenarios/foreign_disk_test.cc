@@ -144,6 +144,22 @@ TEST_F(ForeignDiskTest, DiskThatIs300EpochsAheadIsRecognized) {
   expect_refused_cold_start(3);
 }
 
+TEST_F(ForeignDiskTest, DiskWithoutEpochIdsDoesNotImposeItsMembership) {
+  const NodeId node = get_storage_id(0);
+  restart(get_other_storage({kForeignNode}));
+  run_for(1s);
+  const Placement& placement = get_cluster().find_storage(node)->storage_node.get_placement();
+  const MembershipVersion expected_version = placement.get_version();
+  MembershipNotice notice{placement.get_membership(), LogHistories(kSlotCount)};
+  ++notice.membership.version;
+  notice.histories.front() =
+      make_entry_history({.epoch = 100, .index = 1000}, /*low_water_mark=*/0);
+  get_cluster().get_network().inject(kForeignNode, node, encode(Packet{placement.get_id(), notice}),
+                                     1ms);
+  run_for(1s);
+  EXPECT_EQ(placement.get_version(), expected_version);
+}
+
 TEST_F(ForeignDiskTest, SalvagedDiskChangesNoNodeWithoutAWal) {
   create_salvaged_history();
   start_cluster();

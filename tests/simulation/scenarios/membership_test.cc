@@ -79,6 +79,44 @@ TEST_F(MembershipTest, UnannouncedMembershipVersionIsAdopted) {
   EXPECT_FALSE(is_promoted(node));
 }
 
+TEST_F(MembershipTest, MovedLogKeepsTheEntriesOfASilentArchiver) {
+  const auto set_archived_entries = [&](const Snapshot& entries) {
+    for (const NodeId node : get_other_storage({kLearner})) {
+      StorageProcess& process = *get_cluster().find_storage(node);
+      process.storage_node.get_archive_holds().renew_hold(/*archive_id=*/1, entries,
+                                                          process.loop.get_time());
+    }
+  };
+  set_archived_entries(Snapshot());
+  commit(kWriterA, plan_increment({kX}));
+  const LogIndex unarchived_index = get_cluster().get_observer().get_chosen_snapshot()[0];
+  ASSERT_EQ(get_cluster().add_storage_node(), kLearner);
+  run_for(30s);
+  ASSERT_TRUE(is_promoted(kLearner));
+  const LogStore& logs = get_cluster().find_storage(kLearner)->storage_node.get_logs();
+  EXPECT_LT(logs.find_entries(0)->get_base().position.index, unarchived_index);
+  set_archived_entries(make_unbounded_snapshot());
+}
+
+TEST_F(MembershipTest, WriterLearnsAMembershipWithNoneOfItsStorageNodes) {
+  const Nodes old_nodes = get_cluster().get_storage_nodes();
+  const std::vector<RuleId> isolation = {drop({kWriterB}, kAnyNode), drop(kAnyNode, {kWriterB})};
+  for (const NodeId node : old_nodes) {
+    wait_until_ready({get_cluster().add_storage_node()});
+    run_for(2s);
+    get_cluster().set_draining(kWriterA, node, true);
+    wait_until(
+        [&] { return get_cluster().get_placement().get_membership().count_groups(node) == 0; });
+  }
+  run_for(5s);
+  const std::vector<RuleId> removal = {drop(old_nodes, kAnyNode), drop(kAnyNode, old_nodes),
+                                       drop({kWriterA, kWriterC}, {kWriterB})};
+  remove_rules(isolation);
+  run_for(5s);
+  EXPECT_EQ(run(kWriterB, plan_increment({kX})), Outcome::kCommitted);
+  remove_rules(removal);
+}
+
 TEST_F(MembershipTest, CopyEndsThoughEveryReplyComesAfterTheTimeout) {
   remove_rule(start_replacement());
   const RuleId slow_pages = delay<CopyPagesReply>(kAnyNode, kAnyNode, 700ms);

@@ -77,6 +77,27 @@ TEST_P(RandomSalvageTest, SurvivorsReturnToTheLatestClosedSnapshot) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomSalvageTest, testing::Range(0, 24));
 
+using StaggeredSalvageTest = RandomSalvageTest;
+
+TEST_P(StaggeredSalvageTest, LaterSurvivorReturnsToTheTimeOfTheEarlierOne) {
+  const int received_count = commit_for(random_.draw_duration(3s, 5s));
+  run_for(50ms);
+  crash({kSurvivor});
+  commit_for(15s);
+  crash(get_cluster().get_all_nodes(), CrashKind::kPowerLoss);
+  ASSERT_EQ(salvage_volume(select_storage({0, 6})), "");
+  run_for(5s);
+  ASSERT_EQ(get_halt_description(get_storage_id(6)), "");
+
+  restart(get_cluster().get_writers());
+  wait_until_ready(get_cluster().get_writers());
+  EXPECT_GE(read_number(kWriterA, kX), received_count);
+  EXPECT_EQ(read_number(kWriterA, kY), read_number(kWriterA, kX));
+}
+
+// Odd seeds have nine nodes.
+INSTANTIATE_TEST_SUITE_P(Seeds, StaggeredSalvageTest, testing::Values(1, 3, 5));
+
 class TruncatedSalvageTest : public SalvageScenario {
  protected:
   void adjust_options(ClusterOptions& options) override {

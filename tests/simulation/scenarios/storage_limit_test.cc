@@ -11,6 +11,13 @@ constexpr std::size_t kRetentionBytes = 16 * kDiskBlockBytes;
 
 class StorageLimitTest : public Scenario {
  protected:
+  // The other nodes learn of it from kObservedNode.
+  void set_archived_entries(const Snapshot& entries) {
+    StorageProcess& process = *get_cluster().find_storage(kObservedNode);
+    process.storage_node.get_archive_holds().renew_hold(/*archive_id=*/1, entries,
+                                                        process.loop.get_time());
+  }
+
   void adjust_options(ClusterOptions& options) override {
     options.storage.log_retention_bytes = kRetentionBytes;
     options.storage.max_held_bytes = 1;
@@ -41,14 +48,14 @@ TEST_F(StorageLimitTest, ArchivedEntriesAreDroppedBeforeUnarchivedOnes) {
   increment_slowly(400);
   StorageNode& node = get_cluster().find_storage(kObservedNode)->storage_node;
   const Snapshot archived = node.get_status().applied;
-  node.set_archived_entries(archived);
+  set_archived_entries(archived);
   commit(kWriterB, plan_increment({kZ}));
   increment_slowly(50);
 
   EXPECT_LE(node.get_status().log_bytes, kRetentionBytes);
   const Slot slot = get_slot(kWriterB);
   EXPECT_LE(node.get_logs().find_entries(slot)->get_base().position.index, archived[slot]);
-  node.set_archived_entries(make_unbounded_snapshot());
+  set_archived_entries(make_unbounded_snapshot());
 }
 
 class WalLimitTest : public StorageLimitTest {
@@ -66,7 +73,7 @@ TEST_F(WalLimitTest, PaddingCountsAgainstTheRetention) {
 
 TEST_F(WalLimitTest, UnarchivedEntryOfAnIdleLogDoesNotRetainEveryFile) {
   StorageNode& node = get_cluster().find_storage(kObservedNode)->storage_node;
-  node.set_archived_entries(node.get_status().applied);
+  set_archived_entries(node.get_status().applied);
   commit(kWriterB, plan_increment({kZ}));
   const CommitLog& idle_log = *node.get_logs().find_entries(get_slot(kWriterB));
   increment_slowly(100);
@@ -76,7 +83,7 @@ TEST_F(WalLimitTest, UnarchivedEntryOfAnIdleLogDoesNotRetainEveryFile) {
   increment_slowly(1000);
   EXPECT_GE(idle_log.get_base().position.index, unarchived_index);
   EXPECT_LE(get_cluster().get_device(kObservedNode).image.files.size(), 40);
-  node.set_archived_entries(make_unbounded_snapshot());
+  set_archived_entries(make_unbounded_snapshot());
 }
 
 using SnapshotLimitTest = Scenario;

@@ -1,4 +1,4 @@
-"""A salvage refuses intact survivors that stopped seconds apart.
+"""A salvage refuses intact survivors that stopped seconds apart, if the later one restarted.
 
 storage-1 and storage-7 of nine nodes hold every log and segment. storage-1 stops 15 s earlier, so
 storage-7 has collected the page versions of their common snapshot. --control stops them together.
@@ -7,11 +7,11 @@ import argparse
 import contextlib
 import itertools
 import shutil
-import signal
 import subprocess
 import time
 
 from harness import BugFound, Cluster, run_reproduction, start_cluster, wait_until
+from support.survivors import stop_and_restart_peer
 
 SURVIVORS = ("storage-1", "storage-7")
 REFUSAL = "cannot go back"
@@ -37,7 +37,7 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         )
         run_writes(cluster, 2)
         if not options.control:
-            cluster.signal_nodes(signal.SIGKILL, SURVIVORS[0])
+            stop_and_restart_peer(cluster, *SURVIVORS)
         run_writes(cluster, 15)
         time.sleep(4)
         cluster.kill_nodes()

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "protocol/messages.h"
+#include "runtime/event_loop.h"
+
+namespace quorate {
+
+// The entries that archivers have asked the storage nodes to keep. The nodes repeat the holds to
+// each other, because a log can move to a node that an archiver has never reached.
+class ArchiveHolds {
+ public:
+  void renew_hold(std::uint64_t archive_id, const Snapshot& archived, MonotonicTime now) {
+    holds_[archive_id] = {archived, now};
+  }
+  void merge_reports(std::span<const ArchiveHoldReport> reports, MonotonicTime now);
+  void remove_expired_holds(MonotonicTime now);
+
+  [[nodiscard]] std::vector<ArchiveHoldReport> create_reports(MonotonicTime now) const;
+  // In ascending order.
+  [[nodiscard]] std::vector<std::uint64_t> get_archive_ids() const;
+  // Returns the entries that no archiver will read any more, which are unbounded without a hold.
+  [[nodiscard]] Snapshot get_archived_entries() const;
+
+ private:
+  struct Hold {
+    Snapshot archived;
+    MonotonicTime renewal_time;
+  };
+
+  // By archive id.
+  std::map<std::uint64_t, Hold> holds_;
+};
+
+}  // namespace quorate

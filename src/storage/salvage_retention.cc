@@ -1,0 +1,46 @@
+#include "storage/salvage_retention.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::uint64_t kSilentPeerTicks = 50;
+constexpr std::uint64_t kMaxSilenceTicks = kMaxSnapshotAge / kTickInterval;
+
+}  // namespace
+
+bool SalvageRetention::has_missed_entry(NodeId node, const Peer& peer,
+                                        const Snapshot& applied) const {
+  const Placement& placement = context_.get_placement();
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (applied[slot] > peer.applied[slot] && placement.find_log_replica(slot, node) &&
+        !placement.find_log_replica(slot, context_.get_self())) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void SalvageRetention::update_ranges(const Snapshot& applied) {
+  for (auto& [node, peer] : peers_) {
+    const std::uint64_t silent_ticks = context_.get_tick_count() - peer.tick;
+    if (silent_ticks < kSilentPeerTicks || silent_ticks > kMaxSilenceTicks ||
+        !has_missed_entry(node, peer, applied)) {
+      peer.range.reset();
+    } else if (!peer.range) {
+      peer.range = {.first = recent_, .last = applied};
+      peer.range->last.unite(recent_);
+    }
+  }
+}
+
+RetainedSnapshots SalvageRetention::add_ranges(RetainedSnapshots retained) {
+  recent_.unite(retained.recent);
+  for (const auto& [node, peer] : peers_) {
+    if (!peer.range) continue;
+    retained.horizon.intersect(peer.range->first);
+    retained.pinned.push_back(*peer.range);
+  }
+  return retained;
+}
+
+}  // namespace quorate
