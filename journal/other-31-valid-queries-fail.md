@@ -28,6 +28,10 @@ no row can make fail now come first, so `10 / x > 1 AND x <> 0` is answered too.
 An expression with a subquery or over 64 nodes is not copied. It, and a sort or grouping key, is still
 computed below a join.
 
+An independent model tester (report `planner-fixes`) found that a column of an aggregated or limited subquery
+was then computed for each joined row, in quadratic time. As in PostgreSQL, it now stays below the join
+(`PlanShapeTest.ColumnOfAnAggregatedOrLimitedSubqueryIsComputedBelowAJoin`).
+
 An independent model tester (report `query-fixes`) found two faults in the first version. A condition
 with a subquery also stayed ahead of its own guard; now only one without a call does. And windows and
 `DISTINCT ON` still took `code::bpchar` for `code`; such a key now has its own slot.

@@ -59,6 +59,15 @@ bool passes_input_slots(const Node& node) {
          node.get_if<plan::Distinct>() != nullptr || node.get_if<plan::Modify>() != nullptr;
 }
 
+// Returns whether root has an operation that keeps PostgreSQL from merging a subquery into a join.
+// Queries rely on that to compute an expensive column once, and not for each joined row.
+bool has_optimization_fence(const Node& root) {
+  return root.get_if<plan::Aggregation>() != nullptr || root.get_if<plan::Limit>() != nullptr ||
+         root.get_if<plan::Sort>() != nullptr || root.get_if<plan::Distinct>() != nullptr ||
+         root.get_if<plan::Window>() != nullptr ||
+         std::ranges::any_of(root.inputs, has_optimization_fence);
+}
+
 bool is_nullable_input(const Node& node, std::size_t input_index) {
   const auto* join = node.get_if<plan::Join>();
   return join != nullptr && (join->kind == plan::JoinKind::kFull ||
@@ -85,7 +94,11 @@ Definitions inline_definitions(Node& node) {
   SlotSet computed_slots;
   for (std::size_t input_index = 0; input_index < node.inputs.size(); ++input_index) {
     Definitions input_definitions = inline_definitions(node.inputs[input_index]);
-    if (!input_definitions.empty() && is_nullable_input(node, input_index)) {
+    if (input_definitions.empty() || (node.get_if<plan::Join>() != nullptr &&
+                                      has_optimization_fence(node.inputs[input_index]))) {
+      continue;
+    }
+    if (is_nullable_input(node, input_index)) {
       const SlotSet input_slots = get_written_slots(node.inputs[input_index]);
       for (const auto [slot, value] : input_definitions) {
         if (!propagates_null(*value, input_slots)) computed_slots.insert(slot);

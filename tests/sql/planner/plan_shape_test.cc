@@ -332,5 +332,13 @@ TEST_F(PlanShapeTest, BranchesOfAUnionSearchForTheRowsOfASimpleSubquery) {
               testing::HasSubstr("parcel_pkey: region = account.region AND id = account.id"));
 }
 
+TEST_F(PlanShapeTest, ColumnOfAnAggregatedOrLimitedSubqueryIsComputedBelowAJoin) {
+  for (const std::string subquery : {"SELECT max(body)::jsonb AS document FROM note",
+                                     "SELECT body::jsonb AS document FROM note LIMIT 1"}) {
+    EXPECT_THAT(explain("SELECT document -> weight FROM parcel, (" + subquery + ") AS s"),
+                testing::ContainsRegex("(Join|Loop).*>Project"));
+  }
+}
+
 }  // namespace
 }  // namespace quorate
