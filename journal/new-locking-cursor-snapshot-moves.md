@@ -15,7 +15,8 @@ At its 257th leaf, the view moves to the sync point, which is the state when the
 
 ## Fix
 
-While a query is unfinished and the view can move, the reply waits for the sync point.
+A block that may write synchronizes before its snapshot, so its view never moves. A first fix, which made
+the reply wait for the sync point, became unnecessary and was removed.
 
 ## Cost
 

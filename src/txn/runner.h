@@ -29,7 +29,6 @@ class Runner final : public TransactionRunner {
   void record_loss(Transaction& transaction) override;
   void exclude_from_reservation(TreeId tree) override { unreserved_tree_ = tree; }
   Result<void> confirm_reads(Transaction& transaction) override;
-  Result<void> bound_snapshot(Transaction& transaction) override;
   Result<void> run_one_shot(const TransactionOptions& options, Body body) override;
   [[nodiscard]] bool has_confirmed_failure() const override { return has_confirmed_failure_; }
   Result<void> synchronize() override { return fiber_.synchronize(); }

@@ -58,15 +58,6 @@ Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
   return make_loss_error(*outcome);
 }
 
-// The view moves only to the sync point, which is the state when its round completes.
-Result<void> Runner::bound_snapshot(Transaction& transaction) {
-  PageTransaction& pages = dynamic_cast<RowTransaction&>(transaction).get_pages();
-  if (pages.get_view().has_fixed_snapshot() || !pages.get_freshness().can_move_view()) return {};
-  const MonitorScope lock = writer_.acquire_lock();
-  TRY(pages.get_freshness().wait_for_sync_point());
-  return {};
-}
-
 void Runner::release_turn() {
   if (!retry_state_.ticket) return;
   const MonitorScope lock = writer_.acquire_lock();

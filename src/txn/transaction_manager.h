@@ -79,9 +79,6 @@ class TransactionRunner {
   // and as current as the options require.
   virtual Result<void> confirm_reads(Transaction& transaction) = 0;
 
-  // Waits until the snapshot of the open transaction can no longer advance to a later commit.
-  virtual Result<void> bound_snapshot(Transaction& transaction) = 0;
-
   // Executes body and commits it, or returns the failure of body. body may see undecided data and
   // may be executed many times, so it must withhold its output and discard that of earlier
   // executions. After a failure, it must also discard that of the last, unless

@@ -34,8 +34,7 @@ Result<void> Batch::execute() {
     }
     begin = segment.end;
   }
-  TRY(commit_implicit_transaction());
-  return session_.transactions.bound_cursor_snapshot();
+  return commit_implicit_transaction();
 }
 
 StatementEffect Batch::get_effect(const ParsedStatement& statement) const {

@@ -200,11 +200,6 @@ bool TransactionController::renews_snapshot() const {
          !state_.execution.has_writing_statement;
 }
 
-Result<void> TransactionController::bound_cursor_snapshot() {
-  if (!is_interactive() || !portals_.has_unfinished_query()) return {};
-  return context_.runner->bound_snapshot(*interactive_transaction_);
-}
-
 Failure TransactionController::confirm_failure(Error failure) {
   if (is_interactive() && state_.execution.has_writing_statement && is_data_error(failure->code)) {
     Result<void> confirmation = interactive_transaction_->confirm_statement();

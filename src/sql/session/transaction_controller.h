@@ -54,9 +54,6 @@ class TransactionController {
   // commits of the previous holder, or else the transaction fails with kSerializationFailure.
   Result<void> handle_new_lock();
 
-  // Call before the client gets a reply. Later fetches then see no commit that it sends afterwards.
-  Result<void> bound_cursor_snapshot();
-
   // See run_deferred_checks.
   Result<void> check_deferred_constraints(bool is_commit);
 

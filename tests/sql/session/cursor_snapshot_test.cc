@@ -13,6 +13,8 @@ TEST_F(CursorSnapshotTest, LockingCursorMissesACommitDuringItsSyncRound) {
   session_.run_statements(
       "CREATE TABLE jobs (id int PRIMARY KEY, note text);"
       "INSERT INTO jobs SELECT generate_series(1, 3000), repeat('x', 1000)");
+  // A snapshot that has to load the catalog waits for its sync round.
+  session_.run_statements("SELECT 1");
   simulation::SimulatedCluster& cluster = writer_.get_volume().get_cluster();
   cluster.add_filter([&](const simulation::Envelope& envelope) {
     if (envelope.sender != simulation::get_writer_id(0) || !envelope.get_if<SyncRequest>()) {

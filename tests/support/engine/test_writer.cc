@@ -59,11 +59,6 @@ class BlockingRunner final : public TransactionRunner {
     return caller_.run_call([&] { return target_->confirm_reads(target); });
   }
 
-  Result<void> bound_snapshot(Transaction& transaction) override {
-    Transaction& target = dynamic_cast<BlockingTransaction&>(transaction).get_target();
-    return caller_.run_call([&] { return target_->bound_snapshot(target); });
-  }
-
   Result<void> run_one_shot(const TransactionOptions& options, Body body) override {
     ++writer_.one_shot_count;
     if (writer_.before_transaction) writer_.before_transaction();
