@@ -87,10 +87,12 @@ Result<void> PreparedStatementSet::add_statement(std::string_view name,
     return {};
   }
   if (unacknowledged_names_.contains(std::string(name))) remove_statement(name);
-  if (!get_unshared_map().emplace(name, std::move(statement)).second) {
+  if (find_statement(name) != nullptr) {
     return make_error(ErrorCode::kDuplicatePreparedStatement,
                       R"(prepared statement "{}" already exists)", name);
   }
+  record_change(name, statement.get());
+  get_unshared_map().emplace(name, std::move(statement));
   share_equal_map();
   return {};
 }
@@ -99,15 +101,63 @@ void PreparedStatementSet::remove_statement(std::string_view name) {
   if (name.empty()) {
     unnamed_.reset();
   } else {
+    record_change(name, nullptr);
     get_unshared_map().erase(std::string(name));
     unacknowledged_names_.erase(std::string(name));
   }
 }
 
-void PreparedStatementSet::keep_unacknowledged_statements(const PreparedStatementSet& discarded) {
-  if (discarded.named_ == named_) return;
-  for (const auto& [name, statement] : *discarded.named_) {
-    if (get_unshared_map().emplace(name, statement).second) unacknowledged_names_.insert(name);
+void PreparedStatementSet::remove_named_statements() {
+  for (const auto& [name, statement] : *named_) {
+    record_change(name, nullptr);
+  }
+  named_ = std::make_shared<Map>();
+  unacknowledged_names_.clear();
+}
+
+void PreparedStatementSet::start_undo_log() {
+  has_undo_log_ = true;
+  initial_unnamed_ = unnamed_;
+}
+
+void PreparedStatementSet::end_undo_log() {
+  has_undo_log_ = false;
+  initial_unnamed_.reset();
+  undo_log_.clear();
+}
+
+void PreparedStatementSet::record_change(std::string_view name,
+                                         const PreparedStatement* definition) {
+  if (!has_undo_log_) return;
+  const auto [entry, is_first] = undo_log_.try_emplace(std::string(name));
+  if (const auto* statement = is_first ? find_statement(name) : nullptr) {
+    entry->second = {.statement = *statement,
+                     .was_unacknowledged = unacknowledged_names_.contains(entry->first),
+                     .source = (*statement)->get_parsed().get_source()};
+  }
+  if (definition == nullptr) return;
+  const auto previous_source =
+      std::exchange(entry->second.source, definition->get_parsed().get_source());
+  entry->second.is_ambiguous |= previous_source && *previous_source != *entry->second.source;
+}
+
+void PreparedStatementSet::undo_changes() {
+  unnamed_ = initial_unnamed_;
+  for (auto& [name, entry] : std::exchange(undo_log_, {})) {
+    get_unshared_map().erase(name);
+    if (entry.statement) named_->emplace(name, std::move(entry.statement));
+    if (entry.was_unacknowledged) unacknowledged_names_.insert(name);
+  }
+}
+
+void PreparedStatementSet::mark_changes_unacknowledged() {
+  for (auto& [name, entry] : std::exchange(undo_log_, {})) {
+    if (entry.is_ambiguous) {
+      get_unshared_map().erase(name);
+    } else if (entry.statement) {
+      get_unshared_map().emplace(name, std::move(entry.statement));
+    }
+    if (find_statement(name) != nullptr) unacknowledged_names_.insert(name);
   }
 }
 

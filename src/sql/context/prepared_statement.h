@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -40,7 +41,7 @@ class PreparedStatement {
   std::vector<Type> parameter_types_;
 };
 
-// The prepared statements of a session. A copy is cheap, and serves to undo an execution.
+// The prepared statements of a session.
 class PreparedStatementSet {
  public:
   explicit PreparedStatementSet(SharedState& shared) : shared_(&shared) {}
@@ -57,18 +58,31 @@ class PreparedStatementSet {
   Result<void> add_statement(std::string_view name, std::shared_ptr<PreparedStatement> statement);
 
   void remove_statement(std::string_view name);
-  void remove_named_statements() {
-    named_ = std::make_shared<Map>();
-    unacknowledged_names_.clear();
-  }
+  void remove_named_statements();
 
-  // Adds the named statements that only discarded, the set of a discarded execution, has. The
-  // client has received no response for them, so it may either use them or prepare them again.
-  void keep_unacknowledged_statements(const PreparedStatementSet& discarded);
+  // Between these calls, changes can be undone, as the re-execution of a transaction requires.
+  void start_undo_log();
+  void end_undo_log();
+  void undo_changes();
+  // Call instead if the client receives no response for the changes, and so can assume either
+  // state. It may use their statements or prepare them again. A name that has had two meanings is
+  // removed.
+  void mark_changes_unacknowledged();
 
  private:
   using Map = PreparedStatementMap;
 
+  struct UndoEntry {
+    // Null if there was none.
+    std::shared_ptr<PreparedStatement> statement;
+    bool was_unacknowledged = false;
+    // The text of the latest definition, and whether an earlier one had another.
+    std::shared_ptr<const std::string> source;
+    bool is_ambiguous = false;
+  };
+
+  // definition is null for a removal.
+  void record_change(std::string_view name, const PreparedStatement* definition);
   Map& get_unshared_map();
   void share_equal_map();
 
@@ -76,6 +90,10 @@ class PreparedStatementSet {
   std::shared_ptr<PreparedStatement> unnamed_;
   std::shared_ptr<Map> named_ = std::make_shared<Map>();
   std::set<std::string> unacknowledged_names_;
+
+  bool has_undo_log_ = false;
+  std::shared_ptr<PreparedStatement> initial_unnamed_;
+  std::map<std::string, UndoEntry> undo_log_;
 };
 
 }  // namespace quorate

@@ -50,22 +50,16 @@ StatementEffect Batch::get_effect(const ParsedStatement& statement) const {
 
 Result<void> Batch::plan_unprepared_query(Portal& portal) {
   if (session_.context.is_one_shot() || !portal.statement->get_parsed().is_query()) return {};
-  start_statement_timer();
   return session_.executor.plan_portal(portal);
 }
 
 void Batch::start_statement_timer() {
-  if (is_reexecuting_) return;
+  if (is_reexecuting_ || std::exchange(has_started_timer_, true)) return;
   session_.timer.start(session_.context.settings.get_values().statement_timeout);
 }
 
-Result<bool> Batch::try_defer_portal(Portal& portal) {
-  start_statement_timer();
-  return session_.executor.try_defer_portal(portal);
-}
-
 Result<void> Batch::start_portal(Portal& portal) {
-  start_statement_timer();
+  restart_timer_at_next_step();
   TransactionState& state = session_.context.transaction_state;
   state.has_other_statement |=
       std::exchange(state.has_statement, true) || (!portal.commits_at_sync && step_count_ > 1);
@@ -122,6 +116,7 @@ Batch::Segment Batch::find_segment(std::size_t begin) {
 Result<void> Batch::execute_steps(std::size_t begin, std::size_t end) {
   for (std::size_t step_index = begin; step_index < end; ++step_index) {
     yield_before_step(step_index);
+    start_statement_timer();
     TRY(execute_step(step_index));
     if (session_.transactions.is_interactive()) {
       session_.context.runner->release_unused_turn(*session_.context.transaction);
@@ -135,12 +130,12 @@ Result<void> Batch::execute_steps(std::size_t begin, std::size_t end) {
 
 Result<void> Batch::execute_one_shot(std::size_t begin, std::size_t end) {
   ResultSink& sink = session_.context.sink;
-  const PreparedStatementSet initial_statements = session_.statements;
+  session_.statements.start_undo_log();
   const std::int64_t initial_timestamp = session_.context.evaluation.statement_timestamp;
   const auto discard_execution = [&] {
     session_.context.evaluation.statement_timestamp = initial_timestamp;
     sink.discard_withheld_output();
-    session_.statements = initial_statements;
+    session_.statements.undo_changes();
     if (SessionLocks* locks = session_.context.find_locks()) locks->discard_execution();
     session_.portals.end_transaction(/*is_committed=*/false);
   };
@@ -163,10 +158,12 @@ Result<void> Batch::execute_one_shot(std::size_t begin, std::size_t end) {
   if (result && end == step_count_) result = commit_implicit_transaction();
   // The responses before a failed step stand, as in PostgreSQL. Other failures are reported alone.
   if (!result && !(has_failed_step && session_.context.runner->has_confirmed_failure())) {
-    const PreparedStatementSet last_statements = session_.statements;
+    if (!has_executed) prepare_first_statement(begin);
+    session_.statements.mark_changes_unacknowledged();
     discard_execution();
-    session_.statements.keep_unacknowledged_statements(last_statements);
+    if (replaces_unnamed_statement(begin, end)) session_.statements.remove_statement("");
   }
+  session_.statements.end_undo_log();
   // A failed COMMIT ends its block.
   if (!result && has_executed && !has_failed_step && end < step_count_)
     session_.transactions.roll_back();

@@ -27,6 +27,13 @@ class Batch {
 
   virtual Result<void> execute_step(std::size_t step_index) = 0;
 
+  // Called if the one-shot transaction from step begin on has failed before its first execution.
+  virtual void prepare_first_statement(std::size_t /*begin*/) {}
+  [[nodiscard]] virtual bool replaces_unnamed_statement(std::size_t /*begin*/,
+                                                        std::size_t /*end*/) const {
+    return false;
+  }
+
   [[nodiscard]] StatementEffect get_effect(const ParsedStatement& statement) const;
 
   // Declares that the inspected step may start a query, although its effect is kNone.
@@ -36,10 +43,9 @@ class Batch {
   // schema change since its preparation may then change them.
   Result<void> plan_unprepared_query(Portal& portal);
 
-  // See StatementExecutor::try_defer_portal.
-  Result<bool> try_defer_portal(Portal& portal);
+  // The statement timeout covers the steps up to the one that executes the statement.
+  void restart_timer_at_next_step() { has_started_timer_ = false; }
 
-  // Starts portal under the statement timeout.
   Result<void> start_portal(Portal& portal);
 
   // Does nothing inside a transaction block, or if the batch does not end its transaction.
@@ -72,6 +78,7 @@ class Batch {
   bool ends_transaction_;
   bool is_standalone_ = false;
   bool is_reexecuting_ = false;
+  bool has_started_timer_ = false;
   bool has_further_query_ = false;
   // An inspected step is a PREPARE, so the target of a later EXECUTE is unknown.
   bool may_redefine_statements_ = false;

@@ -64,6 +64,24 @@ class ExtendedQuery final : public Batch {
                       requests_[step_index]);
   }
 
+  // psycopg assumes that the Parse at the start of a pipeline succeeds.
+  void prepare_first_statement(std::size_t begin) override {
+    const auto* parse = std::get_if<ParseRequest>(&requests_[begin]);
+    if (parse == nullptr) return;
+    std::ignore = [&]() -> Result<void> {
+      return session_.statements.add_statement(
+          parse->statement_name,
+          TRY(PreparedStatement::create(TRY(parse_statement(*parse)), context_)));
+    }();
+  }
+
+  [[nodiscard]] bool replaces_unnamed_statement(std::size_t begin, std::size_t end) const override {
+    return std::ranges::any_of(requests_.subspan(begin, end - begin), [](const Request& request) {
+      const auto* parse = std::get_if<ParseRequest>(&request);
+      return parse != nullptr && parse->statement_name.empty();
+    });
+  }
+
   // A one-shot transaction can wait for others before its first step is executed.
   void record_first_statement(std::string_view sql,
                               const ActivityTracker::SharedText& source = nullptr) {
@@ -186,7 +204,7 @@ class ExtendedQuery final : public Batch {
     // A one-shot transaction cannot hide its writes from a deferred query.
     const bool may_defer =
         !context_.is_one_shot() || std::ranges::none_of(later_requests_, executes_portal);
-    if (may_defer && TRY(try_defer_portal(portal))) return {};
+    if (may_defer && TRY(session_.executor.try_defer_portal(portal))) return {};
     return start_portal(portal);
   }
 
@@ -224,7 +242,7 @@ class ExtendedQuery final : public Batch {
       if (is_copy_from(statement)) keep_transaction_open();
     } else if (portal->columns) {
       TRY(session_.executor.check_allowed(statement));
-      session_.timer.start(context_.settings.get_values().statement_timeout);
+      restart_timer_at_next_step();
     } else {
       return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                         R"(portal "{}" has already been executed)", request.portal_name);

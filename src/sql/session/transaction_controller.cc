@@ -383,8 +383,13 @@ void TransactionController::fail(bool has_lost) {
     return;
   }
   state_.status = TransactionStatus::kFailed;
+  if (!state_.execution.savepoints.empty()) {
+    if (SessionLocks* locks = context_.find_locks()) {
+      locks->roll_back_to(state_.execution.savepoints.back().lock_count);
+    }
+    return;
+  }
   // Without a savepoint to return to, nothing needs the snapshot any more.
-  if (!state_.execution.savepoints.empty()) return;
   discard_transaction();
   context_.release_transaction_locks();
 }

@@ -1,4 +1,4 @@
-// ROLLBACK TO continues a transaction whose statement has failed to get a new snapshot.
+// Statements that fail while they get a snapshot.
 
 #include "tests/sql/session/session_fixture.h"
 
@@ -34,6 +34,12 @@ TEST_F(FailedSnapshotTest, FailureAfterAnAdvisoryLockKeepsTheSavepoints) {
   EXPECT_THAT(session_.execute_query("ROLLBACK TO first; INSERT INTO parcels VALUES (1);"
                                      "ROLLBACK TO first; COMMIT; TABLE parcels"),
               has_responses("ROLLBACK", "INSERT 0 1", "ROLLBACK", "COMMIT", "SELECT 0"));
+}
+
+TEST_F(FailedSnapshotTest, StatementTimeoutCoversTheWaitForASnapshot) {
+  session_.run_statements("SET statement_timeout = 100; BEGIN");
+  writer_.after_begin = [&] { loop_.advance(std::chrono::seconds(1)); };
+  EXPECT_THAT(session_.execute_query("SELECT 1"), has_responses("ERROR 57014"));
 }
 
 }  // namespace

@@ -105,5 +105,31 @@ TEST_F(ReexecutionTest, StatementThatAFailedCommitPreparedCanBeUsedOrPreparedAga
   EXPECT_THAT(session_.execute_batch({bind}), has_responses("ERROR 26000"));
 }
 
+TEST_F(ReexecutionTest, FailedCommitDoesNotRestoreAReplacedStatement) {
+  for (const char* name : {"", "reset"}) {
+    const BindRequest bind{.statement_name = name};
+    session_.execute_batch({ParseRequest{.statement_name = name, .sql = "DELETE FROM accounts"}});
+    writer_.fails_next_commit = true;
+    EXPECT_THAT(session_.execute_batch(
+                    {CloseRequest{RequestTarget::kStatement, name},
+                     ParseRequest{.statement_name = name, .sql = "UPDATE accounts SET total = 1"},
+                     bind, ExecuteRequest{}}),
+                has_responses("ERROR 40001"));
+    EXPECT_THAT(session_.execute_batch({bind, ExecuteRequest{}}), has_responses("ERROR 26000"))
+        << name;
+  }
+}
+
+TEST_F(ReexecutionTest, FirstStatementOfARefusedTransactionIsPrepared) {
+  const BindRequest bind{.statement_name = "reset"};
+  writer_.is_unavailable = true;
+  EXPECT_THAT(session_.execute_batch(
+                  {ParseRequest{.statement_name = "reset", .sql = "UPDATE accounts SET total = 1"},
+                   bind, ExecuteRequest{}}),
+              has_responses("ERROR 57P03"));
+  writer_.is_unavailable = false;
+  EXPECT_EQ(session_.execute_batch({bind, ExecuteRequest{}}).back(), "UPDATE 1");
+}
+
 }  // namespace
 }  // namespace quorate

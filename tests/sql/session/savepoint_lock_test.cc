@@ -30,5 +30,13 @@ TEST_F(SavepointLockTest, DoesNotResumeTheFailedStatement) {
               has_responses("f|t"));
 }
 
+TEST_F(SavepointLockTest, FailureReleasesTheLocksOfItsSubtransaction) {
+  session_.run_statements(
+      "BEGIN; SELECT pg_advisory_xact_lock(1); SAVEPOINT first; SELECT pg_advisory_xact_lock(2)");
+  EXPECT_THAT(session_.execute_query("SELECT 1 / 0"), has_responses("ERROR 22012"));
+  EXPECT_THAT(peer_.select_rows("SELECT pg_try_advisory_lock(1), pg_try_advisory_lock(2)"),
+              has_responses("f|t"));
+}
+
 }  // namespace
 }  // namespace quorate
