@@ -10,6 +10,13 @@
 
 namespace quorate {
 
+// Returns the median of times that is closest to preferred_time. Requires at least one.
+inline WallTime select_closest_median(std::vector<WallTime> times, WallTime preferred_time) {
+  std::ranges::sort(times);
+  return std::ranges::min(times[(times.size() - 1) / 2], times[times.size() / 2], {},
+                          [&](WallTime time) { return std::chrono::abs(time - preferred_time); });
+}
+
 // The wall clocks of the storage nodes, as a writer last heard them. See B9 of backup-format.md.
 class ReferenceClocks {
  public:
@@ -18,8 +25,10 @@ class ReferenceClocks {
     readings_[node] = {time, request_time};
   }
 
-  // Returns the median of the recent times that is closest to system_time, if there are four.
+  // Returns the median of the recent times, if there are four. Of two medians, it is the one closer
+  // to current_time, so that a tie after the loss of a zone changes nothing.
   [[nodiscard]] std::optional<WallTime> find_median_time(WallTime system_time,
+                                                         WallTime current_time,
                                                          MonotonicTime now) const {
     std::vector<WallTime> times;
     for (const auto& [node, reading] : readings_) {
@@ -27,8 +36,7 @@ class ReferenceClocks {
       if (age <= kMaxReadingAge) times.push_back(reading.time ? *reading.time + age : system_time);
     }
     if (times.size() < kQuorum) return std::nullopt;
-    std::ranges::sort(times);
-    return std::clamp(system_time, times[(times.size() - 1) / 2], times[times.size() / 2]);
+    return select_closest_median(std::move(times), current_time);
   }
 
  private:

@@ -13,6 +13,7 @@ set_tests_properties(
   expected_failure.cascade_rescans_foreign_key_events
   expected_failure.force_restart_on_both_sides
   expected_failure.foreign_pages_at_upgrade_are_served
+  expected_failure.interrupted_move_blocks_other_repairs
   expected_failure.large_update_blocks_short_writes
   expected_failure.move_node_on_partitioned_node
   expected_failure.removed_nodes_revive_old_membership

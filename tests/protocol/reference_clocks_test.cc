@@ -15,14 +15,15 @@ TEST(ReferenceClocksTest, OnlyARecentMajorityReplacesTheSystemTime) {
   for (const NodeId node : {NodeId{16}, NodeId{17}, NodeId{18}}) {
     clocks.record_time(node, kOtherTime, kNow);
   }
-  EXPECT_EQ(clocks.find_median_time(kSystemTime, kNow), std::nullopt);
+  EXPECT_EQ(clocks.find_median_time(kSystemTime, kSystemTime, kNow), std::nullopt);
   for (const NodeId node : {NodeId{19}, NodeId{20}, NodeId{21}}) {
     clocks.record_time(node, std::nullopt, kNow);
   }
-  EXPECT_EQ(clocks.find_median_time(kSystemTime, kNow), kSystemTime);
+  EXPECT_EQ(clocks.find_median_time(kSystemTime, kSystemTime, kNow), kSystemTime);
+  EXPECT_EQ(clocks.find_median_time(kSystemTime, kOtherTime, kNow), kOtherTime);
   clocks.record_time(NodeId{19}, kOtherTime, kNow);
-  EXPECT_EQ(clocks.find_median_time(kSystemTime, kNow), kOtherTime);
-  EXPECT_EQ(clocks.find_median_time(kSystemTime, kNow + seconds(2)), std::nullopt);
+  EXPECT_EQ(clocks.find_median_time(kSystemTime, kSystemTime, kNow), kOtherTime);
+  EXPECT_EQ(clocks.find_median_time(kSystemTime, kSystemTime, kNow + seconds(2)), std::nullopt);
 }
 
 }  // namespace

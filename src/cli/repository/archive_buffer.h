@@ -17,6 +17,7 @@ class ArchiveBuffer {
         complete_time_(state.end.complete_time) {}
 
   [[nodiscard]] const LogHeaders& get_received() const { return received_; }
+  [[nodiscard]] UnixTime get_received_commit_time() const { return received_commit_time_; }
   [[nodiscard]] const LogHeaders& get_released() const { return released_; }
   // Every entry that was chosen before this time is released.
   [[nodiscard]] UnixTime get_complete_time() const { return complete_time_; }

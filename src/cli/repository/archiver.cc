@@ -52,7 +52,7 @@ class Archiver {
     while (!stop.stop_requested()) {
       TRY(run_round());
     }
-    const UnixTime stop_time = client_.get_cluster_time();
+    const UnixTime stop_time = std::max(client_.get_cluster_time(), target_time_ + 1);
     const Clock::time_point deadline = Clock::now() + kStopTimeout;
     while (buffer_.get_complete_time() < stop_time && Clock::now() < deadline) {
       TRY(run_round());
@@ -99,12 +99,10 @@ class Archiver {
     } else {
       TRY(check_continuity(status));
     }
-    // Only a clock that was set back withdraws times: neither a slow round does, nor do the clocks
-    // of the storage nodes once the writers have stopped. An equal time would mark a catch-up (B7).
-    const bool is_clock_set_back =
-        status.has_writer_time && client_.get_cluster_time() < target_time_;
-    target_time_ =
-        is_clock_set_back ? status.start_time : std::max(status.start_time, target_time_ + 1);
+    // A time that the writers' clocks have passed stays complete if they are set back, because it
+    // also dates the next backup (B4). An equal time would mark a catch-up (B7).
+    const UnixTime passed_time = std::max(target_time_ + 1, buffer_.get_received_commit_time());
+    target_time_ = std::max(status.start_time, std::min(passed_time, status.local_start_time));
     buffer_.add_target(target_time_, status.targets);
     return {};
   }

@@ -49,8 +49,10 @@ class VolumeBackup {
     ArchiveState state = TRY(wait_for_archive(copy_end_time, manifest.required));
     TRY(check_for_gap(job.start, state));
     const RestorePoint point = TRY(find_restore_point(repository_, manifest, state.end, {}));
-    manifest.consistent_time = std::max(copy_end_time, get_last_commit_time(job.start, point));
-    if (Duration(manifest.consistent_time - client_.get_cluster_time()) > kArchiveTimeout) {
+    // The archive's time is the latest if the writers' clocks were set back.
+    manifest.consistent_time = std::max({copy_end_time, job.start.archive.end.complete_time,
+                                         get_last_commit_time(job.start, point)});
+    if (Duration(manifest.consistent_time - get_unix_time()) > kArchiveTimeout) {
       return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                         "the backup contains a commit of {}, which is over {} s in the future: "
                         "correct the clocks and repeat the command",
@@ -121,7 +123,7 @@ class VolumeBackup {
     const Result<RestorePoint> point =
         find_restore_point(repository_, {.start = start}, state.end, {});
     return point && get_last_commit_time(start, *point) <
-                        client_.get_cluster_time() + Duration(kArchiveTimeout).count();
+                        get_unix_time() + Duration(kArchiveTimeout).count();
   }
 
   [[nodiscard]] UnixTime get_last_commit_time(const BackupStart& start,

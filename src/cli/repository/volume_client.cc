@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/cluster_file.h"
+#include "protocol/reference_clocks.h"
 
 namespace quorate {
 namespace {
@@ -73,7 +74,7 @@ Result<VolumeStatus> VolumeClient::query_status(const std::optional<ArchiveHold>
     calls.push_back({node, {.backup = DescribeVolumeRequest{hold, known_entries}}});
   }
   const auto query_start_time = std::chrono::steady_clock::now();
-  VolumeStatus status{.start_time = get_unix_time()};
+  VolumeStatus status{.local_start_time = get_unix_time()};
   std::vector<Result<NodeReport>> reports = control_.call_nodes(calls, kStatusTimeout);
 
   // M1, R6: a quorum has one membership and one history.
@@ -100,23 +101,24 @@ Result<VolumeStatus> VolumeClient::query_status(const std::optional<ArchiveHold>
 
 // B1: a restore compares its time with commit times, which are on the writers' clocks.
 void VolumeClient::limit_start_time(VolumeStatus& status, Duration query_duration) {
-  std::vector<UnixTime> writer_times;
-  std::vector<UnixTime> system_times;
-  for (const DescribedNode& node : status.nodes) {
-    system_times.push_back(node.description.system_time);
-    if (node.description.writer_time) writer_times.push_back(*node.description.writer_time);
+  std::vector<WallTime> writer_times;
+  std::vector<WallTime> system_times;
+  for (const auto& [node, description] : status.nodes) {
+    system_times.emplace_back(Duration(description.system_time));
+    if (description.writer_time) writer_times.emplace_back(Duration(*description.writer_time));
   }
-  status.has_writer_time = !writer_times.empty();
-  std::vector<UnixTime>& times = status.has_writer_time ? writer_times : system_times;
-  std::ranges::sort(times);
-  const UnixTime reply_time = times[(times.size() - 1) / 2];
-  const Duration lead(status.start_time - reply_time);
+  const UnixTime reply_time =
+      select_closest_median(writer_times.empty() ? system_times : writer_times,
+                            WallTime(Duration(status.local_start_time)))
+          .time_since_epoch()
+          .count();
+  const Duration lead(status.local_start_time - reply_time);
   if (lead > kMinClockLead && clock_lead_ == 0) {
     spdlog::warn("this machine's clock is {} s ahead of the cluster's, whose time the archive uses",
                  std::chrono::round<std::chrono::seconds>(lead).count());
   }
   clock_lead_ = lead > kMinClockLead ? lead.count() : 0;
-  status.start_time = std::min(status.start_time, reply_time - query_duration.count());
+  status.start_time = std::min(status.local_start_time, reply_time - query_duration.count());
 }
 
 Result<void> VolumeClient::check_volume(const VolumeIdentity& volume) const {

@@ -15,10 +15,11 @@ struct DescribedNode {
 // The answers of the storage nodes that agree on the membership and the history. They include a
 // quorum of every log.
 struct VolumeStatus {
-  // This machine's clock had reached it, and so had the writers' or, without has_writer_time, the
+  // This machine's clock had reached it, and so had the writers' or, if none is running, the
   // storage nodes'.
   UnixTime start_time = 0;
-  bool has_writer_time = false;
+  // On this machine's clock alone.
+  UnixTime local_start_time = 0;
   // S2: every entry that was chosen before start_time is at or below its log's position.
   LogPositions targets;
   std::vector<DescribedNode> nodes;

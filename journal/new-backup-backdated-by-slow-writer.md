@@ -1,0 +1,27 @@
+# A slow writer's clock backdated a backup
+
+## Found by
+
+An independent model tester, report `disk-fixes`.
+
+## Symptom
+
+A restore to an earlier time chose that backup, and returned later data with exit code 0.
+
+## Cause
+
+A regression of the fix of [the archiver's clock](new-archiver-clock-moves-restore-point.md), in no release. The backup
+took its time from the writers, although it held commits from before their clocks were set back.
+
+## Fix
+
+The complete time never falls below an earlier one or an archived commit's, unless the archiver's own clock
+does. A backup is dated no earlier than the complete time at its start.
+
+## Cost
+
+None.
+
+## Test
+
+`tests/regressions/backup_backdated_by_slow_writer.py`.
