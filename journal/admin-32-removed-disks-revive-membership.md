@@ -16,7 +16,8 @@ No disk, file or running process among them is newer than the images.
 
 None is possible without giving up a promise. Every input of these six processes equals that of a cluster
 which stopped when the images were taken and then lost three disks. That cluster must restart (R4), so this
-one does too. Requiring four intact disks would stop both, and four images would then do the same. Only a
+one does too. Requiring four intact disks was tried. Three tests of restarts within the fault limit then fail, such as
+`RestartTest.DamageInTheLastFramesOfThreeWalsLosesNothing`, and four images would still revive the membership. Only a
 witness outside the cluster could tell them apart.
 
 The part that has evidence is handled: a node with the current cluster file or `generations` refuses the

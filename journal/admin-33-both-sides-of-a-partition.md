@@ -20,7 +20,14 @@ the destruction of the other three, from which writes must resume. A side with t
 in a salvage. A rule that refuses one side therefore refuses a promised recovery. Requiring three non-empty
 disks with `--without` was rejected: starting the excluded nodes empty on that side passes it.
 
-The damage is now confined: the disks of two such clusters are never merged, also by a later `force-restart`
+| Attempt | Result |
+|---|---|
+| An empty replica restarts only with four active peers, so that a quorum records a moved node | Writes no longer resume after the loss of a zone and one node (DUR9): `LostNodeOutsideTheLostZoneRestoresEveryQuorum` fails |
+| `force-restart` counts only non-empty replicas towards its four | No salvage (OPS8): `OneIntactDiskIsSalvaged` fails |
+| A fixed zone breaks the tie. Not built | Each side of the script is what remains after the loss of a zone and one node, so each must recover |
+| A further option that states the risk. Not built | Both commands already require one, and a split needs a false statement in it. A second would only break the documented commands |
+
+Once the partition of `move-node` ends, both sides refuse reads. The damage is confined: the disks of two such clusters are never merged, also by a later `force-restart`
 (ADMIN-5, ADMIN-6).
 
 ## Cost

@@ -104,7 +104,9 @@ void add_move_node_command(CLI::App& cluster) {
   command.add_option("name", options->name, "The node")->required();
   command.add_option("--host", options->host, "Its new host")->required();
   command.add_flag("--confirm-dead")
-      ->description("Attest that its old process will never run again")
+      ->description(
+          "Attest that its old process will never run again. If it is only cut off, both sides can "
+          "accept commits, and those of one are lost")
       ->required();
   set_action(command, [options]() -> Result<void> {
     TRY(move_node(options->cluster_file, options->name, options->host));
