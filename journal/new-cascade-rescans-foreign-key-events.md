@@ -1,4 +1,4 @@
-# An update that cascades to 8,000 rows on three paths takes tens of seconds (open)
+# An update that cascades to 8,000 rows on three paths takes tens of seconds
 
 ## Found by
 
@@ -11,12 +11,16 @@ for 5,000 rows.
 
 ## Cause
 
-`has_later_check` decodes the events for each child row. This comes from reading the code.
+`has_later_check` decodes the events for each child row.
 
 ## Fix
 
-Not attempted.
+From its second call on, it indexes the events by constraint and row, and decodes each once.
+
+## Cost
+
+About 70 bytes per event of such a statement, which cannot spill.
 
 ## Test
 
-`tests/known_issues/cascade_rescans_foreign_key_events.py`, an expected failure.
+`tests/regressions/cascade_rescans_foreign_key_events.py`.

@@ -10,7 +10,6 @@ endforeach()
 # Whether these show their bug depends on timing, so a run that does not show it counts as skipped.
 set_tests_properties(
   expected_failure.advisory_lock_after_write_starves_retry
-  expected_failure.cascade_rescans_foreign_key_events
   expected_failure.force_restart_on_both_sides
   expected_failure.foreign_pages_at_upgrade_are_served
   expected_failure.interrupted_move_blocks_other_repairs

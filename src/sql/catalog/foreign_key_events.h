@@ -51,6 +51,9 @@ class ForeignKeyEvents {
 
   Result<void> add_event(const StatementContext& context, ForeignKeyEvent event);
   Result<ForeignKeyEvent> read_event(std::size_t index);
+  // Returns whether an event that is handled after the child event at index checks the same
+  // constraint for the same row.
+  Result<bool> has_later_check(const StatementContext& context, std::size_t index);
   [[nodiscard]] std::size_t get_event_count() const;
   void clear();
 

@@ -132,38 +132,8 @@ Result<bool> perform_action(SessionContext& context, const ForeignKeyEvent& even
   return true;
 }
 
-// An event that is being handled, by indexes into the ForeignKeyEvents.
-struct EventPosition {
-  std::size_t first_index_of_group;
-  std::size_t index;
-};
-
-// Events are handled in the order of this key. An UPDATE of a table that references itself can
-// reach a row before the parent that was inserted earlier. The unchanged key of that row is still
-// checked after the parent's action.
-auto get_sort_key(const ForeignKeyEvent& event, std::size_t index) {
-  return std::tuple(event.group, event.kind == Kind::kChildRewrite, index);
-}
-
-// Returns whether a later event checks a newer version of the child row of event.
-Result<bool> has_later_check(SessionContext& context, const ForeignKeyEvent& event,
-                             EventPosition position) {
-  ForeignKeyEvents& events = context.foreign_key_events;
-  for (std::size_t index = position.first_index_of_group; index < events.get_event_count();
-       ++index) {
-    TRY(context.transaction->check_for_interrupt());
-    const ForeignKeyEvent other = TRY(events.read_event(index));
-    if (get_sort_key(other, index) > get_sort_key(event, position.index) &&
-        other.constraint.foreign_key == event.constraint.foreign_key &&
-        other.child_row_key == event.child_row_key) {
-      return true;
-    }
-  }
-  return false;
-}
-
 Result<void> check_or_defer_key(SessionContext& context, ForeignKeyEvent event,
-                                EventPosition position) {
+                                std::size_t event_index) {
   const TableSchema& table = *event.constraint.table;
   const ForeignKey* foreign_key = event.constraint.foreign_key;
   if (TRY(has_parent(context, event))) return {};
@@ -173,7 +143,8 @@ Result<void> check_or_defer_key(SessionContext& context, ForeignKeyEvent event,
                   table.get_clustered_index().tree, std::move(event.child_row_key)});
   }
   if (!event.is_parent_change() &&
-      (!TRY(has_children(context, event)) || TRY(has_later_check(context, event, position)))) {
+      (!TRY(has_children(context, event)) ||
+       TRY(context.foreign_key_events.has_later_check(context, event_index)))) {
     return {};
   }
   return check_no_children(context, event);
@@ -192,7 +163,7 @@ Result<std::size_t> handle_event_group(SessionContext& context, std::size_t firs
       if ((event.kind == Kind::kChildRewrite) != is_rewrite) continue;
       events.end_group();
       if (TRY(perform_action(context, event))) continue;
-      TRY(check_or_defer_key(context, std::move(event), {first_index, index}));
+      TRY(check_or_defer_key(context, std::move(event), index));
     }
   }
   return index;

@@ -1,6 +1,6 @@
 """An update that cascades to 8,000 rows on three paths takes tens of seconds.
 
-Each row that the transaction has already written makes has_later_check decode thousands of events.
+For each row that the transaction has already written, has_later_check searches the events.
 --control does not write those rows first.
 """
 import argparse
