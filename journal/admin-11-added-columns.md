@@ -16,8 +16,7 @@ Such rows omit the added columns' initial values, but a restored row stored them
 
 The restore script adds the columns of a wide table with the same initial values, and a row that is
 too large omits its last fields if they equal those. A backup file of an earlier release lacks the
-initial values, as does the output of `pg_dump`, so such a row in them still fails to load into
-Quorate.
+initial values, as does the output of `pg_dump`, so such a row in them [overflows as a whole](new-dumps-that-did-not-restore.md).
 
 ## Cost
 

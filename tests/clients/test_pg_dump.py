@@ -151,6 +151,13 @@ DEFINITIONS = {
             FROM customers c JOIN orders ON customer_id = id GROUP BY c.id;
         CREATE VIEW all_customers AS SELECT*FROM public.customers GROUP BY id;
         ALTER TABLE customers ADD amount int""",
+    "qualified_name_after_add_column": """
+        CREATE SCHEMA archive; CREATE TABLE archive.orders AS SELECT 1 AS id;
+        CREATE TABLE customers AS SELECT 2 AS id; CREATE TABLE sales AS SELECT 2 AS id, 3 AS amount;
+        CREATE VIEW joined AS SELECT id FROM public.customers NATURAL JOIN sales;
+        CREATE VIEW result AS SELECT * FROM public.customers UNION ALL TABLE customers
+            UNION ALL TABLE archive.orders UNION ALL TABLE joined;
+        ALTER TABLE customers ADD amount int; ALTER TABLE archive.orders ADD amount int""",
 }
 
 

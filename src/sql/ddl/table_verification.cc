@@ -80,8 +80,29 @@ class TableVerifier {
     return false;
   }
 
+  // Returns false if binding shows that a regclass literal names no relation. Release 0.1.0 let a
+  // drop or a rename cause that.
+  Result<bool> verify_relation_names(const Result<void>& binding, std::string_view description) {
+    if (binding || binding.error()->code != ErrorCode::kUndefinedTable) return true;
+    TRY(add_problem(fmt::format("{} is invalid: {}", description, binding.error()->message)));
+    return false;
+  }
+
+  Result<void> add_check(const CheckConstraint& check) {
+    Result<RowExpression> condition = bind_check(context_, table_, check.sql);
+    if (TRY(verify_relation_names(condition.map([](const RowExpression&) {}),
+                                  fmt::format(R"(check constraint "{}")", check.name))) &&
+        check.is_validated && TRY(is_check_immutable(context_, table_, check.sql))) {
+      checks_.emplace_back(&check, std::move(*condition));
+    }
+    return {};
+  }
+
   Result<void> add_index(const IndexSchema& index) {
     const std::string description = fmt::format(R"(index "{}")", index.name);
+    if (IndexSchema copy = index;
+        !TRY(verify_relation_names(analyze_index_expressions(context_, table_, copy), description)))
+      return {};
     if (!TRY(has_current_time_zones(*context_.catalog, table_, index)))
       return add_problem(description + " was built with other time zone rules");
     if (!TRY(verify_structure(index.tree, description))) return {};
@@ -96,8 +117,12 @@ class TableVerifier {
       if (index.is_readable) TRY(add_index(index));
     }
     for (const CheckConstraint& check : table_.checks) {
-      if (!check.is_validated || !TRY(is_check_immutable(context_, table_, check.sql))) continue;
-      checks_.emplace_back(&check, TRY(bind_check(context_, table_, check.sql)));
+      TRY(add_check(check));
+    }
+    for (const ColumnSchema& column : table_.columns) {
+      if (column.default_sql.empty()) continue;
+      TRY(verify_relation_names(bind_default(context_, column).map([](const RowExpression&) {}),
+                                fmt::format(R"(the default of column "{}")", column.name)));
     }
     const std::unique_ptr<Cursor> rows = scan_tree(context_, table_.get_clustered_index().tree);
     while (TRY(rows->advance())) {
@@ -284,7 +309,7 @@ Result<void> count_chunk_references(
   RecordSorter references(memory);
   const std::unique_ptr<Cursor> rows = scan_tree(context, table.get_clustered_index().tree);
   while (TRY(rows->advance())) {
-    TRY(visit_overflow_chunks(rows->get_value(), [&](std::string_view key) {
+    TRY(visit_overflow_chunks(context, table, rows->get_value(), [&](std::string_view key) {
       return references.add_record(*context.transaction, {key, {}});
     }));
   }

@@ -1,5 +1,7 @@
 #include "sql/system/qualified_names.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -46,6 +48,42 @@ Result<TracedQuery> trace_view_query(StatementContext& context, std::string_view
   const ast::QueryPointer syntax = TRY(parse_query(sql));
   query.columns = TRY(bind_statement(*syntax, context, {}, &query.trace, view)).columns;
   return query;
+}
+
+// Replaces the keyword of each TABLE command, whose wildcard has no position, with SELECT * FROM.
+std::string expand_table_commands(std::string_view sql, const BindingTrace& trace) {
+  std::map<int, std::string> replacements;
+  for (const BindingTrace::RelationName& name : trace.relation_names) {
+    absl::string_view prefix(sql.data(), name.position - 1);
+    const auto remove_keyword = [&](absl::string_view keyword) {
+      prefix = absl::StripTrailingAsciiWhitespace(prefix);
+      if (!absl::EndsWithIgnoreCase(prefix, keyword)) return false;
+      prefix.remove_suffix(keyword.size());
+      return true;
+    };
+    remove_keyword("ONLY");
+    if (remove_keyword("TABLE"))
+      replacements[static_cast<int>(prefix.size()) + 1] = "SELECT * FROM";
+  }
+  return replace_column_references(sql, replacements);
+}
+
+// Removes the qualifier of each relation in public, unless a common table would capture a name.
+std::string remove_qualifiers(StatementContext& context, const ViewSchema& view,
+                              const std::string& sql, const BindingTrace& trace) {
+  std::map<int, std::string> replacements;
+  for (const BindingTrace::RelationName& name : trace.relation_names) {
+    const std::optional<RelationEntry> relation = find_relation_entry(*context.catalog, name.id);
+    if (relation && name.is_qualified && relation->namespace_name == kPublicNamespace)
+      replacements[name.position] = quote_identifier(relation->name);
+  }
+  const std::string new_sql = replace_column_references(sql, replacements);
+  const Result<TracedQuery> query = trace_view_query(context, new_sql, &view);
+  constexpr auto kId = &BindingTrace::RelationName::id;
+  return query &&
+                 std::ranges::equal(query->trace.relation_names, trace.relation_names, {}, kId, kId)
+             ? new_sql
+             : sql;
 }
 
 // For each relation that has gained columns since the creation of view, returns a common table that
@@ -156,11 +194,15 @@ Result<std::string> format_view_query(StatementContext& context, const ViewSchem
     return current && current->trace.used_slots == query.trace.used_slots;
   };
   if (!has_same_meaning(sql)) {
+    sql = expand_table_commands(sql, query.trace);
+    query = TRY(trace_view_query(context, sql, &view));
     if (std::string expanded = replace_column_references(sql, query.trace.column_references);
         has_same_meaning(expanded)) {
       sql = std::move(expanded);
       query = TRY(trace_view_query(context, sql, &view));
     } else {
+      sql = remove_qualifiers(context, view, sql, query.trace);
+      query = TRY(trace_view_query(context, sql, &view));
       old_relations = TRY(format_old_relations(*context.catalog, view, query.trace));
     }
   }

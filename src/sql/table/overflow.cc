@@ -89,9 +89,8 @@ Result<void> move_fields_to_overflow(StatementContext& context, const TableSchem
     const auto largest = std::ranges::max_element(
         parsed_fields, {}, [](const Field& field) { return field.payload.size(); });
     if (largest->payload.size() <= kMaxReferenceBytes) {
-      return make_error(ErrorCode::kProgramLimitExceeded,
-                        R"(row of table "{}" is too big: size {}, maximum size {})", table.name,
-                        fields.size(), max_size);
+      fields = kOverflowRowTag + TRY(write_overflow_value(context, table, fields));
+      break;
     }
     references.push_back(TRY(write_overflow_value(context, table, largest->payload)));
     *largest = {.payload = references.back(), .is_overflow = true};
@@ -119,15 +118,32 @@ Result<std::string> read_overflow_value(StatementContext& context, const TableSc
   return bytes;
 }
 
-Result<void> visit_overflow_chunks(std::string_view fields,
+Result<std::string_view> take_fields(StatementContext& context, const TableSchema& table,
+                                     std::string_view row_value, std::string& buffer) {
+  if (!row_value.starts_with(kOverflowRowTag)) return row_value;
+  buffer = TRY(read_overflow_value(context, table, row_value.substr(1)));
+  TRY(erase_overflow_value(context, table, row_value.substr(1)));
+  return buffer;
+}
+
+Result<void> visit_overflow_chunks(StatementContext& context, const TableSchema& table,
+                                   std::string_view row_value,
                                    absl::FunctionRef<Result<void>(std::string_view)> visit) {
-  while (!fields.empty()) {
-    const Field field = TRY(read_field(fields));
-    if (!field.is_overflow) continue;
-    const auto reference = TRY(decode<OverflowReference>(field.payload));
+  const auto visit_value = [&](std::string_view encoded_reference) -> Result<void> {
+    const auto reference = TRY(decode<OverflowReference>(encoded_reference));
     for (std::size_t offset = 0; offset < reference.size; offset += kChunkBytes) {
       TRY(visit(make_chunk_key(reference, offset)));
     }
+    return {};
+  };
+  if (row_value.starts_with(kOverflowRowTag)) {
+    TRY(visit_value(row_value.substr(1)));
+    return visit_overflow_chunks(
+        context, table, TRY(read_overflow_value(context, table, row_value.substr(1))), visit);
+  }
+  while (!row_value.empty()) {
+    const Field field = TRY(read_field(row_value));
+    if (field.is_overflow) TRY(visit_value(field.payload));
   }
   return {};
 }

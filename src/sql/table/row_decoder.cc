@@ -48,6 +48,11 @@ Result<void> RowDecoder::decode_key(std::string_view key, std::span<Value> row) 
 
 Result<void> RowDecoder::decode_fields(StatementContext& context, const StoredRow& stored_row,
                                        std::span<Value> row) const {
+  if (stored_row.value.starts_with(kOverflowRowTag)) [[unlikely]] {
+    const std::string fields =
+        TRY(read_overflow_value(context, *table_, stored_row.value.substr(1)));
+    return decode_fields(context, {stored_row.key, fields}, row);
+  }
   std::size_t field_count = 0;
   std::size_t overflow_bytes = 0;
   std::string_view fields = stored_row.value;

@@ -4,6 +4,9 @@
 // tag, 2 * size + is_overflow, followed by size bytes. Tag 0 stands for NULL, for a dropped column
 // and for a column that is read from the key. Columns beyond the last field have their
 // initial_value. Fields carry no type, so those of dropped columns can be skipped.
+//
+// If the fields exceed an entry although none of them is large, they are one overflow value. The
+// value of the row is then kOverflowRowTag and the reference.
 
 #include <cstdint>
 #include <string>
@@ -14,6 +17,9 @@
 #include "types/value.h"
 
 namespace quorate {
+
+// No field has this tag, because an overflow reference is never empty.
+inline constexpr char kOverflowRowTag = 1;
 
 struct Field {
   // The stored encoding of the value, or an overflow reference. Empty for NULL.

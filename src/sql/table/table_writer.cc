@@ -164,7 +164,9 @@ Result<void> TableWriter::update_row(StatementContext& context, StoredRow old_ro
       new_values_[column_index] = new_row[column_index];
     }
   }
-  TRY(encode_updated_row(context, old_row.value, new_row));
+  std::string buffer;
+  TRY(encode_updated_row(context, TRY(take_fields(context, *table_, old_row.value, buffer)),
+                         new_row));
 
   const IndexSchema& clustered_index = table_->get_clustered_index();
   if (updates_row_key_) {
@@ -205,7 +207,8 @@ Result<void> TableWriter::delete_row(StatementContext& context, StoredRow old_ro
   if (table_->indexes.size() > 1 || !referencing_keys_.empty()) {
     TRY(key_decoder_.decode_row(context, old_row, old_values_));
   }
-  TRY(discard_fields(context, *table_, old_row.value));
+  std::string buffer;
+  TRY(discard_fields(context, *table_, TRY(take_fields(context, *table_, old_row.value, buffer))));
   TRY(context.transaction->erase(table_->get_clustered_index().tree, old_row.key));
   for (const IndexSchema& index : get_secondary_indexes(*table_)) {
     TRY(remove_from_index(context, index, old_row.key));

@@ -182,6 +182,39 @@ TEST_F(TableVerificationTest, FindsLostLeakedAndSharedOverflowChunks) {
   EXPECT_THAT(list_problems(), IsEmpty());
 }
 
+TEST_F(TableVerificationTest, ReportsExpressionsThatNameNoRelation) {
+  table_.checks.front().sql = "nextval('dropped') > 0";
+  table_.columns[1].default_sql = "nextval('dropped')";
+  table_.indexes.back().predicate_sql = "'dropped'::regclass IS NOT NULL";
+  store_definition(table_);
+  const auto describe_problem = [](std::string_view object) {
+    return fmt::format(R"(table "t": {} is invalid: relation "dropped" does not exist (count: 1))",
+                       object);
+  };
+  EXPECT_THAT(list_problems(), has_responses(describe_problem(R"(check constraint "t_check1")"),
+                                             describe_problem(R"(index "by_weight")"),
+                                             describe_problem(R"(the default of column "code")")));
+}
+
+TEST_F(TableVerificationTest, RowOfManySmallValuesCanExceedAnEntry) {
+  session_.run_statements("CREATE TABLE wide AS SELECT 1 AS id, repeat('x', 6000) AS body");
+  for (int index = 0; index < 400; ++index) {
+    session_.run_statements(
+        fmt::format("ALTER TABLE wide ADD delay_{0} interval DEFAULT '{0} s'", index));
+  }
+  const Transcript expected = session_.select_rows("TABLE wide");
+  // A dump has no initial values, and adds the primary key after the rows.
+  for (const std::string_view sql :
+       {"CREATE TABLE loaded AS TABLE wide", "ALTER TABLE loaded ADD PRIMARY KEY (id)",
+        "CREATE INDEX ON loaded (delay_399)", "UPDATE loaded SET body = body || ''",
+        "UPDATE loaded SET id = 2, delay_399 = NULL; UPDATE loaded SET id = 1, delay_399 = '399 s'",
+        "DELETE FROM loaded; INSERT INTO loaded TABLE wide", "REINDEX TABLE loaded"}) {
+    session_.run_statements(sql);
+    EXPECT_EQ(peer_.select_rows("TABLE loaded"), expected) << sql;
+    EXPECT_THAT(peer_.select_rows("SELECT quorate_verify_tables()"), has_responses("{}")) << sql;
+  }
+}
+
 TEST_F(TableVerificationTest, RequiresATableAndASuperuser) {
   EXPECT_THAT(session_.execute_query("SELECT quorate_verify_table('by_weight')"),
               has_responses("ERROR 42809"));
