@@ -22,6 +22,9 @@ class ProtocolObserver {
 
   // Returns the entries that some node has treated as chosen.
   [[nodiscard]] Snapshot get_chosen_snapshot() const;
+  [[nodiscard]] const std::vector<const LogEntry*>& get_chosen_entries(Slot slot) const {
+    return logs_.at(slot).chosen;
+  }
   [[nodiscard]] EntryHeader get_last_chosen_header(Slot slot) const;
   // Returns whether those entries include their dependencies. They may not for a while, because a
   // claimant evaluates L3 for a rival's entry and tells nobody.

@@ -2,7 +2,9 @@
 
 #include <absl/strings/match.h>
 
+#include "sql/catalog/catalog_store.h"
 #include "tests/simulation/random_cluster.h"
+#include "tests/simulation/sql/dropped_tree_checker.h"
 #include "tests/simulation/sql/sql_programs.h"
 #include "tests/simulation/workload/version_order.h"
 #include "tests/support/memory_temporary_storage.h"
@@ -165,7 +167,22 @@ class SqlRun {
       }));
     }
     cluster_.get_observer().check_served_pages();
-    return {};
+    return check_dropped_trees();
+  }
+
+  Result<void> check_dropped_trees() {
+    const NodeId writer = cluster_.get_writers().front();
+    std::set<TreeId> receipt_trees;
+    TRY(run_session(writer, [&](SqlClient&) -> Result<void> {
+      const auto runner = cluster_.find_writer(writer)->engine.create_runner();
+      for (const auto& [id, object] : TRY(read_catalog_objects(*TRY(runner->begin({}))))) {
+        const auto* table = std::get_if<TableSchema>(object.get());
+        if (table == nullptr || !table->name.starts_with("receipts_")) continue;
+        receipt_trees.insert(table->get_clustered_index().tree);
+      }
+      return {};
+    }));
+    return dropped_tree_checker_.check_commits(receipt_trees);
   }
 
   SqlWorkload workload_;
@@ -181,6 +198,7 @@ class SqlRun {
   // After what its fibers refer to.
   SimulatedCluster cluster_;
   Scheduler& scheduler_ = cluster_.get_scheduler();
+  DroppedTreeChecker dropped_tree_checker_{cluster_};
 };
 
 TransactionLimits draw_transaction_limits(Random& random) {
