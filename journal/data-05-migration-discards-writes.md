@@ -23,15 +23,25 @@ writes, and lock nothing.
 A lock fails with `54000` beyond 262,144 pages. So beyond 32,768 leaves, the table is frozen by a schema
 proposal instead: every write vetoes it, and the commit compares its rows with the current ones.
 
-A `TRUNCATE` that neither reads nor reloads so large a table does not freeze it, because it would then
-never commit under load. It takes effect at its commit, which is a valid serial order.
+That first version never committed a swap of a large, busy table. It also exempted a bare `TRUNCATE`, which so
+discarded writes that were acknowledged after it had returned. Freezing that one at its commit would read a
+table of any size twice. So `TableFreezer` publishes the freeze earlier: before a `TRUNCATE` returns, and before
+the snapshot of a retry or re-execution. The commit then compares no rows. A write waits for such a freeze
+until a timeout, and only then vetoes it, so safety does not depend on the wait.
+
+The tester of report `promise-record` found two reads that did not count:
+
+- A scan that no outer row opened. Reads now come from the plan (`relation_uses.h`).
+- A `READ COMMITTED` read at an earlier snapshot than that of the `TRUNCATE`. Such a block keeps its first snapshot,
+  and the commit compares the table with it. Failing every such block once would have failed lone migrations.
 
 ## Cost
 
-Such a transaction reads the whole table at its commit, also `BEGIN; TRUNCATE; COMMIT` in three round
-trips. On a busy table it needs a retry, and on a frozen one a pause of the writes. Unmeasured.
+A migration reads the whole table at its commit, and needs a retry on a busy one. Writes wait for that retry. A
+`READ COMMITTED` block retains the page versions of its first read, as a `REPEATABLE READ` one does. Each statement
+looks up its relations once more. Unmeasured.
 
 ## Test
 
-`TableExclusionTest`, with a locked and a frozen table;
+`TableExclusionTest`, with a locked and a frozen table; `TableFreezerTest`;
 `TableRemovalTest.BareRemovalCommitsDespiteAWriteBeforeEachCommit` for what must still commit.

@@ -23,6 +23,11 @@ class RowTransaction final : public Transaction {
   Result<void> begin_statement(StatementKind kind) override;
   Result<bool> advance_snapshot(bool may_move) override;
   Result<void> confirm_statement() override;
+  // Also fails if an earlier statement has read stale data.
+  Result<void> confirm_all_reads() {
+    TRY(confirm_reads(0));
+    return confirm_statement();
+  }
   Result<std::optional<std::string_view>> get(TreeId tree, std::string_view key,
                                               ReadMode mode) override;
   Result<bool> contains(TreeId tree, std::string_view key, ReadMode mode) override;

@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "txn/conflict_error.h"
+#include "txn/internal_trees.h"
 
 namespace quorate {
 namespace {
@@ -54,7 +55,7 @@ Result<void> Runner::run_one_shot(const TransactionOptions& options, Body body) 
 
 Result<void> Runner::confirm_reads(Transaction& transaction) {
   auto* const pages = dynamic_cast<PageTransaction*>(&transaction);
-  if (pages == nullptr) return transaction.confirm_statement();
+  if (pages == nullptr) return dynamic_cast<RowTransaction&>(transaction).confirm_all_reads();
   const MonitorScope lock = writer_.acquire_lock();
   ReadView& view = pages->get_view();
   if (view.is_speculative() || !TRY(wait_for_predecessors(view.get_predecessors()))) {
@@ -187,6 +188,14 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
     }
   }
   prepared.rebaser.reset();
+  // A schema change writes pages that other commits validate, so it often loses a vote without
+  // a change of any page.
+  const WriteSet& write_set = *prepared.attempt;
+  if (std::ranges::any_of(write_set.altered_trees,
+                          [](TreeId tree) { return tree != kBarrierTree; }) &&
+      write_set.speculative_reads.empty()) {
+    return commit_pages(std::move(prepared), retry_state, options.max_retries);
+  }
   return try_commit(std::move(prepared), retry_state);
 }
 

@@ -75,7 +75,7 @@ class TransactionRunner {
   virtual void exclude_from_reservation(TreeId tree) = 0;
 
   // Call before an effect that outlasts transaction, which is the open one or that of a running
-  // body. Fails with kSerializationFailure unless what the current statement has read is committed
+  // body. Fails with kSerializationFailure unless what it has read is committed
   // and as current as the options require.
   virtual Result<void> confirm_reads(Transaction& transaction) = 0;
 

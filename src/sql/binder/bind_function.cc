@@ -58,6 +58,7 @@ Result<Expression> make_system_call(StatementState& state,
   const SystemFunction& function = functions[selected.index];
   if (function.is_volatile) ++state.volatile_call_count;
   if (function.is_writing) state.plan.is_writing = true;
+  if (function.name == "setval") state.plan.calls_setval = true;
   return Expression{.node = plan::SystemCall{&function},
                     .type = selected.signature.result_type,
                     .operands = std::move(arguments)};

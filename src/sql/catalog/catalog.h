@@ -13,6 +13,7 @@
 
 #include "base/persistent_map.h"
 #include "base/result.h"
+#include "runtime/event_loop.h"
 #include "sql/catalog/catalog_dependencies.h"
 #include "sql/catalog/namespace.h"
 #include "sql/catalog/object_option.h"
@@ -60,6 +61,12 @@ struct SchemaProposal {
   // new ones, and their new indexes are those that are not readable. A table without
   // additions has its old columns.
   std::shared_ptr<const Catalog> catalog;
+
+  // The sessions of one thread share these two (see sql/context/table_freezer.h).
+  // Set by the first write to a frozen table.
+  mutable std::optional<MonotonicTime> wait_deadline;
+  // A later catalog lacks the proposal.
+  mutable bool has_ended = false;
 };
 
 // One version of the schema, which is immutable once it is shared. Pointers into it are valid for

@@ -34,9 +34,9 @@ Result<std::shared_ptr<const Catalog>> CatalogCache::get_catalog(Transaction& tr
   std::vector<SchemaProposal> proposals;
   for (StoredProposal& proposal : TRY(read_proposals(transaction))) {
     if (proposal.change_count != change_count) continue;
-    proposals.push_back(
-        {proposal.id, std::make_shared<const Catalog>(
-                          *system_objects_, make_object_map(std::move(proposal.objects)))});
+    proposals.push_back({.id = proposal.id,
+                         .catalog = std::make_shared<const Catalog>(
+                             *system_objects_, make_object_map(std::move(proposal.objects)))});
   }
   const auto later_entry = entries.upper_bound(schema_version);
   std::shared_ptr<const Catalog> loaded =

@@ -39,6 +39,7 @@ struct ObjectOption {
 // The explicit CACHE of a sequence, in decimal.
 inline constexpr std::string_view kCacheOptionName = "cache";
 // Only in a SchemaProposal: every write to the table that has this option vetoes the proposal.
+// The value is the time for which the write first waits, in decimal milliseconds, or empty.
 inline constexpr std::string_view kFrozenOptionName = "frozen";
 
 }  // namespace quorate

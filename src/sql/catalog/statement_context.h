@@ -10,6 +10,7 @@
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/foreign_key_events.h"
 #include "sql/catalog/row_lock.h"
+#include "sql/catalog/table_freezes.h"
 #include "sql/catalog/used_trees.h"
 #include "sql/catalog/written_rows.h"
 #include "sql/spill/memory_account.h"
@@ -44,6 +45,16 @@ class StatementContext {
   // Gives back the values of sequence that this session has reserved but not used, if it can.
   // Returns the last value that any session has reserved, or else the first that one will.
   virtual Result<std::int64_t> prepare_sequence_change(const SequenceSchema& sequence) = 0;
+
+  // Call at the end of TRUNCATE, with the old definitions. May freeze those too large to lock.
+  virtual Result<void> freeze_for_truncation(std::span<const TableSchema* const> /*tables*/) {
+    return {};
+  }
+  // Waits for the outcome of a proposal that freezes a table, until timeout has passed since the
+  // first call on this thread. Returns whether a write to the table must veto the proposal.
+  virtual Result<bool> wait_for_freeze(const SchemaProposal& /*proposal*/, Duration /*timeout*/) {
+    return true;
+  }
 
   // For SKIP LOCKED and NOWAIT: locks a row that the transaction has read, until it ends.
   virtual Result<RowLockOutcome> try_lock_row(const TableSchema& /*table*/,
@@ -95,6 +106,7 @@ class StatementContext {
   bool is_binding_stored_sql = false;
   WrittenRows written_rows;
   UsedTrees used_trees;
+  TableFreezes freezes;
 };
 
 // Makes context resolve names by kStoredSearchPath for as long as it lives.

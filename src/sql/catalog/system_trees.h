@@ -16,6 +16,9 @@ inline constexpr TreeId kProposalOutcomeTree = get_system_tree(4);
 inline constexpr TreeId kCatalogChangeTree = get_system_tree(5);
 // Always empty. See sql/ddl/schema_proposal.h.
 inline constexpr TreeId kDropGuardTree = get_system_tree(6);
+// Always empty. See sql/catalog/relation_uses.h.
+inline constexpr std::uint64_t kFirstViewGuardTreeIndex = 512;
+inline constexpr std::uint64_t kViewGuardTreeCount = 256;
 
 // The system trees from this index on record the outcomes of transactions.
 inline constexpr std::uint64_t kFirstOutcomeTreeIndex = 1024;

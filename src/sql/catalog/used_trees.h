@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <set>
 
-#include "sql/catalog/schema.h"
+#include "sql/catalog/catalog.h"
 
 namespace quorate {
 
@@ -13,20 +13,37 @@ namespace quorate {
 // the client may have seen the results. The rows of a table are identified by its clustered tree.
 class UsedTrees {
  public:
-  void record_read(const TableSchema& table, const IndexSchema& index) {
-    const Read read{table.get_clustered_index().tree, index.tree};
+  void record_read(const TableSchema& table, const IndexSchema& index, bool is_unbounded = false) {
+    const Read read{table.id, table.get_clustered_index().tree, index.tree, is_unbounded};
     if (std::find(reads_.rbegin(), reads_.rend(), read) == reads_.rend()) reads_.push_back(read);
   }
   void record_write(const TableSchema& table) {
     if (!has_written(table)) written_trees_.push_back(table.get_clustered_index().tree);
+  }
+  // Call when READ COMMITTED has moved to catalog, in which tables can have other trees.
+  void update_trees(const Catalog& catalog) {
+    for (Read& read : reads_) {
+      const auto* table = catalog.find_object<TableSchema>(read.table_id);
+      if (table == nullptr) continue;
+      read.index_tree = table->get_clustered_index().tree;
+      if (std::exchange(read.table_tree, read.index_tree) != read.index_tree)
+        replaced_table_ids_.insert(table->id);
+    }
   }
   void record_alteration(ObjectId table_id) { altered_table_ids_.insert(table_id); }
 
   [[nodiscard]] bool has_written(const TableSchema& table) const {
     return std::ranges::count(written_trees_, table.get_clustered_index().tree) > 0;
   }
+  [[nodiscard]] bool has_reads() const { return !reads_.empty(); }
   [[nodiscard]] bool has_read(const TableSchema& table) const {
     return std::ranges::count(reads_, table.get_clustered_index().tree, &Read::table_tree) > 0;
+  }
+  // Returns whether a read of table had no search key.
+  [[nodiscard]] bool has_scanned(const TableSchema& table) const {
+    return std::ranges::any_of(reads_, [&](const Read& read) {
+      return read.table_tree == table.get_clustered_index().tree && read.is_unbounded;
+    });
   }
   // Returns whether the rows of table were read through a tree that this definition lacks.
   [[nodiscard]] bool has_read_other_index(const TableSchema& table) const {
@@ -34,6 +51,10 @@ class UsedTrees {
       return read.table_tree == table.get_clustered_index().tree &&
              std::ranges::count(table.indexes, read.index_tree, &IndexSchema::tree) == 0;
     });
+  }
+  // Returns whether another transaction has rewritten or truncated the table after a read.
+  [[nodiscard]] bool was_replaced(ObjectId table_id) const {
+    return replaced_table_ids_.contains(table_id);
   }
   // Returns the tables whose definition was replaced or erased.
   [[nodiscard]] const std::set<ObjectId>& get_altered_table_ids() const {
@@ -44,12 +65,15 @@ class UsedTrees {
     reads_.clear();
     written_trees_.clear();
     altered_table_ids_.clear();
+    replaced_table_ids_.clear();
   }
 
  private:
   struct Read {
+    ObjectId table_id;
     TreeId table_tree;
     TreeId index_tree;
+    bool is_unbounded;
 
     bool operator==(const Read&) const = default;
   };
@@ -57,6 +81,7 @@ class UsedTrees {
   absl::InlinedVector<Read, 16> reads_;
   absl::InlinedVector<TreeId, 8> written_trees_;
   std::set<ObjectId> altered_table_ids_;
+  std::set<ObjectId> replaced_table_ids_;
 };
 
 }  // namespace quorate

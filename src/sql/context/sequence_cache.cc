@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "sql/catalog/system_trees.h"
 #include "sql/context/session_context.h"
+#include "txn/conflict_error.h"
 
 namespace quorate {
 namespace {
@@ -72,7 +73,7 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
     if (range.parameters != parameters) range = {};
     TRY(confirm_range(range, newest.schema_version));
     if (range.remaining_count == 0) range = TRY(reserve_range(sequence, range));
-    value = range.next_value;
+    value = range.taken_value = range.next_value;
     log.record_value(range.next_value);
     if (--range.remaining_count > 0) range.next_value += range.parameters.increment;
   }
@@ -106,9 +107,10 @@ Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
       get_log(sequence, TRY(resolve_parameters(sequence, *TRY(get_newest_catalog()))));
   if (!TRY(log.repeat_assignment(position))) {
     // No rollback undoes the assignment, so position must not come from undecided or stale rows.
-    if (context_.transaction_state.execution.has_read_tables) {
+    if (context_.transaction_state.execution.has_read_tables || context_.used_trees.has_reads()) {
       TRY(context_.runner->confirm_reads(*context_.transaction));
     }
+    const Range range = state.range;
     TRY(context_.independent_runner->run_one_shot(
         {}, [&](Transaction& transaction) -> Result<void> {
           const SequenceParameters parameters =
@@ -120,13 +122,13 @@ Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
                               position.last_value, sequence.name, parameters.minimum,
                               parameters.maximum);
           }
+          const SequenceCounter counter = TRY(read_counter(transaction, parameters));
           state.range = {};
+          TRY(check_taken_value(range, counter, position, log));
           // The new schema version makes every session confirm its ranges.
           transaction.mark_schema_change(kSequenceTree);
-          const std::uint64_t generation =
-              TRY(read_counter(transaction, parameters)).generation + 1;
           return write_counter(transaction, parameters,
-                               {position.last_value, position.is_called, generation});
+                               {position.last_value, position.is_called, counter.generation + 1});
         }));
     log.record_assignment(position);
   }
@@ -134,18 +136,49 @@ Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
   return {};
 }
 
+// setval(s, nextval(s) + n) expects that the value is the newest of all sessions, as it is in
+// PostgreSQL. The next execution finds no range, and so gets such a value.
+Result<void> SequenceCache::check_taken_value(const Range& range, const SequenceCounter& counter,
+                                              SequencePosition position, CounterLog& log) {
+  if (!range.taken_value || !range.is_inherited || range.parameters.cache_size ||
+      counter == range.counter ||
+      (range.parameters.increment > 0 ? position.last_value < *range.taken_value
+                                      : position.last_value > *range.taken_value)) {
+    return {};
+  }
+  log.discard_values_after_assignment();
+  context_.transaction_state.execution.has_outdated_sequence = true;
+  return make_conflict_error("sequence values that another session has reserved before setval");
+}
+
 Result<SequencePosition> SequenceCache::read_position(const SequenceSchema& sequence) {
-  const SequenceParameters parameters = get_own_parameters(context_, sequence);
-  SequenceCounter counter = TRY(read_counter(*context_.transaction, parameters));
-  // A value can be reserved on one writer and stored through another, and a snapshot can include
-  // only the second commit. The newer counter is unrelated after a setval or a RESTART.
+  SequenceParameters parameters = get_own_parameters(context_, sequence);
+  // The transaction must not conflict with its own calls of nextval and setval.
+  SequenceCounter counter =
+      TRY(read_counter(*context_.transaction, parameters, ReadMode::kUntracked));
   const std::unique_ptr<Transaction> newer =
       TRY(context_.independent_runner->begin({.is_strong = true}));
+  const VersionedCatalog& newest = *TRY(update_newest_catalog(*newer));
+  const auto has_sequence = [&](const std::shared_ptr<const Catalog>& catalog) {
+    return catalog && catalog->find_object<SequenceSchema>(sequence.id) != nullptr;
+  };
+  const bool is_dropped = has_sequence(context_.transaction_state.execution.snapshot_catalog) &&
+                          !has_sequence(newest.catalog);
+  // A dump needs a position beyond the rows of its snapshot, even after a RESTART or a lower
+  // setval.
+  const bool keeps_snapshot_bound = context_.settings.is_read_only() || is_dropped;
+  if (!keeps_snapshot_bound) parameters = TRY(resolve_parameters(sequence, newest));
   const SequenceCounter newer_counter = TRY(read_counter(*newer, parameters));
-  if (newer_counter.is_called && newer_counter.generation == counter.generation) {
-    counter = newer_counter;
-  }
-  return SequencePosition{std::clamp(counter.last_value, sequence.minimum, sequence.maximum),
+  const auto get_progress = [&](const SequenceCounter& candidate) {
+    return std::pair(absl::int128(candidate.last_value) * (parameters.increment > 0 ? 1 : -1),
+                     candidate.is_called);
+  };
+  const bool is_continuation =
+      newer_counter.is_called && newer_counter.generation == counter.generation;
+  const bool is_forward_assignment = newer_counter.generation > counter.generation &&
+                                     get_progress(newer_counter) > get_progress(counter);
+  if (!keeps_snapshot_bound || is_continuation || is_forward_assignment) counter = newer_counter;
+  return SequencePosition{std::clamp(counter.last_value, parameters.minimum, parameters.maximum),
                           counter.is_called};
 }
 
@@ -219,6 +252,8 @@ SequenceCache::State& SequenceCache::use_state(ObjectId sequence_id) {
   if (!state.is_used) {
     state.is_used = true;
     state.initial_value = state.current_value;
+    state.range.is_inherited = true;
+    state.range.taken_value.reset();
     used_states_.push_back(&state);
   }
   return state;
@@ -253,18 +288,24 @@ Result<SequenceParameters> SequenceCache::resolve_parameters(const SequenceSchem
   if (auto parameters = find_sequence_parameters(*newest.catalog, sequence.id)) {
     return std::move(*parameters);
   }
-  execution.has_used_dropped_sequence = true;
+  execution.has_outdated_sequence = true;
   return make_error(ErrorCode::kSerializationFailure,
                     R"(could not serialize access due to a concurrent drop of sequence "{}")",
                     sequence.name);
 }
 
-// Discards range if a setval has followed its reservation.
+// Discards range if a setval has followed its reservation, or if check_taken_value would fail.
 Result<void> SequenceCache::confirm_range(Range& range, std::uint64_t schema_version) {
-  if (range.remaining_count == 0 || range.schema_version >= schema_version) return {};
-  const std::unique_ptr<Transaction> transaction = TRY(context_.independent_runner->begin({}));
+  const bool must_be_newest = context_.transaction_state.execution.calls_setval &&
+                              range.is_inherited && !range.parameters.cache_size;
+  if (range.remaining_count == 0 || (range.schema_version >= schema_version && !must_be_newest))
+    return {};
+  const std::unique_ptr<Transaction> transaction =
+      TRY(context_.independent_runner->begin({.is_strong = must_be_newest}));
   const SequenceCounter counter = TRY(read_counter(*transaction, range.parameters));
-  if (counter.generation != range.counter.generation) range = {};
+  if (must_be_newest ? counter != range.counter : counter.generation != range.counter.generation)
+    range = {};
+  range.is_inherited &= !must_be_newest;
   range.schema_version = schema_version;
   return {};
 }

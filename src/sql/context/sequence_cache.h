@@ -31,7 +31,7 @@ class SequenceCache {
   // Also discards the cached ranges of all sessions, from their next statements on.
   Result<void> set_position(const SequenceSchema& sequence, SequencePosition position);
 
-  // Returns a position beyond every value that a row in the transaction's snapshot can hold.
+  // Returns the newest position. In a read-only transaction, it is not behind that of the snapshot.
   Result<SequencePosition> read_position(const SequenceSchema& sequence);
 
   // See StatementContext::prepare_sequence_change.
@@ -65,6 +65,10 @@ class SequenceCache {
     SequenceCounter counter;
     // The schema version at which the generation of counter was last confirmed.
     std::uint64_t schema_version = 0;
+    // An earlier transaction has reserved it.
+    bool is_inherited = false;
+    // The last value that the current transaction has taken.
+    std::optional<std::int64_t> taken_value;
   };
 
   struct State {
@@ -82,6 +86,9 @@ class SequenceCache {
   Result<SequenceParameters> resolve_parameters(const SequenceSchema& sequence,
                                                 const VersionedCatalog& newest);
   Result<void> preserve_order(CounterLog& log, const SequenceParameters& parameters);
+  // Fails with kSerializationFailure if position may derive from an outdated value of range.
+  Result<void> check_taken_value(const Range& range, const SequenceCounter& counter,
+                                 SequencePosition position, CounterLog& log);
   Result<void> confirm_range(Range& range, std::uint64_t schema_version);
   Result<Range> reserve_range(const SequenceSchema& sequence, const Range& previous);
   static std::int64_t choose_range_size(const Range& range, const Range& previous);

@@ -22,10 +22,10 @@ std::optional<SequenceParameters> find_sequence_parameters(const Catalog& catalo
                             .cache_size = catalog.find_cache_size(*sequence)};
 }
 
-Result<SequenceCounter> read_counter(Transaction& transaction,
-                                     const SequenceParameters& parameters) {
+Result<SequenceCounter> read_counter(Transaction& transaction, const SequenceParameters& parameters,
+                                     ReadMode mode) {
   const std::optional<std::string_view> encoding =
-      TRY(transaction.get(kSequenceTree, parameters.counter_key, ReadMode::kSnapshot));
+      TRY(transaction.get(kSequenceTree, parameters.counter_key, mode));
   if (!encoding) return SequenceCounter{.last_value = parameters.initial_value};
   return decode<SequenceCounter>(*encoding);
 }

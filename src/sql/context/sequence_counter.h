@@ -42,8 +42,8 @@ struct SequenceCounter {
   bool operator==(const SequenceCounter&) const = default;
 };
 
-Result<SequenceCounter> read_counter(Transaction& transaction,
-                                     const SequenceParameters& parameters);
+Result<SequenceCounter> read_counter(Transaction& transaction, const SequenceParameters& parameters,
+                                     ReadMode mode = ReadMode::kSnapshot);
 Result<void> write_counter(Transaction& transaction, const SequenceParameters& parameters,
                            const SequenceCounter& counter);
 

@@ -45,6 +45,12 @@ class CounterLog {
   // Makes the next calls of nextval new ones.
   void discard_pending_values() { values_.resize(next_value_index_); }
 
+  // Makes the calls of nextval since the last setval new ones in the next execution.
+  void discard_values_after_assignment() {
+    next_value_index_ = assignments_.empty() ? 0 : assignments_.back().preceding_value_count;
+    discard_pending_values();
+  }
+
   void rewind() {
     next_value_index_ = next_assignment_index_ = 0;
     has_unchecked_values_ = true;

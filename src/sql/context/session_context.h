@@ -14,6 +14,7 @@
 #include "sql/context/sequence_cache.h"
 #include "sql/context/session_locks.h"
 #include "sql/context/sql_metrics.h"
+#include "sql/context/table_freezer.h"
 #include "sql/context/transaction_state.h"
 #include "sql/context/writer_state.h"
 #include "sql/plan_cache/query_template.h"
@@ -41,6 +42,8 @@ struct SharedState {
   std::shared_ptr<const SettingValues> initial_settings{};
   // For each size, the named statements of the last session that reached it.
   std::array<std::weak_ptr<PreparedStatementMap>, 128> statement_maps_by_size{};
+  // For the cleanup after a session has been destroyed.
+  FiberGroup background_fibers{loop, /*stack_bytes=*/std::size_t{256} << 10U};
 };
 
 // The state of a session that its statements and functions can use.
@@ -62,6 +65,12 @@ class SessionContext final : public StatementContext {
   }
   Result<std::int64_t> prepare_sequence_change(const SequenceSchema& sequence) override {
     return sequences.prepare_change(sequence);
+  }
+  Result<void> freeze_for_truncation(std::span<const TableSchema* const> tables) override {
+    return freezer.freeze_for_truncation(tables);
+  }
+  Result<bool> wait_for_freeze(const SchemaProposal& proposal, Duration timeout) override {
+    return freezer.wait_for_freeze(proposal, timeout);
   }
   Result<RowLockOutcome> try_lock_row(const TableSchema& table, std::string_view row_key,
                                       ReadMode mode) override;
@@ -107,6 +116,7 @@ class SessionContext final : public StatementContext {
   const std::unique_ptr<TransactionRunner> independent_runner;
   Settings settings{evaluation};
   SequenceCache sequences{*this};
+  TableFreezer freezer{*this};
   TransactionState transaction_state;
   // See SessionOptions.
   const std::function<void(const Error&)> close_connection;

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "sql/binder/index_time_zones.h"
+#include "sql/catalog/relation_uses.h"
 #include "sql/catalog/system_trees.h"
 #include "types/utf8.h"
 
@@ -184,6 +185,7 @@ Result<void> CatalogEditor::write_object(ObjectId id, std::shared_ptr<const Cata
     transaction.mark_schema_change(old_table->get_clustered_index().tree);
     context_->used_trees.record_alteration(id);
   }
+  if (get_catalog().find_object<ViewSchema>(id) != nullptr) TRY(lock_view_guard(transaction, id));
 
   auto catalog = std::make_shared<Catalog>(get_catalog());
   catalog->apply_changes({{id, std::move(object)}});

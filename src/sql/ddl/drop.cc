@@ -382,7 +382,7 @@ Result<void> truncate_tables(CatalogEditor& editor, const ast::Truncate& stateme
     TRY(replace_trees(editor.get_transaction(), table));
     TRY(editor.put_object(std::move(table)));
   }
-  return {};
+  return editor.get_context().freeze_for_truncation(tables);
 }
 
 }  // namespace quorate

@@ -114,7 +114,10 @@ class ConstraintTask {
   }
 
   Result<void> mark_propagated() {
-    return run_step([&](CatalogEditor& editor, TableSchema& table) {
+    // The client is told of its commit in any case, so no interrupt may reach this runner.
+    const std::unique_ptr<TransactionRunner> runner = manager_.create_runner();
+    ConstraintTask task(constraint_, manager_, *runner, catalogs_, context_);
+    return task.run_step([&](CatalogEditor& editor, TableSchema& table) {
       std::ranges::find(table.foreign_keys, constraint_.id, &ForeignKey::id)->is_propagated = true;
       return editor.put_object(table);
     });

@@ -20,12 +20,50 @@
 #include "sql/table/constraint_violation.h"
 #include "sql/table/foreign_key.h"
 #include "sql/table/row_validator.h"
+#include "txn/conflict_error.h"
+#include "txn/internal_trees.h"
 
 namespace quorate {
 namespace {
 
 // Ends the steps of a proposal that was vetoed or has ended.
 constexpr ErrorCode kProposalLost = ErrorCode::kTransactionRollback;
+
+// Returns a committed table in the form of SchemaProposal::catalog.
+TableSchema describe_unchanged_table(const TableSchema& old_table) {
+  TableSchema table = remove_row_constraints(old_table);
+  table.indexes.resize(1);
+  return table;
+}
+
+ObjectOption make_frozen_option(const TableSchema& table, Duration timeout) {
+  // No other object of a proposal has the id of an index.
+  return {.id = table.get_clustered_index().id,
+          .name = std::string(kFrozenOptionName),
+          .value = std::to_string(timeout / std::chrono::milliseconds(1)),
+          .owner = {table.id}};
+}
+
+// Returns the objects, other than relations, that binding an expression can need.
+std::vector<CatalogObject> list_types_and_options(const Catalog& catalog) {
+  std::vector<CatalogObject> objects;
+  for (const EnumSchema* schema : catalog.list_objects<EnumSchema>()) {
+    objects.emplace_back(*schema);
+  }
+  for (const NamespaceSchema* schema : catalog.list_objects<NamespaceSchema>()) {
+    objects.emplace_back(*schema);
+  }
+  for (const ObjectOption* option : catalog.list_objects<ObjectOption>()) {
+    objects.emplace_back(*option);
+  }
+  return objects;
+}
+
+Result<void> append_proposal(Transaction& transaction, StoredProposal proposal) {
+  std::vector<StoredProposal> proposals = TRY(read_proposals(transaction));
+  proposals.push_back(std::move(proposal));
+  return write_proposals(transaction, proposals);
+}
 
 class Proposer {
  public:
@@ -35,7 +73,8 @@ class Proposer {
         old_catalog_(schema.old_catalog),
         catalog_(schema.catalog),
         runner_(runner),
-        is_interactive_(schema.is_interactive) {}
+        is_interactive_(schema.is_interactive),
+        first_snapshot_(schema.first_snapshot) {}
 
   // A concurrent write is ordered before the transaction, which may then discard it. That order is
   // wrong if the transaction has read the table without the write, or if its client already knew
@@ -44,18 +83,36 @@ class Proposer {
     const UsedTrees& uses = context_.used_trees;
     const auto [trees, discards_data, reuses_name] =
         find_removals(old_catalog_, old_table, *catalog_);
-    if (!trees.empty()) add_committed_table(old_table);
+    const bool is_changed = catalog_->find_object<TableSchema>(old_table.id) != &old_table;
+    if (!trees.empty() || (is_changed && uses.has_reads())) {
+      add_committed_table(old_table);
+      locks_guard_ = true;
+    }
     dropped_trees_.insert(dropped_trees_.end(), trees.begin(), trees.end());
     const bool loses_writes = uses.has_read(old_table)
                                   ? discards_data || reuses_name
                                   : discards_data && reuses_name && is_interactive_;
     if (!loses_writes && !uses.has_read_other_index(old_table)) return {};
-    // A TRUNCATE that neither reads nor reloads a busy table must commit, and a frozen one cannot.
-    const auto* table = catalog_->find_object<TableSchema>(old_table.id);
-    const bool is_bare_truncate = table != nullptr && !uses.has_read(old_table) &&
-                                  find_committed_table(old_catalog_, *table) == nullptr &&
-                                  !uses.has_written(*table);
-    return exclude_concurrent_writes(old_table, /*may_freeze=*/!is_bare_truncate);
+    TRY(exclude_concurrent_writes(old_table));
+    if (first_snapshot_ != nullptr && loses_writes && uses.has_read(old_table) &&
+        !TRY(adopt_early_freeze(old_table)))
+      tables_read_earlier_.push_back(&old_table);
+    return {};
+  }
+
+  // A lock or a freeze covers only the writes after the last snapshot of READ COMMITTED.
+  Result<void> check_earlier_reads() {
+    for (const TableSchema* table : tables_read_earlier_) {
+      const std::unique_ptr<Transaction> newest = TRY(runner_.begin({.is_strong = true}));
+      if (!context_.used_trees.was_replaced(table->id) &&
+          !TRY(has_changed_rows(*first_snapshot_, *newest, table->get_clustered_index().tree)))
+        continue;
+      for (const TableSchema* other : tables_read_earlier_) {
+        context_.freezes.required_table_ids.insert(other->id);
+      }
+      return make_conflict_error(fmt::format(R"(concurrent update of table "{}")", table->name));
+    }
+    return {};
   }
 
   // Either adds the additions of table to the proposal, or locks the table.
@@ -81,20 +138,24 @@ class Proposer {
     return {};
   }
 
-  Result<void> run_proposal(WriterEpoch epoch, std::vector<std::string>& proposal_ids) {
+  Result<void> run_proposal(const TransactionManager& manager,
+                            std::vector<std::string>& proposal_ids) {
+    for (const std::string& id : early_freeze_ids_) {
+      TRY(decide_proposal(transaction_, id, ProposalOutcome::kCommitted));
+    }
     const bool can_be_vetoed = !tables_.empty() || !frozen_tables_.empty();
     tables_.merge(committed_tables_);
     if (tables_.empty()) return {};
     // The adoption exempts the transaction from C1, so only the catalog header orders it.
     CHECK(has_changed_catalog(), "a transaction without a catalog change has a schema proposal");
-    const UniqueId id = context_.generate_unique_id();
-    id_ = proposal_ids.emplace_back(std::string(id.begin(), id.end()) + encode(epoch));
+    id_ = proposal_ids.emplace_back(generate_proposal_id(context_, manager));
     for (auto& [table_id, table] : tables_) {
       for (IndexSchema& index : table.indexes) {
         if (!index.is_readable) indexes_.emplace_back(context_, table, index);
       }
     }
     TRY(run_step([&] { return publish_proposal(); }));
+    is_published_ = true;
     for (ProposedIndex& index : indexes_) {
       TRY(index.build.repair_entries([&](OnlineIndexBuild::Step step) {
         return run_step([&] { return step(index.table, index.schema); });
@@ -104,8 +165,11 @@ class Proposer {
       TRY(run_step([&] { return validate_current_rows(entry.second); }));
     }
     for (const auto& entry : frozen_tables_) {
-      const TreeId tree = entry.second->get_clustered_index().tree;
-      TRY(run_step([&] { return lock_changed_rows(transaction_, *context_.transaction, tree); }));
+      const TableSchema& table = *entry.second;
+      TRY(run_step([&] {
+        return lock_changed_rows(transaction_, *context_.transaction,
+                                 table.get_clustered_index().tree, has_written(table));
+      }));
     }
     TRY(adopt_proposal());
     // Removing an outcome conflicts with the next transaction that stores one.
@@ -132,39 +196,45 @@ class Proposer {
   }
 
   void add_committed_table(const TableSchema& old_table) {
-    TableSchema table = remove_row_constraints(old_table);
-    table.indexes.resize(1);
-    committed_tables_.try_emplace(old_table.id, std::move(table));
+    committed_tables_.try_emplace(old_table.id, describe_unchanged_table(old_table));
   }
 
-  // Locks the table. One that is too large is frozen if may_freeze is set.
-  Result<void> exclude_concurrent_writes(const TableSchema& old_table, bool may_freeze = true) {
+  // Returns whether every write that this transaction must not miss vetoes an earlier freeze.
+  Result<bool> adopt_early_freeze(const TableSchema& old_table) {
+    const auto entry = context_.freezes.published.find(old_table.id);
+    if (entry == context_.freezes.published.end() || !has_changed_catalog()) return false;
+    const auto& [id, follows_snapshot] = entry->second;
+    const bool is_sufficient =
+        follows_snapshot
+            ? !context_.used_trees.has_read(old_table) &&
+                  std::ranges::count(dropped_trees_, old_table.get_clustered_index().tree) > 0
+            : std::ranges::count(old_catalog_.get_proposals(), id, &SchemaProposal::id) > 0;
+    if (!is_sufficient ||
+        TRY(read_proposal_outcome(transaction_, id)) != ProposalOutcome::kUndecided) {
+      return false;
+    }
+    early_freeze_ids_.insert(id);
+    return true;
+  }
+
+  // Locks the table, or freezes one that is too large.
+  Result<void> exclude_concurrent_writes(const TableSchema& old_table) {
     const TreeId tree = old_table.get_clustered_index().tree;
     if (!exclusive_trees_.insert(tree).second) return {};
-    const double leaf_count = locked_leaf_count_ + TRY(transaction_.estimate_leaf_count(tree, {}));
-    if (leaf_count > static_cast<double>(context_.max_locked_leaf_count) && has_changed_catalog()) {
-      if (!may_freeze) return {};
-      add_committed_table(old_table);
+    if (!TRY(adopt_early_freeze(old_table))) {
+      const double leaf_count =
+          locked_leaf_count_ + TRY(transaction_.estimate_leaf_count(tree, {}));
+      if (leaf_count <= static_cast<double>(context_.max_locked_leaf_count) ||
+          !has_changed_catalog()) {
+        locked_leaf_count_ = leaf_count;
+        return lock_all_rows(transaction_, tree);
+      }
       frozen_tables_.emplace(old_table.id, &old_table);
-      return {};
+      context_.freezes.has_missing_freeze = true;
     }
-    locked_leaf_count_ = leaf_count;
-    return lock_all_rows(transaction_, tree);
-  }
-
-  // Returns the objects, other than relations, that binding an expression can need.
-  [[nodiscard]] std::vector<CatalogObject> list_types_and_options() const {
-    std::vector<CatalogObject> objects;
-    for (const EnumSchema* schema : catalog_->list_objects<EnumSchema>()) {
-      objects.emplace_back(*schema);
-    }
-    for (const NamespaceSchema* schema : catalog_->list_objects<NamespaceSchema>()) {
-      objects.emplace_back(*schema);
-    }
-    for (const ObjectOption* option : catalog_->list_objects<ObjectOption>()) {
-      objects.emplace_back(*option);
-    }
-    return objects;
+    add_committed_table(old_table);
+    context_.freezes.required_table_ids.insert(old_table.id);
+    return {};
   }
 
   // A proposed index or foreign key knows only committed rows.
@@ -180,7 +250,8 @@ class Proposer {
       if (!is_index_committed(old_catalog_, get_parent_index(*catalog_, *key))) return false;
     }
     // Other sessions must be able to evaluate the expressions, without side effects.
-    const Catalog types(catalog_->get_system_objects(), make_object_map(list_types_and_options()));
+    const Catalog types(catalog_->get_system_objects(),
+                        make_object_map(list_types_and_options(*catalog_)));
     const ContextScope scope(context_, transaction_, types);
     for (IndexSchema& index : table.indexes) {
       if (!index.is_readable &&
@@ -202,7 +273,11 @@ class Proposer {
 
   Result<void> run_step(absl::FunctionRef<Result<void>()> step) {
     return runner_.run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
-      if (TRY(read_catalog_header(transaction)).change_count != old_catalog_.get_change_count() ||
+      // Any writer erases an abandoned proposal, with its outcome and its trees.
+      const bool is_erased = is_published_ && std::ranges::count(TRY(read_proposals(transaction)),
+                                                                 id_, &StoredProposal::id) == 0;
+      if (is_erased ||
+          TRY(read_catalog_header(transaction)).change_count != old_catalog_.get_change_count() ||
           TRY(read_proposal_outcome(transaction, id_)) != ProposalOutcome::kUndecided) {
         return make_error(kProposalLost, "the schema proposal no longer applies");
       }
@@ -215,7 +290,7 @@ class Proposer {
     Transaction& transaction = *context_.transaction;
     StoredProposal proposal{.id = id_,
                             .change_count = old_catalog_.get_change_count(),
-                            .objects = list_types_and_options()};
+                            .objects = list_types_and_options(*catalog_)};
     for (auto& [table, index, private_tree, build] : indexes_) {
       index.tree = TRY(transaction.create_tree());
       index.is_maintained = false;
@@ -233,17 +308,12 @@ class Proposer {
       proposal.objects.emplace_back(std::move(table));
     }
     for (const auto& [id, table] : frozen_tables_) {
-      // No other object of the proposal has the id of an index.
-      proposal.objects.emplace_back(ObjectOption{.id = table->get_clustered_index().id,
-                                                 .name = std::string(kFrozenOptionName),
-                                                 .owner = {id}});
+      proposal.objects.emplace_back(make_frozen_option(*table, /*timeout=*/{}));
     }
     for (const TreeId tree : dropped_trees_) {
       transaction.mark_schema_change(tree);
     }
-    std::vector<StoredProposal> proposals = TRY(read_proposals(transaction));
-    proposals.push_back(std::move(proposal));
-    return write_proposals(transaction, proposals);
+    return append_proposal(transaction, std::move(proposal));
   }
 
   Result<void> validate_current_rows(const TableSchema& table) {
@@ -274,8 +344,7 @@ class Proposer {
     for (const auto& [id, table] : tables_) {
       transaction_.mark_schema_change(table.get_clustered_index().tree);
     }
-    if (!dropped_trees_.empty())
-      TRY(transaction_.contains(kDropGuardTree, "", ReadMode::kExclusive));
+    if (locks_guard_) TRY(transaction_.contains(kDropGuardTree, "", ReadMode::kExclusive));
     return {};
   }
 
@@ -285,14 +354,20 @@ class Proposer {
   std::shared_ptr<const Catalog> catalog_;
   TransactionRunner& runner_;
   bool is_interactive_;
+  Transaction* first_snapshot_;
+  bool locks_guard_ = false;
   std::string id_;
+  bool is_published_ = false;
   // In the form of SchemaProposal::catalog.
   std::map<ObjectId, TableSchema> tables_;
   std::list<ProposedIndex> indexes_;
-  // The tables that are frozen or lose a tree. A definition in tables_ takes precedence.
+  // The tables that are frozen or need the guard. A definition in tables_ takes precedence.
   std::map<ObjectId, TableSchema> committed_tables_;
   std::vector<TreeId> dropped_trees_;
   std::map<ObjectId, const TableSchema*> frozen_tables_;
+  std::vector<const TableSchema*> tables_read_earlier_;
+  // The proposals of a TableFreezer on which the transaction relies.
+  std::set<std::string> early_freeze_ids_;
   // The clustered trees of the locked and the frozen tables.
   std::set<TreeId> exclusive_trees_;
   double locked_leaf_count_ = 0;
@@ -323,6 +398,12 @@ Result<void> erase_stored_proposals(Transaction& transaction, std::span<const st
   return write_proposals(transaction, remaining_proposals);
 }
 
+// Neither a cancellation nor a timeout of the statement reaches a new runner.
+void run_cleanup(TransactionManager& manager, TransactionRunner::Body body) {
+  const Result<void> result = manager.create_runner()->run_one_shot({}, body);
+  if (!result) spdlog::info("could not erase a schema proposal: {}", result.error()->message);
+}
+
 }  // namespace
 
 Result<void> cover_concurrent_writes(StatementContext& context, const UncommittedSchema& schema,
@@ -339,8 +420,9 @@ Result<void> cover_concurrent_writes(StatementContext& context, const Uncommitte
     const auto* table = schema.catalog->find_object<TableSchema>(id);
     if (table != nullptr && proposer.has_changed_catalog()) TRY(proposer.add_table(*table));
   }
-  Result<void> result = proposer.run_proposal(manager.get_writer_epoch(), proposal_ids);
-  if (result || result.error()->code != kProposalLost) return result;
+  Result<void> result = proposer.run_proposal(manager, proposal_ids);
+  if (result) return proposer.check_earlier_reads();
+  if (result.error()->code != kProposalLost) return result;
   // The commit now conflicts with the veto or with the other schema change, so the runner reports
   // the conflict, or executes a one-shot transaction again.
   return decide_proposal(*context.transaction, proposal_ids.back(), ProposalOutcome::kCommitted);
@@ -358,19 +440,58 @@ Result<void> validate_drop_guard(StatementContext& context, const Catalog& snaps
   return {};
 }
 
+std::string generate_proposal_id(StatementContext& context, const TransactionManager& manager) {
+  const UniqueId id = context.generate_unique_id();
+  return std::string(id.begin(), id.end()) + encode(manager.get_writer_epoch());
+}
+
+Result<void> publish_freeze(Transaction& transaction, const Catalog& catalog, const std::string& id,
+                            const std::set<ObjectId>& table_ids, Duration timeout) {
+  StoredProposal proposal{.id = id,
+                          .change_count = catalog.get_change_count(),
+                          .objects = list_types_and_options(catalog)};
+  for (const ObjectId table_id : table_ids) {
+    const auto* table = catalog.find_object<TableSchema>(table_id);
+    if (table == nullptr) continue;
+    transaction.mark_schema_change(table->get_clustered_index().tree);
+    proposal.objects.emplace_back(describe_unchanged_table(*table));
+    proposal.objects.emplace_back(make_frozen_option(*table, timeout));
+  }
+  // Every change of the list needs a new schema version, even if no table remains.
+  transaction.mark_schema_change(kBarrierTree);
+  return append_proposal(transaction, std::move(proposal));
+}
+
+void withdraw_freezes(TransactionManager& manager, std::span<const std::string> ids) {
+  run_cleanup(manager, [&](Transaction& transaction) -> Result<void> {
+    std::vector<StoredProposal> remaining_proposals;
+    for (StoredProposal& proposal : TRY(read_proposals(transaction))) {
+      // A vetoed freeze delays no write, and erase_proposals must remove its outcome.
+      if (std::ranges::count(ids, proposal.id) == 0 ||
+          TRY(read_proposal_outcome(transaction, proposal.id)) != ProposalOutcome::kUndecided) {
+        remaining_proposals.push_back(std::move(proposal));
+      }
+    }
+    transaction.mark_schema_change(kBarrierTree);
+    return write_proposals(transaction, remaining_proposals);
+  });
+}
+
+bool is_abandoned(const TransactionManager& manager, const SchemaProposal& proposal) {
+  const auto epoch = decode<WriterEpoch>(std::string_view(proposal.id).substr(sizeof(UniqueId)));
+  return epoch && manager.has_ended(*epoch);
+}
+
 void append_abandoned_proposals(const TransactionManager& manager, const Catalog& catalog,
                                 std::vector<std::string>& ids) {
   for (const SchemaProposal& proposal : catalog.get_proposals()) {
-    const auto epoch = decode<WriterEpoch>(std::string_view(proposal.id).substr(sizeof(UniqueId)));
-    if (epoch && manager.has_ended(*epoch)) ids.push_back(proposal.id);
+    if (is_abandoned(manager, proposal)) ids.push_back(proposal.id);
   }
 }
 
 void erase_proposals(TransactionManager& manager, std::span<const std::string> ids) {
-  // Neither a cancellation nor a timeout of the statement reaches a new runner.
-  const Result<void> result = manager.create_runner()->run_one_shot(
-      {}, [&](Transaction& transaction) { return erase_stored_proposals(transaction, ids); });
-  if (!result) spdlog::info("could not erase a schema proposal: {}", result.error()->message);
+  run_cleanup(manager,
+              [&](Transaction& transaction) { return erase_stored_proposals(transaction, ids); });
 }
 
 }  // namespace quorate

@@ -17,11 +17,14 @@
 //
 //   - Dropping a tree writes none of its leaves, so a writer that has not applied the drop would
 //     still win votes on them. The proposal therefore lists the table. While it does, every commit
-//     that used the table validates kDropGuardTree, which the dropping transaction locks.
+//     that used the table validates kDropGuardTree, which the dropping transaction locks. The same
+//     keeps a write under a table's old definition out of a range that the transaction has read.
 //   - A table that is too large to lock is frozen: every write vetoes the proposal, and step 2
-//     locks only the rows that differ from those of the transaction.
+//     locks only the rows that differ from those of the transaction. A separate proposal that has
+//     frozen the table early enough replaces both (see sql/context/table_freezer.h).
 
 #include <memory>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -39,6 +42,8 @@ struct UncommittedSchema {
   std::span<const ObjectId> unlocked_table_ids;
   // The client has received the results of its statements.
   bool is_interactive = false;
+  // Unless null, the transaction has read tables at snapshots between this one and its own.
+  Transaction* first_snapshot = nullptr;
 };
 
 // Ensures that context.transaction commits only if its new indexes and constraints cover the rows
@@ -53,7 +58,22 @@ Result<void> cover_concurrent_writes(StatementContext& context, const Uncommitte
 // before a commit with writes or validated reads. snapshot_catalog is the committed catalog.
 Result<void> validate_drop_guard(StatementContext& context, const Catalog& snapshot_catalog);
 
-// Appends the ids of the proposals of catalog whose writer has lost the epoch that published them.
+[[nodiscard]] std::string generate_proposal_id(StatementContext& context,
+                                               const TransactionManager& manager);
+
+// Stores a proposal that only freezes those of table_ids that are in catalog, the committed one of
+// transaction. A write waits for up to timeout before its veto.
+Result<void> publish_freeze(Transaction& transaction, const Catalog& catalog, const std::string& id,
+                            const std::set<ObjectId>& table_ids, Duration timeout);
+
+// Like erase_proposals, for results of publish_freeze whose transaction continues without relying
+// on them. Causes no conflict for that transaction.
+void withdraw_freezes(TransactionManager& manager, std::span<const std::string> ids);
+
+// Returns whether the writer of proposal has lost the epoch that published it.
+[[nodiscard]] bool is_abandoned(const TransactionManager& manager, const SchemaProposal& proposal);
+
+// Appends the ids of the abandoned proposals of catalog.
 void append_abandoned_proposals(const TransactionManager& manager, const Catalog& catalog,
                                 std::vector<std::string>& ids);
 

@@ -147,6 +147,7 @@ Result<void> drop_trees(Transaction& transaction, const TableSchema& table) {
 
 Result<void> rewrite_table(StatementContext& context, const TableSchema& old_table,
                            TableSchema& new_table, const RowConverter& convert_row) {
+  context.used_trees.record_read(old_table, old_table.get_clustered_index(), /*is_unbounded=*/true);
   TRY(replace_trees(*context.transaction, new_table));
   // Secondary indexes are filled afterwards, each in its own key order.
   TableSchema bare_table = new_table;

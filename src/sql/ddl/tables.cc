@@ -7,6 +7,7 @@
 #include "sql/binder/binder.h"
 #include "sql/binder/collation.h"
 #include "sql/catalog/column_collation.h"
+#include "sql/catalog/relation_uses.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/stored_expression.h"
@@ -56,22 +57,31 @@ bool repeats_primary_key(const TableSchema& table, const ast::ConstraintDefiniti
                             });
 }
 
-// A default can name its table and the table's sequences, so it is bound once those exist.
+// A default or generation expression can name its table and the table's sequences, so it is bound
+// once those exist.
 Result<void> add_defaults(CatalogEditor& editor, TableSchema table,
                           std::span<const ast::ColumnDefinition> definitions) {
-  bool has_default = false;
+  bool has_expression = false;
   for (std::size_t index = 0; index < definitions.size(); ++index) {
     if (const std::optional<ast::Expression>& value = definitions[index].default_value) {
       ColumnSchema& column = table.columns[index];
       column.default_sql = TRY(format_default(editor.get_context(), column.type, *value));
-      has_default = true;
+      has_expression = true;
+    }
+    if (const std::optional<ast::Expression>& generation = definitions[index].generation) {
+      TRY(define_generation(editor.get_context(), table, index, *generation));
+      has_expression = true;
     }
   }
-  return has_default ? editor.put_object(std::move(table)) : Result<void>();
+  return has_expression ? editor.put_object(std::move(table)) : Result<void>();
 }
 
 Result<std::uint64_t> insert_query_result(StatementContext& context, const TableSchema& table,
                                           std::shared_ptr<const Plan> plan) {
+  for (const RelationAccess& access : plan->accesses) {
+    // The catalog header makes this transaction conflict with the change of a view.
+    TRY(record_relation_read(context, access.id, /*validates_views=*/false));
+  }
   TableWriter writer(*context.catalog, table);
   Execution execution(std::move(plan));
   const absl::Cleanup close_execution = [&] { execution.close(); };
@@ -92,11 +102,6 @@ Result<void> create_table(CatalogEditor& editor, const ast::CreateTable& stateme
   for (ast::ColumnDefinition column : statement.elements.columns) {
     column.default_value.reset();
     TRY(append_column(editor, table, column));
-  }
-  for (std::size_t index = 0; index < table.columns.size(); ++index) {
-    if (const auto& generation = statement.elements.columns[index].generation) {
-      TRY(define_generation(editor.get_context(), table, index, *generation));
-    }
   }
   std::vector<ast::ConstraintDefinition> constraints;
   for (const ast::ConstraintDefinition& constraint : statement.elements.constraints) {

@@ -67,6 +67,7 @@ struct Plan {
   bool is_modifying = false;
   // Modifies, locks rows or calls a SystemFunction that writes.
   bool is_writing = false;
+  bool calls_setval = false;
   // Planning can take too long for the event loop.
   bool is_large = false;
   std::vector<RelationAccess> accesses;

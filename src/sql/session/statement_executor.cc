@@ -230,6 +230,7 @@ Result<CommandTag> StatementExecutor::execute_copy(const ast::CopyStatement& sta
     plan = TRY(plan_copy(statement, context_));
   }
   context_.transaction_state.execution.has_read_tables = true;
+  TRY(transactions_.record_plan(*plan.query));
   tag.fixed_count = TRY(execute_copy_to(plan, context_, context_.sink.get_copy_channel()));
   TRY(enforce_foreign_keys(context_));
   return tag;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "sql/catalog/relation_uses.h"
 #include "sql/catalog/system_trees.h"
 #include "sql/ddl/post_commit.h"
 #include "sql/ddl/schema_proposal.h"
@@ -57,6 +58,7 @@ Result<void> TransactionController::acquire_snapshot() {
 
 Result<void> TransactionController::take_snapshot(bool is_strong) {
   TRY(context_.settings.check_interactive_modes());
+  TRY(context_.freezer.freeze_for_retry());
   TransactionOptions options = get_options();
   options.is_strong |= is_strong;
   options.continues_transaction = state_.execution.snapshot_catalog != nullptr;
@@ -123,7 +125,17 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
   }
   state_.execution.has_read_tables |= !plan->plan->accesses.empty();
   record_statement(plan->fingerprint);
+  TRY(record_plan(*plan->plan));
   return plan;
+}
+
+Result<void> TransactionController::record_plan(const Plan& plan) {
+  state_.execution.calls_setval |= plan.calls_setval;
+  for (const RelationAccess& access : plan.accesses) {
+    if (access.command == QueryCommand::kInsert) continue;
+    TRY(record_relation_read(context_, access.id, context_.settings.is_serializable()));
+  }
+  return {};
 }
 
 void TransactionController::record_statement(std::uint64_t fingerprint) {
@@ -131,6 +143,7 @@ void TransactionController::record_statement(std::uint64_t fingerprint) {
       retry_detector_.record_statement(absl::HashOf(fingerprint, context_.settings.is_read_only()),
                                        state_.execution.has_writing_statement)) {
     context_.runner->discard_retry_state();
+    context_.freezer.withdraw_retry_freeze();
   }
 }
 
@@ -145,6 +158,12 @@ Result<void> TransactionController::require_current_data() {
 // The only caller of Transaction::begin_statement, so the catalog follows every new snapshot.
 Result<void> TransactionController::renew_snapshot(StatementKind kind) {
   if (renews_snapshot()) TRY(portals_.buffer_running_portals());
+  if (renews_snapshot() && !context_.used_trees.has_reads()) {
+    const bool may_discard_later = kind == StatementKind::kRead && !state_.has_only_queries &&
+                                   !context_.settings.is_read_only();
+    state_.execution.first_snapshot =
+        may_discard_later ? TRY(context_.independent_runner->begin({})) : nullptr;
+  }
   TRY(context_.transaction->begin_statement(kind));
   return load_snapshot_catalog();
 }
@@ -154,6 +173,7 @@ Result<void> TransactionController::load_snapshot_catalog() {
   if (transaction.get_schema_version() == state_.execution.snapshot_schema_version) return {};
   TRY(attach_transaction(transaction));
   state_.replay_log.stop_recording();
+  context_.used_trees.update_trees(*context_.catalog);
   for (Savepoint& savepoint : state_.execution.savepoints) {
     savepoint.catalog = context_.get_catalog();
   }
@@ -250,9 +270,9 @@ Result<void> TransactionController::run_one_shot(absl::FunctionRef<Result<void>(
     return result;
   };
   Result<void> result = run_body();
-  // The runner does not know of a dropped sequence, or of an id that has ended with its epoch.
+  // The runner does not know of an outdated sequence, or of an id that has ended with its epoch.
   const auto needs_reexecution = [&] {
-    return is_loss(result) && (std::exchange(state_.execution.has_used_dropped_sequence, false) ||
+    return is_loss(result) && (std::exchange(state_.execution.has_outdated_sequence, false) ||
                                (state_.id && !context_.shared.outcomes.is_current(*state_.id)));
   };
   for (std::uint32_t retry_count = 0; retry_count < options.max_retries && needs_reexecution();
@@ -378,6 +398,7 @@ Result<void> TransactionController::commit() {
 
 void TransactionController::fail(bool has_lost) {
   state_.has_lost |= has_lost;
+  context_.freezer.record_statement_failure();
   if (state_.status == TransactionStatus::kIdle) {
     end_transaction(/*is_committed=*/false);
     return;
@@ -392,6 +413,7 @@ void TransactionController::fail(bool has_lost) {
   // Without a savepoint to return to, nothing needs the snapshot any more.
   discard_transaction();
   context_.release_transaction_locks();
+  context_.freezer.end_transaction();
 }
 
 TransactionOptions TransactionController::get_options() const {
@@ -448,11 +470,12 @@ Result<void> TransactionController::prepare_commit() {
   if (execution.has_writing_statement || is_replay || context_.settings.is_serializable())
     TRY(validate_drop_guard(context_, *execution.snapshot_catalog));
   if (!is_replay) {
-    TRY(cover_concurrent_writes(context_,
-                                {*execution.snapshot_catalog, context_.get_catalog(),
-                                 execution.unlocked_table_ids, is_interactive()},
-                                context_.shared.transaction_manager, *context_.independent_runner,
-                                state_.proposal_ids));
+    TRY(cover_concurrent_writes(
+        context_,
+        {*execution.snapshot_catalog, context_.get_catalog(), execution.unlocked_table_ids,
+         is_interactive(), execution.first_snapshot.get()},
+        context_.shared.transaction_manager, *context_.independent_runner, state_.proposal_ids));
+    TRY(context_.freezer.freeze_for_reexecution());
   }
   if (context_.settings.get_values().waits_for_remote_apply &&
       state_.execution.has_writing_statement) {
@@ -543,6 +566,7 @@ void TransactionController::discard_transaction() {
 void TransactionController::end_transaction(bool is_committed) {
   discard_transaction();
   context_.release_transaction_locks();
+  context_.freezer.end_transaction();
   portals_.end_transaction(is_committed);
   if (is_committed) {
     context_.settings.commit();

@@ -47,6 +47,9 @@ class TransactionController {
   // statement, shows another transaction. begin_query calls this.
   void record_statement(std::uint64_t fingerprint);
 
+  // Call before plan is executed. begin_query calls this.
+  Result<void> record_plan(const Plan& plan);
+
   // Returns whether the next statement gets a snapshot of its own.
   [[nodiscard]] bool renews_snapshot() const;
 

@@ -1,6 +1,7 @@
 #include "sql/table/proposal_writer.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "sql/catalog/catalog_store.h"
 #include "sql/table/constraint_violation.h"
@@ -54,12 +55,21 @@ bool is_expression_error(const Error& error) {
          error->code == kProgramLimitExceeded || error->code == kStatementTooComplex;
 }
 
+std::optional<Duration> find_freeze_timeout(const SchemaProposal& proposal,
+                                            const TableSchema& table) {
+  const ObjectOption* option = proposal.catalog->find_option({table.id}, kFrozenOptionName);
+  if (option == nullptr) return std::nullopt;
+  std::uint32_t milliseconds = 0;
+  std::from_chars(option->value.data(), option->value.data() + option->value.size(), milliseconds);
+  return std::chrono::milliseconds(milliseconds);
+}
+
 }  // namespace
 
 ProposalWriter::ProposalWriter(const SchemaProposal& proposal, const TableSchema& table)
     : proposal_(&proposal),
       table_(&table),
-      is_frozen_(proposal.catalog->find_option({table.id}, kFrozenOptionName) != nullptr),
+      freeze_timeout_(find_freeze_timeout(proposal, table)),
       old_values_(table.columns.size()),
       new_values_(table.columns.size()) {
   for (const IndexSchema& index : table.indexes) {
@@ -97,7 +107,7 @@ Result<void> ProposalWriter::apply_change(StatementContext& context, std::string
 
 Result<bool> ProposalWriter::try_change(StatementContext& context, std::string_view old_key,
                                         StoredRow new_row) {
-  if (is_frozen_) return false;
+  if (freeze_timeout_) return !TRY(context.wait_for_freeze(*proposal_, *freeze_timeout_));
   TRY(bind_constraints(context));
   if (!new_row.key.empty()) {
     TRY(decoder_->decode_row(context, new_row, new_values_));

@@ -39,7 +39,8 @@ class ProposalWriter {
 
   const SchemaProposal* proposal_;
   const TableSchema* table_;
-  bool is_frozen_;
+  // Absent unless the table is frozen.
+  std::optional<Duration> freeze_timeout_;
   std::vector<ProposedIndex> indexes_;
   // Both are set at the first use.
   std::unique_ptr<RowDecoder> decoder_;

@@ -101,7 +101,8 @@ void TableReader::open(StatementContext& context, const IndexRange& range, ScanD
                        ReadMode mode) {
   close();
   context_ = &context;
-  context.used_trees.record_read(*table_, *index_);
+  context.used_trees.record_read(*table_, *index_,
+                                 range.prefix.empty() && !range.lower && !range.upper);
   mode_ = mode < ReadMode::kSnapshot ? mode : std::max(mode, context.minimum_read_mode);
   // Locking a row means reading its own leaf, even if the index has every needed column.
   is_index_only_ = covering_index_ && mode_ == ReadMode::kSnapshot;

@@ -1,4 +1,4 @@
-// Runs statements on a writer that has not yet applied the drop of a tree that they use.
+// Runs statements on a writer that has not yet applied the drop or change of what they use.
 
 #include "sql/catalog/system_trees.h"
 #include "tests/sql/session/session_fixture.h"
@@ -78,6 +78,31 @@ TEST_F(DroppedTreeTest, InsertThatFollowsOneIntoATruncatedTableSurvives) {
   run_during_lag("TRUNCATE parcel", "INSERT INTO parcel VALUES (1)",
                  "INSERT INTO parcel VALUES (2)");
   EXPECT_THAT(peer_.select_rows("SELECT id FROM parcel ORDER BY id"), has_responses("1", "2"));
+}
+
+TEST_F(DroppedTreeTest, OldDefaultStaysOutOfARangeThatTheMigrationHasRead) {
+  run_during_lag(
+      "BEGIN ISOLATION LEVEL SERIALIZABLE; ALTER TABLE archive ALTER code SET DEFAULT 7;"
+      "UPDATE archive SET code = 7 WHERE code IS NULL; COMMIT",
+      "SELECT", "INSERT INTO archive VALUES (1)");
+  EXPECT_THAT(peer_.select_rows("TABLE archive"), has_responses("1|7"));
+}
+
+TEST_F(DroppedTreeTest, SerializableWriteFollowsAReplacedView) {
+  session_.run_statements("CREATE VIEW rate AS SELECT 1 AS code; CREATE VIEW offer AS TABLE rate");
+  peer_.run_statements("SET default_transaction_isolation = serializable");
+  run_during_lag("CREATE OR REPLACE VIEW rate AS SELECT 7 AS code; UPDATE archive SET code = 7",
+                 "SELECT", "INSERT INTO archive SELECT 1, code FROM offer");
+  EXPECT_THAT(peer_.select_rows("TABLE archive"), has_responses("1|7"));
+}
+
+TEST_F(DroppedTreeTest, OpenSerializableBlockLosesOnlyToAChangeOfItsView) {
+  session_.run_statements("CREATE VIEW rate AS SELECT 1 AS code; CREATE VIEW offer AS TABLE rate");
+  for (const auto& [name, response] : {std::pair("offer", "COMMIT"), {"rate", "ERROR 40001"}}) {
+    peer_.run_statements("BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO archive TABLE rate");
+    session_.run_statements(fmt::format("CREATE OR REPLACE VIEW {} AS SELECT 7 AS code", name));
+    EXPECT_THAT(peer_.execute_query("COMMIT"), has_responses(response));
+  }
 }
 
 TEST_F(DroppedTreeTest, ParentDeleteFindsTheChildAfterDropIndex) {

@@ -1,6 +1,7 @@
 #include <array>
 
 #include "tests/sql/session/session_fixture.h"
+#include "tests/support/engine/test_volume.h"
 
 namespace quorate {
 namespace {
@@ -168,6 +169,38 @@ TEST_F(SchemaProposalTest, CascadeOfAnUnvalidatedKeyDoesNotVetoItsValidation) {
   run_before_commit([&] { peer_.run_statements("DELETE FROM depot WHERE id = 2"); }, kFinalCommit);
   EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
   expect_consistent_tables();
+}
+
+TEST_F(SchemaProposalTest, MigrationWhoseAbandonedProposalWasErasedGetsAConflict) {
+  session_.run_statements("BEGIN; CREATE UNIQUE INDEX ON parcel (code)");
+  run_before_commit(
+      [this] {
+        // The next step has to add this row to the proposed tree.
+        peer_.run_statements("INSERT INTO parcel VALUES (0, 1, 0)");
+        writer_.before_transaction = [this, is_first = true]() mutable {
+          if (!std::exchange(is_first, false)) return;
+          writer_.end_epoch();
+          peer_.run_statements("INSERT INTO depot VALUES (4)");
+          // Frees the pages of that tree.
+          writer_.get_volume().get_cluster().get_scheduler().run_for(std::chrono::seconds(3));
+        };
+      },
+      kPublicationCommit);
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001"));
+}
+
+TEST_F(SchemaProposalTest, ForeignKeyIsPropagatedDespiteACancellationAfterTheCommit) {
+  session_.run_statements("BEGIN; CREATE TABLE hub (depot_id int REFERENCES depot)");
+  run_before_commit([this] {
+    writer_.before_transaction = [this] {
+      session_.get_session().interrupt(Error({.code = ErrorCode::kQueryCanceled}));
+    };
+  });
+  session_.run_statements("COMMIT");
+  writer_.before_transaction = nullptr;
+  session_.run_statements("BEGIN; INSERT INTO hub VALUES (1)");
+  peer_.run_statements("INSERT INTO hub VALUES (1)");
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
 }
 
 TEST_F(SchemaProposalTest, ProposalOfADeadWriterIsInvisibleAndRemovedLater) {

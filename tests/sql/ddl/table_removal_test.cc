@@ -51,6 +51,11 @@ class TableRemovalTest : public SessionFixture {
 class TableExclusionTest : public TableRemovalTest,
                            public testing::WithParamInterface<std::size_t> {
  protected:
+  // The write can have to wait for the timeout of a freeze.
+  void run_write(std::string_view sql) {
+    loop_.run_on_fiber([&] { peer_.run_statements(sql); });
+  }
+
   std::unique_ptr<TestSession> migrator_ =
       TestSession::connect(database_, {.user_name = "quorate", .max_locked_leaf_count = GetParam()})
           .value();
@@ -60,8 +65,11 @@ INSTANTIATE_TEST_SUITE_P(LeafLimits, TableExclusionTest, testing::Values(1, 1000
 
 TEST_P(TableExclusionTest, OpenMigrationLosesToAnAcknowledgedWrite) {
   std::vector<std::string_view> migrations = {
+      "TRUNCATE inbox",
       "TRUNCATE inbox; INSERT INTO inbox VALUES (0)",
       "DROP TABLE inbox; CREATE TABLE inbox (id int, amount int)",
+      "UPDATE archive SET amount = (SELECT max(amount) FROM inbox); DROP TABLE inbox",
+      "CREATE TABLE spare AS SELECT (SELECT max(id) FROM inbox) FROM archive; DROP TABLE inbox",
       "ALTER TABLE inbox DROP amount, ADD amount bigint"};
   migrations.insert(migrations.end(), kCopyingMigrations.begin(), kCopyingMigrations.end());
   for (const std::string_view migration : migrations) {
@@ -73,7 +81,7 @@ TEST_P(TableExclusionTest, OpenMigrationLosesToAnAcknowledgedWrite) {
          })) {
       SCOPED_TRACE(fmt::format("{}: {}", isolation, migration));
       migrator_->run_statements(fmt::format("BEGIN ISOLATION LEVEL {}; {}", isolation, migration));
-      peer_.run_statements(write);
+      run_write(write);
       ASSERT_THAT(migrator_->execute_query("COMMIT"), has_responses("ERROR 40001"));
     }
     migrator_->run_statements(fmt::format("BEGIN; {}", migration));
@@ -81,11 +89,22 @@ TEST_P(TableExclusionTest, OpenMigrationLosesToAnAcknowledgedWrite) {
   }
 }
 
-TEST_P(TableExclusionTest, OpenBareTruncateLosesOnlyIfItCanLockTheTable) {
-  migrator_->run_statements("BEGIN; TRUNCATE inbox");
-  peer_.run_statements("INSERT INTO inbox VALUES (9999, 42)");
-  EXPECT_THAT(migrator_->execute_query("COMMIT"),
-              has_responses(GetParam() == 1 ? "COMMIT" : "ERROR 40001"));
+TEST_P(TableExclusionTest, ReadCommittedLosesToAWriteBetweenItsReadAndItsTruncate) {
+  migrator_->run_statements("BEGIN ISOLATION LEVEL READ COMMITTED; TABLE inbox");
+  run_write("INSERT INTO inbox VALUES (9999, 42)");
+  EXPECT_EQ(migrator_->execute_query("TABLE archive; TRUNCATE inbox; COMMIT").back(),
+            "ERROR 40001");
+  for (const std::string_view write : {"INSERT INTO depot VALUES (2)", "DELETE FROM depot"}) {
+    migrator_->run_statements("BEGIN ISOLATION LEVEL READ COMMITTED; TABLE inbox");
+    run_write(write);
+    EXPECT_EQ(migrator_->execute_query("TRUNCATE inbox; COMMIT").back(), "COMMIT");
+  }
+}
+
+TEST_P(TableExclusionTest, ReadCommittedLosesToAWriteAndARewriteBetweenItsReadAndItsDrop) {
+  migrator_->run_statements("BEGIN ISOLATION LEVEL READ COMMITTED; TABLE inbox");
+  run_write("INSERT INTO inbox VALUES (9999, 42); ALTER TABLE inbox ALTER amount TYPE bigint");
+  EXPECT_EQ(migrator_->execute_query("DROP TABLE inbox; COMMIT").back(), "ERROR 40001");
 }
 
 TEST_P(TableExclusionTest, OneShotMigrationKeepsAWriteBeforeAnyOfItsCommits) {
@@ -95,9 +114,8 @@ TEST_P(TableExclusionTest, OneShotMigrationKeepsAWriteBeforeAnyOfItsCommits) {
     for (int skipped_count = 0;; ++skipped_count) {
       SCOPED_TRACE(fmt::format("commit {} of {}", skipped_count, migration));
       create_tables();
-      run_before_commit(
-          [this] { peer_.run_statements("INSERT INTO inbox (id, amount) VALUES (9999, 42)"); },
-          skipped_count);
+      run_before_commit([this] { run_write("INSERT INTO inbox (id, amount) VALUES (9999, 42)"); },
+                        skipped_count);
       migrator_->run_statements(migration);
       if (std::exchange(writer_.before_commit, nullptr) && skipped_count > 0) break;
       ASSERT_THAT(select_total(), has_responses("43"));
@@ -111,7 +129,7 @@ TEST_P(TableExclusionTest, TemporaryIndexDoesNotHideAConcurrentChild) {
     migrator_->run_statements(
         "BEGIN; CREATE INDEX by_amount ON inbox (amount); DELETE FROM depot WHERE id = 42");
     migrator_->run_statements(removal);
-    peer_.run_statements("INSERT INTO inbox VALUES (9999, 42)");
+    run_write("INSERT INTO inbox VALUES (9999, 42)");
     ASSERT_THAT(migrator_->execute_query("COMMIT"), has_responses("ERROR 40001")) << removal;
     peer_.run_statements("DELETE FROM inbox WHERE id = 9999");
   }
@@ -138,8 +156,6 @@ TEST_F(TableRemovalTest, BareRemovalCommitsDespiteAWriteBeforeEachCommit) {
     session_.run_statements(first);
     writer_.before_commit = [this] {
       peer_.execute_query("INSERT INTO inbox SELECT max(id) + 1 FROM inbox");
-      // The commit notice releases its votes.
-      writer_.get_volume().get_cluster().get_scheduler().run_for(std::chrono::milliseconds(10));
     };
     EXPECT_THAT(session_.execute_query(last).back(), testing::Not(testing::StartsWith("ERROR")))
         << first << "; " << last << ": " << session_.last_error.message;

@@ -64,6 +64,16 @@ TEST_F(RestoreScriptTest, CreatesAGeneratedColumnWithTheLaterColumnsThatItReads)
   restore_schema();
 }
 
+// pg_dump cannot separate a generation expression from its table.
+TEST_F(RestoreScriptTest, GenerationExpressionOfANewTableCanNameThatTable) {
+  session_.run_statements(
+      "CREATE TABLE sources (name regclass, is_self bool GENERATED ALWAYS AS (name = "
+      "'sources'::regclass) STORED)");
+  restore_schema();
+  EXPECT_THAT(target_.select_rows("INSERT INTO sources VALUES ('sources') RETURNING is_self"),
+              has_responses("t"));
+}
+
 TEST_F(RestoreScriptTest, AcceptsARowThatAddedColumnsHaveWidened) {
   session_.run_statements(
       "CREATE TABLE shipments (id int PRIMARY KEY); INSERT INTO shipments VALUES (1)");

@@ -57,6 +57,60 @@ TEST_F(SequenceCacheTest, OnlySetvalAndRestartDiscardRangesOfOtherWriters) {
   EXPECT_THAT(generate_values(session_, 1), has_responses("50"));
 }
 
+TEST_F(SequenceCacheTest, BlockAllocationBySetvalFollowsTheRangesOfOtherSessions) {
+  // The session keeps the values from 5 to 7.
+  generate_values(session_, 4);
+  EXPECT_THAT(generate_values(peer_, 3), has_responses("8", "9", "10"));
+  EXPECT_THAT(session_.select_rows("SELECT setval('ids', nextval('ids') + 3)"),
+              has_responses("14"));
+}
+
+TEST_F(SequenceCacheTest, BlockAllocationFromAnOutdatedValueFailsOnceInATransactionBlock) {
+  generate_values(session_, 4);
+  generate_values(peer_, 3);
+  for (const std::string_view response : {"ERROR 40001", "14"}) {
+    session_.run_statements("BEGIN; SELECT nextval('ids')");
+    EXPECT_EQ(session_.execute_query("SELECT setval('ids', currval('ids') + 3)").front(), response);
+    session_.run_statements("ROLLBACK");
+  }
+}
+
+TEST_F(SequenceCacheTest, OneShotBlockAllocationFromAnOutdatedValueIsReexecuted) {
+  generate_values(session_, 4);
+  generate_values(peer_, 3);
+  session_.run_statements(
+      "CREATE TABLE blocks AS SELECT nextval('ids'); SELECT setval('ids', currval('ids') + 3)");
+  EXPECT_THAT(generate_values(peer_, 1), has_responses("15"));
+}
+
+TEST_F(SequenceCacheTest, LastValueIsTheNewestButDoesNotFallInAReadOnlyTransaction) {
+  for (const auto& [mode, lowest_value] : {std::pair("WRITE", "5"), {"ONLY", "10"}}) {
+    session_.run_statements("SELECT setval('ids', 10)");
+    session_.run_statements(fmt::format("BEGIN READ {}; SELECT 1", mode));
+    peer_.run_statements("SELECT setval('ids', 1000)");
+    EXPECT_THAT(session_.select_rows("SELECT last_value FROM ids"), has_responses("1000"));
+    for (const char* change : {"SELECT setval('ids', 5)", "ALTER SEQUENCE ids RESTART WITH 5"}) {
+      peer_.run_statements(change);
+      EXPECT_THAT(session_.select_rows("SELECT last_value FROM ids"), has_responses(lowest_value));
+    }
+    session_.run_statements("COMMIT");
+  }
+}
+
+TEST_F(SequenceCacheTest, TransactionSeesItsOwnSetvalWithoutAConflict) {
+  session_.run_statements("CREATE TABLE tickets (number int)");
+  for (const char* isolation : {"READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"}) {
+    session_.run_statements("SELECT setval('ids', 1)");
+    session_.run_statements(
+        fmt::format("BEGIN ISOLATION LEVEL {}; INSERT INTO tickets VALUES (1);"
+                    "SELECT setval('ids', greatest(last_value, 1000)) FROM ids",
+                    isolation));
+    EXPECT_THAT(
+        session_.execute_query("SELECT setval('ids', greatest(last_value, 5)) FROM ids; COMMIT"),
+        has_responses("1000", "SELECT 1", "COMMIT"));
+  }
+}
+
 TEST_F(SequenceCacheTest, ReexecutionRepeatsValuesAndCurrval) {
   session_.run_statements("CREATE TABLE pairs (previous bigint, next bigint)");
   generate_values(session_, 2);

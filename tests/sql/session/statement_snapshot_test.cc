@@ -145,6 +145,27 @@ TEST_F(StatementSnapshotTest, SetvalOfABlockStoresNoStaleRead) {
       has_responses("BEGIN", "2", "SELECT 1"));
 }
 
+class StaleSetvalTest : public StatementSnapshotTest,
+                        public testing::WithParamInterface<const char*> {};
+
+INSTANTIATE_TEST_SUITE_P(
+    Statements, StaleSetvalTest,
+    testing::Values(
+        R"(BEGIN; SELECT set_config('application_name', max(id)::text, true) FROM parcels;
+           SELECT setval('parcels_id_seq', current_setting('application_name')::int))",
+        R"(SELECT set_config('application_name', max(id)::text, true) FROM parcels;
+           SELECT setval('parcels_id_seq', current_setting('application_name')::int))",
+        "BEGIN; CREATE TABLE result AS SELECT setval('parcels_id_seq', max(id)) FROM parcels",
+        "CREATE TABLE result AS SELECT setval('parcels_id_seq', max(id)) FROM parcels"),
+    [](const auto& instance) { return fmt::format("statement_{}", instance.index); });
+
+TEST_P(StaleSetvalTest, StoresNoStaleMaximum) {
+  insert_remote_parcel();
+  const std::string response = session_.execute_query(GetParam()).back();
+  EXPECT_THAT(peer_.select_rows("SELECT last_value, is_called FROM parcels_id_seq"),
+              has_responses(response == "ERROR 40001" ? "1|f" : "2|t"));
+}
+
 TEST_F(StatementSnapshotTest, ReplacedReadCommittedSnapshotIsRenewedWithItsCatalog) {
   TestSession administrator(database_);
   session_.run_statements("SET default_transaction_isolation = 'read committed'");

@@ -1,0 +1,28 @@
+# `setval(s, nextval(s) + n)` made a sequence repeat values
+
+## Found by
+
+An independent model tester, report `promise-record`.
+
+## Symptom
+
+The counter moved behind values that another connection had used.
+
+## Cause
+
+`nextval` answered from an old range.
+
+## Fix
+
+In a plan with `setval`, `nextval` discards a range that is not the newest. A `setval` in a later statement of the
+transaction gets `40001` instead, or is re-executed. Across transactions, it cannot be told from a deliberate reset.
+
+`setval` now also confirms the reads of earlier statements and of `CREATE TABLE AS`, which could be stale.
+
+## Cost
+
+One round trip for such a `nextval`.
+
+## Test
+
+`SequenceCacheTest.*BlockAllocation*` and `StaleSetvalTest`.

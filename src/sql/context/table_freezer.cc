@@ -1,0 +1,182 @@
+#include "sql/context/table_freezer.h"
+
+#include <algorithm>
+
+#include "sql/catalog/catalog_store.h"
+#include "sql/context/session_context.h"
+#include "sql/ddl/schema_proposal.h"
+#include "sql/ddl/table_additions.h"
+
+namespace quorate {
+namespace {
+
+using std::chrono_literals::operator""ms;
+
+// Enough for a COMMIT that follows its TRUNCATE at once.
+constexpr Duration kTruncationTimeout = 100ms;
+constexpr Duration kRetryWindow = 1000ms;
+// A timeout is twice the duration of the last execution, plus the slack.
+constexpr Duration kTimeoutSlack = 500ms;
+// No snapshot lasts longer.
+constexpr Duration kMaxExecutionDuration = std::chrono::minutes(30);
+// A client can be waiting for a write that its own freeze delays. So the timeouts of its retries
+// grow only up to this, or to twice the first one.
+constexpr Duration kMaxRepeatedTimeout = std::chrono::seconds(10);
+constexpr Duration kMinPollInterval = 2ms;
+constexpr Duration kMaxPollInterval = 50ms;
+
+}  // namespace
+
+TableFreezer::~TableFreezer() {
+  if (proposal_ids_.empty()) return;
+  context_.shared.background_fibers.spawn(
+      [&manager = context_.shared.transaction_manager, ids = std::move(proposal_ids_)] {
+        erase_proposals(manager, ids);
+      });
+}
+
+Result<void> TableFreezer::freeze_for_retry() {
+  if (!retry_ || context_.transaction_state.has_only_queries || context_.settings.is_read_only()) {
+    return {};
+  }
+  Retry retry = *std::exchange(retry_, {});
+  if (context_.shared.loop.get_time() >= retry.deadline) {
+    max_timeout_.reset();
+    return {};
+  }
+  TRY(freeze_tables(retry.table_ids, retry.timeout, /*follows_snapshot=*/false));
+  context_.freezes.required_table_ids = std::move(retry.table_ids);
+  return {};
+}
+
+void TableFreezer::withdraw_retry_freeze() {
+  if (proposal_ids_.empty()) return;
+  context_.freezes = {};
+  max_timeout_.reset();
+  withdraw_freezes(context_.shared.transaction_manager, proposal_ids_);
+}
+
+Result<void> TableFreezer::freeze_for_reexecution() {
+  TableFreezes& freezes = context_.freezes;
+  if (freezes.required_table_ids.empty() || !context_.is_one_shot()) return {};
+  if (std::exchange(freezes.has_missing_freeze, false))
+    TRY(freeze_tables(freezes.required_table_ids, choose_timeout(), /*follows_snapshot=*/false));
+  execution_end_timestamp_ = context_.read_clock();
+  return {};
+}
+
+// READ COMMITTED confirms the reads of each statement, so a copy of a busy table can lose before
+// the statement that discards the original.
+void TableFreezer::record_statement_failure() {
+  const TransactionState& state = context_.transaction_state;
+  if (!state.has_lost || context_.transaction == nullptr ||
+      context_.get_catalog() == state.execution.snapshot_catalog ||
+      context_.settings.get_isolation() != IsolationLevel::kReadCommitted) {
+    return;
+  }
+  for (const TableSchema* table : state.execution.snapshot_catalog->list_objects<TableSchema>()) {
+    if (context_.used_trees.has_scanned(*table) && is_too_large_to_lock(*table).value_or(false)) {
+      context_.freezes.required_table_ids.insert(table->id);
+    }
+  }
+}
+
+void TableFreezer::end_transaction() {
+  if (proposal_ids_.empty() && context_.freezes.required_table_ids.empty()) [[likely]] {
+    return;
+  }
+  std::set<ObjectId> table_ids = std::exchange(context_.freezes, {}).required_table_ids;
+  if (!proposal_ids_.empty()) {
+    erase_proposals(context_.shared.transaction_manager, std::exchange(proposal_ids_, {}));
+  }
+  if (context_.transaction_state.has_lost && !table_ids.empty()) {
+    retry_ = {std::move(table_ids), choose_timeout(),
+              context_.shared.loop.get_time() + kRetryWindow};
+  } else {
+    max_timeout_.reset();
+  }
+}
+
+Result<void> TableFreezer::freeze_for_truncation(std::span<const TableSchema* const> tables) {
+  if (context_.is_one_shot()) return {};
+  const Catalog& snapshot_catalog = *context_.transaction_state.execution.snapshot_catalog;
+  const UsedTrees& uses = context_.used_trees;
+  std::set<ObjectId> table_ids;
+  for (const TableSchema* table : tables) {
+    if (find_committed_table(snapshot_catalog, *table) != nullptr &&
+        !context_.freezes.published.contains(table->id) && !uses.has_read(*table) &&
+        !uses.has_written(*table) && TRY(is_too_large_to_lock(*table))) {
+      table_ids.insert(table->id);
+    }
+  }
+  if (table_ids.empty()) return {};
+  return freeze_tables(table_ids, kTruncationTimeout, /*follows_snapshot=*/true);
+}
+
+Result<bool> TableFreezer::wait_for_freeze(const SchemaProposal& proposal, Duration timeout) {
+  if (std::ranges::count(proposal_ids_, proposal.id) > 0) return false;
+  const EventLoop& loop = context_.shared.loop;
+  if (!proposal.wait_deadline) proposal.wait_deadline = loop.get_time() + timeout;
+  const MonotonicTime deadline = *proposal.wait_deadline;
+  for (Duration interval = kMinPollInterval; loop.get_time() < deadline;
+       interval = std::min(2 * interval, kMaxPollInterval)) {
+    if (!TRY(is_undecided(proposal))) {
+      proposal.wait_deadline = loop.get_time();
+      break;
+    }
+    sleep_fiber(std::clamp<Duration>(deadline - loop.get_time(), {}, interval));
+    TRY(context_.transaction->check_for_interrupt());
+  }
+  return !proposal.has_ended;
+}
+
+Result<void> TableFreezer::freeze_tables(const std::set<ObjectId>& table_ids, Duration timeout,
+                                         bool follows_snapshot) {
+  const std::string id = proposal_ids_.emplace_back(
+      generate_proposal_id(context_, context_.shared.transaction_manager));
+  Result<void> result =
+      context_.independent_runner->run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
+        const auto catalog = TRY(context_.shared.catalogs.get_catalog(transaction));
+        return publish_freeze(transaction, *catalog, id, table_ids, timeout);
+      });
+  if (!result) {
+    // The client's transaction has written nothing.
+    ErrorCode& code = result.error()->code;
+    if (code == ErrorCode::kOutcomeUnknown) code = ErrorCode::kUnavailable;
+    return result;
+  }
+  for (const ObjectId table_id : table_ids) {
+    context_.freezes.published[table_id] = {id, follows_snapshot};
+  }
+  return {};
+}
+
+Duration TableFreezer::choose_timeout() {
+  const std::chrono::microseconds duration(
+      context_.read_clock() -
+      std::max(context_.evaluation.transaction_timestamp, execution_end_timestamp_));
+  const Duration timeout =
+      2 * std::clamp<Duration>(duration, {}, kMaxExecutionDuration) + kTimeoutSlack;
+  if (!max_timeout_) max_timeout_ = std::max(2 * timeout, kMaxRepeatedTimeout);
+  return std::min(timeout, *max_timeout_);
+}
+
+Result<bool> TableFreezer::is_too_large_to_lock(const TableSchema& table) const {
+  return TRY(context_.transaction->estimate_leaf_count(table.get_clustered_index().tree, {})) >
+         static_cast<double>(context_.max_locked_leaf_count);
+}
+
+// Reads the newest state. A proposal whose writer has lost its epoch counts as decided.
+Result<bool> TableFreezer::is_undecided(const SchemaProposal& proposal) const {
+  const std::unique_ptr<Transaction> newest = TRY(context_.independent_runner->begin({}));
+  const auto catalog = TRY(context_.shared.catalogs.get_catalog(*newest));
+  if (newest->get_schema_version() > context_.transaction->get_schema_version() &&
+      std::ranges::count(catalog->get_proposals(), proposal.id, &SchemaProposal::id) == 0) {
+    proposal.has_ended = true;
+    return false;
+  }
+  return !is_abandoned(context_.shared.transaction_manager, proposal) &&
+         TRY(read_proposal_outcome(*newest, proposal.id)) == ProposalOutcome::kUndecided;
+}
+
+}  // namespace quorate

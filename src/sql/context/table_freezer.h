@@ -1,0 +1,76 @@
+#pragma once
+
+// A freeze is a schema proposal that every write to a table vetoes (sql/ddl/schema_proposal.h). One
+// that the commit publishes requires a comparison of all rows, and always loses on a busy table. So
+// a session publishes it earlier where it can:
+//
+//   - before an interactive TRUNCATE returns, because earlier writes are discarded in any case;
+//   - before the snapshot of a loser's retry or re-execution.
+//
+// These freezes have a timeout, for which a write waits before its veto. The wait affects only
+// liveness: the commit still conflicts with every veto.
+
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "runtime/event_loop.h"
+#include "sql/catalog/catalog.h"
+
+namespace quorate {
+
+class SessionContext;
+
+// Publishes and erases the early freezes of one session, and waits for those of others.
+class TableFreezer {
+ public:
+  explicit TableFreezer(SessionContext& context) : context_(context) {}
+  TableFreezer(const TableFreezer&) = delete;
+  TableFreezer& operator=(const TableFreezer&) = delete;
+  // Erases the freezes without suspending.
+  ~TableFreezer();
+
+  // Call before each snapshot of an interactive transaction.
+  Result<void> freeze_for_retry();
+  // Ends the freeze of a transaction that has turned out not to be a retry.
+  void withdraw_retry_freeze();
+  // Call after cover_concurrent_writes.
+  Result<void> freeze_for_reexecution();
+  // Call when a statement has failed, before its transaction is discarded.
+  void record_statement_failure();
+  // Call once the transaction has committed or was discarded. Further calls do nothing.
+  void end_transaction();
+
+  // See StatementContext for both.
+  Result<void> freeze_for_truncation(std::span<const TableSchema* const> tables);
+  Result<bool> wait_for_freeze(const SchemaProposal& proposal, Duration timeout);
+
+ private:
+  struct Retry {
+    std::set<ObjectId> table_ids;
+    Duration timeout;
+    // A transaction that begins later is not the retry.
+    MonotonicTime deadline;
+  };
+
+  Result<void> freeze_tables(const std::set<ObjectId>& table_ids, Duration timeout,
+                             bool follows_snapshot);
+  // Returns the timeout for the successor of the current execution.
+  Duration choose_timeout();
+  Result<bool> is_too_large_to_lock(const TableSchema& table) const;
+  Result<bool> is_undecided(const SchemaProposal& proposal) const;
+
+  SessionContext& context_;
+  // Of the current transaction, including those whose publication failed.
+  std::vector<std::string> proposal_ids_;
+  std::optional<Retry> retry_;
+  // Set by the first of a series of losses.
+  std::optional<Duration> max_timeout_;
+  // When the previous execution ended, as SessionContext::read_clock returns it.
+  std::int64_t execution_end_timestamp_ = 0;
+};
+
+}  // namespace quorate
