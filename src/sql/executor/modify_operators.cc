@@ -3,6 +3,7 @@
 #include "sql/evaluator/evaluator.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/write_queue.h"
+#include "sql/table/referenced_keys.h"
 #include "types/default_format_scope.h"
 
 namespace quorate::executor {
@@ -76,7 +77,8 @@ class UpsertOperator final : public Operator {
         table_(*modify.table),
         clause_(clause),
         queue_(get_frame(), modify),
-        decoder_(table_, ColumnMask(table_.columns.size(), true)) {}
+        decoder_(table_, ColumnMask(table_.columns.size(), true)),
+        locks_keys_(has_referenceable_column(table_, modify.updated_columns)) {}
 
   Result<bool> advance() override {
     while (TRY(get_input().advance())) {
@@ -112,10 +114,11 @@ class UpsertOperator final : public Operator {
     Frame& frame = get_frame();
     TRY(decoder_.decode_row(*frame.context, old_row,
                             get_row_slots(frame, table_, clause_.old_first_slot)));
+    if (locks_keys_) TRY(lock_referenced_keys(*frame.context, table_, old_row.key));
     if (!TRY(evaluate_conjuncts(frame, clause_.conjuncts))) {
       // As in PostgreSQL, the row is locked all the same.
-      TRY(frame.context->transaction->get(table_.get_clustered_index().tree,
-                                          std::string(old_row.key), ReadMode::kExclusive));
+      TRY(frame.context->transaction->get(table_.get_clustered_index().tree, old_row.key,
+                                          ReadMode::kExclusive));
       return false;
     }
     const Row row = TRY(compute_row(frame, table_, updated_row));
@@ -129,6 +132,8 @@ class UpsertOperator final : public Operator {
   const plan::OnConflict& clause_;
   WriteQueue queue_;
   RowDecoder decoder_;
+  // PostgreSQL chooses the lock by the columns of SET, whether or not their values change.
+  bool locks_keys_;
 };
 
 }  // namespace

@@ -5,6 +5,13 @@
 #include "txn/key_markers.h"
 
 namespace quorate {
+namespace {
+
+bool is_referenceable(const IndexSchema& index) {
+  return index.is_unique() && !index.has_expressions();
+}
+
+}  // namespace
 
 Result<void> invalidate_key_checks(StatementContext& context, const IndexSchema& index,
                                    std::string_view key) {
@@ -34,14 +41,22 @@ Result<void> lock_referenced_keys(StatementContext& context, const TableSchema& 
   return {};
 }
 
+bool has_referenceable_column(const TableSchema& table, const std::vector<bool>& columns) {
+  return std::ranges::any_of(table.indexes, [&](const IndexSchema& index) {
+    return is_referenceable(index) &&
+           std::ranges::any_of(index.columns, [&](const IndexColumn& column) {
+             return column.column_index < columns.size() && columns[column.column_index];
+           });
+  });
+}
+
 bool locks_other_keys(const TableSchema& table, const IndexSchema& index,
                       std::span<const ForeignKeyReference> references,
                       std::span<const Value> old_row, std::span<const Value> new_row) {
   const auto uses_index = [&](const ForeignKeyReference& reference) {
     return reference.foreign_key->parent_index_id == index.id;
   };
-  if (!index.is_unique() || index.has_expressions() ||
-      std::ranges::all_of(references, uses_index)) {
+  if (!is_referenceable(index) || std::ranges::all_of(references, uses_index)) {
     return false;
   }
   std::string old_key;

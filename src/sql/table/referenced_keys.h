@@ -15,6 +15,10 @@ Result<void> invalidate_key_checks(StatementContext& context, const IndexSchema&
 Result<void> lock_referenced_keys(StatementContext& context, const TableSchema& table,
                                   std::string_view row_key);
 
+// Returns whether a foreign key could reference one of columns.
+[[nodiscard]] bool has_referenceable_column(const TableSchema& table,
+                                            const std::vector<bool>& columns);
+
 // Returns whether an update from old_row to new_row locks, as FOR UPDATE does, the referenced keys
 // of other indexes than index. It does if it changes a key that a foreign key could reference.
 [[nodiscard]] bool locks_other_keys(const TableSchema& table, const IndexSchema& index,

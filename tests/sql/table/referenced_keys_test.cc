@@ -50,6 +50,16 @@ TEST_P(ReferencedKeysTest, OpenChildLosesToAChangeOfAnotherUniqueColumn) {
               has_responses("ERROR 40001"));
 }
 
+TEST_P(ReferencedKeysTest, OpenChildLosesToAnUpsertThatNamesAUniqueColumn) {
+  constexpr std::string_view kUpsert =
+      "INSERT INTO account VALUES (1) ON CONFLICT (id) DO UPDATE SET {}";
+  for (const std::string_view clause : {"id = excluded.id", "code = 9 WHERE false"}) {
+    EXPECT_THAT(commit_child_after(fmt::format(kUpsert, clause)), has_responses("ERROR 40001"))
+        << clause;
+  }
+  EXPECT_THAT(commit_child_after(fmt::format(kUpsert, "balance = 1")), has_responses("COMMIT"));
+}
+
 TEST_P(ReferencedKeysTest, OpenChildCommitsWherePostgresWouldBlockNobody) {
   for (const std::string_view sql :
        {"SELECT FROM account WHERE id = 1 FOR NO KEY UPDATE", "UPDATE account SET balance = 5",
