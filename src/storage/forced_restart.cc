@@ -102,14 +102,16 @@ Result<void> check_histories(const Membership& membership, const PresentLogs& lo
   return {};
 }
 
-Result<void> check_quorums(const PresentLogs& logs) {
+Result<void> check_quorums(const PresentLogs& logs, const LogPositions& held) {
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     // Two sides of a partition cannot both have a quorum.
     if (logs.at(slot).replica_count < kQuorum) {
       return make_quorum_refusal(logs.at(slot).replica_count,
                                  fmt::format("replicas of log {}", slot));
     }
-    if (!logs.at(slot).has_contents) {
+    // Damage to a WAL makes all its logs count as lost, also those that no writer has used.
+    const bool is_unused = held.at(slot).index == 0 && held != LogPositions();
+    if (!logs.at(slot).has_contents && !is_unused) {
       return make_restart_refusal(fmt::format("every remaining replica of log {} is empty", slot));
     }
   }
@@ -204,7 +206,7 @@ Result<ForcedRestartPlan> plan_forced_restart(const Membership& membership,
   std::ranges::transform(logs, restart.last_positions.begin(), [](const PresentLog& log) {
     return log.longest.last_closed_header.position;
   });
-  TRY(check_quorums(logs));
+  TRY(check_quorums(logs, held));
   TRY(check_histories(membership, logs, disks));
   TRY(check_segments(Placement(membership), logs, disks));
   TRY(check_dependencies(membership, logs, disks, restart));

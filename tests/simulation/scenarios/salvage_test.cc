@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/simulation/cluster/forced_restart.h"
+#include "tests/simulation/faults/wal_layout.h"
 #include "tests/simulation/scenarios/log_scenario.h"
 
 namespace quorate::simulation {
@@ -22,6 +23,32 @@ class SalvageScenario : public LogScenario {
     return force_restart(get_cluster(), get_cluster().get_storage_nodes());
   }
 };
+
+using DamagedSalvageTest = SalvageScenario;
+
+TEST_F(DamagedSalvageTest, UnusedLogsOfADamagedWalAreNoObstacle) {
+  commit(kWriterA, plan_increment({kX}));
+  run_for(100ms);
+  commit(kWriterA, plan_increment({kY}));
+  run_for(100ms);
+  crash(get_cluster().get_all_nodes(), CrashKind::kPowerLoss);
+  std::string& file = get_cluster().get_device(kSurvivor).image.files.begin()->second;
+  file.at(measure_wal_frames(file) - kDiskBlockBytes + kWalFrameHeaderBytes) ^= 1;
+
+  ASSERT_EQ(salvage_volume({kSurvivor}), "");
+  restart({kWriterA});
+  wait_until_ready({kWriterA});
+  EXPECT_EQ(read_number(kWriterA, kX), 1);
+}
+
+TEST_F(DamagedSalvageTest, UsedLogWithoutAnyEntryIsRefused) {
+  commit(kWriterA, plan_increment({kX}));
+  run_for(5s);
+  crash(get_cluster().get_all_nodes(), CrashKind::kPowerLoss);
+  // Only the empty frame and the membership remain.
+  get_cluster().get_device(kSurvivor).image.files.begin()->second.resize(2 * kDiskBlockBytes);
+  EXPECT_THAT(salvage_volume({kSurvivor}), testing::HasSubstr("replica of log 0 is empty"));
+}
 
 // The parameter is a seed.
 class RandomSalvageTest : public SalvageScenario, public testing::WithParamInterface<int> {
