@@ -18,7 +18,9 @@ class UsedTrees {
     if (std::find(reads_.rbegin(), reads_.rend(), read) == reads_.rend()) reads_.push_back(read);
   }
   void record_write(const TableSchema& table) {
-    if (!has_written(table)) written_trees_.push_back(table.get_clustered_index().tree);
+    const TreeId tree = table.get_clustered_index().tree;
+    auto* const written = std::ranges::find(written_trees_, tree, &WrittenTree::tree);
+    ++(written == written_trees_.end() ? written_trees_.emplace_back(tree) : *written).write_count;
   }
   // Call when READ COMMITTED has moved to catalog, in which tables can have other trees.
   void update_trees(const Catalog& catalog) {
@@ -33,7 +35,12 @@ class UsedTrees {
   void record_alteration(ObjectId table_id) { altered_table_ids_.insert(table_id); }
 
   [[nodiscard]] bool has_written(const TableSchema& table) const {
-    return std::ranges::count(written_trees_, table.get_clustered_index().tree) > 0;
+    return get_write_count(table) > 0;
+  }
+  [[nodiscard]] std::uint64_t get_write_count(const TableSchema& table) const {
+    const auto* const written =
+        std::ranges::find(written_trees_, table.get_clustered_index().tree, &WrittenTree::tree);
+    return written == written_trees_.end() ? 0 : written->write_count;
   }
   [[nodiscard]] bool has_reads() const { return !reads_.empty(); }
   [[nodiscard]] bool has_read(const TableSchema& table) const {
@@ -69,6 +76,11 @@ class UsedTrees {
   }
 
  private:
+  struct WrittenTree {
+    TreeId tree{};
+    std::uint64_t write_count = 0;
+  };
+
   struct Read {
     ObjectId table_id;
     TreeId table_tree;
@@ -79,7 +91,7 @@ class UsedTrees {
   };
 
   absl::InlinedVector<Read, 16> reads_;
-  absl::InlinedVector<TreeId, 8> written_trees_;
+  absl::InlinedVector<WrittenTree, 8> written_trees_;
   std::set<ObjectId> altered_table_ids_;
   std::set<ObjectId> replaced_table_ids_;
 };

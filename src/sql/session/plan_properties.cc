@@ -19,15 +19,14 @@ bool is_volatile_system_call(const plan::Expression& expression) {
   return call != nullptr && call->function->is_volatile;
 }
 
-bool has_table_scan(const Plan& plan, absl::FunctionRef<bool(const plan::TableScan&)> predicate) {
-  bool has_scan = false;
+std::vector<const plan::TableScan*> list_table_scans(const Plan& plan) {
+  std::vector<const plan::TableScan*> scans;
   visit_queries(plan, [&](const plan::Query& query) {
     plan::visit_nodes(query.root, [&](const plan::Node& node) {
-      const auto* scan = node.get_if<plan::TableScan>();
-      has_scan = has_scan || (scan != nullptr && predicate(*scan));
+      if (const auto* scan = node.get_if<plan::TableScan>()) scans.push_back(scan);
     });
   });
-  return has_scan;
+  return scans;
 }
 
 }  // namespace
@@ -45,12 +44,15 @@ bool calls_volatile_system_function(const Plan& plan) {
   return has_call;
 }
 
-bool scans_table(const Plan& plan, absl::FunctionRef<bool(const TableSchema&)> predicate) {
-  return has_table_scan(plan, [&](const plan::TableScan& scan) { return predicate(*scan.table); });
+std::vector<const TableSchema*> list_scanned_tables(const Plan& plan) {
+  std::vector<const TableSchema*> tables;
+  std::ranges::transform(list_table_scans(plan), std::back_inserter(tables),
+                         &plan::TableScan::table);
+  return tables;
 }
 
 bool skips_locked_rows(const Plan& plan) {
-  return has_table_scan(plan, [](const plan::TableScan& scan) { return scan.skips_locked_rows; });
+  return std::ranges::any_of(list_table_scans(plan), &plan::TableScan::skips_locked_rows);
 }
 
 }  // namespace quorate

@@ -31,6 +31,8 @@ struct CommandTag {
 struct DeferredStart {
   // See Transaction::get_write_count.
   std::optional<std::size_t> write_count;
+  // See StatementExecutor::count_input_changes.
+  std::uint64_t input_change_count = 0;
   // PortalSet::buffer_running_portals has been called since.
   bool needs_buffering = false;
 };

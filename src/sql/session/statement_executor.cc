@@ -96,18 +96,22 @@ Result<bool> StatementExecutor::try_defer_portal(Portal& portal) {
     return false;
   }
   const std::optional<std::size_t> write_count = context_.transaction->get_write_count();
-  if ((!write_count && transactions_.is_interactive() && has_changed_input(plan)) ||
-      (transactions_.renews_snapshot() && scans_table(plan, [](const auto&) { return true; }))) {
+  const std::uint64_t input_change_count = count_input_changes(plan);
+  if ((!write_count && transactions_.is_interactive() && input_change_count > 0) ||
+      (transactions_.renews_snapshot() && !list_scanned_tables(plan).empty())) {
     return false;
   }
-  portal.deferred_start = {.write_count = write_count};
+  portal.deferred_start = {.write_count = write_count, .input_change_count = input_change_count};
   return true;
 }
 
-bool StatementExecutor::has_changed_input(const Plan& plan) const {
-  return scans_table(plan, [&uses = context_.used_trees](const TableSchema& table) {
-    return uses.has_written(table) || uses.get_altered_table_ids().contains(table.id);
-  });
+std::uint64_t StatementExecutor::count_input_changes(const Plan& plan) const {
+  const UsedTrees& uses = context_.used_trees;
+  std::uint64_t change_count = 0;
+  for (const TableSchema* table : list_scanned_tables(plan)) {
+    change_count += uses.get_write_count(*table) + uses.get_altered_table_ids().count(table->id);
+  }
+  return change_count;
 }
 
 Result<CommandTag> StatementExecutor::start_deferred_query(Portal& portal, DeferredStart start) {
@@ -115,7 +119,7 @@ Result<CommandTag> StatementExecutor::start_deferred_query(Portal& portal, Defer
   if (!start.needs_buffering) return start_query(portal.statement, portal.parameters, portal);
   Transaction& transaction = *context_.transaction;
   const absl::Cleanup show_all_writes = [&] { transaction.limit_visible_writes(std::nullopt); };
-  if (has_changed_input(*portal.plan->plan)) {
+  if (count_input_changes(*portal.plan->plan) != start.input_change_count) {
     if (!transaction.get_write_count()) {
       return make_error(ErrorCode::kFeatureNotSupported,
                         "the first fetch of a query with side effects after a change of its tables "

@@ -51,8 +51,9 @@ class StatementExecutor {
   Result<CommandTag> start_query(const std::shared_ptr<PreparedStatement>& statement,
                                  std::span<const Value> parameters, Portal& portal);
   Result<CommandTag> start_deferred_query(Portal& portal, DeferredStart start);
-  // Returns whether the transaction has written or altered a table that plan scans.
-  [[nodiscard]] bool has_changed_input(const Plan& plan) const;
+  // Returns a number that grows when the transaction writes or first alters a table that plan
+  // scans.
+  [[nodiscard]] std::uint64_t count_input_changes(const Plan& plan) const;
   Result<CommandTag> execute_copy(const ast::CopyStatement& statement, const Portal& portal);
   Result<std::uint64_t> execute_copy_in(const ast::CopyStatement& statement, const Portal& portal);
   Result<void> prepare_write(std::string_view command, StatementKind kind = StatementKind::kWrite);

@@ -85,6 +85,13 @@ TEST_P(UnfetchedPortalTest, WithSideEffectsReadsTheStateAtItsBind) {
   EXPECT_THAT(session_.select_rows("TABLE parcels"), has_responses("7", "8"));
 }
 
+TEST_P(UnfetchedPortalTest, SurvivesASchemaChangeIfOnlyEarlierStatementsWroteItsTable) {
+  session_.run_statements("UPDATE parcels SET id = 2");
+  bind_portal("SELECT id, nextval('numbers') FROM parcels");
+  session_.run_statements("CREATE TABLE notes (id int)");
+  EXPECT_THAT(session_.execute_batch({ExecuteRequest{"p"}}), has_responses("2|1", "SELECT 1"));
+}
+
 TEST_P(UnfetchedPortalTest, RefusesAFetchThatWouldSeeLaterWrites) {
   bind_portal("SELECT id, nextval('numbers') FROM parcels");
   session_.run_statements("CREATE TABLE notes (id int); UPDATE parcels SET id = 2");
