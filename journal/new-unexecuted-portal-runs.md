@@ -31,4 +31,5 @@ If a transaction moves to private pages and changes the query's table before the
 
 ## Test
 
-`UnfetchedPortalTest`, `tests/regressions/unexecuted_portal_runs_at_next_write.py`
+`UnfetchedPortalTest`, `tests/regressions/unexecuted_portal_runs_at_next_write.py`.
+`tests/known_issues/unfetched_cursor_runs_at_next_write.py` shows what remains.

@@ -1,5 +1,7 @@
 #include "sql/session/plan_properties.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 
 #include "sql/catalog/system_objects.h"
@@ -14,11 +16,6 @@ void visit_queries(const Plan& plan, absl::FunctionRef<void(const plan::Query&)>
   std::ranges::for_each(plan.common_tables, visit, &plan::CommonTable::query);
 }
 
-bool is_volatile_system_call(const plan::Expression& expression) {
-  const auto* call = expression.get_if<plan::SystemCall>();
-  return call != nullptr && call->function->is_volatile;
-}
-
 std::vector<const plan::TableScan*> list_table_scans(const Plan& plan) {
   std::vector<const plan::TableScan*> scans;
   visit_queries(plan, [&](const plan::Query& query) {
@@ -29,12 +26,15 @@ std::vector<const plan::TableScan*> list_table_scans(const Plan& plan) {
   return scans;
 }
 
-}  // namespace
-
-bool calls_volatile_system_function(const Plan& plan) {
+bool calls_system_function(const Plan& plan,
+                           absl::FunctionRef<bool(const SystemFunction&)> predicate) {
+  const auto is_matching_call = [&](const plan::Expression& expression) {
+    const auto* call = expression.get_if<plan::SystemCall>();
+    return call != nullptr && predicate(*call->function);
+  };
   bool has_call = false;
   const auto find_call = [&](const plan::Expression& expression) {
-    has_call = has_call || plan::contains_expression(expression, is_volatile_system_call);
+    has_call = has_call || plan::contains_expression(expression, is_matching_call);
   };
   visit_queries(plan, [&](const plan::Query& query) {
     std::ranges::for_each(query.outputs, find_call);
@@ -42,6 +42,19 @@ bool calls_volatile_system_function(const Plan& plan) {
                       [&](const plan::Node& node) { plan::visit_expressions(node, find_call); });
   });
   return has_call;
+}
+
+}  // namespace
+
+bool calls_volatile_system_function(const Plan& plan) {
+  return calls_system_function(plan,
+                               [](const SystemFunction& function) { return function.is_volatile; });
+}
+
+bool takes_transaction_advisory_lock(const Plan& plan) {
+  return calls_system_function(plan, [](const SystemFunction& function) {
+    return absl::StrContains(function.name, "advisory_xact_lock");
+  });
 }
 
 std::vector<const TableSchema*> list_scanned_tables(const Plan& plan) {

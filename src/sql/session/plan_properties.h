@@ -9,6 +9,8 @@ namespace quorate {
 // Such a function can have a side effect, as nextval, set_config and pg_advisory_lock do.
 [[nodiscard]] bool calls_volatile_system_function(const Plan& plan);
 
+[[nodiscard]] bool takes_transaction_advisory_lock(const Plan& plan);
+
 // Includes the tables of views. A table can appear several times.
 [[nodiscard]] std::vector<const TableSchema*> list_scanned_tables(const Plan& plan);
 

@@ -129,8 +129,17 @@ Result<CommandTag> StatementExecutor::start_deferred_query(Portal& portal, Defer
     context_.transaction_state.replay_log.stop_recording();
     transaction.limit_visible_writes(start.write_count);
   }
+  const bool takes_locks = takes_transaction_advisory_lock(*portal.plan->plan);
   const CommandTag tag = TRY(start_query(portal.statement, portal.parameters, portal));
   TRY(portal.rows.buffer_remaining_rows());
+  // The buffered rows survive a rollback to a later savepoint, so their locks have to.
+  if (const SessionLocks* locks = takes_locks ? context_.find_locks() : nullptr) {
+    for (Savepoint& savepoint : context_.transaction_state.execution.savepoints) {
+      if (savepoint.portal_creation_count > portal.creation_index) {
+        savepoint.lock_count = locks->get_transaction_lock_count();
+      }
+    }
+  }
   return tag;
 }
 

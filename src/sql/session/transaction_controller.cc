@@ -34,6 +34,11 @@ bool is_loss(const Result<void>& result) {
   return !result && result.error()->code == ErrorCode::kSerializationFailure;
 }
 
+Result<void> ignore_cancellation(Result<void> result) {
+  if (!result && result.error()->code == ErrorCode::kQueryCanceled) return {};
+  return result;
+}
+
 Failure make_no_block_error(std::string_view command) {
   return make_error(ErrorCode::kNoActiveSqlTransaction, "{} can only be used in transaction blocks",
                     command);
@@ -197,9 +202,13 @@ Result<void> TransactionController::handle_new_lock() {
   execution.has_new_lock = false;
   if (!has_snapshot()) return {};
   if (is_interactive() && !execution.has_read_tables && !execution.has_writing_statement) {
-    return replace_snapshot(/*is_strong=*/false);
+    // A client that got a cancellation would never unlock. Its next statement takes the snapshot.
+    Result<void> result = replace_snapshot(/*is_strong=*/false);
+    return has_snapshot() ? std::move(result) : ignore_cancellation(std::move(result));
   }
-  if (renews_snapshot() && !state_.is_single_query) return context_.runner->renew_turn();
+  if (renews_snapshot() && !state_.is_single_query) {
+    return ignore_cancellation(context_.runner->renew_turn());
+  }
   return renew_snapshot(StatementKind::kAdvisoryLock);
 }
 

@@ -26,7 +26,9 @@ class TransactionController {
   [[nodiscard]] bool is_interactive() const { return interactive_transaction_ != nullptr; }
   // Returns whether it is too late to choose the isolation level, or one-shot execution.
   [[nodiscard]] bool has_fixed_modes() const {
-    return has_snapshot() || !state_.execution.savepoints.empty();
+    return has_snapshot() || !state_.execution.savepoints.empty() ||
+           (state_.execution.snapshot_catalog &&
+            state_.execution.kind == ExecutionKind::kInteractive);
   }
 
   // Sets the statement timestamp, and for a new transaction the transaction timestamp.

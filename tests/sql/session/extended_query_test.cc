@@ -92,6 +92,14 @@ TEST_P(UnfetchedPortalTest, SurvivesASchemaChangeIfOnlyEarlierStatementsWroteIts
   EXPECT_THAT(session_.execute_batch({ExecuteRequest{"p"}}), has_responses("2|1", "SELECT 1"));
 }
 
+TEST_P(UnfetchedPortalTest, KeepsTheLocksOfItsRowsAfterARollbackOfItsFirstFetch) {
+  session_.run_statements("INSERT INTO parcels VALUES (2)");
+  bind_portal("SELECT id FROM parcels WHERE pg_try_advisory_xact_lock(id)");
+  session_.run_statements("SAVEPOINT first; FETCH p; ROLLBACK TO first");
+  EXPECT_THAT(session_.select_rows("FETCH p"), has_responses("2"));
+  EXPECT_THAT(peer_.select_rows("SELECT pg_try_advisory_xact_lock(2)"), has_responses("f"));
+}
+
 TEST_P(UnfetchedPortalTest, RefusesAFetchThatWouldSeeLaterWrites) {
   bind_portal("SELECT id, nextval('numbers') FROM parcels");
   session_.run_statements("CREATE TABLE notes (id int); UPDATE parcels SET id = 2");

@@ -42,5 +42,14 @@ TEST_F(FailedSnapshotTest, StatementTimeoutCoversTheWaitForASnapshot) {
   EXPECT_THAT(session_.execute_query("SELECT 1"), has_responses("ERROR 57014"));
 }
 
+TEST_F(FailedSnapshotTest, TimeoutAfterTheGrantOfALockDoesNotFailItsStatement) {
+  session_.run_statements(
+      "SET quorate.read_consistency = strong; SET statement_timeout = 100; BEGIN");
+  session_.on_command_complete = [&](const Transcript&) { loop_.advance(std::chrono::seconds(1)); };
+  EXPECT_EQ(session_.execute_query("SELECT pg_advisory_lock(1)").back(), "SELECT 1");
+  session_.on_command_complete = nullptr;
+  EXPECT_THAT(session_.select_rows("SELECT pg_advisory_unlock(1)"), has_responses("t"));
+}
+
 }  // namespace
 }  // namespace quorate
