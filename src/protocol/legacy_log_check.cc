@@ -18,7 +18,7 @@ bool lacks_id(const LogHistory& log) {
 
 std::size_t LegacyLogCheck::count_possible_holders(Slot slot, LogIndex index) const {
   return std::ranges::count_if(std::views::values(histories_), [&](const LogHistories& logs) {
-    return get_last_index(logs.at(slot)) >= index || std::ranges::none_of(logs, get_last_index);
+    return get_last_index(logs.at(slot)) >= index || logs.at(slot).is_lost;
   });
 }
 

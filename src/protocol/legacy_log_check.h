@@ -22,7 +22,7 @@ class LegacyLogCheck {
                                            const Placement& placement) const;
 
  private:
-  // Counts the nodes that have the entry at index, or have lost every log.
+  // Counts the nodes that have the entry at index, or have lost that log.
   [[nodiscard]] std::size_t count_possible_holders(Slot slot, LogIndex index) const;
 
   std::map<NodeId, LogHistories> histories_;

@@ -35,6 +35,8 @@ struct LogHistory {
   std::vector<EpochRange> epochs;
   // Later entries may still be replaced.
   LogIndex chosen_index = 0;
+  // The replica was wiped or damaged, and has not recovered since. It may have held more (E5).
+  bool is_lost = false;
 
   // Returns whether the two give an epoch different ids, or a chosen entry different epochs. That
   // is impossible within the fault limit.

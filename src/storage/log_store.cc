@@ -225,6 +225,7 @@ LogHistories LogStore::get_histories(std::size_t chosen_epoch_count) const {
   LogHistories histories(kSlotCount);
   for (const auto& [slot, log] : logs_) {
     histories.at(slot) = log->get_entries().get_history().get_suffix(chosen_epoch_count);
+    histories.at(slot).is_lost = log->is_empty();
   }
   return histories;
 }
