@@ -18,10 +18,13 @@ The hook then waited for the end of the turn, inside the execution, so each turn
 While its pages are unchanged, a one-shot schema change submits the same write set again, as an interactive
 transaction does. The pause is removed.
 
+The first version had already released the transaction, whose spilled pages could then be freed before the second
+attempt. A `--mixed` seed showed two commits on one page version. The transaction now lives until its last attempt.
+
 ## Cost
 
 None.
 
 ## Test
 
-`TableRemovalTest.BareRemovalCommitsDespiteAWriteBeforeEachCommit`.
+`TableRemovalTest.BareRemovalCommitsDespiteAWriteBeforeEachCommit` and `ResubmissionTest`.

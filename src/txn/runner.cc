@@ -177,8 +177,13 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
   TRY(exclude_validations(retry_state));
   PreparedAttempt prepared = TRY(transaction->prepare_attempt());
   const bool is_long = transaction->is_long();
-  // Its snapshot is not retained during the commit.
-  transaction.reset();
+  // A schema change writes pages that other commits validate, so it often loses a vote without
+  // a change of any page.
+  const bool may_resubmit = prepared.attempt->speculative_reads.empty() &&
+                            std::ranges::any_of(prepared.attempt->altered_trees,
+                                                [](TreeId tree) { return tree != kBarrierTree; });
+  // This releases its snapshot. It also lets its spilled pages be freed once this attempt has lost.
+  if (!may_resubmit) transaction.reset();
   writer_.get_monitor().allow_preemption();
   writer_.get_monitor().hold();
   if (retry_state.may_run_unlocked && !retry_state.has_restarted && !is_long) {
@@ -188,14 +193,7 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
     }
   }
   prepared.rebaser.reset();
-  // A schema change writes pages that other commits validate, so it often loses a vote without
-  // a change of any page.
-  const WriteSet& write_set = *prepared.attempt;
-  if (std::ranges::any_of(write_set.altered_trees,
-                          [](TreeId tree) { return tree != kBarrierTree; }) &&
-      write_set.speculative_reads.empty()) {
-    return commit_pages(std::move(prepared), retry_state, options.max_retries);
-  }
+  if (may_resubmit) return commit_pages(std::move(prepared), retry_state, options.max_retries);
   return try_commit(std::move(prepared), retry_state);
 }
 
