@@ -17,7 +17,7 @@ Both histories had the same epochs, and only positions were compared.
 The epoch ids of ADMIN-5. `sync_logs` requests carry those of the last received entries, and an active replica
 that finds a conflict halts the cluster (E2).
 
-Evidence that is over 256 epochs old is still missed, and so is a conflict between two epochs of earlier
+Evidence that is over 16,384 epochs old is still missed, and so is a conflict between two epochs of earlier
 releases.
 
 ## Cost
