@@ -15,8 +15,11 @@ Only the implicit casts of string literals and of the altered column were kept.
 
 ## Fix
 
-The type change also writes out the numeric casts of the other operands, from a trace of the binding. An
+The type change also writes out the casts of the other operands, from a trace of the binding. An
 operand that has two types, as that of `BETWEEN` can, gets none.
+
+The tester of report `planner-fixes` found that the first version missed dates, padded strings and array
+elements, which share a text position with their array. Nodes are now numbered instead.
 
 ## Cost
 

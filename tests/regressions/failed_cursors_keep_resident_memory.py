@@ -3,10 +3,8 @@
 With --control, the cursors are declared inside a transaction without WITH HOLD, and stream.
 """
 import argparse
-import contextlib
 import re
 
-import psycopg
 from harness import BugFound, run_reproduction, start_cluster
 from support.memory import get_memory_mib
 
@@ -27,13 +25,12 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         connections = [cluster.open_connection() for _ in range(CONNECTION_COUNT)]
         initial_mib = get_memory_mib(process_id, "VmRSS")
         for connection in connections:
-            with contextlib.suppress(psycopg.errors.OutOfMemory):
-                connection.execute(
-                    f"BEGIN; DECLARE export CURSOR FOR {QUERY}"
-                    if options.control
-                    else f"DECLARE export CURSOR WITH HOLD FOR {QUERY}"
-                )
-                connection.execute("FETCH 100 FROM export")
+            connection.execute(
+                f"BEGIN; DECLARE export CURSOR FOR {QUERY}"
+                if options.control
+                else f"DECLARE export CURSOR WITH HOLD FOR {QUERY}"
+            )
+            connection.execute("FETCH 100 FROM export")
         growth_mib = get_memory_mib(process_id, "VmRSS") - initial_mib
         if growth_mib > MAX_GROWTH_MIB:
             raise BugFound(f"expected at most {MAX_GROWTH_MIB} MiB of growth, actual {growth_mib}")

@@ -133,28 +133,29 @@ void collect_used_types(const plan::Expression& expression, plan::Slot slot,
   }
 }
 
-// Returns, by position, the type to which each operand of one numeric type is converted to match
-// an operand of another.
-std::map<int, TypeId> list_numeric_conversions(const BindingTrace& trace) {
+// Returns, by position, the type to which each number, time or string is implicitly converted.
+std::map<int, TypeId> list_conversions(const BindingTrace& trace) {
+  using enum TypeCategory;
   std::map<int, TypeId> types;
   for (const auto& [position, casts] : trace.implicit_casts) {
     const auto [source, target] = *casts.begin();
-    if (position != 0 && casts.size() == 1 && !have_common_operators(source, target) &&
-        get_type_info(source).category == TypeCategory::kNumeric) {
+    const TypeCategory category = get_type_info(source).category;
+    if (position != 0 && casts.size() == 1 && !have_same_key_encoding(source, target) &&
+        (category == kNumeric || category == kDatetime || category == kString)) {
       types[position] = target;
     }
   }
   return types;
 }
 
-// Casts the innermost operand at each position in types, unless it already has a cast.
-void add_operand_casts(const Catalog& catalog, std::map<int, TypeId>& types,
+// Casts each operand whose position is in types, unless it already has a cast.
+void add_operand_casts(const Catalog& catalog, const std::map<int, TypeId>& types,
                        ast::Expression& expression) {
   for (ast::Expression& operand : expression.operands) {
     add_operand_casts(catalog, types, operand);
-    const auto type = types.extract(operand.position);
-    if (type && !std::holds_alternative<ast::Cast>(expression.node)) {
-      wrap_in_cast(catalog, type.mapped(), operand);
+    const auto type = types.find(operand.position);
+    if (type != types.end() && !std::holds_alternative<ast::Cast>(expression.node)) {
+      wrap_in_cast(catalog, type->second, operand);
     }
   }
 }
@@ -337,13 +338,16 @@ Result<std::string> freeze_column_casts(StatementContext& context, const TableSc
   const TypeId old_type = table.columns[column_index].type.id;
   if (new_type == old_type) return std::string(sql);
   ast::Expression root = TRY(parse_expression(sql));
+  // In the text, a subscript has the same position as its array.
+  int node_count = 0;
+  visit_expressions(root, [&](ast::Expression& node) { node.position = ++node_count; });
   const StoredSqlScope scope(context);
   BindingTrace trace;
   std::map<int, TypeId> types;
   collect_used_types(TRY(bind_row_expression(root, context, &table, {}, kCheckClause, &trace)),
                      column_index, types);
   if (types.empty()) return std::string(sql);
-  std::map<int, TypeId> other_types = list_numeric_conversions(trace);
+  std::map<int, TypeId> other_types = list_conversions(trace);
   std::erase_if(other_types, [&](const auto& entry) { return types.contains(entry.first); });
   std::erase_if(types, [&](const auto& entry) {
     return entry.second == new_type || have_common_operators(old_type, entry.second);

@@ -31,3 +31,15 @@ CREATE TABLE payment_terms (term interval day DEFAULT '30',
   grace interval minute to second DEFAULT '-1:30');
 ALTER TABLE payment_terms ALTER term TYPE interval, ALTER grace TYPE interval;
 INSERT INTO payment_terms DEFAULT VALUES RETURNING *;
+
+-- An array element, a date and a padded string keep their implicit casts too.
+CREATE TABLE tariffs (cents numeric, rates int[], CHECK (cents / rates[1] <= 10),
+  ends_at timestamp, starts_on date, CHECK (ends_at - starts_on > '1 hour'),
+  code text, padded_code char(4), CHECK (code = padded_code));
+ALTER TABLE tariffs ALTER cents TYPE int;
+ALTER TABLE tariffs ALTER ends_at TYPE date;
+ALTER TABLE tariffs ALTER code TYPE varchar;
+
+-- errors
+INSERT INTO tariffs (cents, rates) VALUES (1099, '{100}');
+INSERT INTO tariffs (code, padded_code) VALUES ('a ', 'a');
