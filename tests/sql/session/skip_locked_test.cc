@@ -186,6 +186,7 @@ TEST_P(LaterSkipLockedTest, FindsANewRowAndCommits) {
 }
 
 TEST_P(LaterSkipLockedTest, IgnoresUpdatesOfRowsThatDoNotMatch) {
+  session_.run_statements("UPDATE jobs SET note = 'running' WHERE id = 1");
   strong_reader_.run_statements(GetParam());
   for (const Transcript& expected : {Transcript{"2"}, Transcript{"3"}, Transcript{}}) {
     peer_.run_statements("UPDATE jobs SET note = note || '+' WHERE id = 1");
