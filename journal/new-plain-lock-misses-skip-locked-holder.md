@@ -36,7 +36,7 @@ plain `FOR UPDATE`, and the holder fails if a later statement has missed its wri
 ## Cost
 
 About 5 bytes of redo per locked row. A writer decodes each log entry once more. A
-transaction that writes over 24 KiB of redo on one leaf, or 8 KiB beyond 256 pages, or locks rows beyond 4,096
+transaction that changes a row and writes over 24 KiB of redo on its leaf, or 8 KiB beyond 256 pages, or locks rows beyond 4,096
 pages, fails the holders of that leaf's other rows.
 
 ## Test

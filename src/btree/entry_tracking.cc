@@ -64,17 +64,20 @@ class RedoScan {
     new_page_ = operation.right_sibling;
   }
 
+  // A split moves an entry only to the right. So the links from the leftmost page lead through each
+  // page that has held it, also if an image has replaced the redo of those splits.
   void apply_operation(const FormatPage& operation) {
-    if (outcome_ != Outcome::kPresent) return;
-    outcome_ = operation.level == kFreedLevel ? Outcome::kMerged : Outcome::kUsed;
-    if (operation.level != 1) return;
-    // A root that has been split gets its two children next.
-    for (int child_index = 0; child_index < 2; ++child_index) {
+    if (operation.level == kFreedLevel) {
+      outcome_ = outcome_ == Outcome::kPresent ? Outcome::kMerged : Outcome::kUsed;
+    } else if (operation.level > 0) {
       const PageOperation next = read_operation();
       const auto* const child = std::get_if<InsertEntry>(&next);
-      if (child != nullptr && child->key <= key_ && Decoder(child->value).read(new_page_)) {
-        outcome_ = Outcome::kSplitOff;
-      }
+      const bool has_child = child != nullptr && Decoder(child->value).read(new_page_);
+      outcome_ = has_child ? Outcome::kSplitOff : Outcome::kUsed;
+    } else {
+      new_page_ = operation.right_sibling;
+      const bool is_beyond = new_page_ != PageId::kNone && key_ >= operation.high_key;
+      outcome_ = is_beyond ? Outcome::kSplitOff : Outcome::kAbsent;
     }
   }
 

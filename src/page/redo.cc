@@ -105,6 +105,18 @@ void compress_redo(std::string& redo) {
   if (!block.empty()) redo = encode(PageOperation(CompressedRedo{size, block}));
 }
 
+bool uses_entries(std::string_view redo) {
+  PageOperation operation;
+  for (Decoder decoder(redo); !decoder.is_at_end();) {
+    CHECK(decoder.read(operation));
+    if (std::holds_alternative<PatchValue>(operation) ||
+        std::holds_alternative<EraseEntry>(operation)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void mark_all_entries_used(std::string& redo) {
   constexpr std::string_view kEmptyBlock("\0", 1);
   if (!redo.empty()) redo.insert(0, encode(PageOperation(CompressedRedo{0, kEmptyBlock})));

@@ -65,6 +65,9 @@ std::string encode_page_image(const Page& page);
 // Replaces redo by an equivalent CompressedRedo, unless that would save little.
 void compress_redo(std::string& redo);
 
+// Returns whether valid, uncompressed redo changes, erases or locks an entry.
+[[nodiscard]] bool uses_entries(std::string_view redo);
+
 // Marks redo that does not name each entry that its transaction wrote or locked. The mark is an
 // empty CompressedRedo, and empty redo needs none. See btree/entry_tracking.h.
 void mark_all_entries_used(std::string& redo);

@@ -3,8 +3,8 @@
 namespace quorate {
 namespace {
 
-// An image fails the holders of all named locks on its rows, so a small transaction keeps more redo
-// per page than an image would take.
+// An image can fail the holders of all named locks on its rows, so a small transaction keeps more
+// redo per page than an image would take.
 constexpr std::size_t kSmallPageCount = 256;
 constexpr std::size_t kMaxSmallTransactionRedoBytes = 3 * kPageBytes;
 
@@ -56,6 +56,7 @@ PageEditor WriteBuffer::edit_page(PageId page) {
   if (buffered.access.redo.size() >
       (pages_.size() <= kSmallPageCount ? kMaxSmallTransactionRedoBytes : kPageBytes)) {
     buffered.needs_image = true;
+    buffered.locks_all_entries |= uses_entries(buffered.access.redo);
     buffered.access.redo.clear();
   }
   return {make_exclusive(buffered.access.image), buffered.access.redo};
@@ -151,8 +152,11 @@ Result<void> WriteBuffer::run_before_empty_savepoints(absl::FunctionRef<Result<v
 }
 
 PageAccess WriteBuffer::finish_page(BufferedPage& page) {
-  if (page.needs_image) page.access.redo = encode_page_image(*page.access.image);
-  if (page.needs_image || page.locks_all_entries) mark_all_entries_used(page.access.redo);
+  if (page.needs_image) {
+    page.locks_all_entries |= uses_entries(page.access.redo);
+    page.access.redo = encode_page_image(*page.access.image);
+  }
+  if (page.locks_all_entries) mark_all_entries_used(page.access.redo);
   return std::move(page.access);
 }
 

@@ -92,6 +92,23 @@ TEST_P(RowLockHolderTest, FollowsItsRowThroughSplits) {
   }
 }
 
+TEST_P(RowLockHolderTest, FollowsItsRowThroughABulkInsertInRandomOrder) {
+  for (const bool is_locked : {false, true}) {
+    strong_reader_.run_statements("TRUNCATE jobs; INSERT INTO jobs VALUES (2)");
+    lock_job();
+    const auto make_insert = [](int first_id) {
+      return fmt::format(
+          "INSERT INTO jobs (id, note) SELECT n, repeat('x', 1000) FROM "
+          "generate_series({}, 1000, 4) n ORDER BY md5(n::text);",
+          first_id);
+    };
+    peer_.run_statements(fmt::format("{} SELECT FROM jobs WHERE id = 2 AND {} FOR UPDATE; {}",
+                                     make_insert(-1999), is_locked, make_insert(-2997)));
+    EXPECT_THAT(strong_reader_.execute_query("COMMIT"),
+                has_responses(is_locked ? "ERROR 40001" : "COMMIT"));
+  }
+}
+
 TEST_P(RowLockHolderTest, PageImageDoesNotHideALock) {
   std::string updates;
   for (int count = 0; count < 40; ++count) {
