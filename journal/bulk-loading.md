@@ -33,6 +33,10 @@ Turns would serialize loaders that share no leaf. So a connection takes them onl
 tries without one after 32 to 512 batches. Starting at 4 wasted two placements in five during the first
 seconds, because each such try also aborts the holder of the turn.
 
+About one seed in ten exceeds the test's limits, although every batch commits. After such a try, the loser claims
+a leaf, or queues again with its old priority. Either fails the next holder once, which then does the same. Sending
+that loser to the end of the queue, without the leaf, made over 90 of 100 seeds exceed them.
+
 ## What did not
 
 | Guess | Result |

@@ -44,6 +44,16 @@ Result<bool> has_key_marker_changed(TreeReader& view, TreeReader& later_view,
   return find_value(*before, marker.key) != find_value(*after, marker.key);
 }
 
+TreeKey locate_shared_lock_marker(TreeId tree) {
+  return {get_marker_tree(tree, 0), encode(tree) + encode(kMarkersPerTree)};
+}
+
+Result<void> set_shared_lock_marker(Transaction& transaction, TreeReader& view,
+                                    const TreeKey& marker) {
+  if (TRY(find_position(view, marker.tree, marker.key)).has_key(marker.key)) return {};
+  return transaction.write_derived(marker.tree, marker.key, "");
+}
+
 Result<void> erase_key_markers(Transaction& transaction, TreeId tree) {
   for (std::uint64_t index = 0; index < kTreesPerGroup; ++index) {
     const TreeId marker_tree = get_marker_tree(tree, index);

@@ -22,6 +22,12 @@ Result<void> change_key_marker(Transaction& transaction, TreeId tree, std::strin
 Result<bool> has_key_marker_changed(TreeReader& view, TreeReader& later_view,
                                     const TreeKey& marker);
 
+// FOR SHARE writes nothing else. This marker is set by the first one on a row of tree, and stays.
+[[nodiscard]] TreeKey locate_shared_lock_marker(TreeId tree);
+// Sets that marker through transaction, unless view has it.
+Result<void> set_shared_lock_marker(Transaction& transaction, TreeReader& view,
+                                    const TreeKey& marker);
+
 // Erases the markers of a tree that has been dropped.
 Result<void> erase_key_markers(Transaction& transaction, TreeId tree);
 

@@ -30,16 +30,18 @@ Result<std::optional<std::string>> KeyRead::find_changed_key(ReadView& view, Rea
   return std::nullopt;
 }
 
-Result<bool> KeyRead::has_missed_entry(ReadView& view, ReadView& later_view,
-                                       Transaction& transaction,
-                                       absl::FunctionRef<bool(std::string_view)> is_exempt) const {
+Result<std::optional<std::string>> KeyRead::find_missed_key(ReadView& view, ReadView& later_view,
+                                                            Transaction& transaction,
+                                                            const TreeKeySet& exempt_keys) const {
   KeyRead remainder{.tree = tree, .kind = kind, .range = range};
   while (const auto key = TRY(remainder.find_changed_key(view, later_view, transaction))) {
-    if (!is_exempt(*key) && TRY(find_position(later_view, tree, *key)).has_key(*key)) return true;
+    if (!exempt_keys.contains({tree, *key}) &&
+        TRY(find_position(later_view, tree, *key)).has_key(*key))
+      return key;
     if (kind != Kind::kRange) break;
     remainder.range.begin = get_next_key(*key);
   }
-  return false;
+  return std::nullopt;
 }
 
 Result<void> KeyRead::repeat_in(Transaction& target) const {
@@ -51,6 +53,14 @@ Result<void> KeyRead::repeat_in(Transaction& target) const {
   while (TRY(cursor->advance())) {
   }
   return {};
+}
+
+TreeKeySet list_untracked_keys(std::span<const KeyRead> reads) {
+  TreeKeySet keys;
+  for (const KeyRead& read : reads) {
+    if (read.is_untracked_key()) keys.emplace(read.tree, read.range.begin);
+  }
+  return keys;
 }
 
 }  // namespace quorate

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <optional>
@@ -9,6 +10,8 @@
 #include "txn/transaction.h"
 
 namespace quorate {
+
+using TreeKeySet = absl::flat_hash_set<std::pair<TreeId, std::string_view>>;
 
 // What one operation of a transaction depends on, in terms that hold on any version of the tree.
 struct KeyRead {
@@ -30,6 +33,9 @@ struct KeyRead {
   LeafConflict on_leaf_conflict = LeafConflict::kIgnore;
   // The transaction writes the key, which votes on its leaf.
   bool is_written = false;
+  // For a kSkipping read after the first writing statement under READ COMMITTED, the number of its
+  // statement. Otherwise zero.
+  std::uint32_t statement_number = 0;
   KeyRange range;
   // The leaves that were searched. While they are unchanged, no entries have to be compared.
   absl::InlinedVector<PageRead, 1> leaves;
@@ -45,13 +51,21 @@ struct KeyRead {
   Result<std::optional<std::string>> find_changed_key(ReadView& view, ReadView& later_view,
                                                       Transaction& transaction) const;
 
-  // Returns whether later_view has an entry for such a key, other than those for which is_exempt
-  // holds.
-  Result<bool> has_missed_entry(ReadView& view, ReadView& later_view, Transaction& transaction,
-                                absl::FunctionRef<bool(std::string_view)> is_exempt) const;
+  // Returns such a key that later_view has an entry for, other than exempt_keys.
+  Result<std::optional<std::string>> find_missed_key(ReadView& view, ReadView& later_view,
+                                                     Transaction& transaction,
+                                                     const TreeKeySet& exempt_keys) const;
 
   // Makes target validate or lock the leaves that hold the keys now.
   Result<void> repeat_in(Transaction& target) const;
+  Result<void> validate_in(Transaction& target) const {
+    return KeyRead{.tree = tree, .kind = kind, .mode = ReadMode::kValidated, .range = range}
+        .repeat_in(target);
+  }
 };
+
+// Returns the keys of the rows that reads tried to lock, among others. The result points into
+// reads.
+TreeKeySet list_untracked_keys(std::span<const KeyRead> reads);
 
 }  // namespace quorate

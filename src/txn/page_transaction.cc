@@ -214,7 +214,8 @@ Result<bool> PageTransaction::erase(TreeId tree, std::string_view key) {
 Result<void> PageTransaction::write_derived(TreeId tree, std::string_view key,
                                             std::optional<std::string_view> value) {
   if (value) TRY(check_entry_size(key, *value));
-  if (value && is_marker_tree(tree)) {
+  // The marker of shared locks, which is empty, must be on its page.
+  if (value && !value->empty() && is_marker_tree(tree)) {
     markers_.add_marker({tree, std::string(key)}, *value, buffer_.get_generation());
     return check_for_interrupt();
   }
@@ -224,6 +225,10 @@ Result<void> PageTransaction::write_derived(TreeId tree, std::string_view key,
   if (value) return put(tree, key, *value);
   TRY(erase(tree, key));
   return {};
+}
+
+Result<void> PageTransaction::record_shared_lock(TreeId tree) {
+  return set_shared_lock_marker(*this, view_, locate_shared_lock_marker(tree));
 }
 
 Result<void> PageTransaction::apply_deferred_writes() {

@@ -83,6 +83,7 @@ class PageTransaction final : public Transaction, private PageSource {
   Result<void> write_derived(TreeId tree, std::string_view key,
                              std::optional<std::string_view> value) override;
   Result<std::shared_ptr<const RowWatch>> watch_row(TreeId tree, std::string_view key) override;
+  Result<void> record_shared_lock(TreeId tree) override;
   void enforce_leaf_conflicts() override { rebaser_.reset(); }
   Result<TreeId> create_tree() override;
   Result<void> verify_tree(TreeId tree) override;

@@ -9,6 +9,7 @@
 #include "txn/conflict_error.h"
 #include "txn/internal_trees.h"
 #include "txn/key_markers.h"
+#include "txn/protected_searches.h"
 
 namespace quorate {
 namespace {
@@ -120,6 +121,30 @@ Result<void> RowPlacer::check_reads(PageTransaction& target, bool requires_same_
     const bool may_locate_entry = omits_leaf_check && read.kind != KeyRead::Kind::kRange;
     if (may_locate_entry || compares_all_reads || read.mode > ReadMode::kSnapshot)
       TRY(check_keys(read, target));
+  }
+  return check_searches(target,
+                        requires_same_reads && !transaction_.get_options().is_read_committed);
+}
+
+Result<void> RowPlacer::check_searches(PageTransaction& target, bool checks_all) {
+  const std::span<const KeyRead> reads = transaction_.get_reads();
+  std::vector<const KeyRead*> searches = TRY(list_protected_searches(
+      transaction_, target, repeats_reads_ ? ReadMode::kValidated : ReadMode::kUntracked));
+  for (const KeyRead& read : checks_all ? reads : reads.first(0)) {
+    if (read.mode == ReadMode::kSkipping) searches.push_back(&read);
+  }
+  if (searches.empty()) return {};
+  const TreeKeySet untracked_keys = list_untracked_keys(reads);
+  for (const KeyRead* const search : searches) {
+    TRY(check_schema(search->tree));
+    ReadView& new_view = target.get_view();
+    if (!search->has_same_leaves(new_view)) {
+      if (const auto key = TRY(search->find_missed_key(view_, new_view, target, untracked_keys))) {
+        return record_conflict(search->tree,
+                               TRY(find_position(new_view, search->tree, *key)).page.id);
+      }
+    }
+    if (repeats_reads_) TRY(search->validate_in(target));
   }
   return {};
 }

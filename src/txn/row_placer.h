@@ -54,6 +54,7 @@ class RowPlacer {
   [[nodiscard]] bool has_unchecked_leaf(ReadView& new_view) const;
   void record_reads(Rebaser& rebaser) const;
   Result<void> check_reads(PageTransaction& target, bool requires_same_reads);
+  Result<void> check_searches(PageTransaction& target, bool checks_all);
   Result<void> check_schema(TreeId tree);
   Result<void> check_leaves(const KeyRead& read, ReadView& new_view);
   Result<void> check_watch(const KeyRead& read, PageTransaction& target);

@@ -1,12 +1,11 @@
 #include "txn/row_transaction.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include "base/probe.h"
 #include "btree/search.h"
 #include "btree/update.h"
 #include "txn/conflict_error.h"
 #include "txn/internal_trees.h"
+#include "txn/key_markers.h"
 #include "txn/row_placer.h"
 
 namespace quorate {
@@ -118,7 +117,7 @@ Result<bool> RowTransaction::advance_snapshot(bool may_move) {
   has_advanced_snapshot_ = true;
   last_confirmation_time_ = pages_->get_start_time();
   follows_lock_ = false;
-  return true;
+  return !is_later_search(ReadMode::kSkipping);
 }
 
 Result<void> RowTransaction::confirm_statement() {
@@ -211,10 +210,7 @@ Result<void> RowTransaction::compare_reads(std::uint64_t first_number, const Syn
   later_view.move_to(point);
   const SchemaTracker& schema = services_.writer.get_pipeline().get_schema();
   const std::span<const KeyRead> reads = reads_.get_reads_from(first_number);
-  absl::flat_hash_set<std::pair<TreeId, std::string_view>> untracked_keys;
-  for (const KeyRead& read : reads) {
-    if (read.is_untracked_key()) untracked_keys.emplace(read.tree, read.range.begin);
-  }
+  const TreeKeySet untracked_keys = list_untracked_keys(reads);
   for (const KeyRead& read : reads) {
     if (read.mode < min_mode || read.mode > max_mode || read.is_untracked_key()) continue;
     // The committed pages of a tree that this transaction has created are its own spills.
@@ -224,11 +220,8 @@ Result<void> RowTransaction::compare_reads(std::uint64_t first_number, const Syn
     is_stale_ |= point->schema_version != get_schema_version() &&
                  schema.has_changed_since(read.tree, get_schema_version());
     if (is_stale_ || read.has_same_leaves(later_view)) continue;
-    const auto is_untracked = [&](std::string_view key) {
-      return untracked_keys.contains({read.tree, key});
-    };
     is_stale_ = read.mode == ReadMode::kSkipping
-                    ? TRY(read.has_missed_entry(view, later_view, *this, is_untracked))
+                    ? TRY(read.find_missed_key(view, later_view, *this, untracked_keys)).has_value()
                     : TRY(read.find_changed_key(view, later_view, *this)).has_value();
   }
   return {};
@@ -256,10 +249,15 @@ void RowTransaction::request_statement_point(ReadMode mode) {
 }
 
 // Another transaction's lock on a row shows only in the version of its leaf.
-KeyRead RowTransaction::make_read(TreeId tree, KeyRead::Kind kind, ReadMode mode) {
+KeyRead RowTransaction::make_read(TreeId tree, KeyRead::Kind kind, ReadMode mode) const {
   const bool is_lock = mode == ReadMode::kExclusive ||
                        (mode == ReadMode::kValidated && kind == KeyRead::Kind::kValue);
-  return {.tree = tree, .kind = kind, .mode = mode, .on_leaf_conflict = is_lock ? kFail : kIgnore};
+  return {
+      .tree = tree,
+      .kind = kind,
+      .mode = mode,
+      .on_leaf_conflict = is_lock ? kFail : kIgnore,
+      .statement_number = static_cast<std::uint32_t>(is_later_search(mode) ? statement_count_ : 0)};
 }
 
 Result<std::optional<std::string_view>> RowTransaction::read_key(KeyRead read,
@@ -380,6 +378,12 @@ Result<void> RowTransaction::write_derived(TreeId tree, std::string_view key,
   return {};
 }
 
+Result<void> RowTransaction::record_shared_lock(TreeId tree) {
+  const TreeKey marker = locate_shared_lock_marker(tree);
+  if (is_buffering_ && writes_.find_write(marker.tree, marker.key) != nullptr) return {};
+  return set_shared_lock_marker(*this, pages_->get_view(), marker);
+}
+
 Result<TreeId> RowTransaction::create_tree() {
   TRY(stop_buffering());
   return pages_->create_tree();
@@ -445,6 +449,7 @@ Result<void> RowTransaction::move_to_pages() {
   if (has_advanced_snapshot_) mark_validated_reads();
   for (const KeyRead& read : get_reads()) {
     if (read.mode > ReadMode::kSnapshot && !read.is_written) TRY(read.repeat_in(*pages_));
+    if (read.statement_number != 0) TRY(read.validate_in(*pages_));
   }
   Savepoint applied;
   const auto apply_until = [&](const Savepoint& end) -> Result<void> {

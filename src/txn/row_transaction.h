@@ -52,6 +52,7 @@ class RowTransaction final : public Transaction {
     isolated_keys_.try_emplace({tree, std::string(key)},
                                IsolatedKey{isolated_keys_.size(), reads_.get_next_number(), watch});
   }
+  Result<void> record_shared_lock(TreeId tree) override;
   void enforce_leaf_conflicts() override { options_.is_replayed = false; }
   Result<bool> may_have_written(TreeId tree, std::string_view key) override;
   [[nodiscard]] std::optional<std::size_t> get_write_count() const override {
@@ -122,10 +123,15 @@ class RowTransaction final : public Transaction {
   void request_statement_point(ReadMode mode);
   // While the transaction buffers, RowPlacer locks and validates.
   [[nodiscard]] ReadMode get_page_mode(ReadMode mode) const {
-    return is_buffering_ ? std::min(mode, ReadMode::kSnapshot) : mode;
+    if (is_buffering_) return std::min(mode, ReadMode::kSnapshot);
+    return is_later_search(mode) ? ReadMode::kValidated : mode;
+  }
+  // Returns whether the read is a search that a row lock of an earlier statement may protect.
+  [[nodiscard]] bool is_later_search(ReadMode mode) const {
+    return mode == ReadMode::kSkipping && options_.is_read_committed && statement_count_ > 1;
   }
   // Returns the read for a lock or validation that is requested with mode.
-  [[nodiscard]] static KeyRead make_read(TreeId tree, KeyRead::Kind kind, ReadMode mode);
+  [[nodiscard]] KeyRead make_read(TreeId tree, KeyRead::Kind kind, ReadMode mode) const;
   // Returns the value of key, and logs read unless the value is a buffered one.
   Result<std::optional<std::string_view>> read_key(KeyRead read, std::string_view key);
   // Like read_key, and then writes value if key is present, or absent, as expected.

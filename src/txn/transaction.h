@@ -77,7 +77,7 @@ class Transaction {
   // Call after begin_statement for a statement with kSkipping reads. may_move says that no earlier
   // one will read again. If those reads must not miss later commits, moves to a current snapshot,
   // unless the schema or something that the transaction depends on differs there. Returns false if
-  // it has kept a snapshot that may lack such a commit.
+  // a row that the search misses may still fail the commit.
   virtual Result<bool> advance_snapshot(bool /*may_move*/) { return true; }
 
   // Fails with kSerializationFailure if the current statement has missed a commit that it must see
@@ -128,6 +128,8 @@ class Transaction {
   virtual Result<void> write_derived(TreeId tree, std::string_view key,
                                      std::optional<std::string_view> value) = 0;
 
+  // Call for FOR SHARE of a row of tree. See locate_shared_lock_marker.
+  virtual Result<void> record_shared_lock(TreeId tree) = 0;
   // Validates the leaf of key, and watches its row from that version on. Returns null if there is
   // no row or the transaction is interactive. The result is valid only if the transaction commits.
   virtual Result<std::shared_ptr<const RowWatch>> watch_row(TreeId /*tree*/,

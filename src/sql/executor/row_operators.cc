@@ -151,6 +151,10 @@ class LockOperator final : public Operator {
       const Value& key = get_frame().slots[locked.key_slot];
       TRY(get_frame().context->transaction->get(locked.table->get_clustered_index().tree,
                                                 key.get_string(), locked.lock.mode));
+      if (locked.lock.mode == ReadMode::kValidated) {
+        TRY(get_frame().context->transaction->record_shared_lock(
+            locked.table->get_clustered_index().tree));
+      }
       if (locked.lock.locks_keys)
         TRY(lock_referenced_keys(*get_frame().context, *locked.table, key.get_string()));
       if (std::vector<LockedRow>* rows = get_frame().context->locked_rows) {

@@ -288,6 +288,44 @@ TEST_F(SkipLockedTest, ReplayFindsANewRowThatFailedTheCommit) {
   }
 }
 
+TEST_F(SkipLockedTest, RepeatableReadKeepsTheSnapshotOfAnOutdatedSearch) {
+  session_.run_statements(
+      "BEGIN; SELECT FROM jobs WHERE id > 3 FOR UPDATE SKIP LOCKED;"
+      "SELECT pg_advisory_xact_lock(1)");
+  peer_.run_statements("INSERT INTO jobs VALUES (4); INSERT INTO depots VALUES (2)");
+  session_.run_statements(kClaimJob);
+  EXPECT_THAT(session_.select_rows("TABLE depots"), has_responses("1"));
+}
+
+TEST_F(SkipLockedTest, SearchUnderARowLockLosesOnlyIfTheInserterMayHaveNeededThatLock) {
+  struct Case {
+    std::string_view constraint, lock, rival_lock, expected;
+  };
+  for (const Case& test : std::initializer_list<Case>{
+           {"", "TABLE routes FOR UPDATE", "TABLE routes FOR SHARE", "ERROR 40001"},
+           {"", "TABLE routes FOR UPDATE NOWAIT", "BEGIN; TABLE routes FOR SHARE", "ERROR 40001"},
+           {"REFERENCES routes", "TABLE routes FOR UPDATE", "", "ERROR 40001"},
+           {"REFERENCES routes (code)", "TABLE routes FOR UPDATE SKIP LOCKED", "", "ERROR 40001"},
+           {"", "CREATE TABLE unbuffered (); TABLE routes FOR UPDATE", "TABLE routes FOR SHARE",
+            "ERROR 40001"},
+           {"", "SET LOCAL quorate.on_conflict = replay; TABLE routes FOR UPDATE",
+            "TABLE routes FOR UPDATE", "ERROR 40001"},
+           {"REFERENCES routes", "UPDATE routes SET total = 1", "", "COMMIT"},
+           {"", "TABLE routes FOR UPDATE", "", "COMMIT"}}) {
+    session_.run_statements(
+        fmt::format("DROP TABLE IF EXISTS tasks, routes; CREATE TABLE routes (id int PRIMARY KEY, "
+                    "code int UNIQUE, total int);"
+                    "INSERT INTO routes VALUES (1, 1); CREATE TABLE tasks (route int {})",
+                    test.constraint));
+    session_.run_statements(fmt::format(
+        "BEGIN ISOLATION LEVEL READ COMMITTED; {}; TABLE tasks FOR UPDATE SKIP LOCKED", test.lock));
+    peer_.run_statements(fmt::format("{}; INSERT INTO tasks VALUES (1)", test.rival_lock));
+    peer_.run_statements("COMMIT");
+    EXPECT_THAT(session_.execute_query("COMMIT"), has_responses(test.expected))
+        << test.constraint << " " << test.lock;
+  }
+}
+
 TEST_F(SkipLockedTest, RepeatableReadIgnoresLaterCommitsAfterARowLock) {
   session_.run_statements("BEGIN; " + delete_job_);
   peer_.run_statements("INSERT INTO jobs VALUES (0)");

@@ -104,6 +104,9 @@ class BlockingTransaction final : public Transaction {
     return run_write(tree, key, [&] { return target_.erase(tree, key); });
   }
 
+  Result<void> record_shared_lock(TreeId tree) override {
+    return caller_.run_call([&] { return target_.record_shared_lock(tree); });
+  }
   void enforce_leaf_conflicts() override { target_.enforce_leaf_conflicts(); }
   Result<std::shared_ptr<const RowWatch>> watch_row(TreeId tree, std::string_view key) override {
     return run_operation([&] { return target_.watch_row(tree, key); });
