@@ -34,6 +34,6 @@ inserted first. In primary key order it would be common, so those checks follow 
 | 2 of 400 | The postponed checks were postponed past other parts of the statement |
 | 1 of 70 | A parent was checked early if the statement did not change its table. A cascade from another table can |
 
-Now none of 400 seeds differs. In `generated_schema_change_test.cc`, 2 of 200 do: a delete violates two
-constraints, and the databases report different ones. The likely cause is that PostgreSQL recreates a
-foreign key in a type change, which moves it to the end of the order.
+Now none of 400 seeds differs. In `generated_schema_change_test.cc`, 2 of 200 did: a delete violated two
+constraints, and the databases reported different ones. PostgreSQL recreates a
+foreign key in a type change, which moves it to the end of the order. [Quorate now does too](new-foreign-key-order-after-type-change.md).

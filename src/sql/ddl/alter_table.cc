@@ -126,7 +126,12 @@ class TableAlteration {
 
   Result<void> operator()(const ast::SetColumnType& action) {
     if (&action != type_changes_.front()) return {};
-    return change_column_types(editor_, old_table_, type_changes_);
+    TRY(change_column_types(editor_, old_table_, type_changes_));
+    std::vector<std::uint16_t> column_indexes;
+    for (const ast::SetColumnType* change : type_changes_) {
+      column_indexes.push_back(TRY(resolve_column(old_table_, change->column)));
+    }
+    return renumber_foreign_keys(editor_, table_.id, column_indexes);
   }
 
   Result<void> operator()(const ast::SetColumnIdentity& action) {

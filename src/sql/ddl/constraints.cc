@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/codec.h"
 #include "sql/binder/column_name.h"
@@ -12,11 +13,17 @@
 #include "sql/ddl/relation_references.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_scan.h"
+#include "sql/table/foreign_key.h"
 #include "types/comparison.h"
 #include "types/key_encoding.h"
 
 namespace quorate {
 namespace {
+
+// Of the table option that holds the next id of a key that was renumbered while NOT VALID.
+std::string get_successor_option_name(ObjectId key_id) {
+  return fmt::format("successor.{}", key_id);
+}
 
 constexpr std::size_t kMaxIndexColumns = 32;
 // A table with more rows is checked or indexed online, where that is allowed.
@@ -412,6 +419,42 @@ void propagate_foreign_key(CatalogEditor& editor, ConstraintId constraint,
                            const TableSchema& parent) {
   editor.get_transaction().mark_schema_change(parent.get_clustered_index().tree);
   add_task(editor, PostCommitTask::Kind::kPropagateForeignKey, constraint);
+}
+
+Result<void> renumber_foreign_keys(CatalogEditor& editor, ObjectId table_id,
+                                   std::span<const std::uint16_t> column_indexes) {
+  const Catalog& catalog = editor.get_catalog();
+  const auto has_column = [&](const std::vector<std::uint16_t>& key_columns) {
+    return std::ranges::find_first_of(key_columns, column_indexes) != key_columns.end();
+  };
+  std::map<ObjectId, ObjectId> child_ids_by_key_id;
+  for (const ForeignKey& key : editor.get_table(table_id).foreign_keys) {
+    if (has_column(key.column_indexes)) child_ids_by_key_id[key.id] = table_id;
+  }
+  for (const auto& [child, key] : catalog.get_referencing_keys(table_id)) {
+    if (has_column(get_parent_index(catalog, *key).index->get_column_indexes()))
+      child_ids_by_key_id[key->id] = child->id;
+  }
+  for (const auto& [key_id, child_id] : child_ids_by_key_id) {
+    TableSchema child = editor.get_table(child_id);
+    ForeignKey& key = *std::ranges::find(child.foreign_keys, key_id, &ForeignKey::id);
+    key.id = editor.allocate_id();
+    if (!key.is_validated)
+      TRY(editor.set_option({child_id}, get_successor_option_name(key_id), std::to_string(key.id)));
+    if (!key.is_propagated)
+      propagate_foreign_key(editor, {child_id, key.id}, editor.get_table(key.parent_table_id));
+    std::ranges::sort(child.foreign_keys, {}, &ForeignKey::id);
+    TRY(editor.put_object(std::move(child)));
+  }
+  return {};
+}
+
+ObjectId resolve_renumbered_id(const Catalog& catalog, ConstraintId constraint) {
+  while (const ObjectOption* option =
+             catalog.find_option({constraint.table_id}, get_successor_option_name(constraint.id))) {
+    constraint.id = std::stoul(option->value);
+  }
+  return constraint.id;
 }
 
 bool* find_completion_flag(TableSchema& table, ObjectId constraint_id) {

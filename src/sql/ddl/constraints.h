@@ -73,4 +73,11 @@ Result<void> resolve_key_types(StatementContext& context, const TableSchema& tab
 Result<void> check_key_types(const TableSchema& child, const ForeignKey& foreign_key,
                              IndexReference parent);
 
+// Moves the foreign keys on or to the given columns to the end of the creation order, in which they
+// are enforced. PostgreSQL recreates them when the type of such a column changes.
+Result<void> renumber_foreign_keys(CatalogEditor& editor, ObjectId table_id,
+                                   std::span<const std::uint16_t> column_indexes);
+// Returns the current id of a constraint whose online validation is in progress.
+[[nodiscard]] ObjectId resolve_renumbered_id(const Catalog& catalog, ConstraintId constraint);
+
 }  // namespace quorate

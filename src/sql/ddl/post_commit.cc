@@ -163,6 +163,7 @@ class ConstraintTask {
     return runner_.run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
       const std::shared_ptr<const Catalog> catalog = TRY(catalogs_.get_catalog(transaction));
       const ContextScope scope(context_, transaction, *catalog);
+      constraint_.id = resolve_renumbered_id(*catalog, constraint_);
       const auto* stored_table = catalog->find_object<TableSchema>(constraint_.table_id);
       TableSchema table = stored_table == nullptr ? TableSchema() : *stored_table;
       if (find_completion_flag(table, constraint_.id) == nullptr) {

@@ -100,6 +100,16 @@ class Proposer {
     return {};
   }
 
+  // The start of a new counter can come from the rows, as in setval(s, max(id)).
+  Result<void> add_replaced_counters() {
+    for (const TableSchema* old_table : old_catalog_.list_objects<TableSchema>()) {
+      if (context_.used_trees.has_read(*old_table) &&
+          TRY(has_replaced_counter(old_catalog_, *old_table, *catalog_)))
+        TRY(exclude_concurrent_writes(*old_table));
+    }
+    return {};
+  }
+
   // A lock or a freeze covers only the writes after the last snapshot of READ COMMITTED.
   Result<void> check_earlier_reads() {
     for (const TableSchema* table : tables_read_earlier_) {
@@ -409,12 +419,15 @@ void run_cleanup(TransactionManager& manager, TransactionRunner::Body body) {
 Result<void> cover_concurrent_writes(StatementContext& context, const UncommittedSchema& schema,
                                      const TransactionManager& manager, TransactionRunner& runner,
                                      std::vector<std::string>& proposal_ids) {
-  if (context.used_trees.get_altered_table_ids().empty()) return {};
+  if (context.used_trees.get_altered_table_ids().empty() &&
+      schema.catalog.get() == &schema.old_catalog)
+    return {};
   Proposer proposer(context, schema, runner);
   for (const ObjectId id : context.used_trees.get_altered_table_ids()) {
     if (const auto* old_table = schema.old_catalog.find_object<TableSchema>(id))
       TRY(proposer.add_removals(*old_table));
   }
+  if (proposer.has_changed_catalog()) TRY(proposer.add_replaced_counters());
   for (const ObjectId id :
        std::set(schema.unlocked_table_ids.begin(), schema.unlocked_table_ids.end())) {
     const auto* table = schema.catalog->find_object<TableSchema>(id);

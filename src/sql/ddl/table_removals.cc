@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/ddl/relation_references.h"
+
 namespace quorate {
 
 TableRemovals find_removals(const Catalog& old_catalog, const TableSchema& old_table,
@@ -28,6 +30,22 @@ TableRemovals find_removals(const Catalog& old_catalog, const TableSchema& old_t
     removals.reuses_name |= column_index && table->columns[*column_index].id != column.id;
   }
   return removals;
+}
+
+Result<bool> has_replaced_counter(const Catalog& old_catalog, const TableSchema& old_table,
+                                  const Catalog& catalog) {
+  const auto* table = catalog.find_object<TableSchema>(old_table.id);
+  if (table == nullptr) return false;
+  for (const ColumnSchema& column : table->columns) {
+    for (const ObjectId id : TRY(list_named_relations(catalog, column.default_sql))) {
+      const auto* sequence = catalog.find_object<SequenceSchema>(id);
+      const auto* old_sequence = old_catalog.find_object<SequenceSchema>(id);
+      if (sequence != nullptr &&
+          (old_sequence == nullptr || old_sequence->counter_key != sequence->counter_key))
+        return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace quorate

@@ -21,4 +21,8 @@ struct TableRemovals {
 [[nodiscard]] TableRemovals find_removals(const Catalog& old_catalog, const TableSchema& old_table,
                                           const Catalog& catalog);
 
+// Returns whether a column of old_table now takes its default from a new or restarted sequence.
+Result<bool> has_replaced_counter(const Catalog& old_catalog, const TableSchema& old_table,
+                                  const Catalog& catalog);
+
 }  // namespace quorate

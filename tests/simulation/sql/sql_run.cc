@@ -81,6 +81,7 @@ class SqlRun {
     SqlClientState state;
     // Shared with the fiber of its connection, which a crash destroys.
     std::shared_ptr<Result<void>> result = std::make_shared<Result<void>>();
+    bool is_closed_by_server = false;
 
     [[nodiscard]] bool is_connected() const { return result.use_count() > 1; }
   };
@@ -91,8 +92,12 @@ class SqlRun {
     }
     SqlWriter& writer = *std::static_pointer_cast<SqlWriter>(process.sql_layer);
     writer.sessions.spawn([&, result = client.result, script = std::move(script)] {
-      const SessionOptions options = {.user_name = "quorate",
-                                      .rows_per_scan_step = rows_per_scan_step_};
+      SessionOptions options = {.user_name = "quorate", .rows_per_scan_step = rows_per_scan_step_};
+      // Every other client freezes tables instead of locking them.
+      if (workload_.draws_transaction_limits && client.state.index % 2 == 1)
+        options.max_locked_leaf_count = 1;
+      client.is_closed_by_server = false;
+      options.close_connection = [&client](const Error&) { client.is_closed_by_server = true; };
       *result = TestSession::connect(writer.database, options).and_then([&](const auto& session) {
         SqlClient connection(scheduler_, history_, client.state, *session);
         connection.leading_read_probability = workload_.leading_read_probability;
@@ -127,6 +132,7 @@ class SqlRun {
     }
     for (std::size_t count = random.draw_size(1, 200);
          count > 0 && scheduler_.get_time() < end_time_; --count) {
+      if (clients_[client.state.index].is_closed_by_server) break;
       const SqlProgram& program = workload_.programs[random.draw_weighted_index(program_weights_)];
       const Result<void> result = program.run(client, dataset_);
       const std::string sqlstate = result ? "00000" : get_sqlstate(result.error()->code);

@@ -95,6 +95,7 @@ TEST_P(GeneratedSchemaChangeTest, MatchesPostgres) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, GeneratedSchemaChangeTest, testing::Range(0, 8));
+INSTANTIATE_TEST_SUITE_P(ForeignKeyOrder, GeneratedSchemaChangeTest, testing::Values(25, 97));
 
 }  // namespace
 }  // namespace quorate

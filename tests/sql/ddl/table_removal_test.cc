@@ -107,6 +107,19 @@ TEST_P(TableExclusionTest, ReadCommittedLosesToAWriteAndARewriteBetweenItsReadAn
   EXPECT_EQ(migrator_->execute_query("DROP TABLE inbox; COMMIT").back(), "ERROR 40001");
 }
 
+TEST_P(TableExclusionTest, NewCounterThatStartsAfterTheRowsLosesToAnInsert) {
+  session_.run_statements(
+      "CREATE SEQUENCE ids START 2000; ALTER TABLE inbox ALTER id SET DEFAULT nextval('ids')");
+  for (const std::string_view migration :
+       {"ALTER SEQUENCE ids RESTART; SELECT setval('ids', max(id)) FROM inbox",
+        R"(ALTER TABLE inbox ALTER id DROP DEFAULT, ALTER id ADD GENERATED ALWAYS AS IDENTITY;
+           SELECT setval('inbox_id_seq', max(id)) FROM inbox)"}) {
+    migrator_->run_statements(fmt::format("BEGIN; {}", migration));
+    run_write("INSERT INTO inbox DEFAULT VALUES");
+    EXPECT_THAT(migrator_->execute_query("COMMIT"), has_responses("ERROR 40001")) << migration;
+  }
+}
+
 TEST_P(TableExclusionTest, OneShotMigrationKeepsAWriteBeforeAnyOfItsCommits) {
   // Otherwise the votes that confirm the reads of a small table would detect the write.
   migrator_->run_statements("SET quorate.read_consistency = strong");
@@ -246,6 +259,14 @@ TEST_F(TableRemovalTest, ForeignKeyThatFailsPerformsNoAction) {
     EXPECT_GE(check_count, 2000);
     EXPECT_THAT(select_total(), has_responses("405")) << action;
   }
+}
+
+TEST_F(TableRemovalTest, OnlineForeignKeyIsCompletedAfterATypeChangeHasRenumberedIt) {
+  run_before_commit([this] { peer_.run_statements("ALTER TABLE inbox ALTER amount TYPE bigint"); },
+                    /*skipped_count=*/1);
+  session_.run_statements("ALTER TABLE inbox ADD FOREIGN KEY (amount) REFERENCES depot");
+  EXPECT_THAT(peer_.select_rows("SELECT convalidated FROM pg_constraint WHERE contype = 'f'"),
+              has_responses("t"));
 }
 
 TEST_F(TableRemovalTest, DropIdentityDropsTheSequenceOfItsOwnSchema) {
