@@ -109,7 +109,8 @@ std::optional<RetainedSnapshots> SnapshotRetention::take_due_snapshots(const Sna
   due_time_ = context_.get_time() + collection_delay_;
   std::optional<RetainedSnapshots> due = std::exchange(delayed_snapshots_, current);
   if (has_older_snapshot) return current;
-  return due && applied.includes(due->horizon) ? std::move(due) : std::nullopt;
+  return due && applied.includes(due->horizon) && applied.includes(due->recent) ? std::move(due)
+                                                                                : std::nullopt;
 }
 
 }  // namespace quorate

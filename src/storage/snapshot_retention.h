@@ -25,7 +25,8 @@ class SnapshotRetention {
   void tick();
 
   // Returns, once per collection_delay, the snapshots that were in use that long ago, if applied
-  // includes their horizon. A salvage can then return the pages to a recent closed snapshot (R5).
+  // includes their horizon and `recent`. A salvage can then return the pages to a recent closed
+  // snapshot (R5).
   [[nodiscard]] std::optional<RetainedSnapshots> take_due_snapshots(const Snapshot& applied);
 
  private:
