@@ -16,7 +16,8 @@ took its time from the writers, although it held commits from before their clock
 ## Fix
 
 The complete time never falls below an earlier one or an archived commit's, unless the archiver's own clock
-does. A backup is dated no earlier than the complete time at its start.
+does. A backup is dated no earlier than the complete time at its start. A first backup, or one after a gap, has no such
+bound, so the command's own clock counts too, unless both the writers and the storage nodes contradict it.
 
 ## Cost
 
@@ -24,4 +25,4 @@ None.
 
 ## Test
 
-`tests/regressions/backup_backdated_by_slow_writer.py`.
+`tests/regressions/backup_backdated_by_slow_writer.py` and `first_backup_backdated_by_slow_clocks.py`.

@@ -64,7 +64,8 @@ Result<BackupChain> load_backup_chain(const Repository& repository, const Volume
 }
 
 UnixTime get_first_restore_time(const BackupManifest& manifest, const ArchiveState& state) {
-  // Earlier releases wrote a manifest before the archive had reached its consistent_time.
+  // The archive may not have reached consistent_time, if an earlier release wrote the manifest or
+  // the cluster's clocks are behind.
   const ArchiveState& start = manifest.start.archive;
   const UnixTime end_time =
       std::max(start.end.complete_time, find_contiguous_end(start, state).complete_time);

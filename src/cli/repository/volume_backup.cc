@@ -45,6 +45,7 @@ class VolumeBackup {
                   .scheduler = SourceScheduler(scan_interval)};
     BackupManifest manifest = TRY(copy_pages(job));
 
+    const UnixTime local_end_time = get_unix_time();
     const UnixTime copy_end_time = client_.get_cluster_time();
     ArchiveState state = TRY(wait_for_archive(copy_end_time, manifest.required));
     TRY(check_for_gap(job.start, state));
@@ -60,6 +61,11 @@ class VolumeBackup {
     }
     state = TRY(wait_for_archive(manifest.consistent_time, manifest.required));
     TRY(check_for_gap(job.start, state));
+    // If it is the cluster's time that is wrong, the pages can hold commits with later times that
+    // the archive has never seen.
+    if (!client_.is_clock_lead_confirmed()) {
+      manifest.consistent_time = std::max(manifest.consistent_time, local_end_time);
+    }
     TRY(repository_.write_file(lock_, repository_.get_end_path(number), state));
     TRY(repository_.write_file(lock_, repository_.get_manifest_path(number), manifest));
     progress_.print_line(fmt::format(

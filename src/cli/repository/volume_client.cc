@@ -107,11 +107,15 @@ void VolumeClient::limit_start_time(VolumeStatus& status, Duration query_duratio
     system_times.emplace_back(Duration(description.system_time));
     if (description.writer_time) writer_times.emplace_back(Duration(*description.writer_time));
   }
-  const UnixTime reply_time =
-      select_closest_median(writer_times.empty() ? system_times : writer_times,
-                            WallTime(Duration(status.local_start_time)))
-          .time_since_epoch()
-          .count();
+  const auto find_median = [&](const std::vector<WallTime>& times) {
+    return select_closest_median(times, WallTime(Duration(status.local_start_time)))
+        .time_since_epoch()
+        .count();
+  };
+  const UnixTime storage_time = find_median(system_times);
+  const UnixTime reply_time = writer_times.empty() ? storage_time : find_median(writer_times);
+  is_clock_lead_confirmed_ =
+      !writer_times.empty() && Duration(storage_time - reply_time) <= kMinClockLead;
   const Duration lead(status.local_start_time - reply_time);
   if (lead > kMinClockLead && clock_lead_ == 0) {
     spdlog::warn("this machine's clock is {} s ahead of the cluster's, whose time the archive uses",

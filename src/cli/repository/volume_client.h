@@ -44,6 +44,9 @@ class VolumeClient {
   // Returns this machine's time, less the lead over the cluster that the last status has shown.
   // Thread-safe.
   [[nodiscard]] UnixTime get_cluster_time() const { return get_unix_time() - clock_lead_; }
+  // Returns whether the last status has shown that lead over both the writers and the storage
+  // nodes.
+  [[nodiscard]] bool is_clock_lead_confirmed() const { return is_clock_lead_confirmed_; }
 
   // Fails with kUnavailable without a quorum.
   Result<VolumeStatus> query_status(const std::optional<ArchiveHold>& hold,
@@ -61,6 +64,7 @@ class VolumeClient {
   std::chrono::steady_clock::time_point next_reload_time_;
   ControlClient control_;
   std::atomic<UnixTime> clock_lead_ = 0;
+  bool is_clock_lead_confirmed_ = false;
 };
 
 // Returns the answer to a BackupRequest, or an error that names the node.
