@@ -26,6 +26,9 @@ up to a bound of its own. Snapshots therefore also survive a restart of all stor
 After any writer stops, the page versions of its last 5 s stay for 30 minutes or until it restarts, instead of
 one minute. So does the space of a table that existed then and is dropped meanwhile.
 
+In one run of 320 s with 600 updates/s of a 2 KB row and a killed writer, a page store stayed between 30 and
+100 MB without a trend, against 15 to 52 MB without the kill. Its node used 1.7 times the CPU.
+
 ## Test
 
 `SnapshotRetentionTest.{NewSnapshotOfABusyPageSurvivesALongPartition,SnapshotSurvivesARestartOfAllStorageNodes}`.

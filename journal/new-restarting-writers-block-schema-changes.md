@@ -23,4 +23,5 @@ None.
 
 ## Test
 
-`UnlinkedWriterTest.SchemaChangeEndsWhileAnotherWriterKeepsRestarting`.
+`UnlinkedWriterTest.SchemaChangeEndsWhileAnotherWriterKeepsRestarting` and
+`tests/regressions/restarting_writers_block_schema_changes.py`.

@@ -116,7 +116,12 @@ TEST_F(PageDatabaseTest, SilentLossOfAnImportedFileIsDamage) {
       is_success(replace_file(manifest, contents.erase(begin_offset, end_offset - begin_offset))));
 
   restart_database();
-  EXPECT_TRUE(database_->get_damage().find_first({kPage, kPage}));
+  std::string sqlstate;
+  database_->read_page(kPage, {{2}}, "", [&](const Result<MaterializedPage>& page) {
+    sqlstate = get_result_sqlstate(page);
+  });
+  ASSERT_TRUE(run_with_timeout(loop_, [&] { return !sqlstate.empty(); }));
+  EXPECT_EQ(sqlstate, "XX001");
 }
 
 // An expected failure: only the comparison with a peer finds this (D4).

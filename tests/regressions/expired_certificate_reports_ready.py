@@ -53,6 +53,10 @@ def check_expiry(options: argparse.Namespace, name: str) -> None:
         expected, actual = 200 if options.control else 503, connection.getresponse().status
         if actual != expected:
             raise BugFound(f"expected /ready to answer {expected} for {name}.crt; actual {actual}")
+        writer = cluster.get_nodes()["writer-1"]
+        if (actual == 200) != (writer["state"] == "up"):
+            raise BugFound(f"expected /ready to be 200 only for a node that is up; it is "
+                           f"{actual}, and writer-1 is {writer['state']}: {writer['detail']}")
 
 
 def reproduce_bug(options: argparse.Namespace) -> None:
