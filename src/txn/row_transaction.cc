@@ -30,7 +30,7 @@ RowTransaction::RowTransaction(TransactionServices& services, ClientFiber& fiber
       reads_(services.limits.max_logged_read_count, [this] { return confirm_and_drop_reads(); }),
       is_buffering_(uses_key_checks(options)) {
   if (options.requires_current_data) merge_registration_ = services.merges.register_transaction();
-  take_snapshot(options.is_strong || options.follows_strong_snapshot);
+  take_snapshot(options.is_strong);
 }
 
 // --- Statements ---

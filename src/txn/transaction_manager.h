@@ -25,9 +25,6 @@ struct TransactionOptions {
   bool requires_current_data = false;
   // The snapshot includes every commit acknowledged, by any writer, before the transaction began.
   bool is_strong = false;
-  // An earlier snapshot of this interactive transaction was strong, so no read needs a
-  // confirmation.
-  bool follows_strong_snapshot = false;
   // The snapshot of an interactive transaction includes this writer's commits that are in progress,
   // so it does not lose to them, but a read may wait for one. Set this if it is likely to write.
   bool includes_pending_commits = false;

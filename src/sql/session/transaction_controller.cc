@@ -75,10 +75,8 @@ Result<void> TransactionController::take_snapshot(bool is_strong) {
   state_.may_be_retry |= !state_.is_single_query;
   // A later confirmation would also count some commits after the first query as missed. Under READ
   // COMMITTED, each statement synchronizes.
-  if (options.requires_current_data && !state_.has_only_queries && !options.is_read_committed) {
-    options.is_strong |= !options.continues_transaction;
-    options.follows_strong_snapshot = options.continues_transaction;
-  }
+  options.is_strong |=
+      options.requires_current_data && !state_.has_only_queries && !options.is_read_committed;
   options.includes_pending_commits =
       state_.status == TransactionStatus::kInBlock && !context_.settings.is_read_only();
   if (context_.settings.get_values().replays_on_conflict) {

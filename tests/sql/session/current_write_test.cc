@@ -91,6 +91,12 @@ TEST_F(CurrentWriteTest, ReadCommittedReportsNoViolationThatALaterCommitHasRemov
   }
 }
 
+TEST_F(CurrentWriteTest, SnapshotAfterAnAdvisoryLockIsCurrent) {
+  run_before_commit([&] { peer_.run_statements("INSERT INTO parcel VALUES (3)"); });
+  session_.run_statements("BEGIN; SELECT pg_advisory_xact_lock(1)");
+  EXPECT_THAT(session_.execute_query("DELETE FROM parcel WHERE id = 3"), has_responses("DELETE 1"));
+}
+
 TEST_F(CurrentWriteTest, BlockThatOnlyReadsCommits) {
   session_.run_statements("BEGIN; TABLE parcel");
   EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
