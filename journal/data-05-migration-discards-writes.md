@@ -32,8 +32,10 @@ until a timeout, and only then vetoes it, so safety does not depend on the wait.
 The tester of report `promise-record` found two reads that did not count:
 
 - A scan that no outer row opened. Reads now come from the plan (`relation_uses.h`).
-- A `READ COMMITTED` read at an earlier snapshot than that of the `TRUNCATE`. Such a block keeps its first snapshot,
-  and the commit compares the table with it. Failing every such block once would have failed lone migrations.
+- A `READ COMMITTED` read at an earlier snapshot than that of the `TRUNCATE`. A block keeps the snapshot of its
+  first read of each table, and the commit compares the table with it. The first version kept one snapshot, and only
+  before a plain query. The tester of report `schema-fixes` got needless errors from that, and lost a row when
+  `SKIP LOCKED` advanced the snapshot.
 
 ## Cost
 

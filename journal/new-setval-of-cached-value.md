@@ -16,6 +16,7 @@ The counter moved behind values that another connection had used.
 
 In a plan with `setval`, `nextval` discards a range that is not the newest. A `setval` in a later statement of the
 transaction gets `40001` instead, or is re-executed. Across transactions, it cannot be told from a deliberate reset.
+The first version trusted a range for a whole transaction (report `schema-fixes`); it is now trusted for one statement.
 
 `setval` now also confirms the reads of earlier statements and of `CREATE TABLE AS`, which could be stale.
 

@@ -111,6 +111,7 @@ class ReadView final : public TreeReader {
   }
 
   [[nodiscard]] const Snapshot& get_snapshot() const { return *snapshot_; }
+  [[nodiscard]] const OpenSnapshot& get_start() const { return start_; }
   [[nodiscard]] MonotonicTime get_start_time() const { return start_.start_time; }
   [[nodiscard]] const ReadState& get_start_state() const { return *start_.state; }
 

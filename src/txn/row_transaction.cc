@@ -120,6 +120,11 @@ Result<bool> RowTransaction::advance_snapshot(bool may_move) {
   return !is_later_search(ReadMode::kSkipping);
 }
 
+std::unique_ptr<Transaction> RowTransaction::copy_snapshot() {
+  return std::make_unique<PageTransaction>(services_, fiber_, TransactionOptions(),
+                                           Visibility::kCommitted, pages_->get_view().get_start());
+}
+
 Result<void> RowTransaction::confirm_statement() {
   const MonitorScope lock = services_.writer.acquire_lock();
   // The caller of an untracked scan accounts for missed writes only if it commits.

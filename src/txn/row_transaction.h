@@ -22,6 +22,7 @@ class RowTransaction final : public Transaction {
 
   Result<void> begin_statement(StatementKind kind) override;
   Result<bool> advance_snapshot(bool may_move) override;
+  std::unique_ptr<Transaction> copy_snapshot() override;
   Result<void> confirm_statement() override;
   // Also fails if an earlier statement has read stale data.
   Result<void> confirm_all_reads() {

@@ -80,6 +80,10 @@ class Transaction {
   // a row that the search misses may still fail the commit.
   virtual Result<bool> advance_snapshot(bool /*may_move*/) { return true; }
 
+  // Returns a read-only transaction at the start of the current snapshot, which outlasts a move to
+  // another. It must not outlive the runner. Returns nullptr in a one-shot transaction.
+  virtual std::unique_ptr<Transaction> copy_snapshot() { return nullptr; }
+
   // Fails with kSerializationFailure if the current statement has missed a commit that it must see
   // (see TransactionOptions::requires_current_data). Call before sending a result after which the
   // client may not commit, such as a constraint violation. May take a round trip.

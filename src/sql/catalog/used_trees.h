@@ -3,9 +3,12 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <map>
+#include <memory>
 #include <set>
 
 #include "sql/catalog/catalog.h"
+#include "txn/transaction.h"
 
 namespace quorate {
 
@@ -21,6 +24,15 @@ class UsedTrees {
     const TreeId tree = table.get_clustered_index().tree;
     auto* const written = std::ranges::find(written_trees_, tree, &WrittenTree::tree);
     ++(written == written_trees_.end() ? written_trees_.emplace_back(tree) : *written).write_count;
+  }
+  // Call before transaction may move to another snapshot.
+  void retain_snapshot(Transaction& transaction) {
+    std::shared_ptr<Transaction> snapshot;
+    for (const Read& read : reads_) {
+      if (earlier_snapshots_.contains(read.table_id)) continue;
+      if (!snapshot) snapshot = transaction.copy_snapshot();
+      earlier_snapshots_.emplace(read.table_id, snapshot);
+    }
   }
   // Call when READ COMMITTED has moved to catalog, in which tables can have other trees.
   void update_trees(const Catalog& catalog) {
@@ -59,6 +71,11 @@ class UsedTrees {
              std::ranges::count(table.indexes, read.index_tree, &IndexSchema::tree) == 0;
     });
   }
+  // Returns the snapshot of the first read of the table, or nullptr if that is the current one.
+  [[nodiscard]] Transaction* find_earlier_snapshot(ObjectId table_id) const {
+    const auto entry = earlier_snapshots_.find(table_id);
+    return entry == earlier_snapshots_.end() ? nullptr : entry->second.get();
+  }
   // Returns whether another transaction has rewritten or truncated the table after a read.
   [[nodiscard]] bool was_replaced(ObjectId table_id) const {
     return replaced_table_ids_.contains(table_id);
@@ -73,6 +90,7 @@ class UsedTrees {
     written_trees_.clear();
     altered_table_ids_.clear();
     replaced_table_ids_.clear();
+    earlier_snapshots_.clear();
   }
 
  private:
@@ -94,6 +112,7 @@ class UsedTrees {
   absl::InlinedVector<WrittenTree, 8> written_trees_;
   std::set<ObjectId> altered_table_ids_;
   std::set<ObjectId> replaced_table_ids_;
+  std::map<ObjectId, std::shared_ptr<Transaction>> earlier_snapshots_;
 };
 
 }  // namespace quorate

@@ -70,10 +70,13 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
   std::optional<std::int64_t> value = TRY(log.repeat_value());
   if (!value) {
     Range& range = state.range;
-    if (range.parameters != parameters) range = {};
+    if (range.parameters != parameters ||
+        (state.uncached_transaction_count > 0 && range.statement_number != statement_number_))
+      range = {};
     TRY(confirm_range(range, newest.schema_version));
     if (range.remaining_count == 0) range = TRY(reserve_range(sequence, range));
-    value = range.taken_value = range.next_value;
+    value = range.next_value;
+    range.taken_value = range.statement_number == statement_number_ ? std::nullopt : value;
     log.record_value(range.next_value);
     if (--range.remaining_count > 0) range.next_value += range.parameters.increment;
   }
@@ -124,7 +127,7 @@ Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
           }
           const SequenceCounter counter = TRY(read_counter(transaction, parameters));
           state.range = {};
-          TRY(check_taken_value(range, counter, position, log));
+          TRY(check_taken_value(range, counter, position, state, log));
           // The new schema version makes every session confirm its ranges.
           transaction.mark_schema_change(kSequenceTree);
           return write_counter(transaction, parameters,
@@ -137,15 +140,16 @@ Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
 }
 
 // setval(s, nextval(s) + n) expects that the value is the newest of all sessions, as it is in
-// PostgreSQL. The next execution finds no range, and so gets such a value.
+// PostgreSQL. The re-execution or retry gets only such values.
 Result<void> SequenceCache::check_taken_value(const Range& range, const SequenceCounter& counter,
-                                              SequencePosition position, CounterLog& log) {
-  if (!range.taken_value || !range.is_inherited || range.parameters.cache_size ||
-      counter == range.counter ||
+                                              SequencePosition position, State& state,
+                                              CounterLog& log) {
+  if (!range.taken_value || range.parameters.cache_size || counter == range.counter ||
       (range.parameters.increment > 0 ? position.last_value < *range.taken_value
                                       : position.last_value > *range.taken_value)) {
     return {};
   }
+  state.uncached_transaction_count = context_.is_one_shot() ? 1 : 2;
   log.discard_values_after_assignment();
   context_.transaction_state.execution.has_outdated_sequence = true;
   return make_conflict_error("sequence values that another session has reserved before setval");
@@ -226,7 +230,9 @@ void SequenceCache::rewind_transaction() {
 void SequenceCache::end_transaction() {
   for (State* state : used_states_) {
     state->is_used = false;
+    if (state->uncached_transaction_count > 0) --state->uncached_transaction_count;
   }
+  begin_statement(/*calls_setval=*/false);
   used_states_.clear();
   initial_last_sequence_id_ = last_sequence_id_;
 }
@@ -252,7 +258,6 @@ SequenceCache::State& SequenceCache::use_state(ObjectId sequence_id) {
   if (!state.is_used) {
     state.is_used = true;
     state.initial_value = state.current_value;
-    state.range.is_inherited = true;
     state.range.taken_value.reset();
     used_states_.push_back(&state);
   }
@@ -296,8 +301,8 @@ Result<SequenceParameters> SequenceCache::resolve_parameters(const SequenceSchem
 
 // Discards range if a setval has followed its reservation, or if check_taken_value would fail.
 Result<void> SequenceCache::confirm_range(Range& range, std::uint64_t schema_version) {
-  const bool must_be_newest = context_.transaction_state.execution.calls_setval &&
-                              range.is_inherited && !range.parameters.cache_size;
+  const bool must_be_newest =
+      calls_setval_ && range.statement_number != statement_number_ && !range.parameters.cache_size;
   if (range.remaining_count == 0 || (range.schema_version >= schema_version && !must_be_newest))
     return {};
   const std::unique_ptr<Transaction> transaction =
@@ -305,14 +310,15 @@ Result<void> SequenceCache::confirm_range(Range& range, std::uint64_t schema_ver
   const SequenceCounter counter = TRY(read_counter(*transaction, range.parameters));
   if (must_be_newest ? counter != range.counter : counter.generation != range.counter.generation)
     range = {};
-  range.is_inherited &= !must_be_newest;
+  if (must_be_newest) range.statement_number = statement_number_;
   range.schema_version = schema_version;
   return {};
 }
 
 Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& sequence,
                                                           const Range& previous) {
-  Range range{.reservation_time = context_.shared.loop.get_time()};
+  Range range{.reservation_time = context_.shared.loop.get_time(),
+              .statement_number = statement_number_};
   TRY(context_.independent_runner->run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
     // RESTART and DROP erase the old counter, which would then read as a new one. So the definition
     // comes from the same snapshot as the counter.

@@ -26,6 +26,11 @@ class SequenceCache {
  public:
   explicit SequenceCache(SessionContext& context) : context_(context) {}
 
+  void begin_statement(bool calls_setval) {
+    ++statement_number_;
+    calls_setval_ = calls_setval;
+  }
+
   Result<std::int64_t> generate_value(const SequenceSchema& sequence);
 
   // Also discards the cached ranges of all sessions, from their next statements on.
@@ -65,9 +70,9 @@ class SequenceCache {
     SequenceCounter counter;
     // The schema version at which the generation of counter was last confirmed.
     std::uint64_t schema_version = 0;
-    // An earlier transaction has reserved it.
-    bool is_inherited = false;
-    // The last value that the current transaction has taken.
+    // The last statement that has reserved it, or has found no later reservation.
+    std::uint64_t statement_number = 0;
+    // The last value of the current transaction, unless that statement has taken it.
     std::optional<std::int64_t> taken_value;
   };
 
@@ -77,6 +82,8 @@ class SequenceCache {
     // Whether the current transaction has used the sequence, and current_value before that.
     bool is_used = false;
     std::optional<std::int64_t> initial_value;
+    // This many transactions, the current one included, use no range of an earlier statement.
+    int uncached_transaction_count = 0;
   };
 
   State& use_state(ObjectId sequence_id);
@@ -88,7 +95,7 @@ class SequenceCache {
   Result<void> preserve_order(CounterLog& log, const SequenceParameters& parameters);
   // Fails with kSerializationFailure if position may derive from an outdated value of range.
   Result<void> check_taken_value(const Range& range, const SequenceCounter& counter,
-                                 SequencePosition position, CounterLog& log);
+                                 SequencePosition position, State& state, CounterLog& log);
   Result<void> confirm_range(Range& range, std::uint64_t schema_version);
   Result<Range> reserve_range(const SequenceSchema& sequence, const Range& previous);
   static std::int64_t choose_range_size(const Range& range, const Range& previous);
@@ -99,6 +106,8 @@ class SequenceCache {
   // The sequence of the last nextval, or 0; and that before the current transaction.
   ObjectId last_sequence_id_ = 0;
   ObjectId initial_last_sequence_id_ = 0;
+  std::uint64_t statement_number_ = 0;
+  bool calls_setval_ = false;
 };
 
 }  // namespace quorate

@@ -49,9 +49,6 @@ struct ExecutionState {
   std::uint64_t snapshot_schema_version = 0;
   // Includes each schema change acknowledged before the current statement arrived, unless absent.
   std::optional<VersionedCatalog> newest_catalog;
-  // Under READ COMMITTED, a snapshot from just before the first query that read a table. Null if
-  // that query's snapshot is the last.
-  std::unique_ptr<Transaction> first_snapshot;
   std::vector<Savepoint> savepoints;
   // Kept even once checked, so that a savepoint needs only a count.
   DeferredChecks deferred_checks;
@@ -67,8 +64,6 @@ struct ExecutionState {
   // The current statement has found a row locked, on current data.
   bool has_lock_refusal = false;
   bool has_requested_id = false;
-  // The plan of a statement so far has such a call.
-  bool calls_setval = false;
   // A sequence of the snapshot was needed after another transaction had dropped it, or a setval
   // has followed a cached value that was not the newest.
   bool has_outdated_sequence = false;

@@ -73,8 +73,7 @@ class Proposer {
         old_catalog_(schema.old_catalog),
         catalog_(schema.catalog),
         runner_(runner),
-        is_interactive_(schema.is_interactive),
-        first_snapshot_(schema.first_snapshot) {}
+        is_interactive_(schema.is_interactive) {}
 
   // A concurrent write is ordered before the transaction, which may then discard it. That order is
   // wrong if the transaction has read the table without the write, or if its client already knew
@@ -93,11 +92,7 @@ class Proposer {
                                   ? discards_data || reuses_name
                                   : discards_data && reuses_name && is_interactive_;
     if (!loses_writes && !uses.has_read_other_index(old_table)) return {};
-    TRY(exclude_concurrent_writes(old_table));
-    if (first_snapshot_ != nullptr && loses_writes && uses.has_read(old_table) &&
-        !TRY(adopt_early_freeze(old_table)))
-      tables_read_earlier_.push_back(&old_table);
-    return {};
+    return exclude_concurrent_writes(old_table);
   }
 
   // The start of a new counter can come from the rows, as in setval(s, max(id)).
@@ -110,12 +105,13 @@ class Proposer {
     return {};
   }
 
-  // A lock or a freeze covers only the writes after the last snapshot of READ COMMITTED.
+  // A lock or a freeze covers only the writes after the last snapshot of the transaction.
   Result<void> check_earlier_reads() {
     for (const TableSchema* table : tables_read_earlier_) {
       const std::unique_ptr<Transaction> newest = TRY(runner_.begin({.is_strong = true}));
       if (!context_.used_trees.was_replaced(table->id) &&
-          !TRY(has_changed_rows(*first_snapshot_, *newest, table->get_clustered_index().tree)))
+          !TRY(has_changed_rows(*context_.used_trees.find_earlier_snapshot(table->id), *newest,
+                                table->get_clustered_index().tree)))
         continue;
       for (const TableSchema* other : tables_read_earlier_) {
         context_.freezes.required_table_ids.insert(other->id);
@@ -232,6 +228,9 @@ class Proposer {
     const TreeId tree = old_table.get_clustered_index().tree;
     if (!exclusive_trees_.insert(tree).second) return {};
     if (!TRY(adopt_early_freeze(old_table))) {
+      if (context_.used_trees.find_earlier_snapshot(old_table.id) != nullptr &&
+          has_changed_catalog())
+        tables_read_earlier_.push_back(&old_table);
       const double leaf_count =
           locked_leaf_count_ + TRY(transaction_.estimate_leaf_count(tree, {}));
       if (leaf_count <= static_cast<double>(context_.max_locked_leaf_count) ||
@@ -364,7 +363,6 @@ class Proposer {
   std::shared_ptr<const Catalog> catalog_;
   TransactionRunner& runner_;
   bool is_interactive_;
-  Transaction* first_snapshot_;
   bool locks_guard_ = false;
   std::string id_;
   bool is_published_ = false;

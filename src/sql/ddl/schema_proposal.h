@@ -42,8 +42,6 @@ struct UncommittedSchema {
   std::span<const ObjectId> unlocked_table_ids;
   // The client has received the results of its statements.
   bool is_interactive = false;
-  // Unless null, the transaction has read tables at snapshots between this one and its own.
-  Transaction* first_snapshot = nullptr;
 };
 
 // Ensures that context.transaction commits only if its new indexes and constraints cover the rows

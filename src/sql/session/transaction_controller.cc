@@ -122,9 +122,10 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
     if (context_.catalog != plan->catalog.get())
       plan = TRY(statement.get_current_plan(context_, may_change_columns));
   }
-  if (plan->kind == StatementKind::kLocking && is_interactive() && skips_locked_rows(*plan->plan) &&
-      !TRY(context_.transaction->advance_snapshot(!portals_.has_unfinished_query()))) {
-    context_.get_locks().record_outdated_search();
+  if (plan->kind == StatementKind::kLocking && is_interactive() && skips_locked_rows(*plan->plan)) {
+    context_.used_trees.retain_snapshot(*context_.transaction);
+    if (!TRY(context_.transaction->advance_snapshot(!portals_.has_unfinished_query())))
+      context_.get_locks().record_outdated_search();
   }
   state_.execution.has_read_tables |= !plan->plan->accesses.empty();
   record_statement(plan->fingerprint);
@@ -133,7 +134,7 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
 }
 
 Result<void> TransactionController::record_plan(const Plan& plan) {
-  state_.execution.calls_setval |= plan.calls_setval;
+  context_.sequences.begin_statement(plan.calls_setval);
   for (const RelationAccess& access : plan.accesses) {
     if (access.command == QueryCommand::kInsert) continue;
     TRY(record_relation_read(context_, access.id, context_.settings.is_serializable()));
@@ -161,12 +162,7 @@ Result<void> TransactionController::require_current_data() {
 // The only caller of Transaction::begin_statement, so the catalog follows every new snapshot.
 Result<void> TransactionController::renew_snapshot(StatementKind kind) {
   if (renews_snapshot()) TRY(portals_.buffer_running_portals());
-  if (renews_snapshot() && !context_.used_trees.has_reads()) {
-    const bool may_discard_later = kind == StatementKind::kRead && !state_.has_only_queries &&
-                                   !context_.settings.is_read_only();
-    state_.execution.first_snapshot =
-        may_discard_later ? TRY(context_.independent_runner->begin({})) : nullptr;
-  }
+  if (renews_snapshot()) context_.used_trees.retain_snapshot(*context_.transaction);
   TRY(context_.transaction->begin_statement(kind));
   return load_snapshot_catalog();
 }
@@ -477,11 +473,11 @@ Result<void> TransactionController::prepare_commit() {
   if (execution.has_writing_statement || is_replay || context_.settings.is_serializable())
     TRY(validate_drop_guard(context_, *execution.snapshot_catalog));
   if (!is_replay) {
-    TRY(cover_concurrent_writes(
-        context_,
-        {*execution.snapshot_catalog, context_.get_catalog(), execution.unlocked_table_ids,
-         is_interactive(), execution.first_snapshot.get()},
-        context_.shared.transaction_manager, *context_.independent_runner, state_.proposal_ids));
+    TRY(cover_concurrent_writes(context_,
+                                {*execution.snapshot_catalog, context_.get_catalog(),
+                                 execution.unlocked_table_ids, is_interactive()},
+                                context_.shared.transaction_manager, *context_.independent_runner,
+                                state_.proposal_ids));
     TRY(context_.freezer.freeze_for_reexecution());
   }
   if (context_.settings.get_values().waits_for_remote_apply &&

@@ -120,6 +120,30 @@ TEST_P(TableExclusionTest, NewCounterThatStartsAfterTheRowsLosesToAnInsert) {
   }
 }
 
+TEST_P(TableExclusionTest, AdvancedSnapshotDoesNotHideAWriteAfterTheCopy) {
+  migrator_->run_statements(
+      "BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO archive TABLE inbox");
+  run_write("INSERT INTO inbox VALUES (9999, 42)");
+  EXPECT_EQ(
+      migrator_->execute_query("TABLE depot FOR UPDATE SKIP LOCKED; TRUNCATE inbox; COMMIT").back(),
+      "ERROR 40001");
+}
+
+TEST_P(TableExclusionTest, ReadInAReadOnlySavepointCounts) {
+  migrator_->run_statements(
+      "BEGIN ISOLATION LEVEL READ COMMITTED; SAVEPOINT reading; SET TRANSACTION READ ONLY; TABLE "
+      "inbox; RELEASE reading");
+  run_write("INSERT INTO inbox VALUES (9999, 42)");
+  EXPECT_EQ(migrator_->execute_query("TRUNCATE inbox; COMMIT").back(), "ERROR 40001");
+}
+
+TEST_P(TableExclusionTest, ReadCommittedIgnoresAWriteBeforeItsFirstReadOfTheTable) {
+  migrator_->run_statements("BEGIN ISOLATION LEVEL READ COMMITTED; TABLE depot");
+  run_write("INSERT INTO inbox VALUES (9999, 42)");
+  migrator_->run_statements(fmt::format("TABLE inbox; {}; COMMIT", kCopyAndTruncate));
+  EXPECT_THAT(select_total(), has_responses("43"));
+}
+
 TEST_P(TableExclusionTest, OneShotMigrationKeepsAWriteBeforeAnyOfItsCommits) {
   // Otherwise the votes that confirm the reads of a small table would detect the write.
   migrator_->run_statements("SET quorate.read_consistency = strong");

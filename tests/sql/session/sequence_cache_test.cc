@@ -75,6 +75,25 @@ TEST_F(SequenceCacheTest, BlockAllocationFromAnOutdatedValueFailsOnceInATransact
   }
 }
 
+TEST_F(SequenceCacheTest, BlockAllocationSkipsAnOutdatedRangeOfItsOwnTransaction) {
+  session_.run_statements("BEGIN");
+  generate_values(session_, 4);
+  generate_values(peer_, 3);
+  EXPECT_THAT(session_.select_rows("SELECT setval('ids', nextval('ids') + 3)"),
+              has_responses("14"));
+}
+
+TEST_F(SequenceCacheTest, RetryOfABlockAllocationSucceedsOnABusySequence) {
+  for (const std::string_view response : {"ERROR 40001", "SELECT 1"}) {
+    session_.run_statements("BEGIN");
+    generate_values(session_, 4);
+    generate_values(peer_, 30);
+    session_.run_statements("SELECT nextval('ids')");
+    EXPECT_EQ(session_.execute_query("SELECT setval('ids', currval('ids') + 3)").back(), response);
+    session_.run_statements("ROLLBACK");
+  }
+}
+
 TEST_F(SequenceCacheTest, OneShotBlockAllocationFromAnOutdatedValueIsReexecuted) {
   generate_values(session_, 4);
   generate_values(peer_, 3);

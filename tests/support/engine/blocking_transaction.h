@@ -34,6 +34,10 @@ class BlockingTransaction final : public Transaction {
     return caller_.run_call([&] { return target_.advance_snapshot(may_move); });
   }
 
+  std::unique_ptr<Transaction> copy_snapshot() override {
+    return std::make_unique<BlockingTransaction>(writer_, caller_, target_.copy_snapshot());
+  }
+
   Result<void> confirm_statement() override {
     return caller_.run_call([&] { return target_.confirm_statement(); });
   }
