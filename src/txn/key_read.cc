@@ -34,7 +34,7 @@ Result<std::optional<std::string>> KeyRead::find_missed_key(ReadView& view, Read
                                                             Transaction& transaction,
                                                             const TreeKeySet& exempt_keys) const {
   KeyRead remainder{.tree = tree, .kind = kind, .range = range};
-  while (const auto key = TRY(remainder.find_changed_key(view, later_view, transaction))) {
+  while (auto key = TRY(remainder.find_changed_key(view, later_view, transaction))) {
     if (!exempt_keys.contains({tree, *key}) &&
         TRY(find_position(later_view, tree, *key)).has_key(*key))
       return key;
