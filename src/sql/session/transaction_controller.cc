@@ -386,7 +386,10 @@ Result<void> TransactionController::execute_savepoint_command(
 }
 
 Result<void> TransactionController::commit() {
-  Result<void> result = interactive_transaction_ ? commit_interactive() : Result<void>();
+  // A failed replace_snapshot can leave an id, whose outcome has to be recorded, without a
+  // snapshot.
+  Result<void> result = state_.id ? acquire_snapshot() : Result<void>();
+  if (result && interactive_transaction_) result = commit_interactive();
   const std::vector<PostCommitTask> tasks = std::exchange(state_.execution.post_commit_tasks, {});
   end_transaction(result.has_value());
   for (const PostCommitTask& task : tasks) {

@@ -51,5 +51,16 @@ TEST_F(FailedSnapshotTest, TimeoutAfterTheGrantOfALockDoesNotFailItsStatement) {
   EXPECT_THAT(session_.select_rows("SELECT pg_advisory_unlock(1)"), has_responses("t"));
 }
 
+TEST_F(FailedSnapshotTest, CommitWithoutASnapshotRecordsTheTransactionId) {
+  session_.run_statements(
+      "SET quorate.read_consistency = strong; SET statement_timeout = 100; BEGIN");
+  const std::string id = session_.select_rows("SELECT txid_current()").front();
+  session_.on_command_complete = [&](const Transcript&) { loop_.advance(std::chrono::seconds(1)); };
+  session_.run_statements("SELECT pg_advisory_xact_lock(1)");
+  session_.on_command_complete = nullptr;
+  EXPECT_THAT(session_.execute_query(fmt::format("COMMIT; SELECT txid_status({})", id)),
+              has_responses("COMMIT", "committed", "SELECT 1"));
+}
+
 }  // namespace
 }  // namespace quorate
