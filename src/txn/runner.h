@@ -79,6 +79,8 @@ class Runner final : public TransactionRunner {
     std::vector<PageId> validated_pages;
     // Of a bulk placement, which queues for them too.
     std::vector<PageId> turn_pages;
+    // Of a placement: the pages that its transaction had reserved.
+    std::vector<PageId> reserved_pages;
     // Of a large loser, whose next execution also uses the leaves that are split off meanwhile.
     SplitTracker splits;
     std::unique_ptr<ContentionScheduler::Ticket> ticket;

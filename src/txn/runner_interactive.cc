@@ -158,6 +158,9 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
   RetryState placement{.priority = retry_state.priority,
                        .turn_pages = list_turn_pages(placer.get_writes()),
                        .ticket = std::move(retry_state.ticket)};
+  if (placement.ticket && placement.ticket->has_exclusive_turn()) {
+    placement.reserved_pages = retry_state.pages;
+  }
   const bool is_bulk = !placement.turn_pages.empty();
   placement.may_run_unlocked = monitor.is_shared() && !is_bulk;
   if (is_bulk) monitor.hold();

@@ -78,6 +78,11 @@ bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) con
   const std::vector<PageId> lost_pages = outcome.get_lost_pages();
   if (lost_pages.empty()) return false;
   std::vector<PageId>& pages = retry_state.pages;
+  // Younger transactions would otherwise change them while the placement waits for another page.
+  if (outcome.kind == Outcome::Kind::kBlocked && !retry_state.reserved_pages.empty()) {
+    retry_state.kind = TurnKind::kExclusive;
+    std::ranges::copy(retry_state.reserved_pages, std::back_inserter(pages));
+  }
   // A split may have moved its rows since an earlier loss.
   std::erase_if(pages,
                 [&](PageId page) { return outcome.write_set->find_access(page) == nullptr; });
