@@ -20,7 +20,7 @@ table that it has read and then discarded or replaced, in whole or by column. An
 also locks one whose name it has given to empty storage. Other removals are ordered after concurrent
 writes, and lock nothing.
 
-A lock fails with `54000` beyond 262,144 pages. So beyond 32,768 leaves, the table is frozen by a schema
+A lock fails with `54000` beyond 262,144 pages. So beyond 8,192 estimated leaves, the table is frozen by a schema
 proposal instead: every write vetoes it, and the commit compares its rows with the current ones.
 
 That first version never committed a swap of a large, busy table. It also exempted a bare `TRUNCATE`, which so
@@ -28,6 +28,9 @@ discarded writes that were acknowledged after it had returned. Freezing that one
 table of any size twice. So `TableFreezer` publishes the freeze earlier: before a `TRUNCATE` returns, and before
 the snapshot of a retry or re-execution. The commit then compares no rows. A write waits for such a freeze
 until a timeout, and only then vetoes it, so safety does not depend on the wait.
+
+The threshold was 32,768, the size of a reservation, but the estimate can be 25% low. Tables of 268 to 358 MB were so
+neither frozen nor reserved (report `schema-fixes`).
 
 The tester of report `promise-record` found two reads that did not count:
 
@@ -46,4 +49,5 @@ looks up its relations once more. Unmeasured.
 ## Test
 
 `TableExclusionTest`, with a locked and a frozen table; `TableFreezerTest`;
+`tests/regressions/swap_near_lock_limit_never_commits.py`;
 `TableRemovalTest.BareRemovalCommitsDespiteAWriteBeforeEachCommit` for what must still commit.

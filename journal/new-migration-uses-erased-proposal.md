@@ -24,4 +24,5 @@ None.
 ## Test
 
 `SchemaProposalTest.MigrationWhoseAbandonedProposalWasErasedGetsAConflict`. Separately, `DroppedTreeChecker` checks in every
-SQL seed that no commit uses a tree whose drop was chosen before its votes.
+SQL seed that no commit uses a tree whose drop was chosen before its votes. `DroppedTreeCheckerTest` shows that it can
+fail. With the guard removed, five minutes of seeds did not reach that race, so `DroppedTreeTest` remains the evidence.

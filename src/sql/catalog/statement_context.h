@@ -91,8 +91,9 @@ class StatementContext {
   // recent.
   std::size_t rows_per_scan_step = 16384;
   // A commit locks at most about this many leaves, and freezes the tables that exceed that (see
-  // sql/ddl/schema_proposal.h).
-  std::size_t max_locked_leaf_count = 32768;
+  // sql/ddl/schema_proposal.h). It is compared with an estimate, so it must be well below the
+  // 32,768 pages that a retry can reserve.
+  std::size_t max_locked_leaf_count = 8192;
 
   // Table reads use at least this mode.
   ReadMode minimum_read_mode = ReadMode::kSnapshot;

@@ -68,7 +68,9 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
   CounterLog& log = get_log(sequence, parameters);
   if (parameters.cache_size == 1) TRY(preserve_order(log, parameters));
   std::optional<std::int64_t> value = TRY(log.repeat_value());
-  if (!value) {
+  if (value) {
+    state.range.is_taken_value_cached = true;
+  } else {
     Range& range = state.range;
     if (range.parameters != parameters ||
         (state.uncached_transaction_count > 0 && range.statement_number != statement_number_))
@@ -76,7 +78,8 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
     TRY(confirm_range(range, newest.schema_version));
     if (range.remaining_count == 0) range = TRY(reserve_range(sequence, range));
     value = range.next_value;
-    range.taken_value = range.statement_number == statement_number_ ? std::nullopt : value;
+    range.taken_value = value;
+    range.is_taken_value_cached = range.statement_number != statement_number_;
     log.record_value(range.next_value);
     if (--range.remaining_count > 0) range.next_value += range.parameters.increment;
   }
@@ -144,7 +147,12 @@ Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
 Result<void> SequenceCache::check_taken_value(const Range& range, const SequenceCounter& counter,
                                               SequencePosition position, State& state,
                                               CounterLog& log) {
-  if (!range.taken_value || range.parameters.cache_size || counter == range.counter ||
+  // A setval after a bulk load, or long after its nextval, must not fail in every retry.
+  const std::uint64_t statement_distance = statement_number_ - range.statement_number;
+  const bool may_reserve_block = range.is_taken_value_cached || statement_distance == 0 ||
+                                 (statement_distance == 1 && range.size == 1);
+  if (!range.taken_value || !may_reserve_block || range.parameters.cache_size ||
+      counter == range.counter ||
       (range.parameters.increment > 0 ? position.last_value < *range.taken_value
                                       : position.last_value > *range.taken_value)) {
     return {};

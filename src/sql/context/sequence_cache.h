@@ -72,8 +72,10 @@ class SequenceCache {
     std::uint64_t schema_version = 0;
     // The last statement that has reserved it, or has found no later reservation.
     std::uint64_t statement_number = 0;
-    // The last value of the current transaction, unless that statement has taken it.
+    // The last value of the current transaction, and whether a later statement or execution has
+    // taken it.
     std::optional<std::int64_t> taken_value;
+    bool is_taken_value_cached = false;
   };
 
   struct State {

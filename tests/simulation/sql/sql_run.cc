@@ -4,8 +4,8 @@
 
 #include "sql/catalog/catalog_store.h"
 #include "tests/simulation/random_cluster.h"
-#include "tests/simulation/sql/dropped_tree_checker.h"
 #include "tests/simulation/sql/sql_programs.h"
+#include "tests/simulation/workload/dropped_tree_checker.h"
 #include "tests/simulation/workload/version_order.h"
 #include "tests/support/memory_temporary_storage.h"
 

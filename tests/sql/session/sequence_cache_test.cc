@@ -94,6 +94,14 @@ TEST_F(SequenceCacheTest, RetryOfABlockAllocationSucceedsOnABusySequence) {
   }
 }
 
+TEST_F(SequenceCacheTest, BlockAllocationStartsOverAfterAValueBetweenItsTwoCalls) {
+  session_.run_statements("CREATE TABLE blocks (last_id bigint)");
+  run_before_commit([&] { EXPECT_THAT(generate_values(peer_, 1), has_responses("2")); }, 1);
+  EXPECT_THAT(session_.select_rows(
+                  "INSERT INTO blocks VALUES (setval('ids', nextval('ids') + 3)) RETURNING *"),
+              has_responses("6"));
+}
+
 TEST_F(SequenceCacheTest, OneShotBlockAllocationFromAnOutdatedValueIsReexecuted) {
   generate_values(session_, 4);
   generate_values(peer_, 3);

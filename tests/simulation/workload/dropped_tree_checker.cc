@@ -1,4 +1,4 @@
-#include "tests/simulation/sql/dropped_tree_checker.h"
+#include "tests/simulation/workload/dropped_tree_checker.h"
 
 #include "btree/search.h"
 #include "page/redo.h"
