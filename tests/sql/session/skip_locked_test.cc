@@ -231,9 +231,13 @@ TEST_P(LaterSkipLockedTest, NewSnapshotHidesNoEarlierConflict) {
         strong_reader_.run_statements(kClaimJob);
         if (!is_rival_first) peer_.run_statements(rival_sql);
         strong_reader_.run_statements(ending);
-        const bool is_replayed = GetParam().starts_with("SET") && sql != "TABLE parents";
-        const Transcript responses = strong_reader_.execute_query("COMMIT");
-        if (!is_replayed) EXPECT_THAT(responses, has_responses("ERROR 40001")) << sql << ending;
+        // Replay accepts unchanged reads at the new snapshot, and unchanged results without DDL.
+        const bool is_replayed =
+            GetParam().starts_with("SET") && sql != "TABLE parents" &&
+            (ending == "SELECT" || (is_rival_first && !sql.starts_with("INSERT")));
+        EXPECT_THAT(strong_reader_.execute_query("COMMIT"),
+                    has_responses(is_replayed ? "COMMIT" : "ERROR 40001"))
+            << sql << ending << is_rival_first;
         strong_reader_.execute_query("DROP TABLE IF EXISTS unbuffered");
       }
     }
@@ -270,6 +274,17 @@ TEST_F(SkipLockedTest, LaterStatementIgnoresTheJobsThatOtherWorkersHaveFinished)
   EXPECT_THAT(
       session_.select_rows("SELECT id FROM jobs WHERE note = 'ok' LIMIT 1 FOR UPDATE SKIP LOCKED"),
       has_responses("4"));
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
+}
+
+TEST_F(SkipLockedTest, SearchThatKeepsItsSnapshotSkipsTheJobsThatOtherWorkersHaveFinished) {
+  session_.run_statements("INSERT INTO jobs VALUES (4); INSERT INTO depots VALUES (2), (3)");
+  session_.run_statements("BEGIN ISOLATION LEVEL READ COMMITTED; " + delete_job_);
+  session_.run_statements("DECLARE open_cursor CURSOR FOR TABLE depots; FETCH open_cursor");
+  peer_.run_statements(
+      "DELETE FROM jobs WHERE id = 2; UPDATE jobs SET note = 'done' WHERE id = 3;"
+      "INSERT INTO jobs VALUES (5)");
+  EXPECT_THAT(session_.select_rows(kClaimJob), has_responses("4"));
   EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
 }
 
