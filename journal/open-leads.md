@@ -8,54 +8,52 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
 | Lead | Suspicion | Outcome |
 |---|---|---|
 | 1 | A replica serves an outdated page if it also lost the directory entry | Reproduced, and [partly fixed](lead-01-lost-checkpoint-file.md). [One read error](new-ingestion-read-error.md) caused the same, and is fixed |
-| 2 | Damage in a WAL's last frame, or under a checkpoint, hides a loss | The frame: reproduced, and [open](lead-02-damaged-last-wal-frame.md). The checkpoint: not tried |
-| 3 | RocksDB 7.8.3 can delete a manifest or abort on a full disk; six damaged manifests need manual editing | Open. An injected `ENOSPC` once aborted a node in RocksDB's `filename.cc` |
+| 2 | Damage in a WAL's last frame, or under a checkpoint, hides a loss | The frame: reproduced, and [fixed](lead-02-damaged-last-wal-frame.md). The checkpoint: not tried |
+| 3 | RocksDB 7.8.3 can delete a manifest or abort on a full disk; six damaged manifests need manual editing | The deletion is [fixed](lead-03-full-disk-deletes-files.md). The abort did not reproduce. The manual step remains |
 | 4 | A process resumed from a memory snapshot repeats votes; a stopped clock breaks the 1 s bound | No recorded attempt. Both are documented limits |
-| 5 | Variants of other bugs | Reproduced and fixed: [table rows](new-separator-survives-in-table.md), [index builds](new-merge-of-spilled-index-build.md), [a portal](new-suspended-portal-reads-two-snapshots.md), and most of [a moving snapshot](new-repeatable-read-snapshot-moves.md). Not tried: a successful restore from an overwritten repository |
+| 5 | Variants of other bugs | Reproduced and fixed: [table rows](new-separator-survives-in-table.md), [index builds](new-merge-of-spilled-index-build.md), [a portal](new-suspended-portal-reads-two-snapshots.md), and [a moving snapshot](new-repeatable-read-snapshot-moves.md). Not tried: a successful restore from an overwritten repository |
 | 6 | A null snapshot after `Writer::handle_sync_completion`; `disable_spilling` still spills | The first did not show, and seems to need message loss. The second is [fixed](other-14-savepoints-prevent-spilling.md) |
-| 7 | One client exhausts a writer's memory or stalls it | Reproduced. [Scripts](new-simple-query-retains-every-plan.md) and [cursors](new-cursor-buffers-bypass-memory-limit.md) are partly fixed. Uncommitted pages and messages are still outside `writer_work_mem_mb` |
+| 7 | One client exhausts a writer's memory or stalls it | Reproduced. [Scripts](new-simple-query-retains-every-plan.md) and [cursors](new-cursor-buffers-bypass-memory-limit.md) are fixed. Uncommitted pages, messages and the syntax tree of one statement are still outside `writer_work_mem_mb` |
 | 8 | `bench check` of a restored 52 GB cluster did not end in 20 minutes | No recorded attempt |
-| 9 | A repair during a partial partition takes a writer's quorum away | No recorded attempt. It is a documented limit |
+| 9 | A repair during a partial partition takes a writer's quorum away | Reproduced, and [fixed](lead-09-repair-breaks-writer-quorum.md) |
 | 10 | Repair and `remove-node` wait when under 30% of a disk is free | The same |
-| 11 | With nine nodes, "restart any lost node" does not always resume writes | Open; seen once |
+| 11 | With nine nodes, "restart any lost node" does not always resume writes | An [error of the manual](lead-11-restart-of-any-lost-node.md) |
 | 12 | Writes stop after 1 GiB of log; other states need an operator | Documented limits |
 | 13 | A prepared `'today'` changes; `COPY` guesses the order of `020127`; small differences | The [first](lead-13-prepared-literal-changes.md) and [second](new-copy-compact-date.md) are fixed. Others are below |
-| 14 | Early `72000`; transaction ids end after 64 forced restarts; timeouts on cold writers; unexplained stalls and memory growth | One early `72000` is reproduced, and [open](new-recent-snapshot-lost-in-partition.md). The timeouts did not show in one run. The rest has no recorded attempt |
+| 14 | Early `72000`; transaction ids end after 64 forced restarts; timeouts on cold writers; unexplained stalls and memory growth | One early `72000` is reproduced, and [fixed](new-recent-snapshot-lost-in-partition.md). The timeouts did not show in one run. The rest has no recorded attempt |
 
 ## Seen, without a script
 
 | Area | Observation |
 |---|---|
-| Privileges | `RETURNING 1` requires `SELECT`, and `ON CONFLICT (k) DO NOTHING` does not. PostgreSQL does the opposite |
-| Queries | Volatile `FROM` functions and common tables are evaluated again in correlated subqueries, and such functions also in recursive queries |
-| Queries | `JOIN ... USING` of `1` and `1.00` returns `1`. `GROUPING SETS ((g::bigint), (g))` has one key |
-| Queries | `10 / (x - 2) > 1 AND x <> 2` fails, and PostgreSQL answers it. `UPDATE ... SET pos = pos - 1` gets `23505`, depending on the scan order |
-| Sessions | `DISCARD ALL` is accepted inside a multi-statement query. `statement_timestamp()` does not advance within a pipeline |
-| Speed | 30,000 pairs of `PREPARE` and `EXECUTE` took 144 s. With 8 MB caches, a fuzzer's commits exceeded 15 to 40 s at commit `9e4685c` |
+| Queries | `UPDATE ... SET pos = pos - 1` gets `23505`, depending on the scan order. `substring(x FOR $1)` gets `42601` |
+| Queries | A filter on a computed column of a `SKIP LOCKED` subquery locks every row. PostgreSQL locks one |
+| Queries | On a lagging writer, an error while a `SELECT` streams its rows is not confirmed: a batch with a locking view got `22012`, not `40001` |
+| Portals | A bound, unfetched query with a volatile function over `pg_catalog` sees later schema changes of its transaction |
+| Schema | A `timestamp(0)` default stays rounded after the column is widened. A type change from `int` to `float8` fails if a constraint has `x % bigint_column` |
+| Schema | `DROP CONSTRAINT` and `TRUNCATE` are accepted while deferred checks are pending. `DROP TYPE ... CASCADE` gets `2BP01` if a default names the type |
+| Locks | A holder of eight `NOWAIT` rows, beside plain lockers, committed 3 of 51 attempts |
+| Speed | With 8 MB caches, a fuzzer's commits exceeded 15 to 40 s at commit `9e4685c`. With 16 MB and overload, `verify --tables` took 99 s instead of 1 s |
 | Speed | A multi-column `IN` on a `UNION ALL` view scans the branches if its subquery has `LIMIT`, grouping or a subquery |
-| Speed | In one run each after the fixes, contended one-shot transactions with a `CACHE 1` sequence were six times slower, and replay on a hot row got three times more `40001` |
-| Retries | A session advisory lock before `BEGIN` starved the retries in one run, also at commit `9e4685c` |
-| Shutdown | A cancel and then SIGTERM once closed an undecided large commit without `08007` |
-| Dumps | `pg_dump` refuses the view `SELECT * FROM public.t UNION ALL TABLE t` after `ADD COLUMN`. Three dumps with `regclass` literals did not restore |
-| Upgrades | A dangling `nextval` from 0.1.0 aborts `cluster verify --tables`. The package still has version 0.1.0 |
+| Speed | On 100,000 rows, these took over 5 s: `= ANY($1)` with 30,000 elements and no index, `EXISTS (...) OR ...`, and a sum to `UNBOUNDED FOLLOWING` |
+| Speed | Contended one-shot transactions with a `CACHE 1` sequence make 380 commits/s, against 2,240 at `9e4685c`. Single TPC-C transactions took 2 to 7 s on a busy machine |
+| Dumps | A logical backup of 0.1.0 with a table named `pg_locks` did not restore. Nor did a dump after `ALTER SEQUENCE ... AS bigint` on an integer identity column |
+| Clocks | A writer that started 9 s ahead moved another writer's time |
+| Upgrades | The package still has version 0.1.0 |
 
 ## From reading the code
 
-- Only the first address of a host name is tried.
-- Damage to a manifest just after a repair might undo the repair. One attempt passed.
-- `detach_recovered_tables` after a page rollback, and unchosen markers in an old `EpochStartsRecord`, were not checked.
-- The refusal of a salvage whose log cannot go back has no test.
-- `Runner::submit` can answer `57P03` for a committed attempt whose predecessor has an unknown outcome.
-- `setval(s, nextval(s) + n)` might move a sequence behind another connection's range.
-- `setval` after a table read, or inside `COPY`, might store a stale value.
-- A crash just after the removal of an unreadable WAL file might leave a rolled-back log that counts as intact.
-- A node without its WAL adopts a forced restart from one foreign disk.
-- Files that a repair imports have no checkpoint number, so their silent loss is not detected.
-- Key markers of different tables can collide.
+- Unchosen markers in an old `EpochStartsRecord` were not checked.
+- A batch of `SELECT`s that reads a table, and then writes through `setval` or a locking view, can get `40001` without a rival.
+- A job that `SKIP LOCKED` has claimed does not protect a later search of its table against a `FOR SHARE` or a foreign key check.
+  With replay, a named lock does not protect a search against a plain `FOR UPDATE`.
+- The keys of one index share 16,384 markers, so a child insert can get a needless `40001`.
+- Under `READ COMMITTED` after a write, a timeout just after a slow grant might keep a session lock.
+- Erasing a large segment might look like a stalled disk. An archiver with an old cluster file might get a gap.
 
 ## Tests
 
-- `BulkPlacementTest.LoadersOnThreeWriters*` fails with 2 to 4 of the seeds 0 to 9. Its default seed passes.
-- `TableRemovalTest.BareRemovalCommitsDespiteAWriteBeforeEachCommit` hung until its hook got a pause of 10 ms.
-  That may hide an unbounded retry loop.
-- Most changes that relaxed fault tests before commit `9e4685c` have not been reviewed again.
+- `BulkPlacementTest.LoadersOnThreeWriters*` exceeds its counts of attempts with 6 of the seeds 0 to 59. Every batch commits,
+  and its default seed passes. See [bulk loading](bulk-loading.md).
+- A constant `--cache-lag-ms` gave only about 5 ms of visible lag on an idle cluster, so tests with it may be weaker than they seem.
+- No run has reached the `72000` of a snapshot, or the archive gap, that follows 30 minutes.
