@@ -17,4 +17,5 @@ set_tests_properties(
   expected_failure.move_node_on_partitioned_node
   expected_failure.removed_nodes_revive_old_membership
   expected_failure.salvage_refuses_restarted_survivor
+  expected_failure.queue_workers_stall_on_shared_counter
   PROPERTIES SKIP_REGULAR_EXPRESSION "(^|\n)(PASS\n|UNDECIDED: )")
