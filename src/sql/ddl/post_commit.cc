@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/check.h"
 #include "sql/catalog/system_trees.h"
 #include "sql/ddl/catalog_editor.h"
 #include "sql/ddl/constraints.h"
@@ -118,7 +119,9 @@ class ConstraintTask {
     const std::unique_ptr<TransactionRunner> runner = manager_.create_runner();
     ConstraintTask task(constraint_, manager_, *runner, catalogs_, context_);
     return task.run_step([&](CatalogEditor& editor, TableSchema& table) {
-      std::ranges::find(table.foreign_keys, constraint_.id, &ForeignKey::id)->is_propagated = true;
+      const auto key = std::ranges::find(table.foreign_keys, task.constraint_.id, &ForeignKey::id);
+      CHECK(key != table.foreign_keys.end());
+      key->is_propagated = true;
       return editor.put_object(table);
     });
   }
