@@ -30,7 +30,8 @@ the snapshot of a retry or re-execution. The commit then compares no rows. A wri
 until a timeout, and only then vetoes it, so safety does not depend on the wait.
 
 The threshold was 32,768, the size of a reservation, but the estimate can be 25% low. Tables of 268 to 358 MB were so
-neither frozen nor reserved (report `schema-fixes`).
+neither frozen nor reserved (report `schema-fixes`). That tester also showed that a block lost to the freeze of its own
+rolled-back `TRUNCATE`. After a savepoint, only the commit therefore freezes the table, and reads it twice.
 
 The tester of report `promise-record` found two reads that did not count:
 
@@ -38,7 +39,7 @@ The tester of report `promise-record` found two reads that did not count:
 - A `READ COMMITTED` read at an earlier snapshot than that of the `TRUNCATE`. A block keeps the snapshot of its
   first read of each table, and the commit compares the table with it. The first version kept one snapshot, and only
   before a plain query. The tester of report `schema-fixes` got needless errors from that, and lost a row when
-  `SKIP LOCKED` advanced the snapshot.
+  `SKIP LOCKED` advanced the snapshot, or when another session swapped the table. A read now also follows its name.
 
 ## Cost
 

@@ -24,7 +24,8 @@ conflict too.
 
 ## Cost
 
-One round trip for such a `nextval`.
+One round trip for such a `nextval`. A constant forward `setval` after `nextval` looks like a large block, so it
+can get a needless `40001`: the tester saw 30 in 67 blocks beside three inserting clients.
 
 ## Test
 

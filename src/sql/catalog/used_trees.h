@@ -34,8 +34,20 @@ class UsedTrees {
       earlier_snapshots_.emplace(read.table_id, snapshot);
     }
   }
-  // Call when READ COMMITTED has moved to catalog, in which tables can have other trees.
-  void update_trees(const Catalog& catalog) {
+  // Call when READ COMMITTED has moved to catalog, in which tables can have other trees, and
+  // names other tables.
+  void update_trees(const Catalog& old_catalog, const Catalog& catalog) {
+    for (const auto& [id, snapshot] : std::map(earlier_snapshots_)) {
+      const auto* old_table = old_catalog.find_object<TableSchema>(id);
+      if (old_table == nullptr) continue;
+      const auto relation =
+          catalog.find_relation(old_catalog.get_namespace_of(id), old_table->name);
+      const auto* successor = relation ? get_relation_as<TableSchema>(*relation) : nullptr;
+      if (successor == nullptr || successor->id == id) continue;
+      record_read(*successor, successor->get_clustered_index());
+      earlier_snapshots_.emplace(successor->id, snapshot);
+      replaced_table_ids_.insert(successor->id);
+    }
     for (Read& read : reads_) {
       const auto* table = catalog.find_object<TableSchema>(read.table_id);
       if (table == nullptr) continue;

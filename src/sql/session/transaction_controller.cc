@@ -170,9 +170,10 @@ Result<void> TransactionController::renew_snapshot(StatementKind kind) {
 Result<void> TransactionController::load_snapshot_catalog() {
   Transaction& transaction = *context_.transaction;
   if (transaction.get_schema_version() == state_.execution.snapshot_schema_version) return {};
+  const std::shared_ptr<const Catalog> old_catalog = context_.get_catalog();
   TRY(attach_transaction(transaction));
   state_.replay_log.stop_recording();
-  context_.used_trees.update_trees(*context_.catalog);
+  context_.used_trees.update_trees(*old_catalog, *context_.catalog);
   for (Savepoint& savepoint : state_.execution.savepoints) {
     savepoint.catalog = context_.get_catalog();
   }

@@ -144,6 +144,14 @@ TEST_P(TableExclusionTest, ReadCommittedIgnoresAWriteBeforeItsFirstReadOfTheTabl
   EXPECT_THAT(select_total(), has_responses("43"));
 }
 
+TEST_P(TableExclusionTest, ReadCommittedLosesToAWriteAndASwapBetweenItsReadAndItsTruncate) {
+  migrator_->run_statements("BEGIN ISOLATION LEVEL READ COMMITTED; TABLE inbox");
+  run_write("INSERT INTO inbox VALUES (9999, 42)");
+  run_write(
+      "CREATE TABLE spare AS TABLE inbox; DROP TABLE inbox; ALTER TABLE spare RENAME TO inbox");
+  EXPECT_EQ(migrator_->execute_query("TRUNCATE inbox; COMMIT").back(), "ERROR 40001");
+}
+
 TEST_P(TableExclusionTest, OneShotMigrationKeepsAWriteBeforeAnyOfItsCommits) {
   // Otherwise the votes that confirm the reads of a small table would detect the write.
   migrator_->run_statements("SET quorate.read_consistency = strong");

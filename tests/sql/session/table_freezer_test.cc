@@ -96,12 +96,18 @@ TEST_F(TableFreezerTest, RetryOfASlowTruncateCommits) {
   EXPECT_THAT(session_.select_rows("TABLE inbox"), has_responses("10002|1"));
 }
 
-TEST_F(TableFreezerTest, FreezeOfARolledBackTruncateDoesNotCoverACopy) {
+TEST_F(TableFreezerTest, RolledBackTruncateDoesNotCoverACopy) {
   migrator_->run_statements("BEGIN; TABLE archive");
   start_write();
   migrator_->run_statements("SAVEPOINT undone; TRUNCATE inbox; ROLLBACK TO undone");
   migrator_->run_statements(kCopyAndTruncate);
   EXPECT_THAT(migrator_->execute_query("COMMIT"), has_responses("ERROR 40001"));
+}
+
+TEST_F(TableFreezerTest, WriteAfterARolledBackTruncateCommits) {
+  migrator_->run_statements("BEGIN; SAVEPOINT undone; TRUNCATE inbox; ROLLBACK TO undone");
+  EXPECT_THAT(migrator_->execute_query("INSERT INTO inbox VALUES (0, 0); COMMIT"),
+              has_responses("INSERT 0 1", "COMMIT"));
 }
 
 TEST_F(TableFreezerTest, FirstRetryCommitsUnderContinuousWrites) {
