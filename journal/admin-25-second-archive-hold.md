@@ -18,7 +18,7 @@ The marker file lists the archives, and each keeps its hold.
 
 ## Cost
 
-After the upgrade, a node keeps up to `log_retention_mb` for 30 minutes.
+None. The upgrade itself has [a limit](new-restored-archive-holds.md).
 
 ## Test
 

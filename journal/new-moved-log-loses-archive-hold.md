@@ -18,7 +18,7 @@ The nodes repeat their holds, with their ages, in each `CheckpointReport` (`Arch
 
 ## Cost
 
-A node that restarts assumes a fresh hold, which now extends it by 30 minutes on all nodes.
+None; see also [restored holds](new-restored-archive-holds.md).
 
 ## Test
 

@@ -11,8 +11,6 @@ namespace quorate {
 namespace {
 
 constexpr Duration kExpiryInterval = std::chrono::seconds(1);
-// Stands for the holds of a marker that is damaged, or of a release that did not list them.
-constexpr std::uint64_t kUnknownArchiveId = 0;
 constexpr std::size_t kEntryBytesPerLog = std::size_t{1} << 20U;
 constexpr std::size_t kEntryBytesPerReply = std::size_t{16} << 20U;
 
@@ -47,11 +45,12 @@ HistoryMatch match_history(const CommitLog& log, const EntryHeader& entry) {
 
 void BackupSource::start() {
   if (is_existing_path(marker_path_)) {
+    // The marker can be damaged, or be that of a release that did not list the archives.
     marked_ids_ = decode<std::vector<std::uint64_t>>(read_whole_file(marker_path_).value_or(""))
-                      .value_or(std::vector{kUnknownArchiveId});
+                      .value_or(std::vector{ArchiveHolds::kUnknownArchiveId});
   }
   for (const std::uint64_t archive_id : marked_ids_) {
-    node_.get_archive_holds().renew_hold(archive_id, Snapshot(), loop_.get_time());
+    node_.get_archive_holds().restore_hold(archive_id, loop_.get_time());
   }
   expire_holds();
 }

@@ -1,5 +1,6 @@
 #include "storage/archive_holds.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "storage/cluster_progress.h"
@@ -12,13 +13,30 @@ constexpr Duration kSilentArchiverAge = std::chrono::seconds(2);
 // The delay of a report makes its hold appear younger. Without this margin, the nodes would renew
 // each other's holds forever.
 constexpr Duration kAgeMargin = std::chrono::seconds(10);
+// Every running archiver reaches a node within this time of the first.
+constexpr Duration kUnknownHoldTimeout = std::chrono::seconds(5);
 
 }  // namespace
+
+void ArchiveHolds::renew_hold(std::uint64_t archive_id, const Snapshot& archived,
+                              MonotonicTime now) {
+  holds_[archive_id] = {archived, now};
+  restored_holds_.erase(archive_id);
+  if (const auto unknown = restored_holds_.find(kUnknownArchiveId);
+      unknown != restored_holds_.end()) {
+    unknown->second = std::min(unknown->second, now + kUnknownHoldTimeout);
+  }
+}
+
+void ArchiveHolds::restore_hold(std::uint64_t archive_id, MonotonicTime now) {
+  restored_holds_[archive_id] = now + kHoldLifetime;
+}
 
 void ArchiveHolds::merge_reports(std::span<const ArchiveHoldReport> reports, MonotonicTime now) {
   for (const ArchiveHoldReport& report : reports) {
     const Hold reported{report.archived, now - Duration(report.age_microseconds)};
     Hold& hold = holds_.try_emplace(report.archive_id, reported).first->second;
+    restored_holds_.erase(report.archive_id);
     if (now - hold.renewal_time < kSilentArchiverAge) continue;
     hold.archived.unite(reported.archived);
     if (reported.renewal_time > hold.renewal_time + kAgeMargin)
@@ -30,6 +48,7 @@ void ArchiveHolds::remove_expired_holds(MonotonicTime now) {
   std::erase_if(holds_, [&](const auto& entry) {
     return now - entry.second.renewal_time > kHoldLifetime + 2 * kAgeMargin;
   });
+  std::erase_if(restored_holds_, [&](const auto& entry) { return now > entry.second; });
 }
 
 std::vector<ArchiveHoldReport> ArchiveHolds::create_reports(MonotonicTime now) const {
@@ -42,11 +61,14 @@ std::vector<ArchiveHoldReport> ArchiveHolds::create_reports(MonotonicTime now) c
 }
 
 std::vector<std::uint64_t> ArchiveHolds::get_archive_ids() const {
-  const auto archive_ids = std::views::keys(holds_);
-  return {archive_ids.begin(), archive_ids.end()};
+  std::vector<std::uint64_t> archive_ids;
+  std::ranges::set_union(std::views::keys(holds_), std::views::keys(restored_holds_),
+                         std::back_inserter(archive_ids));
+  return archive_ids;
 }
 
 Snapshot ArchiveHolds::get_archived_entries() const {
+  if (!restored_holds_.empty()) return {};
   Snapshot archived = make_unbounded_snapshot();
   for (const auto& [archive_id, hold] : holds_) {
     archived.intersect(hold.archived);

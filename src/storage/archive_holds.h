@@ -12,9 +12,12 @@ namespace quorate {
 // each other, because a log can move to a node that an archiver has never reached.
 class ArchiveHolds {
  public:
-  void renew_hold(std::uint64_t archive_id, const Snapshot& archived, MonotonicTime now) {
-    holds_[archive_id] = {archived, now};
-  }
+  // Stands for archives whose ids are unknown. Its hold ends shortly after the first renew_hold.
+  static constexpr std::uint64_t kUnknownArchiveId = 0;
+
+  void renew_hold(std::uint64_t archive_id, const Snapshot& archived, MonotonicTime now);
+  // Adds a hold from before a restart. Its age is unknown, so it is not reported.
+  void restore_hold(std::uint64_t archive_id, MonotonicTime now);
   void merge_reports(std::span<const ArchiveHoldReport> reports, MonotonicTime now);
   void remove_expired_holds(MonotonicTime now);
 
@@ -32,6 +35,8 @@ class ArchiveHolds {
 
   // By archive id.
   std::map<std::uint64_t, Hold> holds_;
+  // The expiry times of the restored holds that are not in holds_.
+  std::map<std::uint64_t, MonotonicTime> restored_holds_;
 };
 
 }  // namespace quorate

@@ -24,5 +24,31 @@ TEST(ArchiveHoldsTest, RepeatedHoldExpiresAfter30MinutesDespiteDelays) {
   }
 }
 
+TEST(ArchiveHoldsTest, RestoredHoldIsKeptButReportedOnlyWithAKnownAge) {
+  const MonotonicTime now(minutes(100));
+  ArchiveHolds holds;
+  holds.restore_hold(/*archive_id=*/1, now);
+  EXPECT_EQ(holds.get_archived_entries(), Snapshot());
+  EXPECT_TRUE(holds.create_reports(now).empty());
+
+  const ArchiveHoldReport report{1, Snapshot{{7}}, Duration(minutes(20)).count()};
+  holds.merge_reports({&report, 1}, now);
+  EXPECT_EQ(holds.get_archived_entries(), report.archived);
+  EXPECT_EQ(holds.create_reports(now).at(0).age_microseconds, report.age_microseconds);
+}
+
+TEST(ArchiveHoldsTest, HoldOfUnknownArchivesEndsShortlyAfterTheFirstRenewal) {
+  const MonotonicTime renewal_time(minutes(100));
+  const Snapshot archived{{7}};
+  ArchiveHolds holds;
+  holds.restore_hold(ArchiveHolds::kUnknownArchiveId, renewal_time - minutes(20));
+  holds.renew_hold(/*archive_id=*/1, archived, renewal_time);
+  holds.remove_expired_holds(renewal_time + seconds(4));
+  EXPECT_EQ(holds.get_archived_entries(), Snapshot());
+  holds.renew_hold(/*archive_id=*/1, archived, renewal_time + seconds(4));
+  holds.remove_expired_holds(renewal_time + seconds(6));
+  EXPECT_EQ(holds.get_archived_entries(), archived);
+}
+
 }  // namespace
 }  // namespace quorate

@@ -1,0 +1,28 @@
+# Restored archive holds kept the logs of all nodes
+
+## Found by
+
+An independent model tester, report `follow-up-fixes`. No release has this bug.
+
+## Symptom
+
+The restart of one node renewed an expired hold everywhere. After an upgrade, each WAL grew to 126 MiB with
+`log_retention_mb = 16` and a current archiver.
+
+## Cause
+
+A hold from the marker file was reported as a fresh contact. An old marker lists no ids, so no archiver
+replaced its hold.
+
+## Fix
+
+A restored hold is not reported. That of unknown archives ends 5 s after the first archiver's contact.
+
+## Cost
+
+At the upgrade, a second repository whose archiver starts later gets a gap, as after any restart of commit
+`9e4685c`. After a full restart, a new node learns of a hold only once the archiver has reached some node.
+
+## Test
+
+`ArchiveHoldsTest`
