@@ -17,9 +17,17 @@ bool lacks_id(const LogHistory& log) {
 }  // namespace
 
 std::size_t LegacyLogCheck::count_possible_holders(Slot slot, LogIndex index) const {
-  return std::ranges::count_if(std::views::values(histories_), [&](const LogHistories& logs) {
-    return get_last_index(logs.at(slot)) >= index || logs.at(slot).is_lost;
-  });
+  std::size_t holder_count = 0;
+  std::size_t lost_count = 0;
+  for (const LogHistories& logs : std::views::values(histories_)) {
+    if (get_last_index(logs.at(slot)) >= index) {
+      ++holder_count;
+    } else if (logs.at(slot).is_lost) {
+      ++lost_count;
+    }
+  }
+  // Fewer than three lost logs do not support a single holder, which may be the third faulty disk.
+  return holder_count == 1 && lost_count < kQuorum - 1 ? 1 : holder_count + lost_count;
 }
 
 bool LegacyLogCheck::has_unconfirmed_entry(NodeId left, NodeId right,
