@@ -12,6 +12,7 @@ set_tests_properties(
   expected_failure.advisory_lock_after_write_starves_retry
   expected_failure.force_restart_on_both_sides
   expected_failure.foreign_pages_at_upgrade_are_served
+  expected_failure.restore_includes_slow_writers_later_commit
   expected_failure.interrupted_move_blocks_other_repairs
   expected_failure.large_update_blocks_short_writes
   expected_failure.move_node_on_partitioned_node

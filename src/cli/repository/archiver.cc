@@ -101,8 +101,11 @@ class Archiver {
     }
     // A time that the writers' clocks have passed stays complete if they are set back, because it
     // also dates the next backup (B4). An equal time would mark a catch-up (B7).
-    const UnixTime passed_time = std::max(target_time_ + 1, buffer_.get_received_commit_time());
-    target_time_ = std::max(status.start_time, std::min(passed_time, status.local_start_time));
+    const UnixTime kept_time =
+        std::min(target_time_ + 1, std::max(status.local_start_time, status.storage_time));
+    const UnixTime commit_time =
+        std::min(buffer_.get_received_commit_time(), status.local_start_time);
+    target_time_ = std::max({status.start_time, kept_time, commit_time});
     buffer_.add_target(target_time_, status.targets);
     return {};
   }

@@ -112,10 +112,11 @@ void VolumeClient::limit_start_time(VolumeStatus& status, Duration query_duratio
         .time_since_epoch()
         .count();
   };
-  const UnixTime storage_time = find_median(system_times);
-  const UnixTime reply_time = writer_times.empty() ? storage_time : find_median(writer_times);
+  status.storage_time = find_median(system_times);
+  const UnixTime reply_time =
+      writer_times.empty() ? status.storage_time : find_median(writer_times);
   is_clock_lead_confirmed_ =
-      !writer_times.empty() && Duration(storage_time - reply_time) <= kMinClockLead;
+      !writer_times.empty() && Duration(status.storage_time - reply_time) <= kMinClockLead;
   const Duration lead(status.local_start_time - reply_time);
   if (lead > kMinClockLead && clock_lead_ == 0) {
     spdlog::warn("this machine's clock is {} s ahead of the cluster's, whose time the archive uses",

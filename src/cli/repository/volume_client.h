@@ -20,6 +20,8 @@ struct VolumeStatus {
   UnixTime start_time = 0;
   // On this machine's clock alone.
   UnixTime local_start_time = 0;
+  // The median of the storage nodes' clocks.
+  UnixTime storage_time = 0;
   // S2: every entry that was chosen before start_time is at or below its log's position.
   LogPositions targets;
   std::vector<DescribedNode> nodes;
