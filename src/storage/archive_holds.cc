@@ -67,6 +67,14 @@ std::vector<std::uint64_t> ArchiveHolds::get_archive_ids() const {
   return archive_ids;
 }
 
+Snapshot ArchiveHolds::get_entries_in_any_archive() const {
+  Snapshot archived;
+  for (const auto& [archive_id, hold] : holds_) {
+    archived.unite(hold.archived);
+  }
+  return archived;
+}
+
 Snapshot ArchiveHolds::get_archived_entries() const {
   if (!restored_holds_.empty()) return {};
   Snapshot archived = make_unbounded_snapshot();

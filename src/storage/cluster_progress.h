@@ -33,6 +33,9 @@ class ClusterProgress {
   [[nodiscard]] Snapshot get_archived_entries() const {
     return archive_holds_.get_archived_entries();
   }
+  [[nodiscard]] Snapshot get_entries_in_any_archive() const {
+    return archive_holds_.get_entries_in_any_archive();
+  }
 
   // Returns the entries of which node, which stores segment, has checkpointed every record for it.
   [[nodiscard]] Snapshot get_held(NodeId node, SegmentId segment) const;

@@ -370,6 +370,10 @@ void LogStore::truncate_logs(const Checkpoint& checkpoint) {
   for (const auto& [slot, log] : logs_) {
     archived_bytes += log->get_entries().measure_prefix(progress_.get_archived_entries()[slot]);
   }
+  // An abandoned archive must not cause a gap in a current one.
+  Snapshot partly_archived = progress_.get_entries_in_any_archive();
+  partly_archived.intersect(permitted);
+  drop_entries(partly_archived, options_.log_retention_bytes + archived_bytes);
   drop_entries(permitted, options_.log_retention_bytes + archived_bytes);
 }
 

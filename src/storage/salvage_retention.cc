@@ -24,7 +24,7 @@ void SalvageRetention::update_ranges(const Snapshot& applied) {
   for (auto& [node, peer] : peers_) {
     const std::uint64_t silent_ticks = context_.get_tick_count() - peer.tick;
     if (silent_ticks < kSilentPeerTicks || silent_ticks > kMaxSilenceTicks ||
-        !has_missed_entry(node, peer, applied)) {
+        redo_bytes_ - peer.redo_bytes > max_redo_bytes_ || !has_missed_entry(node, peer, applied)) {
       peer.range.reset();
     } else if (!peer.range) {
       peer.range = {.first = recent_, .last = applied};

@@ -11,11 +11,16 @@ namespace quorate {
 // that this one lacks. A salvage from the two disks must return the pages to that time (R5).
 class SalvageRetention {
  public:
-  explicit SalvageRetention(const NodeContext& context) : context_(context) {}
+  // A range ends after max_redo_bytes, because it retains the first version of every later page.
+  SalvageRetention(const NodeContext& context, std::size_t max_redo_bytes)
+      : context_(context), max_redo_bytes_(max_redo_bytes) {}
+
+  void record_redo(std::size_t byte_count) { redo_bytes_ += byte_count; }
 
   // applied is what this node has applied by now.
   void record_report(NodeId peer, const Snapshot& applied) {
-    peers_[peer] = {.tick = context_.get_tick_count(), .applied = applied};
+    peers_[peer] = {
+        .tick = context_.get_tick_count(), .applied = applied, .redo_bytes = redo_bytes_};
   }
   void update_ranges(const Snapshot& applied);
   // Returns retained with those ranges. Call it for every value that the page store receives.
@@ -23,9 +28,10 @@ class SalvageRetention {
 
  private:
   struct Peer {
-    // Both are as of its last report.
+    // These three are as of its last report.
     std::uint64_t tick = 0;
     Snapshot applied;
+    std::uint64_t redo_bytes = 0;
     std::optional<SnapshotRange> range;
   };
 
@@ -33,6 +39,9 @@ class SalvageRetention {
   [[nodiscard]] bool has_missed_entry(NodeId node, const Peer& peer, const Snapshot& applied) const;
 
   const NodeContext& context_;
+  std::size_t max_redo_bytes_;
+  // The redo that this process has stored.
+  std::uint64_t redo_bytes_ = 0;
   std::map<NodeId, Peer> peers_;
   // The page store has every version from this closed snapshot on.
   Snapshot recent_;

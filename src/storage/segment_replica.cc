@@ -36,6 +36,7 @@ SegmentReplica::SegmentReplica(NodeContext& context, const StorageOptions& optio
       origin_scanner_(database, context.get_history_guard()),
       reclaimer_(database, [this](SegmentId segment) { return is_obsolete(segment); }),
       retention_(context, options.silent_writer_timeout, options.checkpoint_interval),
+      salvage_retention_(context, options.log_retention_bytes),
       ranking_(context),
       prober_(context, ranking_, [this](const SyncTargets& targets) { handle_targets(targets); }),
       fetcher_(context, ranking_, *this),
@@ -264,6 +265,7 @@ void SegmentReplica::apply_attempt(Slot slot, LogPosition position, const Attemp
   for (const Record& record : attempt.records) {
     if (record.kind == RecordKind::kWrite &&
         context_.get_placement().stores_page(context_.get_self(), record.page)) {
+      salvage_retention_.record_redo(record.redo.size());
       pages_.add(record.page, {.version = record.base_version + 1,
                                .origin = {.slot = slot, .index = position.index},
                                .redo = record.redo});

@@ -128,7 +128,7 @@ class SegmentReplica final : private LogConsumer {
   OriginScanner origin_scanner_;
   SegmentReclaimer reclaimer_;
   SnapshotRetention retention_;
-  SalvageRetention salvage_retention_{context_};
+  SalvageRetention salvage_retention_;
   VotingFence fence_;
   ReplicaRanking ranking_;
   LogProber prober_;

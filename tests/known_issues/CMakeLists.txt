@@ -10,6 +10,7 @@ endforeach()
 # Whether these show their bug depends on timing, so a run that does not show it counts as skipped.
 set_tests_properties(
   expected_failure.advisory_lock_after_write_starves_retry
+  expected_failure.backup_lets_wal_exceed_retention
   expected_failure.force_restart_on_both_sides
   expected_failure.foreign_pages_at_upgrade_are_served
   expected_failure.restore_includes_slow_writers_later_commit
@@ -19,4 +20,5 @@ set_tests_properties(
   expected_failure.removed_nodes_revive_old_membership
   expected_failure.salvage_refuses_restarted_survivor
   expected_failure.queue_workers_stall_on_shared_counter
+  expected_failure.stopped_writer_retains_freed_pages
   PROPERTIES SKIP_REGULAR_EXPRESSION "(^|\n)(PASS\n|UNDECIDED: )")

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "storage/page_keys.h"
 #include "tests/simulation/cluster/forced_restart.h"
 #include "tests/simulation/faults/wal_layout.h"
 #include "tests/simulation/scenarios/log_scenario.h"
@@ -188,6 +189,26 @@ TEST_F(NineNodeSalvageTest, LogThatCannotGoBackIsRefusedAndKept) {
   EXPECT_THAT(salvage_volume({kSurvivor, early_survivor}),
               testing::HasSubstr("cannot go back before them. Keep its directory"));
   EXPECT_EQ(get_held_positions(), expected_positions);
+}
+
+TEST_F(NineNodeSalvageTest, VersionsForASilentNodeAreCollectedBeyondTheLogRetention) {
+  crash({get_storage_id(6)});
+  for (int count = 0; count < 20; ++count) {
+    for (const NodeId writer : get_cluster().get_writers()) {
+      commit(writer, plan_increment({kX}));
+      run_for(500ms);
+    }
+  }
+  const auto& entries = get_cluster().get_device(kSurvivor).image.store_entries;
+  for (int count = 0; count < 256; ++count) {
+    commit(kWriterA, plan_increment({kX}));
+  }
+  run_for(5s);
+  for (const std::string& history :
+       entries.at(make_store_key(KeyKind::kPage, get_initial_tree(0, kX))).values) {
+    for_each_revision(history,
+                      [](const PageRevision& revision) { EXPECT_GT(revision.version, 30); });
+  }
 }
 
 TEST_F(NineNodeSalvageTest, LostNodeOutsideTheLostZoneRestoresEveryQuorum) {

@@ -12,9 +12,9 @@ constexpr std::size_t kRetentionBytes = 16 * kDiskBlockBytes;
 class StorageLimitTest : public Scenario {
  protected:
   // The other nodes learn of it from kObservedNode.
-  void set_archived_entries(const Snapshot& entries) {
+  void set_archived_entries(const Snapshot& entries, std::uint64_t archive_id = 1) {
     StorageProcess& process = *get_cluster().find_storage(kObservedNode);
-    process.storage_node.get_archive_holds().renew_hold(/*archive_id=*/1, entries,
+    process.storage_node.get_archive_holds().renew_hold(archive_id, entries,
                                                         process.loop.get_time());
   }
 
@@ -56,6 +56,28 @@ TEST_F(StorageLimitTest, ArchivedEntriesAreDroppedBeforeUnarchivedOnes) {
   const Slot slot = get_slot(kWriterB);
   EXPECT_LE(node.get_logs().find_entries(slot)->get_base().position.index, archived[slot]);
   set_archived_entries(make_unbounded_snapshot());
+}
+
+TEST_F(StorageLimitTest, AbandonedArchiveCausesNoGapInACurrentOne) {
+  StorageNode& node = get_cluster().find_storage(kObservedNode)->storage_node;
+  set_archived_entries(node.get_status().applied);
+  for (const NodeId writer : {kWriterB, kWriterC}) {
+    const CommitLog& log = *node.get_logs().find_entries(get_slot(writer));
+    while (log.get_bytes() < 3 * kRetentionBytes / 10) {
+      commit(writer, plan_increment({kZ}));
+    }
+  }
+  const Snapshot archived = node.get_status().applied;
+  constexpr std::uint64_t kCurrentArchiveId = 2;
+  set_archived_entries(archived, kCurrentArchiveId);
+  increment_slowly(1);
+  const CommitLog& log = *node.get_logs().find_entries(get_slot(kWriterA));
+  while (log.get_bytes() < 7 * kRetentionBytes / 10) {
+    increment_slowly(10);
+    ASSERT_LE(log.get_base().position.index, archived[get_slot(kWriterA)]);
+  }
+  set_archived_entries(make_unbounded_snapshot());
+  set_archived_entries(make_unbounded_snapshot(), kCurrentArchiveId);
 }
 
 class WalLimitTest : public StorageLimitTest {
