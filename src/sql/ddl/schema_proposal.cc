@@ -99,8 +99,11 @@ class Proposer {
   Result<void> add_replaced_counters() {
     for (const TableSchema* old_table : old_catalog_.list_objects<TableSchema>()) {
       if (context_.used_trees.has_read(*old_table) &&
-          TRY(has_replaced_counter(old_catalog_, *old_table, *catalog_)))
+          TRY(has_replaced_counter(old_catalog_, *old_table, *catalog_))) {
         TRY(exclude_concurrent_writes(*old_table));
+        // An open insert with a generated key does not conflict with the locks.
+        transaction_.mark_schema_change(old_table->get_clustered_index().tree);
+      }
     }
     return {};
   }

@@ -36,12 +36,17 @@ Result<bool> has_replaced_counter(const Catalog& old_catalog, const TableSchema&
                                   const Catalog& catalog) {
   const auto* table = catalog.find_object<TableSchema>(old_table.id);
   if (table == nullptr) return false;
+  std::vector<ObjectId> old_ids;
+  for (const ColumnSchema& column : old_table.columns) {
+    std::ranges::copy(TRY(list_named_relations(old_catalog, column.default_sql)),
+                      std::back_inserter(old_ids));
+  }
   for (const ColumnSchema& column : table->columns) {
     for (const ObjectId id : TRY(list_named_relations(catalog, column.default_sql))) {
       const auto* sequence = catalog.find_object<SequenceSchema>(id);
       const auto* old_sequence = old_catalog.find_object<SequenceSchema>(id);
-      if (sequence != nullptr &&
-          (old_sequence == nullptr || old_sequence->counter_key != sequence->counter_key))
+      if (sequence != nullptr && (old_sequence == nullptr || std::ranges::count(old_ids, id) == 0 ||
+                                  old_sequence->counter_key != sequence->counter_key))
         return true;
     }
   }

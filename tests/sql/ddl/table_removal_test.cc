@@ -107,6 +107,27 @@ TEST_P(TableExclusionTest, ReadCommittedLosesToAWriteAndARewriteBetweenItsReadAn
   EXPECT_EQ(migrator_->execute_query("DROP TABLE inbox; COMMIT").back(), "ERROR 40001");
 }
 
+TEST_P(TableExclusionTest, RestartFailsAnOpenInsert) {
+  session_.run_statements(
+      "CREATE TABLE scans (id serial PRIMARY KEY); INSERT INTO scans DEFAULT VALUES");
+  TestSession inserter(peer_database_);
+  inserter.run_statements("BEGIN; INSERT INTO scans DEFAULT VALUES");
+  migrator_->run_statements(
+      "BEGIN; ALTER SEQUENCE scans_id_seq RESTART; SELECT setval('scans_id_seq', max(id)) FROM "
+      "scans");
+  migrator_->run_statements("COMMIT");
+  EXPECT_THAT(inserter.execute_query("COMMIT"), has_responses("ERROR 40001"));
+}
+
+TEST_P(TableExclusionTest, ExistingSequenceAsANewDefaultLosesToAnInsert) {
+  session_.run_statements("CREATE SEQUENCE ids");
+  migrator_->run_statements(
+      "BEGIN; ALTER TABLE inbox ALTER id SET DEFAULT nextval('ids');"
+      "SELECT setval('ids', max(id)) FROM inbox");
+  run_write("INSERT INTO inbox VALUES (2000)");
+  EXPECT_THAT(migrator_->execute_query("COMMIT"), has_responses("ERROR 40001"));
+}
+
 TEST_P(TableExclusionTest, NewCounterThatStartsAfterTheRowsLosesToAnInsert) {
   session_.run_statements(
       "CREATE SEQUENCE ids START 2000; ALTER TABLE inbox ALTER id SET DEFAULT nextval('ids')");
