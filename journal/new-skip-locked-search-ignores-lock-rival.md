@@ -19,8 +19,9 @@ The commit checks the search if a rival may have passed an earlier lock (`txn/pr
 covers a referenced key, its table has ever been read `FOR SHARE`, or replay ignores a change of its leaf.
 
 Checking every search after a write was rejected. It brings back the [endless retries](new-later-skip-locked-fails.md).
-For the same reason, a claimed job does not protect a later search of its own table. With replay, a named lock
-protects a search only against the first two kinds of rival.
+For the same reason, a claimed job does not protect a later search of its own table.
+
+The first fix omitted shared and named locks under replay, which report `snapshot-fixes` showed.
 
 ## Cost
 

@@ -43,11 +43,11 @@ Result<std::vector<const KeyRead*>> list_protected_searches(RowTransaction& tran
   const std::set<std::string_view> referenced_rows = list_referenced_rows(writes);
   // Neither a foreign key check nor FOR SHARE changes the leaf, and replay ignores such a change.
   const auto may_be_passed = [&](const KeyRead& lock) -> Result<bool> {
+    if (transaction.get_options().is_replayed && !lock.has_same_leaves(target.get_view()))
+      return true;
+    if (lock.mode != ReadMode::kExclusive) return false;
     if (changes_marker(writes, lock.tree, lock.range.begin) ||
-        referenced_rows.contains(lock.range.begin) ||
-        (transaction.get_options().is_replayed &&
-         lock.on_leaf_conflict == KeyRead::LeafConflict::kFail &&
-         !lock.has_same_leaves(target.get_view()))) {
+        referenced_rows.contains(lock.range.begin)) {
       return true;
     }
     const TreeKey marker = locate_shared_lock_marker(lock.tree);
@@ -57,8 +57,8 @@ Result<std::vector<const KeyRead*>> list_protected_searches(RowTransaction& tran
   // do not protect its further searches of their queue.
   std::map<TreeId, bool> passed_trees;
   for (const KeyRead& read : transaction.get_reads()) {
-    if (read.mode == ReadMode::kExclusive && read.kind == KeyRead::Kind::kValue &&
-        TRY(may_be_passed(read))) {
+    if (read.on_leaf_conflict != KeyRead::LeafConflict::kIgnore &&
+        read.kind == KeyRead::Kind::kValue && TRY(may_be_passed(read))) {
       passed_trees[read.tree] |= read.on_leaf_conflict != KeyRead::LeafConflict::kIsolate;
     }
     const auto protects_read = [&](const auto& passed) {

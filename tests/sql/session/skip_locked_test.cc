@@ -325,6 +325,11 @@ TEST_F(SkipLockedTest, SearchUnderARowLockLosesOnlyIfTheInserterMayHaveNeededTha
             "ERROR 40001"},
            {"", "SET LOCAL quorate.on_conflict = replay; TABLE routes FOR UPDATE",
             "TABLE routes FOR UPDATE", "ERROR 40001"},
+           {"", "SET LOCAL quorate.on_conflict = replay; TABLE routes FOR SHARE",
+            "TABLE routes FOR UPDATE", "ERROR 40001"},
+           {"", "SET LOCAL quorate.on_conflict = replay; TABLE routes FOR UPDATE NOWAIT",
+            "TABLE routes FOR UPDATE", "ERROR 40001"},
+           {"", "TABLE routes FOR SHARE", "TABLE routes FOR SHARE", "COMMIT"},
            {"REFERENCES routes", "UPDATE routes SET total = 1", "", "COMMIT"},
            {"", "TABLE routes FOR UPDATE", "", "COMMIT"}}) {
     session_.run_statements(
