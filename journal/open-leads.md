@@ -38,6 +38,10 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
 | Speed | On 100,000 rows, these took over 5 s: `= ANY($1)` with 30,000 elements and no index, `EXISTS (...) OR ...`, and a sum to `UNBOUNDED FOLLOWING` |
 | Speed | Contended one-shot transactions with a `CACHE 1` sequence make 380 commits/s, against 2,240 at `9e4685c`. Single TPC-C transactions took 2 to 7 s on a busy machine |
 | Dumps | A logical backup of 0.1.0 with a table named `pg_locks` did not restore. Nor did a dump after `ALTER SEQUENCE ... AS bigint` on an integer identity column |
+| Dumps | `pg_dump` refuses a `NATURAL JOIN` view of tables outside `public` after `ADD COLUMN` |
+| Queries | `CREATE TABLE AS SELECT $1` fails with `42P02` |
+| Status | `cluster status` said "no write quorum" during a partial partition, while commits succeeded |
+| Upgrades | Two truncated WALs beside two lagging replicas need an operator at the upgrade. `9e4685c` starts |
 | Clocks | A writer that started 9 s ahead moved another writer's time |
 | Upgrades | The package still has version 0.1.0 |
 
@@ -46,7 +50,7 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
 - Unchosen markers in an old `EpochStartsRecord` were not checked.
 - A batch of `SELECT`s that reads a table, and then writes through `setval` or a locking view, can get `40001` without a rival.
 - A job that `SKIP LOCKED` has claimed does not protect a later search of its table against a `FOR SHARE` or a foreign key check.
-  With replay, a named lock does not protect a search against a plain `FOR UPDATE`.
+- With three archives, an abandoned hold might shorten the retention of a running archiver.
 - The keys of one index share 16,384 markers, so a child insert can get a needless `40001`.
 - Under `READ COMMITTED` after a write, a timeout just after a slow grant might keep a session lock.
 - Erasing a large segment might look like a stalled disk. An archiver with an old cluster file might get a gap.

@@ -17,6 +17,7 @@ set_tests_properties(
   expected_failure.interrupted_move_blocks_other_repairs
   expected_failure.large_update_blocks_short_writes
   expected_failure.move_node_on_partitioned_node
+  expected_failure.query_batch_with_id_fails
   expected_failure.removed_nodes_revive_old_membership
   expected_failure.salvage_refuses_restarted_survivor
   expected_failure.queue_workers_stall_on_shared_counter
