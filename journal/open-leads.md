@@ -42,6 +42,8 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
 | Queries | `CREATE TABLE AS SELECT $1` fails with `42P02` |
 | Status | `cluster status` said "no write quorum" during a partial partition, while commits succeeded |
 | Upgrades | Two truncated WALs beside two lagging replicas need an operator at the upgrade. `9e4685c` starts |
+| Portals | `COMMENT ON TABLE` makes the fetch of a deferred portal fail with `0A000` |
+| Locks | A checker reported two cases of a plain lock followed by a named `FOR SHARE`. They were not analysed |
 | Clocks | A writer that started 9 s ahead moved another writer's time |
 | Upgrades | The package still has version 0.1.0 |
 

@@ -19,6 +19,7 @@ set_tests_properties(
   expected_failure.move_node_on_partitioned_node
   expected_failure.query_batch_with_id_fails
   expected_failure.removed_nodes_revive_old_membership
+  expected_failure.restart_on_large_busy_table_hangs
   expected_failure.salvage_refuses_restarted_survivor
   expected_failure.queue_workers_stall_on_shared_counter
   expected_failure.stopped_writer_retains_freed_pages
