@@ -16,7 +16,8 @@ writes, but the inserts do not wait, so no freeze seems to be in force.
 
 ## Fix
 
-Not attempted. The earlier fix stays, because the migration repeated ids without it.
+The script showed it in 4 of 4 runs at `b72ad55`, and not in one run at `bffcfe1`, after later changes to
+freezes. No fix was attempted. The earlier fix stays, because the migration repeated ids without it.
 
 ## Cost
 

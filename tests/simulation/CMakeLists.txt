@@ -19,7 +19,7 @@ target_link_libraries(quorate_simulation PUBLIC quorate_simulated_cluster)
 add_executable(quorate_simulator main.cc ${sql_sources})
 target_link_libraries(quorate_simulator PRIVATE quorate_simulation quorate_sql_test_support
                       CLI11::CLI11)
-add_test(NAME Simulator.QuickSeeds COMMAND quorate_simulator --seeds 200 --jobs 2)
+add_test(NAME Simulator.QuickSeeds COMMAND quorate_simulator --seeds 200 --jobs 4)
 add_test(NAME Simulator.SqlSeeds COMMAND quorate_simulator --sql --seeds 40 --jobs 2)
 add_test(NAME Simulator.LockSeeds COMMAND quorate_simulator --locks --seeds 40 --jobs 2)
 add_test(NAME Simulator.MixedSeeds COMMAND quorate_simulator --mixed --seeds 40 --jobs 2)
@@ -27,6 +27,7 @@ add_test(NAME Simulator.MixedSeeds COMMAND quorate_simulator --mixed --seeds 40 
 set_tests_properties(Simulator.QuickSeeds Simulator.SqlSeeds Simulator.LockSeeds
                      Simulator.MixedSeeds
                      PROPERTIES LABELS simulation PROCESSORS 2 COST 900)
+set_tests_properties(Simulator.QuickSeeds PROPERTIES PROCESSORS 4)
 
 add_executable(simulation_test ${test_sources})
 add_dependencies(simulation_test quorate_simulator)
