@@ -4,6 +4,8 @@ After a full stop, one side has the disks of storage-1 to storage-4. The other h
 storage-5 and storage-6, and starts storage-3 and storage-4 with empty directories. The sides have
 the same cluster file except for the ports, which separates them. Both are forced, and both
 acknowledge an insert of the same primary key. --control starts no empty nodes.
+
+Depends on timing.
 """
 import argparse
 import re

@@ -2,6 +2,8 @@
 
 pg_sleep gives the transaction the duration of an UPDATE of about 1,000,000 rows.
 --control puts the single-row updates on another table.
+
+Depends on timing.
 """
 import argparse
 import concurrent.futures

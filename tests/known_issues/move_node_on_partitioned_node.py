@@ -3,6 +3,8 @@
 Each side has a writer and three storage nodes, and reaches the other through TCP proxies. After the
 proxies close, each side moves a node of the other and starts it empty. Both then acknowledge an
 insert, and no strong read returns both rows. --control moves a node on the first side only.
+
+Depends on timing.
 """
 import argparse
 import contextlib

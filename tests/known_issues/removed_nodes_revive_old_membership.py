@@ -4,6 +4,8 @@ storage-1 to storage-3 are replaced and removed, and a row is committed. After a
 start from images of their disks, and storage-4 to storage-6 with empty directories. All use the old
 cluster file. The writer then serves strong reads without the row. --control gives the empty nodes
 the current cluster file.
+
+Depends on timing.
 """
 import argparse
 import shutil

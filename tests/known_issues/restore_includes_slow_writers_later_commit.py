@@ -2,6 +2,8 @@
 
 All clocks are correct until 13 s after the restore time. The only writer then restarts with its
 clock an hour behind, deletes the rows, and is corrected. --control leaves the clock unchanged.
+
+Depends on timing.
 """
 import argparse
 import time

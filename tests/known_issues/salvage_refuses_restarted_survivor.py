@@ -2,6 +2,8 @@
 
 storage-1 and storage-7 of nine nodes hold every log and segment. storage-1 stops 15 s earlier, so
 storage-7 has collected the page versions of their common snapshot. --control stops them together.
+
+Depends on timing.
 """
 import argparse
 import contextlib
