@@ -28,9 +28,8 @@ so named two instants, and no restore was right for both writers. B9 removes the
 ignores its system clock while that is over 8 s from most storage nodes' and from another writer's.
 The storage nodes' clocks alone were rejected as a reference, because nothing had required them to be right.
 
-What remains is a step of the time that the writers follow, and archives of earlier releases. After a step
-back of over 10 s, times repeat. The restore reports an omission, and exits with 1
-(`tests/known_issues/restore_after_clock_step_omits_commits.py`).
+After a step back of the time that the writers follow, and in archives of earlier releases,
+[times repeat](new-restore-includes-slow-writers-later-commit.md).
 
 ## Cost
 

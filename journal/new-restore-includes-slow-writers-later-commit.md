@@ -1,4 +1,4 @@
-# A restore by time includes a later commit of a writer whose clock went back (open)
+# A restore by time included a later commit of a writer whose clock went back
 
 ## Found by
 
@@ -7,19 +7,34 @@ An independent model tester, report `follow-up-fixes`.
 ## Symptom
 
 The only writer restarted an hour behind and deleted rows. A restore to 13 s before that lacked them, with exit code 0.
+After the correction of a clock that was ahead, a restore omitted earlier commits, and no option reached them.
 
 ## Cause
 
-The replay compares only the commit time with the restore time, and times repeat after such a step.
+The replay compared only the commit time with the restore time, and times repeat after a step back.
 
 ## Fix
 
-Not attempted. The log files show that the archive was already complete beyond the restore time, so a refusal is possible.
+Rule B10. The restore counts the crossings of the time along the entries' dependencies, and each occurrence
+gives a closed snapshot. With several, the command lists them and exits with 1, and `--occurrence` selects one.
+Samples of the other log files find an occurrence that is far away, or before the backup.
+
+| Option | Outcome |
+|---|---|
+| Let the archiver's clock choose | The operator may have read the time from the wrong clock. The clamping of commit times did this, and is removed |
+| Take every commit that is archived 10 s late as a step | A commit that a recovery chooses after an outage looks the same |
+| Let a writer's previous process confirm the storage nodes' clocks (B9) | Not built. It delays the step by an hour, and does nothing if all clocks step |
+| Record the steps in the archive | Not built. It needs a new format, and misses steps while no archiver runs |
+
+A writer that was an hour behind for 2 s leaves the same log files as one that stayed behind and was idle for
+an hour, so the first symptom is reported as ambiguous too.
 
 ## Cost
 
-None.
+A restore by time reads up to about 700 more log files in a repository of two weeks. Some restores near a
+step now need `--occurrence`.
 
 ## Test
 
-`tests/known_issues/restore_includes_slow_writers_later_commit.py`, an expected failure.
+`tests/regressions/restore_includes_slow_writers_later_commit.py` and `restore_after_clock_step_omits_commits.py`,
+`ClockStepTest`.

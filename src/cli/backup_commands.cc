@@ -34,7 +34,7 @@ struct BackupOptions {
 struct RestoreOptions {
   std::string input_file;
   std::string repository;
-  std::optional<UnixTime> time;
+  RestoreTarget restore_target;
   Target target;
   ClusterStartOptions new_cluster;
   std::size_t connection_count = kDefaultConnectionCount;
@@ -93,7 +93,12 @@ Result<void> restore_from_repository(RestoreOptions options) {
   configure_process("restore");
   ProgressPrinter progress;
   const RestoreSource source =
-      TRY(select_restore_source(Repository(options.repository), options.time, progress));
+      TRY(select_restore_source(Repository(options.repository), options.restore_target, progress));
+  // This is returned last, because the restore may be the intended one.
+  Result<void> point_check = check_restore_point(source);
+  if (!point_check && !options.is_verify_only) {
+    progress.print_line("warning: " + point_check.error()->message);
+  }
   if (options.is_verify_only) {
     TRY(verify_page_files(source.repository, source.chain, progress));
   } else if (options.target.is_local()) {
@@ -102,8 +107,7 @@ Result<void> restore_from_repository(RestoreOptions options) {
   } else {
     TRY(restore_volume(source, TRY(options.target.load_config()), progress));
   }
-  // This comes last, because no other restore may come closer to that time.
-  return check_no_commit_omitted(source);
+  return point_check;
 }
 
 Result<void> execute_backup(const BackupOptions& options) {
@@ -143,9 +147,13 @@ void add_restore_command(CLI::App& application) {
   CLI::Option* const repository = add_repository_option(source, options->repository);
   CLI::Option* const input =
       source.add_option("--input", options->input_file, "Logical backup file");
-  add_time_option(command, "--to-time", options->time,
+  add_time_option(command, "--to-time", options->restore_target.time,
                   "Omit the commits after this time (default: the end of the archive)")
       ->needs(repository);
+  add_count_option(command, "--occurrence", options->restore_target.occurrence_number, 1,
+                   std::numeric_limits<std::uint32_t>::max(),
+                   "Which occurrence of --to-time to restore, if the clocks went back")
+      ->needs("--to-time");
   command.add_option("--connections", options->connection_count, "Concurrent connections")
       ->capture_default_str()
       ->check(CLI::Range(std::size_t{1}, kMaxConnectionCount))

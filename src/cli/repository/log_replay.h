@@ -2,31 +2,50 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <deque>
+
 #include "cli/repository/repository.h"
 
 namespace quorate {
 
-// Selects the commits of a restore.
-struct RestoreLimit {
-  // Without it, the restore reaches the end of the archive.
-  std::optional<UnixTime> time;
-  // Takes a commit time as at most kMaxClockSkew later than the archiver wrote the entry.
-  bool clamps_commit_times = false;
+// When an entry was stamped, and between which times of the archive it was chosen.
+struct EntryTimes {
+  // On its writer's clock, or 0 for an entry without attempts.
+  UnixTime commit_time = 0;
+  // The complete time before its log file.
+  UnixTime previous_complete_time = 0;
+  UnixTime write_time = 0;
 };
 
-// A closed snapshot.
-struct RestorePoint {
-  LogHeaders last_headers;
-  RestoreLimit limit;
-  // Of the replayed entries, or 0 if none of them has one.
-  UnixTime last_commit_time = 0;
-  // The earliest commit that is omitted only because one of its predecessors is.
-  std::optional<UnixTime> first_blocked_time;
-  // A commit with a later time was archived before the restore time, on the archiver's clock.
-  bool omits_archived_commit = false;
-  // How far the archiver's clock was ahead of the writers', or 0 if the log files do not prove
-  // that.
-  UnixTime archiver_lead = 0;
+struct ArchivedEntry {
+  Slot slot = 0;
+  LogEntry entry;
+  EntryTimes times;
+};
+
+// Orders the entries of consecutive log files so that each follows its dependencies.
+class LogReplay {
+ public:
+  // Continues after start.
+  LogReplay(const Repository& repository, const ArchiveState& start)
+      : repository_(repository), state_(start), taken_(get_indexes(start.last_headers)) {}
+
+  // As of the last queued file.
+  [[nodiscard]] ArchiveEnd get_end() const { return state_.end; }
+  [[nodiscard]] const Snapshot& get_taken() const { return taken_; }
+  [[nodiscard]] std::optional<UnixTime> find_first_queued_time() const;
+
+  [[nodiscard]] Result<LogFile> read_next_file() const;
+  // Requires the result of read_next_file, and its entries.
+  Result<void> queue_entries(const LogFile& file, EntriesBySlot entries);
+  // Of the entries whose dependencies are taken, returns the one with the earliest commit time.
+  std::optional<ArchivedEntry> take_ready_entry();
+
+ private:
+  const Repository& repository_;
+  ArchiveState state_;
+  Snapshot taken_;
+  std::array<std::deque<ArchivedEntry>, kSlotCount> queues_;
 };
 
 using EntryVisitor = absl::FunctionRef<Result<void>(Slot, const LogEntry&)>;
@@ -37,16 +56,15 @@ using EntryVisitor = absl::FunctionRef<Result<void>(Slot, const LogEntry&)>;
 // Returns how far the archive continues without a gap from its earlier state `start`.
 [[nodiscard]] ArchiveEnd find_contiguous_end(const ArchiveState& start, const ArchiveState& state);
 
-// B3: visits the entries from the start of the backup to the largest closed snapshot within limit,
-// each after its dependencies. Reads no file beyond `end`, nor, without a time, beyond its complete
-// time (B7). Fails unless that snapshot includes what the backup requires (B4).
-Result<RestorePoint> replay_archive(const Repository& repository, const BackupManifest& backup,
-                                    ArchiveEnd end, RestoreLimit limit, EntryVisitor visit);
+// Visits the entries from start through the closed snapshot `last`, each after its dependencies.
+Result<void> replay_archive(const Repository& repository, const ArchiveState& start,
+                            const Snapshot& last, EntryVisitor visit);
 
-// Like replay_archive, without a visitor. Clamps the commit times only if they contradict each
-// other.
-Result<RestorePoint> find_restore_point(const Repository& repository, const BackupManifest& backup,
-                                        ArchiveEnd end, std::optional<UnixTime> time);
+[[nodiscard]] std::vector<UnixTime> list_commit_times(const EntriesBySlot& entries);
+
+Result<std::vector<UnixTime>> read_commit_times(const Repository& repository,
+                                                const VolumeIdentity& volume,
+                                                std::uint64_t file_number);
 
 // Returns the time of the last commit that state includes, or 0 if no readable log file has it.
 [[nodiscard]] UnixTime find_last_commit_time(const Repository& repository,

@@ -1,7 +1,11 @@
 #include "cli/repository/restore_source.h"
 
+#include "cli/repository/repeated_time_search.h"
+
 namespace quorate {
 namespace {
+
+constexpr std::size_t kMaxListedOccurrenceCount = 8;
 
 // Earlier releases could skip entries without a trace in the list of gaps. If the last log file
 // ends before the entries of state, this records that gap.
@@ -17,17 +21,86 @@ void add_unrecorded_gap(const Repository& repository, const ArchiveState& start,
 Result<void> check_coverage(const ArchiveState& state, const RestoreSource& source) {
   const UnixTime end_time = source.end.complete_time - source.point.archiver_lead;
   const bool has_gap = has_gap_since(source.chain.back().manifest.start.archive, state);
-  if (source.time ? *source.time <= end_time : !has_gap) return {};
+  if (source.target.time ? *source.target.time <= end_time : !has_gap) return {};
   return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                     "the archive {0} after {1}: the closest earlier point is --to-time {1}",
                     has_gap ? "has a gap" : "may lack commits", format_unix_time(end_time));
 }
 
+Result<void> set_restore_point(RestoreSource& source, std::uint64_t min_file_count) {
+  const auto [time, occurrence_number] = source.target;
+  source.point = TRY(find_restore_point(source.repository, source.chain.back().manifest, source.end,
+                                        {time, occurrence_number.value_or(1) - 1, min_file_count}));
+  return {};
+}
+
+// Returns source with the newest backup that precedes a log file, if it reaches the same point.
+std::optional<RestoreSource> find_earlier_source(RestoreSource source, const ArchiveState& state,
+                                                 std::uint64_t file_number) {
+  for (BackupNumber number = source.chain.back().number - 1; number > 0; --number) {
+    Result<BackupChain> chain = load_backup_chain(source.repository, source.volume, number);
+    if (!chain) break;
+    source.chain = std::move(*chain);
+    const BackupManifest& backup = source.chain.back().manifest;
+    if (backup.is_base_only || find_contiguous_end(backup.start.archive, state) != source.end)
+      break;
+    if (backup.start.archive.end.file_count > file_number ||
+        get_first_restore_time(backup, state) > source.target.time) {
+      continue;
+    }
+    if (!set_restore_point(source, source.point.file_count)) break;
+    return source;
+  }
+  return std::nullopt;
+}
+
+// B10: extends source to the occurrences of time that lie outside the log files it has read.
+Result<void> add_distant_occurrences(RestoreSource& source, const ArchiveState& state,
+                                     UnixTime time) {
+  const std::uint64_t start_number = source.chain.back().manifest.start.archive.end.file_count;
+  // A step right after the last file shows only in comparison with that file.
+  const std::uint64_t first_number =
+      source.point.file_count - (source.point.has_passed_time ? 1 : 0);
+  if (const std::optional<RepeatedTime> later =
+          TRY(find_repeated_time(source.repository, source.volume, first_number,
+                                 state.end.file_count, time, SearchDirection::kForward))) {
+    TRY(set_restore_point(source, later->file_number + 1));
+    source.has_unreachable_occurrence =
+        later->is_proven && later->file_number >= source.point.file_count;
+  }
+  const std::optional<RepeatedTime> earlier = TRY(find_repeated_time(
+      source.repository, source.volume, 0, start_number, time, SearchDirection::kBackward));
+  if (!earlier) return {};
+  if (auto earlier_source = find_earlier_source(source, state, earlier->file_number)) {
+    source = std::move(*earlier_source);
+  } else {
+    source.has_unreachable_occurrence |= earlier->is_proven;
+  }
+  return {};
+}
+
+std::string format_occurrences(const std::vector<TimeOccurrence>& occurrences) {
+  const auto format_commit = [](UnixTime time, std::string_view fallback) {
+    return time > 0 ? "the commit of " + format_unix_time(time) : std::string(fallback);
+  };
+  std::string text;
+  for (std::size_t number = 0; const TimeOccurrence& occurrence : occurrences) {
+    ++number;
+    if (number >= kMaxListedOccurrenceCount && number < occurrences.size()) continue;
+    text += fmt::format("\n  --occurrence {}: between {} and {}", number,
+                        format_commit(occurrence.last_commit_time, "the backup"),
+                        format_commit(occurrence.next_commit_time, number < occurrences.size()
+                                                                       ? "a step of the clocks"
+                                                                       : "the end of the archive"));
+  }
+  return text;
+}
+
 }  // namespace
 
-Result<RestoreSource> select_restore_source(const Repository& repository,
-                                            std::optional<UnixTime> time,
+Result<RestoreSource> select_restore_source(const Repository& repository, RestoreTarget target,
                                             ProgressPrinter& progress) {
+  const std::optional<UnixTime> time = target.time;
   ArchiveState state = TRY(repository.read_state());
   if (!time && !is_existing_path(repository.get_state_path())) {
     return make_error(ErrorCode::kDataCorrupted,
@@ -45,27 +118,31 @@ Result<RestoreSource> select_restore_source(const Repository& repository,
   RestoreSource source{.repository = repository,
                        .volume = state.volume,
                        .chain = TRY(load_backup_chain(repository, state.volume, *number)),
-                       .time = time};
+                       .target = target};
   const BackupManifest& last = source.chain.back().manifest;
   // The backup may have finished since the first read.
   state = TRY(repository.read_state());
   add_unrecorded_gap(repository, last.start.archive, state);
   source.end = find_contiguous_end(last.start.archive, state);
   TRY(check_coverage(state, source));
-  progress.print_line(fmt::format("using backups {} to {} of cluster {}, and the logs through {}",
-                                  source.chain.front().number, *number, state.volume.cluster_id,
-                                  format_unix_time(time.value_or(source.end.complete_time))));
-  source.point = TRY(find_restore_point(repository, last, source.end, time));
+  TRY(set_restore_point(source, 0));
   // A backup's own time stays restorable, or a gap right after it would leave none.
   if (time > last.consistent_time) TRY(check_coverage(state, source));
-  if (source.point.last_commit_time > 0) {
-    progress.print_line("the last commit is of " + format_unix_time(source.point.last_commit_time));
+  if (time) TRY(add_distant_occurrences(source, state, *time));
+  if (const std::size_t count = source.point.occurrences.size(); target.occurrence_number > count) {
+    return make_error(ErrorCode::kInvalidParameterValue, "--occurrence is {}, expected one of:{}",
+                      target.occurrence_number.value_or(1),
+                      format_occurrences(source.point.occurrences));
   }
-  if (source.point.limit.clamps_commit_times && !source.point.first_blocked_time) {
-    progress.print_line(
-        "a writer's clock was far ahead: its commits count as 10 s later than they were archived");
+  progress.print_line(fmt::format("using backups {} to {} of cluster {}, and the logs through {}",
+                                  source.chain.front().number, source.chain.back().number,
+                                  state.volume.cluster_id,
+                                  format_unix_time(time.value_or(source.end.complete_time))));
+  const TimeOccurrence& selected = source.point.selected;
+  if (selected.last_commit_time > 0) {
+    progress.print_line("the last commit is of " + format_unix_time(selected.last_commit_time));
   }
-  if (source.point.omits_archived_commit) {
+  if (selected.omits_archived_commit) {
     progress.print_line(
         "the writers' clocks were ahead of the archiver's: --to-time is a time on the writers' "
         "clocks, as clock_timestamp() shows it");
@@ -73,13 +150,29 @@ Result<RestoreSource> select_restore_source(const Repository& repository,
   return source;
 }
 
-Result<void> check_no_commit_omitted(const RestoreSource& source) {
-  if (!source.time || !source.point.first_blocked_time) return {};
-  return make_error(
-      ErrorCode::kObjectNotInPrerequisiteState,
-      "the writers' clocks differed: the result is consistent, but omits some commits from {} on, "
-      "because they follow commits with later times. A later --to-time includes them",
-      format_unix_time(*source.point.first_blocked_time));
+Result<void> check_restore_point(const RestoreSource& source) {
+  const RestorePoint& point = source.point;
+  if (source.target.occurrence_number.value_or(1) == point.occurrences.size() &&
+      point.first_blocked_time) {
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                      "the result is consistent, but omits some commits from {} on, because the "
+                      "archive lacks commits that they follow. Use an earlier --to-time",
+                      format_unix_time(*point.first_blocked_time));
+  }
+  if (source.target.occurrence_number) return {};
+  if (point.occurrences.size() > 1 || source.has_unreachable_occurrence) {
+    return make_error(
+        ErrorCode::kObjectNotInPrerequisiteState,
+        "--to-time is ambiguous, because the writers' clocks went back or differed{}. The result "
+        "is that of --occurrence 1. Repeat the command with one of:{}",
+        source.has_unreachable_occurrence ? ", and one occurrence cannot be restored" : "",
+        format_occurrences(point.occurrences));
+  }
+  if (!point.selected.is_skipped) return {};
+  return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                    "the writers' clocks stepped over --to-time, and the result omits the commits "
+                    "after that step. Repeat the command with a later --to-time, or with:{}",
+                    format_occurrences(point.occurrences));
 }
 
 }  // namespace quorate

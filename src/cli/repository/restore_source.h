@@ -1,28 +1,36 @@
 #pragma once
 
 #include "cli/repository/backup_chain.h"
-#include "cli/repository/log_replay.h"
+#include "cli/repository/restore_point.h"
 
 namespace quorate {
+
+struct RestoreTarget {
+  // Without it, the restore reaches the end of the archive.
+  std::optional<UnixTime> time;
+  // Selects among the occurrences of time, from 1.
+  std::optional<std::uint32_t> occurrence_number;
+};
 
 // The part of a repository that one restore reads.
 struct RestoreSource {
   Repository repository;
   VolumeIdentity volume;
   BackupChain chain;
-  // The arguments and the result of replay_archive.
+  // The arguments and the result of find_restore_point.
   ArchiveEnd end;
-  std::optional<UnixTime> time;
+  RestoreTarget target;
   RestorePoint point;
+  // target.time also occurs where the logs of this backup do not reach.
+  bool has_unreachable_occurrence = false;
 };
 
-// Selects the backups for a restore to time, or else to the end of the archive, and verifies the
-// log files. Fails if the repository may lack a commit that was acknowledged before that time.
-Result<RestoreSource> select_restore_source(const Repository& repository,
-                                            std::optional<UnixTime> time,
+// Selects the backups for a restore, and verifies the log files. Fails if the repository may lack a
+// commit that was acknowledged before target.time.
+Result<RestoreSource> select_restore_source(const Repository& repository, RestoreTarget target,
                                             ProgressPrinter& progress);
 
-// Fails if the restore point lacks a commit whose time is not after the restore time.
-Result<void> check_no_commit_omitted(const RestoreSource& source);
+// Fails unless the restore point holds exactly the commits until the restore time.
+Result<void> check_restore_point(const RestoreSource& source);
 
 }  // namespace quorate

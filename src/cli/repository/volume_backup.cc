@@ -5,7 +5,7 @@
 
 #include "cli/backup/progress.h"
 #include "cli/repository/archiver.h"
-#include "cli/repository/log_replay.h"
+#include "cli/repository/restore_point.h"
 #include "cli/repository/segment_backup.h"
 #include "cli/repository/segment_workers.h"
 #include "cli/repository/volume_client.h"
@@ -134,7 +134,8 @@ class VolumeBackup {
 
   [[nodiscard]] UnixTime get_last_commit_time(const BackupStart& start,
                                               const RestorePoint& point) const {
-    return std::max(point.last_commit_time, find_last_commit_time(repository_, start.archive));
+    return std::max(point.selected.last_commit_time,
+                    find_last_commit_time(repository_, start.archive));
   }
 
   Result<BackupManifest> copy_pages(BackupJob& job) {

@@ -102,8 +102,8 @@ class VolumeRestore {
       progress_.print_line_if_due(fmt::format("sent {} MB of redo", sent_bytes / 1'000'000));
       return send_histories(std::exchange(histories, {}));
     };
-    TRY(replay_archive(source_.repository, source_.chain.back().manifest, source_.end,
-                       source_.point.limit, add_entry));
+    TRY(replay_archive(source_.repository, source_.chain.back().manifest.start.archive,
+                       get_indexes(source_.point.last_headers), add_entry));
     TRY(send_histories(std::move(histories)));
     progress_.print_line(fmt::format("sent all {} MB of redo", byte_count / 1'000'000));
     return {};

@@ -52,10 +52,12 @@ class RepositoryFixture : public testing::Test {
   }
 
   // Returns the backups that a restore reads and the last indexes of logs 0 to 2, or the error.
-  [[nodiscard]] std::string describe_restore(std::optional<UnixTime> time) const {
+  [[nodiscard]] std::string describe_restore(
+      std::optional<UnixTime> time, std::optional<std::uint32_t> occurrence_number = {}) const {
     const auto describe = [&]() -> Result<std::string> {
       ProgressPrinter progress;
-      const RestoreSource source = TRY(select_restore_source(repository_, time, progress));
+      const RestoreSource source =
+          TRY(select_restore_source(repository_, {time, occurrence_number}, progress));
       TRY(verify_page_files(repository_, source.chain, progress));
       const Snapshot point = get_indexes(source.point.last_headers);
       return fmt::format("backups {}-{}, entries {} {} {}", source.chain.front().number,
@@ -63,6 +65,16 @@ class RepositoryFixture : public testing::Test {
     };
     const Result<std::string> description = describe();
     return description ? *description : description.error()->message;
+  }
+
+  // Returns the error with which the command would exit, or an empty string.
+  [[nodiscard]] std::string get_restore_error(
+      UnixTime time, std::optional<std::uint32_t> occurrence_number = {}) const {
+    ProgressPrinter progress;
+    const Result<RestoreSource> source =
+        select_restore_source(repository_, {time, occurrence_number}, progress);
+    const Result<void> result = source ? check_restore_point(*source) : Failure(source.error());
+    return result ? "" : result.error()->message;
   }
 
   TemporaryDirectory directory_;

@@ -30,9 +30,9 @@ TEST_F(RestoreSourceTest, OmitsWhatDependsOnACommitWithALaterTime) {
   write_log_file(30);
   EXPECT_EQ(describe_restore(24), "backups 1-1, entries 1 0 0");
   EXPECT_EQ(describe_restore(25), "backups 1-1, entries 2 1 1");
-  ProgressPrinter progress;
-  EXPECT_EQ(select_restore_source(repository_, 24, progress)->point.first_blocked_time, 21);
-  EXPECT_FALSE(select_restore_source(repository_, 25, progress)->point.first_blocked_time);
+  EXPECT_THAT(get_restore_error(24), HasSubstr("is ambiguous"));
+  EXPECT_EQ(describe_restore(24, 2), "backups 1-1, entries 2 1 1");
+  EXPECT_EQ(get_restore_error(25), "");
 }
 
 TEST_F(RestoreSourceTest, OmitsAnEntryUntilItsDependencyIsArchived) {

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from harness import Cluster
+from harness import BugFound, Cluster
 
 
 def start_archiver(cluster: Cluster, repository: Path) -> subprocess.Popen[bytes]:
@@ -31,3 +31,18 @@ def restore_cluster(
     finally:
         target.kill_nodes()
         shutil.rmtree(target.data_directory, ignore_errors=True)
+
+
+def count_rows_at_occurrence(
+    options: argparse.Namespace, arguments: list[Any], occurrence_number: int, table: str
+) -> int:
+    """Restores with arguments, adding --occurrence only if the command fails and offers it."""
+    command = [options.quorate, "restore", "--verify-only", *arguments]
+    result = subprocess.run(command, capture_output=True, text=True)
+    print(result.stdout, result.stderr)
+    if result.returncode:
+        if f"--occurrence {occurrence_number}:" not in result.stderr:
+            raise BugFound(f"expected --occurrence {occurrence_number} in: {result.stderr}")
+        arguments = [*arguments, "--occurrence", occurrence_number]
+    with restore_cluster(options, *arguments) as (target, _):
+        return int(target.open_connection().execute(f"SELECT count(*) FROM {table}").fetchone()[0])

@@ -2,15 +2,13 @@
 
 All clocks are correct until 13 s after the restore time. The only writer then restarts with its
 clock an hour behind, deletes the rows, and is corrected. --control leaves the clock unchanged.
-
-Depends on timing.
 """
 import argparse
 import time
 
 from harness import BugFound, run_reproduction, start_cluster
 from support.clock import restart_with_clock_offset
-from support.repository import restore_cluster, start_archiver
+from support.repository import count_rows_at_occurrence, start_archiver
 
 
 def reproduce_bug(options: argparse.Namespace) -> None:
@@ -32,14 +30,10 @@ def reproduce_bug(options: argparse.Namespace) -> None:
                 time.sleep(2)
             finally:
                 archiver.terminate()
-    arguments = [*location, "--to-time", restore_time]
-    with restore_cluster(options, *arguments, check=False) as (target, result):
-        print(result.stdout)
-        target.load_dsns()
-        (row_count,) = target.open_connection().execute("SELECT count(*) FROM invoices").fetchone()
+    row_count = count_rows_at_occurrence(
+        options, [*location, "--to-time", restore_time], 1, "invoices")
     if row_count != 100:
-        raise BugFound(f"expected 100 rows at {restore_time}, got {row_count} "
-                       f"with exit code {result.returncode}")
+        raise BugFound(f"expected 100 rows at {restore_time}, got {row_count} with exit code 0")
 
 
 run_reproduction(reproduce_bug)

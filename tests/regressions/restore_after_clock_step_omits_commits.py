@@ -4,10 +4,11 @@ The clock of the only writer is 45 s ahead, and is then corrected. --control lea
 """
 import argparse
 import contextlib
+import subprocess
 
 from harness import BugFound, run_reproduction, start_cluster, wait_until
 from support.clock import restart_with_clock_offset
-from support.repository import restore_cluster, start_archiver
+from support.repository import count_rows_at_occurrence, start_archiver
 
 
 def reproduce_bug(options: argparse.Namespace) -> None:
@@ -21,16 +22,16 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         connection.execute("INSERT INTO events VALUES (1)")
         (restore_time,) = connection.execute("SELECT clock_timestamp()::text").fetchone()
         stack.callback(stack.enter_context(start_archiver(source, repository)).terminate)
+        arguments = ["--repository", repository, "--to-time", restore_time]
 
-        def try_restore() -> bool:
-            arguments = ["--repository", repository, "--to-time", restore_time]
-            with restore_cluster(options, *arguments, check=False) as (_, result):
-                if "omits some commits" in result.stdout:
-                    raise BugFound(f"expected every commit before {restore_time}: {result.stdout}")
-                return result.returncode == 0
+        def is_time_archived() -> bool:
+            command = [options.quorate, "restore", "--verify-only", *arguments]
+            return b"may lack commits" not in subprocess.run(command, capture_output=True).stderr
 
-        if not wait_until(try_restore, 60):
+        if not wait_until(is_time_archived, 60):
             raise RuntimeError(f"the archive has not reached {restore_time} after 60 s")
+        if (row_count := count_rows_at_occurrence(options, arguments, 2, "events")) != 1:
+            raise BugFound(f"expected 1 row at {restore_time}, got {row_count}")
 
 
 run_reproduction(reproduce_bug)

@@ -1,0 +1,144 @@
+#include "cli/repository/occurrence_tracker.h"
+
+#include "cli/repository/repeated_time_search.h"
+#include "runtime/hybrid_clock.h"
+
+namespace quorate {
+namespace {
+
+// Allows for the latency of a commit, and of the archiver's reading of the writers' time.
+constexpr UnixTime kTolerance = Duration(std::chrono::seconds(1)).count();
+
+}  // namespace
+
+OccurrenceTracker::OccurrenceTracker(const ArchiveState& start, UnixTime time)
+    : time_(time),
+      archived_before_time_(get_indexes(start.last_headers)),
+      last_commit_{start.end.complete_time, start.end.complete_time, start.end.complete_time} {
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    logs_.at(slot) = {.ranges = {{0, start.last_headers.at(slot)}},
+                      .last_commit = {.previous_complete_time = start.end.complete_time}};
+  }
+}
+
+void OccurrenceTracker::add_entry(const ArchivedEntry& archived, UnixTime passed_time) {
+  Phase phase = get_dependency_phase(archived);
+  if (passed_time <= time_) {
+    archived_before_time_[archived.slot] = archived.entry.header.position.index;
+  } else if (phase == 0 && is_sent_after_time(archived, passed_time)) {
+    phase = 1;
+  }
+  if (archived.times.commit_time > 0) phase = add_commit(archived, phase);
+  std::vector<EntryRange>& ranges = logs_.at(archived.slot).ranges;
+  if (phase > ranges.back().phase) ranges.push_back({.phase = phase});
+  ranges.back().last_header = archived.entry.header;
+}
+
+Phase OccurrenceTracker::get_dependency_phase(const ArchivedEntry& archived) const {
+  Phase phase = logs_.at(archived.slot).ranges.back().phase;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    const std::vector<EntryRange>& ranges = logs_.at(slot).ranges;
+    const auto range = std::ranges::partition_point(ranges, [&](const EntryRange& candidate) {
+      return candidate.last_header.position.index < archived.entry.header.dependencies[slot];
+    });
+    CHECK(range != ranges.end());
+    phase = std::max(phase, range->phase);
+  }
+  return phase;
+}
+
+// Without one of these signs of a step, an entry that was chosen late can be a slow commit.
+bool OccurrenceTracker::is_sent_after_time(const ArchivedEntry& archived,
+                                           UnixTime passed_time) const {
+  const auto& [slot, entry, times] = archived;
+  // The commits of an epoch are sent after its marker is chosen.
+  if (times.commit_time == 0) return entry.header.kind == EntryKind::kOpenMarker;
+  return !archived_before_time_.includes(entry.header.dependencies) ||
+         has_log_time_decreased(archived) || times.write_time + kTolerance < passed_time;
+}
+
+bool OccurrenceTracker::has_log_time_decreased(const ArchivedEntry& commit) const {
+  return commit.times.commit_time + kTolerance < logs_.at(commit.slot).last_commit.commit_time;
+}
+
+// Returns whether the writers' time stepped back after last_commit_. A slow commit of another log
+// has an earlier time too, so that needs a second sign.
+bool OccurrenceTracker::has_time_stepped_back(const ArchivedEntry& commit) const {
+  if (has_log_time_decreased(commit)) return true;
+  const EntryTimes& times = commit.times;
+  // Over the archiver's clock.
+  const UnixTime min_previous_lead = last_commit_.commit_time - last_commit_.write_time;
+  const UnixTime max_lead = std::max<UnixTime>(times.commit_time - times.previous_complete_time, 0);
+  const UnixTime common_step = std::min(last_commit_.commit_time - times.commit_time,
+                                        last_commit_.write_time - times.write_time);
+  return std::max(min_previous_lead - max_lead, common_step) > kMaxClockSkew.count();
+}
+
+// Returns whether time_ may have occurred again between two commits with later times.
+bool OccurrenceTracker::may_time_repeat_before(const ArchivedEntry& commit) const {
+  if (last_commit_.commit_time <= time_ || !has_time_stepped_back(commit)) return false;
+  UnixTime max_elapsed = commit.times.write_time - last_commit_.previous_complete_time;
+  if (commit.times.write_time < last_commit_.write_time) max_elapsed = kMaxIdleDuration.count();
+  return commit.times.commit_time - max_elapsed <= time_;
+}
+
+// The clock of the previous commit had not reached time_, and the clock of this one was beyond it
+// ever since the previous commit of its log.
+bool OccurrenceTracker::is_time_skipped_before(const ArchivedEntry& commit) const {
+  const UnixTime write_time = commit.times.write_time;
+  const UnixTime max_time_before =
+      last_commit_.commit_time + (write_time - last_commit_.previous_complete_time);
+  const UnixTime min_time_after =
+      commit.times.commit_time -
+      (write_time - logs_.at(commit.slot).last_commit.previous_complete_time);
+  return last_commit_.write_time <= write_time && write_time <= time_ &&
+         max_time_before + kTolerance < time_ && time_ < min_time_after - kTolerance;
+}
+
+Phase OccurrenceTracker::add_commit(const ArchivedEntry& commit, Phase min_phase) {
+  const EntryTimes& times = commit.times;
+  const bool is_later = times.commit_time > time_;
+  Phase phase = is_later == (min_phase % 2 == 1) ? min_phase : min_phase + 1;
+  if (is_later && may_time_repeat_before(commit)) phase = occurrences_.back().phase + 3;
+  if (phase / 2 == occurrences_.size()) {
+    occurrences_.push_back({.phase = 2 * occurrences_.size(),
+                            .last_commit_time = is_later ? last_commit_.commit_time : 0});
+  }
+  TimeOccurrence& occurrence = occurrences_.at(phase / 2);
+  if (!is_later) {
+    occurrence.last_commit_time = std::max(occurrence.last_commit_time, times.commit_time);
+  } else if (occurrence.next_commit_time == 0) {
+    occurrence.next_commit_time = times.commit_time;
+    occurrence.omits_archived_commit = times.write_time <= time_;
+    occurrence.is_skipped = is_time_skipped_before(commit);
+  }
+  last_commit_ = times;
+  logs_.at(commit.slot).last_commit = times;
+  return phase;
+}
+
+const EntryHeader& OccurrenceTracker::get_last_header(Slot slot) const {
+  return logs_.at(slot).ranges.back().last_header;
+}
+
+LogHeaders OccurrenceTracker::get_last_headers(Phase phase) const {
+  LogHeaders headers;
+  std::ranges::transform(logs_, headers.begin(), [&](const Log& log) {
+    return std::prev(std::ranges::upper_bound(log.ranges, phase, {}, &EntryRange::phase))
+        ->last_header;
+  });
+  return headers;
+}
+
+std::vector<TimeOccurrence> OccurrenceTracker::list_occurrences(const Snapshot& required) const {
+  const auto first = std::ranges::find_if(occurrences_, [&](const TimeOccurrence& occurrence) {
+    return get_indexes(get_last_headers(occurrence.phase)).includes(required);
+  });
+  std::vector<TimeOccurrence> occurrences;
+  std::remove_copy_if(first, occurrences_.end(), std::back_inserter(occurrences),
+                      std::mem_fn(&TimeOccurrence::is_skipped));
+  if (occurrences.empty() && first != occurrences_.end()) occurrences.push_back(*first);
+  return occurrences;
+}
+
+}  // namespace quorate

@@ -1,0 +1,73 @@
+#pragma once
+
+#include "cli/repository/log_replay.h"
+
+namespace quorate {
+
+// How often the clocks had crossed the restore time, in either direction, when an entry was
+// appended. The commits of an even phase are not later than that time.
+using Phase = std::size_t;
+
+// An instant at which a writer's clock may have shown the restore time.
+struct TimeOccurrence {
+  // The even phase that it ends.
+  Phase phase = 0;
+  // Of the commits before and after it, or 0 if the scanned log files have none.
+  UnixTime last_commit_time = 0;
+  UnixTime next_commit_time = 0;
+  // The next commit was archived before the restore time, on the archiver's clock.
+  bool omits_archived_commit = false;
+  // The archiver's clock proves that the writers' time stepped over the restore time.
+  bool is_skipped = false;
+};
+
+// B10: finds the occurrences of a restore time. No entry has a lower phase than its dependencies,
+// so the entries through any phase are a closed snapshot.
+class OccurrenceTracker {
+ public:
+  OccurrenceTracker(const ArchiveState& start, UnixTime time);
+
+  // Requires that the dependencies of archived were added. It was chosen after the archive had been
+  // complete through passed_time.
+  void add_entry(const ArchivedEntry& archived, UnixTime passed_time);
+
+  [[nodiscard]] const EntryHeader& get_last_header(Slot slot) const;
+  // Returns the last entries through phase.
+  [[nodiscard]] LogHeaders get_last_headers(Phase phase) const;
+  // Returns those that include `required`, oldest first. A skipped one is listed only if there is
+  // no other.
+  [[nodiscard]] std::vector<TimeOccurrence> list_occurrences(const Snapshot& required) const;
+
+ private:
+  // Consecutive entries of one log and one phase.
+  struct EntryRange {
+    Phase phase = 0;
+    EntryHeader last_header;
+  };
+
+  struct Log {
+    // In ascending order, from phase 0.
+    std::vector<EntryRange> ranges;
+    EntryTimes last_commit;
+  };
+
+  [[nodiscard]] Phase get_dependency_phase(const ArchivedEntry& archived) const;
+  [[nodiscard]] bool is_sent_after_time(const ArchivedEntry& archived, UnixTime passed_time) const;
+  [[nodiscard]] bool has_log_time_decreased(const ArchivedEntry& commit) const;
+  [[nodiscard]] bool has_time_stepped_back(const ArchivedEntry& commit) const;
+  [[nodiscard]] bool may_time_repeat_before(const ArchivedEntry& commit) const;
+  [[nodiscard]] bool is_time_skipped_before(const ArchivedEntry& commit) const;
+  // Returns the phase of commit, which is at least min_phase.
+  Phase add_commit(const ArchivedEntry& commit, Phase min_phase);
+
+  UnixTime time_;
+  // Every other entry was chosen after the first occurrence of time_.
+  Snapshot archived_before_time_;
+  std::array<Log, kSlotCount> logs_;
+  // One for each even phase.
+  std::vector<TimeOccurrence> occurrences_{1};
+  // Until there is one, the start of the archive stands in.
+  EntryTimes last_commit_;
+};
+
+}  // namespace quorate

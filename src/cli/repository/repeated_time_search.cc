@@ -1,0 +1,49 @@
+#include "cli/repository/repeated_time_search.h"
+
+#include "cli/client/interrupt.h"
+#include "cli/repository/log_replay.h"
+#include "runtime/hybrid_clock.h"
+
+namespace quorate {
+namespace {
+
+// The distance from the restore time, divided by that between two samples.
+constexpr int kSampleRatio = 32;
+
+}  // namespace
+
+Result<std::optional<RepeatedTime>> find_repeated_time(const Repository& repository,
+                                                       const VolumeIdentity& volume,
+                                                       std::uint64_t first_number,
+                                                       std::uint64_t end_number, UnixTime time,
+                                                       SearchDirection direction) {
+  const bool is_forward = direction == SearchDirection::kForward;
+  const auto get_distance = [&](UnixTime commit_time) {
+    return is_forward ? commit_time - time : time - commit_time;
+  };
+  std::optional<RepeatedTime> repeated;
+  // Of the nearest commit in the previous sample.
+  UnixTime previous_distance = 0;
+  for (std::uint64_t offset = 0; first_number + offset < end_number; ++offset) {
+    TRY(client::check_for_interrupt());
+    const std::uint64_t number = is_forward ? first_number + offset : end_number - 1 - offset;
+    const Result<std::vector<UnixTime>> times = read_commit_times(repository, volume, number);
+    if (times && times->empty()) continue;
+    offset += offset / kSampleRatio;
+    // The restore does not need this file, which may have been pruned.
+    if (!times) continue;
+    const UnixTime max_distance =
+        kMaxIdleDuration.count() + std::max<UnixTime>(previous_distance, 0) / kSampleRatio * 2;
+    for (const UnixTime commit_time : *times) {
+      const UnixTime distance = get_distance(commit_time);
+      if (std::abs(distance) > max_distance) continue;
+      if (distance < 0 || distance + kMaxClockSkew.count() < previous_distance) {
+        repeated = {number, distance < 0 || (repeated && repeated->is_proven)};
+      }
+    }
+    previous_distance = get_distance(std::ranges::min(*times, {}, get_distance));
+  }
+  return repeated;
+}
+
+}  // namespace quorate

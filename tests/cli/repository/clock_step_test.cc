@@ -1,0 +1,107 @@
+// Restores by time around steps of the writers' clocks (B10).
+
+#include "tests/cli/repository/repository_fixture.h"
+
+namespace quorate {
+namespace {
+
+using testing::HasSubstr;
+
+class ClockStepTest : public RepositoryFixture {
+ protected:
+  ClockStepTest() { write_backup_at(100); }
+
+  void write_backup_at(UnixTime second) {
+    write_log_file(second * kSecond);
+    write_backup(second * kSecond, /*is_full=*/true);
+  }
+
+  // Archives a commit in each second of the archiver's clock, stamped writer_lead seconds later.
+  void archive_commits(UnixTime first_second, UnixTime last_second, UnixTime writer_lead = 0) {
+    for (UnixTime second = first_second; second <= last_second; ++second) {
+      add_entry(0, (second + writer_lead) * kSecond, get_indexes(state_.last_headers));
+      write_log_file(second * kSecond);
+    }
+  }
+};
+
+TEST_F(ClockStepTest, DistantStepOfAllClocksMakesATimeAmbiguous) {
+  archive_commits(101, 300);
+  archive_commits(141, 310);
+  EXPECT_THAT(get_restore_error(150 * kSecond), HasSubstr("--occurrence 2"));
+  EXPECT_EQ(describe_restore(150 * kSecond, 1), "backups 1-1, entries 50 0 0");
+  EXPECT_EQ(describe_restore(150 * kSecond, 2), "backups 1-1, entries 210 0 0");
+  EXPECT_EQ(get_restore_error(150 * kSecond, 2), "");
+  EXPECT_THAT(get_restore_error(150 * kSecond, 3), HasSubstr("--occurrence is 3"));
+  EXPECT_THAT(get_restore_error(141 * kSecond), HasSubstr("is ambiguous"));
+  EXPECT_EQ(get_restore_error(305 * kSecond), "");
+}
+
+TEST_F(ClockStepTest, BackupAfterAStepDoesNotHideTheFirstOccurrence) {
+  archive_commits(101, 160);
+  write_backup_at(120);
+  archive_commits(121, 170);
+  EXPECT_THAT(get_restore_error(150 * kSecond), HasSubstr("is ambiguous"));
+  EXPECT_EQ(describe_restore(150 * kSecond, 1), "backups 1-1, entries 50 0 0");
+  EXPECT_EQ(describe_restore(150 * kSecond, 2), "backups 1-1, entries 90 0 0");
+  std::filesystem::remove_all(repository_.get_backup_path(1));
+  EXPECT_THAT(get_restore_error(150 * kSecond), HasSubstr("one occurrence cannot be restored"));
+  EXPECT_EQ(describe_restore(150 * kSecond, 1), "backups 2-2, entries 90 0 0");
+  EXPECT_EQ(get_restore_error(165 * kSecond), "");
+}
+
+TEST_F(ClockStepTest, TimeRepeatsBetweenTwoLaterCommits) {
+  archive_commits(101, 160, 45);
+  write_log_file(180 * kSecond);
+  archive_commits(181, 200);
+  EXPECT_THAT(get_restore_error(170 * kSecond), HasSubstr("is ambiguous"));
+  EXPECT_EQ(describe_restore(170 * kSecond, 1), "backups 1-1, entries 25 0 0");
+  EXPECT_EQ(describe_restore(170 * kSecond, 2), "backups 1-1, entries 60 0 0");
+}
+
+TEST_F(ClockStepTest, StepOverATimeIsNoOccurrence) {
+  archive_commits(101, 110);
+  archive_commits(111, 115, 3600);
+  write_log_file(130 * kSecond);
+  EXPECT_THAT(get_restore_error(125 * kSecond), HasSubstr("stepped over --to-time"));
+  archive_commits(131, 150);
+  for (const UnixTime second : {110, 125, 140}) {
+    EXPECT_EQ(get_restore_error(second * kSecond), "") << second;
+  }
+  EXPECT_EQ(describe_restore(125 * kSecond), "backups 1-1, entries 15 0 0");
+  EXPECT_EQ(describe_restore(140 * kSecond), "backups 1-1, entries 25 0 0");
+}
+
+TEST_F(ClockStepTest, CommitThatFollowsALaterEntryIsOmittedDespiteItsTime) {
+  archive_commits(101, 101);
+  write_log_file(150 * kSecond);
+  add_entry(1, 0);
+  add_entry(0, 110 * kSecond, {{0, 1}});
+  write_log_file(160 * kSecond);
+  EXPECT_THAT(get_restore_error(120 * kSecond), HasSubstr("is ambiguous"));
+  EXPECT_EQ(describe_restore(120 * kSecond), "backups 1-1, entries 1 1 0");
+}
+
+TEST_F(ClockStepTest, CommitThatIsChosenAfterAnOutageIsNoStep) {
+  archive_commits(101, 110);
+  archive_commits(170, 171);
+  add_entry(1, 110 * kSecond);
+  archive_commits(172, 190);
+  write_backup_at(190);
+  archive_commits(191, 200);
+  for (UnixTime second = 100; second <= 200; ++second) {
+    EXPECT_EQ(get_restore_error(second * kSecond), "") << second;
+  }
+}
+
+TEST_F(ClockStepTest, ConstantLeadOverTheArchiverIsNoStep) {
+  archive_commits(101, 120, 30);
+  write_log_file(170 * kSecond);
+  archive_commits(171, 220, 30);
+  for (UnixTime second = 130; second <= 220; ++second) {
+    EXPECT_EQ(get_restore_error(second * kSecond), "") << second;
+  }
+}
+
+}  // namespace
+}  // namespace quorate
