@@ -283,8 +283,8 @@ Result<Expression> convert_indirection(const A_Indirection& node, int depth) {
 }
 
 Result<Expression> convert_cast(const TypeCast& cast, int depth) {
-  // Only the syntax `type 'literal'` has no location.
-  if (cast.location < 0) TRY(reject_parameter(cast.arg));
+  // Only the syntax `type 'literal'` has a location for its type and none for the cast.
+  if (cast.location < 0 && cast.typeName->location >= 0) TRY(reject_parameter(cast.arg));
   return convert_node(ast::Cast{TRY(convert_type_name(*cast.typeName))}, cast.location, {cast.arg},
                       depth);
 }

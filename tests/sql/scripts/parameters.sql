@@ -72,3 +72,12 @@ EXECUTE toggle(false);
 EXECUTE toggle(true);
 EXECUTE toggle(NULL);
 SELECT * FROM jobs ORDER BY id;
+
+-- The grammar adds a cast to this parameter.
+PREPARE prefix AS SELECT substring('abcdef' FOR $1);
+EXECUTE prefix(2);
+
+-- errors
+PREPARE typed_literal AS SELECT date $1;
+PREPARE typed_literal AS SELECT integer $1;
+PREPARE typed_literal AS SELECT interval $1;
