@@ -1,4 +1,4 @@
-# `EXISTS (... LIMIT 1)` takes quadratic time without an index (open)
+# `EXISTS (... LIMIT 1)` takes quadratic time without an index
 
 ## Found by
 
@@ -14,12 +14,14 @@ Only a subquery whose root is a filter becomes a join.
 
 ## Fix
 
-Not attempted. The result is right, and the statement can be cancelled.
+The binder removes a positive constant limit that has no offset, and the statement cache no longer
+replaces that literal by a parameter. `LIMIT $1` still runs the subquery for each row.
 
 ## Cost
 
-None.
+Statements that differ in that literal do not share a plan.
 
 ## Test
 
-`tests/known_issues/exists_with_limit_rescans_table.py` is expected to fail.
+`tests/regressions/exists_with_limit_rescans_table.py`. `tests/sql/scripts/subqueries.sql` has the
+limits that must stay.

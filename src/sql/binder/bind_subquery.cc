@@ -67,6 +67,16 @@ Expression add_subquery(const Clause& clause, BoundSubquery subquery,
   return plan::make_expression(std::move(reference), type);
 }
 
+// Such a limit does not change whether a query has a row, but would keep EXISTS from being a join.
+void remove_positive_limit(const ast::Query& syntax, plan::Node& root) {
+  const auto* count = syntax.limit ? std::get_if<ast::Literal>(&syntax.limit->node) : nullptr;
+  if (count != nullptr && count->kind == ast::Literal::Kind::kInteger && count->integer > 0 &&
+      !syntax.offset && root.get_if<plan::Limit>() != nullptr &&
+      root.inputs[0].get_if<plan::Filter>() != nullptr) {
+    root = plan::Node(std::move(root.inputs[0]));
+  }
+}
+
 Result<void> check_column_count(const BoundSubquery& subquery, std::size_t expected_count) {
   if (subquery.query.outputs.size() == expected_count) return {};
   return make_error(ErrorCode::kSyntaxError, "subquery returns {} columns, expected {}",
@@ -115,6 +125,7 @@ Result<Expression> bind_subquery(const Clause& clause, const ast::Subquery& synt
     // The planner can turn it into a join.
     TRY(clause.state.count_relation());
     subquery.query.outputs.clear();
+    remove_positive_limit(*syntax.query, subquery.query.root);
     return add_subquery(clause, std::move(subquery), {.kind = Kind::kExists}, plan::kBooleanType);
   }
   TRY(check_column_count(subquery, 1));

@@ -36,7 +36,7 @@ class Parameterizer {
                 std::vector<LiteralParameter>& parameters)
       : text_(text), literals_(literals), parameters_(parameters) {}
 
-  void replace_literals(ast::QueryPointer& pointer) {
+  void replace_literals(ast::QueryPointer& pointer, bool keeps_limit = false) {
     ast::Query query = *pointer;
     for (ast::CommonTableExpression& common_table : query.with) {
       replace_literals(common_table.query);
@@ -56,7 +56,7 @@ class Parameterizer {
             [&](ast::Delete& deletion) { replace_in_each(deletion.from, deletion.where); },
         },
         query.body);
-    replace_in_each(query.limit, query.offset);
+    if (!keeps_limit) replace_in_each(query.limit, query.offset);
     pointer = std::make_shared<const ast::Query>(std::move(query));
   }
 
@@ -92,7 +92,8 @@ class Parameterizer {
     } else if (accepts_parameters(expression)) {
       replace_literals(expression.operands);
       if (auto* subquery = std::get_if<ast::Subquery>(&expression.node)) {
-        replace_literals(subquery->query);
+        // The binder removes a positive constant limit from EXISTS.
+        replace_literals(subquery->query, subquery->kind == ast::Subquery::Kind::kExists);
       }
     }
   }

@@ -81,3 +81,15 @@ WITH RECURSIVE c AS (SELECT * FROM c) SELECT 1;
 WITH RECURSIVE c (i) AS (SELECT i FROM c UNION SELECT 1) SELECT 1;
 WITH RECURSIVE c (i) AS (SELECT 1 UNION SELECT a.i FROM c a, c b) SELECT 1;
 WITH RECURSIVE c (i) AS (SELECT 1 UNION SELECT i + 0.5 FROM c) SELECT 1;
+
+-- Only a positive limit without an offset leaves EXISTS unchanged.
+CREATE TABLE limited_scans (parcel_id int);
+INSERT INTO limited_scans VALUES (1), (2), (2);
+SELECT n FROM generate_series(1, 3) n WHERE EXISTS (SELECT FROM limited_scans WHERE parcel_id = n LIMIT 1) ORDER BY n;
+SELECT n FROM generate_series(1, 3) n WHERE EXISTS (SELECT FROM limited_scans WHERE parcel_id = n LIMIT 2) ORDER BY n;
+SELECT n FROM generate_series(1, 3) n WHERE EXISTS (SELECT FROM limited_scans WHERE parcel_id = n LIMIT 0) ORDER BY n;
+SELECT n FROM generate_series(1, 3) n WHERE EXISTS (SELECT FROM limited_scans WHERE parcel_id = n LIMIT 1 OFFSET 1) ORDER BY n;
+SELECT n FROM generate_series(1, 3) n WHERE NOT EXISTS (SELECT FROM (SELECT FROM limited_scans WHERE parcel_id = n LIMIT 0) s LIMIT 1) ORDER BY n;
+
+-- errors
+SELECT n FROM generate_series(1, 3) n WHERE EXISTS (SELECT FROM limited_scans WHERE parcel_id = n LIMIT -1) ORDER BY n;
