@@ -20,6 +20,8 @@ using plan::append_elements;
 using plan::Construct;
 using plan::take_elements;
 
+constexpr std::ptrdiff_t kMaxExpandedNodeCount = 1000;
+
 template <typename Keys>
 SlotSet get_key_slots(const Keys& keys) {
   SlotSet slots;
@@ -52,6 +54,26 @@ bool substitute_slots(const plan::Project& project, Expression& expression) {
   }
   return std::ranges::all_of(
       expression.operands, [&](Expression& operand) { return substitute_slots(project, operand); });
+}
+
+// Replaces the references to the computed columns of project by their expressions, unless those are
+// volatile or have a subquery. Adds at most remaining_node_count nodes, and reduces that count.
+void expand_computed_columns(const plan::Project& project, Expression& expression,
+                             std::ptrdiff_t& remaining_node_count) {
+  for (Expression& operand : expression.operands) {
+    expand_computed_columns(project, operand, remaining_node_count);
+  }
+  const auto* reference = expression.get_if<plan::SlotReference>();
+  const Expression* value =
+      reference == nullptr ? nullptr : find_assigned_value(project, reference->slot);
+  if (value == nullptr || contains_expression(*value, [&](const Expression& part) {
+        return --remaining_node_count < 0 || plan::is_volatile_node(part) ||
+               part.get_if<plan::SubqueryReference>() != nullptr;
+      })) {
+    return;
+  }
+  expression.node = value->node;
+  expression.operands = value->operands;
 }
 
 OrderRequest substitute_order(const plan::Project& project, OrderRequest order) {
@@ -185,6 +207,11 @@ class NodeOptimizer {
     std::vector<Expression> pushed;
     std::erase_if(conjuncts_, [&](const Expression& conjunct) {
       Expression rewritten = conjunct;
+      // Otherwise the rows that fail the condition would be locked too.
+      if (node_.inputs[0].get_if<plan::Lock>() != nullptr) {
+        std::ptrdiff_t remaining_node_count = kMaxExpandedNodeCount;
+        expand_computed_columns(project, rewritten, remaining_node_count);
+      }
       if (!substitute_slots(project, rewritten)) return false;
       pushed.push_back(std::move(rewritten));
       return true;
