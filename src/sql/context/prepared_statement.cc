@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/context/changed_result_type.h"
+#include "sql/planner/planner.h"
 #include "txn/conflict_error.h"
 
 namespace quorate {
@@ -10,6 +11,13 @@ namespace quorate {
 Result<std::shared_ptr<PreparedStatement>> PreparedStatement::create(
     // NOLINTNEXTLINE(performance-unnecessary-value-param): the check misses moves into make_shared.
     std::shared_ptr<ParsedStatement> statement, SessionContext& context) {
+  if (const ast::Query* query = statement->find_parameterized_table_query()) {
+    // This plan only gives the parameter types. Each execution plans the query again.
+    const auto plan = TRY(plan_query(*query, context, statement->get_declared_types()));
+    auto prepared = std::make_shared<PreparedStatement>(std::move(statement), nullptr);
+    prepared->parameter_types_ = plan->parameter_types;
+    return prepared;
+  }
   std::shared_ptr<CachedPlan> plan;
   if (statement->has_plan()) plan = TRY(statement->get_plan(context, context.get_catalog()));
   std::weak_ptr<PreparedStatement>& latest = statement->latest_preparation;

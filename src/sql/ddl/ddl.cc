@@ -17,8 +17,9 @@
 
 namespace quorate {
 
-Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, StatementContext& context,
-                              std::shared_ptr<const Catalog> catalog, bool is_standalone) {
+Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParameters& parameters,
+                              StatementContext& context, std::shared_ptr<const Catalog> catalog,
+                              bool is_standalone) {
   TRY(check_ddl_privileges(context, statement));
   const std::unique_ptr<CatalogEditor> owner =
       TRY(CatalogEditor::create(context, std::move(catalog)));
@@ -26,7 +27,7 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, StatementConte
   TRY(std::visit(
       Overloaded{
           [&](const ast::CreateTable& body) { return create_table(editor, body); },
-          [&](const ast::CreateTableAs& body) { return create_table_as(editor, body); },
+          [&](const ast::CreateTableAs& body) { return create_table_as(editor, body, parameters); },
           [&](const ast::CreateIndex& body) { return create_index(editor, body, is_standalone); },
           [&](const ast::Reindex& body) { return reindex_relation(editor, body, is_standalone); },
           [&](const ast::CreateView& body) { return create_view(editor, body); },

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -38,6 +39,12 @@ struct PostCommitTask {
   std::string counter_key;
 };
 
+// Only CREATE TABLE AS can use parameters.
+struct DdlParameters {
+  std::span<const Type> types;
+  std::span<const Value> values;
+};
+
 struct DdlResult {
   // What the rest of the transaction sees.
   std::shared_ptr<const Catalog> catalog;
@@ -52,7 +59,8 @@ struct DdlResult {
 // Executes statement in context.transaction. catalog is the owner of context.catalog, which is
 // unchanged on return. is_standalone says that the statement is the whole transaction, so that the
 // scan of a large table may be left to a PostCommitTask.
-Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, StatementContext& context,
-                              std::shared_ptr<const Catalog> catalog, bool is_standalone);
+Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParameters& parameters,
+                              StatementContext& context, std::shared_ptr<const Catalog> catalog,
+                              bool is_standalone);
 
 }  // namespace quorate

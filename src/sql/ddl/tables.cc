@@ -77,7 +77,8 @@ Result<void> add_defaults(CatalogEditor& editor, TableSchema table,
 }
 
 Result<std::uint64_t> insert_query_result(StatementContext& context, const TableSchema& table,
-                                          std::shared_ptr<const Plan> plan) {
+                                          std::shared_ptr<const Plan> plan,
+                                          std::span<const Value> parameters) {
   for (const RelationAccess& access : plan->accesses) {
     // The catalog header makes this transaction conflict with the change of a view.
     TRY(record_relation_read(context, access.id, /*validates_views=*/false));
@@ -85,7 +86,7 @@ Result<std::uint64_t> insert_query_result(StatementContext& context, const Table
   TableWriter writer(*context.catalog, table);
   Execution execution(std::move(plan));
   const absl::Cleanup close_execution = [&] { execution.close(); };
-  TRY(execution.open(context, {}));
+  TRY(execution.open(context, parameters));
   while (TRY(execution.advance())) {
     TRY(writer.insert_row(context, execution.get_row()));
   }
@@ -122,9 +123,11 @@ Result<void> create_table(CatalogEditor& editor, const ast::CreateTable& stateme
   return add_constraints(editor, table.id, constraints, ExistingRows::kNone);
 }
 
-Result<void> create_table_as(CatalogEditor& editor, const ast::CreateTableAs& statement) {
+Result<void> create_table_as(CatalogEditor& editor, const ast::CreateTableAs& statement,
+                             const DdlParameters& parameters) {
   StatementContext& context = editor.get_context();
-  const std::shared_ptr<const Plan> plan = TRY(plan_query(*statement.query, context));
+  const std::shared_ptr<const Plan> plan =
+      TRY(plan_query(*statement.query, context, parameters.types));
   if (plan->is_modifying) {
     return make_error(ErrorCode::kFeatureNotSupported,
                       "a data-modifying statement in CREATE TABLE AS is not supported");
@@ -141,7 +144,8 @@ Result<void> create_table_as(CatalogEditor& editor, const ast::CreateTableAs& st
   }
   TRY(replace_trees(editor.get_transaction(), table));
   if (!statement.skips_data) {
-    editor.get_result().row_count = TRY(insert_query_result(context, table, plan));
+    editor.get_result().row_count =
+        TRY(insert_query_result(context, table, plan, parameters.values));
   }
   return editor.put_object(std::move(table));
 }

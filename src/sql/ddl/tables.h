@@ -5,7 +5,8 @@
 namespace quorate {
 
 Result<void> create_table(CatalogEditor& editor, const ast::CreateTable& statement);
-Result<void> create_table_as(CatalogEditor& editor, const ast::CreateTableAs& statement);
+Result<void> create_table_as(CatalogEditor& editor, const ast::CreateTableAs& statement,
+                             const DdlParameters& parameters);
 
 // Appends the column to table, and creates its sequence.
 Result<void> append_column(CatalogEditor& editor, TableSchema& table,

@@ -147,6 +147,9 @@ Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement
     return make_error(ErrorCode::kFeatureNotSupported,
                       "a data-modifying statement in a view is not supported");
   }
+  if (!plan.parameter_types.empty()) {
+    return make_error(ErrorCode::kUndefinedParameter, "there is no parameter $1");
+  }
   ViewSchema view{.name = statement.name.name,
                   .columns = TRY(make_result_columns(plan, statement.column_names))};
   view.sql = freeze_names(statement.query_sql,
@@ -189,9 +192,6 @@ Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement
 
 Result<std::vector<ColumnSchema>> make_result_columns(const Plan& plan,
                                                       std::span<const std::string> names) {
-  if (!plan.parameter_types.empty()) {
-    return make_error(ErrorCode::kUndefinedParameter, "there is no parameter $1");
-  }
   if (names.size() > plan.columns.size()) {
     return make_error(ErrorCode::kSyntaxError, "{} column names specified for {} columns",
                       names.size(), plan.columns.size());

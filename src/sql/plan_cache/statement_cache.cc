@@ -176,6 +176,13 @@ bool ParsedStatement::has_plan() const {
                      find_utility<ast::DeclareCursor>() != nullptr);
 }
 
+const ast::Query* ParsedStatement::find_parameterized_table_query() const {
+  const auto* statement = find_utility<ast::DdlStatement>();
+  if (statement == nullptr || source_->find('$') == std::string::npos) return nullptr;
+  const auto* creation = std::get_if<ast::CreateTableAs>(&statement->body);
+  return creation == nullptr ? nullptr : creation->query.get();
+}
+
 Result<std::shared_ptr<CachedPlan>> ParsedStatement::get_plan(
     StatementContext& context, const std::shared_ptr<const Catalog>& catalog) {
   if (const SearchPath search_path = context.get_session_search_path();

@@ -101,6 +101,9 @@ class ParsedStatement {
   // True for queries, EXPLAIN and DECLARE CURSOR.
   [[nodiscard]] bool has_plan() const;
 
+  // Returns the query of a CREATE TABLE AS that might have parameters, or nullptr.
+  [[nodiscard]] const ast::Query* find_parameterized_table_query() const;
+
   // Both require has_plan, and that catalog is the owner of context.catalog. Neither suspends.
   Result<std::shared_ptr<CachedPlan>> get_plan(StatementContext& context,
                                                const std::shared_ptr<const Catalog>& catalog);

@@ -56,7 +56,9 @@ Result<void> StatementExecutor::check_allowed(const ParsedStatement& statement) 
 Result<std::shared_ptr<PreparedStatement>> StatementExecutor::prepare_statement(
     std::shared_ptr<ParsedStatement> statement) {
   TRY(check_allowed(*statement));
-  if (statement->has_plan()) TRY(transactions_.refresh_catalog());
+  if (statement->has_plan() || statement->find_parameterized_table_query() != nullptr) {
+    TRY(transactions_.refresh_catalog());
+  }
   return PreparedStatement::create(std::move(statement), context_);
 }
 

@@ -19,10 +19,12 @@ CommandTag make_counted_tag(std::string_view name, std::uint64_t count) {
 }  // namespace
 
 Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& statement,
-                                                      Portal& /*portal*/) {
+                                                      Portal& portal) {
   TRY(prepare_write(statement.tag));
   TRY(check_no_deferred_keys(context_, statement));
-  DdlResult result = TRY(execute_ddl(statement, context_, context_.get_catalog(), is_standalone_));
+  DdlResult result =
+      TRY(execute_ddl(statement, {portal.statement->get_parameter_types(), portal.parameters},
+                      context_, context_.get_catalog(), is_standalone_));
   for (const ErrorFields& notice : result.notices) {
     context_.add_notice(NoticeSeverity::kNotice, notice);
   }
