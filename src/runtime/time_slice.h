@@ -4,6 +4,7 @@
 // clock is too slow for every step of a computation, and counting steps fails if they are slow.
 
 #include <atomic>
+#include <cstddef>
 #include <cstdint>
 #include <thread>
 
@@ -59,6 +60,12 @@ inline void yield_if_slice_expired() {
     TimeSliceClock::start_slice();
     yield_fiber();
   }
+}
+
+// For loops over the bytes of one value. A small value never suspends the fiber.
+inline void yield_in_large_value(std::size_t value_bytes) {
+  constexpr std::size_t kMinLargeValueBytes = std::size_t{64} << 10U;
+  if (value_bytes >= kMinLargeValueBytes) yield_if_slice_expired();
 }
 
 }  // namespace quorate

@@ -1,30 +1,12 @@
-#include "runtime/time_slice.h"
-
-#include <absl/functional/function_ref.h>
 #include <gtest/gtest.h>
 
-#include "tests/support/manual_event_loop.h"
+#include "tests/support/does_yield.h"
 #include "types/function.h"
 #include "types/json/json_format.h"
 #include "types/wire_format.h"
 
 namespace quorate {
 namespace {
-
-// Calls function on a fiber whose time slice has expired. Returns whether other_task ran meanwhile.
-bool does_yield(absl::FunctionRef<void()> function, Task other_task = [] {}) {
-  ManualEventLoop loop;
-  bool has_run = false;
-  return loop.run_on_fiber([&] {
-    loop.post([&] {
-      other_task();
-      has_run = true;
-    });
-    TimeSliceClock::add_ticks(TimeSliceClock::kTicksPerSlice);
-    function();
-    return has_run;
-  });
-}
 
 std::string replace_matches(std::string_view text, std::string_view pattern) {
   EvaluationContext context;
@@ -39,6 +21,18 @@ TEST(TimeSliceTest, ParsersYieldWithinOneValue) {
   EXPECT_TRUE(does_yield([] { EXPECT_TRUE(validate_json("[1, 2]")); }));
   EXPECT_TRUE(does_yield([] { EXPECT_EQ(make_jsonb("[1,2]").value().get_string(), "[1, 2]"); }));
   EXPECT_TRUE(does_yield([] { EXPECT_TRUE(parse_text({TypeId::kTextArray}, "{a,b}", {})); }));
+}
+
+TEST(TimeSliceTest, ByteLoopsYieldWithinALargeValue) {
+  const std::string letters(1 << 18, 'a');
+  for (const auto& [type, text] :
+       {std::pair(TypeId::kBytea, "\\x" + letters), {TypeId::kBytea, letters}}) {
+    Value value;
+    EXPECT_TRUE(does_yield([&] { value = parse_text({type}, text, {}).value(); }));
+    std::string output;
+    EXPECT_TRUE(does_yield([&] { EXPECT_TRUE(append_text(type, value, {}, output)); }));
+    EXPECT_EQ(output.size(), 2 + (2 * value.get_string().size()));
+  }
 }
 
 TEST(TimeSliceTest, SuspendedMatchSurvivesTheEvictionOfItsPattern) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/time_slice.h"
 #include "types/utf8.h"
 #include "types/wire_format.h"
 
@@ -108,6 +109,7 @@ Result<Value> CopyDecoder::decode_field(CopyField field, std::size_t column_inde
   } else if (is_forced_null_[column_index] && *field == options_->null_string) {
     return Value();
   }
+  yield_in_large_value(field->size());
   const Type type = layout_->column_types[column_index];
   return options_->format == CopyFormat::kBinary ? parse_binary(type, *field, *context_)
                                                  : parse_text(type, *field, *context_);

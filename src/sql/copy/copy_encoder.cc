@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <utility>
 
+#include "runtime/time_slice.h"
 #include "sql/copy/big_endian.h"
 #include "sql/copy/format_constants.h"
 #include "types/size_limits.h"
@@ -108,6 +109,7 @@ void CopyEncoder::append_escaped_field(std::string_view text) {
     return (byte >= '\b' && byte <= '\r') || byte == '\\' || byte == delimiter;
   };
   while (true) {
+    yield_in_large_value(text.size());
     const auto* special = std::ranges::find_if(text, is_special);
     pending_output_.append(std::string_view(text.begin(), special));
     if (special == text.end()) return;
@@ -130,6 +132,7 @@ bool CopyEncoder::needs_quotes(std::string_view text) const {
 void CopyEncoder::append_quoted_field(std::string_view text) {
   pending_output_.push_back(options_->quote);
   for (const char byte : text) {
+    yield_in_large_value(text.size());
     if (byte == options_->quote || byte == options_->escape) {
       pending_output_.push_back(options_->escape);
     }

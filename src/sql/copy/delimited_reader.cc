@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "runtime/time_slice.h"
 #include "sql/copy/format_constants.h"
 #include "sql/copy/line_reader.h"
 #include "sql/copy/record_reader.h"
@@ -92,6 +93,7 @@ class DelimitedReader final : public RecordReader {
     const std::string_view original_input = input;
     const std::size_t start = decoded_.size();
     while (!input.empty() && input.front() != options_.delimiter) {
+      yield_in_large_value(input.size());
       const char byte = input.front();
       input.remove_prefix(1);
       if (byte != '\\') {
@@ -111,6 +113,7 @@ class DelimitedReader final : public RecordReader {
     bool is_quoted = false;
     std::size_t offset = 0;
     for (; offset < input.size() && (is_quoted || input[offset] != options_.delimiter); ++offset) {
+      yield_in_large_value(input.size());
       if (is_quoted && input[offset] == options_.escape && offset + 1 < input.size() &&
           (input[offset + 1] == options_.quote || input[offset + 1] == options_.escape)) {
         decoded_.push_back(input[++offset]);

@@ -40,6 +40,7 @@ std::optional<ElementText> scan_element(TextScanner& scanner) {
   bool has_escape = false;
   while (!scanner.is_at_end() &&
          terminators.find(scanner.peek_character()) == std::string_view::npos) {
+    yield_in_large_value(text.size());
     const bool is_escaped = scanner.consume_character('\\');
     const bool is_significant = is_quoted || is_escaped || !is_whitespace(scanner.peek_character());
     has_escape = has_escape || is_escaped;
@@ -93,6 +94,7 @@ void append_element_text(std::string_view text, std::string& output) {
   }
   output += '"';
   for (const char character : text) {
+    yield_in_large_value(text.size());
     if (character == '"' || character == '\\') output += '\\';
     output += character;
   }

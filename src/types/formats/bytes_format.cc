@@ -8,6 +8,7 @@
 #include <iterator>
 #include <optional>
 
+#include "runtime/time_slice.h"
 #include "types/text.h"
 
 namespace quorate {
@@ -27,6 +28,7 @@ Result<std::string> decode_hex(std::string_view text) {
   std::string bytes;
   TextScanner scanner(text);
   for (scanner.skip_whitespace(); !scanner.is_at_end(); scanner.skip_whitespace()) {
+    yield_in_large_value(text.size());
     const std::size_t offset = text.size() - scanner.get_remainder().size();
     const std::optional<char> byte = scan_byte(scanner, 2, 16);
     if (!byte) {
@@ -39,12 +41,17 @@ Result<std::string> decode_hex(std::string_view text) {
 }
 
 void append_hex(std::string_view bytes, std::string& output) {
-  boost::algorithm::hex_lower(bytes, std::back_inserter(output));
+  constexpr std::size_t kBytesPerStep = 4096;
+  for (TextScanner scanner(bytes); !scanner.is_at_end();) {
+    yield_in_large_value(bytes.size());
+    boost::algorithm::hex_lower(scanner.take_bytes(kBytesPerStep), std::back_inserter(output));
+  }
 }
 
 Result<std::string> decode_escaped_bytes(std::string_view text) {
   std::string bytes;
   for (TextScanner scanner(text); !scanner.is_at_end();) {
+    yield_in_large_value(text.size());
     if (!scanner.consume_character('\\')) {
       bytes += scanner.take_bytes(1);
     } else if (scanner.consume_character('\\')) {
@@ -60,6 +67,7 @@ Result<std::string> decode_escaped_bytes(std::string_view text) {
 
 void append_escaped_bytes(std::string_view bytes, std::string& output) {
   for (const char character : bytes) {
+    yield_in_large_value(bytes.size());
     const auto byte = static_cast<std::uint8_t>(character);
     if (byte == 0 || !absl::ascii_isascii(byte)) {
       output += fmt::format("\\{:03o}", byte);

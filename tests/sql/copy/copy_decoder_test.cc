@@ -7,6 +7,7 @@
 #include <random>
 
 #include "sql/copy/copy_encoder.h"
+#include "tests/support/does_yield.h"
 #include "types/wire_format.h"
 
 namespace quorate {
@@ -146,6 +147,17 @@ TEST(CopyDecoderTest, RandomRowsSurviveARoundTripAndCorruptOnesDecodeConsistentl
     EXPECT_EQ(describe_outcome(decode_rows(data, options, layout, 1)),
               describe_outcome(decode_rows(data, options, layout, data.size())))
         << seed;
+  }
+}
+
+TEST(CopyTimeSliceTest, LargeFieldYields) {
+  const CopyLayout layout = {.column_names = {"label"}, .column_types = {{TypeId::kText}}};
+  const Rows rows = {{"\n" + std::string(1 << 18, 'a')}};
+  for (const CopyOptions& options : {kText, kCsv}) {
+    std::string data;
+    EXPECT_TRUE(does_yield([&] { data = encode_rows(rows, options, layout); }));
+    EXPECT_TRUE(does_yield(
+        [&] { EXPECT_TRUE(decode_rows(data, options, layout, data.size()).value() == rows); }));
   }
 }
 
