@@ -194,7 +194,9 @@ class NodeOptimizer {
 
   PlannedNode operator()(plan::Filter& filter) {
     std::vector<Expression> pushed = std::move(filter.conjuncts);
-    std::vector<Expression> kept = take_elements(pushed, plan::is_volatile);
+    std::vector<Expression> kept = take_elements(pushed, [&](const Expression& conjunct) {
+      return is_volatile(conjunct) && !has_independent_input(plan_, conjunct);
+    });
     add_implied_conditions(pushed);
     append_elements(take_conjuncts(), pushed);
     conjuncts_ = std::move(kept);

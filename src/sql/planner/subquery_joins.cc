@@ -199,6 +199,12 @@ class SubqueryJoiner {
 
 }  // namespace
 
+bool has_independent_input(const Plan& plan, const Expression& conjunct) {
+  const std::optional<Semijoin> join = match_exists(plan, conjunct);
+  return join && std::ranges::none_of(join->conjuncts, plan::is_volatile) &&
+         get_outer_slots(join->inner).empty();
+}
+
 Node join_subqueries(const Plan& plan, Node input, std::vector<Expression>& conjuncts,
                      const OrderRequest& order) {
   SubqueryJoiner joiner(std::move(input), order);

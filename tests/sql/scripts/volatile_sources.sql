@@ -26,3 +26,18 @@ SELECT id, (SELECT max(value) FROM generate_series(id, nextval('numbers')) AS va
 WITH batch AS (SELECT id FROM parcels ORDER BY id LIMIT 1 FOR UPDATE)
   DELETE FROM parcels WHERE EXISTS (SELECT FROM batch WHERE batch.id = parcels.id) OR id < 0
   RETURNING id;
+
+-- So is a derived table that EXISTS joins.
+CREATE SEQUENCE samples;
+CREATE TABLE audits (id int PRIMARY KEY);
+INSERT INTO audits SELECT generate_series(1, 20);
+DELETE FROM audits WHERE EXISTS (
+  SELECT FROM (SELECT nextval('samples') * 5 AS id FROM generate_series(1, 3)) AS sample
+  WHERE sample.id = audits.id);
+SELECT currval('samples'), count(*), sum(id) FROM audits;
+SELECT count(*) FROM audits WHERE NOT EXISTS (
+  SELECT FROM (SELECT id FROM audits ORDER BY random() LIMIT 8) AS sample
+  WHERE sample.id = audits.id);
+SELECT count(*) FROM audits WHERE EXISTS (
+  SELECT FROM (SELECT id FROM audits ORDER BY random() LIMIT 8) AS sample
+  WHERE sample.id BETWEEN audits.id AND audits.id);
