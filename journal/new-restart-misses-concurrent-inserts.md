@@ -16,7 +16,7 @@ Until the commit, other sessions took values from the old counter. PostgreSQL ma
 
 A transaction that reads a table and replaces the counter of one of its defaults conflicts with writes to that table.
 After report `snapshot-fixes`, that includes inserts that commit later, and a new default with an existing sequence.
-It remains open for `setval(new, nextval(old))` without a read of the table.
+`setval(new, nextval(old))` has [its own fix](new-replaced-sequence-misses-insert.md).
 
 ## Cost
 

@@ -22,6 +22,18 @@ conflict too.
 
 `setval` now also confirms the reads of earlier statements and of `CREATE TABLE AS`, which could be stale.
 
+PostgreSQL repeats no value across transactions if nobody calls `nextval` between the two statements. A client can
+ensure that with a session-level advisory lock, so a query under one now skips an outdated range too
+(`QueryUnderAnAdvisoryLockSkipsAnOutdatedRange`). Without the lock, the case stays open. So does the needless `40001`
+below. These designs were considered for them, and not built:
+
+| Design | Defect |
+|---|---|
+| Accept a `setval` beyond every reserved value | A client can compute that constant from its `nextval`. Its block then holds other sessions' values |
+| Never move the counter back | The sequence repeats nothing, but the block still holds those values |
+| Refuse a `setval` after an outdated `currval` | Every retry of `setval(s, greatest(currval(s), max(id)))` fails |
+| Give every `SELECT nextval` the newest value | It is `CACHE 1` for each client that fetches its ids: one commit per value, and inserts that share a leaf |
+
 ## Cost
 
 One round trip for such a `nextval`. A constant forward `setval` after `nextval` looks like a large block, so it

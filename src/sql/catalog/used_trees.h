@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <string>
 
 #include "sql/catalog/catalog.h"
 #include "txn/transaction.h"
@@ -57,7 +58,15 @@ class UsedTrees {
     }
   }
   void record_alteration(ObjectId table_id) { altered_table_ids_.insert(table_id); }
+  void record_counter_read(const std::string& counter_key) {
+    if (!has_read_counter(counter_key)) read_counter_keys_.push_back(counter_key);
+  }
 
+  // Returns whether the transaction has taken a value or read the position of a sequence counter.
+  [[nodiscard]] bool has_read_counter(const std::string& counter_key) const {
+    return std::ranges::count(read_counter_keys_, counter_key) > 0;
+  }
+  [[nodiscard]] bool has_counter_reads() const { return !read_counter_keys_.empty(); }
   [[nodiscard]] bool has_written(const TableSchema& table) const {
     return get_write_count(table) > 0;
   }
@@ -100,6 +109,7 @@ class UsedTrees {
   void clear() {
     reads_.clear();
     written_trees_.clear();
+    read_counter_keys_.clear();
     altered_table_ids_.clear();
     replaced_table_ids_.clear();
     earlier_snapshots_.clear();
@@ -122,6 +132,7 @@ class UsedTrees {
 
   absl::InlinedVector<Read, 16> reads_;
   absl::InlinedVector<WrittenTree, 8> written_trees_;
+  absl::InlinedVector<std::string, 4> read_counter_keys_;
   std::set<ObjectId> altered_table_ids_;
   std::set<ObjectId> replaced_table_ids_;
   std::map<ObjectId, std::shared_ptr<Transaction>> earlier_snapshots_;

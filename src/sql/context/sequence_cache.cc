@@ -64,6 +64,7 @@ Result<void> check_counter_advances(const SequenceSchema& sequence,
 Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequence) {
   const VersionedCatalog& newest = *TRY(get_newest_catalog());
   const SequenceParameters parameters = TRY(resolve_parameters(sequence, newest));
+  context_.used_trees.record_counter_read(parameters.counter_key);
   State& state = use_state(sequence.id);
   CounterLog& log = get_log(sequence, parameters);
   if (parameters.cache_size == 1) TRY(preserve_order(log, parameters));
@@ -180,6 +181,7 @@ Result<SequencePosition> SequenceCache::read_position(const SequenceSchema& sequ
   // setval.
   const bool keeps_snapshot_bound = context_.settings.is_read_only() || is_dropped;
   if (!keeps_snapshot_bound) parameters = TRY(resolve_parameters(sequence, newest));
+  context_.used_trees.record_counter_read(parameters.counter_key);
   const SequenceCounter newer_counter = TRY(read_counter(*newer, parameters));
   const auto get_progress = [&](const SequenceCounter& candidate) {
     return std::pair(absl::int128(candidate.last_value) * (parameters.increment > 0 ? 1 : -1),
@@ -240,7 +242,7 @@ void SequenceCache::end_transaction() {
     state->is_used = false;
     if (state->uncached_transaction_count > 0) --state->uncached_transaction_count;
   }
-  begin_statement(/*calls_setval=*/false);
+  begin_statement(/*calls_setval=*/false, /*is_query=*/false);
   used_states_.clear();
   initial_last_sequence_id_ = last_sequence_id_;
 }
@@ -307,10 +309,20 @@ Result<SequenceParameters> SequenceCache::resolve_parameters(const SequenceSchem
                     sequence.name);
 }
 
-// Discards range if a setval has followed its reservation, or if check_taken_value would fail.
+// In PostgreSQL, a client that excludes other sessions can rely on getting the highest value, to
+// reserve a block or to start another sequence.
+bool SequenceCache::needs_newest_value() const {
+  if (calls_setval_) return true;
+  if (!is_query_) return false;
+  const SessionLocks* const locks = context_.find_locks();
+  return (locks != nullptr && locks->has_session_lock()) ||
+         context_.get_catalog() != context_.transaction_state.execution.snapshot_catalog;
+}
+
+// Discards range if a setval has followed its reservation, or if it must be the newest and is not.
 Result<void> SequenceCache::confirm_range(Range& range, std::uint64_t schema_version) {
-  const bool must_be_newest =
-      calls_setval_ && range.statement_number != statement_number_ && !range.parameters.cache_size;
+  const bool must_be_newest = range.statement_number != statement_number_ &&
+                              !range.parameters.cache_size && needs_newest_value();
   if (range.remaining_count == 0 || (range.schema_version >= schema_version && !must_be_newest))
     return {};
   const std::unique_ptr<Transaction> transaction =

@@ -26,9 +26,11 @@ class SequenceCache {
  public:
   explicit SequenceCache(SessionContext& context) : context_(context) {}
 
-  void begin_statement(bool calls_setval) {
+  // is_query says that the statement changes no row.
+  void begin_statement(bool calls_setval, bool is_query) {
     ++statement_number_;
     calls_setval_ = calls_setval;
+    is_query_ = is_query;
   }
 
   Result<std::int64_t> generate_value(const SequenceSchema& sequence);
@@ -98,6 +100,7 @@ class SequenceCache {
   // Fails with kSerializationFailure if position may derive from an outdated value of range.
   Result<void> check_taken_value(const Range& range, const SequenceCounter& counter,
                                  SequencePosition position, State& state, CounterLog& log);
+  [[nodiscard]] bool needs_newest_value() const;
   Result<void> confirm_range(Range& range, std::uint64_t schema_version);
   Result<Range> reserve_range(const SequenceSchema& sequence, const Range& previous);
   static std::int64_t choose_range_size(const Range& range, const Range& previous);
@@ -110,6 +113,7 @@ class SequenceCache {
   ObjectId initial_last_sequence_id_ = 0;
   std::uint64_t statement_number_ = 0;
   bool calls_setval_ = false;
+  bool is_query_ = false;
 };
 
 }  // namespace quorate

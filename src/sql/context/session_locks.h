@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
@@ -50,6 +51,10 @@ class SessionLocks {
   // Undoes what the last execution of a one-shot transaction did in LockScope::kSession.
   void discard_execution();
   void end_transaction();
+  [[nodiscard]] bool has_session_lock() const {
+    return std::ranges::any_of(locks_,
+                               [](const auto& entry) { return entry.second.session_count > 0; });
+  }
   [[nodiscard]] bool is_unused() const { return locks_.empty() && !loss_; }
 
   // Call after interrupting the session's runners.

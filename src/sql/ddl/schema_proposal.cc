@@ -95,10 +95,11 @@ class Proposer {
     return exclude_concurrent_writes(old_table);
   }
 
-  // The start of a new counter can come from the rows, as in setval(s, max(id)).
+  // The start of a new counter can come from the rows, as in setval(s, max(id)), or from the
+  // old counter, as in setval(new, nextval(old)).
   Result<void> add_replaced_counters() {
     for (const TableSchema* old_table : old_catalog_.list_objects<TableSchema>()) {
-      if (context_.used_trees.has_read(*old_table) &&
+      if ((context_.used_trees.has_read(*old_table) || TRY(has_read_counter(*old_table))) &&
           TRY(has_replaced_counter(old_catalog_, *old_table, *catalog_))) {
         TRY(exclude_concurrent_writes(*old_table));
         // An open insert with a generated key does not conflict with the locks.
@@ -202,6 +203,15 @@ class Proposer {
 
   [[nodiscard]] bool has_written(const TableSchema& table) const {
     return context_.used_trees.has_written(table);
+  }
+
+  Result<bool> has_read_counter(const TableSchema& old_table) const {
+    const UsedTrees& uses = context_.used_trees;
+    if (!uses.has_counter_reads()) return false;
+    const auto sequences = TRY(list_default_sequences(old_catalog_, old_table));
+    return std::ranges::any_of(sequences, [&](const SequenceSchema* sequence) {
+      return uses.has_read_counter(sequence->counter_key);
+    });
   }
 
   void add_committed_table(const TableSchema& old_table) {

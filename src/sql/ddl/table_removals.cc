@@ -6,6 +6,18 @@
 
 namespace quorate {
 
+Result<std::vector<const SequenceSchema*>> list_default_sequences(const Catalog& catalog,
+                                                                  const TableSchema& table) {
+  std::vector<const SequenceSchema*> sequences;
+  for (const ColumnSchema& column : table.columns) {
+    for (const ObjectId id : TRY(list_named_relations(catalog, column.default_sql))) {
+      if (const auto* sequence = catalog.find_object<SequenceSchema>(id))
+        sequences.push_back(sequence);
+    }
+  }
+  return sequences;
+}
+
 TableRemovals find_removals(const Catalog& old_catalog, const TableSchema& old_table,
                             const Catalog& catalog) {
   const auto* table = catalog.find_object<TableSchema>(old_table.id);
@@ -36,21 +48,12 @@ Result<bool> has_replaced_counter(const Catalog& old_catalog, const TableSchema&
                                   const Catalog& catalog) {
   const auto* table = catalog.find_object<TableSchema>(old_table.id);
   if (table == nullptr) return false;
-  std::vector<ObjectId> old_ids;
-  for (const ColumnSchema& column : old_table.columns) {
-    std::ranges::copy(TRY(list_named_relations(old_catalog, column.default_sql)),
-                      std::back_inserter(old_ids));
-  }
-  for (const ColumnSchema& column : table->columns) {
-    for (const ObjectId id : TRY(list_named_relations(catalog, column.default_sql))) {
-      const auto* sequence = catalog.find_object<SequenceSchema>(id);
-      const auto* old_sequence = old_catalog.find_object<SequenceSchema>(id);
-      if (sequence != nullptr && (old_sequence == nullptr || std::ranges::count(old_ids, id) == 0 ||
-                                  old_sequence->counter_key != sequence->counter_key))
-        return true;
-    }
-  }
-  return false;
+  const auto old_sequences = TRY(list_default_sequences(old_catalog, old_table));
+  const auto sequences = TRY(list_default_sequences(catalog, *table));
+  return std::ranges::any_of(sequences, [&](const SequenceSchema* sequence) {
+    return std::ranges::count(old_sequences, sequence->counter_key, &SequenceSchema::counter_key) ==
+           0;
+  });
 }
 
 }  // namespace quorate

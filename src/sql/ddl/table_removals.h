@@ -21,6 +21,10 @@ struct TableRemovals {
 [[nodiscard]] TableRemovals find_removals(const Catalog& old_catalog, const TableSchema& old_table,
                                           const Catalog& catalog);
 
+// Returns the sequences that the defaults of table name.
+Result<std::vector<const SequenceSchema*>> list_default_sequences(const Catalog& catalog,
+                                                                  const TableSchema& table);
+
 // Returns whether a column of old_table now takes its default from a new or restarted sequence.
 Result<bool> has_replaced_counter(const Catalog& old_catalog, const TableSchema& old_table,
                                   const Catalog& catalog);

@@ -134,7 +134,7 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
 }
 
 Result<void> TransactionController::record_plan(const Plan& plan) {
-  context_.sequences.begin_statement(plan.calls_setval);
+  context_.sequences.begin_statement(plan.calls_setval, /*is_query=*/!plan.is_modifying);
   for (const RelationAccess& access : plan.accesses) {
     if (access.command == QueryCommand::kInsert) continue;
     TRY(record_relation_read(context_, access.id, context_.settings.is_serializable()));

@@ -141,6 +141,26 @@ TEST_P(TableExclusionTest, NewCounterThatStartsAfterTheRowsLosesToAnInsert) {
   }
 }
 
+TEST_P(TableExclusionTest, NewCounterThatContinuesTheOldOneLosesToAnInsert) {
+  session_.run_statements(
+      "CREATE SEQUENCE ids START 2000; ALTER TABLE inbox ALTER id SET DEFAULT nextval('ids')");
+  constexpr std::string_view kReplacement =
+      "CREATE SEQUENCE new_ids START 3000; ALTER TABLE inbox ALTER id SET DEFAULT "
+      "nextval('new_ids')";
+  for (const std::string_view read :
+       {"nextval('ids')", "last_value FROM ids", "pg_sequence_last_value('ids')"}) {
+    for (const std::string_view change : {kReplacement, {"ALTER SEQUENCE ids RESTART 3000"}}) {
+      migrator_->run_statements(fmt::format("BEGIN; SELECT {}; {}", read, change));
+      run_write("INSERT INTO inbox DEFAULT VALUES");
+      ASSERT_THAT(migrator_->execute_query("COMMIT"), has_responses("ERROR 40001"))
+          << read << "; " << change;
+    }
+  }
+  migrator_->run_statements(fmt::format("BEGIN; {}; SELECT nextval('new_ids')", kReplacement));
+  run_write("INSERT INTO inbox DEFAULT VALUES");
+  EXPECT_THAT(migrator_->execute_query("COMMIT"), has_responses("COMMIT"));
+}
+
 TEST_P(TableExclusionTest, AdvancedSnapshotDoesNotHideAWriteAfterTheCopy) {
   migrator_->run_statements(
       "BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO archive TABLE inbox");

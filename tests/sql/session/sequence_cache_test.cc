@@ -110,6 +110,26 @@ TEST_F(SequenceCacheTest, OneShotBlockAllocationFromAnOutdatedValueIsReexecuted)
   EXPECT_THAT(generate_values(peer_, 1), has_responses("15"));
 }
 
+TEST_F(SequenceCacheTest, QueryUnderAnAdvisoryLockSkipsAnOutdatedRange) {
+  session_.run_statements("CREATE TABLE tickets (number bigint DEFAULT nextval('ids'))");
+  generate_values(session_, 4);
+  generate_values(peer_, 3);
+  loop_.run_on_fiber([&] {
+    session_.run_statements("SELECT pg_advisory_lock(1)");
+    EXPECT_THAT(session_.select_rows("INSERT INTO tickets DEFAULT VALUES RETURNING number"),
+                has_responses("5"));
+    EXPECT_THAT(session_.select_rows("SELECT nextval('ids')"), has_responses("11"));
+    session_.run_statements("SELECT pg_advisory_unlock(1)");
+  });
+}
+
+TEST_F(SequenceCacheTest, QueryAfterASchemaChangeSkipsAnOutdatedRange) {
+  generate_values(session_, 4);
+  generate_values(peer_, 3);
+  session_.run_statements("BEGIN; ALTER SEQUENCE ids RENAME TO old_ids");
+  EXPECT_THAT(session_.select_rows("SELECT nextval('old_ids')"), has_responses("11"));
+}
+
 TEST_F(SequenceCacheTest, LastValueIsTheNewestButDoesNotFallInAReadOnlyTransaction) {
   for (const auto& [mode, lowest_value] : {std::pair("WRITE", "5"), {"ONLY", "10"}}) {
     session_.run_statements("SELECT setval('ids', 10)");
