@@ -184,6 +184,53 @@ std::optional<ForeignKeyReference> find_constraint(const Catalog& catalog,
   return ForeignKeyReference{table, &*key};
 }
 
+Result<void> run_deferred_check(SessionContext& context, const DeferredCheck& check,
+                                ForeignKeyReference constraint) {
+  ForeignKeyEvent event{.kind = check.kind, .constraint = constraint, .key = check.key};
+  // A rewrite of the table changes the keys of its rows.
+  if (check.child_tree == constraint.table->get_clustered_index().tree) {
+    event.child_row_key = check.child_row_key;
+  }
+  return check_key(context, event);
+}
+
+bool names_table(const SessionContext& context, const ast::QualifiedName& name, ObjectId table_id) {
+  return context.resolve_visible_relation(name.schema, name.name)
+             .map(get_relation_id)
+             .value_or(0) == table_id;
+}
+
+bool changes_column_type(const SessionContext& context, const ast::AlterTable& statement,
+                         ForeignKeyReference constraint) {
+  return std::ranges::any_of(statement.actions,
+                             [](const ast::TableAction& action) {
+                               return std::holds_alternative<ast::SetColumnType>(action);
+                             }) &&
+         (names_table(context, statement.table, constraint.table->id) ||
+          names_table(context, statement.table, constraint.foreign_key->parent_table_id));
+}
+
+bool drops_constraint(const SessionContext& context, const ast::AlterTable& statement,
+                      ForeignKeyReference constraint) {
+  return std::ranges::any_of(statement.actions,
+                             [&](const ast::TableAction& action) {
+                               const auto* drop = std::get_if<ast::DropConstraint>(&action);
+                               return drop != nullptr && drop->name == constraint.foreign_key->name;
+                             }) &&
+         names_table(context, statement.table, constraint.table->id);
+}
+
+// Returns whether statement names the table whose change has caused check.
+bool truncates_changed_table(const SessionContext& context, const ast::Truncate& statement,
+                             const DeferredCheck& check, const ForeignKey& foreign_key) {
+  const ObjectId table_id = ForeignKeyEvent{.kind = check.kind}.is_parent_change()
+                                ? foreign_key.parent_table_id
+                                : check.table_id;
+  return std::ranges::any_of(statement.tables, [&](const ast::QualifiedName& name) {
+    return names_table(context, name, table_id);
+  });
+}
+
 }  // namespace
 
 Result<void> enforce_foreign_keys(SessionContext& context) {
@@ -211,35 +258,36 @@ Result<void> run_deferred_checks(SessionContext& context, bool is_commit) {
                                           *constraint->foreign_key))) {
       return {};
     }
-    ForeignKeyEvent event{.kind = check.kind, .constraint = *constraint, .key = check.key};
-    // A rewrite of the table changes the keys of its rows.
-    if (check.child_tree == constraint->table->get_clustered_index().tree) {
-      event.child_row_key = check.child_row_key;
-    }
-    return check_key(context, event);
+    return run_deferred_check(context, check, *constraint);
   });
 }
 
-Result<void> check_no_deferred_keys(const SessionContext& context,
-                                    const ast::DdlStatement& statement) {
-  const auto changes_type = [](const ast::TableAction& action) {
-    return std::holds_alternative<ast::SetColumnType>(action);
-  };
+Result<void> check_no_deferred_keys(SessionContext& context, const ast::DdlStatement& statement) {
   const auto* alteration = std::get_if<ast::AlterTable>(&statement.body);
-  if (alteration == nullptr || std::ranges::none_of(alteration->actions, changes_type)) return {};
-  const std::string& name = alteration->table.name;
+  const auto* truncation = std::get_if<ast::Truncate>(&statement.body);
+  if (alteration == nullptr && truncation == nullptr) return {};
   const DeferredChecks& checks = context.transaction_state.execution.deferred_checks;
   return checks.visit_checks(context, [&](const DeferredCheck& check) -> Result<void> {
     const std::optional<ForeignKeyReference> constraint = find_constraint(*context.catalog, check);
-    if (constraint &&
-        (constraint->table->name == name ||
-         get_parent_index(*context.catalog, *constraint->foreign_key).table->name == name)) {
+    if (!constraint) return {};
+    const ForeignKey& foreign_key = *constraint->foreign_key;
+    if (alteration != nullptr && changes_column_type(context, *alteration, *constraint)) {
       return make_error(ErrorCode::kObjectInUse,
                         R"(cannot change a column type of table "{}" in a transaction that has )"
                         R"(deferred a check of constraint "{}")",
-                        name, constraint->foreign_key->name);
+                        alteration->table.name, foreign_key.name);
     }
-    return {};
+    const bool discards_check =
+        alteration != nullptr ? drops_constraint(context, *alteration, *constraint)
+                              : truncates_changed_table(context, *truncation, check, foreign_key);
+    if (!discards_check) return {};
+    // checks includes those that SET CONSTRAINTS has already run, so only a violation is pending.
+    const auto restore_mode = validate_reads(context);
+    Result<void> result = run_deferred_check(context, check, *constraint);
+    if (result || result.error()->code != ErrorCode::kForeignKeyViolation) return result;
+    return make_error(ErrorCode::kObjectInUse,
+                      R"(cannot {} while a deferred check of constraint "{}" is pending)",
+                      statement.tag, foreign_key.name);
   });
 }
 

@@ -13,8 +13,8 @@ Result<void> enforce_foreign_keys(SessionContext& context);
 // deferred.
 Result<void> run_deferred_checks(SessionContext& context, bool is_commit);
 
-// Fails with kObjectInUse if statement could change the type of a key in deferred_checks.
-Result<void> check_no_deferred_keys(const SessionContext& context,
-                                    const ast::DdlStatement& statement);
+// Fails with kObjectInUse if statement could change the type of a key in deferred_checks, or
+// if it drops the constraint or truncates the table of a check that would fail.
+Result<void> check_no_deferred_keys(SessionContext& context, const ast::DdlStatement& statement);
 
 }  // namespace quorate

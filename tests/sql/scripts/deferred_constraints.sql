@@ -45,3 +45,23 @@ COMMIT;
 
 TABLE truck;
 TABLE depot;
+
+-- A pending violation prevents the removal of its constraint or of its table's rows.
+
+-- errors
+INSERT INTO truck VALUES (4, 9); ALTER TABLE truck DROP CONSTRAINT truck_depot_id_fkey, ADD FOREIGN KEY (depot_id) REFERENCES depot NOT VALID;
+DELETE FROM depot; ALTER TABLE truck DROP CONSTRAINT truck_depot_id_fkey;
+INSERT INTO truck VALUES (4, 9); TRUNCATE truck;
+DELETE FROM depot; TRUNCATE depot CASCADE;
+
+BEGIN;
+CREATE SCHEMA spare;
+CREATE TABLE spare.truck (id int);
+INSERT INTO truck VALUES (4, 9);
+TRUNCATE spare.truck;
+ALTER TABLE spare.truck ALTER id TYPE bigint;
+INSERT INTO depot VALUES (9);
+SET CONSTRAINTS truck_depot_id_fkey IMMEDIATE;
+ALTER TABLE truck DROP CONSTRAINT truck_depot_id_fkey;
+ROLLBACK;
+DELETE FROM depot; TRUNCATE truck;
