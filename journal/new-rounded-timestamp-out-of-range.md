@@ -14,7 +14,8 @@ The range was not checked after rounding.
 
 ## Fix
 
-It is. A value that is already stored still fails to restore.
+It is. For values that are already stored, a superuser's text `COPY` accepts exactly 294277-01-01. The range of a
+`timestamptz` input is checked in UTC, because a dump can have any time zone.
 
 ## Cost
 
@@ -22,4 +23,4 @@ None.
 
 ## Test
 
-`BackupValuesTest.RoundsNoTimestampOutOfRange`.
+`BackupValuesTest.RoundsNoTimestampOutOfRange` and `CopiesATimestampThatAnEarlierReleaseRoundedOutOfRange`.

@@ -62,6 +62,8 @@ struct EvaluationContext {
   bool rejects_ambiguous_dates = false;
   // Is false for a restore, because earlier releases stored json values of any depth.
   bool limits_json_depth = true;
+  // Is true for a restore, because PostgreSQL and earlier releases round up to kEndTimestamp.
+  bool accepts_end_timestamp = false;
   // Incremented by each date or time input whose value depends on the clock, time_zone or
   // date_order.
   mutable std::uint64_t session_dependent_input_count = 0;

@@ -32,6 +32,26 @@ TEST_F(BackupValuesTest, RoundsNoTimestampOutOfRange) {
   EXPECT_EQ(connect_to(0).execute("SELECT '294276-12-31 23:59:59.9'::timestamp(0)"), "ERROR 22008");
 }
 
+TEST_F(BackupValuesTest, CopiesATimestampThatAnEarlierReleaseRoundedOutOfRange) {
+  connect_to(0).execute_checked(
+      "CREATE TABLE ends (a timestamp(0), b timestamptz(0), c timestamp(3)[])");
+  client::Connection connection =
+      client::Connection::open(cluster_.get_dsn(0), std::chrono::seconds(60)).value();
+  const std::string row =
+      "294277-01-01 00:00:00\t294277-01-01 00:00:00+00\t{\"294277-01-01 00:00:00\"}\n";
+  ASSERT_TRUE(is_success(connection.copy_from("COPY ends FROM STDIN", row)));
+  std::string output;
+  ASSERT_TRUE(is_success(connection.copy_to("COPY ends TO STDOUT", [&](std::string_view data) {
+    output += data;
+    return Result<void>();
+  })));
+  EXPECT_EQ(output, row);
+  EXPECT_TRUE(
+      is_success(connection.copy_from("COPY ends (b) FROM STDIN", "294277-01-01 09:00+09")));
+  EXPECT_FALSE(
+      is_success(connection.copy_from("COPY ends (a) FROM STDIN", "294277-01-01 00:00:01")));
+}
+
 // Earlier releases stored such values.
 TEST_F(BackupValuesTest, OnlyASuperuserCopiesJsonBeyondTheDepthLimit) {
   connect_to(0).execute_checked(

@@ -127,6 +127,7 @@ Result<std::uint64_t> execute_copy_from(const CopyPlan& plan, StatementContext& 
   // The author of a file, unlike that of a statement, need not know the server's default order.
   EvaluationContext input_context = context.evaluation;
   input_context.limits_json_depth = !is_superuser(*context.catalog, context.role_id);
+  input_context.accepts_end_timestamp = !input_context.limits_json_depth;
   input_context.rejects_ambiguous_dates = true;
   CopyDecoder decoder = TRY(CopyDecoder::create(input, plan.options, plan.layout, input_context));
   Execution insert(plan.query);

@@ -6,8 +6,7 @@ namespace quorate {
 namespace {
 
 constexpr absl::CivilDay kEpoch(2000, 1, 1);
-constexpr std::int64_t kEndDate = 2'145'031'949;         // 5874898-01-01
-constexpr std::int64_t kEndTimestampDate = 106'751'983;  // 294277-01-01
+constexpr std::int64_t kEndDate = 2'145'031'949;  // 5874898-01-01
 
 Failure make_range_error(std::string_view type_name) {
   return make_error(ErrorCode::kDatetimeFieldOverflow, "{} out of range", type_name);
@@ -59,8 +58,7 @@ Result<std::int64_t> check_date(std::int64_t date) {
 }
 
 Result<std::int64_t> check_timestamp(__int128 timestamp) {
-  if (timestamp < __int128{kJulianEpochDate} * kMicrosecondsPerDay ||
-      timestamp >= __int128{kEndTimestampDate} * kMicrosecondsPerDay) {
+  if (timestamp < __int128{kJulianEpochDate} * kMicrosecondsPerDay || timestamp >= kEndTimestamp) {
     return make_range_error("timestamp");
   }
   return static_cast<std::int64_t>(timestamp);

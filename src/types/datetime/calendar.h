@@ -26,6 +26,8 @@ inline constexpr int kDaysPerMonth = 30;
 
 inline constexpr std::int64_t kMinusInfinityTimestamp = std::numeric_limits<std::int64_t>::min();
 inline constexpr std::int64_t kInfinityTimestamp = std::numeric_limits<std::int64_t>::max();
+// 294277-01-01, the first timestamp that is out of range.
+inline constexpr std::int64_t kEndTimestamp = 106'751'983 * kMicrosecondsPerDay;
 inline constexpr std::int64_t kMinusInfinityDate = std::numeric_limits<std::int32_t>::min();
 inline constexpr std::int64_t kInfinityDate = std::numeric_limits<std::int32_t>::max();
 

@@ -59,11 +59,17 @@ class DatetimeParser {
     }
     const std::int64_t date = TRY(build_full_date());
     if (type_ == TypeId::kDate) return date;
-    const std::int64_t local = TRY(check_timestamp((__int128{date} * kMicrosecondsPerDay) + time));
-    if (type_ == TypeId::kTimestamp) return local;
-    if (zone_) return convert_local_to_utc(local, *zone_);
-    ++context_.session_dependent_input_count;
-    return convert_local_to_utc(local, context_.time_zone);
+    __int128 timestamp = (__int128{date} * kMicrosecondsPerDay) + time;
+    if (type_ == TypeId::kTimestampTz) {
+      if (!zone_) ++context_.session_dependent_input_count;
+      // The local time of one of the last timestamps can be out of range.
+      const std::int64_t local =
+          TRY(check_timestamp(std::min<__int128>(timestamp, kEndTimestamp - 1)));
+      timestamp -= __int128{(zone_ ? *zone_ : context_.time_zone).get_offset_at_local(local)} *
+                   kMicrosecondsPerSecond;
+    }
+    if (timestamp == kEndTimestamp && context_.accepts_end_timestamp) return kEndTimestamp;
+    return check_timestamp(timestamp);
   }
 
  private:
